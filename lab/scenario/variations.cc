@@ -5,8 +5,8 @@
 namespace bifrost::lab {
 namespace {
 
-void vary_members(Json& scenario, Random& random) {
-  const bool has_unprobed_links = random.draw_chance(0.25);
+void vary_members(Json& scenario, Random& random, const VariationProbabilities& probabilities) {
+  const bool has_unprobed_links = random.draw_chance(probabilities.unprobed_links);
   for (Json& link : scenario["links"]) {
     for (Json& end : link["ends"]) {
       const Json target = format_target({Asn{end["asn"]}, Role::kProbe, link["id"]});
@@ -22,14 +22,14 @@ void vary_members(Json& scenario, Random& random) {
   }
 }
 
-void vary_incidents(Json& scenario, Random& random) {
+void vary_incidents(Json& scenario, Random& random, const VariationProbabilities& probabilities) {
   const double duration_s = scenario["duration_s"];
   for (Json& flow : scenario["flows"]) {
     if (flow["attack"] && random.draw_chance(0.3))
       flow["stop_s"] = random.draw_time(20, duration_s - 5);
   }
   for (Json& alert : scenario["alerts"]) {
-    if (random.draw_chance(0.25))
+    if (random.draw_chance(probabilities.close))
       alert["close_s"] = random.draw_time(alert["at_s"], duration_s - 10);
     if (random.draw_chance(0.2)) alert.erase("vector");
     if (random.draw_chance(0.5)) alert.erase("observed_pps");
@@ -114,7 +114,8 @@ std::optional<Json> split_flood(Json& flood, Random& random) {
 }
 
 // The generator lists each alert's flood and legitimate flow together, in the order of the alerts.
-void vary_flood(Json& scenario, size_t alert_index, Random& random) {
+void vary_flood(Json& scenario, size_t alert_index, Random& random,
+                const VariationProbabilities& probabilities) {
   Json& flood = scenario["flows"][2 * alert_index];
   if (random.draw_chance(0.08)) {
     const std::string host = flood["destination"];
@@ -124,8 +125,8 @@ void vary_flood(Json& scenario, size_t alert_index, Random& random) {
   } else if (random.draw_chance(0.08)) {
     flood["distinct_packet_count"] = random.draw_element(std::array{1, 5, 100});
   }
-  if (random.draw_chance(0.08)) add_reentry(scenario, flood["paths"][0], random);
-  if (!random.draw_chance(0.15)) return;
+  if (random.draw_chance(probabilities.reentry)) add_reentry(scenario, flood["paths"][0], random);
+  if (!random.draw_chance(probabilities.moved_flood)) return;
   if (auto later_flood = split_flood(flood, random)) scenario["flows"].push_back(*later_flood);
 }
 
@@ -141,13 +142,13 @@ void add_old_traces(Json& scenario, Random& random) {
 
 }  // namespace
 
-void vary_scenario(Json& scenario, Random& random) {
-  vary_members(scenario, random);
-  vary_incidents(scenario, random);
+void vary_scenario(Json& scenario, Random& random, const VariationProbabilities& probabilities) {
+  vary_members(scenario, random, probabilities);
+  vary_incidents(scenario, random, probabilities);
   vary_faults(scenario, random);
   reduce_members(scenario, random);
   for (size_t index = 0; index < scenario["alerts"].size(); ++index) {
-    vary_flood(scenario, index, random);
+    vary_flood(scenario, index, random, probabilities);
   }
   add_old_traces(scenario, random);
 }

@@ -34,7 +34,9 @@ Alliance::Alliance(World& world) : world_(world) {
   for (auto& [node, host] : hosts_) {
     start_process(host);
     for (auto& [peer, peer_host] : hosts_) {
-      if (is_dialed(node, peer)) dialed_pairs_.emplace_back(&host, &peer_host);
+      if (!is_dialed(node, peer)) continue;
+      dialed_pairs_.push_back(
+          {&host, &peer_host, &world.get_random_stream(fmt::format("dial {} {}", node, peer))});
     }
   }
   world_.loop.post([this] { maintain_connections(); });
@@ -58,7 +60,8 @@ Host& Alliance::add_host(const NodeId& node, double clock_skew_ms) {
 
 void Alliance::reboot_host(Host& host) {
   // The monotonic clock starts at boot, so only the first boot may precede the current time.
-  const Duration initial_uptime = world_.draw_duration(1s, 200s);
+  const Duration initial_uptime =
+      draw_duration(world_.get_random_stream(fmt::format("boot {}", host.node)), 1s, 200s);
   const Duration uptime = host.boot_count++ == 0 ? initial_uptime : 0s;
   host.clock.monotonic_offset = uptime - world_.loop.now().time_since_epoch();
 }
@@ -89,9 +92,9 @@ void Alliance::maintain_connections() {
   for (auto& [node, host] : hosts_) {
     if (host.process) host.process->transport.advance_time(kMaintenanceInterval);
   }
-  for (const auto& [dialer, peer] : dialed_pairs_) {
+  for (const auto& [dialer, peer, random] : dialed_pairs_) {
     // Skipping attempts varies the order in which a restarted node meets its peers.
-    if (!dialer->process || !peer->process || world_.random.draw_index(4) == 0) continue;
+    if (random->draw_index(4) == 0 || !dialer->process || !peer->process) continue;
     const double delay_ms = dialer->node.asn == peer->node.asn ? 0 : world_.scenario.round_trip_ms;
     dialer->process->transport.dial_peer(peer->process->transport,
                                          kLocalRoundTrip + from_seconds(delay_ms / 1000));

@@ -21,6 +21,12 @@ class Alliance {
   void end_fault(const lab::FaultSpec& fault);
 
  private:
+  struct DialedPair {
+    Host* dialer = nullptr;
+    Host* peer = nullptr;
+    lab::Random* random = nullptr;
+  };
+
   Host& add_host(const NodeId& node, double clock_skew_ms);
   void reboot_host(Host& host);
   void start_process(Host& host);
@@ -33,7 +39,7 @@ class Alliance {
   std::shared_ptr<const Roster> roster_;
   std::map<Asn, lab::RuleTable> routers_;
   std::map<NodeId, Host> hosts_;
-  std::vector<std::pair<Host*, Host*>> dialed_pairs_;
+  std::vector<DialedPair> dialed_pairs_;
   std::map<std::pair<size_t, NodeId>, Disk> snapshots_;  // By fault index and node.
 };
 

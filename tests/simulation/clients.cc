@@ -50,6 +50,10 @@ void Clients::capture_packet(const lab::Packet& packet) {
   }
 }
 
+size_t Clients::draw_replica_number(std::string_view client, size_t index) {
+  return world_.get_random_stream(fmt::format("{} {}", client, index))();
+}
+
 void Clients::send_request(Asn asn, size_t replica_number, const HttpRequest& request,
                            Duration timeout, const ExchangeHandler& on_done) {
   const NodeId node{asn, Role::kManager,
@@ -99,7 +103,7 @@ void Clients::send_alert(size_t index) {
     if (alert.samples) upload_samples(index);
     if (alert.close_s) world_.run_at(*alert.close_s, [this, index] { close_incident(index); });
   };
-  send_with_failover(alert.asn, world_.random(),
+  send_with_failover(alert.asn, draw_replica_number("alert", index),
                      {"POST", "/v1/incidents", alert.request_body.dump()}, kChangeTimeout,
                      kChangeAttemptCount, handle_response);
 }
@@ -129,10 +133,10 @@ void Clients::upload_samples(size_t index) {
   std::vector<lab::Packet> packets;
   std::ranges::sample(std::exchange(alerts_[index].samples, {}), std::back_inserter(packets),
                       std::llround(alert.samples->per_s * to_seconds(kUploadInterval)),
-                      world_.random);
+                      world_.get_random_stream(fmt::format("samples {}", index)));
   if (packets.empty()) return;
   send_request(
-      alert.asn, world_.random(),
+      alert.asn, draw_replica_number("upload", index),
       {"POST", alerts_[index].incident_path + "/samples",
        lab::format_pcap(packets, world_.start_time)},
       kChangeTimeout, [this, &alert, packet_count = packets.size()](const Exchange& exchange) {
@@ -143,8 +147,9 @@ void Clients::upload_samples(size_t index) {
 
 void Clients::close_incident(size_t index) {
   const lab::AlertSpec& alert = scenario_.alerts[index];
-  send_with_failover(alert.asn, world_.random(), {"DELETE", alerts_[index].incident_path},
-                     kChangeTimeout, kChangeAttemptCount, [this, &alert](const Exchange& exchange) {
+  send_with_failover(alert.asn, draw_replica_number("close", index),
+                     {"DELETE", alerts_[index].incident_path}, kChangeTimeout, kChangeAttemptCount,
+                     [this, &alert](const Exchange& exchange) {
                        world_.record_event("close", exchange.describe({{"alert", alert.id}}));
                      });
 }
@@ -153,8 +158,9 @@ void Clients::send_trace(size_t index) {
   const Asn asn = scenario_.traces[index].asn;
   const std::vector<lab::Packet>& packets = trace_packets_[index];
   send_with_failover(
-      asn, world_.random(), {"POST", "/v1/traces", lab::format_pcap(packets, world_.start_time)},
-      kTraceTimeout, scenario_.get_network(asn).manager_count,
+      asn, draw_replica_number("trace", index),
+      {"POST", "/v1/traces", lab::format_pcap(packets, world_.start_time)}, kTraceTimeout,
+      scenario_.get_network(asn).manager_count,
       [this, fields = lab::describe_trace(scenario_, index, packets)](const Exchange& exchange) {
         world_.record_event("trace", exchange.describe(fields));
       });
@@ -163,13 +169,13 @@ void Clients::send_trace(size_t index) {
 void Clients::schedule_query_load(size_t index) {
   const lab::QueryLoadSpec& load = scenario_.query_loads[index];
   const auto send_query = [this, index, &load] {
-    send_request(
-        load.asn, world_.random(),
-        {"POST", "/v1/traces",
-         lab::build_query_capture(scenario_, index, world_.loop.wall_now(), world_.random)},
-        kTraceTimeout, [this, index](const Exchange& exchange) {
-          world_.record_event("query", lab::describe_query(scenario_, index, exchange));
-        });
+    send_request(load.asn, draw_replica_number("query", index),
+                 {"POST", "/v1/traces",
+                  lab::build_query_capture(scenario_, index, world_.loop.wall_now(),
+                                           world_.get_random_stream("query packets"))},
+                 kTraceTimeout, [this, index](const Exchange& exchange) {
+                   world_.record_event("query", lab::describe_query(scenario_, index, exchange));
+                 });
   };
   const double interval_s = load.packets_per_request / load.packets_per_s;
   int request_count = 0;
@@ -204,7 +210,7 @@ void Clients::schedule_fault(const lab::FaultSpec& fault) {
 }
 
 void Clients::record_seal(const NodeId& probe) {
-  send_request(probe.asn, world_.random(), {"GET", "/v1/probes"}, 1ns,
+  send_request(probe.asn, draw_replica_number("seal", probe.asn.value), {"GET", "/v1/probes"}, 1ns,
                [this, &probe](const Exchange& exchange) {
                  const WallTime start_time =
                      world_.start_time + alliance_.get_clock(exchange.manager).wall_offset;

@@ -24,6 +24,7 @@ class Clients {
     std::vector<lab::Packet> samples;
   };
 
+  size_t draw_replica_number(std::string_view client, size_t index);
   void send_request(Asn asn, size_t replica_number, const HttpRequest& request, Duration timeout,
                     const ExchangeHandler& on_done);
   // Tries successive replicas until one gives an answer other than busy.

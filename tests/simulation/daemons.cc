@@ -121,7 +121,7 @@ void ManagerProcess::handle_request(const HttpRequest& request,
 
 ProbeProcess::ProbeProcess(World& world, Host& host)
     : Process(world, host),
-      world_(world),
+      mirror_random_(world.get_random_stream(fmt::format("mirror {}", host.node))),
       store_(open_store(loop, host)),
       service_(loop, transport, *store_, {.detector = {.is_enabled = false}}),
       sink_(service_.get_recorders().add_recorder(kDirections)) {
@@ -129,7 +129,7 @@ ProbeProcess::ProbeProcess(World& world, Host& host)
 }
 
 void ProbeProcess::mirror_packets(std::vector<MirroredPacket> packets) {
-  const Duration delay = world_.draw_duration(0s, ProbeOptions().max_mirror_delay);
+  const Duration delay = draw_duration(mirror_random_, 0s, ProbeOptions().max_mirror_delay);
   input_.emplace_back(loop.now() + delay, std::move(packets));
   loop.deliver_input([this] { drain_input(); }, delay);
 }

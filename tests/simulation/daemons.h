@@ -44,7 +44,7 @@ class ProbeProcess final : public Process {
  private:
   void drain_input();
 
-  World& world_;
+  lab::Random& mirror_random_;
   std::unique_ptr<DigestStore> store_;
   ProbeService service_;
   PacketSink& sink_;

@@ -36,6 +36,6 @@ struct Host {
 };
 
 inline Process::Process(World& world, Host& host)
-    : loop(world, host.clock), transport(world, loop, host.partitions, host.node) {}
+    : loop(world, host.clock, host.node), transport(world, loop, host.partitions, host.node) {}
 
 }  // namespace bifrost::simulation

@@ -13,13 +13,35 @@ namespace bifrost::simulation {
 namespace {
 
 struct Options {
-  uint64_t first_seed = 1;
-  uint64_t schedule_count = 1;
+  std::vector<uint64_t> first_seeds = {1};
+  uint64_t seed_count = 1;
+  uint64_t first_timing = 0;
+  uint64_t timing_count = 1;
+  bool is_focused = false;
+  bool shrinks_faults = false;
   unsigned thread_count = std::thread::hardware_concurrency();
   std::filesystem::path scenario_file;
   std::filesystem::path output_directory;
   bool shows_logs = false;
 };
+
+// The seed determines the scenario. Each timing plays it with other delays and packet contents.
+struct RunId {
+  uint64_t seed = 0;
+  uint64_t timing = 0;
+};
+
+using Violations = std::vector<lab::Violation>;
+
+RunId get_run_id(const Options& options, uint64_t run_index) {
+  const uint64_t seed_index = run_index / options.timing_count;
+  return {options.first_seeds[seed_index / options.seed_count] + seed_index % options.seed_count,
+          options.first_timing + run_index % options.timing_count};
+}
+
+std::string format_run_id(const RunId& run) {
+  return run.timing == 0 ? std::to_string(run.seed) : fmt::format("{}.{}", run.seed, run.timing);
+}
 
 Result<> write_run(const std::filesystem::path& directory, const lab::Json& document,
                    const std::vector<lab::Json>& history) {
@@ -30,38 +52,66 @@ Result<> write_run(const std::filesystem::path& directory, const lab::Json& docu
   return write_file_atomically(directory / "history.jsonl", lines);
 }
 
-Result<std::vector<lab::Violation>> run_schedule(const Options& options, uint64_t seed) {
+Result<lab::Json> build_document(const Options& options, const RunId& run) {
   lab::Json document;
   if (options.scenario_file.empty()) {
-    document = generate_schedule(seed);
+    document = generate_schedule(
+        run.seed, options.is_focused ? ScheduleProfile::kFocused : ScheduleProfile::kDefault);
   } else {
     BIFROST_TRY(lab::load_scenario(options.scenario_file));
     BIFROST_ASSIGN(const std::string text, read_file(options.scenario_file));
     document = lab::Json::parse(text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
-    document["seed"] = seed;
   }
+  document["seed"] = run.seed + (run.timing << 32);
+  return Result<lab::Json>(tl::in_place, std::move(document));
+}
+
+// An empty `output_directory` writes no files.
+Result<Violations> check_document(const lab::Json& document,
+                                  const std::filesystem::path& output_directory = {}) {
   BIFROST_ASSIGN(const lab::Scenario scenario, lab::parse_scenario(document));
   const std::vector<lab::Json> history = run_simulation(scenario);
-  if (!options.output_directory.empty()) {
-    BIFROST_TRY(write_run(options.output_directory / std::to_string(seed), document, history));
-  }
+  if (!output_directory.empty()) BIFROST_TRY(write_run(output_directory, document, history));
   BIFROST_ASSIGN(lab::Report report, lab::check_history(scenario, history));
   return std::move(report.violations);
 }
 
+// Removes each fault without which `document` still violates the same promise.
+Result<> shrink_faults(lab::Json& document) {
+  BIFROST_ASSIGN(const Violations original, check_document(document));
+  if (original.empty()) return {};
+  for (size_t index = document["faults"].size(); index-- > 0;) {
+    lab::Json candidate = document;
+    candidate["faults"].erase(index);
+    BIFROST_ASSIGN(const Violations remaining, check_document(candidate));
+    if (std::ranges::count(remaining, original[0].promise, &lab::Violation::promise) > 0)
+      document = std::move(candidate);
+  }
+  return {};
+}
+
+Result<Violations> run_schedule(const Options& options, const RunId& run) {
+  BIFROST_ASSIGN(lab::Json document, build_document(options, run));
+  if (options.shrinks_faults && document.contains("faults")) BIFROST_TRY(shrink_faults(document));
+  if (options.output_directory.empty()) return check_document(document);
+  return check_document(document, options.output_directory / format_run_id(run));
+}
+
 Result<> run_schedules(const Options& options) {
   if (!options.shows_logs) spdlog::set_level(spdlog::level::off);
+  const uint64_t run_count = options.first_seeds.size() * options.seed_count * options.timing_count;
   std::atomic<uint64_t> next_index = 0;
   std::atomic<uint64_t> failure_count = 0;
   const auto run_worker = [&] {
-    for (uint64_t index = 0; (index = next_index++) < options.schedule_count;) {
-      const uint64_t seed = options.first_seed + index;
-      const auto violations = run_schedule(options, seed);
+    for (uint64_t index = 0; (index = next_index++) < run_count;) {
+      const RunId run = get_run_id(options, index);
+      const Result<Violations> violations = run_schedule(options, run);
       if (violations && violations->empty()) continue;
       ++failure_count;
-      if (!violations) fmt::print("seed {}: {}\n", seed, violations.error().message);
-      for (const auto& violation : violations.value_or(std::vector<lab::Violation>())) {
-        fmt::print("seed {}: {}: {}\n", seed, violation.promise, violation.message);
+      const std::string name = format_run_id(run);
+      if (!violations) fmt::print("seed {}: {}\n", name, violations.error().message);
+      for (const auto& violation : violations.value_or(Violations())) {
+        fmt::print("seed {}: {}: {}\n", name, violation.promise, violation.message);
       }
       std::fflush(stdout);
     }
@@ -72,9 +122,9 @@ Result<> run_schedules(const Options& options) {
   }
   if (failure_count > 0) {
     return make_input_error("{} of {} schedules violated a promise", failure_count.load(),
-                            options.schedule_count);
+                            run_count);
   }
-  fmt::print("no violation in {} schedules\n", options.schedule_count);
+  fmt::print("no violation in {} schedules\n", run_count);
   return {};
 }
 
@@ -85,9 +135,20 @@ int main(int argc, char** argv) {
   CLI::App app("Checks the production state machines under seeded fault schedules",
                "bifrost-simulate");
   bifrost::simulation::Options options;
-  app.add_option("--seed", options.first_seed, "First seed")->capture_default_str();
-  app.add_option("--count", options.schedule_count, "Number of consecutive seeds")
+  app.add_option("--seed", options.first_seeds, "First seed, or several separated by commas")
+      ->delimiter(',')
       ->capture_default_str();
+  app.add_option("--count", options.seed_count, "Number of consecutive seeds")
+      ->capture_default_str();
+  app.add_option("--timing", options.first_timing,
+                 "First timing: the same scenario with other delays and packet contents")
+      ->capture_default_str();
+  app.add_option("--timing-count", options.timing_count, "Number of timings per seed")
+      ->capture_default_str();
+  app.add_flag("--focused", options.is_focused,
+               "Concentrate the faults on one incident's nodes and state changes");
+  app.add_flag("--shrink", options.shrinks_faults,
+               "Remove the faults that a schedule's first violation does not need");
   app.add_option("--threads", options.thread_count, "Default: one per core")
       ->check(CLI::PositiveNumber);
   app.add_option("--scenario", options.scenario_file,

@@ -2,6 +2,13 @@
 
 namespace bifrost::simulation {
 
+ProcessLoop::ProcessLoop(World& world, const HostClock& clock, const NodeId& node)
+    : world_(world),
+      clock_(clock),
+      process_random_(world.get_random_stream(fmt::format("process {}", node))),
+      disk_random_(world.get_random_stream(fmt::format("disk {}", node))),
+      resume_random_(world.get_random_stream(fmt::format("resume {}", node))) {}
+
 ProcessLoop::~ProcessLoop() {
   // Destroying a callback may cancel other timers, which needs a valid map.
   while (!callbacks_.empty()) callbacks_.extract(callbacks_.begin());
@@ -12,9 +19,9 @@ Timer ProcessLoop::schedule(Duration delay, std::function<void()> callback) {
 }
 
 void ProcessLoop::run_blocking(std::function<void()> work, std::function<void()> on_done) {
-  const bool is_slow = world_.random.draw_index(50) == 0;
+  const bool is_slow = disk_random_.draw_index(50) == 0;
   disk_idle_time_ =
-      std::max(disk_idle_time_, now()) + world_.draw_duration(100us, is_slow ? 400ms : 5ms);
+      std::max(disk_idle_time_, now()) + draw_duration(disk_random_, 100us, is_slow ? 400ms : 5ms);
   enqueue(
       disk_idle_time_ - now(),
       [this, work = std::move(work), on_done = std::move(on_done)] {
@@ -27,9 +34,9 @@ void ProcessLoop::run_blocking(std::function<void()> work, std::function<void()>
 void ProcessLoop::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   if (is_paused) return;
-  const double input_probability = world_.random.draw_uniform(-0.5, 1.5);
+  const double input_probability = resume_random_.draw_uniform(-0.5, 1.5);
   while (!overdue_timers_.empty() || !waiting_inputs_.empty()) {
-    const bool prefers_input = world_.random.draw_uniform(0, 1) < input_probability;
+    const bool prefers_input = resume_random_.draw_uniform(0, 1) < input_probability;
     const bool takes_input = overdue_timers_.empty() || (prefers_input && !waiting_inputs_.empty());
     std::deque<uint64_t>& queue = takes_input ? waiting_inputs_ : overdue_timers_;
     run_callback(queue.front());

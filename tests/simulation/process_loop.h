@@ -16,7 +16,7 @@ struct HostClock {
 
 class ProcessLoop final : public EventLoop {
  public:
-  ProcessLoop(World& world, const HostClock& clock) : world_(world), clock_(clock) {}
+  ProcessLoop(World& world, const HostClock& clock, const NodeId& node);
   ~ProcessLoop() override;
 
   TimePoint now() const override { return world_.loop.now() + clock_.monotonic_offset; }
@@ -24,7 +24,7 @@ class ProcessLoop final : public EventLoop {
   Timer schedule(Duration delay, std::function<void()> callback) override;
   void post(std::function<void()> callback) override { enqueue(0s, std::move(callback), false); }
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
-  uint64_t generate_random() override { return world_.random(); }
+  uint64_t generate_random() override { return process_random_(); }
 
   // Passes input from outside the process. Inputs that are due at the same time keep their order.
   void deliver_input(std::function<void()> callback, Duration delay = {}) {
@@ -41,6 +41,9 @@ class ProcessLoop final : public EventLoop {
 
   World& world_;
   const HostClock& clock_;
+  lab::Random& process_random_;
+  lab::Random& disk_random_;
+  lab::Random& resume_random_;
   std::map<uint64_t, std::function<void()>> callbacks_;
   uint64_t next_id_ = 0;
   bool is_paused_ = false;

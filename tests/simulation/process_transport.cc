@@ -17,6 +17,7 @@ struct ProcessTransport::Connection {
     NodeId node;
     ProcessTransport* transport = nullptr;  // Null once this side is closed.
     const PartitionCounts* partitions = nullptr;
+    lab::Random* delay_random = nullptr;  // For messages to this side.
     PeerStatus peer_status;
     Duration silent_time{};
     std::optional<TimePoint> reset_time;
@@ -64,13 +65,15 @@ void ProcessTransport::dial_peer(ProcessTransport& peer, Duration round_trip) {
   }
   const auto make_side = [&](ProcessTransport& local, const ProcessTransport& remote) {
     const Duration error = round_trip / 2;
+    const std::string path = fmt::format("{} {}", remote.get_local_node(), local.get_local_node());
     return Connection::Side{
         local.get_local_node(),
         &local,
         &local.partitions_,
+        &world_.get_random_stream("delay " + path),
         {.round_trip = round_trip,
-         .clock_offset =
-             remote.loop_.now() - local.loop_.now() + world_.draw_duration(-error, error),
+         .clock_offset = remote.loop_.now() - local.loop_.now() +
+                         draw_duration(world_.get_random_stream("offset " + path), -error, error),
          .clock_error = error,
          .wall_clock_offset = remote.loop_.wall_now() - local.loop_.wall_now()}};
   };
@@ -116,9 +119,9 @@ void ProcessTransport::advance_time(Duration elapsed) {
 void ProcessTransport::transmit(const End& end, std::shared_ptr<wire::Envelope> message) {
   const End remote{end.connection, 1 - end.index};
   Connection::Side& side = remote.connection->sides[remote.index];
-  const Duration max_jitter = world_.random.draw_index(200) == 0 ? 200ms : 1ms;
-  TimePoint arrival =
-      world_.loop.now() + side.peer_status.round_trip / 2 + world_.draw_duration(0s, max_jitter);
+  const Duration max_jitter = side.delay_random->draw_index(200) == 0 ? 200ms : 1ms;
+  TimePoint arrival = world_.loop.now() + side.peer_status.round_trip / 2 +
+                      draw_duration(*side.delay_random, 0s, max_jitter);
   if (!side.incoming.empty()) arrival = std::max(arrival, side.incoming.back().first);
   side.incoming.emplace_back(arrival, std::move(message));
   world_.loop.post_after(arrival - world_.loop.now(), [remote, &side] {

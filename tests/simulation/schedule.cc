@@ -1,5 +1,6 @@
 #include "lab/scenario/generator.h"
 #include "lab/scenario/variations.h"
+#include "tests/simulation/focused_faults.h"
 #include "tests/simulation/simulation.h"
 
 namespace bifrost::simulation {
@@ -28,10 +29,17 @@ lab::GeneratorOptions draw_options(uint64_t seed, Random& random) {
 
 }  // namespace
 
-lab::Json generate_schedule(uint64_t seed) {
+lab::Json generate_schedule(uint64_t seed, ScheduleProfile profile) {
   Random random(Random{seed}());
   lab::Json scenario = lab::generate_scenario(draw_options(seed, random)).value();
-  lab::vary_scenario(scenario, random);
+  if (profile == ScheduleProfile::kDefault) {
+    lab::vary_scenario(scenario, random);
+  } else {
+    lab::vary_scenario(
+        scenario, random,
+        {.unprobed_links = 0.5, .close = 0.35, .reentry = 0.25, .moved_flood = 0.25});
+    scenario["faults"] = draw_focused_faults(lab::parse_scenario(scenario).value(), random);
+  }
   return scenario;
 }
 

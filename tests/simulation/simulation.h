@@ -6,8 +6,13 @@
 
 namespace bifrost::simulation {
 
+enum class ScheduleProfile {
+  kDefault,
+  kFocused,  // More detours, unprobed links and closes, with the faults of focused_faults.h.
+};
+
 // Returns a small scenario document whose topology, traffic and faults all follow from `seed`.
-lab::Json generate_schedule(uint64_t seed);
+lab::Json generate_schedule(uint64_t seed, ScheduleProfile profile = ScheduleProfile::kDefault);
 
 // Returns the events that the lab would write to history.jsonl, ordered by time.
 std::vector<lab::Json> run_simulation(const lab::Scenario& scenario);

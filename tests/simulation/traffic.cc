@@ -49,7 +49,8 @@ void Traffic::run_tick() {
   for (lab::FlowSource& source : sources_) {
     source.generate_packets(now_s - to_seconds(kTickInterval), now_s, packets);
   }
-  std::ranges::shuffle(packets, world_.random);
+  // One draw per tick keeps later ticks independent of this tick's packet count.
+  std::ranges::shuffle(packets, lab::Random(world_.get_random_stream("traffic")()));
   for (lab::Packet& packet : packets) forward_packet(packet);
   for (auto& [node, mirrored_packets] : mirrors_) {
     if (mirrored_packets.empty()) continue;

@@ -9,6 +9,10 @@ namespace bifrost::simulation {
 
 using lab::Json;
 
+inline Duration draw_duration(lab::Random& random, Duration min, Duration max) {
+  return min + Duration(random.draw_index((max - min).count() + 1));
+}
+
 struct World {
   explicit World(const lab::Scenario& played_scenario) : scenario(played_scenario) {}
 
@@ -18,8 +22,12 @@ struct World {
     loop.post_after(from_seconds(time_s - get_time_s()), std::move(callback));
   }
 
-  Duration draw_duration(Duration min, Duration max) {
-    return min + Duration(random.draw_index((max - min).count() + 1));
+  // Each `name` is an independent stream, so an additional draw by one process or on one network
+  // path changes no other. The reference stays valid for the whole simulation.
+  lab::Random& get_random_stream(const std::string& name) {
+    uint64_t seed = ~scenario.seed;
+    for (const char character : name) seed = lab::Random(seed)() + character;
+    return random_streams.try_emplace(name, lab::Random(seed)()).first->second;
   }
 
   // Appends an event in the format of the lab's history. `time_s` defaults to the current time.
@@ -32,7 +40,7 @@ struct World {
 
   const lab::Scenario& scenario;
   SimulatedLoop loop;
-  lab::Random random{~scenario.seed};
+  std::map<std::string, lab::Random> random_streams;
   const WallTime start_time = loop.wall_now() + from_seconds(scenario.warm_up_s + 1);
   std::vector<Json> history;
 };

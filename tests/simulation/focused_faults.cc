@@ -1,0 +1,78 @@
+#include "tests/simulation/focused_faults.h"
+
+#include <algorithm>
+
+namespace bifrost::simulation {
+namespace {
+
+constexpr double kEarliestFaultSeconds = 3;
+
+class FocusedFaultGenerator {
+ public:
+  FocusedFaultGenerator(const lab::Scenario& scenario, lab::Random& random)
+      : scenario_(scenario), random_(random) {
+    const lab::AlertSpec& alert = random.draw_element(scenario.alerts);
+    event_times_s_.assign(3, alert.at_s);  // Repetition is the weight in the draw.
+    if (alert.close_s) event_times_s_.insert(event_times_s_.end(), 3, *alert.close_s);
+    for (const lab::FlowSpec& flow : scenario.flows) {
+      if (!flow.is_attack || flow.destination != alert.destination) continue;
+      event_times_s_.insert(event_times_s_.end(), {flow.start_s, flow.stop_s});
+      for (const lab::PathSpec& path : flow.paths) paths_.push_back(&path);
+    }
+  }
+
+  lab::Json draw_fault() {
+    const std::string_view action = random_.draw_element(lab::kFaultActionNames);
+    const double length_s =
+        random_.draw_time(0.1, random_.draw_element(std::array{1, 4, 10, 10, 25, 100}));
+    const double spread_s = random_.draw_chance(0.5) ? 0.4 : 3;
+    double at_s = random_.draw_element(event_times_s_);
+    at_s += random_.draw_time(-spread_s, spread_s);
+    if (random_.draw_chance(0.25) && at_s - length_s > kEarliestFaultSeconds) at_s -= length_s;
+    if (const double latest_s = scenario_.duration_s - 3;
+        at_s < kEarliestFaultSeconds || at_s > latest_s) {
+      at_s = random_.draw_time(kEarliestFaultSeconds, latest_s);
+    }
+    event_times_s_.insert(event_times_s_.end(), {at_s, at_s + length_s});
+    lab::Json fault = {{"at_s", at_s},
+                       {"until_s", at_s + length_s},
+                       {"action", action},
+                       {"target", draw_target()}};
+    if (action == "step_clock") fault["value"] = std::round(random_.draw_uniform(-60000, 60000));
+    if (action == "restore_old_disk") fault["snapshot_s"] = random_.draw_time(0, at_s - 0.01);
+    return fault;
+  }
+
+ private:
+  // At least half of the targets are in the victim's network.
+  std::string draw_target() {
+    const std::vector<lab::Hop>& hops = random_.draw_element(paths_)->hops;
+    const lab::Hop& hop = random_.draw_chance(0.5) ? hops.back() : random_.draw_element(hops);
+    const std::string& link = random_.draw_chance(0.5) ? hop.inbound_link : hop.outbound_link;
+    const size_t choice = random_.draw_index(10);
+    if (choice < 4 && scenario_.has_probe(hop.asn, link)) {
+      return lab::format_target({hop.asn, Role::kProbe, link});
+    }
+    if (choice == 4) return lab::format_target({hop.asn, Role::kEnforcer});
+    if (choice == 5) return fmt::format("manager:{}", hop.asn.value);
+    const size_t replica = random_.draw_index(scenario_.get_network(hop.asn).manager_count);
+    return lab::format_target({hop.asn, Role::kManager, std::to_string(replica)});
+  }
+
+  const lab::Scenario& scenario_;
+  lab::Random& random_;
+  std::vector<double> event_times_s_;
+  std::vector<const lab::PathSpec*> paths_;
+};
+
+}  // namespace
+
+lab::Json draw_focused_faults(const lab::Scenario& scenario, lab::Random& random) {
+  FocusedFaultGenerator generator(scenario, random);
+  lab::Json faults = lab::Json::array();
+  for (size_t count = 2 + random.draw_index(6); count > 0; --count)
+    faults.push_back(generator.draw_fault());
+  return faults;
+}
+
+}  // namespace bifrost::simulation
