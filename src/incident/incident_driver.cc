@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
-#include "evidence/rule_narrowing.h"
 #include "incident/limit_planner.h"
+#include "incident/vector_inference.h"
 
 namespace bifrost {
 namespace {
@@ -16,9 +16,8 @@ constexpr double kDefaultToleratedFraction = 0.005;
 // Further repeats of one packet add little evidence but match in every bucket of every link.
 constexpr size_t kMaxRepeatsPerRound = 32;
 constexpr uint64_t kMinDiscoveryRoundCount = 4;
-constexpr size_t kMinInferenceSampleCount = 16;
-// Suffices if all samples have one vector; probes that are down may hide the rest of the flood.
-constexpr double kMinInferenceExcessFactor = 1.5;
+// These are sent again once the vector is known, and every lookup raises the required evidence.
+constexpr size_t kMaxPreviewSampleCount = 512;
 
 bool has_outgrown(const FloodProfile& profile, const FloodProfile& stored) {
   constexpr double kMinGrowthFactor = 1.25;
@@ -102,10 +101,9 @@ void IncidentDriver::run_step() {
   reconcile_limits();
 
   const TimePoint own_round_time = get_due_time(own_stream_, is_urgent());
-  const TimePoint offered_round_time =
-      offered_samples_.get_size() == 0 || settings_.is_vector_pending
-          ? TimePoint::max()
-          : get_due_time(offered_stream_, needs_offered_samples());
+  const TimePoint offered_round_time = offered_samples_.get_size() == 0
+                                           ? TimePoint::max()
+                                           : get_due_time(offered_stream_, needs_offered_samples());
   const size_t entry_member_count = get_entry_members().size();
   const TimePoint status_round_time =
       entry_member_count == 0 ? TimePoint::max()
@@ -137,7 +135,7 @@ bool IncidentDriver::is_urgent() const {
 }
 
 bool IncidentDriver::needs_offered_samples() const {
-  return entries_.get_entries().empty() || !has_victim_probe_ || victim_.delivered_pps == 0;
+  return entries_.get_entries().empty() || !is_measurement_complete_ || victim_.delivered_pps == 0;
 }
 
 TimePoint IncidentDriver::get_due_time(const SampleStream& stream, bool is_stream_urgent) const {
@@ -172,7 +170,9 @@ void IncidentDriver::measure_victim(size_t sample_count) {
 void IncidentDriver::handle_measurement(const Measurement& measurement, bool starts_round) {
   const TimePoint now = loop_.now();
   next_poll_time_ = now + kPollInterval;
-  has_victim_probe_ = measurement.is_available;
+  // A poll asks only the probes that had traffic, so its failure says nothing about the others.
+  has_victim_probe_ = measurement.is_available || (has_victim_probe_ && !starts_round);
+  if (starts_round) is_measurement_complete_ = measurement.is_complete;
   delivered_rate_ = measurement.rate;
   victim_.delivered_pps = delivered_rate_.pps;
   if (starts_round) profiler_.record_history(measurement, settings_);
@@ -187,8 +187,13 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
   lowest_delivered_pps_ = std::min(lowest_delivered_pps_, delivered_rate_.pps);
 
   if (!starts_round) return schedule_step(now);
-  if (settings_.is_vector_pending)
-    return infer_flood_vector(measurement.samples, measurement.sampled_duration);
+  if (settings_.is_vector_pending) {
+    if (const auto vector = infer_vector_from_samples(profiler_, measurement, offered_samples_)) {
+      own_stream_.schedule.record_round(now);
+      schedule_step(now);
+      return callbacks_.on_vector(*vector);
+    }
+  }
   start_round(&own_stream_, measurement.samples, measurement.sampled_duration);
 }
 
@@ -209,40 +214,14 @@ void IncidentDriver::update_profile() {
   }
 }
 
-void IncidentDriver::infer_flood_vector(const WeightedSamples& own_samples,
-                                        Duration sampled_duration) {
-  if (profiler_.is_final()) {
-    own_stream_.schedule.record_round(loop_.now());
-    schedule_step(loop_.now());
-  } else {
-    start_round(&own_stream_, own_samples, sampled_duration);  // Other members may know the onset.
-  }
-  const double baseline_pps = victim_.profile.baseline_pps;
-  const bool is_flood_arriving = victim_.delivered_pps > kMinInferenceExcessFactor * baseline_pps;
-  const bool may_use_offered_samples =
-      baseline_pps == 0 || (profiler_.shows_flood() && !is_flood_arriving);
-  if (profiler_.shows_flood() && is_flood_arriving &&
-      own_samples.samples.size() >= kMinInferenceSampleCount) {
-    // Samples that reach back before the onset may be mostly legitimate. The next ones are newer.
-    const RateEstimate sampled_rate{own_samples.get_total_weight() / to_seconds(sampled_duration),
-                                    static_cast<double>(own_samples.samples.size())};
-    if (sampled_rate.get_lower_bound() > 2 * baseline_pps) {
-      callbacks_.on_vector(infer_vector(own_samples, baseline_pps / sampled_rate.pps));
-    } else if (const Vector common_vector = infer_vector(own_samples, 0);
-               common_vector != wire::VECTOR_ANY &&
-               sampled_rate.get_lower_bound() > kMinInferenceExcessFactor * baseline_pps) {
-      callbacks_.on_vector(common_vector);
-    }
-  } else if (may_use_offered_samples && offered_samples_.get_size() >= kMinInferenceSampleCount) {
-    const double baseline_fraction =
-        profiler_.shows_flood() ? baseline_pps / victim_.profile.peak_pps : 0;
-    callbacks_.on_vector(infer_vector(offered_samples_.get_samples(), baseline_fraction));
-  }
-}
-
 void IncidentDriver::start_offered_round() {
   offered_samples_.remove_unusable(settings_.filter, loop_.now());
   if (offered_samples_.get_size() == 0) return schedule_step(loop_.now());
+  if (settings_.is_vector_pending) {
+    return start_round(&offered_stream_,
+                       OfferedSampleQueue(offered_samples_).take_samples(kMaxPreviewSampleCount),
+                       {});
+  }
   const size_t sample_count = offered_stream_.schedule.get_sample_count(needs_offered_samples());
   start_round(&offered_stream_, offered_samples_.take_samples(sample_count), {});
 }
@@ -289,6 +268,10 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
     leases_.record_report(asn, report, outcome.start_time);
   }
   adopt_leases();
+  if (settings_.is_vector_pending) {
+    const auto vector = infer_vector_from_leases(outcome, settings_.filter.destination);
+    if (vector) callbacks_.on_vector(*vector);
+  }
   entries_.record_rates(*outcome.result, outcome.start_time);
   if (stream != nullptr) update_unreached(outcome);
   if (stream != nullptr && outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
@@ -301,7 +284,7 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
     evaluate_evidence(offered_stream_, outcome);
   } else if (stream != nullptr && !profiler_.get_profile().onset) {
     stream->has_new_evidence = false;
-  } else if (stream == &offered_stream_) {
+  } else if (stream == &offered_stream_ && !settings_.is_vector_pending) {
     // The link of a flood that has ended reports its baseline only with a match, so the samples
     // are sent again, now with the onset.
     offered_samples_.add_samples(outcome.result->get_samples());

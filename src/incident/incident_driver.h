@@ -77,7 +77,6 @@ class IncidentDriver {
   void measure_victim(size_t sample_count);
   void handle_measurement(const Measurement& measurement, bool starts_round);
   void update_profile();
-  void infer_flood_vector(const WeightedSamples& own_samples, Duration sampled_duration);
 
   void start_offered_round();
   // `stream` is null for a status round.
@@ -101,6 +100,7 @@ class IncidentDriver {
   double lowest_delivered_pps_ = 0;  // Since the backoff was last reset.
   bool has_probes_ = false;
   bool has_victim_probe_ = false;
+  bool is_measurement_complete_ = false;  // No traffic bypassed the latest own samples.
   bool has_remote_answer_ = false;
   std::optional<FloodProfile> stored_profile_;
 

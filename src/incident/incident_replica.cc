@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/metrics.h"
+#include "common/fault_counter.h"
 #include "incident/driver_report.h"
 
 namespace bifrost {
@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kChangeReportDelay = 25ms;
 constexpr Duration kReportTimeout = 4s;
+// A replica that knows of no driver waits this long for a report from a responsive replica.
+constexpr Duration kFirstReportTimeout = kReportInterval * 5 / 4;
 // Each standby gives those that rank before it this long to take over.
 constexpr Duration kTakeoverStagger = 1s;
 constexpr size_t kMaxForwardedSampleCount = 8192;
@@ -56,8 +58,22 @@ bool IncidentReplica::is_takeover_due() {
         return name != driver_name_ && replicas_.is_responsive(name) &&
                replicas_.precedes_local(name, id_);
       });
+  const bool awaits_first_report = driver_name_.empty() && replicas_.has_responsive_replica();
   driverless_since_ = driverless_since_.value_or(loop_.now());
-  return loop_.now() >= *driverless_since_ + predecessor_count * kTakeoverStagger;
+  return loop_.now() >= *driverless_since_ + predecessor_count * kTakeoverStagger +
+                            (awaits_first_report ? kFirstReportTimeout : 0s);
+}
+
+// A driver that was frozen for kReportTimeout has been replaced, and its rounds in flight, rates
+// and timers are out of date.
+void IncidentReplica::discard_stale_driver() {
+  if (!driver_ || loop_.now() - report_time_ < kReportTimeout) return;
+  static FaultCounter counter("incident_stale_drivers_total",
+                              "Drivers that stepped down after their process was frozen.");
+  counter.record(loop_, "incident {}: stepping down after {:.1f} s without a report", id_,
+                 to_seconds(loop_.now() - report_time_));
+  stop_driving();
+  driver_name_.clear();
 }
 
 void IncidentReplica::start_driving(IncidentSettings settings) {
@@ -87,10 +103,12 @@ void IncidentReplica::stop_driving() {
 }
 
 void IncidentReplica::handle_report(const std::string& sender, wire::DriverReport report) {
+  discard_stale_driver();
   if (driver_) {
     const bool steps_down = report.has_completed_round() && !report.is_impaired() &&
                             replicas_.is_responsive(sender) &&
-                            (report_.is_impaired() || replicas_.precedes_local(sender, id_));
+                            (report_.is_impaired() || !report_.has_completed_round() ||
+                             replicas_.precedes_local(sender, id_));
     if (!steps_down) return;
     spdlog::info("incident {}: replica {} continues as the driver", id_, sender);
     stop_driving();
@@ -103,7 +121,10 @@ void IncidentReplica::schedule_report(Duration max_delay) {
   const TimePoint time = loop_.now() + max_delay;
   if (next_report_time_ && *next_report_time_ <= time) return;
   next_report_time_ = time;
-  report_timer_ = loop_.schedule(max_delay, [this] { send_report(); });
+  report_timer_ = loop_.schedule(max_delay, [this] {
+    discard_stale_driver();
+    if (driver_) send_report();
+  });
 }
 
 void IncidentReplica::send_report() {

@@ -2,7 +2,7 @@
 //
 // The driver reports its findings to the standbys, which serve them and continue from them. When
 // the driver is silent or impaired, the standbys take over in rendezvous order. Of two healthy
-// drivers, the one that ranks later steps down.
+// drivers, the one that has not completed a round steps down, or else the one that ranks later.
 #pragma once
 
 #include <deque>
@@ -41,6 +41,7 @@ class IncidentReplica {
  private:
   bool has_healthy_remote_driver() const;
   bool is_takeover_due();
+  void discard_stale_driver();
   void start_driving(IncidentSettings settings);
   void schedule_report(Duration max_delay);
   void send_report();

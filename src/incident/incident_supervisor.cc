@@ -56,7 +56,7 @@ IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Tra
 void IncidentSupervisor::update_replicas() {
   remove_unused_replicas();
   const bool is_catching_up = log_.get_state() == HistoryState::kCatchingUp;
-  if (is_catching_up || !has_responsive_replica()) last_isolation_time_ = loop_.now();
+  if (is_catching_up || !replica_set_.has_responsive_replica()) last_isolation_time_ = loop_.now();
   if (loop_.now() - last_isolation_time_ > kReplicaSettleTime) suspended_ids_.clear();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     IncidentReplica& replica = get_replica(incident->id);
@@ -110,12 +110,7 @@ bool IncidentSupervisor::is_isolated(const std::string& id) const {
   const IncidentReplica* replica = find_replica(id);
   const IncidentDriver* driver = replica == nullptr ? nullptr : replica->get_driver();
   return driver != nullptr && !driver->has_contact() && !replica_set_.get_other_names().empty() &&
-         !has_responsive_replica();
-}
-
-bool IncidentSupervisor::has_responsive_replica() const {
-  return std::ranges::any_of(replica_set_.get_other_names(),
-                             [&](const auto& name) { return replica_set_.is_responsive(name); });
+         !replica_set_.has_responsive_replica();
 }
 
 IncidentReplica& IncidentSupervisor::get_replica(const std::string& id) {

@@ -36,7 +36,6 @@ class IncidentSupervisor {
   void suspend_refused_incident(const std::string& id) { suspended_ids_.insert(id); }
 
  private:
-  bool has_responsive_replica() const;
   IncidentSettings build_settings(const IncidentRecord& incident) const;
   std::vector<EarlierFlood> find_earlier_floods(const IncidentRecord& incident) const;
   DriverCallbacks build_callbacks(const std::string& id);

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <array>
 
 namespace bifrost {
@@ -32,6 +33,11 @@ std::vector<std::string> ReplicaSet::get_other_names() const {
 bool ReplicaSet::is_responsive(const std::string& name) const {
   const auto status = transport_.get_peer_status(get_node(name));
   return status && status->is_responsive;
+}
+
+bool ReplicaSet::has_responsive_replica() const {
+  return std::ranges::any_of(get_other_names(),
+                             [&](const std::string& name) { return is_responsive(name); });
 }
 
 bool ReplicaSet::precedes_local(const std::string& name, const std::string& incident_id) const {

@@ -17,6 +17,7 @@ class ReplicaSet {
   const std::string& get_local_name() const { return transport_.get_local_node().name; }
   std::vector<std::string> get_other_names() const;
   bool is_responsive(const std::string& name) const;
+  bool has_responsive_replica() const;
 
   // Rendezvous hashing: true if `name` ranks before the local replica for `incident_id`.
   bool precedes_local(const std::string& name, const std::string& incident_id) const;

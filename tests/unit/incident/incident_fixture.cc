@@ -118,6 +118,10 @@ void IncidentTest::kill_managers(char member) {
   for (const int index : {0, 1}) kill_manager(member, index);
 }
 
+ProcessLoop& IncidentTest::get_manager_loop(char member, int index) {
+  return managers_.at(make_node(member, Role::kManager, std::to_string(index)))->loop;
+}
+
 void IncidentTest::start_probe(const std::string& end) {
   const NodeId node = make_probe_node(end);
   ProbeProcess& probe = *(probes_[end] = std::make_unique<ProbeProcess>(loop_));

@@ -61,6 +61,7 @@ class IncidentTest : public testing::Test {
   void kill_manager(char member, int index);
   void start_managers(char member);
   void kill_managers(char member);
+  ProcessLoop& get_manager_loop(char member, int index);
   // `end` is "LINK@MEMBER". A probe always starts with an empty disk.
   void start_probe(const std::string& end);
   void kill_probe(const std::string& end);

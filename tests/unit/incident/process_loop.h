@@ -13,7 +13,13 @@ class ProcessLoop final : public EventLoop {
   TimePoint now() const override { return loop_.now(); }
   WallTime wall_now() const override { return loop_.wall_now(); }
   Timer schedule(Duration delay, std::function<void()> callback) override {
-    return loop_.schedule(delay, guard_.wrap_callback(std::move(callback)));
+    const auto timer = std::make_shared<Timer>();
+    *timer = loop_.schedule(
+        delay, guard_.wrap_callback([this, slot = timer.get(), callback = std::move(callback)] {
+          if (now() >= resume_time_) return callback();
+          *slot = loop_.schedule(resume_time_ - now(), guard_.wrap_callback(callback));
+        }));
+    return Timer([timer] { timer->cancel(); });
   }
   void post(std::function<void()> callback) override {
     loop_.post(guard_.wrap_callback(std::move(callback)));
@@ -24,8 +30,12 @@ class ProcessLoop final : public EventLoop {
   }
   uint64_t generate_random() override { return loop_.generate_random(); }
 
+  // Delays the timers that fall due within `duration` until its end. Messages are still delivered.
+  void pause_for(Duration duration) { resume_time_ = now() + duration; }
+
  private:
   EventLoop& loop_;
+  TimePoint resume_time_;
   CallbackGuard guard_;
 };
 
