@@ -25,6 +25,17 @@ Result<std::string_view> get_subject_attribute(const X509& certificate, int attr
                           ASN1_STRING_length(value));
 }
 
+// RFC 5280, section 4.2.1.12, and RFC 8446, section 4.4.2.2. An absent extension allows any use.
+Result<> check_key_usage(X509& certificate) {
+  constexpr uint32_t kPurposes = XKU_SSL_SERVER | XKU_SSL_CLIENT;
+  if ((X509_get_key_usage(&certificate) & KU_DIGITAL_SIGNATURE) == 0 ||
+      (X509_get_extended_key_usage(&certificate) & kPurposes) != kPurposes) {
+    return make_error(ErrorCode::kForbidden,
+                      "certificate's key usage lacks digitalSignature, serverAuth or clientAuth");
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string take_openssl_error() {
@@ -78,6 +89,9 @@ Result<VerifiedChain> verify_certificate(X509& certificate,
   const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
   X509_STORE_CTX_init(context.get(), store.get(), &certificate, nullptr);
   X509_STORE_CTX_set_time(context.get(), 0, std::chrono::system_clock::to_time_t(now));
+  // Outside a TLS handshake's own verification, OpenSSL accepts keys and digests of any strength.
+  constexpr int kSecurityLevel = 2;  // 112 bits.
+  X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(context.get()), kSecurityLevel);
   if (X509_verify_cert(context.get()) != 1) {
     ERR_clear_error();
     return make_error(ErrorCode::kForbidden, "{}{}",
@@ -88,6 +102,7 @@ Result<VerifiedChain> verify_certificate(X509& certificate,
   if (sk_X509_num(chain) != 2) {
     return make_error(ErrorCode::kForbidden, "certificate is not issued directly by a root CA");
   }
+  BIFROST_TRY(check_key_usage(certificate));
   const X509* issuer = sk_X509_value(chain, 1);
   return VerifiedChain{*encodings.at(issuer),
                        std::min(get_expiry_time(certificate), get_expiry_time(*issuer))};

@@ -1,10 +1,13 @@
 #include "roster/certificates.h"
 
 #include <gmock/gmock.h>
+#include <openssl/rsa.h>
+#include <openssl/x509v3.h>
 
 #include <boost/algorithm/string/replace.hpp>
 
 #include "common/files.h"
+#include "roster/openssl.h"
 #include "tests/support/temporary_directory.h"
 
 namespace bifrost {
@@ -60,6 +63,39 @@ TEST_F(CertificatesTest, ReadsPemFileWithBomAndCrlf) {
 
   ASSERT_TRUE(write_file_atomically(path, text.substr(0, 100)));
   EXPECT_THAT(read_certificates(path).error().message, HasSubstr("node.pem: invalid PEM data"));
+}
+
+Certificate sign_again(X509& certificate, EVP_PKEY& key, const EVP_MD* digest = nullptr) {
+  EXPECT_GT(X509_sign(&certificate, &key, digest), 0);
+  std::string der(i2d_X509(&certificate, nullptr), '\0');
+  auto* output = reinterpret_cast<uint8_t*>(der.data());
+  i2d_X509(&certificate, &output);
+  return {der};
+}
+
+TEST_F(CertificatesTest, RejectsACertificateForAnotherPurpose) {
+  const Certificate original = credentials_.node.certificate;
+  for (const auto& [extension_id, value] :
+       {std::pair(NID_ext_key_usage, "codeSigning"), std::pair(NID_key_usage, "keyAgreement")}) {
+    const X509Pointer certificate = to_openssl(original).value();
+    X509_EXTENSION_free(X509_delete_ext(certificate.get(),
+                                        X509_get_ext_by_NID(certificate.get(), extension_id, -1)));
+    const OpensslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, nullptr, extension_id, value));
+    X509_add_ext(certificate.get(), extension.get(), -1);
+    credentials_.node.certificate = sign_again(*certificate, *to_openssl(ca_.key));
+    EXPECT_THAT(verify_at(now_), HasSubstr("key usage")) << value;
+  }
+}
+
+TEST_F(CertificatesTest, RejectsACaWithAWeakKey) {
+  const KeyPointer weak_key(EVP_RSA_gen(512));
+  const X509Pointer ca = to_openssl(ca_.certificate).value();
+  X509_set_pubkey(ca.get(), weak_key.get());
+  credentials_.ca_certificates = {sign_again(*ca, *weak_key, EVP_sha256())};
+  credentials_.node.certificate =
+      sign_again(*to_openssl(credentials_.node.certificate).value(), *weak_key, EVP_sha256());
+  EXPECT_THAT(verify_at(now_), HasSubstr("too weak"));
 }
 
 }  // namespace
