@@ -17,12 +17,13 @@ TimePoint to_time_point(int64_t time_ns) {
 }
 
 // The previous process may have died between a write and its sync. This process's acknowledgments
-// cover those records too.
-void sync_segment(FileSystem& file_system, const FileEntry& entry) {
+// cover those records too. Returns false on failure.
+bool sync_segment(FileSystem& file_system, const FileEntry& entry) {
   const Result<> synced = file_system.open_for_append(entry.name, entry.size)
                               .and_then([](const auto& file) { return file->sync(); })
                               .and_then([&] { return file_system.sync_directory(); });
   if (!synced) report_degraded_mode("write_failed", synced.error().message);
+  return synced.has_value();
 }
 
 // Orders records by time, and keeps the last copy of each that a retry wrote more than once.
@@ -133,10 +134,11 @@ Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock
   BIFROST_ASSIGN(const std::vector<FileEntry> entries, file_system.list_files());
   std::vector<StoredRecord> records;
   std::map<uint64_t, TimePoint> segment_ends;
+  bool are_segments_synced = true;
   for (const FileEntry& entry : entries) {
     const std::optional<uint64_t> segment_id = parse_segment_name(entry.name);
     if (!segment_id) continue;
-    sync_segment(file_system, entry);
+    are_segments_synced &= sync_segment(file_system, entry);
     SegmentContents contents = scan_segment(file_system, *segment_id, entry.size);
     if (contents.skipped_size != 0) {
       report_degraded_mode("damaged_segment", fmt::format("skipped {} torn or corrupt bytes of {}",
@@ -173,7 +175,7 @@ Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock
     std::ranges::stable_sort(state.directions[direction].buckets, {},
                              [](const Bucket& bucket) { return bucket.info.end; });
   }
-  if (!covering_records[0].empty() && !covering_records[1].empty()) {
+  if (are_segments_synced && !covering_records[0].empty() && !covering_records[1].empty()) {
     state.sealed_through = to_time_point(std::min(covering_records[0].back()->next_start_ns(),
                                                   covering_records[1].back()->next_start_ns()));
   }

@@ -152,6 +152,15 @@ TEST_F(DurabilityTest, FullFailingOrStalledDiskDelaysOnlyTheAcknowledgment) {
   EXPECT_EQ(counter.get_increase(), 10);
 }
 
+TEST_F(DurabilityTest, RestartDoesNotAcknowledgeRecordsThatItCannotSync) {
+  record_buckets(1);
+  disk->fails_syncs = true;
+  const PacketGroup unsynced = record_buckets(1).front();
+  restart_process();
+  EXPECT_EQ(get_verdict(unsynced), "seen");
+  EXPECT_FALSE(is_acknowledged(unsynced));
+}
+
 TEST_F(DurabilityTest, RetriedBucketIsRecoveredOnce) {
   record_buckets(1);
   disk->fails_syncs = true;
