@@ -130,9 +130,11 @@ Result<std::vector<std::unique_ptr<CaptureInput>>> create_af_packet_inputs(
     const AfPacketOptions& options, const Clock& clock, std::span<PacketSink* const> sinks) {
   std::vector<std::unique_ptr<CaptureInput>> inputs;
   std::optional<uint16_t> group_id;
+  AfPacketOptions input_options = options;
+  input_options.frames.is_in_fanout_group = sinks.size() > 1;
   for (PacketSink* sink : sinks) {
     BIFROST_ASSIGN(FileDescriptor poll_set, create_poll_set());
-    auto input = std::make_unique<AfPacketInput>(options, std::move(poll_set), clock, *sink);
+    auto input = std::make_unique<AfPacketInput>(input_options, std::move(poll_set), clock, *sink);
     BIFROST_TRY(input->open_ring(group_id));
     if (sinks.size() > 1 && !group_id) {
       BIFROST_ASSIGN(group_id, input->create_fanout_group());

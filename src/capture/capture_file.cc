@@ -1,41 +1,35 @@
 #include "capture/capture_file.h"
 
 #include "capture/capture_input.h"
+#include "capture/offload.h"
 #include "capture/pcap_decoder.h"
+#include "packet/frame_format.h"
 
 namespace bifrost {
 namespace {
 
-constexpr size_t kMaxEthernetUpperLayerLength = 1480;
+constexpr size_t kEthernetMtu = 1500;
 
-uint16_t sum_pseudo_header(const DigestInput& input) {
-  uint32_t sum = input.get_protocol() + input.get_upper_layer_length();
-  for (const IpAddress& address : {input.get_source(), input.get_destination()}) {
-    for (size_t offset = 0; offset < address.bytes.size(); offset += 2) {
-      sum += load_big_u16(&address.bytes[offset]);
-    }
-  }
-  return (sum - 1) % UINT16_MAX + 1;  // Ones' complement addition.
-}
-
-// Linux's GRO and TSO leave the pseudo-header's sum in the checksum field, which distinguishes a
-// merged packet from a jumbo frame.
-bool is_merged_by_offload(const ParsedPacket& packet) {
-  const size_t length = packet.input.get_upper_layer_length();
-  if (length > kMaxJumboPacketSize) return true;
-  const size_t checksum_offset = packet.input.get_protocol() == kProtocolTcp ? 16 : 6;
-  return length > kMaxEthernetUpperLayerLength && packet.input.get_source_port() &&
-         packet.upper_layer.size() >= checksum_offset + 2 &&
-         load_big_u16(&packet.upper_layer[checksum_offset]) == sum_pseudo_header(packet.input);
-}
-
-tl::expected<DigestInput, SkipReason> extract_input(ByteSpan frame, uint32_t link_type_number) {
-  const std::optional<LinkType> link_type = find_link_type(link_type_number);
-  if (!link_type) return tl::unexpected(SkipReason::kUnsupportedLinkType);
+CapturedPacket extract_packet(ByteSpan frame, const PcapDecoder& decoder) {
+  const auto skip_packet = [&](SkipReason reason) {
+    return CapturedPacket{tl::unexpected(reason), decoder.get_capture_time()};
+  };
+  const std::optional<LinkType> link_type = find_link_type(decoder.get_link_type());
+  if (!link_type) return skip_packet(SkipReason::kUnsupportedLinkType);
   const auto packet = parse_packet(frame, *link_type);
-  if (!packet) return tl::unexpected(packet.error());
-  if (is_merged_by_offload(*packet)) return tl::unexpected(SkipReason::kMerged);
-  return packet->input;
+  if (!packet) return skip_packet(packet.error());
+
+  const size_t length = packet->input.get_upper_layer_length();
+  const size_t header_size =
+      packet->input.is_ipv6() ? frame_format::kIpv6HeaderSize : frame_format::kIpv4HeaderSize;
+  const bool is_jumbo = header_size + length > kEthernetMtu;
+  const bool may_differ = may_differ_from_wire(*packet);
+  if (decoder.is_merged() || length > kMaxJumboPacketSize || (is_jumbo && may_differ)) {
+    return skip_packet(SkipReason::kMerged);
+  }
+  // A merge in hardware or by another operating system need not leave a partial checksum.
+  const bool is_jumbo_segment = is_jumbo && packet->input.get_protocol() == kProtocolTcp;
+  return {packet->input, decoder.get_capture_time(), may_differ || is_jumbo_segment};
 }
 
 }  // namespace
@@ -57,7 +51,7 @@ Result<std::vector<CapturedPacket>> parse_capture_file(ByteSpan bytes, size_t ma
       return make_error(ErrorCode::kTooLarge, "the capture file has more than {} packets",
                         max_packet_count);
     }
-    packets.push_back({extract_input(frame, decoder.get_link_type()), decoder.get_capture_time()});
+    packets.push_back(extract_packet(frame, decoder));
   }
   if (const Result<> end = decoder.validate_end(bytes); !end) return add_position(end.error());
   return packets;

@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <charconv>
 
+#include "capture/offload.h"
+#include "common/protocol_limits.h"
 #include "common/text.h"
 
 namespace bifrost {
 namespace {
 
 constexpr size_t kMinIpHeaderSize = 20;
+constexpr Duration kOffloadCheckDuration = 1h;
 
 std::optional<uint16_t> find_vlan_id(const Frame& frame) {
   if (frame.stripped_vlan_id) return frame.stripped_vlan_id;
@@ -37,7 +40,8 @@ std::string_view describe_loss(SkipReason reason) {
     case SkipReason::kTruncated:
       return "frames are cut before the end of the digest input; raise the snapshot length";
     default:
-      return "frames have a link type that this input does not support";
+      return "frames have a link type, or a link header such as MACsec, that this input does not "
+             "support";
   }
 }
 
@@ -67,7 +71,10 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
       options_(std::move(options)),
       sink_(sink),
       undirected_counter_(get_counter("probe_undirected_frames_total",
-                                      "Frames that the input's direction rule does not select.")) {}
+                                      "Frames that the input's direction rule does not select.")),
+      upstream_drop_counter_(
+          get_counter("probe_upstream_drops_total",
+                      "Frames missing from a tunnel's sequence or dropped by a pcapng sender.")) {}
 
 void FrameDispatcher::dispatch_frames(std::span<const ByteSpan> frames,
                                       std::optional<LinkType> link_type) {
@@ -86,6 +93,11 @@ void FrameDispatcher::dispatch_frame(const Frame& frame, FrameFlags flags) {
   if (flags.is_sent_by_host && options_.direction_rule != DirectionRule::kHost) return;
   const auto inner = options_.tunnel ? decapsulate_frame(frame, *options_.tunnel) : frame;
   if (!inner) return skip_frames(inner.error(), 1);
+  if (inner->sequence && !options_.is_in_fanout_group) {
+    if (const auto loss = sequences_.add_packet(*inner->sequence, last_flush_start_)) {
+      add_upstream_loss(*loss);
+    }
+  }
   const bool needs_ethernet = options_.direction_rule == DirectionRule::kMac ||
                               options_.direction_rule == DirectionRule::kVlan;
   if (needs_ethernet && !has_ethernet_header(*inner)) {
@@ -101,7 +113,23 @@ void FrameDispatcher::dispatch_frame(const Frame& frame, FrameFlags flags) {
   }
 }
 
+void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
+  if (upstream_drop_counter_.Value() == 0) {
+    spdlog::warn("input {}: {} frames were lost before they reached the probe", input_name_,
+                 loss.lost_count);
+  }
+  upstream_drop_counter_.Increment(double(loss.lost_count));
+  upstream_loss_start_ = std::min(upstream_loss_start_, loss.start);
+  for (Channel& channel : channels_) {
+    channel.frame_count += loss.lost_count + loss.received_count;
+    channel.lost_count += loss.lost_count;
+  }
+}
+
 void FrameDispatcher::flush(TimePoint start, TimePoint end) {
+  last_flush_start_ = start;
+  const TimePoint loss_start = std::exchange(upstream_loss_start_, TimePoint::max());
+  start = std::min(start, std::max(loss_start, end - kBucketLifetime));
   for (const Direction direction : kDirections) {
     if (!options_.has_direction(direction)) continue;
     deliver_batch(direction);
@@ -111,6 +139,8 @@ void FrameDispatcher::flush(TimePoint start, TimePoint end) {
     sink_.report_gap(direction, {wire::GAP_REASON_CAPTURE_DROPS, start, end,
                                  double(lost_count) / double(frame_count)});
   }
+  if (std::exchange(has_oversized_packet_, false)) offload_check_end_ = end + kOffloadCheckDuration;
+  if (offload_check_end_ < end) offload_check_end_.reset();
 }
 
 void FrameDispatcher::report_gap(const CoverageGap& gap) {
@@ -148,9 +178,26 @@ void FrameDispatcher::parse_frames(Direction direction, std::span<const ByteSpan
   while (!frames.empty()) {
     const size_t count = std::min(frames.size(), batch.get_free_count());
     parse_packets(frames.first(count), link_type, batch);
+    if (offload_check_end_) [[unlikely]] {
+      channels_[direction].offloaded_count +=
+          count_offloaded_packets(frames.first(count), link_type);
+    }
     frames = frames.subspan(count);
     if (batch.get_free_count() == 0) deliver_batch(direction);
   }
+}
+
+bool FrameDispatcher::is_oversized(size_t upper_layer_length) const {
+  return upper_layer_length + kMinIpHeaderSize > options_.mtu_bytes;
+}
+
+size_t FrameDispatcher::count_offloaded_packets(std::span<const ByteSpan> frames,
+                                                LinkType link_type) const {
+  return std::ranges::count_if(frames, [&](ByteSpan frame) {
+    const auto packet = parse_packet(frame, link_type);
+    return packet && !is_oversized(packet->input.get_upper_layer_length()) &&
+           may_differ_from_wire(*packet);
+  });
 }
 
 void FrameDispatcher::deliver_batch(Direction direction) {
@@ -159,12 +206,13 @@ void FrameDispatcher::deliver_batch(Direction direction) {
   channel.frame_count += batch.packet_count + batch.get_lost_count();
   if (batch.packet_count > 0) sink_.record_packets(direction, batch);
   // An oversized packet is recorded as well, in case it did cross the link in one piece.
-  const auto is_oversized = [this](uint16_t upper_layer_length) {
-    return upper_layer_length + kMinIpHeaderSize > options_.mtu_bytes;
-  };
+  uint32_t& merged_count = batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)];
+  merged_count += std::exchange(channel.offloaded_count, 0);
   if (is_oversized(batch.max_upper_layer_length)) {
-    batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)] += std::ranges::count_if(
-        batch.get_inputs(), is_oversized, &DigestInput::get_upper_layer_length);
+    has_oversized_packet_ = true;
+    merged_count += std::ranges::count_if(batch.get_inputs(), [this](const DigestInput& input) {
+      return is_oversized(input.get_upper_layer_length());
+    });
   }
   channel.lost_count += batch.get_lost_count();
   for (size_t index = 0; index < kSkipReasonCount; ++index) {

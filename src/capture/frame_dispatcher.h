@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "capture/capture_input.h"
+#include "capture/sequence_tracker.h"
 #include "capture/tunnel.h"
 #include "common/metrics.h"
 
@@ -33,6 +34,8 @@ struct FrameOptions {
   std::optional<TunnelOptions> tunnel;            // The direction rule sees the inner frame.
   // A longer IP packet was merged by an offload from packets that have other digests.
   size_t mtu_bytes = 1500;
+  // Other dispatchers get some of a tunnel's packets, so a missing sequence number is no loss.
+  bool is_in_fanout_group = false;
 
   bool has_direction(Direction direction) const;
 };
@@ -52,6 +55,9 @@ class FrameDispatcher {
   void dispatch_frames(std::span<const ByteSpan> frames, std::optional<LinkType> link_type);
   void dispatch_frame(const Frame& frame, FrameFlags flags);
 
+  // Extends the gap of the next flush().
+  void add_upstream_loss(const UpstreamLoss& loss);
+
   // Delivers the partial batches. The frames since the last call arrived within [start, end].
   void flush(TimePoint start, TimePoint end);
 
@@ -63,10 +69,13 @@ class FrameDispatcher {
     PacketBatch batch;
     uint64_t frame_count = 0;  // These two count from the last flush().
     uint64_t lost_count = 0;
+    uint32_t offloaded_count = 0;  // Packets of `batch` within the MTU that may be merged.
   };
 
   std::optional<Direction> find_direction(const Frame& frame, FrameFlags flags) const;
   void parse_frames(Direction direction, std::span<const ByteSpan> frames, LinkType link_type);
+  bool is_oversized(size_t upper_layer_length) const;
+  size_t count_offloaded_packets(std::span<const ByteSpan> frames, LinkType link_type) const;
   void deliver_batch(Direction direction);
   // For frames whose direction is not known.
   void skip_frames(SkipReason reason, size_t count);
@@ -78,6 +87,14 @@ class FrameDispatcher {
   std::array<Channel, 2> channels_;                                     // Indexed by Direction.
   std::array<prometheus::Counter*, kSkipReasonCount> skip_counters_{};  // Created on first use.
   prometheus::Counter& undirected_counter_;
+  prometheus::Counter& upstream_drop_counter_;
+  SequenceTracker sequences_;
+  TimePoint last_flush_start_;
+  TimePoint upstream_loss_start_ = TimePoint::max();
+  // An oversized packet shows that an offload is on. Until this time, shorter packets are checked
+  // too. Checking them always would slow a correctly configured input and give it false gaps.
+  std::optional<TimePoint> offload_check_end_;
+  bool has_oversized_packet_ = false;  // Since the last flush().
 };
 
 }  // namespace bifrost

@@ -18,6 +18,7 @@ constexpr uint32_t kSectionHeaderBlock = 0x0a0d0d0a;
 constexpr uint32_t kInterfaceBlock = 1;
 constexpr uint32_t kObsoletePacketBlock = 2;
 constexpr uint32_t kSimplePacketBlock = 3;
+constexpr uint32_t kStatisticsBlock = 5;
 constexpr uint32_t kEnhancedPacketBlock = 6;
 constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
 constexpr size_t kBlockHeaderSize = 8;
@@ -26,9 +27,18 @@ constexpr size_t kSectionPrefixSize = 16;  // Through the version.
 constexpr uint16_t kEndOfOptions = 0;
 constexpr uint16_t kTimestampResolutionOption = 9;
 constexpr uint16_t kTimestampOffsetOption = 14;
+constexpr uint16_t kPacketFlagsOption = 2;
+constexpr uint32_t kSegmentationOffloadFlag = 1 << 11;
+constexpr uint16_t kPacketDropCountOption = 4;
+constexpr uint16_t kInterfaceDropsOption = 5;
+constexpr uint16_t kSystemDropsOption = 7;
 constexpr size_t kMaxInterfaceCount = 4096;
 
 constexpr std::string_view kUnknownFormatMessage = "the data is neither pcap nor pcapng";
+
+size_t round_up_to_word(size_t size) {
+  return (size + 3) / 4 * 4;
+}
 
 bool is_packet_block(uint32_t type) {
   return type == kEnhancedPacketBlock || type == kSimplePacketBlock || type == kObsoletePacketBlock;
@@ -59,6 +69,22 @@ Integer PcapDecoder::load_integer(ByteSpan bytes, size_t offset) const {
   Integer value;
   std::memcpy(&value, bytes.data() + offset, sizeof(value));
   return is_byte_swapped_ ? endian_reverse(value) : value;
+}
+
+template <typename Visitor>
+Result<> PcapDecoder::visit_options(ByteSpan options, const Visitor& visit) const {
+  while (options.size() >= 4) {
+    const auto code = load_integer<uint16_t>(options, 0);
+    if (code == kEndOfOptions) break;
+    const size_t length = load_integer<uint16_t>(options, 2);
+    const size_t padded_size = 4 + round_up_to_word(length);
+    if (padded_size > options.size()) {
+      return make_input_error("pcapng option {} extends beyond its block", code);
+    }
+    BIFROST_TRY(visit(code, options.subspan(4, length)));
+    options = options.subspan(padded_size);
+  }
+  return {};
 }
 
 Result<size_t> PcapDecoder::decode_frames(ByteSpan& input, std::span<ByteSpan> frames) {
@@ -142,7 +168,8 @@ Result<size_t> PcapDecoder::decode_pcapng_blocks(ByteSpan& input, ByteSpan& fram
       BIFROST_TRY(start_section(input));
     }
     const auto size = load_integer<uint32_t>(input, 4);
-    const bool is_decoded = type == kInterfaceBlock || is_packet_block(type);
+    const bool is_decoded =
+        type == kInterfaceBlock || type == kStatisticsBlock || is_packet_block(type);
     if (size < kEmptyBlockSize || size % 4 != 0 || (is_decoded && size > kMaxRecordSize)) {
       return make_input_error("pcapng block of type {:#x} has the invalid length {}", type, size);
     }
@@ -156,11 +183,11 @@ Result<size_t> PcapDecoder::decode_pcapng_blocks(ByteSpan& input, ByteSpan& fram
     }
     const ByteSpan body = input.subspan(kBlockHeaderSize, size - kEmptyBlockSize);
     input = input.subspan(size);
-    if (type != kInterfaceBlock) {
+    if (is_packet_block(type)) {
       BIFROST_ASSIGN(frame, decode_packet_block(type, body));
       return 1;
     }
-    BIFROST_TRY(add_interface(body));
+    BIFROST_TRY(type == kInterfaceBlock ? add_interface(body) : decode_statistics(body));
   }
 }
 
@@ -183,21 +210,16 @@ Result<> PcapDecoder::add_interface(ByteSpan body) {
   }
   Interface interface{.link_type = load_integer<uint16_t>(body, 0),
                       .snapshot_length = load_integer<uint32_t>(body, 4)};
-  for (ByteSpan options = body.subspan(8); options.size() >= 4;) {
-    const auto code = load_integer<uint16_t>(options, 0);
-    if (code == kEndOfOptions) break;
-    const size_t length = load_integer<uint16_t>(options, 2);
-    const size_t padded_size = 4 + (length + 3) / 4 * 4;
-    if (padded_size > options.size()) {
-      return make_input_error("pcapng interface option {} extends beyond its block", code);
+  BIFROST_TRY(visit_options(body.subspan(8), [&](uint16_t code, ByteSpan value) -> Result<> {
+    if (code == kTimestampResolutionOption && value.size() == 1) {
+      return decode_resolution(value[0]).map(
+          [&](uint64_t ticks) { interface.ticks_per_second = ticks; });
     }
-    if (code == kTimestampResolutionOption && length == 1) {
-      BIFROST_ASSIGN(interface.ticks_per_second, decode_resolution(options[4]));
-    } else if (code == kTimestampOffsetOption && length == 8) {
-      interface.offset_s = load_integer<int64_t>(options, 4);
+    if (code == kTimestampOffsetOption && value.size() == 8) {
+      interface.offset_s = load_integer<int64_t>(value, 0);
     }
-    options = options.subspan(padded_size);
-  }
+    return {};
+  }));
   interfaces_.push_back(interface);
   return {};
 }
@@ -208,27 +230,88 @@ Result<ByteSpan> PcapDecoder::decode_packet_block(uint32_t block_type, ByteSpan 
   uint32_t interface_index = 0;
   if (block_type == kEnhancedPacketBlock) interface_index = load_integer<uint32_t>(body, 0);
   if (block_type == kObsoletePacketBlock) interface_index = load_integer<uint16_t>(body, 0);
-  if (interface_index >= interfaces_.size()) {
-    return make_input_error("pcapng packet refers to the undefined interface {}", interface_index);
-  }
-  const Interface& interface = interfaces_[interface_index];
-  link_type_ = interface.link_type;
+  BIFROST_ASSIGN(Interface* const interface, find_interface(interface_index));
+  link_type_ = interface->link_type;
+  ++interface->frame_count;
+  is_merged_ = false;
 
   uint32_t captured_length = 0;
   if (block_type == kSimplePacketBlock) {
-    const uint32_t limit = interface.snapshot_length == 0 ? UINT32_MAX : interface.snapshot_length;
+    const uint32_t limit =
+        interface->snapshot_length == 0 ? UINT32_MAX : interface->snapshot_length;
     captured_length = std::min(load_integer<uint32_t>(body, 0), limit);
     capture_time_.reset();
   } else {
     captured_length = load_integer<uint32_t>(body, 12);
-    const uint64_t ticks =
-        uint64_t{load_integer<uint32_t>(body, 4)} << 32 | load_integer<uint32_t>(body, 8);
-    capture_time_ = to_wall_time(ticks, interface.ticks_per_second, interface.offset_s);
+    capture_time_ = load_timestamp(body, *interface);
   }
   if (captured_length > body.size() - header_size) {
     return make_input_error("pcapng packet of {} bytes extends beyond its block", captured_length);
   }
+  if (capture_time_) {
+    BIFROST_ASSIGN(
+        uint64_t drop_count,
+        decode_packet_options(body.subspan(header_size + round_up_to_word(captured_length))));
+    if (block_type == kObsoletePacketBlock) {
+      drop_count = load_integer<uint16_t>(body, 2) % UINT16_MAX;  // UINT16_MAX means unknown.
+    }
+    add_drops(
+        {drop_count, 0, *capture_time_ - std::exchange(interface->packet_time, *capture_time_)});
+  }
   return body.subspan(header_size, captured_length);
+}
+
+Result<uint64_t> PcapDecoder::decode_packet_options(ByteSpan options) {
+  uint64_t drop_count = 0;
+  BIFROST_TRY(visit_options(options, [&](uint16_t code, ByteSpan value) -> Result<> {
+    if (code == kPacketFlagsOption && value.size() == 4) {
+      is_merged_ = (load_integer<uint32_t>(value, 0) & kSegmentationOffloadFlag) != 0;
+    } else if (code == kPacketDropCountOption && value.size() == 8) {
+      drop_count = load_integer<uint64_t>(value, 0);
+    }
+    return {};
+  }));
+  return drop_count;
+}
+
+Result<> PcapDecoder::decode_statistics(ByteSpan body) {
+  constexpr size_t kHeaderSize = 12;
+  if (body.size() < kHeaderSize) return make_input_error("pcapng statistics block is too short");
+  BIFROST_ASSIGN(Interface* const interface, find_interface(load_integer<uint32_t>(body, 0)));
+  const WallTime time = load_timestamp(body, *interface);
+  ReportedDrops drops{.frame_count = std::exchange(interface->frame_count, 0),
+                      .duration = time - std::exchange(interface->statistics_time, time)};
+  BIFROST_TRY(
+      visit_options(body.subspan(kHeaderSize), [&](uint16_t code, ByteSpan value) -> Result<> {
+        if ((code != kInterfaceDropsOption && code != kSystemDropsOption) || value.size() != 8)
+          return {};
+        uint64_t& total = interface->drop_totals[code == kSystemDropsOption ? 1 : 0];
+        const uint64_t previous_total = std::exchange(total, load_integer<uint64_t>(value, 0));
+        if (total > previous_total) drops.drop_count += total - previous_total;
+        return {};
+      }));
+  add_drops(drops);
+  return {};
+}
+
+Result<PcapDecoder::Interface*> PcapDecoder::find_interface(uint32_t index) {
+  if (index >= interfaces_.size()) {
+    return make_input_error("pcapng block refers to the undefined interface {}", index);
+  }
+  return &interfaces_[index];
+}
+
+WallTime PcapDecoder::load_timestamp(ByteSpan body, const Interface& interface) const {
+  const uint64_t ticks =
+      uint64_t{load_integer<uint32_t>(body, 4)} << 32 | load_integer<uint32_t>(body, 8);
+  return to_wall_time(ticks, interface.ticks_per_second, interface.offset_s);
+}
+
+void PcapDecoder::add_drops(const ReportedDrops& drops) {
+  if (drops.drop_count == 0) return;
+  drops_.drop_count += std::min<uint64_t>(drops.drop_count, UINT32_MAX);  // Sums cannot overflow.
+  drops_.frame_count += drops.frame_count;
+  drops_.duration = std::max(drops_.duration, std::chrono::abs(drops.duration));
 }
 
 }  // namespace bifrost

@@ -267,9 +267,17 @@ class PcapStreamInput final : public CaptureInput {
     while (true) {
       BIFROST_ASSIGN(const size_t count, connection.decoder.decode_frames(input, frames_));
       if (!connection.is_feed && connection.decoder.has_header()) start_feed(connection);
+      if (const ReportedDrops drops = connection.decoder.take_drops(); drops.drop_count > 0) {
+        dispatcher_.add_upstream_loss(
+            {drops.drop_count, drops.frame_count, drained_through_ - drops.duration});
+      }
       if (count == 0) return {};
-      dispatcher_.dispatch_frames({frames_.data(), count},
-                                  find_link_type(connection.decoder.get_link_type()));
+      const std::optional<LinkType> link_type = find_link_type(connection.decoder.get_link_type());
+      if (link_type && connection.decoder.is_merged()) {
+        dispatcher_.dispatch_frame({frames_.front(), *link_type}, {.is_merged = true});
+      } else {
+        dispatcher_.dispatch_frames({frames_.data(), count}, link_type);
+      }
     }
   }
 

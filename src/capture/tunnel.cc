@@ -1,6 +1,7 @@
 #include "capture/tunnel.h"
 
 #include <bit>
+#include <boost/container_hash/hash.hpp>
 
 namespace bifrost {
 namespace {
@@ -33,10 +34,11 @@ constexpr tl::unexpected<SkipReason> kTruncated(SkipReason::kTruncated);
 constexpr tl::unexpected<SkipReason> kUnsupported(SkipReason::kUnsupportedLinkType);
 
 // Types II and III of draft-foschiano-erspan.
-PayloadResult parse_erspan(ByteSpan bytes, bool is_type_3) {
+PayloadResult parse_erspan(const Frame& gre_payload, bool is_type_3) {
+  const ByteSpan bytes = gre_payload.bytes;
   size_t header_size = is_type_3 ? 12 : 8;
   if (bytes.size() < header_size) return kTruncated;
-  TunnelPayload payload{.id = load_big_u16(&bytes[2]) & 0x03ff};
+  TunnelPayload payload{gre_payload, load_big_u16(&bytes[2]) & 0x03ff};
   if (const uint16_t vlan_id = load_big_u16(&bytes[0]) & 0x0fff; vlan_id != 0) {
     payload.frame.stripped_vlan_id = vlan_id;
   }
@@ -70,10 +72,13 @@ PayloadResult parse_gre(ByteSpan bytes, TunnelType type) {
   if (bytes.size() < header_size) return kTruncated;
 
   TunnelPayload payload{.frame = {.bytes = bytes.subspan(header_size)}};
+  if ((flags & kGreSequenceFlag) != 0) {
+    payload.frame.sequence = TunnelSequence{.number = load_big_u32(&bytes[header_size - 4])};
+  }
   if (is_erspan) {
     // Type I has no ERSPAN header, and differs from type II by its missing sequence number.
     if (protocol == kPayloadErspan && (flags & kGreSequenceFlag) == 0) return payload;
-    return parse_erspan(payload.frame.bytes, protocol == kPayloadErspanType3);
+    return parse_erspan(payload.frame, protocol == kPayloadErspanType3);
   }
   if ((flags & kGreKeyFlag) != 0) {
     payload.id = load_big_u32(&bytes[(flags & kGreChecksumFlag) != 0 ? 8 : 4]);
@@ -96,6 +101,15 @@ PayloadResult parse_vxlan(ByteSpan bytes, uint16_t port) {
   return TunnelPayload{{.bytes = bytes.subspan(kHeadersSize)}, load_big_u32(&bytes[12]) >> 8};
 }
 
+uint32_t hash_session(const DigestInput& outer, uint32_t id) {
+  const ByteSpan addresses = outer.is_ipv6()
+                                 ? outer.get_bytes().subspan(DigestInput::kIpv6SourceOffset)
+                                 : outer.get_bytes().subspan(DigestInput::kIpv4SourceOffset, 8);
+  size_t hash = std::hash<std::string_view>()(to_string_view(addresses));
+  boost::hash_combine(hash, id);
+  return hash;
+}
+
 }  // namespace
 
 tl::expected<Frame, SkipReason> decapsulate_frame(const Frame& outer,
@@ -108,10 +122,13 @@ tl::expected<Frame, SkipReason> decapsulate_frame(const Frame& outer,
       packet->input.get_fragment_offset() != 0) {
     return kNotTunneled;
   }
-  const PayloadResult payload = is_vxlan ? parse_vxlan(packet->upper_layer, options.vxlan_port)
-                                         : parse_gre(packet->upper_layer, options.type);
+  PayloadResult payload = is_vxlan ? parse_vxlan(packet->upper_layer, options.vxlan_port)
+                                   : parse_gre(packet->upper_layer, options.type);
   if (!payload) return tl::unexpected(payload.error());
   if (options.id && payload->id != options.id) return kNotTunneled;
+  if (auto& sequence = payload->frame.sequence) {
+    sequence->session_key = hash_session(packet->input, payload->id.value_or(0));
+  }
   return payload->frame;
 }
 

@@ -20,10 +20,16 @@ struct TunnelOptions {
   uint16_t vxlan_port = 4789;
 };
 
+struct TunnelSequence {
+  uint32_t session_key = 0;  // A hash of the tunnel's addresses and identifier.
+  uint32_t number = 0;
+};
+
 struct Frame {
   ByteSpan bytes;
   LinkType link_type = LinkType::kEthernet;
   std::optional<uint16_t> stripped_vlan_id;  // Of an outer tag that is no longer in `bytes`.
+  std::optional<TunnelSequence> sequence;
 };
 
 // Fails with kNotIp for a frame that does not start a mirrored frame of this tunnel, and with a

@@ -26,6 +26,13 @@ inline constexpr size_t kEthernetHeaderSize = 14;
 inline constexpr size_t kIpv4HeaderSize = 20;
 inline constexpr size_t kIpv6HeaderSize = 40;
 
+// Link headers behind which there may be an IP packet that the parser cannot read: MACsec, VN-Tag
+// and two obsolete QinQ tags.
+constexpr bool may_hide_ip_packet(uint16_t ether_type) {
+  return ether_type == 0x88e5 || ether_type == 0x8926 || ether_type == 0x9200 ||
+         ether_type == 0x9300;
+}
+
 // AH and ESP count as upper layers, as they do for IPv4 and in nftables.
 constexpr bool is_extension_header(uint8_t type) {
   return type == kHeaderHopByHop || type == kHeaderRouting || type == kHeaderFragment ||

@@ -155,7 +155,8 @@ ParseStatus parse_pppoe(ByteSpan payload, DigestInput& input, HeaderInfo& info) 
   if (type == kEtherTypeMpls || type == kEtherTypeMplsMulticast) {
     return parse_mpls(payload, input, info);
   }
-  return type == kEtherTypePppoeSession ? parse_pppoe(payload, input, info) : SkipReason::kNotIp;
+  if (type == kEtherTypePppoeSession) return parse_pppoe(payload, input, info);
+  return may_hide_ip_packet(type) ? SkipReason::kUnsupportedLinkType : SkipReason::kNotIp;
 }
 
 // Overwrites all of `input` when it returns kParsed.

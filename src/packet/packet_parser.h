@@ -32,7 +32,7 @@ enum class SkipReason : uint8_t {
   kTruncated,            // The captured bytes end before the last digest byte.
   kMalformed,            // An IP header that no router forwards.
   kMerged,               // Several packets that an offload (TSO, GRO, LRO) holds as one.
-  kUnsupportedLinkType,  // For callers of find_link_type(); the parser never returns it.
+  kUnsupportedLinkType,  // Also a link header that may hide an IP packet, such as MACsec.
 };
 inline constexpr size_t kSkipReasonCount = 5;
 

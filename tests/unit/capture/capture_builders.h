@@ -42,6 +42,46 @@ inline std::string build_pcap_file(size_t packet_count) {
   return file + build_pcap_records(packet_count);
 }
 
+struct PcapngBuilder {
+  void add_block(uint32_t type, const std::string& body) {
+    const size_t size = pad_to_word(body).size() + 12;
+    file += encode({type, size}) + pad_to_word(body) + encode({size});
+  }
+  void add_section(bool is_section_big_endian) {
+    is_big_endian = is_section_big_endian;
+    add_block(0x0a0d0d0a, encode({0x1a2b3c4d, join_halves(1, 0), UINT32_MAX, UINT32_MAX}));
+  }
+  void add_interface(uint16_t link_type, const std::string& options = "") {
+    add_block(1, encode({join_halves(link_type, 0), 0}) + options);
+  }
+  void add_packet(uint32_t interface, uint64_t ticks, const std::string& frame,
+                  const std::string& options = "") {
+    add_block(6, encode({interface, ticks >> 32, ticks, frame.size(), frame.size()}) +
+                     pad_to_word(frame) + options);
+  }
+  std::string encode_option(uint16_t code, const std::string& value) const {
+    return encode({join_halves(code, value.size())}) + pad_to_word(value);
+  }
+  std::string encode(std::initializer_list<size_t> words) const {
+    return encode_words(words, is_big_endian);
+  }
+  size_t join_halves(size_t first, size_t second) const {
+    return is_big_endian ? first << 16 | second : second << 16 | first;
+  }
+
+  std::string file;
+  bool is_big_endian = false;
+};
+
+// A raw IP packet from 198.18.0.1 to itself, whose checksum is the pseudo-header's sum.
+inline std::string build_offloaded_segment(uint16_t payload_size) {
+  PacketSpec spec = make_syn(1);
+  spec.tcp_flags = kTcpFlagAck;
+  spec.payload_size = payload_size;
+  const size_t checksum = (2 * (0xc612 + 0x0001) + 6 + 20 + payload_size) % 0xffff;
+  return build_frame(spec, LinkType::kRawIp).replace(36, 4, encode_words({checksum << 16}));
+}
+
 struct RecordingSink final : PacketSink {
   void record_packets(Direction direction, const PacketBatch& batch) override {
     std::ranges::copy(batch.get_inputs(), std::back_inserter(packets[direction]));

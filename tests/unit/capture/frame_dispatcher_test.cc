@@ -120,5 +120,78 @@ TEST(FrameDispatcher, ReportsAnUnsupportedLinkTypeAsAGap) {
             1);
 }
 
+TEST(FrameDispatcher, ReportsAMacsecFrameAsAGap) {
+  const std::string frame = std::string(12, '\2') + "\x88\xe5" + std::string(60, '\7');
+  EXPECT_EQ(dispatch_all({}, {frame}).gaps[wire::DIRECTION_IN].size(), 1);
+}
+
+// Dispatches frames in consecutive intervals, starting at 0 s.
+class IntervalDispatcher {
+ public:
+  IntervalDispatcher(const FrameOptions& options, LinkType link_type)
+      : dispatcher_("test", options, sink_), link_type_(link_type) {}
+
+  std::vector<CoverageGap> dispatch_interval(const std::vector<std::string>& frames,
+                                             Duration duration = 1s) {
+    for (const std::string& frame : frames) {
+      dispatcher_.dispatch_frames(std::array{to_byte_span(frame)}, link_type_);
+    }
+    dispatcher_.flush(now_, now_ + duration);
+    now_ += duration;
+    return std::exchange(sink_.gaps[wire::DIRECTION_IN], {});
+  }
+
+ private:
+  RecordingSink sink_;
+  FrameDispatcher dispatcher_;
+  LinkType link_type_;
+  TimePoint now_;
+};
+
+TEST(FrameDispatcher, ReportsShortMergedPacketsWhileAnOffloadIsKnownToBeOn) {
+  IntervalDispatcher dispatcher({}, LinkType::kRawIp);
+  const std::vector frames = {build_offloaded_segment(200), build_offloaded_segment(0)};
+  EXPECT_THAT(dispatcher.dispatch_interval(frames), IsEmpty());
+  EXPECT_EQ(dispatcher.dispatch_interval({build_offloaded_segment(1500)}).size(), 1);
+  EXPECT_THAT(
+      dispatcher.dispatch_interval(frames),
+      ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS, TimePoint(2s), TimePoint(3s), 0.5}));
+  EXPECT_THAT(dispatcher.dispatch_interval({}, 1h), IsEmpty());
+  EXPECT_THAT(dispatcher.dispatch_interval(frames), IsEmpty());
+}
+
+std::vector<std::string> build_erspan_frames(const std::vector<uint32_t>& sequence_numbers,
+                                             size_t session_id = kTunnelId) {
+  std::vector<std::string> frames;
+  for (const uint32_t number : sequence_numbers) {
+    const std::string header = encode_words({0x100088be, number, 0x10000000 | session_id, 0});
+    frames.push_back(encapsulate_packet({TunnelType::kErspan, header}, make_syn(number), false));
+  }
+  return frames;
+}
+
+TEST(FrameDispatcher, ReportsMissingTunnelSequenceNumbersAsAGap) {
+  IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}}, LinkType::kEthernet);
+  dispatcher.dispatch_interval({}, 10s);
+  dispatcher.dispatch_interval({});
+  EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({UINT32_MAX, 0, 0, 1})), IsEmpty());
+  EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({3, 4}, kTunnelId + 1)), IsEmpty());
+  EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({5})),
+              ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS, TimePoint(10s),
+                                      TimePoint(14s), 0.75}));
+}
+
+TEST(FrameDispatcher, FollowsRestartedAndInterleavedSequenceCounters) {
+  IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}}, LinkType::kEthernet);
+  EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({9000, 0, 9001, 1})), IsEmpty());
+  EXPECT_EQ(dispatcher.dispatch_interval(build_erspan_frames({3})).at(0).lost_fraction, 0.5);
+}
+
+TEST(FrameDispatcher, IgnoresSequenceNumbersInAFanoutGroup) {
+  IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}, .is_in_fanout_group = true},
+                                LinkType::kEthernet);
+  EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({1, 3, 5})), IsEmpty());
+}
+
 }  // namespace
 }  // namespace bifrost

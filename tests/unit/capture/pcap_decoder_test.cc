@@ -11,35 +11,6 @@ namespace {
 
 using testing::HasSubstr;
 
-struct PcapngBuilder {
-  void add_block(uint32_t type, const std::string& body) {
-    const size_t size = pad_to_word(body).size() + 12;
-    file += encode({type, size}) + pad_to_word(body) + encode({size});
-  }
-  void add_section(bool is_section_big_endian) {
-    is_big_endian = is_section_big_endian;
-    add_block(0x0a0d0d0a, encode({0x1a2b3c4d, join_halves(1, 0), UINT32_MAX, UINT32_MAX}));
-  }
-  void add_interface(uint16_t link_type, const std::string& options = "") {
-    add_block(1, encode({join_halves(link_type, 0), 0}) + options);
-  }
-  void add_packet(uint32_t interface, uint64_t ticks, const std::string& frame) {
-    add_block(6, encode({interface, ticks >> 32, ticks, frame.size(), frame.size()}) + frame);
-  }
-  std::string encode_option(uint16_t code, const std::string& value) const {
-    return encode({join_halves(code, value.size())}) + pad_to_word(value);
-  }
-  std::string encode(std::initializer_list<size_t> words) const {
-    return encode_words(words, is_big_endian);
-  }
-  size_t join_halves(size_t first, size_t second) const {
-    return is_big_endian ? first << 16 | second : second << 16 | first;
-  }
-
-  std::string file;
-  bool is_big_endian = false;
-};
-
 std::string generate_file(const std::vector<std::string>& frames) {
   PcapngBuilder builder;
   if (*rc::gen::arbitrary<bool>()) {
@@ -129,6 +100,36 @@ TEST(CaptureFile, SkipsAMergedPacketButNotAJumboFrame) {
   ++packet[36];  // The TCP checksum.
   append_pcap_record(file, to_byte_span(packet), {});
   const auto packets = parse_capture_file(to_byte_span(file)).value();
+  EXPECT_EQ(packets.at(0).input, tl::unexpected(SkipReason::kMerged));
+  EXPECT_TRUE(packets.at(1).input);
+  EXPECT_TRUE(packets.at(1).may_be_merged);
+}
+
+TEST(CaptureFile, MarksAShortSegmentThatMayBeMerged) {
+  PacketSpec ordinary = make_syn(1);
+  ordinary.payload_size = 200;
+  std::string file;
+  append_pcap_header(file, LinkType::kRawIp);
+  for (const std::string& frame : {build_offloaded_segment(200), build_offloaded_segment(0),
+                                   build_frame(ordinary, LinkType::kRawIp)}) {
+    append_pcap_record(file, to_byte_span(frame), {}, 64);
+  }
+  const auto packets = parse_capture_file(to_byte_span(file)).value();
+  for (const CapturedPacket& packet : packets) EXPECT_TRUE(packet.input);
+  EXPECT_TRUE(packets.at(0).may_be_merged);
+  EXPECT_FALSE(packets.at(1).may_be_merged);
+  EXPECT_FALSE(packets.at(2).may_be_merged);
+}
+
+TEST(CaptureFile, SkipsAPacketWithTheSegmentationOffloadFlag) {
+  PcapngBuilder builder;
+  builder.add_section(true);
+  builder.add_interface(1);
+  for (const size_t flags : {0x801, 0x001}) {
+    builder.add_packet(0, 0, build_frame(make_syn(1)),
+                       builder.encode_option(2, builder.encode({flags})));
+  }
+  const auto packets = parse_capture_file(to_byte_span(builder.file)).value();
   EXPECT_EQ(packets.at(0).input, tl::unexpected(SkipReason::kMerged));
   EXPECT_TRUE(packets.at(1).input);
 }

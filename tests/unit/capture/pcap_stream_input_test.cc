@@ -87,6 +87,46 @@ TEST_F(PcapStreamInputTest, IsCoveredOnlyWhileAStreamHasSentItsHeader) {
   EXPECT_FALSE(is_covered());
 }
 
+TEST_F(PcapStreamInputTest, LossesThatPcapngReportsAreGaps) {
+  const std::string frame = build_frame(make_syn(1));
+  PcapngBuilder builder;
+  builder.add_section(true);
+  builder.add_interface(1);
+  const FileDescriptor client = open_stream("");
+  const auto send_with_packet = [&](uint64_t time_us, const std::string& options = "") {
+    gaps_.clear();
+    builder.add_packet(0, time_us, frame, options);
+    send_bytes(client, std::exchange(builder.file, {}));
+    drain_packets(packets_.size() + 1);
+  };
+  const auto add_statistics = [&](uint64_t time_us, size_t system_drop_total) {
+    builder.add_block(5, builder.encode({0, 0, time_us}) +
+                             builder.encode_option(7, builder.encode({0, system_drop_total})));
+  };
+  const auto is_one_gap = [&](Duration duration, double lost_fraction) {
+    return testing::ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS,
+                                            clock_.now() - 10ms - duration, clock_.now(),
+                                            lost_fraction});
+  };
+  add_statistics(1'000'000, 0);
+  send_with_packet(1'000'000);
+
+  send_with_packet(3'000'000, builder.encode_option(4, builder.encode({0, 3})));
+  EXPECT_THAT(gaps_, is_one_gap(2s, 0.75));
+
+  add_statistics(6'000'000, 3);
+  send_with_packet(6'000'000);
+  EXPECT_THAT(gaps_, is_one_gap(5s, 0.5));
+
+  add_statistics(7'000'000, 3);
+  send_with_packet(7'000'000, builder.encode_option(4, builder.encode({0, 0})));
+  EXPECT_THAT(gaps_, IsEmpty());
+
+  builder.add_packet(0, 7'000'000, frame, builder.encode_option(2, builder.encode({1 << 11})));
+  send_with_packet(7'000'000);
+  EXPECT_THAT(gaps_, is_one_gap(0s, 0.5));
+}
+
 TEST_F(PcapStreamInputTest, ExtraStreamsCauseNoGap) {
   const FileDescriptor feed = open_stream(build_pcap_file(1));
   drain_packets(1);

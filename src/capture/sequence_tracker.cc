@@ -1,0 +1,35 @@
+#include "capture/sequence_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace bifrost {
+
+std::optional<UpstreamLoss> SequenceTracker::add_packet(TunnelSequence sequence, TimePoint time) {
+  constexpr size_t kMaxCounterCount = 256;
+  Counter* nearest = nullptr;
+  uint32_t min_distance = INT32_MAX;  // Modulo 2^32. A larger distance is a step backward.
+  for (Counter& counter : counters_) {
+    const uint32_t distance = sequence.number - counter.last.number;
+    if (counter.last.session_key != sequence.session_key || distance >= min_distance) continue;
+    nearest = &counter;
+    min_distance = distance;
+    if (distance <= 1) break;
+  }
+  if (nearest == nullptr) {
+    if (counters_.size() == kMaxCounterCount) {
+      // Of equally old counters the last is removed, because reordered packets create those.
+      counters_.erase(
+          std::ranges::min_element(counters_.rbegin(), counters_.rend(), {}, &Counter::time)
+              .base() -
+          1);
+    }
+    counters_.push_back({sequence, time});
+    return std::nullopt;
+  }
+  const Counter previous = std::exchange(*nearest, {sequence, time});
+  if (min_distance <= 1) return std::nullopt;
+  return UpstreamLoss{.lost_count = min_distance - 1, .start = previous.time};
+}
+
+}  // namespace bifrost

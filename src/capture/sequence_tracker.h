@@ -1,0 +1,37 @@
+// Mirrored frames can be lost between a router and its probe, most of all during a flood. GRE and
+// ERSPAN sequence numbers reveal that loss.
+//
+// A session may restart, or have several counters. Each packet therefore continues the nearest
+// counter below its number, or starts a new one. Reordering reads as loss, which is the safe error.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "capture/tunnel.h"
+#include "common/clock.h"
+
+namespace bifrost {
+
+// Frames that did not reach the input.
+struct UpstreamLoss {
+  uint64_t lost_count = 0;
+  uint64_t received_count = 0;  // Frames of the same interval that did.
+  TimePoint start;
+};
+
+class SequenceTracker {
+ public:
+  // `time` is no later than the packet's arrival. Returns the loss that precedes the packet.
+  std::optional<UpstreamLoss> add_packet(TunnelSequence sequence, TimePoint time);
+
+ private:
+  struct Counter {
+    TunnelSequence last;
+    TimePoint time;
+  };
+
+  std::vector<Counter> counters_;
+};
+
+}  // namespace bifrost
