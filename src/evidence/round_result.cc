@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <functional>
+#include <utility>
 
 namespace bifrost {
 namespace {
@@ -21,12 +21,13 @@ RoundResult::RoundResult(Asn origin, WeightedSamples samples, Duration sampled_d
     : origin_(origin), samples_(std::move(samples)), sampled_duration_(sampled_duration) {
   boost::unordered_flat_map<uint64_t, uint32_t> first_indexes;
   first_indexes.reserve(samples_.samples.size());
-  equal_counts_.resize(samples_.samples.size());
+  std::vector<uint32_t> equal_counts(samples_.samples.size());
+  is_repeated_.resize(samples_.samples.size());
   for (const Sample& sample : samples_.samples) {
     const uint64_t hash = std::hash<DigestInput>{}(sample.input);
     first_equal_samples_.push_back(
         first_indexes.try_emplace(hash, input_hashes_.size()).first->second);
-    ++equal_counts_[first_equal_samples_.back()];
+    is_repeated_[first_equal_samples_.back()] = ++equal_counts[first_equal_samples_.back()] > 2;
     input_hashes_.push_back(hash);
   }
 }
@@ -48,17 +49,13 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
       if (result.has_rates()) observation.rates = result.rates();
       decode_matches(result, kMaxTrialsPerAnswer / answer.links_size() / link.results_size(),
                      observation);
-      if (std::ranges::any_of(observation.matched_samples,
-                              std::bind_front(&RoundResult::is_repeated, this))) {
-        repeat_receivers_.insert(observation.is_inbound() ? responder : observation.peer_asn);
-      }
     }
   }
   members_.emplace(responder, std::move(member));
 }
 
 void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max_trial_count,
-                                 LinkObservation& observation) const {
+                                 LinkObservation& observation) {
   if (result.matches().empty()) return;
   max_trial_count = std::min(max_trial_count, kMaxTrialsPerSample * get_sample_count());
   std::vector<uint8_t> is_matched(get_sample_count());
@@ -66,7 +63,8 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
   for (int bucket_index = 0; bucket_index < result.matches_size(); ++bucket_index) {
     const wire::BucketMatches& bucket = result.matches(bucket_index);
     for (const uint32_t sample : decode_indexes(bucket.samples(), get_sample_count())) {
-      is_matched[sample] = 1;
+      if (std::exchange(is_matched[sample], 1) != 0)
+        is_repeated_[first_equal_samples_[sample]] = true;
       int& last_bucket_index = last_bucket_indexes[first_equal_samples_[sample]];
       if (std::exchange(last_bucket_index, bucket_index) != bucket_index &&
           observation.matched_trials.size() < max_trial_count) {

@@ -42,6 +42,9 @@ struct LinkObservation {
 
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
   bool is_inbound() const { return link.direction == wire::DIRECTION_IN; }
+  bool is_peer_link(Direction direction, Asn peer) const {
+    return !is_edge() && link.direction == direction && peer_asn == peer;
+  }
 };
 
 struct MemberObservation {
@@ -65,12 +68,9 @@ class RoundResult {
   Duration get_sampled_duration() const { return sampled_duration_; }
   // One per sample. A collision can only lower a match count.
   const std::vector<uint64_t>& get_input_hashes() const { return input_hashes_; }
-  // True if the sample's input occurs more often than one packet with a reentry can be sampled.
-  bool is_repeated(uint32_t sample) const {
-    return equal_counts_[first_equal_samples_[sample]] > 2;
-  }
-  // True if a repeated sample matched on a link into `asn`, at either end.
-  bool receives_repeats(Asn asn) const { return repeat_receivers_.contains(asn); }
+  // True if the sample's input matched in several buckets of one link, or occurs more often than
+  // one packet with a reentry can be sampled.
+  bool is_repeated(uint32_t sample) const { return is_repeated_[first_equal_samples_[sample]]; }
   // The members that answered.
   const std::map<Asn, MemberObservation>& get_members() const { return members_; }
   // Returns null if the member reported nothing about `link`.
@@ -78,16 +78,15 @@ class RoundResult {
 
  private:
   void decode_matches(const wire::DirectionResult& result, size_t max_trial_count,
-                      LinkObservation& observation) const;
+                      LinkObservation& observation);
 
   Asn origin_;
   WeightedSamples samples_;
   Duration sampled_duration_;
   std::vector<uint64_t> input_hashes_;
   std::vector<uint32_t> first_equal_samples_;  // Index of the first sample with the same input.
-  std::vector<uint32_t> equal_counts_;         // By the index of the first sample with that input.
+  std::vector<bool> is_repeated_;              // By the index of the first sample with that input.
   std::map<Asn, MemberObservation> members_;
-  std::set<Asn> repeat_receivers_;
 };
 
 }  // namespace bifrost

@@ -1,0 +1,116 @@
+#include "evidence/path_gaps.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace bifrost {
+namespace {
+
+// A path with more segments is not that of one packet. Bounds the time of the matching.
+constexpr size_t kMaxSegmentCount = 8;
+
+// Returns the nodes that may have forwarded the sample to `asn` over unobserved links. Routes have
+// no loops, so a downstream member is not among them.
+std::set<Asn> find_possible_forwarders(const SampleGraph& graph, Asn asn) {
+  const std::set<Asn> downstream_members = graph.find_downstream_members(asn);
+  std::set<Asn> forwarders;
+  for (const Asn member : graph.find_unobserved_upstream(asn)) {
+    const auto node = graph.get_nodes().find(member);
+    if (node != graph.get_nodes().end() && node->second.get_arrival_count() > 0 &&
+        !downstream_members.contains(member)) {
+      forwarders.insert(member);
+    }
+  }
+  return forwarders;
+}
+
+PathGaps find_gaps_of_copies(const SampleGraph& graph) {
+  PathGaps gaps;
+  for (const auto& [asn, node] : graph.get_nodes()) {
+    if (node.get_arrival_count() > 0) continue;
+    std::set<Asn> forwarders;
+    if (!node.matches.empty()) forwarders = find_possible_forwarders(graph, asn);
+    if (forwarders.empty()) {
+      gaps.missing_arrival_counts[asn] = node.get_departure_count();
+    } else {
+      gaps.forwarders[asn] = std::move(forwarders);
+    }
+  }
+  return gaps;
+}
+
+// A maximum bipartite matching of segment starts to segment ends, by augmenting paths.
+class SegmentMatching {
+ public:
+  explicit SegmentMatching(std::vector<Asn> ends)
+      : ends_(std::move(ends)), start_indexes_(ends_.size()) {}
+
+  // Returns false if the start cannot be joined without separating an earlier one.
+  bool join_start(std::set<Asn> forwarders) {
+    forwarders_.push_back(std::move(forwarders));
+    std::set<size_t> visited_ends;
+    return assign_end(forwarders_.size() - 1, visited_ends);
+  }
+
+  // Returns the ends that some matching of the joined starts does not use.
+  std::set<Asn> find_spare_ends() {
+    std::set<Asn> spare_ends;
+    for (size_t index = 0; index < ends_.size(); ++index) {
+      std::set<size_t> visited_ends{index};
+      if (start_indexes_[index] && !assign_end(*start_indexes_[index], visited_ends)) continue;
+      start_indexes_[index].reset();
+      spare_ends.insert(ends_[index]);
+    }
+    return spare_ends;
+  }
+
+ private:
+  bool assign_end(size_t start_index, std::set<size_t>& visited_ends) {
+    for (size_t index = 0; index < ends_.size(); ++index) {
+      if (forwarders_[start_index].contains(ends_[index]) && visited_ends.insert(index).second &&
+          (!start_indexes_[index] || assign_end(*start_indexes_[index], visited_ends))) {
+        start_indexes_[index] = start_index;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  std::vector<Asn> ends_;
+  std::vector<std::optional<size_t>> start_indexes_;  // By end.
+  std::vector<std::set<Asn>> forwarders_;             // By start.
+};
+
+}  // namespace
+
+PathGaps find_path_gaps(const SampleGraph& graph, bool is_repeated) {
+  if (is_repeated) return find_gaps_of_copies(graph);
+  std::vector<Asn> starts;
+  std::vector<Asn> ends;
+  for (const auto& [asn, node] : graph.get_nodes()) {
+    const int surplus = node.get_departure_count() - node.get_arrival_count();
+    const int unobserved_delivery_count = asn == graph.get_origin() && node.exit_count == 0 ? 1 : 0;
+    starts.insert(starts.end(), std::max(0, surplus), asn);
+    ends.insert(ends.end(), std::max(0, -surplus - unobserved_delivery_count), asn);
+  }
+  if (std::max(starts.size(), ends.size()) > kMaxSegmentCount) return find_gaps_of_copies(graph);
+
+  // A start at which the packet cannot have entered the alliance has priority.
+  std::ranges::stable_partition(
+      starts, [&](Asn asn) { return !graph.has_unobserved_edge(asn, wire::DIRECTION_IN); });
+  PathGaps gaps;
+  SegmentMatching matching(ends);
+  for (const Asn asn : starts) {
+    std::set<Asn> forwarders = find_possible_forwarders(graph, asn);
+    std::erase_if(forwarders, [&](Asn member) { return std::ranges::count(ends, member) == 0; });
+    if (matching.join_start(forwarders)) {
+      gaps.forwarders[asn] = std::move(forwarders);
+    } else {
+      ++gaps.missing_arrival_counts[asn];
+    }
+  }
+  gaps.possible_ends = matching.find_spare_ends();
+  return gaps;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,79 @@
+// What a round's answers say about one sample: the members that it crossed, and where it may have
+// passed unobserved. A link is unobserved if each of its ends is unprobed, has a gap or belongs to
+// a member that did not answer.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "evidence/round_result.h"
+
+namespace bifrost {
+
+// For each member, the peers with which it may share an unobserved link.
+using UncertainPeers = std::map<Asn, std::set<Asn>>;
+
+UncertainPeers find_uncertain_peers(const RoundResult& round);
+
+// Among thousands of links, some match any given sample falsely. Returns true if false matches do
+// not explain the match count of `link` in its round.
+bool is_above_noise(const LinkObservation* link);
+
+// A member that matched the sample, or that is at the far end of a link that did.
+struct PathNode {
+  std::vector<const LinkObservation*> matches;
+  std::set<Asn> senders;
+  std::set<Asn> receivers;
+  int entry_count = 0;  // Inbound matches on edge links.
+  int exit_count = 0;   // Outbound matches on edge links.
+  // The member claims to have received the sample from a peer that denies sending it, or to have
+  // returned it to a peer that did not receive it. One that claims everything does both.
+  bool is_contradicted = false;
+
+  int get_arrival_count() const { return entry_count + static_cast<int>(senders.size()); }
+  int get_departure_count() const { return exit_count + static_cast<int>(receivers.size()); }
+  // True if the node has one match, which may be false.
+  bool may_be_noise() const { return matches.size() == 1 && !is_above_noise(matches[0]); }
+  bool is_credible() const { return !is_contradicted && !may_be_noise(); }
+};
+
+class SampleGraph {
+ public:
+  // `round` and `uncertain_peers` must outlive the graph.
+  SampleGraph(const RoundResult& round, const UncertainPeers& uncertain_peers, uint32_t sample,
+              std::span<const LinkObservation* const> matches);
+
+  Asn get_origin() const { return round_.get_origin(); }
+  const std::map<Asn, PathNode>& get_nodes() const { return nodes_; }
+
+  bool has_unprobed_edge(Asn asn) const;
+  // True if `asn` did not answer, or answered `unknown` for an edge link in `direction`.
+  bool has_edge_gap(Asn asn, Direction direction) const;
+  bool has_unobserved_edge(Asn asn, Direction direction) const {
+    return has_unprobed_edge(asn) || has_edge_gap(asn, direction);
+  }
+
+  // Returns the node `asn` and those that its matched links lead to.
+  std::set<Asn> find_downstream_members(Asn asn) const;
+  // Returns the other members from which unobserved links lead to `asn`, nearest first.
+  std::vector<Asn> find_unobserved_upstream(Asn asn) const;
+
+ private:
+  const MemberObservation* find_member(Asn asn) const;
+  bool is_unknown(const LinkObservation& link) const;
+  bool has_peer_match(Asn asn, Direction direction, Asn peer) const;
+  bool is_end_unobserved(Asn asn, Direction direction, Asn peer) const;
+  bool denies_crossing(Asn asn, Direction direction, Asn peer) const;
+  bool is_contradicted(Asn asn, const PathNode& node) const;
+  void add_crossing(const LinkObservation& match);
+  std::set<Asn> find_silent_members() const;
+
+  const RoundResult& round_;
+  const UncertainPeers& uncertain_peers_;
+  uint32_t sample_;
+  std::map<Asn, PathNode> nodes_;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,161 @@
+#include "evidence/path_reconstruction.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/evidence/test_rounds.h"
+
+namespace bifrost {
+namespace {
+
+// The members are a (the origin) to d. "x-y" is a member link; any longer name is an edge link of
+// x.
+class PathReconstructionTest : public testing::Test {
+ protected:
+  using Names = std::set<std::string>;
+
+  // All samples take the path. Two edge links in a row are an exit and a reentry.
+  void add_path(const std::vector<std::string>& links) {
+    double ttl = 64;
+    constexpr char kNonMember = 0;
+    char member = kNonMember;
+    for (const std::string& link : links) {
+      if (member != kNonMember) ttls_[{member, link, wire::DIRECTION_OUT}] = --ttl;
+      if (is_member_link(link)) {
+        member = get_peer(link, member);
+      } else {
+        member = member == kNonMember ? link[0] : kNonMember;
+      }
+      if (member != kNonMember) ttls_[{member, link, wire::DIRECTION_IN}] = ttl;
+    }
+  }
+
+  // Each name is "LINK@MEMBER".
+  Names find_entries(EntryKind kind) const {
+    const auto round = make_round(make_range(0, kSampleCount));
+    for (const char member : answering_members_) {
+      round->add_answer(get_asn(member), build_answer(member));
+    }
+    Names names;
+    for (const auto& [key, attribution] : attribute_samples(*round)) {
+      if (key.kind != kind) continue;
+      EXPECT_EQ(attribution.samples, make_range(0, kSampleCount));
+      names.insert(key.link.id.value + '@' + static_cast<char>('a' + key.link.asn.value - 1));
+    }
+    return names;
+  }
+
+  Names unprobed_ends_;
+  std::string answering_members_ = "abcd";
+  std::map<std::tuple<char, std::string, Direction>, double> ttls_;
+  size_t repeated_sample_count_ = 0;  // These match in a second bucket.
+
+ private:
+  static constexpr size_t kSampleCount = 20;
+
+  static Asn get_asn(char member) { return Asn{1U + member - 'a'}; }
+  static bool is_member_link(std::string_view link) { return link.size() == 3; }
+  static char get_peer(std::string_view link, char member) {
+    return link[0] == member ? link[2] : link[0];
+  }
+
+  wire::QueryAnswer build_answer(char member) const {
+    wire::QueryAnswer answer;
+    for (const std::string& end : unprobed_ends_) {
+      if (end.back() != member) continue;
+      if (is_member_link(end.substr(0, end.find('@')))) {
+        answer.add_unprobed_peer_asns(get_asn(get_peer(end, member)).value);
+      } else {
+        answer.set_has_unprobed_edge_links(true);
+      }
+    }
+    for (const auto& [end, ttl] : ttls_) {
+      const auto& [owner, name, direction] = end;
+      if (owner != member || unprobed_ends_.contains(name + '@' + member)) continue;
+      wire::DirectionResult& result = add_edge_link(answer, name);
+      if (is_member_link(name)) {
+        answer.mutable_links()->rbegin()->set_kind(wire::LINK_KIND_MEMBER);
+        answer.mutable_links()->rbegin()->set_peer_asn(get_asn(get_peer(name, member)).value);
+      }
+      result.set_direction(direction);
+      result.mutable_rates()->set_mean_ttl(ttl);
+      add_matches(result, 1, make_range(0, kSampleCount));
+      add_matches(result, 2, make_range(0, repeated_sample_count_));
+    }
+    return answer;
+  }
+};
+
+TEST_F(PathReconstructionTest, UnobservedMemberLinksAreNoExit) {
+  unprobed_ends_ = {"a-b@a", "a-b@b", "c-d@c", "c-d@d", "b-edge@b", "c-edge@c"};
+  add_path({"d-edge", "c-d", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"d-edge@d"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+  EXPECT_EQ(find_entries(EntryKind::kBoundary), Names{});
+}
+
+TEST_F(PathReconstructionTest, UnprobedTransitMemberIsNoBoundary) {
+  unprobed_ends_ = {"a-b@a", "a-b@b", "b-c@c", "c-d@c", "b-edge@b"};
+  add_path({"d-edge", "c-d", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"d-edge@d"});
+  EXPECT_EQ(find_entries(EntryKind::kBoundary), Names{});
+}
+
+TEST_F(PathReconstructionTest, DownstreamSegmentDoesNotExplainUnprobedEntry) {
+  unprobed_ends_ = {"a-b@a", "a-b@b", "a-c@a", "a-c@c", "c-edge@c"};
+  add_path({"c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-c@c"});
+}
+
+TEST_F(PathReconstructionTest, UnprobedEdgeBehindUnobservedLinkMakesBoundary) {
+  unprobed_ends_ = {"b-c@b", "b-c@c", "b-edge@b", "c-edge@c"};
+  add_path({"c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{});
+  EXPECT_EQ(find_entries(EntryKind::kBoundary), Names{"a-b@b"});
+}
+
+TEST_F(PathReconstructionTest, JoinsSegmentsAcrossTwoSilentMembers) {
+  answering_members_ = "ad";
+  add_path({"d-edge", "c-d", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"d-edge@d"});
+  EXPECT_EQ(find_entries(EntryKind::kBoundary), Names{});
+}
+
+TEST_F(PathReconstructionTest, SilentMemberMayBeAnExit) {
+  answering_members_ = "abd";
+  add_path({"d-edge", "c-d", "c-edge", "b-edge", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"d-edge@d"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"b-edge@b"});
+}
+
+TEST_F(PathReconstructionTest, FindsUnprobedEntryOfMemberThatIsCrossedTwice) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-exit@b"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"c-edge@c"});
+}
+
+TEST_F(PathReconstructionTest, LoopIsNotOrderedWithoutTtl) {
+  add_path({"a-edge", "a-exit", "b-edge", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-edge@a"});
+  ttls_[{'a', "a-edge", wire::DIRECTION_IN}] = 0;
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{});
+}
+
+TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {
+  unprobed_ends_ = {"b-exit@b"};
+  repeated_sample_count_ = 3;
+  add_path({"b-edge"});
+  add_path({"c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), (Names{"b-edge@b", "c-edge@c"}));
+}
+
+TEST_F(PathReconstructionTest, CopyMayTakeUnobservedLink) {
+  unprobed_ends_ = {"b-c@b", "b-c@c", "b-edge@b"};
+  repeated_sample_count_ = 3;
+  add_path({"c-edge", "a-c", "a-victim"});
+  add_path({"c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+}
+
+}  // namespace
+}  // namespace bifrost
