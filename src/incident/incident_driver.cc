@@ -4,6 +4,7 @@
 
 #include "common/metrics.h"
 #include "incident/limit_planner.h"
+#include "incident/link_sample_request.h"
 #include "incident/vector_inference.h"
 
 namespace bifrost {
@@ -18,6 +19,12 @@ constexpr size_t kMaxRepeatsPerRound = 32;
 constexpr uint64_t kMinDiscoveryRoundCount = 4;
 // These are sent again once the vector is known, and every lookup raises the required evidence.
 constexpr size_t kMaxPreviewSampleCount = 512;
+// Until a probe has watched the filter this long, its rates include the victim's whole subnet.
+constexpr Duration kMinSuspectWatchTime = 2s;
+// Bound the rounds that a member can cause by flapping or by making up links.
+constexpr double kSuspectResetBurst = 3;
+constexpr double kSuspectResetsPerSecond = 1.0 / 30;
+constexpr Duration kMaxLinkSampleAge = 3s;
 
 bool has_outgrown(const FloodProfile& profile, const FloodProfile& stored) {
   constexpr double kMinGrowthFactor = 1.25;
@@ -40,6 +47,9 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
                 reconcile_limits();
                 callbacks_.on_findings();
               }),
+      suspect_reset_budget_(kSuspectResetBurst, loop_.now()),
+      suspects_time_(loop_.now() + kMinSuspectWatchTime),
+      link_sample_time_(loop_.now()),
       last_activity_time_(loop_.now()) {
   for (const Link& link : environment.probes.get_links()) has_probes_ |= link.probe.has_value();
   update_settings(std::move(settings));
@@ -104,15 +114,19 @@ void IncidentDriver::run_step() {
   const TimePoint offered_round_time = offered_samples_.get_size() == 0
                                            ? TimePoint::max()
                                            : get_due_time(offered_stream_, needs_offered_samples());
+  const TimePoint link_round_time =
+      suspects_.get_hidden_links().empty() ? TimePoint::max() : get_due_time(link_stream_, true);
   const size_t entry_member_count = get_entry_members().size();
   const TimePoint status_round_time =
       entry_member_count == 0 ? TimePoint::max()
                               : last_round_time_ + get_status_interval(entry_member_count);
-  const TimePoint round_time =
-      std::max(next_evaluation_time_, std::min(own_round_time, offered_round_time));
+  const TimePoint round_time = std::max(
+      next_evaluation_time_, std::min({own_round_time, offered_round_time, link_round_time}));
 
   is_awaiting_reply_ = true;
   if (now >= round_time) {
+    if (link_round_time < std::min(own_round_time, offered_round_time))
+      return sample_hidden_links();
     if (offered_round_time < own_round_time) return start_offered_round();
     return measure_victim(own_stream_.schedule.get_sample_count(is_urgent()));
   }
@@ -214,6 +228,35 @@ void IncidentDriver::update_profile() {
   }
 }
 
+// Other members are believed about the vector only if the victim's own samples cannot show it.
+bool IncidentDriver::is_flood_hidden() const {
+  const double baseline_pps = victim_.profile.baseline_pps;
+  return profiler_.shows_flood() && (baseline_pps == 0 || victim_.delivered_pps < 3 * baseline_pps);
+}
+
+void IncidentDriver::sample_hidden_links() {
+  static auto& counter = get_counter("incident_link_sample_requests_total",
+                                     "Requests for samples of links whose flood is hidden.");
+  counter.Increment();
+  request_link_samples(
+      loop_, environment_.requester,
+      {settings_.id, settings_.filter, suspects_.get_hidden_links(),
+       std::min(loop_.now() - link_sample_time_, kMaxLinkSampleAge)},
+      guard_.wrap_callback(std::bind_front(&IncidentDriver::handle_link_samples, this)));
+}
+
+void IncidentDriver::handle_link_samples(const WeightedSamples& samples) {
+  link_sample_time_ = loop_.now();
+  if (!samples.samples.empty() && !settings_.is_vector_pending) {
+    return start_round(&link_stream_, samples, {});
+  }
+  link_stream_.schedule.record_round(loop_.now());
+  schedule_step(loop_.now());
+  if (const auto vector = infer_vector_from_unweighted_samples(profiler_, samples)) {
+    callbacks_.on_vector(*vector);
+  }
+}
+
 void IncidentDriver::start_offered_round() {
   offered_samples_.remove_unusable(settings_.filter, loop_.now());
   if (offered_samples_.get_size() == 0) return schedule_step(loop_.now());
@@ -268,10 +311,6 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
     leases_.record_report(asn, report, outcome.start_time);
   }
   adopt_leases();
-  if (settings_.is_vector_pending) {
-    const auto vector = infer_vector_from_leases(outcome, settings_.filter.destination);
-    if (vector) callbacks_.on_vector(*vector);
-  }
   entries_.record_rates(*outcome.result, outcome.start_time);
   if (stream != nullptr) update_unreached(outcome);
   if (stream != nullptr && outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
@@ -282,6 +321,7 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
     update_profile();
     evaluate_evidence(own_stream_, outcome);
     evaluate_evidence(offered_stream_, outcome);
+    evaluate_evidence(link_stream_, outcome);
   } else if (stream != nullptr && !profiler_.get_profile().onset) {
     stream->has_new_evidence = false;
   } else if (stream == &offered_stream_ && !settings_.is_vector_pending) {
@@ -293,6 +333,11 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
     own_stream_.schedule.reset_backoff();
   }
   update_profile();
+  if (stream == &own_stream_) update_suspects(outcome);
+  if (settings_.is_vector_pending && is_flood_hidden()) {
+    const auto vector = infer_vector_from_leases(outcome, settings_.filter.destination);
+    if (vector) callbacks_.on_vector(*vector);
+  }
   reconcile_limits();
   callbacks_.on_findings();
   if (outcome.is_update) return;
@@ -315,10 +360,22 @@ void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome&
   };
   if (std::ranges::any_of(entries_.get_entries(), is_ingress)) profiler_.record_naming();
   stream.schedule.reset_backoff();
-  if (evidence.explains_flood) {
+  if (evidence.explains_flood && &stream != &link_stream_) {
     const TimePoint limit_time = loop_.now() + (outcome.end_time - outcome.start_time) / 2;
     own_stream_.schedule.postpone_round(limit_time);
     offered_stream_.schedule.postpone_round(limit_time);
+  }
+}
+
+// A new suspect means that a flood has moved or that its entry has become reachable.
+void IncidentDriver::update_suspects(const RoundOutcome& outcome) {
+  if (outcome.start_time < suspects_time_ || !profiler_.shows_flood()) return;
+  suspects_time_ = outcome.start_time;
+  if (suspects_.record_round(*outcome.result, is_measurement_complete_) &&
+      suspect_reset_budget_.take_token(kSuspectResetsPerSecond, loop_.now())) {
+    for (SampleStream* stream : {&own_stream_, &offered_stream_, &link_stream_}) {
+      stream->schedule.reset_backoff();
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "common/token_bucket.h"
 #include "incident/entry_table.h"
 #include "incident/flood_profiler.h"
 #include "incident/incident_view.h"
@@ -12,6 +13,7 @@
 #include "incident/offered_sample_queue.h"
 #include "incident/query_round.h"
 #include "incident/round_schedule.h"
+#include "incident/suspect_links.h"
 #include "incident/victim_monitor.h"
 #include "roster/roster.h"
 
@@ -77,12 +79,16 @@ class IncidentDriver {
   void measure_victim(size_t sample_count);
   void handle_measurement(const Measurement& measurement, bool starts_round);
   void update_profile();
+  bool is_flood_hidden() const;
 
   void start_offered_round();
+  void sample_hidden_links();
+  void handle_link_samples(const WeightedSamples& samples);
   // `stream` is null for a status round.
   void start_round(SampleStream* stream, const WeightedSamples& samples, Duration sampled_duration);
   void handle_outcome(SampleStream* stream, const RoundOutcome& outcome);
   void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);
+  void update_suspects(const RoundOutcome& outcome);
   void update_unreached(const RoundOutcome& outcome);
   void adopt_leases();
   void reconcile_limits();
@@ -106,8 +112,13 @@ class IncidentDriver {
 
   SampleStream own_stream_;
   SampleStream offered_stream_;
+  SampleStream link_stream_;  // From the probes of hidden links.
   EntryTable entries_;
   LeaseController leases_;
+  SuspectLinks suspects_{victim_, entries_, leases_};
+  TokenBucket suspect_reset_budget_;
+  TimePoint suspects_time_;  // Earlier rounds do not update `suspects_`.
+  TimePoint link_sample_time_;
   std::vector<UnreachedMember> unreached_;
   std::optional<bool> is_impaired_;
 

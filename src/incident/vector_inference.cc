@@ -26,8 +26,10 @@ std::optional<Vector> infer_from_own_samples(const Measurement& measurement, dou
   return std::nullopt;
 }
 
-std::optional<Vector> infer_from_offered_samples(const FloodProfiler& profiler,
-                                                 const WeightedSamples& offered) {
+}  // namespace
+
+std::optional<Vector> infer_vector_from_unweighted_samples(const FloodProfiler& profiler,
+                                                           const SampleSet& offered) {
   const FloodProfile& profile = profiler.get_profile();
   WeightedSamples samples;
   for (const Sample& sample : offered.samples) {
@@ -37,8 +39,6 @@ std::optional<Vector> infer_from_offered_samples(const FloodProfiler& profiler,
   return infer_vector(samples,
                       profiler.shows_flood() ? profile.baseline_pps / profile.peak_pps : 0);
 }
-
-}  // namespace
 
 std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
                                                 const Measurement& measurement,
@@ -50,7 +50,7 @@ std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
     return infer_from_own_samples(measurement, baseline_pps);
   }
   if (baseline_pps == 0 || (profiler.shows_flood() && !is_flood_arriving)) {
-    return infer_from_offered_samples(profiler, offered_samples.get_samples());
+    return infer_vector_from_unweighted_samples(profiler, offered_samples.get_samples());
   }
   return std::nullopt;
 }

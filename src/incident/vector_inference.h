@@ -11,6 +11,10 @@
 
 namespace bifrost {
 
+// For samples that give no rate. Ignores those from before the onset.
+std::optional<Vector> infer_vector_from_unweighted_samples(const FloodProfiler& profiler,
+                                                           const SampleSet& offered);
+
 // Uses the samples of `measurement` if the flood reaches the victim's probes, and `offered_samples`
 // if it bypasses them.
 std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,

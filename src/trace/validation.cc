@@ -30,8 +30,21 @@ Result<> validate_samples(const wire::SampleBatch& batch, const Member& origin) 
   return {};
 }
 
+Result<> validate_sampled_links(const wire::Query& query) {
+  if (query.sampled_links_size() > (query.has_watch() ? kMaxSampledLinkCount : 0)) {
+    return make_input_error("sampled_links needs a watch and may list at most {} links",
+                            kMaxSampledLinkCount);
+  }
+  for (const wire::Query::SampledLink& link : query.sampled_links()) {
+    BIFROST_TRY(validate_name(link.link()));
+    if (!wire::Direction_IsValid(link.direction())) return make_input_error("invalid direction");
+  }
+  return {};
+}
+
 Result<> validate_query(const wire::Query& query, const Member& origin) {
   BIFROST_TRY(validate_samples(query.samples(), origin));
+  BIFROST_TRY(validate_sampled_links(query));
   if (!query.has_watch()) return {};
   BIFROST_ASSIGN(const TrafficFilter filter, from_wire(query.watch().filter()));
   if (!origin.may_protect(filter.destination)) {

@@ -11,6 +11,10 @@
 
 namespace bifrost {
 
+// Limits of a query with `sampled_links`, and of its answer.
+inline constexpr int kMaxSampledLinkCount = 32;
+inline constexpr size_t kMaxLinkSampleCount = 2048;
+
 // A request that passed validate_request(), with the values that each stage derives from it.
 struct VerifiedRequest : IncomingRequest {
   std::string hash;

@@ -1,0 +1,39 @@
+// Every answer reports its links' rates toward the victim, also where no sample matched. A suspect
+// is a link that may be a first entry, has an excess, and is not named yet. It is hidden if most of
+// its packets are missing from the victim's samples, as when a limit further downstream drops them.
+// Suspects only direct the sampling: naming one still takes the evidence test and the flood test.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "incident/entry_table.h"
+#include "incident/lease_controller.h"
+
+namespace bifrost {
+
+class SuspectLinks {
+ public:
+  // The arguments are read on every call and must outlive the object.
+  SuspectLinks(const VictimState& victim, const EntryTable& entries, const LeaseController& leases)
+      : victim_(victim), entries_(entries), leases_(leases) {}
+
+  // Replaces the suspects. `round` has the victim's own samples, and `is_complete` is false if some
+  // traffic bypassed its probes. Returns true if a link was no suspect in the previous round.
+  bool record_round(const RoundResult& round, bool is_complete);
+
+  // At most kMaxSampledLinkCount links, those with the highest rates.
+  std::vector<DirectedLink> get_hidden_links() const;
+
+ private:
+  bool needs_samples(const DirectedLink& link) const;
+  bool has_excess(const wire::RateReport& rates) const;
+
+  const VictimState& victim_;
+  const EntryTable& entries_;
+  const LeaseController& leases_;
+  std::set<DirectedLink> suspects_;
+  std::vector<DirectedLink> hidden_links_;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,76 @@
+// First entries whose packets a limit drops before the victim can sample them.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class HiddenEntryTest : public IncidentTest {
+ protected:
+  // Each limit passes 1 pps, which is too little to confirm a link.
+  void open_strict_incident() {
+    Alert alert = make_alert();
+    alert.tolerated_rate = PacketRate{0};
+    open_incident(alert);
+  }
+
+  void place_fallback() {
+    policies_['b'].defaults.allow_fallback = true;
+    start_alliance();
+    kill_managers('c');
+    add_flow(kFromC, 1000);
+    open_strict_incident();
+    run_for(90s);  // The probes no longer hold the samples from before the limit.
+    ASSERT_EQ(get_limited_links(), Names{"b-c"});
+  }
+};
+
+TEST_F(HiddenEntryTest, FallbackMovesToEntryThatBecomesReachable) {
+  place_fallback();
+  start_managers('c');
+  run_for(7s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, EntryIsFoundWhileVictimTakesNoSamples) {
+  place_fallback();
+  for (const char* end : {"a-victim@a", "a-edge@a", "a-edge2@a", "a-b@a", "a-d@a"}) kill_probe(end);
+  start_managers('c');
+  run_for(7s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {
+  start_alliance();
+  kill_managers('c');
+  add_flow(kFromCViaD, 1000);
+  open_strict_incident();
+  run_for(90s);
+  ASSERT_EQ(get_limited_links(), Names{"d-edge"});
+  start_managers('c');
+  run_for(20s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, LinkSamplesOfLegitimateTrafficPlaceNoLimit) {
+  add_flow(kFromD, 200);
+  place_fallback();
+  SampleSet legitimate_samples;
+  size_t edit_count = 0;
+  edit_answers('c', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    if (!answer.has_link_samples()) return;
+    *answer.mutable_link_samples() = legitimate_samples.encode_batch(loop_.now());
+    ++edit_count;
+  });
+  start_managers('c');
+  for (int step = 0; step < 40; ++step) {
+    legitimate_samples = capture_delivered(500ms);
+    ASSERT_EQ(get_limited_links(), Names{"b-c"});
+  }
+  EXPECT_GT(edit_count, 0);
+}
+
+}  // namespace
+}  // namespace bifrost
