@@ -91,3 +91,56 @@ the same 7 seeds failed before and after the fixes above.
 - A parsed 8 MiB frame can briefly take many times that size.
 - An answer in which 4,096 links match all 4,096 samples still costs the origin about 4 s per round
   (extrapolated from the figure above).
+
+## Second review
+
+Another model that wrote none of the code opened the sources that the first had taken from memory.
+
+| Subject | Text read | Result |
+|---|---|---|
+| pcap | `draft-ietf-opsawg-pcap` at `207d001`: file header and packet record | Agrees. Reserved bits beside the link type are ignored, where a reader should fail |
+| pcapng | `draft-ietf-opsawg-pcapng`, same commit: section header, timestamp options, packet and statistics blocks, flags | Mismatch 8 |
+| Link types | That repository's `linktypes.csv`; the SLL header in libpcap's `sll.h`; Linux's `if_ether.h`. The SLL2 layout was not reread | Mismatch 9 |
+| GRE, ERSPAN | Excerpts of RFC 2784 2.3 and RFC 2890 2 to 2.2; Linux's `include/net/erspan.h` | Layouts agree. Mismatch 10. The optional GRE checksum is not verified |
+| VXLAN | Quotations of RFC 7348 5 | Agrees |
+| IPv6 extension headers | RFC 8200 4 to 4.2 | Agrees. AH counts as an upper layer on purpose |
+| GRO | Linux's `net/ipv4/tcp_offload.c`, and an experiment | Mismatch 11 |
+| `fsync` | fsync(2) of man-pages 6.03 | Mismatch 12 |
+| SQLite | The 3.40.1 pages on `synchronous`, `wal_checkpoint`, WAL and errors in transactions, and an experiment | Agrees; see below |
+| Certificates | OpenSSL 3.0's pages for `SSL_CTX_set_cert_verify_callback`, `X509_verify_cert` and `X509_STORE_CTX_set_purpose`; quotations of RFC 5280 4.2.1.12 and RFC 8446 4.4.2.2; Asio's host name check | Mismatch 13 |
+| Resumption, long connections | `SSL_CTX_set_num_tickets`; quotations of RFC 8446 5.5 | No ticket is issued, and each tick rechecks expiry and trust. Mismatch 14 |
+
+| | Fault | Fix |
+|---|---|---|
+| 8 | Drop counts and the segmentation offload flag were ignored | [A gap, or `merged`](capture-fidelity.md) |
+| 9 | MACsec and three tags counted as "not IP" | A gap |
+| 10 | Sequence numbers were ignored | A gap |
+| 11 | A merged packet within the MTU was "not seen" | Skipped in an upload; a gap in a stream, with one exception |
+| 12 | A restarted probe acknowledged recovered records although their sync had failed | No acknowledgment until its own first sync |
+| 13 | The callback replaces OpenSSL's verification, and with it the purpose and security level. A code-signing certificate and a 512-bit RSA CA were accepted | Both are checked |
+| 14 | A connection never changed its AES-GCM key | A key update every 65,536 records |
+
+With `EIO` injected into a commit's `fdatasync`, SQLite reported the error and rolled back, but the row
+was there after a restart. When another commit followed, it replaced the failed one. Reusing a failed
+commit's sequence number is therefore safe, and a `storage_error` means "unknown", not "not stored".
+
+Linux may report a failed writeback only once. A probe that dies between that report and its retry
+recovers records that are only in the page cache. They were never acknowledged by the process that
+wrote them, and a later power loss makes them a gap.
+
+### The caveats again
+
+| Caveat | Decision |
+|---|---|
+| A wiped manager accepts the installed roster | Unchanged. Wiping the data directory does not change the installed file. If both are restored, the manager has the state of one whose operator has not installed the new roster yet, which must keep working. No local check separates them. Only expiring rosters or distributing them would, and the first stops the alliance when its signers are late |
+| Outbound limits trust the requester at a member with both kinds of unprobed link | Unchanged. That member's probes give the same observations for ingress and transit. The neighbors' signed answers would separate them only where the far end of every unprobed member link is probed and answers; that is not built. The limit affects only the requester's own prefixes |
+| IP options evade a FlowSpec length match | Unchanged. FlowSpec has no header length component. Adding the ten other IPv4 lengths would make a rule for 40-byte SYNs match ordinary SYNs of 52 and 60 bytes on the whole router. The requester could drop the length when matching samples keep arriving behind an `announced` limit; that is not built |
+
+### Files that users write
+
+I rewrote each kind of input with other line endings, encodings, spacing and typing errors: the three
+configurations, roster, trust file, member entry, public key, certificates, signing key, token, alert
+and webhook. None was misread and none crashed. Invalid TOML or JSON, and PEM with bare CR line endings,
+are rejected. A name in another Unicode normalization changes the roster's hash, as documented.
+
+The Grafana dashboard has still not been loaded in Grafana, of which no package was available.

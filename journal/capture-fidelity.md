@@ -1,0 +1,60 @@
+# When a capture differs from the wire
+
+## Problem
+
+"Not seen" is a definite answer, so it is wrong whenever the probe's or the uploader's view of a packet
+differs from the packet on the link, or the packet was lost on its way to the probe. The
+[second specification review](specification-review.md#second-review) found such cases.
+
+## Short merged packets
+
+I sent three TCP segments with 100 bytes of payload over a veth pair with GRO on. tcpdump showed one
+packet of 340 bytes, whose checksum field, 0x8d6e, was the pseudo-header's sum, as `tcp4_gro_complete`
+sets it. Release 0.1.0 applied that test only above 1,500 bytes.
+
+The test is not proof. A single packet has the same partial checksum under checksum offload, one valid
+checksum in 65,536 equals it by chance, and any sender can forge it.
+
+| Option for an upload | Result |
+|---|---|
+| Skip every packet with a partial checksum | Loses traceable packets, and a flood could make itself untraceable |
+| Split it into its segments | The segment size is not in the capture |
+| Trace it, and list it as `merged` only if nothing matches (chosen) | Neither a wrong answer nor a lost match |
+
+The chosen rule also covers TCP packets above 1,500 bytes with a complete checksum, which may be jumbo
+frames or merged in hardware, and UDP packets whose unfinished checksum is part of the digest.
+
+| Option for a stream | Result |
+|---|---|
+| A gap for every partial checksum | Chance alone gives 30 a second at 2 Mpps (calculated), so the gap never ends. A router's own packets and a forger have the same effect. It also parses every packet twice |
+| Verify the whole checksum first | The documented snapshot length is 256 bytes, and offloaded single packets still fail |
+| Check only for an hour after an oversized packet (chosen) | An oversized packet cannot come from the wire, and already causes a gap and a log line. A correct setup pays one branch per batch |
+
+Short packets that are merged before a stream's first oversized one are still missed. Their pcap
+records are byte for byte those of single packets under checksum offload, so any rule that reports them
+also reports a correctly configured router. `af_packet` has the kernel's mark and is exact.
+
+A probe that records a UDP packet before its checksum is finished has another digest than later hops.
+That needs a sender on the probe's own host. Leaving the checksum out of the digest would fix it, but
+would invalidate stored buckets and change the wire protocol, so the docs ask for `tx off`.
+
+## Loss on the way to the probe
+
+ERSPAN types II and III number their packets, and pcapng can carry drop counts. Both were ignored.
+
+RFC 2890 keeps the last number per session and treats a lower one as out of sequence. After a router's
+restart, that would hide losses until the old number is reached. Following every number instead gives a
+permanent gap if a session has two counters. The tracker therefore keeps up to 256 counters, and a
+packet continues the nearest one below it. Reordering gives a false gap, which is the safe error. No
+hardware router was available to test against.
+
+A fanout group may spread one session over threads, each of which would see most numbers as missing.
+The check is off there; a tracker shared among threads was not built. Loss also shows only when a later
+packet or statistics block arrives, so an answer before that is still "not seen". Mirror ports, VXLAN and
+pcap carry no count, and no receiver can tell their loss from silence.
+
+## Link headers that hide IP
+
+Every unknown EtherType counted as "not IP", which is no gap. A tap on a MACsec link therefore answered
+"not seen" for all traffic, with full coverage. Four types that are known to enclose IP now give a gap.
+Treating every unknown type so would let any vendor's keepalive cause a permanent one.
