@@ -1,0 +1,33 @@
+#include "capture/sequence_tracker.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+namespace bifrost {
+namespace {
+
+TEST(SequenceTracker, ReportsExactlyTheMissingNumbersOfEachSession) {
+  EXPECT_TRUE(
+      rc::check([](std::array<uint32_t, 4> numbers, const std::vector<uint8_t>& lost_counts) {
+        SequenceTracker tracker;
+        for (uint32_t session = 0; session < numbers.size(); ++session) {
+          RC_ASSERT(!tracker.add_packet({session, numbers[session]}, {}));
+        }
+        for (const uint8_t lost_count : lost_counts) {
+          const uint32_t session = *rc::gen::inRange<uint32_t>(0, numbers.size());
+          numbers[session] += lost_count + 1;
+          const auto loss = tracker.add_packet({session, numbers[session]}, {});
+          RC_ASSERT(loss.value_or(UpstreamLoss{}).lost_count == lost_count);
+        }
+      }));
+}
+
+TEST(SequenceTracker, KeepsTheActiveCounterWhenLatePacketsFillTheTable) {
+  SequenceTracker tracker;
+  for (uint32_t number = 1000; number > 0; --number) tracker.add_packet({1, number}, {});
+  EXPECT_FALSE(tracker.add_packet({1, 1001}, {}));
+  EXPECT_EQ(tracker.add_packet({1, 1003}, {}).value_or(UpstreamLoss{}).lost_count, 1);
+}
+
+}  // namespace
+}  // namespace bifrost
