@@ -62,14 +62,25 @@ RateRange estimate_current_rate(const ConfirmedEntry& entry, const wire::RateRep
 RateRange estimate_peak_rate(const ConfirmedEntry& entry, const wire::RateReport& rates,
                              const FloodProfile& profile) {
   RateRange rate = get_entry_rate(entry, {rates.peak_pps(), rates.peak_pps()});
-  if (profile.onset && profile.peak_pps > 0) {
-    const double delivered_pps = entry.sample_fraction * profile.peak_pps;
-    rate = {std::min(rate.estimate, delivered_pps), std::min(rate.lower_bound, delivered_pps)};
+  const auto apply_bound = [&](double max_pps) {
+    rate = {std::min(rate.estimate, max_pps), std::min(rate.lower_bound, max_pps)};
+  };
+  if (profile.onset && profile.peak_pps > 0) apply_bound(entry.sample_fraction * profile.peak_pps);
+  // An outbound link's peak may be transit that had stopped when the samples were taken.
+  if (entry.key.link.direction == wire::DIRECTION_OUT) {
+    apply_bound(entry.delivered_rate.value_or(RateEstimate{}).get_lower_bound());
   }
   return rate;
 }
 
 }  // namespace
+
+bool supersedes(const FloodProfile& profile, const FloodProfile& other) {
+  const auto get_rank = [](const FloodProfile& ranked) {
+    return std::pair(ranked.revision, !ranked.has_partial_baseline && ranked.baseline_pps > 0);
+  };
+  return get_rank(profile) > get_rank(other);
+}
 
 double get_excess_threshold(const std::optional<LinkBaseline>& baseline,
                             const FloodProfile& profile) {

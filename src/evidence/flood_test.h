@@ -10,6 +10,9 @@
 
 namespace bifrost {
 
+// Of the peak: the legitimate traffic that a partial baseline may have missed.
+inline constexpr double kMaxUnseenBaselineFraction = 0.05;
+
 // What was measured at the victim.
 struct FloodProfile {
   std::optional<TimePoint> onset;
@@ -17,11 +20,19 @@ struct FloodProfile {
   double peak_pps = 0;
   bool has_short_baseline = false;
   bool has_partial_baseline = false;  // The victim's probes saw only a part of its traffic.
+  uint32_t revision = 0;              // How often an earlier onset has lowered the baseline.
+  // Rounds that started earlier asked for the baselines of another onset.
+  TimePoint onset_change_time = TimePoint::min();
+  bool has_uncorroborated_onset = false;  // Only one other member reported it.
 };
+
+// True if `profile` replaces `other`: it has a later revision, or only its baseline is complete.
+bool supersedes(const FloodProfile& profile, const FloodProfile& other);
 
 struct LinkBaseline {
   double pps = 0;
   double resolution_pps = 0;  // The rate that one sampled packet adds to `pps`.
+  bool has_rise = false;      // The link's rate doubled before `pps` was measured.
 };
 
 // Returns the rate beyond which a link's traffic is excess. A link without a reliable baseline may

@@ -14,7 +14,6 @@ using Rates = std::span<const double>;
 constexpr size_t kPlateauSeconds = 3;
 constexpr size_t kBaselineSeconds = 30;
 constexpr size_t kMaxPulseGapSeconds = 60;
-constexpr size_t kMaxRampSeconds = 120;
 // Legitimate traffic may vary by this factor within kMaxRampSeconds.
 constexpr double kMaxBaselineVariation = 3;
 // Traffic below this fraction of the peak belongs to the flood only while it keeps rising.

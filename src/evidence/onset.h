@@ -13,6 +13,8 @@ namespace bifrost {
 
 // A history without a rise needs this length to show that its traffic is steady.
 inline constexpr size_t kMinSteadyLinkSeconds = 5;
+// A ramp or an earlier stage of a flood lasts at most this long.
+inline constexpr size_t kMaxRampSeconds = 120;
 
 struct HistoryAnalysis {
   // Index of the newest second before the flood. Absent if the history shows no rise.

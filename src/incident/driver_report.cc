@@ -42,13 +42,18 @@ wire::IncidentEvent::Profile encode_profile_rates(const FloodProfile& profile) {
   message.set_baseline_pps(profile.baseline_pps);
   message.set_peak_pps(profile.peak_pps);
   message.set_has_partial_baseline(profile.has_partial_baseline);
+  message.set_revision(profile.revision);
   message.set_has_short_baseline(profile.has_short_baseline);
   return message;
 }
 
 FloodProfile decode_profile_rates(const wire::IncidentEvent::Profile& message) {
-  return {std::nullopt, message.baseline_pps(), message.peak_pps(), message.has_short_baseline(),
-          message.has_partial_baseline()};
+  return {std::nullopt,
+          message.baseline_pps(),
+          message.peak_pps(),
+          message.has_short_baseline(),
+          message.has_partial_baseline(),
+          message.revision()};
 }
 
 std::vector<UnreachedMember> get_unreached_members(const wire::DriverReport& report) {

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "common/protocol_limits.h"
+#include "evidence/link_histories.h"
 #include "evidence/onset.h"
 #include "evidence/rule_narrowing.h"
 
@@ -23,8 +24,6 @@ constexpr Duration kMaxCurrentSampleAge = 1s;
 constexpr double kMaxEvasionFraction = 0.01;
 constexpr size_t kMinExplainingSampleCount = 3000;
 constexpr double kMinExplainedFraction = 0.994;
-// Of the peak: the legitimate traffic that a partial baseline may have missed.
-constexpr double kMaxUnseenBaselineFraction = 0.05;
 constexpr double kMaxRemainderFraction = 0.1;  // Of the link's highest rate.
 // Allows for the errors of the baselines that are subtracted from the victim's.
 constexpr double kMinResidualFraction = 0.25;
@@ -63,11 +62,6 @@ double sum_without_largest(const std::map<Asn, double>& values) {
     largest = std::max(largest, value);
   }
   return sum;
-}
-
-double widen_partial_baseline(double baseline_pps, const FloodProfile& profile) {
-  return std::max(baseline_pps,
-                  profile.has_partial_baseline ? kMaxUnseenBaselineFraction * profile.peak_pps : 0);
 }
 
 EntryKind get_entry_kind(wire::Placement placement) {
@@ -118,12 +112,24 @@ void EntryTable::adopt_lease(const DirectedLink& link, const TrafficFilter& rule
   }
 }
 
-void EntryTable::record_baselines(const RoundResult& round) {
+void EntryTable::record_baselines(const RoundResult& round, TimePoint time) {
+  const FloodProfile& profile = victim_.profile;
+  max_offered_pps_ = std::max(max_offered_pps_, get_total_offered_pps(round));
+  if (time < profile.onset_change_time) return;
+  if (std::exchange(onset_change_time_, profile.onset_change_time) != profile.onset_change_time) {
+    // One member alone must not turn the start of small legitimate traffic into flood.
+    std::erase_if(baselines_, [&](const auto& element) {
+      const auto& [link, baseline] = element;
+      return baseline.pps > kMaxUnseenBaselineFraction * profile.peak_pps ||
+             (baseline.has_rise && (!profile.has_uncorroborated_onset || entries_.contains(link)));
+    });
+  }
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       if (link.rates && link.rates->has_baseline_pps() && has_capacity_for(baselines_, link.link)) {
         baselines_.try_emplace(link.link, link.rates->baseline_pps(),
-                               link.rates->baseline_resolution_pps());
+                               link.rates->baseline_resolution_pps(),
+                               has_baseline_rise(*link.rates));
       }
     }
   }
@@ -140,7 +146,7 @@ bool EntryTable::exceeds_limit(const DirectedLink& link, const Entry& entry, dou
 }
 
 void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
-  record_baselines(round);
+  record_baselines(round, time);
   for (auto& [link, entry] : entries_) {
     if (!round.get_members().contains(link.asn) || time <= entry.rate_time) continue;
     const LinkObservation* observation = round.find_link(link);
@@ -216,7 +222,7 @@ EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confir
   if (observation == nullptr || !observation->rates) return candidate;
   std::optional<LinkBaseline> baseline = find_baseline(confirmed.key.link);
   const bool is_baseline_void =
-      baseline && confirmed.delivered_rate && includes_dropped_flood(*baseline);
+      confirmed.delivered_rate && includes_dropped_flood(confirmed.key.link);
   if (is_baseline_void) baseline.reset();
   FloodProfile profile = victim_.profile;
   if (!baseline) profile.baseline_pps = bound_unknown_baseline(confirmed, named_fraction);
@@ -419,22 +425,29 @@ std::optional<LinkBaseline> EntryTable::find_baseline(const DirectedLink& link) 
   return baseline == baselines_.end() ? std::nullopt : std::optional(baseline->second);
 }
 
+double EntryTable::widen_partial_baseline(double baseline_pps) const {
+  if (!victim_.profile.has_partial_baseline) return baseline_pps;
+  const double peak_pps = std::max(victim_.profile.peak_pps, max_offered_pps_);
+  return std::max(baseline_pps, kMaxUnseenBaselineFraction * peak_pps);
+}
+
 // A link's baseline that clearly exceeds the victim's was measured in front of an earlier limit.
-bool EntryTable::includes_dropped_flood(const LinkBaseline& baseline) const {
+bool EntryTable::includes_dropped_flood(const DirectedLink& link) const {
   const FloodProfile& profile = victim_.profile;
-  // A victim's baseline of zero may come from probes that its legitimate traffic does not cross.
-  if (profile.baseline_pps == 0 &&
+  const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
+  // The victim's baseline may come from probes that its legitimate traffic does not cross.
+  const bool has_flood_evidence = baseline.has_rise || entries_.contains(link);
+  if ((profile.baseline_pps == 0 || !has_flood_evidence) &&
       baseline.pps < 2 * kMaxUnseenBaselineFraction * profile.peak_pps) {
     return false;
   }
   return baseline.pps >
-         1.5 * widen_partial_baseline(profile.baseline_pps, profile) + 8 * baseline.resolution_pps;
+         1.5 * widen_partial_baseline(profile.baseline_pps) + 8 * baseline.resolution_pps;
 }
 
 double EntryTable::get_baseline_pps(const DirectedLink& link) const {
   const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
-  return includes_dropped_flood(baseline) ? 0
-                                          : std::min(baseline.pps, victim_.profile.baseline_pps);
+  return includes_dropped_flood(link) ? 0 : std::min(baseline.pps, victim_.profile.baseline_pps);
 }
 
 // A link may carry the victim's baseline, less that of the known minor entries. Their members are
@@ -453,11 +466,11 @@ double EntryTable::bound_unknown_baseline(const ConfirmedEntry& confirmed,
   const double known_pps = std::max(sum_without_largest(sums), std::min(claimed_pps, other_pps));
   const double baseline_pps = victim_.profile.baseline_pps;
   return widen_partial_baseline(
-      std::max(baseline_pps - known_pps, kMinResidualFraction * baseline_pps), victim_.profile);
+      std::max(baseline_pps - known_pps, kMinResidualFraction * baseline_pps));
 }
 
 double EntryTable::get_threshold_pps(const DirectedLink& link) const {
-  if (const auto baseline = find_baseline(link); !baseline || includes_dropped_flood(*baseline)) {
+  if (!find_baseline(link) || includes_dropped_flood(link)) {
     // An inherited entry was named with a bound of at least this.
     const double min_bound_pps = kMinResidualFraction * victim_.profile.baseline_pps;
     return get_excess_threshold(

@@ -98,11 +98,12 @@ class EntryTable {
 
   std::optional<LinkBaseline> find_baseline(const DirectedLink& link) const;
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
-  bool includes_dropped_flood(const LinkBaseline& baseline) const;
+  double widen_partial_baseline(double baseline_pps) const;
+  bool includes_dropped_flood(const DirectedLink& link) const;
   bool exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const;
   bool is_flood_rate(double flood_pps) const;
   double get_flood_pps(const DirectedLink& link, const Entry& entry) const;
-  void record_baselines(const RoundResult& round);
+  void record_baselines(const RoundResult& round, TimePoint time);
   Candidate measure_candidate(const ConfirmedEntry& confirmed, const RoundResult& round,
                               TimePoint time, double named_fraction) const;
   bool name_candidates(const std::vector<Candidate>& candidates, TimePoint time);
@@ -123,6 +124,8 @@ class EntryTable {
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;
   // Kept here because a probe loses its history in a restart, and after 15 minutes.
   std::map<DirectedLink, LinkBaseline> baselines_;
+  TimePoint onset_change_time_ = TimePoint::min();  // Of the onset that `baselines_` refer to.
+  double max_offered_pps_ = 0;  // Of all links' traffic, which the victim may not see.
   std::optional<TimePoint> first_naming_time_;
 };
 

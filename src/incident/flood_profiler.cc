@@ -16,16 +16,16 @@ constexpr double kMaxMatchingRateRatio = 1.5;
 constexpr double kMaxObservedRateRatio = 100;
 // A link's baseline covers at most this much time before the onset.
 constexpr Duration kBaselineWindow = 15s;
-
-std::vector<const LinkObservation*> find_inbound_links(const RoundResult& round) {
-  std::vector<const LinkObservation*> links;
-  for (const auto& [asn, member] : round.get_members()) {
-    for (const LinkObservation& link : member.links) {
-      if (link.is_inbound() && link.rates) links.push_back(&link);
-    }
-  }
-  return links;
-}
+// A history needs this much time before a rise to give a baseline.
+constexpr Duration kMinBaselineDuration = 3s;
+// Each onset from the links costs a round, so a member that lies must not supply more.
+constexpr size_t kMaxLinkOnsetCount = 4;
+// The duration of a probe's oldest time slices.
+constexpr Duration kMaxHistoryResolution = 30s;
+// Of all traffic. It is small because the flood's largest links may have lost their history.
+constexpr double kMinFirstRiseFraction = 0.05;
+// Of all traffic, for a rise that changes a final profile.
+constexpr double kMinRevisingRiseFraction = 0.2;
 
 bool is_legitimate(size_t steady_seconds, double pps, const IncidentSettings& settings) {
   const double observed_pps = settings.observed_rate.value_or(PacketRate{}).pps;
@@ -37,50 +37,19 @@ bool is_legitimate(size_t steady_seconds, double pps, const IncidentSettings& se
   return !settings.tolerated_rate && steady_seconds >= kLongHistorySeconds;
 }
 
-// The own histories of the links with the most samples.
-struct UpstreamHistory {
-  // The latest onset. A member that lies can only raise the other links' baselines with it.
-  std::optional<Duration> onset_age;
-  std::set<Asn> onset_members;
-  size_t steady_seconds = 0;
-};
-
-UpstreamHistory summarize_histories(const std::vector<const LinkObservation*>& links) {
-  size_t min_match_count = 1;
-  for (const LinkObservation* link : links) {
-    // The link with the most samples may have lost its history.
-    const size_t divisor = link->rates->has_onset_age_ms() ? 2 : 20;
-    min_match_count = std::max(min_match_count, link->matched_samples.size() / divisor);
-  }
-  UpstreamHistory history;
-  for (const LinkObservation* link : links) {
-    if (link->matched_samples.size() < min_match_count) continue;
-    history.steady_seconds = std::max<size_t>(history.steady_seconds, link->rates->steady_s());
-    if (!link->rates->has_onset_age_ms()) continue;
-    const Duration age = std::chrono::milliseconds(link->rates->onset_age_ms());
-    history.onset_age = std::min(history.onset_age.value_or(age), age);
-    history.onset_members.insert(link->link.asn);
-  }
-  return history;
-}
-
-double sum_edge_rates(const std::vector<const LinkObservation*>& links,
-                      double (wire::RateReport::*get_pps)() const) {
-  double sum_pps = 0;
-  for (const LinkObservation* link : links) {
-    if (link->is_edge()) sum_pps += std::invoke(get_pps, *link->rates);
-  }
-  return sum_pps;
-}
-
 }  // namespace
 
 void FloodProfiler::adopt_profile(const FloodProfile& stored) {
-  const bool is_more_complete =
-      profile_.has_partial_baseline && !stored.has_partial_baseline && stored.baseline_pps > 0;
-  if (std::exchange(state_, State::kFinal) == State::kFinal && !is_more_complete) return;
-  profile_ = stored;
-  must_find_onset_ = !stored.onset;
+  if ((is_final() || profile_.revision > 0) && !supersedes(stored, profile_)) return;
+  const FloodProfile previous = std::exchange(profile_, stored);
+  if (!stored.onset) {
+    profile_.onset = previous.onset;
+    profile_.onset_change_time = previous.onset_change_time;
+  }
+  state_ = State::kFinal;
+  must_find_onset_ = !profile_.onset;
+  own_baseline_pps_ = stored.baseline_pps;
+  history_start_time_ = stored.has_partial_baseline ? TimePoint::max() : TimePoint::min();
 }
 
 // Without an onset, probes report the baselines that they keep for as long as they are watched.
@@ -100,7 +69,9 @@ void FloodProfiler::record_history(const Measurement& measurement,
   const HistoryAnalysis analysis =
       analyze_history(measurement.history_pps, settings.observed_rate.value_or(PacketRate{}).pps);
   if (state_ < State::kNoOnset && analysis.recorded_second_count == 0) return;
-  profile_ = {.peak_pps = analysis.peak_pps};
+  // Without an onset the baseline is unknown, unless the operator has stated what is acceptable.
+  profile_ = {.peak_pps = analysis.peak_pps,
+              .has_partial_baseline = !(settings.observed_rate && settings.tolerated_rate)};
   recorded_second_count_ = analysis.recorded_second_count;
   const std::optional<Duration> onset_age = analysis.get_onset_age();
   const bool is_too_small = settings.observed_rate && analysis.peak_pps > 0 &&
@@ -119,41 +90,103 @@ void FloodProfiler::record_history(const Measurement& measurement,
   const TimePoint onset = measurement.history_end_time - *onset_age;
   profile_ = {onset, analysis.baseline_pps, analysis.peak_pps, analysis.has_short_baseline,
               !measurement.is_complete};
+  own_baseline_pps_ = analysis.baseline_pps;
+  history_start_time_ = measurement.history_end_time -
+                        std::chrono::seconds(measurement.history_pps.size()) + kMinBaselineDuration;
   for (const EarlierFlood& flood : settings.earlier_floods) {
     if (onset < flood.end + kBaselineWindow)
       profile_.onset = std::min(*profile_.onset, flood.onset);
   }
 }
 
-bool FloodProfiler::record_round(const RoundResult& round, TimePoint time,
+bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time, TimePoint now,
                                  const IncidentSettings& settings) {
-  const std::vector<const LinkObservation*> links = find_inbound_links(round);
-  if (state_ == State::kSteady || state_ == State::kNoOnset) {
-    const UpstreamHistory history = summarize_histories(links);
-    const double offered_pps = sum_edge_rates(links, &wire::RateReport::offered_pps);
-    // One member alone cannot overrule a long history of the victim's own probes.
-    const size_t steady_seconds = state_ == State::kSteady ? recorded_second_count_ : 0;
-    if (history.onset_members.size() >= (steady_seconds >= kLongHistorySeconds ? 2U : 1U)) {
-      state_ = State::kAwaitingBaselines;
-      // An entry's probe may see the onset first. The victim's earlier rate is still its baseline.
-      const bool has_own_baseline = std::chrono::seconds(steady_seconds) > *history.onset_age + 3s;
-      profile_ = {.onset = time - *history.onset_age,
-                  .baseline_pps = has_own_baseline ? profile_.baseline_pps : 0,
-                  .peak_pps = profile_.peak_pps};
-      onset_round_time_ = time;
-      profile_.has_partial_baseline = true;
-    } else if (state_ == State::kNoOnset &&
-               is_legitimate(history.steady_seconds, offered_pps, settings)) {
-      return false;
-    }
-  } else if (state_ == State::kAwaitingBaselines && time > onset_round_time_) {
-    state_ = State::kFinal;
+  if (!profile_.onset) {
+    find_link_onset(round, start_time, now);
+  } else if (start_time >= profile_.onset_change_time) {
+    revise_onset(round, start_time, now, settings);
   }
+  if (start_time < profile_.onset_change_time) return false;
+  if (state_ == State::kNoOnset &&
+      is_legitimate(get_steady_second_count(round), get_total_offered_pps(round), settings)) {
+    return false;
+  }
+  if (state_ == State::kAwaitingBaselines) state_ = State::kFinal;
   if (profile_.has_partial_baseline) {
-    profile_.baseline_pps =
-        std::max(profile_.baseline_pps, sum_edge_rates(links, &wire::RateReport::baseline_pps));
+    profile_.baseline_pps = std::max(profile_.baseline_pps, sum_edge_baselines(round));
   }
-  return state_ != State::kAwaitingBaselines;
+  return true;
+}
+
+void FloodProfiler::find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now) {
+  const std::optional<TrafficRise> rise = find_peak_rise(round);
+  if (!rise || state_ == State::kTooSmall) return;
+  if (is_final()) {
+    if (is_flood_stage(*rise, round)) set_link_onset(*rise, start_time, now);
+    return;
+  }
+  if (rise->added_pps < kMinFirstRiseFraction * get_total_peak_pps(round)) return;
+  // One member alone overrules a long history of the victim's own probes only if the other members'
+  // links are too small to be named without a baseline.
+  const size_t steady_seconds = state_ == State::kSteady ? recorded_second_count_ : 0;
+  if (steady_seconds >= kLongHistorySeconds && !rise->is_corroborated &&
+      sum_other_edge_rates(round, *rise->members.begin()) >
+          2 * kMaxUnseenBaselineFraction * profile_.peak_pps) {
+    return;
+  }
+  // An entry's probe may see the onset first. The victim's earlier rate is still its baseline.
+  if (std::chrono::seconds(steady_seconds) > rise->age + kMinBaselineDuration) {
+    own_baseline_pps_ = profile_.baseline_pps;
+  }
+  profile_ = {.baseline_pps = own_baseline_pps_.value_or(0),
+              .peak_pps = profile_.peak_pps,
+              .has_partial_baseline = true};
+  state_ = State::kAwaitingBaselines;
+  set_link_onset(*rise, start_time, now);
+}
+
+void FloodProfiler::revise_onset(const RoundResult& round, TimePoint start_time, TimePoint now,
+                                 const IncidentSettings& settings) {
+  std::optional<TrafficRise> rise = find_baseline_rise(round, start_time - *profile_.onset);
+  if (!rise || !is_flood_stage(*rise, round) || link_onset_count_ >= kMaxLinkOnsetCount) return;
+  if (const auto& stored = settings.stored_onset;
+      stored && *stored < *profile_.onset - kMinBaselineDuration &&
+      std::chrono::abs(start_time - rise->age - *stored) <= kMaxHistoryResolution) {
+    rise->age = start_time - *stored;
+    rise->is_corroborated = true;
+  }
+  const TimePoint onset = start_time - rise->age;
+  // A rise that the victim's baseline lacks was dropped by limits, or the onset was found anew.
+  const bool is_baseline_valid = own_baseline_pps_ && rise->added_pps > 2 * *own_baseline_pps_;
+  if (!is_baseline_valid) {
+    // The victim's own history decides about the time that it covers.
+    const bool is_recent = *profile_.onset - onset <= std::chrono::seconds(kMaxRampSeconds);
+    if (onset >= history_start_time_ || !is_recent) return;
+    own_baseline_pps_.reset();
+    profile_.has_partial_baseline = true;
+  } else if (!profile_.has_partial_baseline && !rise->is_corroborated) {
+    return;
+  }
+  if (profile_.baseline_pps > own_baseline_pps_.value_or(0)) {
+    profile_.baseline_pps = own_baseline_pps_.value_or(0);
+    ++profile_.revision;
+    state_ = State::kAwaitingBaselines;
+  }
+  set_link_onset(*rise, start_time, now);
+}
+
+// Like a flood, a stage doubles the traffic.
+bool FloodProfiler::is_flood_stage(const TrafficRise& rise, const RoundResult& round) const {
+  const double peak_pps = std::max(profile_.peak_pps, get_total_offered_pps(round));
+  return rise.added_pps > std::max(rise.earlier_pps, kMinRevisingRiseFraction * peak_pps);
+}
+
+void FloodProfiler::set_link_onset(const TrafficRise& rise, TimePoint start_time, TimePoint now) {
+  profile_.onset = start_time - rise.age;
+  profile_.has_uncorroborated_onset = !rise.is_corroborated;
+  profile_.onset_change_time = now;
+  must_find_onset_ = false;
+  ++link_onset_count_;
 }
 
 void FloodProfiler::record_naming() {

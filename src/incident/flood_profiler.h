@@ -2,12 +2,16 @@
 //
 // An alert may be false or may precede its flood, so the present traffic is the baseline until the
 // history shows a flood. If the victim's probes have no history from before the flood, the onset
-// comes from the largest entries' probes, and the baseline is the sum over the edge links.
+// comes from the other links' probes, and the baseline is the sum over the edge links.
+//
+// A history that is short, or that limits have changed, may show only a later stage of the flood.
+// So every round checks the onset against the links' own histories, and may move it earlier.
 #pragma once
 
 #include <optional>
 
 #include "evidence/flood_test.h"
+#include "evidence/link_histories.h"
 #include "incident/incident_settings.h"
 #include "incident/victim_monitor.h"
 
@@ -15,12 +19,13 @@ namespace bifrost {
 
 class FloodProfiler {
  public:
-  // Once the profile is final, only a complete baseline replaces a partial one.
+  // Has no effect if the profiler's own profile is final and `stored` does not supersede it.
   void adopt_profile(const FloodProfile& stored);
   void record_history(const Measurement& measurement, const IncidentSettings& settings);
-  // `round` started at `time`. Returns false if its evidence must wait for the links'
+  // `round` started at `start_time`. Returns false if its evidence must wait for the links'
   // baselines or for a sign of a flood.
-  bool record_round(const RoundResult& round, TimePoint time, const IncidentSettings& settings);
+  bool record_round(const RoundResult& round, TimePoint start_time, TimePoint now,
+                    const IncidentSettings& settings);
   void record_rate(double pps) { profile_.peak_pps = std::max(profile_.peak_pps, pps); }
   // Limits change the history, so a flood that is limited keeps its profile even without an onset.
   void record_naming();
@@ -28,19 +33,28 @@ class FloodProfiler {
   const FloodProfile& get_profile() const { return profile_; }
   bool needs_history() const { return state_ <= State::kNoOnset || must_find_onset_; }
   bool shows_flood() const { return state_ >= State::kNoOnset && profile_.peak_pps > 0; }
-  // The onset no longer changes, and the baseline and the peak only grow.
+  // The baseline and the peak only grow, until the next revision.
   bool is_final() const { return state_ == State::kFinal; }
 
  private:
   enum class State { kSteady, kTooSmall, kNoOnset, kAwaitingBaselines, kFinal };
 
   void find_adopted_onset(const Measurement& measurement);
+  void find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
+  void revise_onset(const RoundResult& round, TimePoint start_time, TimePoint now,
+                    const IncidentSettings& settings);
+  bool is_flood_stage(const TrafficRise& rise, const RoundResult& round) const;
+  void set_link_onset(const TrafficRise& rise, TimePoint start_time, TimePoint now);
 
   State state_ = State::kNoOnset;
-  FloodProfile profile_;
+  FloodProfile profile_{.has_partial_baseline = true};
   size_t recorded_second_count_ = 0;
+  size_t link_onset_count_ = 0;
   bool must_find_onset_ = false;  // Of an adopted profile.
-  TimePoint onset_round_time_;
+  // The baseline as measured or adopted, without the links' reports. Absent if there is none.
+  std::optional<double> own_baseline_pps_;
+  // The victim's probes recorded the time from here to the onset.
+  TimePoint history_start_time_ = TimePoint::max();
 };
 
 }  // namespace bifrost

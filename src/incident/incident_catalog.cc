@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "incident/driver_report.h"
+
 namespace bifrost {
 namespace {
 
@@ -16,18 +18,16 @@ void keep_latest(std::optional<Ordered<T>>& field, EventRank order, T value) {
   if (!field || order > field->order) field = Ordered<T>{order, std::move(value)};
 }
 
-bool is_complete(const wire::IncidentEvent::Profile& profile) {
-  return profile.has_onset_unix_ms() && !profile.has_partial_baseline();
-}
-
-// A partial baseline may include an earlier stage of the flood, so a complete one replaces it.
 void apply_profile(const wire::IncidentEvent::Profile& profile, EventRank order,
                    IncidentRecord& record) {
   record.peak_pps = std::max(record.peak_pps, profile.peak_pps());
-  if (record.profile && is_complete(record.profile->value) != is_complete(profile)) {
-    if (!is_complete(profile)) return;
-    record.profile.reset();
-    record.baseline_pps = 0;
+  if (record.profile) {
+    const FloodProfile previous = decode_profile_rates(record.profile->value);
+    if (supersedes(previous, decode_profile_rates(profile))) return;
+    if (supersedes(decode_profile_rates(profile), previous)) {
+      record.profile.reset();
+      record.baseline_pps = 0;
+    }
   }
   keep_earliest(record.profile, order, profile);
   record.baseline_pps = std::max(record.baseline_pps, profile.baseline_pps());
@@ -182,16 +182,18 @@ std::set<std::string> IncidentCatalog::get_merged_ids(const IncidentRecord& prim
   return found == merged_ids.end() ? std::set<std::string>{} : found->second;
 }
 
-const IncidentRecord& IncidentCatalog::select_profile_source(const IncidentRecord& primary) const {
-  const auto is_usable = [&](const IncidentRecord& record) {
-    return record.alert && record.profile && is_complete(record.profile->value) &&
-           record.get_filter() == primary.get_filter();
+std::optional<FloodProfile> IncidentCatalog::find_profile(const IncidentRecord& primary) const {
+  std::optional<FloodProfile> best;
+  const auto consider_record = [&](const IncidentRecord& record) {
+    if (!record.alert || !record.profile || record.get_filter() != primary.get_filter()) return;
+    FloodProfile profile = decode_profile_rates(record.profile->value);
+    profile.baseline_pps = record.baseline_pps;
+    profile.peak_pps = record.peak_pps;
+    if (!best || supersedes(profile, *best)) best = profile;
   };
-  if (is_usable(primary)) return records_.at(primary.id);
-  for (const std::string& id : get_merged_ids(primary)) {
-    if (is_usable(records_.at(id))) return records_.at(id);
-  }
-  return records_.at(primary.id);
+  consider_record(primary);
+  for (const std::string& id : get_merged_ids(primary)) consider_record(records_.at(id));
+  return best;
 }
 
 bool IncidentCatalog::has_only_refused_alerts(const IncidentRecord& primary) const {

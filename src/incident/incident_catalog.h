@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "evidence/flood_test.h"
 #include "incident/incident_view.h"
 #include "proto/event.pb.h"
 
@@ -44,9 +45,10 @@ struct IncidentRecord {
   bool is_local = false;  // Opened by this process.
   std::optional<Ordered<Vector>> inferred_vector;
   std::optional<Ordered<PacketRate>> tolerated_rate;
+  // The earliest of the profiles that no other one supersedes.
   std::optional<Ordered<wire::IncidentEvent::Profile>> profile;
-  double baseline_pps = 0;  // Like peak_pps, the largest of all profiles.
-  double peak_pps = 0;
+  double baseline_pps = 0;  // The largest of those profiles.
+  double peak_pps = 0;      // The largest of all profiles.
   std::optional<Ordered<Closure>> closure;
   std::set<std::string> closed_merged_ids;
 
@@ -75,8 +77,8 @@ class IncidentCatalog {
   // Newest first.
   std::vector<const IncidentRecord*> get_closed_primaries(size_t max_count) const;
   std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
-  // Returns `primary`, unless only a merged duplicate has a complete profile.
-  const IncidentRecord& select_profile_source(const IncidentRecord& primary) const;
+  // Returns the profile of `primary`, or that of a merged duplicate if it supersedes the former.
+  std::optional<FloodProfile> find_profile(const IncidentRecord& primary) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
   // True if an incident that covers `primary` was closed, and its opener did not know of that

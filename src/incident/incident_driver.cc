@@ -28,7 +28,7 @@ constexpr Duration kMaxLinkSampleAge = 3s;
 
 bool has_outgrown(const FloodProfile& profile, const FloodProfile& stored) {
   constexpr double kMinGrowthFactor = 1.25;
-  return profile.peak_pps > kMinGrowthFactor * stored.peak_pps ||
+  return supersedes(profile, stored) || profile.peak_pps > kMinGrowthFactor * stored.peak_pps ||
          profile.baseline_pps > kMinGrowthFactor * stored.baseline_pps;
 }
 
@@ -317,7 +317,8 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
     stream->tally.add_round(outcome.result);
     stream->has_new_evidence = true;
   }
-  if (stream != nullptr && profiler_.record_round(*outcome.result, outcome.start_time, settings_)) {
+  if (stream != nullptr &&
+      profiler_.record_round(*outcome.result, outcome.start_time, loop_.now(), settings_)) {
     update_profile();
     evaluate_evidence(own_stream_, outcome);
     evaluate_evidence(offered_stream_, outcome);

@@ -26,6 +26,7 @@ struct IncidentSettings {
   std::optional<PacketRate> tolerated_rate;
   // A stored profile has no onset, because the wall clock may have been stepped since.
   std::optional<FloodProfile> profile;
+  std::optional<TimePoint> stored_onset;     // Valid only if a probe's history agrees with it.
   std::vector<EarlierFlood> earlier_floods;  // Empty if there is a profile.
 };
 

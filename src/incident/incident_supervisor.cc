@@ -22,11 +22,13 @@ wire::IncidentEvent::Profile to_wire(const FloodProfile& profile, const Clock& c
   return message;
 }
 
-FloodProfile get_stored_profile(const IncidentRecord& incident) {
-  FloodProfile profile = decode_profile_rates(incident.profile->value);
-  profile.baseline_pps = incident.baseline_pps;
-  profile.peak_pps = incident.peak_pps;
-  return profile;
+TimePoint to_local_time(WallTime time, const Clock& clock) {
+  return clock.now() - (clock.wall_now() - time);
+}
+
+std::optional<TimePoint> get_stored_onset(const IncidentRecord& incident, const Clock& clock) {
+  if (!incident.profile || !incident.profile->value.has_onset_unix_ms()) return std::nullopt;
+  return to_local_time(from_unix_ms(incident.profile->value.onset_unix_ms()), clock);
 }
 
 }  // namespace
@@ -134,24 +136,21 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
                             .merged_ids = catalog_.get_merged_ids(incident),
                             .observed_rate = incident.alert->value.observed_rate,
                             .tolerated_rate = catalog_.get_tolerated_rate(incident)};
-  if (incident.profile) {
-    settings.profile = get_stored_profile(catalog_.select_profile_source(incident));
-  } else {
-    settings.earlier_floods = find_earlier_floods(incident);
-  }
+  settings.profile = catalog_.find_profile(incident);
+  settings.stored_onset = get_stored_onset(incident, loop_);
+  if (!settings.profile) settings.earlier_floods = find_earlier_floods(incident);
   return settings;
 }
 
 std::vector<EarlierFlood> IncidentSupervisor::find_earlier_floods(
     const IncidentRecord& incident) const {
-  const auto to_local_time = [&](WallTime time) { return loop_.now() - (loop_.wall_now() - time); };
   std::vector<EarlierFlood> floods;
   for (const IncidentRecord* earlier :
        catalog_.find_predecessors(incident, kMaxListedClosedIncidents)) {
-    if (!earlier->profile || !earlier->profile->value.has_onset_unix_ms()) continue;
-    floods.push_back(
-        {to_local_time(from_unix_ms(earlier->profile->value.onset_unix_ms())),
-         earlier->closure ? to_local_time(earlier->closure->value.time) : loop_.now()});
+    const std::optional<TimePoint> onset = get_stored_onset(*earlier, loop_);
+    if (!onset) continue;
+    floods.push_back({*onset, earlier->closure ? to_local_time(earlier->closure->value.time, loop_)
+                                               : loop_.now()});
   }
   return floods;
 }

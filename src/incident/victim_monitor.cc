@@ -154,11 +154,20 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
   const std::vector<Link>& links = probes_.get_links();
   if (active_points_[0].second == wire::DIRECTION_IN)
     return survey.responses.size() == links.size();
-  // An external link may carry only a detour, while the victim's own probe is the one that failed.
-  return survey.failure_count == 0 || std::ranges::any_of(active_points_, [&](const auto& point) {
-           return std::ranges::find(links, point.first, &Link::id)->kind ==
-                  wire::LINK_KIND_CUSTOMER;
-         });
+  // Any edge link may carry only a detour, while the victim's own link has no working probe.
+  bool has_active_customer = false;
+  bool has_unobserved_external = false;
+  for (const Link& link : links) {
+    const SamplingPoint point{link.id, wire::DIRECTION_OUT};
+    const bool is_observed = survey.responses.contains(point);
+    if (link.kind == wire::LINK_KIND_CUSTOMER) {
+      if (!is_observed) return false;
+      has_active_customer |= std::ranges::count(active_points_, point) > 0;
+    } else if (link.is_edge()) {
+      has_unobserved_external |= !is_observed;
+    }
+  }
+  return has_active_customer || !has_unobserved_external;
 }
 
 void VictimMonitor::finish_measurement(const Survey& survey) {

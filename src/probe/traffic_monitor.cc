@@ -14,6 +14,8 @@ constexpr Duration kExactWindow = 1900ms;
 constexpr Duration kMinExactWindow = 450ms;
 // Two onsets that are closer than this are estimates of the same one.
 constexpr Duration kOnsetTolerance = 500ms;
+// Onsets come from histories of whole seconds.
+constexpr Duration kMaxOnsetError = 1s;
 constexpr Duration kPeakCacheLifetime = 10s;
 constexpr PacketRate kMaxQuietRate{500};
 constexpr double kMaxNegligibleLoss = 0.1;
@@ -167,9 +169,10 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
     report.set_baseline_pps(traffic.baseline->rate.pps);
     report.set_baseline_resolution_pps(traffic.baseline->resolution.pps);
   }
-  if (!onset && direction == wire::DIRECTION_IN && traffic.peak_rate.pps > 0) {
+  if (traffic.peak_rate.pps > 0) {
     const HistoryAnalysis analysis =
         analyze_link_history(table, filter, offered.get_rate(), slice_start_);
+    report.set_pre_onset_pps(analysis.baseline_pps);
     if (const auto age = analysis.get_onset_age()) {
       report.set_onset_age_ms(to_milliseconds(loop_.now() - slice_start_ + *age));
     } else {
@@ -185,10 +188,15 @@ void TrafficMonitor::update_baseline(const TrafficFilter& filter, const RateTabl
       std::chrono::abs(onset.time - *traffic.baseline_onset) < kOnsetTolerance + onset.error) {
     return;
   }
+  // A baseline from after the onset contains the flood.
+  if (traffic.baseline_end > onset.time + onset.error + kMaxOnsetError) traffic.baseline.reset();
   traffic.baseline_onset = onset.time;
   // The flood passes this link before it reaches the victim.
   const TimePoint end = onset.time - onset.error - kMaxPathDelay;
-  if (const auto baseline = table.find_baseline(filter, end)) traffic.baseline = baseline;
+  if (const auto baseline = table.find_baseline(filter, end)) {
+    traffic.baseline = baseline;
+    traffic.baseline_end = end;
+  }
 }
 
 void TrafficMonitor::update_peak(const TrafficFilter& filter, const RateTable& table,

@@ -50,7 +50,8 @@ class TrafficMonitor {
     TrafficCount open_count;
     std::vector<RateMeasurement> exact_slices;  // Oldest first.
     std::optional<Baseline> baseline;
-    std::optional<TimePoint> baseline_onset;
+    std::optional<TimePoint> baseline_onset;  // The latest one requested.
+    TimePoint baseline_end;                   // Of the time in which `baseline` was measured.
     PacketRate peak_rate;
     TimePoint peak_expiry;
   };

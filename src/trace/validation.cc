@@ -66,7 +66,8 @@ Result<> validate_direction_result(const wire::DirectionResult& result, size_t s
   for (const double value :
        {result.expected_false_matches(), result.window_expected_false_matches(),
         result.rates().offered_pps(), result.rates().baseline_pps(), result.rates().mean_ttl(),
-        result.rates().baseline_resolution_pps(), result.rates().peak_pps()}) {
+        result.rates().baseline_resolution_pps(), result.rates().peak_pps(),
+        result.rates().pre_onset_pps()}) {
     if (!std::isfinite(value) || value < 0) {
       return make_input_error("rate or false-match count {} is negative or not finite", value);
     }

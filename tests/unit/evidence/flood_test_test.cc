@@ -43,6 +43,27 @@ TEST(FloodTest, CountingNoiseIsNotExcess) {
   }
 }
 
+TEST(FloodTest, EarlierTransitIsNotPeakOfOutboundEntry) {
+  wire::RateReport rates;
+  rates.set_peak_pps(1000);
+  const ConfirmedEntry entry{.key = {.link = {.direction = wire::DIRECTION_OUT}},
+                             .sample_fraction = 1,
+                             .link_fraction = 1,
+                             .delivered_rate = RateEstimate{50, 150}};
+  const FloodProfile profile{.onset = TimePoint{}, .baseline_pps = 50, .peak_pps = 1000};
+  EXPECT_EQ(measure_excess(entry, rates, LinkBaseline{50}, profile, true).excess_pps, 0);
+}
+
+TEST(FloodTest, RevisionOutranksCompleteness) {
+  const FloodProfile partial{.baseline_pps = 50, .has_partial_baseline = true};
+  const FloodProfile complete{.baseline_pps = 650};
+  const FloodProfile revised{.baseline_pps = 50, .has_partial_baseline = true, .revision = 1};
+  EXPECT_TRUE(supersedes(complete, partial));
+  EXPECT_TRUE(supersedes(revised, complete));
+  EXPECT_FALSE(supersedes(complete, complete));
+  EXPECT_FALSE(supersedes(FloodProfile{}, partial));
+}
+
 TEST(FloodTest, SmallestEntriesAreMinorUpToToleratedRate) {
   EXPECT_THAT(select_minor_entries(std::vector<double>{900, 50, 0, 60, 40}, 100),
               ElementsAre(false, true, true, false, true));

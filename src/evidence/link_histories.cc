@@ -1,0 +1,124 @@
+#include "evidence/link_histories.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace bifrost {
+namespace {
+
+using RateGetter = std::function<double(const wire::RateReport&)>;
+
+// The part of the traffic that must be steady to show that there is no flood.
+constexpr double kMinSteadyFraction = 0.25;
+
+std::vector<const LinkObservation*> find_reporting_links(const RoundResult& round) {
+  std::vector<const LinkObservation*> links;
+  for (const auto& [asn, member] : round.get_members()) {
+    for (const LinkObservation& link : member.links) {
+      if (link.rates) links.push_back(&link);
+    }
+  }
+  return links;
+}
+
+// Inbound edge links carry different packets. Any other link may carry those of unprobed entries.
+class RateTotal {
+ public:
+  void add_rate(const LinkObservation& link, double pps) {
+    if (link.is_edge() && link.is_inbound()) edge_pps_ += pps;
+    largest_pps_ = std::max(largest_pps_, pps);
+  }
+  double get_edge_pps() const { return edge_pps_; }
+  double get_largest_pps() const { return largest_pps_; }
+  double get_pps() const { return std::max(edge_pps_, largest_pps_); }
+
+ private:
+  double edge_pps_ = 0;
+  double largest_pps_ = 0;
+};
+
+RateTotal sum_rates(const RoundResult& round, const RateGetter& get_pps) {
+  RateTotal total;
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    total.add_rate(*link, get_pps(*link->rates));
+  }
+  return total;
+}
+
+Duration get_own_onset_age(const wire::RateReport& rates) {
+  return std::chrono::milliseconds(rates.onset_age_ms());
+}
+
+std::optional<TrafficRise> combine_rises(const RoundResult& round,
+                                         const RateGetter& get_added_pps) {
+  const RateTotal added = sum_rates(round, get_added_pps);
+  if (added.get_pps() == 0) return std::nullopt;
+  TrafficRise rise{.age = Duration::max(), .added_pps = added.get_pps()};
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (get_added_pps(*link->rates) < added.get_largest_pps() / 2) continue;
+    rise.age = std::min(rise.age, get_own_onset_age(*link->rates));
+    rise.members.insert(link->link.asn);
+  }
+  rise.is_corroborated = rise.members.size() > 1 || rise.members.contains(round.get_origin());
+  const auto get_earlier_pps = [&](const wire::RateReport& rates) {
+    const bool has_history =
+        rates.has_onset_age_ms() || std::chrono::seconds(rates.steady_s()) > rise.age + 2s;
+    return has_history ? rates.pre_onset_pps() : 0;
+  };
+  rise.earlier_pps = sum_rates(round, get_earlier_pps).get_edge_pps();
+  return rise;
+}
+
+}  // namespace
+
+std::optional<TrafficRise> find_peak_rise(const RoundResult& round) {
+  return combine_rises(round, [](const wire::RateReport& rates) {
+    return rates.has_onset_age_ms() ? std::max(0.0, rates.peak_pps() - rates.pre_onset_pps()) : 0;
+  });
+}
+
+std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration onset_age) {
+  return combine_rises(round, [&](const wire::RateReport& rates) {
+    const bool is_earlier = has_baseline_rise(rates) && get_own_onset_age(rates) > onset_age;
+    return is_earlier ? rates.baseline_pps() - rates.pre_onset_pps() : 0;
+  });
+}
+
+bool has_baseline_rise(const wire::RateReport& rates) {
+  return rates.has_onset_age_ms() && rates.baseline_pps() > 2 * rates.pre_onset_pps();
+}
+
+size_t get_steady_second_count(const RoundResult& round) {
+  std::vector<const LinkObservation*> links = find_reporting_links(round);
+  std::ranges::stable_sort(links, std::greater<>{},
+                           [](const LinkObservation* link) { return link->rates->steady_s(); });
+  const double min_pps = kMinSteadyFraction * get_total_offered_pps(round);
+  RateTotal steady;
+  for (const LinkObservation* link : links) {
+    steady.add_rate(*link, link->rates->offered_pps());
+    if (steady.get_pps() > min_pps) return link->rates->steady_s();
+  }
+  return 0;
+}
+
+double get_total_offered_pps(const RoundResult& round) {
+  return sum_rates(round, &wire::RateReport::offered_pps).get_pps();
+}
+
+double get_total_peak_pps(const RoundResult& round) {
+  return sum_rates(round, &wire::RateReport::peak_pps).get_pps();
+}
+
+double sum_edge_baselines(const RoundResult& round) {
+  return sum_rates(round, &wire::RateReport::baseline_pps).get_edge_pps();
+}
+
+double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn) {
+  RateTotal total;
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (link->link.asn != excluded_asn) total.add_rate(*link, link->rates->offered_pps());
+  }
+  return total.get_edge_pps();
+}
+
+}  // namespace bifrost

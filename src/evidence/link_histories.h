@@ -1,0 +1,43 @@
+// The victim's own history may be missing, too short or changed by limits. Every probe therefore
+// reports the rise in its own link's history, and these functions date a flood from those reports.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "evidence/round_result.h"
+
+namespace bifrost {
+
+// The rises of several links, taken as one event.
+struct TrafficRise {
+  // Before the round: the latest onset of the largest rises. A member that lies about a later one
+  // can only raise the other links' baselines.
+  Duration age{};
+  std::set<Asn> members;         // Of the largest rises.
+  bool is_corroborated = false;  // `members` has the victim or several members.
+  double added_pps = 0;
+  double earlier_pps = 0;  // On all links whose history reaches back before `age`.
+};
+
+// Returns the rise to the links' peak rates.
+std::optional<TrafficRise> find_peak_rise(const RoundResult& round);
+
+// Returns the rise that the links' baselines contain, for a round whose onset had `onset_age`.
+std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration onset_age);
+
+// True if the link's own history shows that its rate doubled before its baseline was measured.
+bool has_baseline_rise(const wire::RateReport& rates);
+
+// Returns the length of the history without a rise that a substantial part of the traffic has.
+size_t get_steady_second_count(const RoundResult& round);
+
+// Lower bounds on the rates of all traffic toward the victim.
+double get_total_offered_pps(const RoundResult& round);
+double get_total_peak_pps(const RoundResult& round);
+
+double sum_edge_baselines(const RoundResult& round);
+// Returns the rate that is offered on the inbound edge links of all members but `excluded_asn`.
+double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn);
+
+}  // namespace bifrost
