@@ -10,10 +10,12 @@ namespace bifrost {
 namespace {
 
 constexpr int kMaxDelegatedCount = 65536;
+constexpr int kMaxUpstreamCount = 255;
 
 // The request is held in signed and in parsed form.
 size_t estimate_relayed_bytes(const wire::Delegation& delegation) {
-  return 4096 + 2 * delegation.ByteSizeLong() + 256 * size_t(delegation.delegated_asns_size());
+  return 4096 + 2 * delegation.ByteSizeLong() + 256 * size_t(delegation.delegated_asns_size()) +
+         32 * size_t(delegation.route_asns_size());
 }
 
 VerifiedRequest make_verified_request(wire::Request request, const wire::Signed& message,
@@ -34,7 +36,8 @@ DelegationService::DelegationService(EventLoop& loop, Transport& transport, Rost
     : signer_(signer),
       limits_(limits),
       context_{loop, transport, std::make_shared<RoutingGraph>(roster.get())},
-      responder_(loop, roster, signer, transport.get_local_node().asn, limits.admission) {
+      responder_(loop, roster, signer, context_.neighbors, transport.get_local_node().asn,
+                 limits.admission) {
   roster.subscribe(
       [this, &roster] { context_.graph = std::make_shared<RoutingGraph>(roster.get()); });
   transport.set_handler(wire::Envelope::kDelegation,
@@ -81,8 +84,7 @@ void DelegationService::send_request(wire::Request request, RequestOptions optio
 
   const uint64_t id = next_request_id_++;
   origin_requests_[id] = std::make_unique<OriginRequest>(
-      context_, signer_, std::move(verified), std::move(message), options.targets,
-      std::move(on_answer),
+      context_, signer_, std::move(verified), std::move(message), options, std::move(on_answer),
       [this, id, on_done = std::move(on_done)](std::vector<MemberFailure> failures) {
         origin_requests_.erase(id);
         if (on_done) on_done(std::move(failures));
@@ -93,7 +95,7 @@ void DelegationService::send_request(wire::Request request, RequestOptions optio
 Result<VerifiedRequest> DelegationService::verify_delegation(
     const wire::Delegation& delegation, const PeerStatus& sender_status) const {
   if (delegation.delegated_asns_size() > kMaxDelegatedCount ||
-      size_t(delegation.upstream_asns_size()) >= RouteConstraints::kMaxEntryCount) {
+      delegation.upstream_asns_size() > kMaxUpstreamCount) {
     return make_error(ErrorCode::kTooLarge, "too many delegated ({}) or upstream ({}) members",
                       delegation.delegated_asns_size(), delegation.upstream_asns_size());
   }
@@ -111,6 +113,9 @@ Result<VerifiedRequest> DelegationService::verify_delegation(
 void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation& delegation) {
   const auto status = context_.transport.get_peer_status(sender);
   if (!status) return;
+  if (delegation.has_queue_report()) {
+    context_.queue_delays.record_report(sender.asn, *status, delegation.queue_report());
+  }
   if (status->to_local_time(delegation.deadline_ns()) <= context_.loop.now()) {
     reject_delegation(sender, delegation,
                       {.reason = wire::FAILURE_REASON_TIMEOUT, .detail = "deadline has passed"});
@@ -157,16 +162,18 @@ void DelegationService::reject_delegation(const NodeId& sender, const wire::Dele
 }
 
 void DelegationService::handle_reply(const NodeId& sender, wire::DelegationReply& reply) {
-  const auto task = context_.tasks.find(reply.delegation_id());
-  if (task == context_.tasks.end()) {
-    context_.neighbors.record_reply(sender, std::nullopt);
-  } else {
-    task->second->handle_reply(sender, reply);
+  context_.neighbors.record_reply(sender);
+  const auto status = context_.transport.get_peer_status(sender);
+  if (status && reply.has_queue_report()) {
+    context_.queue_delays.record_report(sender.asn, *status, reply.queue_report());
   }
+  const auto task = context_.tasks.find(reply.delegation_id());
+  if (task != context_.tasks.end()) task->second->handle_reply(sender, reply);
 }
 
 void DelegationService::handle_disconnection(const NodeId& peer) {
   context_.neighbors.remove_peer(peer);
+  context_.reply_times.erase(peer);
   // A copy, because each task removes the failed delegation and adds its replacements.
   for (const auto& [delegation_id, task] : std::map(context_.tasks)) {
     task->handle_disconnection(peer, delegation_id);

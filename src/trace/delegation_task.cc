@@ -12,38 +12,43 @@ constexpr Duration kCheckInterval = 50ms;
 
 }  // namespace
 
+wire::Envelope make_delegation(wire::Signed message, TimeEstimate reference) {
+  wire::Envelope envelope;
+  *envelope.mutable_delegation()->mutable_request() = std::move(message);
+  *envelope.mutable_delegation()->mutable_reference() = to_wire(reference);
+  return envelope;
+}
+
 DelegationTask::DelegationTask(DelegationContext& context, const VerifiedRequest& request,
-                               wire::Signed message, Options options)
+                               wire::Envelope& envelope, RouteTree routes, Callbacks callbacks)
     : context_(context),
       graph_(context.graph),
-      options_(std::move(options)),
-      priority_(request.priority),
-      follows_matches_(request.request->query().recursion() == wire::RECURSION_FOLLOW_MATCHES),
-      deadline_(request.deadline),
-      max_silence_((request.deadline - context.loop.now()) / 2),
-      replica_seed_(static_cast<uint8_t>(request.hash.front())) {
-  wire::Delegation& delegation = *envelope_.mutable_delegation();
-  *delegation.mutable_request() = std::move(message);
-  *delegation.mutable_reference() = to_wire(request.reference);
-  if (follows_matches_) options_.max_attempt_count = 1;
-}
+      request_(request),
+      envelope_(envelope),
+      routes_(std::move(routes)),
+      callbacks_(std::move(callbacks)),
+      max_silence_((request.deadline - context.loop.now()) / 2) {}
 
 DelegationTask::~DelegationTask() {
   for (const auto& [id, branch] : branches_) context_.tasks.erase(id);
 }
 
 void DelegationTask::start(const std::vector<Asn>& targets) {
-  if (targets.empty()) return;
-  for (const Asn asn : targets) targets_.try_emplace(targets_.end(), asn);
-  if (follows_matches_) return;
-  const Routes routes = find_routes(targets);
-  delegate_targets(targets, routes);
-  fail_unassigned(wire::FAILURE_REASON_UNREACHABLE, routes);
+  for (const Asn asn : targets) branch_counts_.try_emplace(branch_counts_.end(), asn);
+  if (follows_matches(request_)) return;
+  std::map<Asn, std::vector<Asn>> subsets;
+  for (const Asn asn : targets) {
+    if (const auto neighbor = routes_.get_first_hop(asn)) subsets[*neighbor].push_back(asn);
+  }
+  for (const auto& [neighbor, subset] : subsets) {
+    if (!send_to_member(neighbor, subset) || !is_available(neighbor)) report_failed_hop(neighbor);
+  }
+  for (const Asn asn : targets) fail_if_unassigned({asn, wire::FAILURE_REASON_UNREACHABLE});
   schedule_check();
 }
 
 void DelegationTask::follow_matches(const MemberOutcome& local_outcome) {
-  if (!follows_matches_) return;
+  if (!follows_matches(request_)) return;
   wire::Answer answer;
   if (local_outcome) answer.ParseFromString(local_outcome->payload());
   std::set<Asn> neighbors;
@@ -55,157 +60,153 @@ void DelegationTask::follow_matches(const MemberOutcome& local_outcome) {
     }
   }
   std::vector<Asn> targets;
-  targets.reserve(targets_.size());
-  for (const auto& [asn, target] : targets_) targets.push_back(asn);
+  targets.reserve(branch_counts_.size());
+  for (const auto& [asn, count] : branch_counts_) targets.push_back(asn);
   for (const Asn neighbor : neighbors) {
-    if (targets_.contains(neighbor)) send_to_member(neighbor, targets, nullptr);
+    if (branch_counts_.contains(neighbor)) send_to_member(neighbor, targets);
   }
-  fail_unassigned(wire::FAILURE_REASON_NOT_ASKED, nullptr);
-}
-
-void DelegationTask::fail_unassigned(wire::FailureReason reason, const Routes& routes) {
-  std::vector<FailedAttempt> attempts;
-  for (const auto& [asn, target] : targets_) {
-    if (target.branch_count == 0) attempts.push_back({{asn, reason}, routes});
-  }
-  retry_or_fail(std::move(attempts));
-}
-
-DelegationTask::Routes DelegationTask::find_routes(const std::vector<Asn>& targets) const {
-  return std::make_shared<const RouteTree>(
-      graph_->find_routes(context_.get_local_asn(), targets, options_.constraints));
-}
-
-// Leaves unassigned the targets without a route, and each neighbor that cannot be reached directly.
-void DelegationTask::delegate_targets(std::vector<Asn> targets, Routes routes) {
-  while (true) {
-    std::map<Asn, std::vector<Asn>> subsets;
-    for (const Asn asn : targets) {
-      if (const auto neighbor = routes->get_first_hop(asn)) subsets[*neighbor].push_back(asn);
-    }
-    targets.clear();
-    for (const auto& [neighbor, subset] : subsets) {
-      if (context_.neighbors.is_silent(*graph_->get_roster().find_member(neighbor)) &&
-          bypassed_neighbors_.insert(neighbor).second) {
-        options_.constraints.suspects.insert(neighbor);
-        std::ranges::copy(subset, std::back_inserter(targets));
-        continue;
-      }
-      if (send_to_member(neighbor, subset, routes)) continue;
-      options_.constraints.failed_neighbors.insert(neighbor);
-      options_.constraints.add_failed_hop({context_.get_local_asn(), neighbor});
-      std::ranges::remove_copy(subset, std::back_inserter(targets), neighbor);
-    }
-    if (targets.empty()) return;
-    routes = find_routes(targets);
-  }
+  for (const Asn asn : targets) fail_if_unassigned({asn, wire::FAILURE_REASON_NOT_ASKED});
 }
 
 bool DelegationTask::send_to_member(Asn neighbor, const std::vector<Asn>& targets,
-                                    const Routes& routes) {
-  const Member& member = *graph_->get_roster().find_member(neighbor);
-  while (const auto peer = context_.neighbors.choose_replica(member, replica_seed_, replaced_peers_,
-                                                             max_silence_)) {
-    if (send_to_peer(*peer, targets, routes)) return true;
-    replaced_peers_.insert(*peer);
+                                    std::set<NodeId> tried_peers) {
+  const Member* member = graph_->get_roster().find_member(neighbor);
+  if (member == nullptr) return false;
+  const auto seed = static_cast<uint8_t>(request_.hash.front());
+  while (const auto peer =
+             context_.neighbors.choose_replica(*member, seed, tried_peers, max_silence_)) {
+    tried_peers.insert(*peer);
+    const auto id = send_to_peer(*peer, targets);
+    if (!id) continue;
+    context_.tasks.emplace_hint(context_.tasks.end(), *id, this);
+    branches_.emplace_hint(branches_.end(), *id,
+                           Branch{*peer, std::move(tried_peers), {targets.begin(), targets.end()}});
+    for (const Asn asn : targets) ++branch_counts_.at(asn);
+    return true;
   }
   return false;
 }
 
-bool DelegationTask::send_to_peer(const NodeId& peer, const std::vector<Asn>& targets,
-                                  const Routes& routes) {
+// Returns the delegation's identifier.
+std::optional<uint64_t> DelegationTask::send_to_peer(const NodeId& peer,
+                                                     const std::vector<Asn>& targets) {
   const auto status = context_.transport.get_peer_status(peer);
-  if (!status) return false;
-  const uint64_t id = context_.next_delegation_id++;
+  if (!status) return std::nullopt;
   wire::Delegation& delegation = *envelope_.mutable_delegation();
-  delegation.set_delegation_id(id);
-  delegation.set_deadline_ns((deadline_ - status->round_trip / 2).time_since_epoch().count());
+  delegation.set_delegation_id(context_.next_delegation_id++);
+  delegation.set_deadline_ns(
+      (request_.deadline - status->round_trip / 2).time_since_epoch().count());
   delegation.clear_delegated_asns();
   for (const Asn asn : targets) delegation.add_delegated_asns(asn.value);
-  options_.constraints.write_to(delegation, context_.get_local_asn());
-  if (!context_.transport.send(peer, envelope_)) return false;
+  *delegation.mutable_queue_report() = context_.queue_delays.make_report();
+  routes_.write_to(delegation, targets);
+  delegation.add_upstream_asns(context_.get_local_asn().value);
+  const bool is_sent = context_.transport.send(peer, envelope_);
+  delegation.mutable_upstream_asns()->RemoveLast();
+  if (!is_sent) return std::nullopt;
 
   static auto& delegations = get_counter("delegations_sent_total", "Delegations to neighbors.");
   delegations.Increment();
   context_.neighbors.record_delegation(peer);
-  context_.retry_budget.record_delegation();
-  context_.tasks.emplace_hint(context_.tasks.end(), id, this);
-  branches_.emplace_hint(
-      branches_.end(), id,
-      Branch{peer, routes, {targets.begin(), targets.end()}, context_.loop.now()});
-  for (const Asn asn : targets) ++targets_.at(asn).branch_count;
-  return true;
+  context_.replica_budget.record_operation();
+  return delegation.delegation_id();
 }
 
-void DelegationTask::replace_peer(const Branch& branch, std::vector<Asn> targets) {
-  replaced_peers_.insert(branch.peer);
-  delegate_targets(std::move(targets), branch.routes);
+bool DelegationTask::is_available(Asn neighbor, const std::set<NodeId>& excluded) const {
+  const Member* member = graph_->get_roster().find_member(neighbor);
+  return member != nullptr && context_.neighbors.is_available(*member, excluded);
+}
+
+// The first report includes every unavailable neighbor, or the origin would try them one by one.
+void DelegationTask::report_failed_hop(Asn neighbor) {
+  std::vector<Asn> neighbors;
+  if (reported_neighbors_.empty()) {
+    neighbors = context_.neighbors.list_unavailable_neighbors(graph_->get_roster());
+  }
+  neighbors.push_back(neighbor);
+  for (const Asn asn : neighbors) {
+    const Hop hop{context_.get_local_asn(), asn};
+    if (reported_neighbors_.insert(asn).second && graph_->has_hop(hop))
+      callbacks_.on_failed_hop(hop);
+  }
+}
+
+// Ignores the hops of members that are not routed through `neighbor`. Returns the far ends of the
+// failed hops that start at `neighbor`.
+std::set<Asn> DelegationTask::forward_failed_hops(Asn neighbor,
+                                                  const wire::DelegationReply& reply) {
+  std::set<Asn> far_ends;
+  for (const wire::FailedHop& message : reply.failed_hops()) {
+    const Hop hop{{message.from_asn()}, {message.to_asn()}};
+    if (routes_.get_first_hop(hop.from) != neighbor || !graph_->has_hop(hop)) continue;
+    if (hop.from == neighbor) far_ends.insert(hop.to);
+    callbacks_.on_failed_hop(hop);
+  }
+  return far_ends;
 }
 
 // Returns false if `branch` is not responsible for `asn`, or `asn` already has an outcome.
 bool DelegationTask::release_target(Branch& branch, Asn asn) {
   if (branch.pending.erase(asn) == 0) return false;
-  const auto target = targets_.find(asn);
-  if (target == targets_.end()) return false;
-  --target->second.branch_count;
+  const auto count = branch_counts_.find(asn);
+  if (count == branch_counts_.end()) return false;
+  --count->second;
   return true;
 }
 
 bool DelegationTask::is_unassigned(Asn asn) const {
-  const auto target = targets_.find(asn);
-  return target != targets_.end() && target->second.branch_count == 0;
+  const auto count = branch_counts_.find(asn);
+  return count != branch_counts_.end() && count->second == 0;
 }
 
+void DelegationTask::fail_if_unassigned(MemberFailure failure) {
+  if (!is_unassigned(failure.asn)) return;
+  branch_counts_.erase(failure.asn);
+  callbacks_.on_failure(std::move(failure));
+}
+
+// A neighbor reports a timeout only at the deadline, when a retry is useless.
 bool DelegationTask::can_retry_after(wire::FailureReason reason) {
-  if (follows_matches_) return false;
+  if (follows_matches(request_) || reason == wire::FAILURE_REASON_TIMEOUT) return false;
   return reason != wire::FAILURE_REASON_BUSY ||
-         (priority_ != wire::PRIORITY_TRACE && context_.retry_budget.try_spend());
+         (request_.priority != wire::PRIORITY_TRACE && context_.replica_budget.try_spend());
 }
 
 void DelegationTask::handle_reply(const NodeId& peer, wire::DelegationReply& reply) {
   Branch& branch = branches_.at(reply.delegation_id());
   if (branch.peer != peer) return;
-  const TimePoint now = context_.loop.now();
-  context_.neighbors.record_reply(peer, now - std::exchange(branch.last_activity_time, now));
   if (reply.has_rejection()) {
     fail_branch(reply.delegation_id(), from_wire(reply.rejection()));
     return;
   }
+  handle_outcomes(branch, reply);
+  if (branch.pending.empty()) erase_branch(reply.delegation_id());
+}
 
-  options_.constraints.read_failed_hops(reply.failed_hops());
-  std::vector<FailedAttempt> attempts;
+void DelegationTask::handle_outcomes(Branch& branch, wire::DelegationReply& reply) {
+  const Asn neighbor = branch.peer.asn;
+  branch.failed_next_hops.merge(forward_failed_hops(neighbor, reply));
   for (wire::Signed& answer : *reply.mutable_answers()) {
     const Asn asn{answer.signer_asn()};
     if (!release_target(branch, asn)) continue;
-    if (const Result<> result = options_.on_answer(answer)) {
-      targets_.erase(asn);
+    if (const Result<> result = callbacks_.on_answer(answer)) {
+      branch_counts_.erase(asn);
     } else {
-      attempts.push_back({{.asn = asn,
-                           .reason = wire::FAILURE_REASON_INVALID_ANSWER,
-                           .detail = result.error().message},
-                          branch.routes});
+      fail_if_unassigned({asn, wire::FAILURE_REASON_INVALID_ANSWER, {}, result.error().message});
     }
   }
+  std::vector<Asn> retried;
   for (const wire::Failure& message : reply.failures()) {
-    MemberFailure failure = from_wire(message);
-    if (!release_target(branch, failure.asn)) continue;
-    if (failure.asn == peer.asn && is_unassigned(peer.asn) && can_retry_after(failure.reason)) {
-      // If no other replica is left, `peer` stays in use as a relay.
-      if (replaced_peers_.insert(peer).second &&
-          !send_to_member(peer.asn, {peer.asn}, branch.routes)) {
-        replaced_peers_.erase(peer);
-      }
-    }
-    const std::vector<Asn> path =
-        branch.routes ? branch.routes->get_path(failure.asn) : std::vector<Asn>();
-    const bool is_disconnected = path.size() > 1 &&
-                                 failure.reason == wire::FAILURE_REASON_UNREACHABLE &&
-                                 options_.constraints.failed_hops.contains({peer.asn, path[1]});
-    attempts.push_back(
-        {std::move(failure), branch.routes, is_disconnected ? std::optional(peer) : std::nullopt});
+    const MemberFailure failure = from_wire(message);
+    if (!release_target(branch, failure.asn) || !is_unassigned(failure.asn)) continue;
+    // A replica that has just restarted may lack connections that the other replicas have.
+    const auto next_hop = routes_.get_second_hop(failure.asn);
+    const bool is_replica_failure =
+        failure.asn == neighbor || (next_hop && branch.failed_next_hops.contains(*next_hop));
+    if (is_replica_failure && can_retry_after(failure.reason)) retried.push_back(failure.asn);
   }
-  if (branch.pending.empty()) erase_branch(reply.delegation_id());
-  retry_or_fail(std::move(attempts));
+  if (!retried.empty()) send_to_member(neighbor, retried, branch.tried_peers);
+  for (const wire::Failure& message : reply.failures()) fail_if_unassigned(from_wire(message));
 }
 
 void DelegationTask::handle_disconnection(const NodeId& peer, uint64_t delegation_id) {
@@ -217,19 +218,21 @@ void DelegationTask::fail_branch(uint64_t delegation_id, const MemberFailure& ca
   Branch branch = std::move(branches_.at(delegation_id));
   erase_branch(delegation_id);
   std::vector<Asn> targets;
-  std::vector<FailedAttempt> attempts;
   while (!branch.pending.empty()) {
     const Asn asn = *branch.pending.begin();
-    if (!release_target(branch, asn) || !is_unassigned(asn)) continue;
-    targets.push_back(asn);
-    attempts.push_back({{asn, cause.reason, cause.retry_after}, branch.routes});
+    if (release_target(branch, asn) && is_unassigned(asn)) targets.push_back(asn);
   }
   if (targets.empty()) return;
   static FaultCounter failures("delegations_failed_total", "Delegations that a neighbor failed.");
   failures.record(context_.loop, "delegation of {} members to {} failed: {}", targets.size(),
                   branch.peer, to_string(cause.reason));
-  if (can_retry_after(cause.reason)) replace_peer(branch, std::move(targets));
-  retry_or_fail(std::move(attempts));
+  const Asn neighbor = branch.peer.asn;
+  if (cause.reason == wire::FAILURE_REASON_UNREACHABLE &&
+      !is_available(neighbor, branch.tried_peers)) {
+    report_failed_hop(neighbor);
+  }
+  if (can_retry_after(cause.reason)) send_to_member(neighbor, targets, branch.tried_peers);
+  for (const Asn asn : targets) fail_if_unassigned({asn, cause.reason, cause.retry_after});
 }
 
 void DelegationTask::erase_branch(uint64_t delegation_id) {
@@ -237,56 +240,14 @@ void DelegationTask::erase_branch(uint64_t delegation_id) {
   context_.tasks.erase(delegation_id);
 }
 
-// A replica that has just restarted may lack connections that its member's other replicas have.
-void DelegationTask::retry_at_other_replicas(const std::vector<FailedAttempt>& attempts) {
-  std::map<NodeId, std::vector<Asn>> targets_by_relay;
-  for (const auto& [failure, routes, relay] : attempts) {
-    if (relay && is_unassigned(failure.asn)) targets_by_relay[*relay].push_back(failure.asn);
-  }
-  for (const auto& [relay, targets] : targets_by_relay) {
-    const bool was_in_use = replaced_peers_.insert(relay).second;
-    if (!send_to_member(relay.asn, targets, attempts.front().routes) && was_in_use) {
-      replaced_peers_.erase(relay);
-    }
-  }
-}
-
-// Ignores the members that another branch may still answer for.
-void DelegationTask::retry_or_fail(std::vector<FailedAttempt> attempts) {
-  std::vector<Asn> retried;
-  for (const auto& [failure, routes, relay] : attempts) {
-    if (!is_unassigned(failure.asn) || failure.reason == wire::FAILURE_REASON_BUSY) continue;
-    auto& paths = targets_.at(failure.asn).failed_paths;
-    if (paths.size() + 1 >= options_.max_attempt_count) continue;
-    // The first retry happens in any case, because one relay can invent failed hops.
-    if (!paths.empty() && options_.constraints.is_presumed_down(failure.asn)) continue;
-    for (const Asn relay : paths.emplace_back(routes->get_path(failure.asn))) {
-      if (relay != failure.asn) options_.constraints.add_suspect(relay);
-    }
-    retried.push_back(failure.asn);
-  }
-  if (!retried.empty()) {
-    const Routes routes = find_routes(retried);
-    std::erase_if(retried, [&](Asn asn) {
-      return std::ranges::count(targets_.at(asn).failed_paths, routes->get_path(asn)) > 0;
-    });
-    static auto& retries = get_counter("member_retries_total", "Members retried on another path.");
-    retries.Increment(retried.size());
-    delegate_targets(std::move(retried), routes);
-  }
-  retry_at_other_replicas(attempts);
-  for (auto& [failure, routes, relay] : attempts) {
-    if (!is_unassigned(failure.asn)) continue;
-    targets_.erase(failure.asn);
-    options_.on_failure(std::move(failure));
-  }
-}
-
 void DelegationTask::schedule_check() {
+  if (branches_.empty() || branch_counts_.empty()) return;
   const TimePoint due_time = context_.loop.now() + kCheckInterval;
   check_timer_ = context_.loop.schedule(kCheckInterval, [this, due_time] {
+    const Duration delay = context_.loop.now() - due_time;
+    context_.queue_delays.record_timer_delay(delay);
     // After a stall of this process, replies may be waiting in its sockets.
-    if (context_.loop.now() - due_time < kCheckInterval) check_branches();
+    if (delay < kCheckInterval) check_branches();
     schedule_check();
   });
 }
@@ -294,23 +255,32 @@ void DelegationTask::schedule_check() {
 void DelegationTask::check_branches() {
   std::vector<uint64_t> late_ids;
   for (const auto& [id, branch] : branches_) {
-    const Duration silence = context_.loop.now() - branch.last_activity_time;
-    if (context_.neighbors.is_late(branch.peer, silence)) late_ids.push_back(id);
+    context_.neighbors.expect_reply(branch.peer);
+    if (context_.neighbors.is_late(branch.peer)) late_ids.push_back(id);
   }
   for (const uint64_t id : late_ids) {
     Branch& branch = branches_.at(id);
+    const Asn neighbor = branch.peer.asn;
     if (context_.neighbors.is_down(branch.peer, max_silence_)) {
-      fail_branch(id, {.reason = wire::FAILURE_REASON_TIMEOUT});
-    } else if (!branch.is_hedged && context_.retry_budget.try_spend()) {
-      static FaultCounter hedges("delegations_hedged_total", "Delegations to a late neighbor.");
-      hedges.record(context_.loop, "{} is late; hedging its delegation", branch.peer);
-      branch.is_hedged = true;
-      std::vector<Asn> targets;
-      std::ranges::copy_if(branch.pending, std::back_inserter(targets),
-                           [&](Asn asn) { return targets_.contains(asn); });
-      replace_peer(branch, std::move(targets));
+      fail_branch(id, {.reason = wire::FAILURE_REASON_UNREACHABLE});
+    } else if (!branch.is_hedged) {
+      is_available(neighbor, branch.tried_peers) ? hedge_branch(branch)
+                                                 : report_failed_hop(neighbor);
+    } else if (!is_available(neighbor)) {
+      report_failed_hop(neighbor);
     }
   }
+}
+
+void DelegationTask::hedge_branch(Branch& branch) {
+  std::vector<Asn> targets;
+  std::ranges::copy_if(branch.pending, std::back_inserter(targets),
+                       [&](Asn asn) { return branch_counts_.contains(asn); });
+  if (targets.empty() || !context_.replica_budget.try_spend()) return;
+  static FaultCounter hedges("delegations_hedged_total", "Delegations to a late neighbor.");
+  hedges.record(context_.loop, "{} is late; hedging its delegation", branch.peer);
+  branch.is_hedged = true;
+  send_to_member(branch.peer.asn, targets, branch.tried_peers);
 }
 
 }  // namespace bifrost

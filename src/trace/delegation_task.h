@@ -1,139 +1,96 @@
-// Gets one outcome for each member of a set, by splitting the set among neighbors. The origin and
-// every relay run one task per request.
+// Gets one outcome for each member of a set, by splitting the set among neighbors along one route
+// tree. A relay runs one task per delegation, and the origin one for each tree that it computes.
 //
 // A neighbor's manager that disconnects, rejects the delegation or falls silent is replaced by
-// another replica, and then by routes around that member. A silent one is hedged: it may still
-// answer. The origin also retries the members that a relay reported as failed, on other paths.
-// Relays do not, because retries at every level would multiply with the depth of the tree.
+// another replica. A silent one is hedged: it may still answer. A task never changes a route. It
+// reports the failed hop, and the origin reroutes, because retries at every level would multiply
+// with the depth of the tree.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "common/event_loop.h"
+#include "trace/delegation_context.h"
 #include "trace/member_outcome.h"
-#include "trace/neighbor_monitor.h"
-#include "trace/routing.h"
 #include "trace/validation.h"
 
 namespace bifrost {
 
-class DelegationTask;
+// Returns the part of a delegation that is the same for every neighbor.
+wire::Envelope make_delegation(wire::Signed message, TimeEstimate reference);
 
-// Limits the delegations that add load to an alliance that may already be overloaded: hedges, and
-// retries after a busy answer.
-class RetryBudget {
- public:
-  void record_delegation() { token_count_ = std::min(token_count_ + kRetryRatio, kMaxTokenCount); }
-  bool try_spend() {
-    if (token_count_ < 1) return false;
-    --token_count_;
-    return true;
-  }
-
- private:
-  static constexpr double kRetryRatio = 0.1;
-  static constexpr double kMaxTokenCount = 256;
-  double token_count_ = kMaxTokenCount;
-};
-
-// The state that a manager's tasks share. It outlives them.
-struct DelegationContext {
-  EventLoop& loop;
-  Transport& transport;
-  std::shared_ptr<const RoutingGraph> graph;
-  NeighborMonitor neighbors{loop, transport};
-  RetryBudget retry_budget;
-  // Random, so that a reply to an earlier process of this manager matches nothing.
-  uint64_t next_delegation_id = loop.generate_random() >> 16;
-  std::map<uint64_t, DelegationTask*> tasks;  // By the identifier of each open delegation.
-
-  Asn get_local_asn() const { return transport.get_local_node().asn; }
-};
+inline bool follows_matches(const VerifiedRequest& request) {
+  return request.request->query().recursion() == wire::RECURSION_FOLLOW_MATCHES;
+}
 
 class DelegationTask {
  public:
-  // The callbacks must not destroy the task.
-  struct Options {
-    RouteConstraints constraints;
-    size_t max_attempt_count = 1;  // Distinct paths to try for one member.
-    // Returns an error to discard the answer, which then counts as a failed attempt.
+  // None may destroy a task.
+  struct Callbacks {
+    // Returns an error to discard the answer, which then counts as a failure.
     std::function<Result<>(wire::Signed& answer)> on_answer;
     std::function<void(MemberFailure failure)> on_failure;
+    // `hop` is an edge of the roster's graph. The members behind it may still answer.
+    std::function<void(Hop hop)> on_failed_hop;
   };
 
-  DelegationTask(DelegationContext& context, const VerifiedRequest& request, wire::Signed message,
-                 Options options);
+  // `request` and `envelope`, which is from make_delegation(), outlive the task. Tasks may share
+  // `envelope`, so that the signed request is not copied.
+  DelegationTask(DelegationContext& context, const VerifiedRequest& request,
+                 wire::Envelope& envelope, RouteTree routes, Callbacks callbacks);
   DelegationTask(const DelegationTask&) = delete;
   DelegationTask& operator=(const DelegationTask&) = delete;
   ~DelegationTask();
 
-  // `targets` are distinct and exclude the local member. `on_failure` may run during this call.
+  // `targets` are distinct and exclude the local member. Callbacks may run during this call.
   // The owner destroys the task at the request's deadline.
   void start(const std::vector<Asn>& targets);
+  // No callback reports an outcome for `asn` after this call.
+  void cancel_target(Asn asn) { branch_counts_.erase(asn); }
 
   // With RECURSION_FOLLOW_MATCHES, delegation waits for this call. Otherwise it has no effect.
   void follow_matches(const MemberOutcome& local_outcome);
-
-  const RouteConstraints& get_constraints() const { return options_.constraints; }
 
   // Both ignore a delegation that was not sent to `peer`.
   void handle_reply(const NodeId& peer, wire::DelegationReply& reply);
   void handle_disconnection(const NodeId& peer, uint64_t delegation_id);
 
  private:
-  using Routes = std::shared_ptr<const RouteTree>;
-
   struct Branch {
     NodeId peer;
-    Routes routes;
+    std::set<NodeId> tried_peers;  // `peer` and the replicas that it replaces.
     std::set<Asn> pending;
-    TimePoint last_activity_time;
     bool is_hedged = false;
+    std::set<Asn> failed_next_hops;  // The neighbors that `peer` cannot reach.
   };
 
-  struct Target {
-    int branch_count = 0;
-    std::vector<std::vector<Asn>> failed_paths;
-  };
-
-  struct FailedAttempt {
-    MemberFailure failure;
-    Routes routes;
-    // The relay, if it has no connection to the next member on the route.
-    std::optional<NodeId> disconnected_relay;
-  };
-
-  Routes find_routes(const std::vector<Asn>& targets) const;
-  void delegate_targets(std::vector<Asn> targets, Routes routes);
-  bool send_to_member(Asn neighbor, const std::vector<Asn>& targets, const Routes& routes);
-  bool send_to_peer(const NodeId& peer, const std::vector<Asn>& targets, const Routes& routes);
-  void replace_peer(const Branch& branch, std::vector<Asn> targets);
+  bool send_to_member(Asn neighbor, const std::vector<Asn>& targets,
+                      std::set<NodeId> tried_peers = {});
+  std::optional<uint64_t> send_to_peer(const NodeId& peer, const std::vector<Asn>& targets);
+  bool is_available(Asn neighbor, const std::set<NodeId>& excluded = {}) const;
+  void report_failed_hop(Asn neighbor);
+  std::set<Asn> forward_failed_hops(Asn neighbor, const wire::DelegationReply& reply);
+  void handle_outcomes(Branch& branch, wire::DelegationReply& reply);
   bool release_target(Branch& branch, Asn asn);
+  bool is_unassigned(Asn asn) const;
+  void fail_if_unassigned(MemberFailure failure);
   bool can_retry_after(wire::FailureReason reason);
   void fail_branch(uint64_t delegation_id, const MemberFailure& cause);
   void erase_branch(uint64_t delegation_id);
-  void fail_unassigned(wire::FailureReason reason, const Routes& routes);
-  void retry_at_other_replicas(const std::vector<FailedAttempt>& attempts);
-  void retry_or_fail(std::vector<FailedAttempt> attempts);
-  bool is_unassigned(Asn asn) const;
   void schedule_check();
   void check_branches();
+  void hedge_branch(Branch& branch);
 
   DelegationContext& context_;
   std::shared_ptr<const RoutingGraph> graph_;
-  Options options_;
-  wire::Priority priority_;
-  bool follows_matches_;
-  TimePoint deadline_;
-  Duration max_silence_;  // Leaves half of the time for another path.
-  uint64_t replica_seed_;
-  wire::Envelope envelope_;        // Reused, so that the request is not copied for each neighbor.
-  std::map<Asn, Target> targets_;  // Those without an outcome.
+  const VerifiedRequest& request_;
+  wire::Envelope& envelope_;
+  RouteTree routes_;
+  Callbacks callbacks_;
+  Duration max_silence_;              // Leaves half of the time for another replica.
+  std::map<Asn, int> branch_counts_;  // For each target without an outcome.
   std::map<uint64_t, Branch> branches_;
-  // Silent, but not yet down. They relay only where no other route is nearly as short.
-  std::set<Asn> bypassed_neighbors_;
-  std::set<NodeId> replaced_peers_;
+  std::set<Asn> reported_neighbors_;
   Timer check_timer_;
 };
 

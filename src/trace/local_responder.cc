@@ -94,6 +94,9 @@ void LocalResponder::complete_execution(ExecutionId id, wire::Answer answer) {
   if (roster->get_version() > request.request->roster_version()) {
     for (const Member& member : roster->get_members()) answer.add_roster_asns(member.asn.value);
   }
+  for (const Asn asn : neighbors_.list_unavailable_neighbors(*roster)) {
+    answer.add_unavailable_neighbor_asns(asn.value);
+  }
   const auto [time, error] = request.reference;
   answer.set_max_reference_age_on_arrival_ns((execution.arrival_time - time + error).count());
   answer.set_min_reference_age_on_signing_ns((loop_.now() - time - error).count());

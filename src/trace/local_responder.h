@@ -8,6 +8,7 @@
 #include "common/event_loop.h"
 #include "trace/admission_queue.h"
 #include "trace/member_outcome.h"
+#include "trace/neighbor_monitor.h"
 #include "trace/validation.h"
 
 namespace bifrost {
@@ -16,9 +17,14 @@ class LocalResponder {
  public:
   using Callback = std::function<void(MemberOutcome outcome)>;
 
-  LocalResponder(EventLoop& loop, const RosterHolder& roster, const Signer& signer, Asn local_asn,
-                 AdmissionLimits limits)
-      : loop_(loop), roster_(roster), signer_(signer), local_asn_(local_asn), admission_(limits) {}
+  LocalResponder(EventLoop& loop, const RosterHolder& roster, const Signer& signer,
+                 const NeighborMonitor& neighbors, Asn local_asn, AdmissionLimits limits)
+      : loop_(loop),
+        roster_(roster),
+        signer_(signer),
+        neighbors_(neighbors),
+        local_asn_(local_asn),
+        admission_(limits) {}
 
   void set_handler(wire::Request::BodyCase type, RequestHandler handler) {
     handlers_[type] = std::move(handler);
@@ -48,6 +54,7 @@ class LocalResponder {
   EventLoop& loop_;
   const RosterHolder& roster_;
   const Signer& signer_;
+  const NeighborMonitor& neighbors_;
   Asn local_asn_;
   AdmissionQueue admission_;
   std::map<wire::Request::BodyCase, RequestHandler> handlers_;

@@ -1,32 +1,55 @@
 #include "trace/neighbor_monitor.h"
 
 #include <algorithm>
+#include <array>
+
+#include "trace/requester.h"
 
 namespace bifrost {
+namespace {
+
+// A queue can grow severalfold before a message that has waited in it is reported.
+constexpr int kQueueDelayFactor = 8;
+// A longer queue delay can explain missed heartbeats.
+constexpr Duration kMaxHeartbeatQueueDelay = 500ms;
+
+}  // namespace
 
 void NeighborMonitor::record_delegation(const NodeId& peer) {
-  auto& silent_since = peers_[peer].silent_since;
-  if (!silent_since) silent_since = clock_.now();
-}
-
-void NeighborMonitor::record_reply(const NodeId& peer, std::optional<Duration> delay) {
   Peer& state = peers_[peer];
-  state.silent_since.reset();
-  if (!delay) return;
-  // The estimator of TCP's retransmission timeout (RFC 6298).
-  const Duration difference = *delay - state.mean_delay;
-  state.delay_deviation += (std::chrono::abs(difference) - state.delay_deviation) / 4;
-  state.mean_delay += difference / 8;
+  state.last_delegation_time = clock_.now();
+  if (!state.silent_since) state.silent_since = state.last_delegation_time;
 }
 
-bool NeighborMonitor::is_late(const NodeId& peer, Duration silence) const {
+void NeighborMonitor::record_reply(const NodeId& peer) {
+  Peer& state = peers_[peer];
+  state.last_reply_time = clock_.now();
+  state.silent_since.reset();
+}
+
+void NeighborMonitor::expect_reply(const NodeId& peer) {
+  Peer& state = peers_.at(peer);
+  if (!state.silent_since) state.silent_since = state.last_reply_time;
+}
+
+bool NeighborMonitor::is_responsive(const NodeId& peer) const {
+  const auto status = transport_.get_peer_status(peer);
+  return status &&
+         (status->is_responsive || queue_delays_.get_delay(peer.asn) > kMaxHeartbeatQueueDelay);
+}
+
+bool NeighborMonitor::is_late(const NodeId& peer) const {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return false;
   const Peer& state = entry->second;
-  silence = std::max(silence, get_silence(state));
-  if (silence <= state.mean_delay + 4 * state.delay_deviation) return false;
+  // Routes avoid a late peer, so without this limit one lost reply would exclude it permanently.
+  if (clock_.now() - state.last_delegation_time > kMaxRequestTimeout) return false;
+  const Duration silence = get_silence(state);
+  if (silence <= 2 * kProgressInterval) return false;
   const auto status = transport_.get_peer_status(peer);
-  return !status || silence > 2 * kProgressInterval + status->round_trip;
+  const Duration allowance =
+      is_responsive(peer) ? kQueueDelayFactor * queue_delays_.get_delay(peer.asn) : 0s;
+  return !status || silence > 2 * kProgressInterval + status->round_trip + allowance;
 }
 
 bool NeighborMonitor::is_down(const NodeId& peer, Duration max_silence) const {
@@ -37,36 +60,45 @@ bool NeighborMonitor::is_down(const NodeId& peer, Duration max_silence) const {
   return entry != peers_.end() && get_silence(entry->second) > max_silence;
 }
 
-bool NeighborMonitor::is_silent(const Member& member) const {
-  bool has_connection = false;
-  for (const ManagerAddress& manager : member.managers) {
+bool NeighborMonitor::is_prompt(const NodeId& peer) const {
+  return is_responsive(peer) && !is_late(peer);
+}
+
+bool NeighborMonitor::is_available(const Member& member, const std::set<NodeId>& excluded) const {
+  return std::ranges::any_of(member.managers, [&](const ManagerAddress& manager) {
     const NodeId replica{member.asn, Role::kManager, manager.name};
-    const auto status = transport_.get_peer_status(replica);
-    if (status && status->is_responsive && !is_late(replica)) return false;
-    has_connection |= status.has_value();
+    return !excluded.contains(replica) && is_prompt(replica);
+  });
+}
+
+std::vector<Asn> NeighborMonitor::list_unavailable_neighbors(const Roster& roster) const {
+  std::vector<Asn> asns;
+  if (const Member* member = roster.find_member(transport_.get_local_node().asn)) {
+    std::ranges::copy_if(member->neighbors, std::back_inserter(asns),
+                         [&](Asn asn) { return !is_available(*roster.find_member(asn)); });
   }
-  return has_connection;
+  return asns;
 }
 
 std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint64_t seed,
                                                       const std::set<NodeId>& excluded,
                                                       Duration max_silence) const {
-  std::optional<NodeId> new_replica;
-  std::optional<NodeId> late_replica;
+  std::optional<NodeId> best_replica;
+  std::array<bool, 3> best_defects{};
   const size_t replica_count = member.managers.size();
   for (size_t offset = 0; offset < replica_count; ++offset) {
     NodeId replica{member.asn, Role::kManager,
                    member.managers[(seed + offset) % replica_count].name};
-    if (excluded.contains(replica)) continue;
-    const auto status = transport_.get_peer_status(replica);
-    if (status && status->is_responsive && !is_late(replica)) {
-      if (!is_newly_connected(replica)) return replica;
-      if (!new_replica) new_replica = std::move(replica);
-    } else if (!late_replica && !is_down(replica, max_silence)) {
-      late_replica = std::move(replica);
-    }
+    if (excluded.contains(replica) || is_down(replica, max_silence)) continue;
+    const std::array defects = {!is_prompt(replica),
+                                !transport_.get_peer_status(replica)->is_responsive,
+                                is_newly_connected(replica)};
+    if (defects == std::array<bool, 3>{}) return replica;
+    if (best_replica && defects >= best_defects) continue;
+    best_replica = std::move(replica);
+    best_defects = defects;
   }
-  return new_replica ? new_replica : late_replica;
+  return best_replica;
 }
 
 bool NeighborMonitor::is_newly_connected(const NodeId& peer) const {

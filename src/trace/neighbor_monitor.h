@@ -1,5 +1,8 @@
 // Tracks how promptly each neighboring manager replies to delegations, to choose among a member's
 // replicas and to decide when to hedge.
+//
+// Only a manager that replies to none of its delegations is late. One that is short of CPU keeps
+// replying to some, and a hedge would add to its alliance's load.
 #pragma once
 
 #include <map>
@@ -8,35 +11,37 @@
 
 #include "common/transport.h"
 #include "roster/roster.h"
+#include "trace/queue_delay_monitor.h"
 
 namespace bifrost {
 
-// A relay replies at least this often, so silence means that the relay itself is late and not a
-// member behind it.
+// A relay replies at least this often to each manager that has an open delegation with it, so
+// silence means that the relay itself is late and not a member behind it.
 inline constexpr Duration kProgressInterval = 100ms;
 
 class NeighborMonitor {
  public:
-  NeighborMonitor(const Clock& clock, const Transport& transport)
-      : clock_(clock), transport_(transport) {}
+  NeighborMonitor(const Clock& clock, const Transport& transport, const QueueDelayMonitor& queue_delays)
+      : clock_(clock), transport_(transport), queue_delays_(queue_delays) {}
 
   void record_connection(const NodeId& peer) { peers_[peer].connection_time = clock_.now(); }
   void record_delegation(const NodeId& peer);
-  // `delay` is the time since the delegation or its previous reply; absent if it has ended.
-  void record_reply(const NodeId& peer, std::optional<Duration> delay);
+  void record_reply(const NodeId& peer);
   void remove_peer(const NodeId& peer) { peers_.erase(peer); }
 
-  // True when `peer` is overdue on a delegation that has had no reply for `silence`, or on all of
-  // its delegations.
-  bool is_late(const NodeId& peer, Duration silence = {}) const;
+  // Called periodically for each open delegation, to which `peer` owes progress replies.
+  void expect_reply(const NodeId& peer);
+
+  // True when `peer` has owed a reply for longer than the round trip and queue delays explain.
+  bool is_late(const NodeId& peer) const;
 
   // True when `peer` is disconnected, or misses heartbeats and has owed a reply for `max_silence`.
   // Missed heartbeats alone also occur on a healthy machine that is short of CPU.
   bool is_down(const NodeId& peer, Duration max_silence) const;
 
-  // True when every connected manager of `member`, of which there is at least one, is late or
-  // misses heartbeats.
-  bool is_silent(const Member& member) const;
+  // True when a manager of `member` outside `excluded` answers heartbeats and is not late.
+  bool is_available(const Member& member, const std::set<NodeId>& excluded = {}) const;
+  std::vector<Asn> list_unavailable_neighbors(const Roster& roster) const;
 
   // Returns a manager of `member` that is neither down nor in `excluded`, preferring one that is
   // not late, and then one that has had time to connect to its own probes and neighbors.
@@ -47,12 +52,14 @@ class NeighborMonitor {
 
  private:
   struct Peer {
-    std::optional<TimePoint> silent_since;  // The first delegation after the latest reply.
+    std::optional<TimePoint> silent_since;  // Since when it has owed a reply.
     std::optional<TimePoint> connection_time;
-    Duration mean_delay{};
-    Duration delay_deviation{};
+    TimePoint last_delegation_time;
+    TimePoint last_reply_time;
   };
 
+  bool is_responsive(const NodeId& peer) const;
+  bool is_prompt(const NodeId& peer) const;
   bool is_newly_connected(const NodeId& peer) const;
   Duration get_silence(const Peer& peer) const {
     return peer.silent_since ? clock_.now() - *peer.silent_since : Duration::zero();
@@ -60,6 +67,7 @@ class NeighborMonitor {
 
   const Clock& clock_;
   const Transport& transport_;
+  const QueueDelayMonitor& queue_delays_;
   std::map<NodeId, Peer> peers_;
 };
 

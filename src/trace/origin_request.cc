@@ -6,7 +6,6 @@
 namespace bifrost {
 namespace {
 
-constexpr size_t kMaxAttemptCount = 3;
 // Bounds the members that a responder's roster can add to the failures.
 constexpr size_t kMaxFailureCount = 16384;
 // Allows for clock drift since the offsets along the path were measured.
@@ -21,21 +20,21 @@ void record_invalid_answer(const Clock& clock, Asn responder, const Error& error
 
 OriginRequest::OriginRequest(DelegationContext& context, const Signer& signer,
                              VerifiedRequest request, wire::Signed message,
-                             const std::vector<Asn>& targets, Requester::AnswerHandler on_answer,
+                             const RequestOptions& options, Requester::AnswerHandler on_answer,
                              Requester::CompletionHandler on_done)
     : context_(context),
       signer_(signer),
       graph_(context.graph),
       request_(std::move(request)),
       send_time_(context.loop.now()),
-      is_broadcast_(targets.empty()),
+      is_broadcast_(options.targets.empty()),
       on_answer_(std::move(on_answer)),
       on_done_(std::move(on_done)),
-      pending_(targets.begin(), targets.end()),
-      task_(context, request_, std::move(message),
-            {.max_attempt_count = kMaxAttemptCount,
-             .on_answer = [this](wire::Signed& answer) { return add_answer(answer); },
-             .on_failure = [this](MemberFailure failure) { add_failure(std::move(failure)); }}) {
+      pending_(options.targets.begin(), options.targets.end()),
+      router_(context, request_, std::move(message),
+              {.on_answer = [this](wire::Signed& answer) { return add_answer(answer); },
+               .on_failure = [this](MemberFailure failure) { add_failure(std::move(failure)); },
+               .on_no_route = options.on_no_route}) {
   if (!is_broadcast_) return;
   for (const Member& member : graph_->get_roster().get_members()) {
     pending_.insert(pending_.end(), member.asn);
@@ -57,11 +56,11 @@ void OriginRequest::start() {
       remote_targets.push_back(asn);
     }
   }
-  task_.start(remote_targets);
+  router_.start(remote_targets);
 }
 
 void OriginRequest::add_local_outcome(MemberOutcome outcome) {
-  task_.follow_matches(outcome);
+  router_.follow_matches(outcome);
   if (!outcome) {
     add_failure(std::move(outcome.error()));
   } else if (const Result<> result = add_answer(*outcome); !result) {
@@ -127,6 +126,7 @@ Result<> OriginRequest::add_answer(const wire::Signed& message) {
     record_invalid_answer(context_.loop, responder, answer.error());
     return tl::unexpected(answer.error());
   }
+  record_failed_hops(responder, *answer);
   if (is_broadcast_) add_unknown_members(responder, *answer);
   if (auto failure = check_body(responder, *answer)) {
     add_failure(std::move(*failure));
@@ -135,6 +135,14 @@ Result<> OriginRequest::add_answer(const wire::Signed& message) {
   remove_pending(responder);
   if (on_answer_) on_answer_(responder, *answer);
   return {};
+}
+
+// `responder` is in the current roster, which verified its signature.
+void OriginRequest::record_failed_hops(Asn responder, const wire::Answer& answer) {
+  std::vector<Asn> asns;
+  for (const uint32_t asn : answer.unavailable_neighbor_asns()) asns.push_back({asn});
+  context_.failed_hops.apply_statement(*context_.graph->get_roster().find_member(responder),
+                                       std::move(asns), send_time_);
 }
 
 void OriginRequest::add_unknown_members(Asn responder, const wire::Answer& answer) {
@@ -161,6 +169,7 @@ void OriginRequest::remove_pending(Asn asn) {
 }
 
 void OriginRequest::finish_request() {
+  router_.fail_remaining_targets();
   for (const Asn asn : pending_) failures_[asn] = {asn, wire::FAILURE_REASON_TIMEOUT};
   std::vector<MemberFailure> failures;
   failures.reserve(failures_.size());

@@ -4,16 +4,15 @@
 #include <map>
 #include <set>
 
-#include "trace/delegation_task.h"
-#include "trace/local_responder.h"
+#include "trace/request_router.h"
 
 namespace bifrost {
 
 class OriginRequest {
  public:
-  // Empty `targets` mean every member. `on_done` runs from a timer and destroys this object.
+  // `on_done` runs from a timer and destroys this object.
   OriginRequest(DelegationContext& context, const Signer& signer, VerifiedRequest request,
-                wire::Signed message, const std::vector<Asn>& targets,
+                wire::Signed message, const RequestOptions& options,
                 Requester::AnswerHandler on_answer, Requester::CompletionHandler on_done);
 
   const VerifiedRequest& get_request() const { return request_; }
@@ -28,6 +27,7 @@ class OriginRequest {
   Result<> check_reference_time(const wire::Answer& answer) const;
   std::optional<MemberFailure> check_body(Asn responder, const wire::Answer& answer) const;
   Result<> add_answer(const wire::Signed& message);
+  void record_failed_hops(Asn responder, const wire::Answer& answer);
   void add_unknown_members(Asn responder, const wire::Answer& answer);
   void add_failure(MemberFailure failure);
   void remove_pending(Asn asn);
@@ -43,7 +43,7 @@ class OriginRequest {
   Requester::CompletionHandler on_done_;
   std::set<Asn> pending_;
   std::map<Asn, MemberFailure> failures_;
-  DelegationTask task_;
+  RequestRouter router_;
   Timer finish_timer_;
 };
 

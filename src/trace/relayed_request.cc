@@ -12,6 +12,25 @@ namespace {
 constexpr Duration kReplyAlignment = 4ms;
 constexpr size_t kMaxReplyBytes = 1 << 20;
 
+// A manager of version 0.1.0 sends no routes, and expects the relay to compute them.
+RouteTree get_routes(DelegationContext& context, const wire::Delegation& delegation) {
+  const Asn local_asn = context.get_local_asn();
+  if (!delegation.route_asns().empty()) return RouteTree::read_from(delegation, local_asn);
+  std::vector<Asn> targets;
+  for (const uint32_t asn : delegation.delegated_asns()) {
+    if (asn != local_asn.value) targets.push_back({asn});
+  }
+  if (targets.empty()) return RouteTree(local_asn);
+  std::vector<Asn> upstream;
+  for (const uint32_t asn : delegation.upstream_asns()) upstream.push_back({asn});
+  RouteCosts costs = context.compute_route_costs();
+  for (const wire::FailedHop& message : delegation.failed_hops()) {
+    const Hop hop{{message.from_asn()}, {message.to_asn()}};
+    if (context.graph->has_hop(hop)) costs.hops.try_emplace(hop, kReportedHopCost);
+  }
+  return context.graph->find_routes(local_asn, targets, costs, upstream);
+}
+
 }  // namespace
 
 RelayedRequest::RelayedRequest(DelegationContext& context, NodeId sender,
@@ -22,16 +41,18 @@ RelayedRequest::RelayedRequest(DelegationContext& context, NodeId sender,
       delegation_id_(delegation.delegation_id()),
       request_(std::move(request)),
       on_done_(std::move(on_done)),
-      task_(context, request_, std::move(*delegation.mutable_request()),
-            {.constraints = RouteConstraints::read_from(delegation),
-             .on_answer = [this](wire::Signed& answer) -> Result<> {
+      delegation_(make_delegation(std::move(*delegation.mutable_request()), request_.reference)),
+      task_(context, request_, delegation_,
+            follows_matches(request_) ? RouteTree(context.get_local_asn())
+                                      : get_routes(context, delegation),
+            {.on_answer = [this](wire::Signed& answer) -> Result<> {
                add_outcome(std::move(answer));
                return {};
              },
              .on_failure =
-                 [this](MemberFailure failure) {
-                   add_outcome(tl::unexpected(std::move(failure)));
-                 }}) {
+                 [this](MemberFailure failure) { add_outcome(tl::unexpected(std::move(failure))); },
+             .on_failed_hop = [this](Hop hop) { add_failed_hop(hop); }}) {
+  *delegation_.mutable_delegation()->mutable_upstream_asns() = delegation.upstream_asns();
   for (const uint32_t asn : delegation.delegated_asns()) pending_.insert(pending_.end(), Asn{asn});
 }
 
@@ -54,12 +75,21 @@ void RelayedRequest::add_outcome(MemberOutcome outcome) {
     *reply_.mutable_delegation_reply()->add_failures() = to_wire(outcome.error());
   }
   // The origin of a trace has no use for answers before the last one.
-  const TimePoint now = context_.loop.now();
   if (pending_.empty()) {
-    schedule_reply(now);
+    schedule_reply(context_.loop.now());
   } else if (request_.priority != wire::PRIORITY_TRACE) {
-    schedule_reply(now + kReplyAlignment - now.time_since_epoch() % kReplyAlignment);
+    schedule_aligned_reply();
   }
+}
+
+void RelayedRequest::add_failed_hop(Hop hop) {
+  failed_hops_.insert(hop);
+  schedule_aligned_reply();
+}
+
+void RelayedRequest::schedule_aligned_reply() {
+  const TimePoint now = context_.loop.now();
+  schedule_reply(now + kReplyAlignment - now.time_since_epoch() % kReplyAlignment);
 }
 
 void RelayedRequest::schedule_reply(TimePoint time) {
@@ -76,23 +106,39 @@ void RelayedRequest::handle_reply_timer() {
       add_outcome(tl::unexpected(MemberFailure{*pending_.begin(), wire::FAILURE_REASON_TIMEOUT}));
     }
   }
-  send_reply();
+  const wire::DelegationReply& reply = reply_.delegation_reply();
+  if (!reply.answers().empty() || !reply.failures().empty() || !failed_hops_.empty() ||
+      get_progress_time() <= context_.loop.now()) {
+    send_reply();
+  }
   // After a lost reply, further progress replies would only keep the sender from hedging.
   if (pending_.empty() || has_lost_reply_) {
     std::exchange(on_done_, nullptr)();
     return;
   }
   reply_time_ = TimePoint::max();
-  schedule_reply(context_.loop.now() + kProgressInterval);
+  schedule_reply(get_progress_time());
+}
+
+// A reply to any of the sender's delegations shows progress. Empty replies to each of them would
+// grow with the backlog of an overloaded alliance.
+TimePoint RelayedRequest::get_progress_time() const {
+  const auto entry = context_.reply_times.find(sender_);
+  return entry == context_.reply_times.end() ? TimePoint::min() : entry->second + kProgressInterval;
 }
 
 void RelayedRequest::send_reply() {
   wire::DelegationReply& reply = *reply_.mutable_delegation_reply();
   reply.set_delegation_id(delegation_id_);
-  if (!reply.failures().empty()) {
-    task_.get_constraints().write_failed_hops(*reply.mutable_failed_hops());
+  *reply.mutable_queue_report() = context_.queue_delays.make_report();
+  for (const Hop hop : std::exchange(failed_hops_, {})) {
+    wire::FailedHop& message = *reply.add_failed_hops();
+    message.set_from_asn(hop.from.value);
+    message.set_to_asn(hop.to.value);
   }
-  if (!context_.transport.send(sender_, reply_)) {
+  if (context_.transport.send(sender_, reply_)) {
+    context_.reply_times[sender_] = context_.loop.now();
+  } else {
     static FaultCounter lost("delegation_replies_lost_total", "Replies that could not be sent.");
     lost.record(context_.loop, "cannot reply to {}: disconnected, or send queue full", sender_);
     has_lost_reply_ = true;

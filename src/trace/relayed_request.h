@@ -5,7 +5,6 @@
 #include <set>
 
 #include "trace/delegation_task.h"
-#include "trace/local_responder.h"
 
 namespace bifrost {
 
@@ -27,8 +26,11 @@ class RelayedRequest {
 
  private:
   void add_outcome(MemberOutcome outcome);
+  void add_failed_hop(Hop hop);
+  void schedule_aligned_reply();
   void schedule_reply(TimePoint time);
   void handle_reply_timer();
+  TimePoint get_progress_time() const;
   void send_reply();
 
   DelegationContext& context_;
@@ -37,11 +39,13 @@ class RelayedRequest {
   VerifiedRequest request_;
   std::function<void()> on_done_;
   std::set<Asn> pending_;
-  wire::Envelope reply_;  // The outcomes that have not been sent.
+  wire::Envelope reply_;       // The outcomes that have not been sent.
+  std::set<Hop> failed_hops_;  // Those that have not been sent.
   size_t reply_byte_count_ = 0;
   bool has_lost_reply_ = false;
   TimePoint reply_time_ = TimePoint::max();
   Timer reply_timer_;
+  wire::Envelope delegation_;
   DelegationTask task_;
 };
 

@@ -19,6 +19,9 @@ struct RequestOptions {
   TimeEstimate reference;    // The instant from which the request's ages count back.
   // An upper bound. A member that is known to be down is reported without waiting for it.
   Duration timeout = 3s;
+  // Optional. Tells the caller not to wait for a member, because every route to it has a failed
+  // hop. The member may still answer, and the call may repeat.
+  std::function<void(Asn asn)> on_no_route;
 };
 
 // A member without a usable answer.

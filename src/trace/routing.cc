@@ -2,79 +2,67 @@
 
 #include <algorithm>
 #include <queue>
+#include <set>
 #include <tuple>
+#include <utility>
 
 namespace bifrost {
 namespace {
 
-// In hops. Each outweighs any usual number of the smaller ones.
-constexpr uint32_t kSuspectRelayCost = 16;
-constexpr uint32_t kUnreachedRelayCost = 256;
-constexpr uint32_t kFailedHopCost = 4096;
-constexpr uint32_t kInfiniteCost = UINT32_MAX;
+constexpr uint32_t kNoParent = UINT32_MAX;
 
 }  // namespace
 
-RouteConstraints RouteConstraints::read_from(const wire::Delegation& delegation) {
-  RouteConstraints constraints;
-  for (const uint32_t asn : delegation.upstream_asns()) constraints.upstream.push_back({asn});
-  for (const uint32_t asn : delegation.suspect_asns()) constraints.add_suspect({asn});
-  constraints.read_failed_hops(delegation.failed_hops());
-  return constraints;
+RouteTree RouteTree::read_from(const wire::Delegation& delegation, Asn root) {
+  RouteTree tree(root);
+  for (int index = 0; index + 1 < delegation.route_asns_size(); index += 2) {
+    tree.add_hop({{delegation.route_asns(index)}, {delegation.route_asns(index + 1)}});
+  }
+  return tree;
 }
 
-void RouteConstraints::write_to(wire::Delegation& delegation, Asn local_asn) const {
-  delegation.clear_upstream_asns();
-  for (const Asn asn : upstream) delegation.add_upstream_asns(asn.value);
-  delegation.add_upstream_asns(local_asn.value);
-  delegation.clear_suspect_asns();
-  for (const Asn asn : suspects) delegation.add_suspect_asns(asn.value);
-  write_failed_hops(*delegation.mutable_failed_hops());
-}
-
-void RouteConstraints::add_suspect(Asn asn) {
-  if (suspects.size() < kMaxEntryCount) suspects.insert(suspects.end(), asn);
-}
-
-void RouteConstraints::add_failed_hop(Hop hop) {
-  if (failed_hops.size() < kMaxFailedHopCount) failed_hops.insert(failed_hops.end(), hop);
-}
-
-void RouteConstraints::read_failed_hops(const WireHops& hops) {
-  for (const wire::FailedHop& hop : hops) add_failed_hop({{hop.from_asn()}, {hop.to_asn()}});
-}
-
-void RouteConstraints::write_failed_hops(WireHops& hops) const {
-  hops.Clear();
-  for (const Hop& hop : failed_hops) {
-    wire::FailedHop& message = *hops.Add();
-    message.set_from_asn(hop.from.value);
-    message.set_to_asn(hop.to.value);
+void RouteTree::write_to(wire::Delegation& delegation, std::span<const Asn> targets) const {
+  delegation.clear_route_asns();
+  std::set<Asn> written;
+  std::vector<Hop> stack;
+  for (const Asn target : targets) {
+    for (auto node = nodes_.find(target);
+         node != nodes_.end() && node->second.parent != root_ && written.insert(node->first).second;
+         node = nodes_.find(node->second.parent)) {
+      stack.push_back({node->second.parent, node->first});
+    }
+    for (; !stack.empty(); stack.pop_back()) {
+      delegation.add_route_asns(stack.back().from.value);
+      delegation.add_route_asns(stack.back().to.value);
+    }
   }
 }
 
-bool RouteConstraints::is_presumed_down(Asn asn) const {
-  return std::ranges::count(failed_hops, asn, &Hop::to) >= 2;
-}
-
-std::optional<uint32_t> RouteTree::find_routed_index(Asn target) const {
-  const auto index = roster_->find_index(target);
-  if (!index || parents_[*index] == kNoParent) return std::nullopt;
-  return index;
+void RouteTree::add_hop(Hop hop) {
+  if (hop.to == root_) return;
+  if (hop.from == root_) {
+    nodes_.try_emplace(hop.to, Node{root_, hop.to});
+  } else if (const auto parent = nodes_.find(hop.from); parent != nodes_.end()) {
+    nodes_.try_emplace(hop.to, Node{hop.from, parent->second.first_hop,
+                                    parent->second.second_hop.value_or(hop.to)});
+  }
 }
 
 std::optional<Asn> RouteTree::get_first_hop(Asn target) const {
-  auto index = find_routed_index(target);
-  if (!index) return std::nullopt;
-  while (parents_[*index] != source_) index = parents_[*index];
-  return roster_->get_members()[*index].asn;
+  const auto node = nodes_.find(target);
+  return node == nodes_.end() ? std::nullopt : std::optional(node->second.first_hop);
 }
 
-std::vector<Asn> RouteTree::get_path(Asn target) const {
-  std::vector<Asn> path;
-  for (uint32_t index = find_routed_index(target).value_or(source_); index != source_;
-       index = parents_[index]) {
-    path.push_back(roster_->get_members()[index].asn);
+std::optional<Asn> RouteTree::get_second_hop(Asn target) const {
+  const auto node = nodes_.find(target);
+  return node == nodes_.end() ? std::nullopt : node->second.second_hop;
+}
+
+HopPath RouteTree::get_path(Asn target) const {
+  HopPath path;
+  for (auto node = nodes_.find(target); node != nodes_.end();
+       node = nodes_.find(node->second.parent)) {
+    path.push_back({node->second.parent, node->first});
   }
   std::ranges::reverse(path);
   return path;
@@ -88,67 +76,67 @@ RoutingGraph::RoutingGraph(std::shared_ptr<const Roster> roster) : roster_(std::
   }
 }
 
-std::vector<uint32_t> RoutingGraph::compute_relay_costs(const RouteConstraints& constraints) const {
-  std::vector<uint32_t> costs(asns_.size());
-  for (const Asn asn : constraints.suspects) {
-    if (const auto index = roster_->find_index(asn)) costs[*index] = kSuspectRelayCost;
-  }
-  for (const Hop& hop : constraints.failed_hops) {
-    const auto index = roster_->find_index(hop.to);
-    // The second failed hop to a member makes it presumed down.
-    if (index)
-      costs[*index] = costs[*index] < kUnreachedRelayCost ? kUnreachedRelayCost : kInfiniteCost;
-  }
-  return costs;
+bool RoutingGraph::has_hop(Hop hop) const {
+  const Member* member = roster_->find_member(hop.from);
+  return member != nullptr && std::ranges::binary_search(member->neighbors, hop.to);
 }
 
 RouteTree RoutingGraph::find_routes(Asn source, std::span<const Asn> targets,
-                                    const RouteConstraints& constraints) const {
-  RouteTree tree;
-  tree.roster_ = roster_;
-  tree.parents_.assign(asns_.size(), RouteTree::kNoParent);
+                                    const RouteCosts& costs, std::span<const Asn> excluded) const {
   const auto source_index = roster_->find_index(source);
-  if (!source_index) return tree;
-  tree.source_ = *source_index;
+  if (!source_index) return RouteTree(source);
 
   std::vector<bool> is_target(asns_.size());
   for (const Asn target : targets) {
     if (const auto index = roster_->find_index(target)) is_target[*index] = true;
   }
-  std::vector<uint32_t> relay_costs = compute_relay_costs(constraints);
-  relay_costs[tree.source_] = 0;
-  // No path improves on a cost of 0, so the search never enters an upstream member.
-  std::vector<uint32_t> path_costs(asns_.size(), kInfiniteCost);
-  path_costs[tree.source_] = 0;
-  for (const Asn asn : constraints.upstream) {
+  // No path improves on a cost of 0, so the search never enters an excluded member.
+  std::vector<uint64_t> path_costs(asns_.size(), UINT64_MAX);
+  path_costs[*source_index] = 0;
+  for (const Asn asn : excluded) {
     if (const auto index = roster_->find_index(asn)) path_costs[*index] = 0;
   }
 
   // Dijkstra's algorithm on (cost, insertion order, member index).
-  using Entry = std::tuple<uint32_t, uint32_t, uint32_t>;
+  using Entry = std::tuple<uint64_t, uint32_t, uint32_t>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
+  std::vector<uint32_t> parents(asns_.size(), kNoParent);
+  const auto get_cost = [](const auto& table, auto key) {
+    const auto entry = table.find(key);
+    return entry == table.end() ? 0 : entry->second;
+  };
   uint32_t insertion_count = 0;
-  queue.emplace(0, 0, tree.source_);
+  queue.emplace(0, 0, *source_index);
   size_t remaining_count = targets.size();
   while (!queue.empty()) {
     const auto [cost, order, index] = queue.top();
     queue.pop();
     if (cost > path_costs[index]) continue;
     if (is_target[index] && --remaining_count == 0) break;
-    if (relay_costs[index] == kInfiniteCost) continue;
+    const uint64_t base_cost = cost + get_cost(costs.relays, asns_[index]) + 1;
     for (const uint32_t next : neighbors_[index]) {
-      uint32_t next_cost = cost + relay_costs[index] + 1;
-      if (next_cost >= path_costs[next]) continue;
-      if (index == tree.source_ && constraints.failed_neighbors.contains(asns_[next])) continue;
-      if (relay_costs[next] >= kUnreachedRelayCost &&
-          constraints.failed_hops.contains({asns_[index], asns_[next]})) {
-        next_cost += kFailedHopCost;
-      }
+      if (base_cost >= path_costs[next]) continue;
+      const uint64_t next_cost = base_cost + get_cost(costs.hops, Hop{asns_[index], asns_[next]});
       if (next_cost >= path_costs[next]) continue;
       path_costs[next] = next_cost;
-      tree.parents_[next] = index;
+      parents[next] = index;
       queue.emplace(next_cost, ++insertion_count, next);
     }
+  }
+  return build_tree(*source_index, targets, std::move(parents));
+}
+
+RouteTree RoutingGraph::build_tree(uint32_t source_index, std::span<const Asn> targets,
+                                   std::vector<uint32_t> parents) const {
+  RouteTree tree(asns_[source_index]);
+  std::vector<Hop> stack;
+  for (const Asn target : targets) {
+    // Clearing each parent ends later walks where they join the tree.
+    for (uint32_t index = roster_->find_index(target).value_or(source_index);
+         parents[index] != kNoParent; index = std::exchange(parents[index], kNoParent)) {
+      stack.push_back({asns_[parents[index]], asns_[index]});
+    }
+    for (; !stack.empty(); stack.pop_back()) tree.add_hop(stack.back());
   }
   return tree;
 }

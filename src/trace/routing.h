@@ -1,11 +1,10 @@
-// Shortest paths over the roster's neighbor graph. Every relay computes its own routes. Ties break
-// toward the path with the lowest ASNs, so without failures a relay's routes are a subtree of the
-// origin's and each member receives one delegation.
+// Routes over the roster's neighbor graph. The origin of a request computes them, and each
+// delegation carries the subtree below its receiver. See journal/rerouting.md.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -20,48 +19,41 @@ struct Hop {
   auto operator<=>(const Hop&) const = default;
 };
 
-// What one request has learned about failures. Other members supply part of it, so a failed hop
-// or a suspect only makes a route more expensive.
-struct RouteConstraints {
-  using WireHops = google::protobuf::RepeatedPtrField<wire::FailedHop>;
-  static constexpr size_t kMaxEntryCount = 256;  // Of `upstream` and of `suspects`.
-  // Enough for the loss of a third of 1,000 members.
-  static constexpr size_t kMaxFailedHopCount = 1024;
+using HopPath = std::vector<Hop>;
 
-  std::vector<Asn> upstream;       // Never used.
-  std::set<Asn> failed_neighbors;  // Never used as the first hop.
-  std::set<Asn> suspects;
-  std::set<Hop> failed_hops;
-
-  static RouteConstraints read_from(const wire::Delegation& delegation);
-  void write_to(wire::Delegation& delegation, Asn local_asn) const;
-
-  void add_suspect(Asn asn);
-  void add_failed_hop(Hop hop);
-  void read_failed_hops(const WireHops& hops);
-  void write_failed_hops(WireHops& hops) const;
-
-  // True once two neighbors have failed to reach `asn`. Such a member is not used as a relay, or a
-  // request would visit every neighbor of a dead hub in turn.
-  bool is_presumed_down(Asn asn) const;
+// Added to the cost of 1 that every hop has. No cost forbids a route, because other members supply
+// the reports that costs come from.
+struct RouteCosts {
+  std::map<Asn, uint64_t> relays;
+  std::map<Hop, uint64_t> hops;
 };
 
 class RouteTree {
  public:
-  // Both return nothing for a member without a route.
+  explicit RouteTree(Asn root) : root_(root) {}
+
+  // Skips the entries that add_hop() ignores.
+  static RouteTree read_from(const wire::Delegation& delegation, Asn root);
+  // Writes the routes to `targets`, without their first hop.
+  void write_to(wire::Delegation& delegation, std::span<const Asn> targets) const;
+
+  // Has no effect unless the tree contains `hop.from` and lacks `hop.to`, so no cycle can form.
+  void add_hop(Hop hop);
+
+  // These return nothing for the root and for a member without a route.
   std::optional<Asn> get_first_hop(Asn target) const;
-  // From the first hop to `target`.
-  std::vector<Asn> get_path(Asn target) const;
+  std::optional<Asn> get_second_hop(Asn target) const;
+  HopPath get_path(Asn target) const;
 
  private:
-  friend class RoutingGraph;
-  static constexpr uint32_t kNoParent = UINT32_MAX;
+  struct Node {
+    Asn parent;
+    Asn first_hop;
+    std::optional<Asn> second_hop;
+  };
 
-  std::optional<uint32_t> find_routed_index(Asn target) const;
-
-  std::shared_ptr<const Roster> roster_;
-  uint32_t source_ = 0;
-  std::vector<uint32_t> parents_;  // By member index.
+  Asn root_;
+  std::map<Asn, Node> nodes_;
 };
 
 class RoutingGraph {
@@ -69,13 +61,16 @@ class RoutingGraph {
   explicit RoutingGraph(std::shared_ptr<const Roster> roster);
 
   const Roster& get_roster() const { return *roster_; }
+  bool has_hop(Hop hop) const;
 
-  // The result is valid only for `targets`, because the search ends once they are all found.
-  RouteTree find_routes(Asn source, std::span<const Asn> targets,
-                        const RouteConstraints& constraints) const;
+  // Returns the cheapest routes to `targets` that enter no member of `excluded`. Ties break toward
+  // the path with the lowest ASNs.
+  RouteTree find_routes(Asn source, std::span<const Asn> targets, const RouteCosts& costs,
+                        std::span<const Asn> excluded = {}) const;
 
  private:
-  std::vector<uint32_t> compute_relay_costs(const RouteConstraints& constraints) const;
+  RouteTree build_tree(uint32_t source_index, std::span<const Asn> targets,
+                       std::vector<uint32_t> parents) const;
 
   std::shared_ptr<const Roster> roster_;
   std::vector<Asn> asns_;                         // By member index.

@@ -70,8 +70,10 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
         get_counter("survey_candidates_total", "Members that received samples after a survey.");
     members.Increment(candidates_.size());
     const Duration timeout = std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
-    send_request(request_, {std::exchange(candidates_, {}), options_.reference, timeout},
-                 on_answer_);
+    send_request(
+        request_,
+        {std::exchange(candidates_, {}), options_.reference, timeout, options_.on_no_route},
+        on_answer_);
   }
 
   void handle_completion(bool is_survey, std::vector<MemberFailure> failures) {
@@ -128,10 +130,10 @@ std::optional<wire::Query> make_survey(const wire::Query& query) {
 
 void SurveyingRequester::send_request(wire::Request request, RequestOptions options,
                                       AnswerHandler on_answer, CompletionHandler on_done) {
-  const bool is_large_broadcast =
-      options.targets.empty() && roster_.get()->get_members().size() >= kMinSurveyMemberCount;
+  const size_t target_count =
+      options.targets.empty() ? roster_.get()->get_members().size() : options.targets.size();
   std::optional<wire::Query> survey =
-      is_large_broadcast ? make_survey(request.query()) : std::nullopt;
+      target_count >= kMinSurveyMemberCount ? make_survey(request.query()) : std::nullopt;
   if (!survey) {
     requester_.send_request(std::move(request), std::move(options), std::move(on_answer),
                             std::move(on_done));

@@ -49,6 +49,16 @@ TEST(DelegationTest, FollowingMatchesStopsAtTheFirstMemberWithoutOne) {
   EXPECT_EQ(alliance.delegation_count, 1);
 }
 
+TEST(DelegationTest, RelayComputesRoutesForDelegationThatHasNone) {
+  TestAlliance alliance(generate_edges(40, 7));
+  alliance.interceptor = [](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (message.has_delegation()) message.mutable_delegation()->clear_route_asns();
+    return true;
+  };
+  EXPECT_EQ(alliance.run_request().answered.size(), 40);
+  EXPECT_EQ(alliance.delegation_count, 39);
+}
+
 TEST(DelegationTest, HubCoalescesAnswers) {
   Edges edges = {{1, 2}};
   for (uint32_t asn = 3; asn < 303; ++asn) edges.emplace_back(2, asn);

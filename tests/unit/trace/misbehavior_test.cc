@@ -48,6 +48,12 @@ wire::Signed sign_unrelated_answer() {
   return FakeSigner({4}).sign(SignatureDomain::kAnswer, answer.SerializeAsString());
 }
 
+void add_failed_hop(wire::DelegationReply& reply, uint32_t from_asn, uint32_t to_asn) {
+  wire::FailedHop& hop = *reply.add_failed_hops();
+  hop.set_from_asn(from_asn);
+  hop.set_to_asn(to_asn);
+}
+
 const std::vector<RelayFault> kRelayFaults = {
     {"AltersAnswer",
      alter_answer([](wire::Signed& answer, auto&) { answer.mutable_payload()->back() ^= 1; }),
@@ -58,12 +64,18 @@ const std::vector<RelayFault> kRelayFaults = {
     {"InventsFailure", alter_answer([](wire::Signed& answer, wire::DelegationReply& reply) {
        answer.set_signer_asn(99);
        *reply.add_failures() = to_wire(MemberFailure{{4}, wire::FAILURE_REASON_UNREACHABLE});
-       RouteConstraints{.failed_hops = {{{2}, {4}}, {{5}, {4}}}}.write_failed_hops(
-           *reply.mutable_failed_hops());
+       add_failed_hop(reply, 2, 4);
+       add_failed_hop(reply, 5, 4);
      }),
      "unreachable"},
     {"WithholdsAnswer",
      alter_answer([](wire::Signed& answer, auto&) { answer.set_signer_asn(99); }), "timeout"},
+    {"WithholdsAnswerAndInventsFailedHop",
+     alter_answer([](wire::Signed& answer, wire::DelegationReply& reply) {
+       answer.set_signer_asn(99);
+       add_failed_hop(reply, 2, 4);
+     }),
+     "timeout"},
     {"AdvancesReference", shift_reference(200ms), "invalid_answer"},
     {"RewindsReference", shift_reference(-200ms), "invalid_answer"},
     {"AltersRequest",
@@ -98,6 +110,40 @@ TEST_P(RelayFaultTest, MemberWithNoOtherPathIsListed) {
 
 INSTANTIATE_TEST_SUITE_P(, RelayFaultTest, testing::ValuesIn(kRelayFaults),
                          [](const auto& info) { return info.param.name; });
+
+// Member 2 drops every answer. It keeps sending progress replies, because it never answers itself.
+void withhold_answers(TestAlliance& alliance, const Edges& invented_failed_hops = {}) {
+  alliance.handlers[2] = [](const IncomingRequest&, const ReplyFunction&) {};
+  alliance.interceptor = [=](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (sender.asn.value != 2 || !message.has_delegation_reply()) return true;
+    wire::DelegationReply& reply = *message.mutable_delegation_reply();
+    reply.clear_answers();
+    reply.mutable_queue_report()->set_sent_ns(INT64_MIN);
+    reply.mutable_queue_report()->set_queue_delay_ms(UINT32_MAX);
+    for (const auto& [from_asn, to_asn] : invented_failed_hops)
+      add_failed_hop(reply, from_asn, to_asn);
+    return true;
+  };
+}
+
+TEST(MisbehaviorTest, HubThatWithholdsAnswersAndClaimsOverloadIsBypassedInEveryRequest) {
+  Edges edges = {{1, 2}, {1, 3}};
+  for (uint32_t asn = 4; asn < 604; ++asn) edges.insert(edges.end(), {{2, asn}, {3, asn}});
+  TestAlliance alliance(edges);
+  withhold_answers(alliance);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_THAT(alliance.run_request().failures, ElementsAre(Pair(2, "timeout")));
+  }
+}
+
+TEST(MisbehaviorTest, RelayCannotHideMemberByReportingItsOtherHopsAsFailed) {
+  TestAlliance alliance({{1, 2}, {2, 4}, {2, 5}, {1, 3}, {3, 5}, {5, 4}});
+  withhold_answers(alliance, {{5, 4}, {4, 5}, {3, 5}, {1, 3}});
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_THAT(alliance.run_request().answered, ElementsAre(1, 3, 4, 5));
+    EXPECT_THAT(alliance.run_request(make_query(), {{2}, {4}}).answered, ElementsAre(4));
+  }
+}
 
 // Sends `request` from member 1 to member 2 without the origin's own checks.
 bool is_refused(TestAlliance& alliance, const wire::Request& request, Asn signer = {1}) {

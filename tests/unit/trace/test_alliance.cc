@@ -6,6 +6,39 @@
 #include "packet/sample_batch.h"
 
 namespace bifrost {
+namespace {
+
+// The alliance's loop, with one manager's timers passed through `timer_interceptor`.
+class ManagerLoop final : public EventLoop {
+ public:
+  ManagerLoop(TestAlliance& alliance, NodeId node) : alliance_(alliance), node_(std::move(node)) {}
+
+  TimePoint now() const override { return alliance_.loop.now(); }
+  WallTime wall_now() const override { return alliance_.loop.wall_now(); }
+  void post(std::function<void()> callback) override { alliance_.loop.post(std::move(callback)); }
+  void run_blocking(std::function<void()> work, std::function<void()> on_done) override {
+    alliance_.loop.run_blocking(std::move(work), std::move(on_done));
+  }
+  uint64_t generate_random() override { return alliance_.loop.generate_random(); }
+
+  Timer schedule(Duration delay, std::function<void()> callback) override {
+    if (!alliance_.timer_interceptor) return alliance_.loop.schedule(delay, std::move(callback));
+    auto timer = std::make_shared<Timer>();
+    const auto run_unless_canceled = [weak_timer = std::weak_ptr(timer), callback] {
+      if (!weak_timer.expired()) callback();
+    };
+    *timer = alliance_.loop.schedule(delay, [this, run_unless_canceled] {
+      alliance_.timer_interceptor(node_, run_unless_canceled);
+    });
+    return Timer([timer = std::move(timer)]() mutable { timer.reset(); });
+  }
+
+ private:
+  TestAlliance& alliance_;
+  NodeId node_;
+};
+
+}  // namespace
 
 Edges generate_edges(uint32_t member_count, uint64_t seed) {
   std::mt19937_64 random(seed);
@@ -32,7 +65,8 @@ wire::Request make_query(std::string_view destination) {
   return request;
 }
 
-TestAlliance::TestAlliance(const Edges& edges, int replica_count, DelegationLimits limits) {
+TestAlliance::TestAlliance(const Edges& edges, int replica_count, DelegationLimits limits,
+                           const std::function<Duration(uint32_t, uint32_t)>& get_round_trip) {
   spdlog::set_level(spdlog::level::err);
   std::map<uint32_t, std::vector<Asn>> neighbors;
   for (const auto& [left, right] : edges) {
@@ -54,7 +88,8 @@ TestAlliance::TestAlliance(const Edges& edges, int replica_count, DelegationLimi
   for (const auto& [left, right] : edges) {
     for (int index = 0; index < replica_count * replica_count; ++index) {
       network.connect(make_manager_id(left, index / replica_count),
-                      make_manager_id(right, index % replica_count), kRoundTrip);
+                      make_manager_id(right, index % replica_count),
+                      get_round_trip ? get_round_trip(left, right) : kRoundTrip);
     }
   }
   network.set_interceptor(
@@ -69,7 +104,8 @@ void TestAlliance::add_manager(const NodeId& node, const std::shared_ptr<const R
                                const DelegationLimits& limits) {
   Manager& manager =
       managers.emplace(node, Manager{RosterHolder(roster), FakeSigner(node.asn)}).first->second;
-  manager.service = std::make_unique<DelegationService>(loop, network.get_transport(node),
+  manager.loop = std::make_unique<ManagerLoop>(*this, node);
+  manager.service = std::make_unique<DelegationService>(*manager.loop, network.get_transport(node),
                                                         manager.roster, manager.signer, limits);
   manager.service->set_handler(
       wire::Request::kQuery,
@@ -89,7 +125,11 @@ std::shared_ptr<RequestResult> TestAlliance::start_request(wire::Request request
   const TimePoint start = loop.now();
   managers.at(make_manager_id(origin))
       .service->send_request(
-          std::move(request), {std::move(targets), {start}, kTimeout},
+          std::move(request),
+          {std::move(targets),
+           {start},
+           kTimeout,
+           [result](Asn asn) { result->unroutable.insert(asn.value); }},
           [this, result, start](Asn responder, wire::Answer&) {
             result->answered.insert(responder.value);
             result->last_answer_delay = loop.now() - start;
@@ -113,11 +153,19 @@ void TestAlliance::kill_manager(const NodeId& node) {
   for (const auto& [other, manager] : managers) network.disconnect(node, other);
 }
 
-void TestAlliance::freeze_manager(const NodeId& node) {
+void TestAlliance::partition_manager(const NodeId& node) {
   frozen_.insert(node);
+}
+
+void TestAlliance::freeze_manager(const NodeId& node) {
+  partition_manager(node);
+  set_responsive(node, false);
+}
+
+void TestAlliance::set_responsive(const NodeId& node, bool is_responsive) {
   for (const auto& [other, manager] : managers) {
     if (network.get_transport(node).get_peer_status(other)) {
-      network.set_responsive(node, other, false);
+      network.set_responsive(node, other, is_responsive);
     }
   }
 }

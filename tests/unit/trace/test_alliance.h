@@ -22,6 +22,7 @@ wire::Request make_query(std::string_view destination = "10.1.0.1");
 struct RequestResult {
   std::multiset<uint32_t> answered;
   std::map<uint32_t, std::string> failures;  // The reason, by ASN.
+  std::set<uint32_t> unroutable;             // Passed to on_no_route.
   Duration last_answer_delay{};
   std::optional<Duration> completion_delay;
 };
@@ -34,10 +35,14 @@ class TestAlliance {
   struct Manager {
     RosterHolder roster;
     FakeSigner signer;
+    std::unique_ptr<EventLoop> loop;
     std::unique_ptr<DelegationService> service;
   };
 
-  explicit TestAlliance(const Edges& edges, int replica_count = 1, DelegationLimits limits = {});
+  // Without `get_round_trip`, every edge has kRoundTrip.
+  explicit TestAlliance(
+      const Edges& edges, int replica_count = 1, DelegationLimits limits = {},
+      const std::function<Duration(uint32_t, uint32_t)>& get_round_trip = nullptr);
 
   // The result is filled in as the loop runs.
   std::shared_ptr<RequestResult> start_request(wire::Request request = make_query(),
@@ -46,13 +51,19 @@ class TestAlliance {
   RequestResult run_request(wire::Request request = make_query(), std::vector<Asn> targets = {});
 
   void kill_manager(const NodeId& node);
-  // The manager stays connected, but misses heartbeats and neither sends nor receives.
+  // The manager stays connected, but neither sends nor receives.
+  void partition_manager(const NodeId& node);
+  // The same, and its peers have detected the missed heartbeats.
   void freeze_manager(const NodeId& node);
+  // Sets PeerStatus::is_responsive on all connections of `node`.
+  void set_responsive(const NodeId& node, bool is_responsive);
 
   SimulatedLoop loop;
   SimulatedNetwork network{loop};
   std::map<NodeId, Manager> managers;
   SimulatedNetwork::Interceptor interceptor;
+  // If set, receives the callback of each due timer of a manager, and must run it.
+  std::function<void(const NodeId&, std::function<void()>)> timer_interceptor;
   // Replaces a member's default, an empty QueryAnswer after 5 ms.
   std::map<uint32_t, RequestHandler> handlers;
   std::map<uint32_t, int> execution_counts;

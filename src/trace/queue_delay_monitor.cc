@@ -1,0 +1,55 @@
+#include "trace/queue_delay_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "trace/requester.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kPeakLifetime = 3s;
+
+}  // namespace
+
+Duration QueueDelayMonitor::Peak::get_delay(TimePoint now) const {
+  return now - time < kPeakLifetime ? delay : Duration::zero();
+}
+
+void QueueDelayMonitor::Peak::add_sample(Duration sample, TimePoint now) {
+  sample = std::clamp(sample, Duration::zero(), kMaxRequestTimeout);
+  // A sample near the peak renews it, or the peak would expire during a steady overload.
+  if (sample >= get_delay(now) || (now - time > kPeakLifetime / 3 && sample >= delay / 2)) {
+    *this = {sample, now};
+  }
+}
+
+wire::QueueReport QueueDelayMonitor::make_report() const {
+  const TimePoint now = clock_.now();
+  wire::QueueReport report;
+  report.set_sent_ns(now.time_since_epoch().count());
+  report.set_queue_delay_ms(to_milliseconds(local_peak_.get_delay(now)));
+  return report;
+}
+
+void QueueDelayMonitor::record_report(Asn sender, const PeerStatus& status,
+                                      const wire::QueueReport& report) {
+  const TimePoint now = clock_.now();
+  neighbor_peaks_[sender].add_sample(std::chrono::milliseconds(report.queue_delay_ms()), now);
+
+  // A delay counts as local only if two members' messages show it. One member's can come from its
+  // own connection, or from a false send time.
+  if (std::exchange(last_sender_, sender) != sender) other_sender_delay_ = last_delay_;
+  last_delay_ =
+      now - status.to_local_time(report.sent_ns()) - status.round_trip / 2 - status.clock_error;
+  local_peak_.add_sample(std::min(last_delay_, other_sender_delay_), now);
+}
+
+Duration QueueDelayMonitor::get_delay(Asn neighbor) const {
+  const TimePoint now = clock_.now();
+  const auto peak = neighbor_peaks_.find(neighbor);
+  return std::max(local_peak_.get_delay(now),
+                  peak == neighbor_peaks_.end() ? Duration::zero() : peak->second.get_delay(now));
+}
+
+}  // namespace bifrost

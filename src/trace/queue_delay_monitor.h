@@ -1,0 +1,43 @@
+// A failed neighbor and one that is short of CPU are both silent, but only the first should be
+// hedged. The messages that do arrive tell them apart: under overload they have waited in queues.
+// Each delegation and reply therefore carries its send time, and the sender's own queue delay.
+// See journal/overload.md.
+#pragma once
+
+#include <map>
+
+#include "common/transport.h"
+
+namespace bifrost {
+
+class QueueDelayMonitor {
+ public:
+  explicit QueueDelayMonitor(const Clock& clock) : clock_(clock) {}
+
+  wire::QueueReport make_report() const;
+  void record_report(Asn sender, const PeerStatus& status, const wire::QueueReport& report);
+  // `delay` is by how much a timer of this manager was late.
+  void record_timer_delay(Duration delay) { local_peak_.add_sample(delay, clock_.now()); }
+
+  // Returns the longest recent queue delay at this manager or at a manager of `neighbor`. No other
+  // member can raise it alone.
+  Duration get_delay(Asn neighbor) const;
+
+ private:
+  struct Peak {
+    Duration delay{};
+    TimePoint time;
+
+    Duration get_delay(TimePoint now) const;
+    void add_sample(Duration sample, TimePoint now);
+  };
+
+  const Clock& clock_;
+  Peak local_peak_;
+  std::map<Asn, Peak> neighbor_peaks_;
+  Asn last_sender_;
+  Duration last_delay_{};
+  Duration other_sender_delay_{};  // Of the latest message that was not from `last_sender_`.
+};
+
+}  // namespace bifrost

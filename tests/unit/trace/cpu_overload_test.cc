@@ -1,0 +1,30 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/trace/shared_cpu.h"
+
+namespace bifrost {
+namespace {
+
+// The parameter is the CPU time of one reply. The largest uses most of the requests' timeout.
+class CpuOverloadTest : public testing::TestWithParam<Duration> {};
+
+TEST_P(CpuOverloadTest, SlowAllianceAnswersWithoutExtraMessages) {
+  constexpr int kAllianceSize = 200;
+  constexpr int kRequestCount = 20;
+  TestAlliance alliance(generate_edges(kAllianceSize, 7), 2);
+  SharedCpu cpu(alliance, GetParam());
+  std::vector<std::shared_ptr<RequestResult>> results;
+  for (uint32_t origin = 5; results.size() < kRequestCount; origin += 9) {
+    results.push_back(
+        alliance.start_request(make_query(fmt::format("10.{}.0.1", origin)), {}, origin));
+  }
+  alliance.loop.run_for(2 * TestAlliance::kTimeout);
+  for (const auto& result : results) EXPECT_EQ(result->answered.size(), kAllianceSize);
+  EXPECT_LT(cpu.delegation_count, 1.1 * kRequestCount * kAllianceSize);
+  EXPECT_LT(cpu.reply_count, 2.5 * kRequestCount * kAllianceSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(, CpuOverloadTest, testing::Values(25us, 50us, 100us));
+
+}  // namespace
+}  // namespace bifrost

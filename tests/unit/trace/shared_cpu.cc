@@ -1,0 +1,62 @@
+#include "tests/unit/trace/shared_cpu.h"
+
+namespace bifrost {
+
+SharedCpu::SharedCpu(TestAlliance& alliance, Duration reply_cost)
+    : alliance_(alliance), reply_cost_(reply_cost) {
+  alliance.interceptor = [this](const NodeId& sender, const NodeId& receiver,
+                                wire::Envelope& message) {
+    if (is_delivering_) return true;
+    ++(message.has_delegation() ? delegation_count : reply_count);
+    processes_[receiver].messages.push_back({sender, std::move(message), alliance_.loop.now()});
+    wake_process(receiver);
+    return false;
+  };
+  alliance.timer_interceptor = [this](const NodeId& node, std::function<void()> callback) {
+    processes_[node].due_timers.push_back(std::move(callback));
+    wake_process(node);
+  };
+}
+
+void SharedCpu::wake_process(const NodeId& node) {
+  if (!std::exchange(processes_[node].is_runnable, true)) run_queue_.push_back(node);
+  if (!std::exchange(is_running_, true)) alliance_.loop.post([this] { run_time_slice(); });
+}
+
+void SharedCpu::run_time_slice() {
+  constexpr Duration kHeartbeatTimeout = 1200ms;
+  is_running_ = !run_queue_.empty();
+  if (!is_running_) return;
+  const NodeId node = run_queue_.front();
+  run_queue_.pop_front();
+  Process& process = processes_.at(node);
+  process.is_runnable = false;
+  const Duration cost = deliver_messages(node);
+  const bool is_responsive =
+      process.messages.empty() ||
+      alliance_.loop.now() - process.messages.front().send_time < kHeartbeatTimeout;
+  if (std::exchange(process.is_responsive, is_responsive) != is_responsive) {
+    alliance_.set_responsive(node, is_responsive);
+  }
+  for (const auto& callback : std::exchange(process.due_timers, {})) callback();
+  if (!process.messages.empty()) wake_process(node);
+  alliance_.loop.post_after(cost, [this] { run_time_slice(); });
+}
+
+// Returns their CPU time.
+Duration SharedCpu::deliver_messages(const NodeId& node) {
+  constexpr int kMessagesPerTimeSlice = 16;
+  auto& messages = processes_.at(node).messages;
+  Duration cost{};
+  is_delivering_ = true;
+  for (int count = 0; count < kMessagesPerTimeSlice && !messages.empty(); ++count) {
+    const QueuedMessage& queued = messages.front();
+    cost += reply_cost_ * (queued.message.has_delegation() ? 4 : 1);
+    alliance_.network.get_transport(queued.sender).send(node, queued.message);
+    messages.pop_front();
+  }
+  is_delivering_ = false;
+  return cost;
+}
+
+}  // namespace bifrost
