@@ -29,8 +29,7 @@ wire::Heartbeat PeerClock::make_heartbeat(TimePoint now, WallTime wall_now) cons
   return heartbeat;
 }
 
-Result<bool> PeerClock::add_heartbeat(const wire::Heartbeat& heartbeat, TimePoint now,
-                                      WallTime wall_now) {
+Result<bool> PeerClock::add_heartbeat(const wire::Heartbeat& heartbeat, TimePoint now) {
   const Duration local_sent(heartbeat.echo().sent_ns());
   const Duration peer_received(heartbeat.echo().received_ns());
   const Duration peer_sent(heartbeat.sent_ns());
@@ -51,19 +50,19 @@ Result<bool> PeerClock::add_heartbeat(const wire::Heartbeat& heartbeat, TimePoin
   round_trip_ = has_estimate() ? (3 * round_trip_ + round_trip) / 4 : round_trip;
   intersect_range({peer_sent - local_received, peer_received - local_sent + get_max_drift(elapsed)},
                   now);
-  epoch_offset_ = (clamp_wall_time(heartbeat.sent_unix_ns()) - peer_sent) -
-                  (wall_now.time_since_epoch() - local_received);
+  peer_epoch_ = clamp_wall_time(heartbeat.sent_unix_ns()) - peer_sent;
   last_echoed_time_ = TimePoint(local_sent);
   return true;
 }
 
-PeerStatus PeerClock::get_estimate(TimePoint now) const {
+PeerStatus PeerClock::get_estimate(TimePoint now, WallTime wall_now) const {
   const auto [lower, upper] = get_range(now);
   const Duration offset = (lower + upper) / 2;
+  const Duration local_epoch = wall_now.time_since_epoch() - now.time_since_epoch();
   return {.round_trip = round_trip_,
           .clock_offset = offset,
           .clock_error = std::max(upper - offset, offset - lower) + excess_drift_,
-          .wall_clock_offset = offset + epoch_offset_};
+          .wall_clock_offset = offset + (peer_epoch_ - local_epoch)};
 }
 
 PeerClock::OffsetRange PeerClock::get_range(TimePoint now) const {

@@ -19,11 +19,12 @@ class PeerClock {
 
   // Returns true when `heartbeat` echoes a newer local heartbeat than any before it, which shows
   // that both directions work.
-  Result<bool> add_heartbeat(const wire::Heartbeat& heartbeat, TimePoint now, WallTime wall_now);
+  Result<bool> add_heartbeat(const wire::Heartbeat& heartbeat, TimePoint now);
 
   bool has_estimate() const { return last_echoed_time_.has_value(); }
+  Duration get_round_trip() const { return round_trip_; }
   // Requires has_estimate(). Does not set is_responsive.
-  PeerStatus get_estimate(TimePoint now) const;
+  PeerStatus get_estimate(TimePoint now, WallTime wall_now) const;
 
  private:
   struct OffsetRange {
@@ -40,7 +41,8 @@ class PeerClock {
   TimePoint range_time_;
   Duration excess_drift_{};  // By how much the last measurement contradicted the earlier ones.
   Duration round_trip_{};
-  Duration epoch_offset_{};  // The wall clock offset minus the monotonic clock offset.
+  // The peer's wall clock minus its monotonic clock, which a step of the local clock leaves valid.
+  Duration peer_epoch_{};
 };
 
 }  // namespace bifrost

@@ -146,8 +146,7 @@ Result<> PeerConnection::process_heartbeat(std::string_view payload) {
   if (!heartbeat.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_input_error("malformed heartbeat");
   }
-  BIFROST_ASSIGN(const bool is_round_trip,
-                 peer_clock_.add_heartbeat(heartbeat, loop_.now(), loop_.wall_now()));
+  BIFROST_ASSIGN(const bool is_round_trip, peer_clock_.add_heartbeat(heartbeat, loop_.now()));
   if (heartbeat.expects_reply()) send_heartbeat(!peer_clock_.has_estimate());
   if (is_round_trip) {
     close_timer_.cancel();

@@ -82,7 +82,8 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     const auto peer = peers_.find(node);
     if (peer == peers_.end() || !peer->second.connection) return std::nullopt;
     const TimePoint now = loop_.now();
-    PeerStatus status = peer->second.connection->get_peer_clock().get_estimate(now);
+    PeerStatus status =
+        peer->second.connection->get_peer_clock().get_estimate(now, loop_.wall_now());
     status.is_responsive = get_overdue_time(peer->second, now) <= Duration(0);
     return status;
   }
@@ -347,7 +348,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   // interval that a local pause adds to the run time, and a margin.
   Duration get_overdue_time(const Peer& peer, TimePoint now) const {
     const Duration interval = get_heartbeat_interval(peer.connection->get_peer().node.role);
-    const Duration round_trip = peer.connection->get_peer_clock().get_estimate(now).round_trip;
+    const Duration round_trip = peer.connection->get_peer_clock().get_round_trip();
     const Duration timeout = interval * 12 / 5 + std::min(round_trip, kMaxRoundTripAllowance);
     return get_run_time(now) - peer.last_round_trip_run_time - timeout;
   }

@@ -13,8 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     wire::Heartbeat heartbeat;
     now += 500ms;
     if (heartbeat.ParseFromString(std::string(frame->payload)) &&
-        clock.add_heartbeat(heartbeat, now, WallTime(1'800'000'000s)).value_or(false)) {
-      const PeerStatus status = clock.get_estimate(now);
+        clock.add_heartbeat(heartbeat, now).value_or(false)) {
+      const PeerStatus status = clock.get_estimate(now, WallTime(1'800'000'000s));
       if (status.clock_error < 0s || status.round_trip < 0s) std::abort();
     }
   }

@@ -25,15 +25,18 @@ struct ClockPair {
   void exchange_heartbeats(Duration forward_delay, Duration return_delay) {
     const wire::Heartbeat request = dialer.make_heartbeat(now, get_wall_time());
     advance_time(forward_delay);
-    acceptor.add_heartbeat(request, now + offset, get_wall_time() + wall_offset).value();
+    acceptor.add_heartbeat(request, now + offset).value();
     const auto reply = acceptor.make_heartbeat(now + offset, get_wall_time() + wall_offset);
     advance_time(return_delay);
-    dialer.add_heartbeat(reply, now, get_wall_time()).value();
+    dialer.add_heartbeat(reply, now).value();
   }
 
+  PeerStatus get_dialer_estimate() const { return dialer.get_estimate(now, get_wall_time()); }
+
   bool are_bounds_true() const {
-    const PeerStatus at_dialer = dialer.get_estimate(now);
-    const PeerStatus at_acceptor = acceptor.get_estimate(now + offset);
+    const PeerStatus at_dialer = get_dialer_estimate();
+    const PeerStatus at_acceptor =
+        acceptor.get_estimate(now + offset, get_wall_time() + wall_offset);
     return std::chrono::abs(at_dialer.clock_offset - offset) <= at_dialer.clock_error &&
            std::chrono::abs(at_acceptor.clock_offset + offset) <= at_acceptor.clock_error;
   }
@@ -55,7 +58,7 @@ TEST(PeerClockTest, QueueingDelayBarelyWidensError) {
   ClockPair clocks;
   clocks.exchange_heartbeats(1ms, 1ms);
   for (int index = 0; index < 10; ++index) clocks.exchange_heartbeats(900ms, 100ms);
-  const PeerStatus status = clocks.dialer.get_estimate(clocks.now);
+  const PeerStatus status = clocks.get_dialer_estimate();
   EXPECT_LT(status.clock_error, 12ms);
   EXPECT_GT(status.round_trip, 900ms);
   EXPECT_LE(std::chrono::abs(status.wall_clock_offset - 2s), status.clock_error);
@@ -67,7 +70,14 @@ TEST(PeerClockTest, WallClockStepChangesOnlyWallOffset) {
   clocks.wall_offset = -1h;
   clocks.exchange_heartbeats(1ms, 1ms);
   EXPECT_TRUE(clocks.are_bounds_true());
-  EXPECT_LT(std::chrono::abs(clocks.dialer.get_estimate(clocks.now).wall_clock_offset + 1h), 1ms);
+  EXPECT_LT(std::chrono::abs(clocks.get_dialer_estimate().wall_clock_offset + 1h), 1ms);
+}
+
+TEST(PeerClockTest, LocalWallClockStepChangesWallOffsetBeforeTheNextHeartbeat) {
+  ClockPair clocks;
+  clocks.exchange_heartbeats(1ms, 1ms);
+  const PeerStatus status = clocks.dialer.get_estimate(clocks.now, clocks.get_wall_time() - 20s);
+  EXPECT_LT(std::chrono::abs(status.wall_clock_offset - 22s), 1ms);
 }
 
 TEST(PeerClockTest, RecoversFromSuspendedHost) {
@@ -78,17 +88,17 @@ TEST(PeerClockTest, RecoversFromSuspendedHost) {
     clocks.offset += jump;
     for (int index = 0; index < 3; ++index) clocks.exchange_heartbeats(1ms, 1ms);
     EXPECT_TRUE(clocks.are_bounds_true());
-    EXPECT_LT(clocks.dialer.get_estimate(clocks.now).clock_error, 2ms);
+    EXPECT_LT(clocks.get_dialer_estimate().clock_error, 2ms);
   }
 }
 
 TEST(PeerClockTest, RejectsImpossibleTimestamps) {
   wire::Heartbeat heartbeat;
   heartbeat.set_sent_ns(INT64_MIN);
-  EXPECT_FALSE(PeerClock().add_heartbeat(heartbeat, TimePoint(1s), WallTime()).has_value());
+  EXPECT_FALSE(PeerClock().add_heartbeat(heartbeat, TimePoint(1s)).has_value());
   heartbeat.set_sent_ns(0);
   heartbeat.mutable_echo()->set_sent_ns(Duration(2s).count());
-  EXPECT_FALSE(PeerClock().add_heartbeat(heartbeat, TimePoint(1s), WallTime()).has_value());
+  EXPECT_FALSE(PeerClock().add_heartbeat(heartbeat, TimePoint(1s)).has_value());
 }
 
 }  // namespace
