@@ -23,6 +23,13 @@ Result<LabPaths> resolve_paths(const Path& directory) {
 
 // Removes only what an earlier lab wrote.
 Result<> prepare_directory(const LabPaths& paths, const std::string& scenario_text) {
+  // SQLite opens no path over 512 bytes, and the managers' databases are below the directory.
+  constexpr size_t kMaxDirectoryLength = 400;
+  if (const size_t length = paths.root.native().size(); length > kMaxDirectoryLength) {
+    return make_input_error(
+        "the absolute path of --directory has {} bytes; SQLite's path limit allows at most {}",
+        length, kMaxDirectoryLength);
+  }
   if (!find_lab_processes(paths).empty()) {
     return make_input_error(
         "a lab is running in {0}; stop it with: bifrost-lab down --directory {0}",
