@@ -53,6 +53,11 @@ Exchange ApiClient::send_with_failover(const HttpRequest& request, Duration hedg
   }
 }
 
+bool ApiClient::has_pending_attempt(const std::string& target) const {
+  const std::lock_guard lock(mutex_);
+  return pending_targets_.contains(target);
+}
+
 Exchange ApiClient::send_to_replica(size_t index, const HttpRequest& request, Duration timeout) {
   const NodeLayout& manager = network_.managers[index];
   std::unique_lock lock(mutex_);
@@ -92,11 +97,20 @@ Exchange ApiClient::race_replicas(const HttpRequest& request, Duration hedge_del
   for (size_t offset = 0; offset < network_.managers.size() && !race->is_decided(); ++offset) {
     const size_t index = (first_index + offset) % network_.managers.size();
     ++race->pending_count;
-    std::thread([this, index, race] { run_attempt(index, *race); }).detach();
+    start_attempt(index, race);
     race->changed.wait_for(lock, hedge_delay, is_settled);
   }
   race->changed.wait(lock, is_settled);
   return *race->best;
+}
+
+void ApiClient::start_attempt(size_t index, const std::shared_ptr<Race>& race) {
+  const std::lock_guard lock(mutex_);
+  std::thread([this, index, race, entry = pending_targets_.insert(race->request.target)] {
+    run_attempt(index, *race);
+    const std::lock_guard attempt_lock(mutex_);
+    pending_targets_.erase(entry);
+  }).detach();
 }
 
 void ApiClient::run_attempt(size_t index, Race& race) {

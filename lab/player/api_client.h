@@ -39,11 +39,15 @@ class ApiClient {
   // repeats the cycle for `retry_duration`. The other attempts are recorded in the history.
   Exchange send_with_failover(const HttpRequest& request, Duration hedge_delay,
                               Duration retry_duration);
+  // True while an attempt of send_with_failover() at `target` has no outcome in the history. A
+  // slower attempt outlives that call.
+  bool has_pending_attempt(const std::string& target) const;
 
  private:
   struct Race;
 
   Exchange race_replicas(const HttpRequest& request, Duration hedge_delay);
+  void start_attempt(size_t index, const std::shared_ptr<Race>& race);
   void run_attempt(size_t index, Race& race);
   void record_attempt(const HttpRequest& request, const Exchange& exchange) const;
 
@@ -52,7 +56,8 @@ class ApiClient {
   const ScenarioClock& clock_;
   const HistoryWriter& history_;
   std::atomic<size_t> preferred_index_ = 0;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::multiset<std::string> pending_targets_;
   std::multimap<std::pair<size_t, Duration>, std::unique_ptr<HttpClient>> idle_clients_;
 };
 

@@ -134,8 +134,16 @@ class Player {
     start_traces(playback_);
     start_query_loads(playback_);
     clock_.sleep_until(scenario_.duration_s);
-    wait_until([this] { return playback_.pending_task_count == 0; }, 3 * kRequestTimeout);
+    wait_until([this] { return !has_pending_work(); }, 3 * kRequestTimeout);
     history_.append("end", {});
+  }
+
+  // P5 applies to every attempt of a hedged trace, so stopping the managers must not end one.
+  bool has_pending_work() const {
+    return playback_.pending_task_count > 0 ||
+           std::ranges::any_of(playback_.clients, [](const auto& entry) {
+             return entry.second.has_pending_attempt("/v1/traces");
+           });
   }
 
   void record_exit(const ProcessExit& process) {

@@ -59,6 +59,25 @@ def test_run_fails_when_a_deadline_is_missed(create_lab):
     assert {violation["promise"] for violation in lab.read_report()["violations"]} == {"deadline"}
 
 
+def test_run_waits_for_the_slower_attempt_of_a_hedged_trace(run_lab):
+    # The paused probe delays each replica's answer beyond the client's hedge delay.
+    faults = [make_fault("pause", "probe:a-b@64512", at_s=6.5)]
+    traces = [{"at_s": 7, "flow": "flood", "sent_s": 5}]
+    flows = [make_flood(id="flood")]
+    lab = run_lab(make_chain(duration_s=7, flows=flows, traces=traces, faults=faults))
+
+    assert [event["status"] for event in lab.read_history("attempt")] == [200]
+
+
+def test_too_long_directory_path_is_refused(create_lab, tmp_path):
+    directory = tmp_path.joinpath(*["a" * 200] * 3)
+    scenario_file = create_lab(make_chain()).scenario_file
+    result = run_program("bifrost-lab", "run", scenario_file, "--directory", directory)
+
+    assert result.returncode == 1 and "at most 400" in result.stderr
+    assert not directory.exists()
+
+
 def test_down_stops_paused_and_restarted_processes(start_lab):
     lab = start_lab(make_chain(warm_up_s=0, round_trip_ms=2))
     second_start = run_program("bifrost-lab", "up", lab.scenario_file, "--directory", lab.directory)
