@@ -60,7 +60,7 @@ void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerR
   const TimePoint now = loop_.now();
   table_.expire_leases(now);
   if (table_.apply_decisions(request.decisions(), now) && store_decisions_) {
-    const auto decisions = table_.get_decisions().list_operator_decisions(now);
+    const auto decisions = table_.get_decisions().list_decisions(now);
     wire::StoredDecisions stored;
     stored.mutable_decisions()->Assign(decisions.begin(), decisions.end());
     stored.set_unix_ms(to_milliseconds(loop_.wall_now().time_since_epoch()));
@@ -81,6 +81,7 @@ void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerR
 
 EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::LeaseCommand& command,
                                                                  TimePoint now) {
+  if (command.is_barrier()) return {};
   if (command.has_grant()) return grant_lease(command.grant(), now);
   if (command.has_withdrawal()) return withdraw_lease(command.withdrawal(), now);
   if (command.has_termination()) {

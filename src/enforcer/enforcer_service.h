@@ -22,8 +22,8 @@ class EnforcerService {
  public:
   EnforcerService(EventLoop& loop, Transport& transport, DataPlane& data_plane, size_t max_rules);
 
-  // Applies `stored`, and passes all operator decisions to `store` whenever one is added. Call
-  // before the loop runs.
+  // Applies `stored`, and passes all decisions to `store` whenever an operator's is added or a
+  // close ends a lease. Call before the loop runs.
   void attach_decision_storage(const wire::StoredDecisions& stored,
                                std::function<void(const wire::StoredDecisions&)> store);
 

@@ -80,7 +80,7 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
   return needs_approval ? LeaseVerdict::kNeedsApproval : LeaseVerdict::kUndecided;
 }
 
-std::vector<wire::Decision> DecisionTable::list_operator_decisions(TimePoint now) const {
+std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {
   std::vector<wire::Decision> decisions;
   for (const auto& [key, scope] : operator_decisions_) {
     wire::Decision& decision = decisions.emplace_back();
@@ -89,11 +89,6 @@ std::vector<wire::Decision> DecisionTable::list_operator_decisions(TimePoint now
     decision.set_logical_time(key.logical_time);
     decision.set_hold_ms(std::max<int64_t>(0, to_milliseconds(scope.hold_end - now)));
   }
-  return decisions;
-}
-
-std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {
-  std::vector<wire::Decision> decisions = list_operator_decisions(now);
   for (const auto& [requester, incident_id] : closing_order_) {
     wire::Decision& decision = decisions.emplace_back();
     decision.set_action(wire::LEASE_ACTION_INCIDENT_CLOSED);

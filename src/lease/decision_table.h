@@ -35,8 +35,6 @@ class DecisionTable {
   bool add_decision(const wire::Decision& decision, TimePoint now);
   LeaseVerdict get_verdict(const Lease& lease, TimePoint now) const;
   std::vector<wire::Decision> list_decisions(TimePoint now) const;
-  // Omits the closed incidents.
-  std::vector<wire::Decision> list_operator_decisions(TimePoint now) const;
 
  private:
   struct Key {

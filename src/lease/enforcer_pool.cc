@@ -6,6 +6,7 @@
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "lease/collect_results.h"
 
 namespace bifrost {
 namespace {
@@ -163,6 +164,20 @@ bool EnforcerPool::add_decision(const wire::Decision& decision) {
     *enforcer.unsent_request.add_decisions() = decision;
   }
   return true;
+}
+
+void EnforcerPool::confirm_decisions(std::function<void(bool is_confirmed)> on_done) {
+  wire::LeaseCommand command;
+  command.set_is_barrier(true);
+  const std::vector<EnforcerView> targets = list_enforcers();
+  collect_results<CommandResult>(
+      targets.size(),
+      [&](size_t index, auto on_result) {
+        send_command(targets[index].name, command, std::move(on_result));
+      },
+      [on_done = std::move(on_done)](const std::vector<CommandResult>& results) {
+        on_done(std::ranges::all_of(results, &CommandResult::has_value));
+      });
 }
 
 LeaseVerdict EnforcerPool::get_verdict(const Lease& lease) const {

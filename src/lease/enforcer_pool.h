@@ -32,6 +32,8 @@ class EnforcerPool {
                     CommandCallback on_done);
   // Returns false if `decision` is known already, or is only an audit record.
   bool add_decision(const wire::Decision& decision);
+  // Passes true to `on_done` if every enforcer has applied all decisions that were added so far.
+  void confirm_decisions(std::function<void(bool is_confirmed)> on_done);
   LeaseVerdict get_verdict(const Lease& lease) const;
 
   // Empty when no enforcer is connected.

@@ -170,11 +170,11 @@ void LeaseTable::terminate_lease(const std::string& lease_id, const std::string&
 bool LeaseTable::apply_decisions(
     const google::protobuf::RepeatedPtrField<wire::Decision>& decisions, TimePoint now) {
   bool has_new_decision = false;
-  bool has_new_operator_decision = false;
+  bool needs_storing = false;
   for (const auto& decision : decisions) {
     if (!decisions_.add_decision(decision, now)) continue;
     has_new_decision = true;
-    has_new_operator_decision |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED;
+    needs_storing |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED;
   }
   if (!has_new_decision) return false;
   for (const std::string& lease_id : list_lease_ids()) {
@@ -182,10 +182,11 @@ bool LeaseTable::apply_decisions(
     const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
     if (get_final_status(entry.lease, verdict) ||
         select_state(entry.mode, verdict) != entry.state) {
+      needs_storing |= verdict == LeaseVerdict::kIncidentClosed;
       admit_entry(entry, now);
     }
   }
-  return has_new_operator_decision;
+  return needs_storing;
 }
 
 void LeaseTable::expire_leases(TimePoint now) {

@@ -44,7 +44,8 @@ class LeaseTable {
   bool withdraw_lease(const std::string& lease_id, Asn requester, TimePoint nonce_time,
                       TimePoint now);
   void terminate_lease(const std::string& lease_id, const std::string& detail);
-  // Returns true if an operator's decision was new.
+  // Returns true if an operator's decision was new, or if a close ended a lease. Every close in the
+  // alliance reaches every enforcer, so the other closes do not justify a disk write.
   bool apply_decisions(const google::protobuf::RepeatedPtrField<wire::Decision>& decisions,
                        TimePoint now);
   void expire_leases(TimePoint now);

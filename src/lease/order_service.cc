@@ -89,7 +89,7 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
     answer.set_refusal(result.error().message);
     return reply(std::move(answer));
   }
-  if (order.close_incident()) return close_incident(request, std::move(reply));
+  if (order.close_incident()) return close_incident(request, reply);
   if (waiting_orders_.size() >= kMaxWaitingOrderCount) {
     answer.set_busy_retry_after_ms(to_milliseconds(kBusyRetryDelay));
     return reply(std::move(answer));
@@ -225,7 +225,7 @@ void OrderService::withdraw_lease(const IncomingRequest& request, const std::str
       });
 }
 
-void OrderService::close_incident(const IncomingRequest& request, ReplyFunction reply) {
+void OrderService::close_incident(const IncomingRequest& request, const ReplyFunction& reply) {
   const std::string& incident_id = request.request->order().incident_id();
   auto leases = enforcers_->list_leases([&](const Lease& lease, wire::LeaseState state) {
     return lease.requester == request.origin && lease.incident_id == incident_id && is_live(state);
@@ -240,13 +240,15 @@ void OrderService::close_incident(const IncomingRequest& request, ReplyFunction 
   if (enforcers_->add_decision(decision) && !leases.empty()) {
     event_log_.append(make_event(decision.action(), leases, to_string(request.origin)), nullptr);
   }
-  inspect_leases(
-      leases, [this, origin = request.origin, reply = std::move(reply)](DecisionOutcome outcome) {
-        if (outcome.is_applied) return reply(build_answer(origin, std::move(outcome.leases)));
-        wire::Answer answer;
-        answer.set_busy_retry_after_ms(to_milliseconds(kBusyRetryDelay));
-        reply(std::move(answer));
-      });
+  wire::Answer busy_answer;
+  busy_answer.set_busy_retry_after_ms(to_milliseconds(kBusyRetryDelay));
+  // An enforcer may hold a lease, or have an unread order, that this replica does not know of.
+  enforcers_->confirm_decisions([=, this, origin = request.origin](bool is_confirmed) {
+    if (!is_confirmed) return reply(busy_answer);
+    inspect_leases(leases, [=, this](DecisionOutcome outcome) {
+      reply(outcome.is_applied ? build_answer(origin, std::move(outcome.leases)) : busy_answer);
+    });
+  });
 }
 
 wire::Answer OrderService::build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const {

@@ -74,7 +74,7 @@ class OrderService {
   void record_outcome(const wire::LeaseStatus& status);
   void withdraw_lease(const IncomingRequest& request, const std::string& lease_id,
                       StatusCallback on_done);
-  void close_incident(const IncomingRequest& request, ReplyFunction reply);
+  void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
   Result<wire::LeaseStatus> find_live_or_revoked_lease(const std::string& lease_id) const;
   void record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,

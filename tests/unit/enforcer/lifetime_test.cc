@@ -69,16 +69,37 @@ TEST_F(LifetimeTest, WithdrawalRejectsEarlierOrdersOnly) {
 TEST_F(LifetimeTest, ClosedIncidentStaysClosedAcrossEnforcerRestart) {
   start_member();
   place_order(make_order());
-  wire::Order closing;
-  closing.set_incident_id(incident_id_);
-  closing.set_close_incident(true);
-  EXPECT_EQ(place_order(closing).state(), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(place_order(make_close()).state(), wire::LEASE_STATE_WITHDRAWN);
   EXPECT_EQ(count_rules(), 0);
   kill_enforcer();
+  stored_decisions_.Clear();
   start_enforcer();
   replica_index_ = 1;
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_WITHDRAWN);
   EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(LifetimeTest, RestartedEnforcerKeepsCloseThatNoManagerKnows) {
+  start_member();
+  place_order(make_order());
+  place_order(make_close());
+  kill_enforcer();
+  start_enforcer({1});
+  replica_index_ = 1;
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(LifetimeTest, CloseWithoutKnownLeaseNeedsConfirmationByEnforcer) {
+  start_member();
+  network_.set_interceptor([](auto&&...) { return false; });
+  EXPECT_TRUE(send_order(make_close()).has_busy_retry_after_ms());
+  network_.set_interceptor(nullptr);
+  kill_enforcer();
+  EXPECT_TRUE(send_order(make_close()).has_busy_retry_after_ms());
+  start_enforcer();
+  EXPECT_TRUE(send_order(make_close()).has_order());
+  EXPECT_TRUE(stored_decisions_.decisions().empty());
 }
 
 TEST_F(LifetimeTest, SharedRuleHasTheLowestRateUntilThatLeaseEnds) {

@@ -133,6 +133,13 @@ class MemberFixture : public testing::Test {
     return order;
   }
 
+  wire::Order make_close() const {
+    wire::Order order;
+    order.set_incident_id(incident_id_);
+    order.set_close_incident(true);
+    return order;
+  }
+
   static wire::Limit& get_limit(wire::Order& order) {
     return *order.mutable_limits(0)->mutable_limit();
   }
