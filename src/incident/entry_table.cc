@@ -64,6 +64,16 @@ double sum_without_largest(const std::map<Asn, double>& values) {
   return sum;
 }
 
+// Continues the entry's hold time, unless a pulse may have gone unobserved during the takeover.
+void inherit_flood_time(const EntryMessage& message, TimePoint report_time, TimePoint now,
+                        Entry& entry) {
+  constexpr Duration kMaxRateAge = 8s;  // The longest status interval plus a round's timeout.
+  const TimePoint rate_time = report_time - std::chrono::milliseconds(message.rate_age_ms());
+  if (!message.has_flood_age_ms() || rate_time < now - kMaxRateAge) return;
+  entry.rate_time = rate_time;
+  entry.last_flood_time = report_time - std::chrono::milliseconds(message.flood_age_ms());
+}
+
 EntryKind get_entry_kind(wire::Placement placement) {
   if (placement == wire::PLACEMENT_INGRESS) return EntryKind::kIngress;
   return placement == wire::PLACEMENT_REENTRY ? EntryKind::kReentry : EntryKind::kAdjacent;
@@ -71,7 +81,8 @@ EntryKind get_entry_kind(wire::Placement placement) {
 
 }  // namespace
 
-void EntryTable::inherit_findings(const wire::IncidentFindings& findings) {
+void EntryTable::inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time,
+                                  TimePoint now) {
   const auto inherit_entries = [&](const auto& messages, EntryKind kind, auto& entries) {
     for (const EntryMessage& message : messages) {
       entries[get_link(message)] = {
@@ -80,6 +91,7 @@ void EntryTable::inherit_findings(const wire::IncidentFindings& findings) {
           .confirmation = {message.match_count(), message.false_match_bound()},
           .link_pps = message.offered_pps(),
           .share = message.share()};
+      inherit_flood_time(message, report_time, now, entries[get_link(message)]);
       if (message.has_baseline_pps() && &entries == &entries_) {
         baselines_[get_link(message)] = {message.baseline_pps()};
       }
@@ -506,7 +518,10 @@ double EntryTable::get_corroborated_flood_pps() const {
   return sum_without_largest(sums);
 }
 
-void EntryTable::add_entries(wire::IncidentFindings& findings) const {
+void EntryTable::add_entries(wire::IncidentFindings& findings, TimePoint now) const {
+  const auto get_age_ms = [&](TimePoint time) {
+    return std::clamp<int64_t>(to_milliseconds(now - time), 0, UINT32_MAX);
+  };
   const auto add_kind = [&](const auto& entries, EntryKind kind, auto* messages) {
     for (const auto& [link, entry] : entries) {
       if (entry.kind != kind) continue;
@@ -516,6 +531,9 @@ void EntryTable::add_entries(wire::IncidentFindings& findings) const {
       message.set_offered_pps(entry.get_offered_pps());
       if (const auto baseline = find_baseline(link)) message.set_baseline_pps(baseline->pps);
       message.set_boundary_asn(entry.upstream_asn.value);
+      if (!entry.last_flood_time) continue;
+      message.set_flood_age_ms(get_age_ms(*entry.last_flood_time));
+      message.set_rate_age_ms(get_age_ms(entry.rate_time));
     }
     std::stable_sort(
         messages->pointer_begin(), messages->pointer_end(),

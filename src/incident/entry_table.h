@@ -63,7 +63,8 @@ class EntryTable {
       : filter_(filter), victim_(victim) {}
 
   // Takes over the entries that the previous driver named.
-  void inherit_findings(const wire::IncidentFindings& findings);
+  void inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time,
+                        TimePoint now);
   // A lease proves that its link was named. Of several rules, all drivers prefer the same one.
   void adopt_lease(const DirectedLink& link, const TrafficFilter& rule,
                    const wire::LeaseStatus& status, TimePoint now);
@@ -84,7 +85,7 @@ class EntryTable {
   // The same without the largest member's part, so that no single member can inflate it.
   double get_corroborated_flood_pps() const;
 
-  void add_entries(wire::IncidentFindings& findings) const;
+  void add_entries(wire::IncidentFindings& findings, TimePoint now) const;
 
  private:
   struct Candidate {

@@ -59,7 +59,7 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
 void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
                                       std::vector<UnreachedMember> unreached,
                                       TimePoint report_time) {
-  entries_.inherit_findings(findings);
+  entries_.inherit_findings(findings, report_time, loop_.now());
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
   adopt_leases();
   unreached_ = std::move(unreached);
@@ -86,7 +86,7 @@ void IncidentDriver::notify_samples_offered() {
 
 wire::IncidentFindings IncidentDriver::get_findings() const {
   wire::IncidentFindings findings;
-  entries_.add_entries(findings);
+  entries_.add_entries(findings, loop_.now());
   leases_.add_limits(findings);
   const double legitimate_pps = std::min(victim_.delivered_pps, victim_.profile.baseline_pps);
   findings.set_offered_pps(
