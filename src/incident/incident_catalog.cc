@@ -70,6 +70,8 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     groups_.reset();
   } else if (change.is_refused()) {
     record.is_refused = true;
+  } else if (change.has_duplicate_of_id()) {
+    record.duplicate_of_id = change.duplicate_of_id();
   } else if (change.has_profile()) {
     apply_profile(change.profile(), order, record);
   }
@@ -200,6 +202,16 @@ bool IncidentCatalog::has_only_refused_alerts(const IncidentRecord& primary) con
   return primary.is_refused &&
          std::ranges::all_of(get_merged_ids(primary),
                              [&](const std::string& id) { return records_.at(id).is_refused; });
+}
+
+bool IncidentCatalog::is_duplicate_of_closed(const IncidentRecord& primary) const {
+  const auto is_superseded = [&](const std::string& id) {
+    const IncidentRecord& record = records_.at(id);
+    if (record.is_refused) return has_closed_duplicate(primary);
+    const auto original = records_.find(record.duplicate_of_id);
+    return original != records_.end() && original->second.closure.has_value();
+  };
+  return is_superseded(primary.id) && std::ranges::all_of(get_merged_ids(primary), is_superseded);
 }
 
 bool IncidentCatalog::has_closed_duplicate(const IncidentRecord& primary) const {

@@ -40,7 +40,8 @@ struct IncidentRecord {
   std::string id;
   std::optional<Ordered<Alert>> alert;  // Absent until the opening event arrives.
   WallTime opened_at;
-  bool is_refused = false;  // The opening alert was answered with an error.
+  bool is_refused = false;      // The opening alert was answered with an error.
+  std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
   bool is_aggregate = false;
   bool is_local = false;  // Opened by this process.
   std::optional<Ordered<Vector>> inferred_vector;
@@ -81,9 +82,9 @@ class IncidentCatalog {
   std::optional<FloodProfile> find_profile(const IncidentRecord& primary) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
-  // True if an incident that covers `primary` was closed, and its opener did not know of that
-  // close.
-  bool has_closed_duplicate(const IncidentRecord& primary) const;
+  // True if no sender was given the id of `primary` or of one of its merged incidents, and the
+  // incidents that they were given instead are closed.
+  bool is_duplicate_of_closed(const IncidentRecord& primary) const;
   // Returns the records that are merged into `primary`, and those of the last `max_closed_count`
   // closed incidents whose destination overlaps its own.
   std::vector<const IncidentRecord*> find_predecessors(const IncidentRecord& primary,
@@ -103,6 +104,9 @@ class IncidentCatalog {
 
   void apply_opened(const wire::Event& event, EventRank order, IncidentRecord& record);
   void apply_closed(const wire::Event& event, EventRank order, IncidentRecord& primary);
+  // True if an incident that covers `primary` was closed, and its opener did not know of that
+  // close.
+  bool has_closed_duplicate(const IncidentRecord& primary) const;
   IncidentRecord& get_record(const std::string& id);
   const Groups& get_groups() const;
 

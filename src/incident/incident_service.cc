@@ -29,6 +29,16 @@ wire::Event make_event(wire::IncidentEvent change, const std::string& actor) {
   return event;
 }
 
+wire::IncidentEvent make_close(const std::string& id, const std::set<std::string>& merged_ids,
+                               const wire::IncidentFindings& findings) {
+  wire::IncidentEvent change;
+  change.set_incident_id(id);
+  wire::IncidentEvent::Closed& closed = *change.mutable_closed();
+  closed.set_findings(serialize_final_findings(findings));
+  closed.mutable_merged_incident_ids()->Assign(merged_ids.begin(), merged_ids.end());
+  return change;
+}
+
 Result<> validate_rate(std::string_view name, std::optional<PacketRate> rate) {
   if (!rate || (std::isfinite(rate->pps) && rate->pps >= 0)) return {};
   return make_input_error("{} must be a non-negative number, not {}", name, rate->pps);
@@ -79,7 +89,7 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
   store_opening(id);
   if (on_done) {
     pending_alerts_.push_back({id, covering == nullptr && catalog_.find_primary(id)->id == id,
-                               covering == nullptr, loop_.now(), std::move(on_done)});
+                               covering == nullptr ? id : "", loop_.now(), std::move(on_done)});
   }
   schedule_update(0s);
 }
@@ -95,14 +105,15 @@ Result<> IncidentService::validate_alert(const Alert& alert) const {
   return {};
 }
 
+bool IncidentService::is_in_progress(const IncidentRecord& incident) const {
+  const IncidentReplica* replica = supervisor_.find_replica(incident.id);
+  return loop_.wall_now() - incident.opened_at < kLimitHoldTime ||
+         (replica != nullptr && !replica->get_reported_findings().limits().empty());
+}
+
 const IncidentRecord* IncidentService::find_covering_incident(const Alert& alert) const {
   // An alert without a vector most likely repeats a flood that is being handled. An incident whose
   // flood is over says nothing about the vector of a new one.
-  const auto is_in_progress = [&](const IncidentRecord& incident) {
-    const IncidentReplica* replica = supervisor_.find_replica(incident.id);
-    return loop_.wall_now() - incident.opened_at < kLimitHoldTime ||
-           (replica != nullptr && !replica->get_reported_findings().limits().empty());
-  };
   for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
     if (!catalog_.is_verified(*incident) || catalog_.has_only_refused_alerts(*incident)) continue;
     if (incident->covers(alert.filter, alert.infers_vector) ||
@@ -189,16 +200,18 @@ void IncidentService::reply_to_alerts() {
     } else if (unstored_openings_.contains(incident.id)) {
       // The reply names the incident into which the alert's own one has been merged meanwhile.
       alert.id = incident.id;
-      alert.has_own_record = false;
       store_opening(incident.id);
       pending_alerts_.push_back(std::move(alert));
     } else if (is_isolated) {
-      if (alert.has_own_record) record_refusal(alert.id);
+      if (!alert.own_id.empty()) record_refusal(alert.own_id);
       alert.on_done(make_error(ErrorCode::kUnavailable,
                                "incident {} is stored, but this replica reaches no other node; "
                                "send the alert to another replica",
                                incident.id));
     } else {
+      if (!alert.own_id.empty() && alert.own_id != incident.id) {
+        record_duplicate(alert.own_id, incident.id);
+      }
       alert.on_done(IncidentChange{build_view(incident, false), alert.is_new, *alert.copy_count});
     }
   }
@@ -212,19 +225,42 @@ void IncidentService::record_refusal(const std::string& id) {
   record_system_change(std::move(change));
 }
 
-// The sender of a refused alert repeats it at another replica, where the incident may be closed
-// before the replicas meet again. That close applies to the refused duplicate too.
-void IncidentService::close_refused_duplicates() {
+void IncidentService::record_duplicate(const std::string& id, const std::string& original_id) {
+  wire::IncidentEvent change;
+  change.set_incident_id(id);
+  change.set_duplicate_of_id(original_id);
+  record_system_change(std::move(change));
+}
+
+// A sender closes the incident whose id it was given, possibly at a replica that lacks the record
+// of its refused or merged alert. That close applies to the record too.
+void IncidentService::close_duplicates() {
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
-    if (!catalog_.has_only_refused_alerts(*incident) || !catalog_.has_closed_duplicate(*incident)) {
-      continue;
-    }
+    if (!catalog_.is_duplicate_of_closed(*incident)) continue;
+    record_system_change(make_close(incident->id, catalog_.get_merged_ids(*incident),
+                                    build_view(*incident, false).findings));
+  }
+}
+
+// Alerts without a vector for one destination report the same flood. Once one incident limits it,
+// the others cannot infer its vector, so they would never merge with that incident.
+void IncidentService::share_inferred_vectors() {
+  const std::vector<const IncidentRecord*> incidents = catalog_.get_open_primaries();
+  for (const IncidentRecord* incident : incidents) {
+    if (!incident->is_vector_pending()) continue;
+    const auto source = std::ranges::find_if(incidents, [&](const IncidentRecord* other) {
+      return other->inferred_vector && other->alert->value.filter == incident->get_filter() &&
+             catalog_.is_verified(*other) && is_in_progress(*other);
+    });
+    if (source == incidents.end()) continue;
     wire::IncidentEvent change;
-    change.set_incident_id(incident->id);
-    const std::set<std::string> merged_ids = catalog_.get_merged_ids(*incident);
-    change.mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),
-                                                                   merged_ids.end());
-    record_system_change(std::move(change));
+    change.set_inferred_vector((*source)->inferred_vector->value);
+    std::set<std::string> ids = catalog_.get_merged_ids(*incident);
+    ids.insert(incident->id);
+    for (const std::string& id : ids) {
+      change.set_incident_id(id);
+      record_system_change(change);
+    }
   }
 }
 
@@ -235,14 +271,9 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
   if ((*incident)->closure) {
     return post_result(std::move(on_done), IncidentChange{build_view(**incident, false)});
   }
-  wire::IncidentEvent change;
-  change.set_incident_id((*incident)->id);
   const wire::IncidentFindings findings = build_view(**incident, false).findings;
-  const std::set<std::string> merged_ids = find_duplicate_ids(**incident, findings);
-  change.mutable_closed()->set_findings(serialize_final_findings(findings));
-  change.mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),
-                                                                 merged_ids.end());
-  record_decision(std::move(change), actor, std::move(on_done));
+  record_decision(make_close((*incident)->id, find_duplicate_ids(**incident, findings), findings),
+                  actor, std::move(on_done));
 }
 
 std::set<std::string> IncidentService::find_duplicate_ids(
@@ -372,7 +403,8 @@ void IncidentService::update_incidents() {
   static auto& open_gauge = get_gauge("incidents_open", "Open incidents.");
   update_time_.reset();
   if (log_.get_state() == HistoryState::kCurrent) catalog_.mark_history_verified();
-  close_refused_duplicates();
+  close_duplicates();
+  if (!is_catching_up()) share_inferred_vectors();
   supervisor_.update_replicas();
   reply_to_alerts();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {

@@ -50,7 +50,7 @@ class IncidentService {
   struct PendingAlert {
     std::string id;
     bool is_new = false;
-    bool has_own_record = false;  // No open incident covered it on arrival.
+    std::string own_id;  // Of the record that it opened; empty if an open incident covered it.
     TimePoint arrival_time;
     ChangeCallback on_done;
     Result<int> copy_count = 0;
@@ -64,6 +64,7 @@ class IncidentService {
 
   bool is_catching_up() const { return log_.get_state() == HistoryState::kCatchingUp; }
   Result<> validate_alert(const Alert& alert) const;
+  bool is_in_progress(const IncidentRecord& incident) const;
   const IncidentRecord* find_covering_incident(const Alert& alert) const;
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
   Result<const IncidentRecord*> find_open_incident(const std::string& id) const;
@@ -74,7 +75,9 @@ class IncidentService {
   void store_opening(const std::string& id);
   void reply_to_alerts();
   void record_refusal(const std::string& id);
-  void close_refused_duplicates();
+  void record_duplicate(const std::string& id, const std::string& original_id);
+  void close_duplicates();
+  void share_inferred_vectors();
 
   // Takes effect at once; the log receives it in the background.
   void record_system_change(wire::IncidentEvent change);

@@ -1,0 +1,81 @@
+// A limit ends with its flood or its incident, whichever replica drives or closes the incident.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+using ClosingTest = IncidentTest;
+
+TEST_F(ClosingTest, TakeoverContinuesHoldTime) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  open_incident();
+  run_for(5s);
+  flood.pps = 0;
+  run_for(40s);
+  kill_manager('a', 0);
+  expect_limits_throughout({"c-edge"}, 17s);
+  run_for(8s);
+  EXPECT_THAT(get_limited_links(), testing::IsEmpty());
+}
+
+TEST_F(ClosingTest, TakeoverRestartsHoldTimeOfUnobservedLink) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  open_incident();
+  run_for(5s);
+  flood.pps = 0;
+  run_for(25s);
+  kill_managers('c');
+  run_for(15s);
+  kill_manager('a', 0);
+  start_managers('c');
+  expect_limits_throughout({"c-edge"}, 55s);
+  run_for(10s);
+  EXPECT_THAT(get_limited_links(), testing::IsEmpty());
+}
+
+TEST_F(ClosingTest, CloseAppliesToMergedRecordThatClosingReplicaLacks) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  kill_manager('a', 1);
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    return sender.name != "1" || message.replica_sync().events().empty();
+  });
+  start_manager('a', 1);
+  // Replica 1 is catching up, so it gives the alert a record of its own.
+  const IncidentView incident = submit_alert(make_alert(), 1)->incident;
+  ASSERT_EQ(incident.id, id_);
+  ASSERT_EQ(incident.merged_ids.size(), 1);
+
+  ASSERT_THAT(close_incident()->incident.merged_ids, testing::IsEmpty());
+  run_for(200ms);
+  EXPECT_FALSE(get_service(1).get_incident(incident.merged_ids[0])->is_open());
+  expect_limits_throughout({}, 5s);
+}
+
+TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  alert.infers_vector = true;
+  open_incident(alert);
+  run_for(10s);
+  // Neither the flood nor its leases are visible to the duplicate.
+  kill_managers('c');
+  id_ = submit_alert(alert, 1)->incident.id;
+  connect_replicas(true);
+  run_for(1s);
+  EXPECT_EQ(get_service(1).list_incidents().size(), 1);
+
+  start_managers('c');
+  ASSERT_TRUE(close_incident(1));
+  run_for(3s);
+  expect_limits_throughout({}, 5s);
+}
+
+}  // namespace
+}  // namespace bifrost
