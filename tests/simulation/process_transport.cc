@@ -19,6 +19,8 @@ struct ProcessTransport::Connection {
     const PartitionCounts* partitions = nullptr;
     lab::Random* delay_random = nullptr;  // For messages to this side.
     PeerStatus peer_status;
+    // The peer's wall time at local monotonic time 0, as of the last heartbeat.
+    WallTime peer_epoch;
     Duration silent_time{};
     std::optional<TimePoint> reset_time;
     std::deque<std::pair<TimePoint, std::shared_ptr<wire::Envelope>>> incoming;
@@ -45,7 +47,10 @@ bool ProcessTransport::send(const NodeId& peer, const wire::Envelope& message) {
 std::optional<PeerStatus> ProcessTransport::get_peer_status(const NodeId& peer) const {
   const auto end = ends_.find(peer);
   if (end == ends_.end()) return std::nullopt;
-  return end->second.connection->sides[end->second.index].peer_status;
+  const Connection::Side& side = end->second.connection->sides[end->second.index];
+  PeerStatus status = side.peer_status;
+  status.wall_clock_offset = side.peer_epoch + loop_.now().time_since_epoch() - loop_.wall_now();
+  return status;
 }
 
 bool ProcessTransport::is_operational() const {
@@ -74,8 +79,8 @@ void ProcessTransport::dial_peer(ProcessTransport& peer, Duration round_trip) {
         {.round_trip = round_trip,
          .clock_offset = remote.loop_.now() - local.loop_.now() +
                          draw_duration(world_.get_random_stream("offset " + path), -error, error),
-         .clock_error = error,
-         .wall_clock_offset = remote.loop_.wall_now() - local.loop_.wall_now()}};
+         .clock_error = error},
+        remote.loop_.wall_now() - local.loop_.now().time_since_epoch()};
   };
   const auto connection =
       std::make_shared<Connection>(Connection{{make_side(*this, peer), make_side(peer, *this)}});
@@ -107,7 +112,7 @@ void ProcessTransport::advance_time(Duration elapsed) {
     const bool has_heartbeat = remote != nullptr && remote->is_operational() && is_operational();
     side.silent_time = has_heartbeat ? 0s : side.silent_time + elapsed;
     if (has_heartbeat) {
-      side.peer_status.wall_clock_offset = remote->loop_.wall_now() - loop_.wall_now();
+      side.peer_epoch = remote->loop_.wall_now() - loop_.now().time_since_epoch();
     }
     const Duration timeout = get_heartbeat_timeout(get_local_node(), peer);
     side.peer_status.is_responsive = side.silent_time < timeout;
