@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "common/metrics.h"
 
@@ -10,6 +11,59 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxQueuedSubmissions = 16384;
+constexpr size_t kMaxBatchEventCount = 512;
+// With the event that exceeds this, a batch stays well below the transport's message size limit.
+constexpr size_t kMaxBatchByteCount = 1 << 20;
+// Reads and commits share one thread, so a search yields to the commits after this many events.
+constexpr size_t kMaxScanStepEventCount = 1024;
+
+struct BatchSize {
+  size_t event_count = 0;
+  size_t byte_count = 0;
+
+  void add_event(const wire::Event& event) {
+    ++event_count;
+    byte_count += event.ByteSizeLong();
+  }
+  bool is_full() const {
+    return event_count >= kMaxBatchEventCount || byte_count >= kMaxBatchByteCount;
+  }
+};
+
+// One writer's events that another replica lacks.
+struct MissingRange {
+  uint64_t min_logical_time = 0;
+  uint64_t writer_id = 0;
+  uint64_t after_sequence = 0;
+  uint64_t last_sequence = 0;
+};
+
+// Keeps the first batch of `events`, in EventOrder. Returns true if that batch is full.
+bool truncate_to_batch(std::vector<wire::Event>& events) {
+  std::ranges::sort(events, {}, get_event_order);
+  BatchSize size;
+  while (size.event_count < events.size() && !size.is_full())
+    size.add_event(events[size.event_count]);
+  events.resize(size.event_count);
+  return size.is_full();
+}
+
+// `ranges` is sorted by min_logical_time.
+Result<> read_batch(EventStorage& storage, const std::vector<MissingRange>& ranges,
+                    std::vector<wire::Event>& events) {
+  bool is_full = false;
+  for (const MissingRange& range : ranges) {
+    if (is_full && range.min_logical_time > events.back().logical_time()) break;
+    BatchSize size;
+    BIFROST_TRY(storage.scan_writer(range.writer_id, range.after_sequence, [&](wire::Event& event) {
+      size.add_event(event);
+      return events.emplace_back(std::move(event)).sequence() < range.last_sequence &&
+             !size.is_full();
+    }));
+    is_full = truncate_to_batch(events);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -94,40 +148,54 @@ void LocalLog::finish_commit(const Commit& commit) {
 
 void LocalLog::publish(const wire::Event& event) {
   positions_.set_sequence(event.writer_id(), event.sequence());
+  first_logical_times_.try_emplace(event.writer_id(), event.logical_time());
   logical_time_ = std::max(logical_time_, event.logical_time());
   for (const auto& handler : handlers_) handler(event);
 }
 
-void LocalLog::read_missing(const LogPositions& positions, size_t max_count, ReadCallback on_done) {
-  run_read(
-      [this, positions, durable = positions_,
-       max_count](std::vector<wire::Event>& events) -> Result<> {
-        for (const auto& [writer_id, durable_sequence] : durable) {
-          const uint64_t start = positions.get_sequence(writer_id);
-          if (start >= durable_sequence) continue;
-          const uint64_t end = std::min(durable_sequence, start + max_count);
-          BIFROST_TRY(storage_.scan_writer(writer_id, start, [&](wire::Event& event) {
-            return events.emplace_back(std::move(event)).sequence() < end;
-          }));
-          std::ranges::sort(events, {}, get_event_order);
-          events.resize(std::min(events.size(), max_count));
-        }
-        return {};
-      },
-      std::move(on_done));
+void LocalLog::read_missing(const LogPositions& positions, ReadCallback on_done) {
+  std::vector<MissingRange> ranges;
+  for (const auto& [writer_id, last_sequence] : positions_) {
+    const uint64_t after_sequence = positions.get_sequence(writer_id);
+    if (after_sequence >= last_sequence) continue;
+    ranges.push_back(
+        {first_logical_times_.at(writer_id), writer_id, after_sequence, last_sequence});
+  }
+  std::ranges::sort(ranges, {}, &MissingRange::min_logical_time);
+  run_read(std::bind_front(read_batch, std::ref(storage_), std::move(ranges)), std::move(on_done));
 }
+
+struct LocalLog::Search {
+  std::optional<EventOrder> end;  // Of the part that remains to be scanned; absent when finished.
+  size_t max_count = 0;
+  EventPredicate predicate;
+  ReadCallback on_done;
+  std::vector<wire::Event> events;
+};
 
 void LocalLog::read_backward(EventOrder end, size_t max_count, EventPredicate predicate,
                              ReadCallback on_done) {
+  continue_search(
+      std::make_shared<Search>(end, max_count, std::move(predicate), std::move(on_done)));
+}
+
+void LocalLog::continue_search(const std::shared_ptr<Search>& search) {
   run_read(
-      [this, end, max_count, predicate = std::move(predicate)](std::vector<wire::Event>& events) {
-        return storage_.scan_backward(end, [&](wire::Event& event) {
-          if (events.size() == max_count) return false;
-          if (predicate(event)) events.push_back(std::move(event));
-          return true;
+      [this, search](std::vector<wire::Event>& events) {
+        events = std::move(search->events);
+        size_t scanned_count = 0;
+        return storage_.scan_backward(*std::exchange(search->end, {}), [&](wire::Event& event) {
+          if (events.size() == search->max_count) return false;
+          if (++scanned_count == kMaxScanStepEventCount) search->end = get_event_order(event);
+          if (search->predicate(event)) events.push_back(std::move(event));
+          return !search->end;
         });
       },
-      std::move(on_done));
+      [this, search](Result<std::vector<wire::Event>> events) {
+        if (!events || !search->end) return search->on_done(std::move(events));
+        search->events = std::move(*events);
+        continue_search(search);
+      });
 }
 
 void LocalLog::run_read(std::function<Result<>(std::vector<wire::Event>&)> read,

@@ -43,8 +43,9 @@ class LocalLog {
   // Stores those of another replica's events that extend the local positions.
   void merge(std::vector<wire::Event> events, CommitCallback on_done);
 
-  // Reads the first `max_count` events, in EventOrder, that a replica at `positions` lacks.
-  void read_missing(const LogPositions& positions, size_t max_count, ReadCallback on_done);
+  // Reads the first events, in EventOrder, that a replica at `positions` lacks. They fit one
+  // message.
+  void read_missing(const LogPositions& positions, ReadCallback on_done);
   // Reads up to `max_count` events before `end` that satisfy `predicate`, newest first.
   void read_backward(EventOrder end, size_t max_count, EventPredicate predicate,
                      ReadCallback on_done);
@@ -64,11 +65,13 @@ class LocalLog {
     std::vector<wire::Event> events;
     Result<> result;
   };
+  struct Search;
 
   void submit(Submission submission);
   void start_commit();
   void finish_commit(const Commit& commit);
   void publish(const wire::Event& event);
+  void continue_search(const std::shared_ptr<Search>& search);
   void run_read(std::function<Result<>(std::vector<wire::Event>&)> read, ReadCallback on_done);
 
   EventLoop& loop_;
@@ -76,6 +79,7 @@ class LocalLog {
   const uint64_t writer_id_;
   uint64_t logical_time_ = 0;
   LogPositions positions_;
+  std::map<uint64_t, uint64_t> first_logical_times_;  // By writer id.
   std::vector<EventLog::EventHandler> handlers_;
   std::vector<Submission> queue_;
   bool is_committing_ = false;

@@ -14,7 +14,6 @@ constexpr Duration kTickInterval = 250ms;
 constexpr Duration kMaxPause = 900ms;
 // How long an append waits for a reachable replica's disk, and a catch-up for a silent replica.
 constexpr Duration kReplicaTimeout = 2s;
-constexpr size_t kMaxEventsPerBatch = 512;
 constexpr uint64_t kBatchBeingRead = UINT64_MAX;
 
 }  // namespace
@@ -178,8 +177,7 @@ void ReplicatedLog::send_missing_events(const NodeId& peer) {
   }
   replica.batch_sync_number = kBatchBeingRead;
   local_log_.read_missing(
-      *replica.positions, kMaxEventsPerBatch,
-      [this, peer](Result<std::vector<wire::Event>> events) {
+      *replica.positions, [this, peer](Result<std::vector<wire::Event>> events) {
         if (!replicas_.contains(peer)) return;
         if (!events) spdlog::error("cannot read events for {}: {}", peer, events.error().message);
         // After an error, the reply to the next tick's message triggers the retry.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/frame.h"
 #include "tests/support/memory_event_storage.h"
 #include "tests/support/simulated_network.h"
 
@@ -88,6 +89,36 @@ TEST_F(ReplicatedLogTest, EmptyReplicaIsNotCurrentBeforeItHasEveryEvent) {
   EXPECT_EQ(second_.actors, first_.actors);
 }
 
+TEST_F(ReplicatedLogTest, CopiesLargeEventsWithinMessageSizeLimit) {
+  network_.set_interceptor([](const NodeId&, const NodeId&, const wire::Envelope& message) {
+    return message.ByteSizeLong() <= kMaxFramePayloadBytes;
+  });
+  for (int index = 0; index < 40; ++index) first_.append(std::string(256 << 10, 'x'));
+  loop_.run_for(10ms);
+  connect();
+  loop_.run_for(1s);
+  EXPECT_EQ(second_.actors.size(), 40);
+}
+
+TEST_F(ReplicatedLogTest, CopiesConcurrentWritersInEventOrder) {
+  MemoryEventStorage disk;
+  std::map<uint64_t, uint64_t> sequences;
+  for (uint64_t time = 1; time <= 3000; ++time) {
+    wire::Event event;
+    event.set_writer_id(time % 7 == 0 ? 100 : 50 - time / 400);
+    event.set_sequence(++sequences[event.writer_id()]);
+    event.set_logical_time(time);
+    event.set_actor(std::to_string(time));
+    ASSERT_TRUE(disk.write({&event, 1}));
+  }
+  SimulatedNetwork other_network(loop_);
+  const Replica source(loop_, other_network, 0, 2, disk);
+  const Replica copy(loop_, other_network, 1, 2);
+  other_network.connect(make_manager_id(0), make_manager_id(1));
+  loop_.run_for(1s);
+  EXPECT_EQ(copy.actors, source.actors);
+}
+
 TEST_F(ReplicatedLogTest, MergesEventsFromBothSidesOfPartition) {
   connect();
   first_.append("a");
@@ -144,6 +175,21 @@ TEST_F(ReplicatedLogTest, ReadsMatchingEventsNewestFirst) {
       });
   loop_.run_for(10ms);
   EXPECT_THAT(actors, ElementsAre("d", "b"));
+}
+
+TEST_F(ReplicatedLogTest, LongSearchIsCompleteAndDoesNotDelayAppend) {
+  for (int index = 0; index < 5000; ++index) first_.append("old");
+  loop_.run_for(10ms);
+  size_t event_count = 0;
+  first_.log.read_backward(
+      {}, 10'000, [](const wire::Event&) { return true; },
+      [&](const Result<std::vector<wire::Event>>& events) {
+        event_count = events->size();
+        EXPECT_EQ(first_.actors.back(), "new");
+      });
+  first_.append("new");
+  loop_.run_for(100ms);
+  EXPECT_EQ(event_count, 5000);
 }
 
 }  // namespace
