@@ -120,17 +120,22 @@ void IncidentDriver::run_step() {
   const TimePoint status_round_time =
       entry_member_count == 0 ? TimePoint::max()
                               : last_round_time_ + get_status_interval(entry_member_count);
-  const TimePoint round_time = std::max(
-      next_evaluation_time_, std::min({own_round_time, offered_round_time, link_round_time}));
+  const TimePoint round_time =
+      std::max({next_evaluation_time_, pacer_.get_earliest_round_time(),
+                std::min({own_round_time, offered_round_time, link_round_time})});
 
   is_awaiting_reply_ = true;
   if (now >= round_time) {
+    if (const std::optional<RoundOutcome> round = pacer_.take_incomplete_round()) {
+      return send_query(latest_stream_, {.members = round->late_members, .resumed_round = round},
+                        round->result);
+    }
     if (link_round_time < std::min(own_round_time, offered_round_time))
       return sample_hidden_links();
     if (offered_round_time < own_round_time) return start_offered_round();
     return measure_victim(own_stream_.schedule.get_sample_count(is_urgent()));
   }
-  if (now >= status_round_time) return start_round(nullptr, {}, {});
+  if (now >= status_round_time) return start_status_round();
   if (now >= next_poll_time_) return measure_victim(0);
   schedule_step(std::min({round_time, status_round_time, next_poll_time_}));
 }
@@ -208,7 +213,7 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
       return callbacks_.on_vector(*vector);
     }
   }
-  start_round(&own_stream_, measurement.samples, measurement.sampled_duration);
+  start_round(own_stream_, measurement.samples, measurement.sampled_duration);
 }
 
 void IncidentDriver::update_profile() {
@@ -248,7 +253,7 @@ void IncidentDriver::sample_hidden_links() {
 void IncidentDriver::handle_link_samples(const WeightedSamples& samples) {
   link_sample_time_ = loop_.now();
   if (!samples.samples.empty() && !settings_.is_vector_pending) {
-    return start_round(&link_stream_, samples, {});
+    return start_round(link_stream_, samples, {});
   }
   link_stream_.schedule.record_round(loop_.now());
   schedule_step(loop_.now());
@@ -261,44 +266,58 @@ void IncidentDriver::start_offered_round() {
   offered_samples_.remove_unusable(settings_.filter, loop_.now());
   if (offered_samples_.get_size() == 0) return schedule_step(loop_.now());
   if (settings_.is_vector_pending) {
-    return start_round(&offered_stream_,
+    return start_round(offered_stream_,
                        OfferedSampleQueue(offered_samples_).take_samples(kMaxPreviewSampleCount),
                        {});
   }
   const size_t sample_count = offered_stream_.schedule.get_sample_count(needs_offered_samples());
-  start_round(&offered_stream_, offered_samples_.take_samples(sample_count), {});
+  start_round(offered_stream_, offered_samples_.take_samples(sample_count), {});
 }
 
-void IncidentDriver::start_round(SampleStream* stream, const WeightedSamples& samples,
+void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& samples,
                                  Duration sampled_duration) {
   static auto& round_counter = get_counter("incident_rounds_total", "Alliance-wide rounds.");
   static auto& sample_counter = get_counter("incident_samples_total", "Samples sent in rounds.");
   auto result = std::make_shared<RoundResult>(
       environment_.local_asn, limit_repeats(samples, kMaxRepeatsPerRound), sampled_duration);
-  RoundRequest request{.incident_id = settings_.id,
-                       .filter = settings_.filter,
-                       .onset = victim_.profile.onset,
-                       .is_alliance_wide = stream != nullptr};
+  RoundRequest request{.is_alliance_wide = true};
+  for (const Member& member : environment_.roster.get()->get_members()) {
+    request.members.insert(request.members.end(), member.asn);
+  }
+  ++round_count_;
+  used_sample_count_ += result->get_sample_count();
+  round_counter.Increment();
+  sample_counter.Increment(result->get_sample_count());
+  latest_stream_ = &stream;
+  send_query(&stream, std::move(request), std::move(result));
+}
+
+void IncidentDriver::start_status_round() {
+  send_query(nullptr, {.members = get_entry_members()},
+             std::make_shared<RoundResult>(environment_.local_asn, WeightedSamples{}, 0s));
+}
+
+void IncidentDriver::send_query(SampleStream* stream, RoundRequest request,
+                                std::shared_ptr<RoundResult> result) {
+  request.incident_id = settings_.id;
+  request.filter = settings_.filter;
+  request.onset = victim_.profile.onset;
+  request.min_timeout = pacer_.get_min_timeout();
   // Renewals depend on status rounds, so overload must not shed them first.
   if (stream == nullptr || (is_urgent() && stream->schedule.expects_progress())) {
     request.priority = wire::PRIORITY_FIRST_ROUND;
   }
   for (const UnreachedMember& member : unreached_) {
-    if (!member.is_partial()) request.silent_members.insert(member.asn);
+    // In a congested alliance, a member that timed out is more likely slow than dead.
+    if (member.failure &&
+        !(pacer_.is_congested() && member.failure->reason == wire::FAILURE_REASON_TIMEOUT)) {
+      request.silent_members.insert(member.asn);
+    }
   }
   last_round_time_ = loop_.now();
-  if (stream == nullptr) {
-    request.members = get_entry_members();
-  } else {
-    for (const Member& member : environment_.roster.get()->get_members()) {
-      request.members.insert(request.members.end(), member.asn);
-    }
+  if (stream != nullptr) {
     stream->schedule.record_round(last_round_time_);
     next_evaluation_time_ = last_round_time_ + kMinEvaluationInterval;
-    ++round_count_;
-    used_sample_count_ += result->get_sample_count();
-    round_counter.Increment();
-    sample_counter.Increment(result->get_sample_count());
   }
   run_query_round(loop_, environment_.requester, std::move(request), std::move(result),
                   guard_.wrap_callback([this, stream](const RoundOutcome& outcome) {
@@ -308,11 +327,14 @@ void IncidentDriver::start_round(SampleStream* stream, const WeightedSamples& sa
 
 void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& outcome) {
   for (const auto& [asn, report] : outcome.reports) {
-    leases_.record_report(asn, report, outcome.start_time);
+    leases_.record_report(asn, report, outcome.query_time);
   }
   adopt_leases();
   entries_.record_rates(*outcome.result, outcome.start_time);
-  if (stream != nullptr) update_unreached(outcome);
+  if (stream != nullptr) {
+    pacer_.record_outcome(outcome);
+    update_unreached(outcome);
+  }
   if (stream != nullptr && outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
     stream->tally.add_round(outcome.result);
     stream->has_new_evidence = true;
@@ -328,7 +350,9 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
   } else if (stream == &offered_stream_ && !settings_.is_vector_pending) {
     // The link of a flood that has ended reports its baseline only with a match, so the samples
     // are sent again, now with the onset.
-    offered_samples_.add_samples(outcome.result->get_samples());
+    if (std::exchange(requeued_round_time_, outcome.start_time) != outcome.start_time) {
+      offered_samples_.add_samples(outcome.result->get_samples());
+    }
     offered_stream_ = SampleStream();
   } else if (stream != nullptr) {
     own_stream_.schedule.reset_backoff();
@@ -342,7 +366,7 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
   reconcile_limits();
   callbacks_.on_findings();
   if (outcome.is_update) return;
-  if (stream != nullptr && round_count_ == 1) {
+  if (stream != nullptr && round_count_ == 1 && outcome.query_time == outcome.start_time) {
     spdlog::info("incident {}: first round of {} samples: answers took {} ms and evaluation {} ms",
                  settings_.id, outcome.result->get_sample_count(),
                  to_milliseconds(outcome.end_time - outcome.start_time),
@@ -362,7 +386,7 @@ void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome&
   if (std::ranges::any_of(entries_.get_entries(), is_ingress)) profiler_.record_naming();
   stream.schedule.reset_backoff();
   if (evidence.explains_flood && &stream != &link_stream_) {
-    const TimePoint limit_time = loop_.now() + (outcome.end_time - outcome.start_time) / 2;
+    const TimePoint limit_time = loop_.now() + (outcome.last_answer_time - outcome.query_time) / 2;
     own_stream_.schedule.postpone_round(limit_time);
     offered_stream_.schedule.postpone_round(limit_time);
   }
@@ -386,8 +410,9 @@ void IncidentDriver::update_unreached(const RoundOutcome& outcome) {
   unreached_ = outcome.unreached;
   has_remote_answer_ = outcome.result->get_members().size() > 1;
   const size_t silent_count = std::ranges::count(unreached_, false, &UnreachedMember::is_partial);
-  is_impaired_ =
-      (has_probes_ && !has_victim_probe_) || silent_count >= outcome.result->get_members().size();
+  // A second driver would add to the congestion that makes probes and members time out.
+  is_impaired_ = !pacer_.is_congested() && ((has_probes_ && !has_victim_probe_) ||
+                                            silent_count >= outcome.result->get_members().size());
 }
 
 void IncidentDriver::adopt_leases() {

@@ -11,7 +11,7 @@
 #include "incident/incident_view.h"
 #include "incident/lease_controller.h"
 #include "incident/offered_sample_queue.h"
-#include "incident/query_round.h"
+#include "incident/round_pacer.h"
 #include "incident/round_schedule.h"
 #include "incident/suspect_links.h"
 #include "incident/victim_monitor.h"
@@ -84,8 +84,10 @@ class IncidentDriver {
   void start_offered_round();
   void sample_hidden_links();
   void handle_link_samples(const WeightedSamples& samples);
-  // `stream` is null for a status round.
-  void start_round(SampleStream* stream, const WeightedSamples& samples, Duration sampled_duration);
+  void start_round(SampleStream& stream, const WeightedSamples& samples, Duration sampled_duration);
+  void start_status_round();
+  // In these two, `stream` is null for a status round.
+  void send_query(SampleStream* stream, RoundRequest request, std::shared_ptr<RoundResult> result);
   void handle_outcome(SampleStream* stream, const RoundOutcome& outcome);
   void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);
   void update_suspects(const RoundOutcome& outcome);
@@ -113,6 +115,8 @@ class IncidentDriver {
   SampleStream own_stream_;
   SampleStream offered_stream_;
   SampleStream link_stream_;  // From the probes of hidden links.
+  SampleStream* latest_stream_ = nullptr;
+  RoundPacer pacer_{loop_};
   EntryTable entries_;
   LeaseController leases_;
   SuspectLinks suspects_{victim_, entries_, leases_};
@@ -125,6 +129,7 @@ class IncidentDriver {
   TimePoint next_poll_time_;
   TimePoint next_evaluation_time_;
   TimePoint last_round_time_;
+  TimePoint requeued_round_time_;
   TimePoint unreached_time_;
   TimePoint last_activity_time_;
   uint64_t round_count_ = 0;

@@ -7,10 +7,13 @@ namespace {
 
 constexpr Duration kRoundTimeout = 3s;
 constexpr Duration kMinOverdueDelay = 1s;
+// Answers that arrive after an evaluation are collected for this long.
+constexpr Duration kUpdateDelay = 500ms;
 
 // A large alliance is surveyed first, which takes a second pass over the delegation tree.
 Duration get_survey_allowance(const RoundRequest& request) {
-  return request.is_alliance_wide && request.members.size() >= kMinSurveyMemberCount ? 1s : 0s;
+  const bool has_samples = request.is_alliance_wide || request.resumed_round;
+  return has_samples && request.members.size() >= kMinSurveyMemberCount ? 1s : 0s;
 }
 
 class QueryRound {
@@ -18,36 +21,92 @@ class QueryRound {
   QueryRound(EventLoop& loop, RoundRequest request, std::shared_ptr<RoundResult> result,
              std::function<void(const RoundOutcome&)> on_outcome)
       : loop_(loop),
-        min_overdue_delay_(kMinOverdueDelay + get_survey_allowance(request)),
+        usual_timeout_(kRoundTimeout + get_survey_allowance(request)),
+        timeout_(std::max(usual_timeout_, request.min_timeout)),
+        min_overdue_delay_(
+            from_seconds(to_seconds(kMinOverdueDelay + get_survey_allowance(request)) *
+                         to_seconds(timeout_) / to_seconds(usual_timeout_))),
+        member_count_(request.members.size()),
         pending_members_(std::move(request.members)),
         awaited_members_(pending_members_),
-        max_overdue_count_(std::max<size_t>(2, pending_members_.size() / 10)),
         start_wall_time_(loop.wall_now()),
-        outcome_{.start_time = loop.now(), .result = std::move(result)},
+        outcome_{.query_time = loop.now(),
+                 .deadline = loop.now() + timeout_,
+                 .result = std::move(result)},
         on_outcome_(std::move(on_outcome)) {
+    outcome_.start_time = outcome_.last_answer_time = outcome_.query_time;
     for (const Asn asn : request.silent_members) awaited_members_.erase(asn);
+    if (request.resumed_round) resume_round(*request.resumed_round);
+    if (!request.is_alliance_wide && !awaited_members_.empty()) schedule_first_outcome();
   }
+
+  Duration get_timeout() const { return timeout_; }
 
   void handle_answer(Asn responder, wire::QueryAnswer answer) {
     pending_members_.erase(responder);
     answers_.emplace_back(responder, std::move(answer));
-    if (outcome_.is_update || awaited_members_.erase(responder) == 0) return;
-    const Duration elapsed = loop_.now() - outcome_.start_time;
-    if (awaited_members_.empty()) {
-      schedule_outcome(elapsed / 2);
-    } else if (awaited_members_.size() <= max_overdue_count_) {
-      schedule_outcome(std::max(min_overdue_delay_ - elapsed, elapsed / 4));
-    }
+    outcome_.last_answer_time = loop_.now();
+    count_response(get_elapsed_time() > usual_timeout_ / 2);
+    if (outcome_.is_update && answers_.size() == 1) schedule_outcome(kUpdateDelay);
+    stop_awaiting(responder);
+  }
+
+  void handle_missing_route(Asn asn) {
+    unroutable_members_.insert(asn);
+    stop_awaiting(asn);
   }
 
   void handle_completion(const std::vector<MemberFailure>& failures) {
     timer_.cancel();
     pending_members_.clear();
     tracker_.add_failures(failures);
+    for (const MemberFailure& failure : failures) {
+      const bool is_busy = failure.reason == wire::FAILURE_REASON_BUSY;
+      if (is_busy) count_response(true);
+      if (is_busy || (failure.reason == wire::FAILURE_REASON_TIMEOUT &&
+                      !unroutable_members_.contains(failure.asn))) {
+        outcome_.late_members.insert(failure.asn);
+      }
+    }
+    outcome_.is_final = true;
     deliver_outcome();
   }
 
  private:
+  Duration get_elapsed_time() const { return loop_.now() - outcome_.query_time; }
+
+  void resume_round(const RoundOutcome& earlier) {
+    outcome_.start_time = earlier.start_time;
+    for (const UnreachedMember& member : earlier.unreached) {
+      if (pending_members_.contains(member.asn)) continue;
+      if (member.failure) tracker_.add_failures({*member.failure});
+      for (const LinkGap& gap : member.gaps) tracker_.add_gap(member.asn, gap);
+    }
+  }
+
+  // One slow member does not make the alliance slow.
+  void count_response(bool is_late) {
+    ++response_count_;
+    late_response_count_ += is_late ? 1 : 0;
+    outcome_.is_slow = late_response_count_ >= std::max<size_t>(2, response_count_ / 4);
+  }
+
+  void stop_awaiting(Asn asn) {
+    if (awaited_members_.erase(asn) > 0 && !outcome_.is_update) schedule_first_outcome();
+  }
+
+  // The more members are missing, the longer the answers must have stopped arriving.
+  void schedule_first_outcome() {
+    const Duration elapsed = get_elapsed_time();
+    if (awaited_members_.empty()) {
+      schedule_outcome(elapsed / 2);
+    } else if (awaited_members_.size() <= std::max<size_t>(2, member_count_ / 10)) {
+      schedule_outcome(std::max(min_overdue_delay_ - elapsed, elapsed / 4));
+    } else if (awaited_members_.size() < member_count_ / 2) {
+      schedule_outcome(std::max(min_overdue_delay_, elapsed));
+    }
+  }
+
   void schedule_outcome(Duration delay) {
     timer_ = loop_.schedule(delay, [this] { deliver_outcome(); });
   }
@@ -68,10 +127,15 @@ class QueryRound {
   }
 
   EventLoop& loop_;
-  Duration min_overdue_delay_;
+  const Duration usual_timeout_;
+  const Duration timeout_;
+  const Duration min_overdue_delay_;
+  const size_t member_count_;
   std::set<Asn> pending_members_;
   std::set<Asn> awaited_members_;
-  size_t max_overdue_count_;
+  std::set<Asn> unroutable_members_;
+  size_t response_count_ = 0;
+  size_t late_response_count_ = 0;
   WallTime start_wall_time_;
   RoundOutcome outcome_;
   std::function<void(const RoundOutcome&)> on_outcome_;
@@ -95,13 +159,14 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   if (request.onset) {
     query.mutable_watch()->set_onset_age_ms(to_milliseconds(now - std::min(now, *request.onset)));
   }
-  RequestOptions options{.reference = {now},
-                         .timeout = kRoundTimeout + get_survey_allowance(request)};
+  RequestOptions options{.reference = {now}};
   if (!request.is_alliance_wide) {
     options.targets.assign(request.members.begin(), request.members.end());
   }
   const auto round = std::make_shared<QueryRound>(loop, std::move(request), std::move(result),
                                                   std::move(on_outcome));
+  options.timeout = round->get_timeout();
+  options.on_no_route = [round](Asn asn) { round->handle_missing_route(asn); };
   requester.send_request(
       std::move(message), std::move(options),
       [round](Asn responder, wire::Answer& answer) {

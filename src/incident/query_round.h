@@ -1,7 +1,7 @@
 // Sends one query of an incident and decides when its answers may be evaluated.
 //
 // Until the answers from upstream arrive, a reentry looks like an ingress. So a round is evaluated
-// when it is complete, or when only a few members are overdue and again when they have answered.
+// when it is complete or its answers have stopped arriving, and again after each later answer.
 #pragma once
 
 #include <functional>
@@ -15,6 +15,23 @@
 
 namespace bifrost {
 
+struct RoundOutcome {
+  TimePoint start_time;  // Of the round's first query.
+  TimePoint query_time;  // Of this query, which is later if it resumes the round.
+  TimePoint last_answer_time;
+  TimePoint end_time;
+  TimePoint deadline;
+  std::shared_ptr<RoundResult> result;
+  std::map<Asn, wire::EnforcementReport> reports;  // Of the answers since the previous outcome.
+  std::vector<UnreachedMember> unreached;          // Includes the overdue members.
+  // Members that have a route but timed out or were busy. Empty unless `is_final`.
+  std::set<Asn> late_members;
+  // A quarter of the responses were late or busy. A dead member does not respond at all.
+  bool is_slow = false;
+  bool is_update = false;  // The query has had an outcome before.
+  bool is_final = false;   // The query has no further outcome.
+};
+
 struct RoundRequest {
   std::string incident_id;
   wire::Priority priority = wire::PRIORITY_LATER_ROUND;
@@ -22,19 +39,13 @@ struct RoundRequest {
   std::optional<TimePoint> onset;
   std::set<Asn> members;
   bool is_alliance_wide = false;  // `members` is the whole roster.
-  std::set<Asn> silent_members;   // Did not answer the previous round; not waited for.
+  std::set<Asn> silent_members;   // Not waited for.
+  Duration min_timeout{};         // Extends the usual timeout, and the waits in proportion.
+  // The final outcome of the round that this query resumes; `members` are its late members.
+  std::optional<RoundOutcome> resumed_round;
 };
 
-struct RoundOutcome {
-  TimePoint start_time;
-  TimePoint end_time;
-  std::shared_ptr<RoundResult> result;
-  std::map<Asn, wire::EnforcementReport> reports;
-  std::vector<UnreachedMember> unreached;  // Includes the overdue members.
-  bool is_update = false;                  // The round was evaluated before.
-};
-
-// `on_outcome` runs once or twice, never during the call. `result` changes only right before it.
+// `on_outcome` runs at least once, never during the call. `result` changes only right before it.
 void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request,
                      std::shared_ptr<RoundResult> result,
                      std::function<void(const RoundOutcome&)> on_outcome);

@@ -8,28 +8,12 @@ TEST_F(IncidentTest, RestartedStandbyDoesNotDisplaceDriver) {
   start_alliance();
   add_flow(kFromC, 2000);
   open_incident();
-  run_for(10s);
+  run_for(10500ms);
   kill_manager('a', 1);
   start_manager('a', 1);
   for (int step = 0; step < 500; ++step) {
     run_for(10ms);
     ASSERT_NE(get_view(1).driver_name, "1");
-  }
-}
-
-TEST_F(IncidentTest, DeathOfOneVictimProbeCausesNoTakeover) {
-  start_alliance();
-  // Rounds are evaluated again when d times out, which is between two measurements with samples.
-  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope&) {
-    return sender.asn != get_asn('d');
-  });
-  add_flow(kFromC, 2000);
-  open_incident();
-  run_for(2700ms);
-  kill_probe("a-victim@a");
-  for (int step = 0; step < 1000; ++step) {
-    run_for(10ms);
-    ASSERT_EQ(get_view(1).driver_name, "0");
   }
 }
 

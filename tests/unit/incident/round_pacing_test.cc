@@ -1,0 +1,207 @@
+// Drivers against 40 scripted members that are slow, dead or share one overloaded processor.
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "incident/incident_driver.h"
+#include "packet/packet_builder.h"
+#include "tests/support/simulated_loop.h"
+#include "tests/support/test_roster.h"
+
+namespace bifrost {
+namespace {
+
+class RoundPacingTest : public testing::Test, public Requester, public ProbeClient {
+ protected:
+  static constexpr uint32_t kMemberCount = 40;
+
+  struct SentQuery {
+    TimePoint time;
+    size_t target_count = 0;
+    RequestOptions options;
+    AnswerHandler on_answer;
+    CompletionHandler on_done;  // Null once the query has ended.
+    std::set<Asn> pending_members;
+  };
+
+  RoundPacingTest() {
+    std::vector<Member> members;
+    for (uint32_t asn = 1; asn <= kMemberCount; ++asn) {
+      members.push_back(make_test_member(Asn{asn}, {}, {Asn{asn % kMemberCount + 1}}));
+    }
+    roster_.emplace(make_test_roster(std::move(members)));
+  }
+
+  IncidentDriver& start_driver() {
+    return drivers_.emplace_back(
+        DriverEnvironment{loop_, *roster_, *this, *this, Asn{1}},
+        IncidentSettings{.id = "test", .filter = {parse_prefix("198.18.0.1").value()}},
+        offered_samples_,
+        DriverCallbacks{[] { return false; }, nullptr, [](const FloodProfile&) {}, [] {}});
+  }
+
+  static bool has_complete_round(const IncidentDriver& driver) {
+    return driver.is_impaired().has_value() && driver.get_unreached().empty();
+  }
+
+  // Members for which `get_latency` returns nullopt never answer.
+  void set_latencies(const std::function<std::optional<Duration>(uint32_t asn)>& get_latency) {
+    on_query_ = [this, get_latency](SentQuery& query, Asn asn) {
+      if (const auto latency = get_latency(asn.value)) {
+        loop_.post_after(*latency, [&query, asn] { deliver_answer(query, asn); });
+      }
+    };
+  }
+
+  static void deliver_answer(SentQuery& query, Asn asn) {
+    if (!query.on_done) return;
+    query.pending_members.erase(asn);
+    wire::Answer answer;
+    query.on_answer(asn, answer);
+    if (query.pending_members.empty()) finish_query(query);
+  }
+
+  static void finish_query(SentQuery& query) {
+    std::vector<MemberFailure> failures;
+    failures.reserve(query.pending_members.size());
+    for (const Asn asn : query.pending_members) failures.push_back({.asn = asn});
+    if (query.on_done) std::exchange(query.on_done, nullptr)(failures);
+  }
+
+  void send_request(wire::Request /*request*/, RequestOptions options, AnswerHandler on_answer,
+                    CompletionHandler on_done) override {
+    std::set<Asn> targets(options.targets.begin(), options.targets.end());
+    for (uint32_t asn = 1; options.targets.empty() && asn <= kMemberCount; ++asn) {
+      targets.insert(Asn{asn});
+    }
+    SentQuery& query = queries_.emplace_back(
+        SentQuery{loop_.now(), targets.size(), options, on_answer, on_done, targets});
+    loop_.post_after(options.timeout, [&query] { finish_query(query); });
+    for (const Asn asn : targets) on_query_(query, asn);
+  }
+
+  const std::vector<Link>& get_links() const override { return links_; }
+  void request_samples(const LinkId& /*link*/, wire::SampleRequest request, Duration /*timeout*/,
+                       Callback<wire::SampleResponse> on_done) override {
+    if (fails_polls_ && request.max_count() == 0) {
+      return loop_.post([on_done] { on_done(make_error(ErrorCode::kUnavailable, "down")); });
+    }
+    const std::vector<Sample> samples{{build_digest_input(PacketSpec{}), loop_.now()}};
+    wire::SampleResponse response;
+    *response.mutable_reference() = to_wire(TimeEstimate{loop_.now()});
+    *response.mutable_samples() = encode_sample_batch(samples, loop_.now(), 1s, 0s);
+    response.set_offered_count(1);
+    loop_.post([on_done, response] { on_done(response); });
+  }
+  MOCK_METHOD(void, request_lookup,
+              (const LinkId&, wire::LookupRequest, Duration, Callback<wire::LookupResponse>),
+              (override));
+  MOCK_METHOD(void, request_evidence,
+              (const LinkId&, wire::EvidenceRequest, Duration, Callback<wire::EvidenceResponse>),
+              (override));
+
+  SimulatedLoop loop_;
+  std::optional<RosterHolder> roster_;
+  std::vector<Link> links_ = [] {
+    Link link{LinkId{"victim"}, wire::LINK_KIND_CUSTOMER};
+    link.probe.emplace();
+    return std::vector{link};
+  }();
+  bool fails_polls_ = false;
+  OfferedSampleQueue offered_samples_;
+  std::function<void(SentQuery&, Asn)> on_query_;
+  std::deque<SentQuery> queries_;
+  std::list<IncidentDriver> drivers_;
+};
+
+TEST_F(RoundPacingTest, SlowRoundIsResumedWithOnlyTheMissingMembers) {
+  set_latencies([](uint32_t asn) { return asn <= 15 ? 2s : 5s; });
+  const IncidentDriver& driver = start_driver();
+  loop_.run_for(3010ms);
+  EXPECT_EQ(driver.get_unreached().size(), 25);
+  EXPECT_EQ(driver.is_impaired(), false);
+  for (int step = 0; step < 1000 && !has_complete_round(driver); ++step) loop_.run_for(10ms);
+  EXPECT_TRUE(has_complete_round(driver));
+  ASSERT_EQ(queries_.size(), 2);
+  EXPECT_EQ(queries_[1].target_count, 25);
+
+  set_latencies([](uint32_t /*asn*/) { return 50ms; });
+  loop_.run_for(20s);
+  EXPECT_EQ(queries_.back().options.timeout, 3s);
+}
+
+TEST_F(RoundPacingTest, DeadMembersAndOneSlowMemberDoNotDelayRounds) {
+  const auto count_rounds = [&] {
+    queries_.clear();
+    start_driver();
+    loop_.run_for(30s);
+    drivers_.clear();
+    loop_.run_for(10s);
+    return queries_.size();
+  };
+  set_latencies([](uint32_t /*asn*/) { return 50ms; });
+  const size_t healthy_count = count_rounds();
+  set_latencies([](uint32_t asn) -> std::optional<Duration> {
+    if (asn > 25) return std::nullopt;
+    return asn == 2 ? 2900ms : 50ms;
+  });
+  EXPECT_GE(count_rounds() + 1, healthy_count);
+  EXPECT_LT(queries_[1].time - queries_[0].time, 1100ms);
+  EXPECT_THAT(queries_, testing::Each(testing::Field(&SentQuery::target_count, kMemberCount)));
+}
+
+TEST_F(RoundPacingTest, MembersWithoutRouteAreNotAwaited) {
+  set_latencies([](uint32_t asn) { return asn <= 10 ? std::optional(50ms) : std::nullopt; });
+  const IncidentDriver& driver = start_driver();
+  loop_.run_for(200ms);
+  for (uint32_t asn = 11; asn <= kMemberCount; ++asn) queries_[0].options.on_no_route(Asn{asn});
+  loop_.run_for(110ms);
+  EXPECT_EQ(driver.get_unreached().size(), 30);
+}
+
+TEST_F(RoundPacingTest, FailedPollDoesNotImpairDriver) {
+  set_latencies(
+      [](uint32_t asn) { return asn < kMemberCount ? std::optional(50ms) : std::nullopt; });
+  fails_polls_ = true;
+  const IncidentDriver& driver = start_driver();
+  for (int step = 0; step < 300; ++step) {
+    loop_.run_for(100ms);
+    ASSERT_NE(driver.is_impaired(), true);
+  }
+}
+
+TEST_F(RoundPacingTest, LateAnswerIsEvaluatedBeforeTimeout) {
+  set_latencies([](uint32_t asn) { return asn == 1 ? 5000ms : asn == 2 ? 1200ms : 50ms; });
+  std::vector<size_t> unreached_counts;
+  run_query_round(
+      loop_, *this, {.members = {Asn{1}, Asn{2}, Asn{3}}},
+      std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}, 0s),
+      [&](const RoundOutcome& outcome) { unreached_counts.push_back(outcome.unreached.size()); });
+  loop_.run_for(2s);
+  EXPECT_THAT(unreached_counts, testing::ElementsAre(2, 1));
+}
+
+// One processor takes 5 ms per answer in random order, so one round of each incident takes 20 s in
+// all. An incident ends with its first complete round.
+TEST_F(RoundPacingTest, OverloadedAllianceCompletesEveryIncident) {
+  std::vector<std::pair<SentQuery*, Asn>> jobs;
+  on_query_ = [&](SentQuery& query, Asn asn) { jobs.emplace_back(&query, asn); };
+  for (int incident = 0; incident < 100; ++incident) start_driver();
+  const TimePoint start_time = loop_.now();
+  while (!drivers_.empty() && loop_.now() < start_time + 120s) {
+    loop_.run_for(5ms);
+    std::erase_if(jobs, [](const auto& job) { return !job.first->on_done; });
+    if (!jobs.empty()) {
+      std::swap(jobs[loop_.generate_random() % jobs.size()], jobs.back());
+      const auto [query, asn] = jobs.back();
+      jobs.pop_back();
+      deliver_answer(*query, asn);
+    }
+    drivers_.remove_if(has_complete_round);
+  }
+  EXPECT_EQ(drivers_.size(), 0);
+  EXPECT_LT(to_seconds(loop_.now() - start_time), 45);
+}
+
+}  // namespace
+}  // namespace bifrost
