@@ -1,6 +1,7 @@
 #include "evidence/tally.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <limits>
 #include <ranges>
 
 #include "common/protocol_limits.h"
@@ -9,16 +10,30 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxSampleCount = 16384;
+// A probe averages a link's rate over this time.
+constexpr Duration kLinkRateWindow = 2s;
+// The usual time from a round's newest sample to its query.
+constexpr Duration kSampleDelay = 1s;
 // Fewer shared samples could be false matches.
 constexpr size_t kMinSharedSampleCount = 3;
 
-double sum_weights(const RoundResult& round, const std::vector<uint32_t>& samples) {
+double sum_weights(const RoundResult& round, std::span<const uint32_t> samples) {
   double sum = 0;
   for (const uint32_t sample : samples) sum += round.get_samples().weights[sample];
   return sum;
 }
 
+void keep_higher_lower_bound(std::optional<RateEstimate>& best_rate, const RateEstimate& rate) {
+  if (!best_rate || rate.get_lower_bound() > best_rate->get_lower_bound()) best_rate = rate;
+}
+
 }  // namespace
+
+std::span<const uint32_t> Tally::Round::get_attributed_samples(const EntryKey& key) const {
+  const auto attribution = attributions.find(key);
+  if (attribution == attributions.end()) return {};
+  return attribution->second.samples;
+}
 
 void Tally::add_round(std::shared_ptr<const RoundResult> round) {
   auto attributions = attribute_samples(*round);
@@ -99,7 +114,12 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
       link_weight += sum_weights(result, link->matched_samples);
     }
     const auto attribution = round.attributions.find(key);
-    if (attribution == round.attributions.end()) continue;
+    if (attribution == round.attributions.end()) {
+      // While the link was a boundary, its samples said nothing about the entry's part.
+      link_weight -=
+          sum_weights(result, round.get_attributed_samples({key.link, EntryKind::kBoundary}));
+      continue;
+    }
     if (input_hashes.empty()) entry.upstream_asn = attribution->second.upstream_asn;
     const WeightedSamples& samples = result.get_samples();
     entry.samples.widen_errors(samples);
@@ -110,11 +130,8 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
     }
     if (duration == Duration::zero()) continue;
     // The rounds from before the entry became active would dilute its rate.
-    const RateEstimate rate{entry_weight / to_seconds(duration),
-                            static_cast<double>(input_hashes.size())};
-    if (!entry.delivered_rate || rate.get_lower_bound() > entry.delivered_rate->get_lower_bound()) {
-      entry.delivered_rate = rate;
-    }
+    keep_higher_lower_bound(entry.delivered_rate, {entry_weight / to_seconds(duration),
+                                                   static_cast<double>(input_hashes.size())});
   }
   const auto confirmation = confirm_link(key.link, input_hashes);
   if (!confirmation) return std::nullopt;
@@ -158,22 +175,73 @@ std::vector<ConfirmedLink> Tally::get_confirmed_path(const std::set<EntryKey>& e
   return path;
 }
 
-std::set<DirectedLink> Tally::find_first_entries(const DirectedLink& link) const {
+std::set<DirectedLink> Tally::find_first_entries(const EntryKey& key) const {
   std::map<DirectedLink, size_t> shared_counts;
   std::set<DirectedLink> entries;
   for (const Round& round : rounds_) {
-    const LinkObservation* observation = round.result->find_link(link);
+    const LinkObservation* observation = round.result->find_link(key.link);
     if (observation == nullptr) continue;
-    for (const auto& [key, attribution] : round.attributions) {
-      if (key.kind != EntryKind::kIngress || key.link == link) continue;
-      size_t& shared_count = shared_counts[key.link];
+    const std::span<const uint32_t> samples =
+        key.kind <= EntryKind::kReentry
+            ? round.get_attributed_samples({key.link, EntryKind::kReentry})
+            : observation->matched_samples;
+    if (samples.empty()) continue;
+    for (const auto& [other, attribution] : round.attributions) {
+      if (other.kind != EntryKind::kIngress || other.link == key.link) continue;
+      size_t& shared_count = shared_counts[other.link];
       shared_count += std::ranges::count_if(attribution.samples, [&](uint32_t sample) {
-        return std::ranges::binary_search(observation->matched_samples, sample);
+        return std::ranges::binary_search(samples, sample);
       });
-      if (shared_count >= kMinSharedSampleCount) entries.insert(key.link);
+      if (shared_count >= kMinSharedSampleCount) entries.insert(other.link);
     }
   }
   return entries;
+}
+
+size_t Tally::count_observed_samples(const EntryKey& key,
+                                     const std::set<DirectedLink>& links) const {
+  size_t sample_count = 0;
+  for (const Round& round : rounds_) {
+    const RoundResult& result = *round.result;
+    const auto has_answered = [&](const auto& link) {
+      return result.get_members().contains(link.asn);
+    };
+    if (!std::ranges::all_of(links, has_answered)) continue;
+    std::vector<bool> is_unknown(result.get_sample_count());
+    for (const DirectedLink& link : links) {
+      if (const LinkObservation* observation = result.find_link(link)) {
+        for (const uint32_t sample : observation->unknown_samples) is_unknown[sample] = true;
+      }
+    }
+    sample_count += std::ranges::count_if(round.get_attributed_samples(key),
+                                          [&](uint32_t sample) { return !is_unknown[sample]; });
+  }
+  return sample_count;
+}
+
+std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) const {
+  std::optional<RateEstimate> best_rate;
+  std::optional<TimePoint> window_start;
+  double min_link_pps = std::numeric_limits<double>::infinity();
+  double entry_weight = 0;
+  double link_weight = 0;
+  double sample_count = 0;
+  for (const Round& round : std::views::reverse(rounds_)) {
+    const LinkObservation* link = round.result->find_link(key.link);
+    if (link == nullptr || !link->rates) break;
+    const std::span<const uint32_t> samples = round.get_attributed_samples(key);
+    min_link_pps = std::min(min_link_pps, link->rates->offered_pps());
+    entry_weight += sum_weights(*round.result, samples);
+    link_weight += sum_weights(*round.result, link->matched_samples);
+    sample_count += samples.size();
+    if (!window_start && round.newest_time + kSampleDelay <= rounds_.back().newest_time) {
+      window_start = round.newest_time - kLinkRateWindow;
+    }
+    if (window_start && round.oldest_time <= *window_start && entry_weight > 0) {
+      keep_higher_lower_bound(best_rate, {min_link_pps * entry_weight / link_weight, sample_count});
+    }
+  }
+  return best_rate;
 }
 
 std::optional<Confirmation> Tally::confirm_link(const DirectedLink& link,

@@ -7,12 +7,15 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 
 #include "evidence/false_match_bound.h"
 #include "evidence/path_reconstruction.h"
 #include "evidence/rate_estimate.h"
 
 namespace bifrost {
+
+inline constexpr double kMinExclusiveFraction = 0.9;
 
 struct Confirmation {
   uint32_t match_count = 0;
@@ -31,7 +34,7 @@ struct ConfirmedEntry {
   std::optional<RateEstimate> delivered_rate;
 
   // Nearly all of the link's samples are the entry's, so the link's own rate describes the entry.
-  bool is_exclusive() const { return link_fraction >= 0.9; }
+  bool is_exclusive() const { return link_fraction >= kMinExclusiveFraction; }
 };
 
 struct ConfirmedLink {
@@ -55,8 +58,17 @@ class Tally {
   // Returns the links that the samples of `entries` confirm.
   std::vector<ConfirmedLink> get_confirmed_path(const std::set<EntryKey>& entries) const;
 
-  // Returns the first entries of the samples that matched on `link`.
-  std::set<DirectedLink> find_first_entries(const DirectedLink& link) const;
+  // Returns the other first entries of the samples that matched on the link of `key`. For an
+  // ingress or a reentry, only the samples that reentered there count.
+  std::set<DirectedLink> find_first_entries(const EntryKey& key) const;
+
+  // Counts the samples of `key` for which each of `links` gave an answer other than `unknown`.
+  size_t count_observed_samples(const EntryKey& key, const std::set<DirectedLink>& links) const;
+
+  // Returns the entry's part of its link's rate, from samples that enclose the time over which that
+  // rate was measured. Unlike `link_fraction` times the current rate, it includes no transit that
+  // started after the samples or stopped before them. Absent if the rounds do not enclose a rate.
+  std::optional<RateEstimate> estimate_enclosed_rate(const EntryKey& key) const;
 
  private:
   struct Round {
@@ -64,6 +76,8 @@ class Tally {
     std::map<EntryKey, Attribution> attributions;
     TimePoint oldest_time;
     TimePoint newest_time;
+
+    std::span<const uint32_t> get_attributed_samples(const EntryKey& key) const;
   };
 
   void remove_old_rounds();

@@ -9,6 +9,8 @@
 #include "evidence/link_histories.h"
 #include "evidence/onset.h"
 #include "evidence/rule_narrowing.h"
+#include "incident/entry_kinds.h"
+#include "incident/transit_balance.h"
 
 namespace bifrost {
 namespace {
@@ -174,6 +176,9 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
       entry.last_flood_time = std::max(entry.last_flood_time, std::optional(time));
     }
   }
+  for (auto& [link, entry] : entries_) {
+    if (is_relieved_by_first_entry(entries_, entry)) entry.kind = EntryKind::kReentry;
+  }
   update_shares();
 }
 
@@ -186,20 +191,14 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
   for (const ConfirmedEntry& confirmed : confirmed_entries) {
     const auto& [link, kind] = confirmed.key;
     const auto named = entries_.find(link);
-    if (named == entries_.end() || kind < named->second.kind) {
+    if (named != entries_.end() && kind >= named->second.kind) {
+      if (kind == named->second.kind) has_changed |= refresh_entry(named->second, confirmed);
+    } else if (named == entries_.end() || named->second.kind != EntryKind::kReentry ||
+               has_own_flood(entries_, tally, confirmed)) {
       candidates.push_back(measure_candidate(confirmed, round, time, named_fraction));
-      continue;
     }
-    // The first entry's member may answer only after the reentry was taken for an ingress.
-    if (kind == EntryKind::kReentry && confirmed.is_exclusive()) named->second.kind = kind;
-    if (kind == named->second.kind) has_changed |= refresh_entry(named->second, confirmed);
   }
-  std::erase_if(candidates, [&](const Candidate& candidate) {
-    // Uploaded samples give no rate that separates an outbound link's own entry from its transit.
-    const ConfirmedEntry& confirmed = *candidate.confirmed;
-    return confirmed.key.link.direction == wire::DIRECTION_OUT && !confirmed.delivered_rate &&
-           victim_.delivered_pps > 0 && candidate.flood_time == time;
-  });
+  has_changed |= remove_possible_transit(candidates, tally, round, time);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return candidate.confirmed->key.kind == EntryKind::kAdjacent &&
            std::ranges::none_of(entries_, [&](const auto& named) {
@@ -207,7 +206,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
            });
   });
   has_changed |= name_candidates(candidates, time);
-  update_first_entries(tally, round, confirmed_entries);
+  update_kinds_from_samples(entries_, tally, round, confirmed_entries);
   update_path(tally);
   const double explained_fraction =
       sum_named_fractions(confirmed_entries) +
@@ -347,10 +346,12 @@ bool EntryTable::name_entry(const Candidate& candidate) {
   spdlog::info("{}: {} link {} is an entry with an excess of {:.0f} pps and {} matches", filter_,
                link.asn, link.id, candidate.measurement.excess_pps,
                candidate.confirmed->confirmation.match_count);
-  entry.link_pps = candidate.measurement.offered_pps / candidate.confirmed->link_fraction;
+  // The rate of an entry that changes its kind is already known, and may be newer.
+  entry.link_pps = std::max(entry.link_pps,
+                            candidate.measurement.offered_pps / candidate.confirmed->link_fraction);
   entry.max_baseline_pps = candidate.max_baseline_pps;
-  entry.rate_time = candidate.flood_time;
-  entry.last_flood_time = candidate.flood_time;
+  entry.rate_time = is_new ? candidate.flood_time : std::max(entry.rate_time, candidate.flood_time);
+  entry.last_flood_time = std::max(entry.last_flood_time, std::optional(candidate.flood_time));
   refresh_entry(entry, *candidate.confirmed);
   return true;
 }
@@ -389,20 +390,30 @@ bool EntryTable::evades_rule(const Entry& entry, const ConfirmedEntry& confirmed
              std::max(kMaxEvasionFraction * entry.link_pps, entry.limit_pps / 2);
 }
 
-void EntryTable::update_first_entries(const Tally& tally, const RoundResult& round,
-                                      const std::vector<ConfirmedEntry>& confirmed) {
-  for (auto& [link, entry] : entries_) {
-    if (entry.kind == EntryKind::kIngress) continue;
-    for (const DirectedLink& first_entry : tally.find_first_entries(link)) {
-      if (entries_.contains(first_entry)) entry.first_entries.insert(first_entry);
+// Samples with relative weights have no rate of their own, and an outbound link's rate includes its
+// transit. Returns true if a candidate starts to wait for further samples.
+bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates, const Tally& tally,
+                                         const RoundResult& round, TimePoint time) {
+  bool has_deferred = false;
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    const EntryKey& key = candidate.confirmed->key;
+    if (key.link.direction == wire::DIRECTION_IN || candidate.confirmed->delivered_rate ||
+        candidate.flood_time != time) {
+      return false;
     }
-    const bool is_explained_boundary =
-        entry.kind == EntryKind::kBoundary && !entry.first_entries.empty() &&
-        round.get_members().contains(entry.upstream_asn) &&
-        !std::ranges::binary_search(confirmed, EntryKey{link, entry.kind}, {},
-                                    &ConfirmedEntry::key);
-    if (is_explained_boundary) entry.kind = EntryKind::kAdjacent;
-  }
+    const auto [offered_pps, excess_pps] = candidate.measurement;
+    const double threshold_pps = offered_pps - excess_pps;
+    if (excess_pps == 0 ||
+        compute_unexplained_outflow_pps(entries_, round, key.link.asn) < excess_pps / 2)
+      return true;
+    // A victim without own samples does not wait at the start, when no limit has changed a rate.
+    if (victim_.delivered_pps == 0 && !first_naming_time_) return false;
+    const std::optional<RateEstimate> rate = tally.estimate_enclosed_rate(key);
+    const bool is_deferred = !rate || rate->get_lower_bound() <= threshold_pps;
+    has_deferred |= is_deferred && key.kind == EntryKind::kIngress;
+    return is_deferred;
+  });
+  return has_deferred && std::exchange(last_deferral_time_, time) < time - kEvidenceWindow;
 }
 
 void EntryTable::update_path(const Tally& tally) {

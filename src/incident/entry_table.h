@@ -51,8 +51,10 @@ struct Entry {
   bool is_flooding() const { return last_flood_time >= rate_time; }
 };
 
+using EntryMap = std::map<DirectedLink, Entry>;
+
 struct EvidenceOutcome {
-  bool has_changed = false;     // An entry was named or its rule changed.
+  bool has_changed = false;     // There is a new entry or rule, or a candidate that awaits samples.
   bool explains_flood = false;  // No further entry can carry 1% of the flood.
 };
 
@@ -112,8 +114,8 @@ class EntryTable {
   bool name_entry(const Candidate& candidate);
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
   bool evades_rule(const Entry& entry, const ConfirmedEntry& confirmed) const;
-  void update_first_entries(const Tally& tally, const RoundResult& round,
-                            const std::vector<ConfirmedEntry>& confirmed);
+  bool remove_possible_transit(std::vector<Candidate>& candidates, const Tally& tally,
+                               const RoundResult& round, TimePoint time);
   double sum_named_fractions(const std::vector<ConfirmedEntry>& confirmed_entries) const;
   void update_path(const Tally& tally);
   void update_shares();
@@ -128,6 +130,7 @@ class EntryTable {
   TimePoint onset_change_time_ = TimePoint::min();  // Of the onset that `baselines_` refer to.
   double max_offered_pps_ = 0;  // Of all links' traffic, which the victim may not see.
   std::optional<TimePoint> first_naming_time_;
+  std::optional<TimePoint> last_deferral_time_;  // Of a candidate that awaits an enclosed rate.
 };
 
 }  // namespace bifrost

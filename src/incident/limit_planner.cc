@@ -32,6 +32,8 @@ class LimitPlanner {
   DesiredLimits plan_limits(double tolerated_pps) {
     std::vector<DirectedLink> links;
     for (auto& [link, entry] : table_.get_entries()) {
+      const TrackedLease* lease = leases_.find_best_lease(link);
+      update_start_time(entry.limited_since, lease != nullptr && lease->is_in_force(), now_);
       if (entry.kind == EntryKind::kIngress && plan_ingress(link, entry)) links.push_back(link);
     }
     for (auto& [link, entry] : table_.get_entries()) {
@@ -58,9 +60,7 @@ class LimitPlanner {
   bool plan_ingress(const DirectedLink& link, Entry& entry) const {
     const bool needs_limit = has_recent_flood(link, entry);
     const TrackedLease* lease = leases_.find_best_lease(link);
-    const bool is_limited = lease != nullptr && lease->is_in_force();
-    update_start_time(entry.limited_since, is_limited, now_);
-    update_start_time(entry.unlimited_since, needs_limit && !is_limited, now_);
+    update_start_time(entry.unlimited_since, needs_limit && !entry.limited_since, now_);
     entry.is_blocked = entry.unlimited_since && ((lease != nullptr && lease->is_declined()) ||
                                                  now_ - *entry.unlimited_since >= kGracePeriod);
     return needs_limit;

@@ -1,0 +1,23 @@
+// Revises the kinds of named entries. While the link by which a packet first entered is unobserved,
+// its reentry looks like an ingress. Such samples therefore say nothing about a link's kind once
+// that first entry is known.
+#pragma once
+
+#include "incident/entry_table.h"
+
+namespace bifrost {
+
+// True if the samples of `ingress`, whose link is named as a reentry, were not seen at the link's
+// first entries although those were observed.
+bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedEntry& ingress);
+
+// Records each entry's first entries. Turns an ingress whose samples all reentered into a reentry,
+// and a boundary behind which an entry was found into an adjacent link.
+void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const RoundResult& round,
+                               const std::vector<ConfirmedEntry>& confirmed_entries);
+
+// True if `entry` is an ingress that has stopped flooding while a first entry of its samples floods
+// and is limited. That limit leaves too few samples to show that the link is a reentry.
+bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry);
+
+}  // namespace bifrost

@@ -1,0 +1,39 @@
+#include "incident/transit_balance.h"
+
+namespace bifrost {
+namespace {
+
+double get_passed_pps(const EntryMap& entries, const LinkObservation& link) {
+  const auto named = entries.find(link.link);
+  const bool is_limited = named != entries.end() && named->second.limited_since;
+  return is_limited ? std::min(link.rates->offered_pps(), named->second.limit_pps)
+                    : link.rates->offered_pps();
+}
+
+}  // namespace
+
+double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn) {
+  const auto member = round.get_members().find(asn);
+  if (member == round.get_members().end()) return 0;
+  double outflow_pps = 0;
+  std::set<std::pair<Asn, bool>> measured_peers;  // With true for the direction toward `asn`.
+  const auto add_link = [&](const LinkObservation& link, bool is_arrival) {
+    outflow_pps += is_arrival ? -get_passed_pps(entries, link) : link.rates->offered_pps();
+  };
+  for (const LinkObservation& link : member->second.links) {
+    if (!link.rates) continue;
+    add_link(link, link.is_inbound());
+    if (!link.is_edge()) measured_peers.emplace(link.peer_asn, link.is_inbound());
+  }
+  for (const auto& [peer_asn, peer] : round.get_members()) {
+    for (const LinkObservation& link : peer.links) {
+      if (link.rates && !link.is_edge() && link.peer_asn == asn &&
+          !measured_peers.contains({peer_asn, !link.is_inbound()})) {
+        add_link(link, !link.is_inbound());
+      }
+    }
+  }
+  return outflow_pps;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,15 @@
+// An outbound link stands in for a member's unprobed entry, but it also carries the member's
+// transit. Samples that another party chose, or that a limit further downstream filtered, may lack
+// that transit. The rates on the member's links still show it.
+#pragma once
+
+#include "incident/entry_table.h"
+
+namespace bifrost {
+
+// Returns the rate that leaves `asn` on observed links, less the rate that arrives on them and
+// passes the limits of `entries`. A peer's probe counts only for a link without a rate at the
+// member's end.
+double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn);
+
+}  // namespace bifrost
