@@ -27,7 +27,9 @@ CapturedPacket extract_packet(ByteSpan frame, const PcapDecoder& decoder) {
   if (decoder.is_merged() || length > kMaxJumboPacketSize || (is_jumbo && may_differ)) {
     return skip_packet(SkipReason::kMerged);
   }
-  return {packet->input, decoder.get_capture_time()};
+  // A merge in hardware or by another operating system need not leave a partial checksum.
+  const bool is_jumbo_segment = is_jumbo && packet->input.get_protocol() == kProtocolTcp;
+  return {packet->input, decoder.get_capture_time(), may_differ || is_jumbo_segment};
 }
 
 }  // namespace

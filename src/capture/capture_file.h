@@ -13,6 +13,8 @@ namespace bifrost {
 struct CapturedPacket {
   tl::expected<DigestInput, SkipReason> input;
   std::optional<WallTime> time;  // Absent for a pcapng Simple Packet Block.
+  // An offload may have changed the packet. If no probe matches it, that does not mean "not seen".
+  bool may_be_merged = false;
 };
 
 // Returns one element per frame, in file order. Fails with kInvalidArgument for a malformed or

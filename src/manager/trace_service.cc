@@ -44,6 +44,7 @@ struct TraceService::Trace {
   UnreachedTracker unreached;
   size_t pending_batch_count = 0;
   size_t result_byte_count = 0;
+  std::vector<uint32_t> possibly_merged_indexes;  // Increasing.
 
   bool is_too_large() const { return result_byte_count > kMaxResultBytes; }
 
@@ -75,6 +76,22 @@ struct TraceService::Trace {
     if (--pending_batch_count == 0) finish_trace();
   }
 
+  // The parts of a merged packet have other digests, so "not seen" would be a wrong answer.
+  void skip_unmatched_merged_packets() {
+    if (possibly_merged_indexes.empty()) return;
+    std::erase_if(result.packets, [this](const TracedPacket& packet) {
+      TraceOutcome& outcome = result.outcomes[packet.outcome_index];
+      if (!outcome.matches.empty() ||
+          !std::ranges::binary_search(possibly_merged_indexes, packet.index)) {
+        return false;
+      }
+      --outcome.packet_count;
+      result.skipped.push_back({packet.index, to_string(SkipReason::kMerged)});
+      return true;
+    });
+    std::ranges::sort(result.skipped, {}, &SkippedPacket::index);
+  }
+
   void finish_trace() {
     if (is_too_large()) {
       on_done(make_error(ErrorCode::kTooLarge, "the result exceeds {} MiB; split the capture",
@@ -82,6 +99,7 @@ struct TraceService::Trace {
       return;
     }
     result.unreached = unreached.get_members();
+    skip_unmatched_merged_packets();
     if (!std::ranges::is_sorted(result.packets, {}, &TracedPacket::index)) {
       std::ranges::sort(result.packets, {}, &TracedPacket::index);
     }
@@ -209,7 +227,7 @@ void TraceService::split_packets(const std::vector<CapturedPacket>& packets, Tra
   const bool is_shared = options.recursion == wire::RECURSION_COMPLETE;
   std::vector<uint32_t> expired_indexes;
   for (uint32_t index = 0; index < packets.size(); ++index) {
-    const auto& [input, capture_time] = packets[index];
+    const auto& [input, capture_time, may_be_merged] = packets[index];
     const bool has_time = options.time == TraceTime::kCaptureTime && capture_time;
     const auto age = has_time ? readings.get_age(*capture_time) : kAnyAge;
     if (!input) {
@@ -228,6 +246,7 @@ void TraceService::split_packets(const std::vector<CapturedPacket>& packets, Tra
       }
       batch->add_sample(trace, index, *input, age->age);
       ++buffer.sample_count;
+      if (may_be_merged) trace->possibly_merged_indexes.push_back(index);
     }
   }
   trace->add_expired_packets(expired_indexes, *roster_.get());

@@ -102,6 +102,23 @@ TEST(CaptureFile, SkipsAMergedPacketButNotAJumboFrame) {
   const auto packets = parse_capture_file(to_byte_span(file)).value();
   EXPECT_EQ(packets.at(0).input, tl::unexpected(SkipReason::kMerged));
   EXPECT_TRUE(packets.at(1).input);
+  EXPECT_TRUE(packets.at(1).may_be_merged);
+}
+
+TEST(CaptureFile, MarksAShortSegmentThatMayBeMerged) {
+  PacketSpec ordinary = make_syn(1);
+  ordinary.payload_size = 200;
+  std::string file;
+  append_pcap_header(file, LinkType::kRawIp);
+  for (const std::string& frame : {build_offloaded_segment(200), build_offloaded_segment(0),
+                                   build_frame(ordinary, LinkType::kRawIp)}) {
+    append_pcap_record(file, to_byte_span(frame), {}, 64);
+  }
+  const auto packets = parse_capture_file(to_byte_span(file)).value();
+  for (const CapturedPacket& packet : packets) EXPECT_TRUE(packet.input);
+  EXPECT_TRUE(packets.at(0).may_be_merged);
+  EXPECT_FALSE(packets.at(1).may_be_merged);
+  EXPECT_FALSE(packets.at(2).may_be_merged);
 }
 
 TEST(CaptureFile, SkipsAPacketWithTheSegmentationOffloadFlag) {

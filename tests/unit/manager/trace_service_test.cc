@@ -10,6 +10,7 @@
 #include "packet/sample_batch.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
+#include "tests/unit/capture/capture_builders.h"
 
 namespace bifrost {
 namespace {
@@ -118,6 +119,25 @@ TEST_F(TraceServiceTest, ResultAccountsForEveryPacket) {
     "skipped": [{"index": 2, "reason": "foreign_destination"},
                 {"index": 3, "reason": "future_timestamp"},
                 {"index": 5, "reason": "not_ip"}]})"_json);
+}
+
+TEST_F(TraceServiceTest, PossiblyMergedPacketIsMatchedOrSkipped) {
+  roster_.set(make_test_roster({make_test_member({1}, {"198.18.0.0/24"})}));
+  capture_.clear();
+  append_pcap_header(capture_, LinkType::kRawIp);
+  for (const uint16_t payload_size : {200, 300, 0}) {
+    append_pcap_record(capture_, to_byte_span(build_offloaded_segment(payload_size)),
+                       loop_.wall_now());
+  }
+  start_trace();
+  wire::Answer answer;
+  add_link(*answer.mutable_query(), "edge").add_matches()->mutable_samples()->add_deltas(0);
+  requester_.calls.at(0).on_answer({1}, answer);
+  requester_.complete_calls();
+  EXPECT_EQ(results_.at(0).at("packets"), R"([
+    {"index": 0, "matches": [{"asn": 1, "link": "edge", "direction": "in"}], "unknown": []},
+    {"index": 2, "matches": [], "unknown": []}])"_json);
+  EXPECT_EQ(results_.at(0).at("skipped"), R"([{"index": 1, "reason": "merged"}])"_json);
 }
 
 TEST_F(TraceServiceTest, AnyTimeIgnoresTimestamps) {
