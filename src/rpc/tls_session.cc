@@ -91,6 +91,11 @@ Result<> TlsSession::encrypt(std::string_view plaintext) {
   constexpr size_t kRecordOverheadBytes = 22;
   const size_t record_count = plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
   output_.reserve(output_.size() + plaintext.size() + record_count * kRecordOverheadBytes);
+  key_record_count_ += record_count;
+  if (key_record_count_ > kMaxRecordsPerKey &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)) {
+    key_record_count_ = record_count;
+  }
   size_t written_bytes = 0;
   if (!SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &written_bytes)) {
     return make_error(ErrorCode::kUnavailable, "TLS write failed: {}", take_openssl_error());

@@ -18,6 +18,10 @@ Result<TlsContext> make_tls_context(const CertifiedKey& node);
 
 class TlsSession {
  public:
+  // AES-GCM allows 2^24.5 (RFC 8446, section 5.5). A connection can last for years, and OpenSSL
+  // does not update its key unless asked.
+  static constexpr size_t kMaxRecordsPerKey = 1 << 16;
+
   // Solely decides whether the peer's certificate is acceptable. The peer has proved that it holds
   // the certificate's key only once is_established().
   using CertificateCheck = std::function<Result<>(X509& certificate)>;
@@ -53,6 +57,7 @@ class TlsSession {
   std::string_view input_;
   std::string output_;
   bool is_established_ = false;
+  size_t key_record_count_ = 0;  // Records sent under the current key.
 };
 
 }  // namespace bifrost
