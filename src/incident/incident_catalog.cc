@@ -33,6 +33,26 @@ void apply_profile(const wire::IncidentEvent::Profile& profile, EventRank order,
   record.baseline_pps = std::max(record.baseline_pps, profile.baseline_pps());
 }
 
+// True if an operator made `closure` after `record` was opened. A close that the opener knew of
+// never counts, however the clocks were stepped.
+bool precedes_close(const IncidentRecord& record, const Closure& closure,
+                    Duration max_clock_error) {
+  return record.latest_close_time && closure.time > *record.latest_close_time &&
+         closure.time > record.opened_at + max_clock_error && closure.actor != kSystemActor;
+}
+
+// An incident whose vector is pending stands for any vector.
+bool covers_flood(const IncidentRecord& closed, const IncidentRecord& record) {
+  if (!closed.alert) return false;
+  TrafficFilter filter = record.get_filter();
+  const bool is_same_alert = closed.is_vector_pending() && record.alert->value.infers_vector &&
+                             closed.get_filter() == record.alert->value.filter;
+  if (record.is_vector_pending() || is_same_alert) {
+    filter.vector = closed.get_filter().vector;
+  }
+  return closed.covers(filter, closed.is_vector_pending());
+}
+
 }  // namespace
 
 TrafficFilter IncidentRecord::get_filter() const {
@@ -87,6 +107,9 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
   if (opened.has_tolerated_pps()) alert.tolerated_rate = PacketRate{opened.tolerated_pps()};
   keep_earliest(record.alert, order, std::move(alert));
   record.opened_at = from_unix_ms(event.unix_ms());
+  if (opened.has_latest_close_unix_ms()) {
+    record.latest_close_time = from_unix_ms(opened.latest_close_unix_ms());
+  }
   record.is_aggregate = opened.is_aggregate();
   record.is_local |= event.logical_time() == 0;
   if (!record.closure) open_ids_.insert(record.id);
@@ -105,6 +128,7 @@ void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
     close_record(get_record(id));
     primary.closed_merged_ids.insert(id);
   }
+  latest_close_time_ = std::max(latest_close_time_, from_unix_ms(event.unix_ms()));
   closings_.emplace(order, primary.id);
   final_findings_[order] = event.incident().closed().findings();
   if (final_findings_.size() > kMaxListedClosedIncidents) {
@@ -204,25 +228,33 @@ bool IncidentCatalog::has_only_refused_alerts(const IncidentRecord& primary) con
                              [&](const std::string& id) { return records_.at(id).is_refused; });
 }
 
-bool IncidentCatalog::is_duplicate_of_closed(const IncidentRecord& primary) const {
+std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
+    Duration max_clock_error) const {
+  const auto closed_primaries =
+      get_closed_primaries(is_history_verified_ ? kMaxListedClosedIncidents : 0);
   const auto is_superseded = [&](const std::string& id) {
     const IncidentRecord& record = records_.at(id);
-    if (record.is_refused) return has_closed_duplicate(primary);
+    const auto follows_opening = [&](const IncidentRecord* closed) {
+      return precedes_close(record, closed->closure->value, max_clock_error) &&
+             covers_flood(*closed, record);
+    };
+    if (std::ranges::any_of(closed_primaries, follows_opening)) return true;
+    if (record.is_refused) return has_closed_duplicate(record);
     const auto original = records_.find(record.duplicate_of_id);
     return original != records_.end() && original->second.closure.has_value();
   };
-  return is_superseded(primary.id) && std::ranges::all_of(get_merged_ids(primary), is_superseded);
+  std::vector<const IncidentRecord*> duplicates = get_open_primaries();
+  std::erase_if(duplicates, [&](const IncidentRecord* primary) {
+    return !is_superseded(primary->id) ||
+           !std::ranges::all_of(get_merged_ids(*primary), is_superseded);
+  });
+  return duplicates;
 }
 
 bool IncidentCatalog::has_closed_duplicate(const IncidentRecord& primary) const {
-  return std::any_of(closings_.lower_bound({primary.alert->order, ""}), closings_.end(),
-                     [&](const auto& closing) {
-                       const IncidentRecord& closed = records_.at(closing.second);
-                       if (!closed.alert) return false;
-                       TrafficFilter filter = primary.get_filter();
-                       if (primary.is_vector_pending()) filter.vector = closed.get_filter().vector;
-                       return closed.covers(filter, closed.is_vector_pending());
-                     });
+  return std::any_of(
+      closings_.lower_bound({primary.alert->order, ""}), closings_.end(),
+      [&](const auto& closing) { return covers_flood(records_.at(closing.second), primary); });
 }
 
 std::vector<const IncidentRecord*> IncidentCatalog::find_predecessors(

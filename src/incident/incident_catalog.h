@@ -21,6 +21,9 @@ namespace bifrost {
 // The number of closed incidents that are listed, and whose findings are kept in memory.
 inline constexpr size_t kMaxListedClosedIncidents = 200;
 
+// The actor of the events that no operator or detector caused.
+inline constexpr const char* kSystemActor = "bifrost";
+
 // Orders conflicting events. An event that is not durable yet comes last.
 using EventRank = std::pair<uint64_t, uint64_t>;
 
@@ -40,6 +43,8 @@ struct IncidentRecord {
   std::string id;
   std::optional<Ordered<Alert>> alert;  // Absent until the opening event arrives.
   WallTime opened_at;
+  // The opener knew of no later close. Absent in the events of release 0.1.0.
+  std::optional<WallTime> latest_close_time;
   bool is_refused = false;      // The opening alert was answered with an error.
   std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
   bool is_aggregate = false;
@@ -82,9 +87,11 @@ class IncidentCatalog {
   std::optional<FloodProfile> find_profile(const IncidentRecord& primary) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
-  // True if no sender was given the id of `primary` or of one of its merged incidents, and the
-  // incidents that they were given instead are closed.
-  bool is_duplicate_of_closed(const IncidentRecord& primary) const;
+  // Returns the open primaries that a close would have included, with all of their merged
+  // incidents, if its writer had known them. The replicas' wall clocks differ by at most
+  // `max_clock_error`.
+  std::vector<const IncidentRecord*> find_duplicates_of_closed(Duration max_clock_error) const;
+  WallTime get_latest_close_time() const { return latest_close_time_; }
   // Returns the records that are merged into `primary`, and those of the last `max_closed_count`
   // closed incidents whose destination overlaps its own.
   std::vector<const IncidentRecord*> find_predecessors(const IncidentRecord& primary,
@@ -114,6 +121,7 @@ class IncidentCatalog {
   std::set<std::string> open_ids_;
   std::set<std::pair<EventRank, std::string>> closings_;
   std::map<EventRank, std::string> final_findings_;  // Of the most recent closings.
+  WallTime latest_close_time_;
   bool is_history_verified_ = false;
   mutable std::optional<Groups> groups_;  // Cache of the open records' grouping.
 };

@@ -20,7 +20,8 @@ constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
 // An incident's baselines go out of date, so it must not stay open for an unrelated later flood.
 constexpr Duration kIdleTimeout = 15min;
-constexpr const char* kSystemActor = "bifrost";
+// Added to the measured difference between the replicas' wall clocks.
+constexpr Duration kWallClockMargin = 100ms;
 
 wire::Event make_event(wire::IncidentEvent change, const std::string& actor) {
   wire::Event event;
@@ -50,6 +51,7 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
                                  const RosterHolder& roster, Requester& requester,
                                  ProbeClient& probes)
     : loop_(loop),
+      transport_(transport),
       log_(log),
       roster_(roster),
       local_asn_(transport.get_local_node().asn),
@@ -57,7 +59,9 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
                   [this](wire::IncidentEvent change) { record_system_change(std::move(change)); }) {
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
-    if (peer.asn == local_asn_ && peer.role == Role::kManager) schedule_update(0s);
+    if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
+    known_replicas_.insert(peer);
+    schedule_update(0s);
   });
 }
 
@@ -134,6 +138,7 @@ std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate
   *opened.mutable_filter() = to_wire(alert.filter);
   opened.set_infers_vector(alert.infers_vector);
   opened.set_is_aggregate(is_aggregate);
+  opened.set_latest_close_unix_ms(to_unix_ms(catalog_.get_latest_close_time()));
   if (alert.observed_rate) opened.set_observed_pps(alert.observed_rate->pps);
   if (alert.tolerated_rate) opened.set_tolerated_pps(alert.tolerated_rate->pps);
   wire::Event event = make_event(std::move(change), alert.actor);
@@ -193,7 +198,7 @@ void IncidentService::reply_to_alerts() {
     if (!alert.copy_count) {
       alert.on_done(tl::unexpected(alert.copy_count.error()));
     } else if (unstored_openings_.contains(alert.id) ||
-               (incident.id != alert.id && is_catching_up()) ||
+               ((incident.id != alert.id || age >= kIsolationTimeout) && is_catching_up()) ||
                (incident.is_vector_pending() && age < kInferenceTimeout) ||
                (is_isolated && age < kIsolationTimeout)) {
       pending_alerts_.push_back(std::move(alert));
@@ -232,11 +237,16 @@ void IncidentService::record_duplicate(const std::string& id, const std::string&
   record_system_change(std::move(change));
 }
 
-// A sender closes the incident whose id it was given, possibly at a replica that lacks the record
-// of its refused or merged alert. That close applies to the record too.
+// A sender that gets no answer repeats its alert at another replica, where the incident may be
+// closed before the first record arrives. That close applies to the first record too.
 void IncidentService::close_duplicates() {
-  for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
-    if (!catalog_.is_duplicate_of_closed(*incident)) continue;
+  if (catalog_.get_open_primaries().empty()) max_clock_offset_ = {};
+  for (const NodeId& replica : known_replicas_) {
+    const PeerStatus status = transport_.get_peer_status(replica).value_or(PeerStatus{});
+    max_clock_offset_ = std::max(max_clock_offset_, std::chrono::abs(status.wall_clock_offset));
+  }
+  for (const IncidentRecord* incident :
+       catalog_.find_duplicates_of_closed(max_clock_offset_ + kWallClockMargin)) {
     record_system_change(make_close(incident->id, catalog_.get_merged_ids(*incident),
                                     build_view(*incident, false).findings));
   }

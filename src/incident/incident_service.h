@@ -93,6 +93,7 @@ class IncidentService {
   IncidentView build_view(const IncidentRecord& incident, bool includes_history) const;
 
   EventLoop& loop_;
+  Transport& transport_;
   EventLog& log_;
   const RosterHolder& roster_;
   Asn local_asn_;
@@ -101,6 +102,10 @@ class IncidentService {
   std::map<std::string, UnstoredOpening> unstored_openings_;
   std::vector<PendingAlert> pending_alerts_;
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.
+  std::set<NodeId> known_replicas_;
+  // The largest offset of another replica's wall clock since the last time without an open
+  // incident.
+  Duration max_clock_offset_{};
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;
   Timer update_timer_;

@@ -19,6 +19,9 @@ constexpr Duration kMaxReportLag = 1s;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kDeclinedRetryDelay = 10s;
+// If an unknown duplicate's lease ends early, another replica has probably closed that duplicate.
+// The close gets this long to arrive before the limit is ordered again.
+constexpr Duration kCloseArrivalDelay = 3s;
 // A changed rate is sent before the next renewal only if it differs by this factor.
 constexpr double kMinRateChangeFactor = 1.3;
 constexpr Duration kMinRateChangeInterval = 2s;
@@ -81,6 +84,10 @@ LeaseController::LeaseController(EventLoop& loop, Requester& requester, std::str
       filter_(filter),
       on_change_(std::move(on_change)) {}
 
+bool LeaseController::is_own_id(const std::string& incident_id) const {
+  return incident_id == incident_id_ || merged_ids_.contains(incident_id);
+}
+
 std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseStatus& status) const {
   const wire::Limit& limit = status.limit();
   const auto rule = from_wire(limit.filter());
@@ -90,10 +97,7 @@ std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseSta
   }
   const bool is_covered = filter_ == TrafficFilter{filter_.destination, rule->vector} &&
                           filter_.destination.contains(rule->destination);
-  if (!is_covered && status.incident_id() != incident_id_ &&
-      !merged_ids_.contains(status.incident_id())) {
-    return std::nullopt;
-  }
+  if (!is_covered && !is_own_id(status.incident_id())) return std::nullopt;
   return LeaseKey{{asn, LinkId{limit.link()}, limit.direction()}, *rule, status.incident_id()};
 }
 
@@ -147,7 +151,11 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   // Without a nonce, the responder had no enforcer to ask.
   if (may_be_outdated || report.nonce().empty()) return;
   for (auto& [key, lease] : find_member_leases(leases_, asn)) {
-    if (lease.is_held() && !reported_keys.contains(key)) lease.expiry_time = query_time;
+    if (!lease.is_held() || reported_keys.contains(key)) continue;
+    if (!is_own_id(key.incident_id) && lease.expiry_time > loop_.now()) {
+      member.next_order_time = loop_.now() + kCloseArrivalDelay;
+    }
+    lease.expiry_time = query_time;
   }
 }
 
@@ -192,6 +200,7 @@ void LeaseController::send_orders(const DesiredLimits& desired) {
   for (auto& [target, plan] : plans) {
     const MemberState& member = members_[target.first];
     if (member.has_order_in_flight || member.nonce_time < loop_.now() - kMaxNonceAge) continue;
+    if (loop_.now() < member.next_order_time) continue;
     send_order(target.first, target.second, std::move(plan), desired);
   }
 }

@@ -83,6 +83,7 @@ class LeaseController {
     std::string nonce;
     std::optional<TimePoint> nonce_time;  // No later than the nonce's issue.
     std::optional<TimePoint> last_answer_time;
+    TimePoint next_order_time = TimePoint::min();
     bool allows_fallback = false;
     bool has_order_in_flight = false;
   };
@@ -95,6 +96,7 @@ class LeaseController {
 
   enum class Action { kNone, kOrder, kWithdraw };
 
+  bool is_own_id(const std::string& incident_id) const;
   std::optional<LeaseKey> parse_key(Asn asn, const wire::LeaseStatus& status) const;
   void record_status(const LeaseKey& key, const wire::LeaseStatus& status, TimePoint time);
   LeaseKey select_primary_lease(const DirectedLink& link, const TrafficFilter& rule);

@@ -269,8 +269,11 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   const auto is_reported = [&](const Lease& lease, wire::LeaseState state) {
     if (lease.requester != origin) return false;
     if (is_live(state)) --free_requester_rules;
-    return lease.match.filter.destination.overlaps(watched) &&
-           (is_live(state) || enforcers_->get_verdict(lease) == LeaseVerdict::kRevoked);
+    if (!lease.match.filter.destination.overlaps(watched)) return false;
+    // A new incident must not adopt a closed one's lease whose removal is not confirmed yet.
+    const LeaseVerdict verdict = enforcers_->get_verdict(lease);
+    return is_live(state) ? verdict != LeaseVerdict::kIncidentClosed
+                          : verdict == LeaseVerdict::kRevoked;
   };
   for (wire::LeaseStatus& status : enforcers_->list_leases(is_reported)) {
     *report.add_leases() = std::move(status);

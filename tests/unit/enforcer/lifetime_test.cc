@@ -102,6 +102,15 @@ TEST_F(LifetimeTest, CloseWithoutKnownLeaseNeedsConfirmationByEnforcer) {
   EXPECT_TRUE(stored_decisions_.decisions().empty());
 }
 
+TEST_F(LifetimeTest, DoesNotReportLeaseOfClosedIncident) {
+  start_member();
+  place_order(make_order());
+  kill_enforcer();
+  send_order(make_close());
+  EXPECT_EQ(get_service().list_leases().size(), 1);
+  EXPECT_TRUE(get_report().leases().empty());
+}
+
 TEST_F(LifetimeTest, SharedRuleHasTheLowestRateUntilThatLeaseEnds) {
   start_member();
   place_order(make_order());

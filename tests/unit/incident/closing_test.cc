@@ -55,6 +55,46 @@ TEST_F(ClosingTest, CloseAppliesToMergedRecordThatClosingReplicaLacks) {
   expect_limits_throughout({}, 5s);
 }
 
+TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAcrossPartition) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  open_incident();
+  run_for(1s);
+  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  run_for(5s);
+  ASSERT_TRUE(close_incident());
+  run_for(200ms);
+  expect_limits_throughout({}, 2700ms);
+  connect_replicas(true);
+  expect_limits_throughout({}, 10s);
+  EXPECT_FALSE(get_service().get_incident(duplicate_id)->is_open());
+}
+
+TEST_F(ClosingTest, CloseDoesNotApplyToLaterAlertAcrossPartition) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  open_incident();
+  ASSERT_TRUE(close_incident());
+  run_for(1s);
+  id_ = submit_alert(make_alert(), 1)->incident.id;
+  connect_replicas(true);
+  run_for(2s);
+  EXPECT_TRUE(get_view().is_open());
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(ClosingTest, CloseDoesNotApplyToLaterAlertAfterBackwardClockStep) {
+  start_alliance();
+  open_incident();
+  ASSERT_TRUE(close_incident());
+  loop_.step_wall_clock(-60s);
+  open_incident();
+  run_for(1s);
+  EXPECT_TRUE(get_view().is_open());
+}
+
 TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
   start_alliance();
   add_flow(kFromC, 2000);

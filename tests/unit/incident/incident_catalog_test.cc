@@ -103,5 +103,17 @@ TEST_F(CatalogTest, AggregateStaysWithinOneRosterPrefix) {
   EXPECT_EQ(get_destinations(), (std::set<std::string>{"10.1.0.0/28", "10.1.0.16/28"}));
 }
 
+TEST_F(CatalogTest, CloseAppliesToDuplicateOnlyBeyondClockError) {
+  add_opening("closed", "198.18.0.1");
+  add_opening("duplicate", "198.18.0.1").set_latest_close_unix_ms(0);
+  add_opening("unrelated", "198.18.0.1", wire::VECTOR_ICMP).set_latest_close_unix_ms(0);
+  add_event("closed").mutable_closed();
+  events_.back().set_unix_ms(5000);
+  for (const wire::Event& event : events_) catalog_.apply_event(event);
+  EXPECT_EQ(catalog_.find_duplicates_of_closed(4s),
+            std::vector{catalog_.find_primary("duplicate")});
+  EXPECT_TRUE(catalog_.find_duplicates_of_closed(6s).empty());
+}
+
 }  // namespace
 }  // namespace bifrost
