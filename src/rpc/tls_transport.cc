@@ -17,7 +17,10 @@ constexpr Duration kManagerHeartbeatInterval = 500ms;
 constexpr Duration kDefaultHeartbeatInterval = 3s;
 // An unresponsive peer is redialed after this time, because TCP's retransmission backoff would
 // delay the recovery from a partition by as long as the partition lasted.
-constexpr Duration kDisconnectDelay = 5s;
+constexpr Duration kManagerDisconnectDelay = 5s;
+// Probes and enforcers never dial, so closing only frees memory. It would also cost a manager that
+// is short of CPU one handshake for each of them.
+constexpr Duration kDefaultDisconnectDelay = 60s;
 constexpr Duration kMaxRoundTripAllowance = 1s;
 constexpr Duration kMinRedialDelay = 20ms;
 constexpr Duration kMaxRedialDelay = 1s;
@@ -369,7 +372,9 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     const NodeId& node = connection.get_peer().node;
     const Peer& peer = peers_.at(node);
     const int64_t period_ticks = get_heartbeat_interval(node.role) / tick_interval_;
-    if (get_overdue_time(peer, last_tick_time_) > kDisconnectDelay) {
+    const Duration disconnect_delay =
+        is_manager() ? kManagerDisconnectDelay : kDefaultDisconnectDelay;
+    if (get_overdue_time(peer, last_tick_time_) > disconnect_delay) {
       connection.close("heartbeat timeout");
     } else if (is_dialed(node) && (tick_count_ + peer.heartbeat_phase) % period_ticks == 0) {
       connection.send_heartbeat(true);

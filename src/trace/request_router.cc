@@ -99,6 +99,7 @@ Result<> RequestRouter::handle_answer(size_t task_index, wire::Signed& answer) {
     --in_flight_count_;
     tasks_[attempt.task_index].cancel_target(asn);
   }
+  context_.path_budget.record_operation();
   // The retry brought the answer, so the earlier path was at fault and not the alliance's load.
   if (target.charged_task_index == task_index) context_.path_budget.refund_token();
   if (has_stalled_targets_ || in_flight_count_ == 0) schedule_update();
@@ -225,7 +226,8 @@ bool RequestRouter::admit_retry(Target& target, const HopPath& path) {
                                  target.failure.reason == wire::FAILURE_REASON_BUSY ||
                                  target.failure.reason == wire::FAILURE_REASON_TIMEOUT;
   if (may_be_overloaded) {
-    if (context_.queue_delays.get_delay(path.front().to) > kMaxRetryQueueDelay || !context_.path_budget.try_spend()) {
+    if (context_.queue_delays.get_delay(path.front().to) > kMaxRetryQueueDelay ||
+        !context_.path_budget.try_spend()) {
       return false;
     }
     target.charged_task_index = tasks_.size();

@@ -91,6 +91,15 @@ TEST_F(TlsTransportTest, DetectsFrozenPeerOnBothSidesAndRecovers) {
   EXPECT_THAT(dialer_.connection_changes, ElementsAre(true));
 }
 
+TEST_F(TlsTransportTest, ProbeKeepsConnectionToStalledManager) {
+  TestNode& probe = start_node(kProbeA);
+  ASSERT_TRUE(connect_nodes(dialer_, probe));
+  std::erase(running_loops_, &dialer_.loop);
+  ASSERT_TRUE(run_until([&] { return !probe.is_responsive(kManagerA); }));
+  // A manager's disconnect delay of 5 s, plus the probe's tick interval.
+  EXPECT_FALSE(run_until([&] { return !probe.is_connected(kManagerA); }, 8s));
+}
+
 TEST_F(TlsTransportTest, LocalPauseDoesNotMakePeerUnresponsive) {
   ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
   std::this_thread::sleep_for(2s);

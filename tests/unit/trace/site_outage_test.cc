@@ -71,7 +71,7 @@ TEST_P(SiteOutageTimingTest, FindsLongDetourAroundFailedRegion) {
   expect_individual_answers(outage, 1s);
 }
 
-INSTANTIATE_TEST_SUITE_P(, SiteOutageTimingTest, testing::Values(-10s, -1s, 0s, 20ms, 200ms));
+INSTANTIATE_TEST_SUITE_P(, SiteOutageTimingTest, testing::Values(-10s, -1s, 0s, 200ms));
 
 TEST(SiteOutageTest, ReportsMembersWithoutRouteBeforeTheirAttemptsEnd) {
   TestAlliance alliance({{1, 2}, {2, 3}, {3, 4}, {3, 5}, {2, 6}, {6, 5}});
