@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "evidence/rate_estimate.h"
+
 namespace bifrost {
 namespace {
 
@@ -119,6 +121,22 @@ double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn) {
     if (link->link.asn != excluded_asn) total.add_rate(*link, link->rates->offered_pps());
   }
   return total.get_edge_pps();
+}
+
+double get_missing_baseline_pps(const RoundResult& round, double victim_baseline_pps) {
+  RateTotal missing;
+  RateTotal present;
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    const double baseline_pps = link->rates->baseline_pps();
+    const RateEstimate offered{link->rates->offered_pps(),
+                               static_cast<double>(link->rates->observed_packet_count())};
+    const bool has_fallen = !link->has_gap && offered.get_upper_bound() < baseline_pps;
+    if (has_fallen) missing.add_rate(*link, baseline_pps - offered.pps);
+    present.add_rate(*link, has_fallen ? offered.pps : baseline_pps);
+  }
+  // A member cannot claim to miss the part of the victim's baseline that the others carry.
+  return std::max(0.0,
+                  std::min(missing.get_edge_pps(), victim_baseline_pps - present.get_edge_pps()));
 }
 
 }  // namespace bifrost

@@ -40,4 +40,7 @@ double sum_edge_baselines(const RoundResult& round);
 // Returns the rate that is offered on the inbound edge links of all members but `excluded_asn`.
 double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn);
 
+// Returns how far the inbound edge links have fallen below their baselines, beyond counting noise.
+double get_missing_baseline_pps(const RoundResult& round, double victim_baseline_pps);
+
 }  // namespace bifrost

@@ -7,6 +7,7 @@
 
 #include "common/protocol_limits.h"
 #include "evidence/link_histories.h"
+#include "evidence/link_map.h"
 #include "evidence/onset.h"
 #include "evidence/rule_narrowing.h"
 #include "incident/entry_kinds.h"
@@ -17,8 +18,6 @@ namespace {
 
 using EntryMessage = wire::IncidentFindings::Entry;
 
-// Bounds each table, whatever link names a member makes up.
-constexpr size_t kMaxLinksPerMember = 1024;
 constexpr size_t kMaxEvidenceCount = 1024;
 // A link's current rate says nothing about samples that are older than this.
 constexpr Duration kMaxCurrentSampleAge = 1s;
@@ -29,17 +28,6 @@ constexpr double kMinExplainedFraction = 0.994;
 constexpr double kMaxRemainderFraction = 0.1;  // Of the link's highest rate.
 // Allows for the errors of the baselines that are subtracted from the victim's.
 constexpr double kMinResidualFraction = 0.25;
-
-template <typename Value>
-bool has_capacity_for(const std::map<DirectedLink, Value>& table, const DirectedLink& link) {
-  if (table.size() < kMaxLinksPerMember || table.contains(link)) return true;
-  size_t link_count = 0;
-  for (auto element = table.lower_bound({.asn = link.asn});
-       element != table.end() && element->first.asn == link.asn; ++element) {
-    ++link_count;
-  }
-  return link_count < kMaxLinksPerMember;
-}
 
 template <typename Message>
 DirectedLink get_link(const Message& message) {
@@ -76,6 +64,11 @@ void inherit_flood_time(const EntryMessage& message, TimePoint report_time, Time
   entry.last_flood_time = report_time - std::chrono::milliseconds(message.flood_age_ms());
 }
 
+bool may_carry_transit(const EntryKey& key) {
+  return key.link.direction == wire::DIRECTION_OUT || key.kind == EntryKind::kBoundary ||
+         key.kind == EntryKind::kAdjacent;
+}
+
 EntryKind get_entry_kind(wire::Placement placement) {
   if (placement == wire::PLACEMENT_INGRESS) return EntryKind::kIngress;
   return placement == wire::PLACEMENT_REENTRY ? EntryKind::kReentry : EntryKind::kAdjacent;
@@ -95,7 +88,7 @@ void EntryTable::inherit_findings(const wire::IncidentFindings& findings, TimePo
           .share = message.share()};
       inherit_flood_time(message, report_time, now, entries[get_link(message)]);
       if (message.has_baseline_pps() && &entries == &entries_) {
-        baselines_[get_link(message)] = {message.baseline_pps()};
+        baselines_.inherit_baseline(get_link(message), message.baseline_pps());
       }
     }
   };
@@ -126,29 +119,6 @@ void EntryTable::adopt_lease(const DirectedLink& link, const TrafficFilter& rule
   }
 }
 
-void EntryTable::record_baselines(const RoundResult& round, TimePoint time) {
-  const FloodProfile& profile = victim_.profile;
-  max_offered_pps_ = std::max(max_offered_pps_, get_total_offered_pps(round));
-  if (time < profile.onset_change_time) return;
-  if (std::exchange(onset_change_time_, profile.onset_change_time) != profile.onset_change_time) {
-    // One member alone must not turn the start of small legitimate traffic into flood.
-    std::erase_if(baselines_, [&](const auto& element) {
-      const auto& [link, baseline] = element;
-      return baseline.pps > kMaxUnseenBaselineFraction * profile.peak_pps ||
-             (baseline.has_rise && (!profile.has_uncorroborated_onset || entries_.contains(link)));
-    });
-  }
-  for (const auto& [asn, member] : round.get_members()) {
-    for (const LinkObservation& link : member.links) {
-      if (link.rates && link.rates->has_baseline_pps() && has_capacity_for(baselines_, link.link)) {
-        baselines_.try_emplace(link.link, link.rates->baseline_pps(),
-                               link.rates->baseline_resolution_pps(),
-                               has_baseline_rise(*link.rates));
-      }
-    }
-  }
-}
-
 bool EntryTable::exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const {
   const double threshold_pps = get_threshold_pps(link);
   // A link behind an unobserved exit keeps carrying what the first entry's limit passes.
@@ -160,7 +130,7 @@ bool EntryTable::exceeds_limit(const DirectedLink& link, const Entry& entry, dou
 }
 
 void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
-  record_baselines(round, time);
+  baselines_.record_round(round, time);
   for (auto& [link, entry] : entries_) {
     if (!round.get_members().contains(link.asn) || time <= entry.rate_time) continue;
     const LinkObservation* observation = round.find_link(link);
@@ -205,7 +175,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
              return named.second.is_blocked && named.first.asn == candidate.confirmed->upstream_asn;
            });
   });
-  has_changed |= name_candidates(candidates, time);
+  has_changed |= name_candidates(candidates, round, time);
   update_kinds_from_samples(entries_, tally, round, confirmed_entries);
   update_path(tally);
   const double explained_fraction =
@@ -231,9 +201,9 @@ EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confir
   Candidate candidate{.confirmed = &confirmed, .flood_time = time};
   const LinkObservation* observation = round.find_link(confirmed.key.link);
   if (observation == nullptr || !observation->rates) return candidate;
-  std::optional<LinkBaseline> baseline = find_baseline(confirmed.key.link);
+  std::optional<LinkBaseline> baseline = baselines_.find_baseline(confirmed.key.link);
   const bool is_baseline_void =
-      confirmed.delivered_rate && includes_dropped_flood(confirmed.key.link);
+      confirmed.delivered_rate && baselines_.includes_dropped_flood(confirmed.key.link);
   if (is_baseline_void) baseline.reset();
   FloodProfile profile = victim_.profile;
   if (!baseline) profile.baseline_pps = bound_unknown_baseline(confirmed, named_fraction);
@@ -263,7 +233,8 @@ EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confir
   return candidate;
 }
 
-bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, TimePoint time) {
+bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
+                                 TimePoint time) {
   std::vector<double> excess_pps;
   double flood_pps = get_flood_pps();
   for (const auto& [confirmed, measurement, flood_time, max_baseline_pps, steady_s] : candidates) {
@@ -272,7 +243,10 @@ bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, TimeP
       flood_pps += measurement.offered_pps - get_baseline_pps(confirmed->key.link);
     }
   }
-  const std::vector<bool> is_minor = select_minor_entries(excess_pps, victim_.tolerated_pps);
+  // Legitimate traffic that is missing on some links may have been rerouted to others.
+  const double rerouted_pps = get_missing_baseline_pps(round, victim_.profile.baseline_pps);
+  const std::vector<bool> is_minor =
+      select_minor_entries(excess_pps, victim_.tolerated_pps + 2 * rerouted_pps);
   const std::vector<bool> is_undated = find_undated_candidates(candidates);
   bool has_named = false;
   for (size_t index = 0; index < candidates.size(); ++index) {
@@ -443,40 +417,19 @@ void EntryTable::update_shares() {
   }
 }
 
-std::optional<LinkBaseline> EntryTable::find_baseline(const DirectedLink& link) const {
-  const auto baseline = baselines_.find(link);
-  return baseline == baselines_.end() ? std::nullopt : std::optional(baseline->second);
-}
-
-double EntryTable::widen_partial_baseline(double baseline_pps) const {
-  if (!victim_.profile.has_partial_baseline) return baseline_pps;
-  const double peak_pps = std::max(victim_.profile.peak_pps, max_offered_pps_);
-  return std::max(baseline_pps, kMaxUnseenBaselineFraction * peak_pps);
-}
-
-// A link's baseline that clearly exceeds the victim's was measured in front of an earlier limit.
-bool EntryTable::includes_dropped_flood(const DirectedLink& link) const {
-  const FloodProfile& profile = victim_.profile;
-  const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
-  // The victim's baseline may come from probes that its legitimate traffic does not cross.
-  const bool has_flood_evidence = baseline.has_rise || entries_.contains(link);
-  if ((profile.baseline_pps == 0 || !has_flood_evidence) &&
-      baseline.pps < 2 * kMaxUnseenBaselineFraction * profile.peak_pps) {
-    return false;
-  }
-  return baseline.pps >
-         1.5 * widen_partial_baseline(profile.baseline_pps) + 8 * baseline.resolution_pps;
-}
-
 double EntryTable::get_baseline_pps(const DirectedLink& link) const {
-  const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
-  return includes_dropped_flood(link) ? 0 : std::min(baseline.pps, victim_.profile.baseline_pps);
+  const LinkBaseline baseline = baselines_.find_baseline(link).value_or(LinkBaseline{});
+  return baselines_.includes_dropped_flood(link)
+             ? 0
+             : std::min(baseline.pps, victim_.profile.baseline_pps);
 }
 
 // A link may carry the victim's baseline, less that of the known minor entries. Their members are
 // believed as far as the victim's own samples or several members agree.
 double EntryTable::bound_unknown_baseline(const ConfirmedEntry& confirmed,
                                           double named_fraction) const {
+  const double baseline_pps = victim_.profile.baseline_pps;
+  if (may_carry_transit(confirmed.key)) return baselines_.widen_partial_baseline(baseline_pps);
   std::map<Asn, double> sums;
   double claimed_pps = 0;
   for (const auto& [link, entry] : minor_entries_) {
@@ -487,19 +440,20 @@ double EntryTable::bound_unknown_baseline(const ConfirmedEntry& confirmed,
   }
   const double other_pps = confirmed.victim_pps * (1 - named_fraction - confirmed.sample_fraction);
   const double known_pps = std::max(sum_without_largest(sums), std::min(claimed_pps, other_pps));
-  const double baseline_pps = victim_.profile.baseline_pps;
-  return widen_partial_baseline(
+  return baselines_.widen_partial_baseline(
       std::max(baseline_pps - known_pps, kMinResidualFraction * baseline_pps));
 }
 
 double EntryTable::get_threshold_pps(const DirectedLink& link) const {
-  if (!find_baseline(link) || includes_dropped_flood(link)) {
+  if (!baselines_.find_baseline(link) || baselines_.includes_dropped_flood(link)) {
     // An inherited entry was named with a bound of at least this.
-    const double min_bound_pps = kMinResidualFraction * victim_.profile.baseline_pps;
+    const double min_bound_pps =
+        (may_carry_transit({link, entries_.at(link).kind}) ? 1 : kMinResidualFraction) *
+        victim_.profile.baseline_pps;
     return get_excess_threshold(
         std::nullopt, {.baseline_pps = entries_.at(link).max_baseline_pps.value_or(min_bound_pps)});
   }
-  return std::min(get_excess_threshold(find_baseline(link), victim_.profile),
+  return std::min(get_excess_threshold(baselines_.find_baseline(link), victim_.profile),
                   get_excess_threshold(std::nullopt, victim_.profile));
 }
 
@@ -540,7 +494,8 @@ void EntryTable::add_entries(wire::IncidentFindings& findings, TimePoint now) co
       set_link(link, entry.confirmation, message);
       message.set_share(entry.share);
       message.set_offered_pps(entry.get_offered_pps());
-      if (const auto baseline = find_baseline(link)) message.set_baseline_pps(baseline->pps);
+      if (const auto baseline = baselines_.find_baseline(link))
+        message.set_baseline_pps(baseline->pps);
       message.set_boundary_asn(entry.upstream_asn.value);
       if (!entry.last_flood_time) continue;
       message.set_flood_age_ms(get_age_ms(*entry.last_flood_time));

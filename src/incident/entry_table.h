@@ -7,6 +7,7 @@
 #include <set>
 
 #include "evidence/flood_test.h"
+#include "evidence/link_baselines.h"
 #include "packet/traffic_filter.h"
 #include "proto/incident.pb.h"
 
@@ -63,6 +64,8 @@ class EntryTable {
   // `victim` is read on every call and must outlive the table.
   EntryTable(const TrafficFilter& filter, const VictimState& victim)
       : filter_(filter), victim_(victim) {}
+  EntryTable(const EntryTable&) = delete;
+  EntryTable& operator=(const EntryTable&) = delete;
 
   // Takes over the entries that the previous driver named.
   void inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time,
@@ -99,17 +102,14 @@ class EntryTable {
         0;  // Without an onset: the length of the link's history, if it has no rise.
   };
 
-  std::optional<LinkBaseline> find_baseline(const DirectedLink& link) const;
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
-  double widen_partial_baseline(double baseline_pps) const;
-  bool includes_dropped_flood(const DirectedLink& link) const;
   bool exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const;
   bool is_flood_rate(double flood_pps) const;
   double get_flood_pps(const DirectedLink& link, const Entry& entry) const;
-  void record_baselines(const RoundResult& round, TimePoint time);
   Candidate measure_candidate(const ConfirmedEntry& confirmed, const RoundResult& round,
                               TimePoint time, double named_fraction) const;
-  bool name_candidates(const std::vector<Candidate>& candidates, TimePoint time);
+  bool name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
+                       TimePoint time);
   std::vector<bool> find_undated_candidates(const std::vector<Candidate>& candidates) const;
   bool name_entry(const Candidate& candidate);
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
@@ -125,10 +125,8 @@ class EntryTable {
   std::map<DirectedLink, Entry> entries_;
   std::map<DirectedLink, Entry> minor_entries_;
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;
-  // Kept here because a probe loses its history in a restart, and after 15 minutes.
-  std::map<DirectedLink, LinkBaseline> baselines_;
-  TimePoint onset_change_time_ = TimePoint::min();  // Of the onset that `baselines_` refer to.
-  double max_offered_pps_ = 0;  // Of all links' traffic, which the victim may not see.
+  LinkBaselines baselines_{victim_.profile,
+                           [this](const DirectedLink& link) { return entries_.contains(link); }};
   std::optional<TimePoint> first_naming_time_;
   std::optional<TimePoint> last_deferral_time_;  // Of a candidate that awaits an enclosed rate.
 };

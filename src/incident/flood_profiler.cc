@@ -49,6 +49,7 @@ void FloodProfiler::adopt_profile(const FloodProfile& stored) {
   state_ = State::kFinal;
   must_find_onset_ = !profile_.onset;
   own_baseline_pps_ = stored.baseline_pps;
+  history_points_.clear();
   history_start_time_ = stored.has_partial_baseline ? TimePoint::max() : TimePoint::min();
 }
 
@@ -62,23 +63,38 @@ void FloodProfiler::find_adopted_onset(const Measurement& measurement) {
   }
 }
 
+// A baseline was complete if the probes that it lacked turn out to see none of the traffic.
+void FloodProfiler::complete_baseline(const Measurement& measurement) {
+  if (profile_.has_partial_baseline && own_baseline_pps_ && measurement.is_complete &&
+      std::ranges::includes(history_points_, measurement.active_points)) {
+    profile_.has_partial_baseline = false;
+    profile_.baseline_pps = *own_baseline_pps_;
+  }
+}
+
 void FloodProfiler::record_history(const Measurement& measurement,
                                    const IncidentSettings& settings) {
   if (must_find_onset_) return find_adopted_onset(measurement);
-  if (!needs_history()) return;
+  if (!needs_history()) return complete_baseline(measurement);
   const HistoryAnalysis analysis =
       analyze_history(measurement.history_pps, settings.observed_rate.value_or(PacketRate{}).pps);
   if (state_ < State::kNoOnset && analysis.recorded_second_count == 0) return;
+  recorded_second_count_ = analysis.recorded_second_count;
   // Without an onset the baseline is unknown, unless the operator has stated what is acceptable.
   profile_ = {.peak_pps = analysis.peak_pps,
               .has_partial_baseline = !(settings.observed_rate && settings.tolerated_rate)};
-  recorded_second_count_ = analysis.recorded_second_count;
   const std::optional<Duration> onset_age = analysis.get_onset_age();
   const bool is_too_small = settings.observed_rate && analysis.peak_pps > 0 &&
                             !(onset_age && analysis.baseline_pps > 0) &&
                             settings.observed_rate->pps > kMaxObservedRateRatio * analysis.peak_pps;
-  const bool is_steady =
-      !onset_age && is_legitimate(analysis.recorded_second_count, analysis.peak_pps, settings);
+  // A probe that restarts does not make steady traffic a flood.
+  const size_t steady_seconds =
+      std::max(recorded_second_count_,
+               analysis.baseline_pps <= 2 * steady_traffic_.pps ? steady_traffic_.second_count : 0);
+  const bool is_steady = !onset_age && is_legitimate(steady_seconds, analysis.peak_pps, settings);
+  if (is_steady && 2 * analysis.baseline_pps >= steady_traffic_.pps) {
+    steady_traffic_ = {std::max(analysis.baseline_pps, steady_traffic_.pps), steady_seconds};
+  }
   if (is_steady || (is_too_small && !settings.tolerated_rate)) {
     profile_.has_partial_baseline = !measurement.is_complete;
     state_ = is_steady ? State::kSteady : State::kTooSmall;
@@ -91,6 +107,7 @@ void FloodProfiler::record_history(const Measurement& measurement,
   profile_ = {onset, analysis.baseline_pps, analysis.peak_pps, analysis.has_short_baseline,
               !measurement.is_complete};
   own_baseline_pps_ = analysis.baseline_pps;
+  history_points_ = measurement.active_points;
   history_start_time_ = measurement.history_end_time -
                         std::chrono::seconds(measurement.history_pps.size()) + kMinBaselineDuration;
   for (const EarlierFlood& flood : settings.earlier_floods) {

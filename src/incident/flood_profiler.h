@@ -38,8 +38,13 @@ class FloodProfiler {
 
  private:
   enum class State { kSteady, kTooSmall, kNoOnset, kAwaitingBaselines, kFinal };
+  struct SteadyTraffic {
+    double pps = 0;
+    size_t second_count = 0;
+  };
 
   void find_adopted_onset(const Measurement& measurement);
+  void complete_baseline(const Measurement& measurement);
   void find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
   void revise_onset(const RoundResult& round, TimePoint start_time, TimePoint now,
                     const IncidentSettings& settings);
@@ -49,10 +54,12 @@ class FloodProfiler {
   State state_ = State::kNoOnset;
   FloodProfile profile_{.has_partial_baseline = true};
   size_t recorded_second_count_ = 0;
+  SteadyTraffic steady_traffic_;  // The largest that was found legitimate.
   size_t link_onset_count_ = 0;
   bool must_find_onset_ = false;  // Of an adopted profile.
   // The baseline as measured or adopted, without the links' reports. Absent if there is none.
   std::optional<double> own_baseline_pps_;
+  std::vector<SamplingPoint> history_points_;  // Where the onset was measured.
   // The victim's probes recorded the time from here to the onset.
   TimePoint history_start_time_ = TimePoint::max();
 };

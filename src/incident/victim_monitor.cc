@@ -112,7 +112,7 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   });
 }
 
-std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction direction) const {
+std::vector<SamplingPoint> VictimMonitor::get_points(Direction direction) const {
   std::vector<SamplingPoint> points;
   for (const Link& link : probes_.get_links()) {
     const bool is_eligible = direction == wire::DIRECTION_OUT
@@ -156,18 +156,17 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
     return survey.responses.size() == links.size();
   // Any edge link may carry only a detour, while the victim's own link has no working probe.
   bool has_active_customer = false;
-  bool has_unobserved_external = false;
+  bool has_unobserved_edge = false;
   for (const Link& link : links) {
     const SamplingPoint point{link.id, wire::DIRECTION_OUT};
     const bool is_observed = survey.responses.contains(point);
     if (link.kind == wire::LINK_KIND_CUSTOMER) {
-      if (!is_observed) return false;
+      if (link.probe && !is_observed) return false;
       has_active_customer |= std::ranges::count(active_points_, point) > 0;
-    } else if (link.is_edge()) {
-      has_unobserved_external |= !is_observed;
     }
+    has_unobserved_edge |= link.is_edge() && !is_observed;
   }
-  return has_active_customer || !has_unobserved_external;
+  return has_active_customer || !has_unobserved_edge;
 }
 
 void VictimMonitor::finish_measurement(const Survey& survey) {
@@ -189,6 +188,7 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   if (request_.includes_history && active_points_.empty() && measurement.is_available) {
     add_history(survey.responses.begin()->second, measurement);
   }
+  measurement.active_points = active_points_;
   measurement.is_complete = is_complete(survey);
   measurement.sampled_duration = end_time - std::exchange(sampled_through_, end_time);
   std::exchange(on_done_, nullptr)(measurement);

@@ -25,9 +25,12 @@ struct MeasurementRequest {
   std::set<LinkId> limited_links;
 };
 
+using SamplingPoint = std::pair<LinkId, Direction>;
+
 struct Measurement {
   bool is_available = false;  // At least one probe answered.
   bool is_complete = false;   // No traffic to the victim bypassed the probes that answered.
+  std::vector<SamplingPoint> active_points;  // Those with traffic, sorted.
   RateEstimate rate;
   WeightedSamples samples;  // Not part of any earlier measurement.
   Duration sampled_duration{};
@@ -46,7 +49,6 @@ class VictimMonitor {
   void measure_traffic(MeasurementRequest request, Callback on_done);
 
  private:
-  using SamplingPoint = std::pair<LinkId, Direction>;
   struct Survey;
   using SurveyCallback = std::function<void(const Survey&)>;
 

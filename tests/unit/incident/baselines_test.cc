@@ -124,5 +124,64 @@ TEST_F(BaselineTest, InventedOnsetLimitsNoOtherMember) {
   expect_limits_throughout({}, 10s);
 }
 
+TEST_F(BaselineTest, BaselineBecomesCompleteWhenMissingProbeSeesNothing) {
+  start_alliance();
+  kill_probe("a-edge2@a");
+  add_flow({"b-edge", "a-b", "a-edge"}, 3000, "198.18.0.2");
+  add_flow({"c-edge", "b-c", "a-b", "a-edge"}, 200, "198.18.0.2");
+  run_for(2s);
+  restart_probe("c-edge@c");
+  open_incident(make_alert("198.18.0.2"));
+  run_for(1s);
+  expect_limits_throughout({"b-edge"}, 3s);
+  start_probe("a-edge2@a");
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), (Names{"b-edge", "c-edge"}));
+}
+
+TEST_F(BaselineTest, RestartedProbesDoNotConfirmFalseAlert) {
+  add_flow({"a-edge", "a-victim"}, 1000);
+  start_alliance();
+  open_incident();
+  for (int restart = 0; restart < 4; ++restart) {
+    expect_limits_throughout({}, 7s);
+    kill_probe("a-victim@a");
+    kill_probe("a-edge@a");
+    run_for(restart * 3s);
+    start_probe("a-victim@a");
+    start_probe("a-edge@a");
+  }
+  expect_limits_throughout({}, 7s);
+}
+
+TEST_F(BaselineTest, ReroutedLegitimateTrafficIsNotLimited) {
+  Flow& legitimate = add_flow(kFromD, 400);
+  start_alliance();
+  add_flow(kFromC, 3000);
+  legitimate.path = kFromB;
+  open_incident();
+  run_for(1s);
+  for (int reroute = 0; reroute < 10; ++reroute) {
+    expect_limits_throughout({"c-edge"}, 5500ms);
+    legitimate.path = reroute % 2 == 0 ? kFromD : kFromD2;
+  }
+}
+
+TEST_F(BaselineTest, TransitOnOutboundLinkWithoutHistoryIsNotFlood) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_flow(kFromC, 300);
+  start_alliance();
+  add_flow(kFromD, 3000);
+  open_incident();
+  restart_probe("a-b@b");
+  run_for(10s);
+  Flow& flood = add_flow(kFromB, 3000);
+  run_for(5s);
+  ASSERT_EQ(get_limited_links(), (Names{"a-b", "d-edge"}));
+  flood.pps = 0;
+  run_for(70s);
+  EXPECT_EQ(get_limited_links(), Names{"d-edge"});
+}
+
 }  // namespace
 }  // namespace bifrost

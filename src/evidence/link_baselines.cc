@@ -1,0 +1,58 @@
+#include "evidence/link_baselines.h"
+
+#include <algorithm>
+
+#include "evidence/link_histories.h"
+#include "evidence/link_map.h"
+
+namespace bifrost {
+
+void LinkBaselines::record_round(const RoundResult& round, TimePoint start_time) {
+  max_offered_pps_ = std::max(max_offered_pps_, get_total_offered_pps(round));
+  if (start_time < profile_.onset_change_time) return;
+  if (onset_change_time_ != profile_.onset_change_time) remove_flooded_baselines();
+  onset_change_time_ = profile_.onset_change_time;
+  for (const auto& [asn, member] : round.get_members()) {
+    for (const LinkObservation& link : member.links) {
+      if (link.rates && link.rates->has_baseline_pps() && has_capacity_for(baselines_, link.link)) {
+        baselines_.try_emplace(link.link, link.rates->baseline_pps(),
+                               link.rates->baseline_resolution_pps(),
+                               has_baseline_rise(*link.rates));
+      }
+    }
+  }
+}
+
+void LinkBaselines::remove_flooded_baselines() {
+  std::erase_if(baselines_, [&](const auto& element) {
+    const auto& [link, baseline] = element;
+    // One member alone must not turn the start of small legitimate traffic into flood.
+    return baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps ||
+           (baseline.has_rise && (!profile_.has_uncorroborated_onset || is_named_(link)));
+  });
+}
+
+std::optional<LinkBaseline> LinkBaselines::find_baseline(const DirectedLink& link) const {
+  const auto baseline = baselines_.find(link);
+  return baseline == baselines_.end() ? std::nullopt : std::optional(baseline->second);
+}
+
+bool LinkBaselines::includes_dropped_flood(const DirectedLink& link) const {
+  const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
+  // The victim's baseline may come from probes that its legitimate traffic does not cross.
+  const bool has_flood_evidence = baseline.has_rise || is_named_(link);
+  if ((profile_.baseline_pps == 0 || !has_flood_evidence) &&
+      baseline.pps < 2 * kMaxUnseenBaselineFraction * profile_.peak_pps) {
+    return false;
+  }
+  return baseline.pps >
+         1.5 * widen_partial_baseline(profile_.baseline_pps) + 8 * baseline.resolution_pps;
+}
+
+double LinkBaselines::widen_partial_baseline(double baseline_pps) const {
+  if (!profile_.has_partial_baseline) return baseline_pps;
+  const double peak_pps = std::max(profile_.peak_pps, max_offered_pps_);
+  return std::max(baseline_pps, kMaxUnseenBaselineFraction * peak_pps);
+}
+
+}  // namespace bifrost

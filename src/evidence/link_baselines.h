@@ -1,0 +1,39 @@
+// The links' baselines of one incident. They are kept here because a probe loses its history in a
+// restart, and after 15 minutes. A link's first report counts, until the onset moves.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "evidence/flood_test.h"
+
+namespace bifrost {
+
+class LinkBaselines {
+ public:
+  using LinkPredicate = std::function<bool(const DirectedLink&)>;
+
+  // `profile` is read on every call and must outlive the table.
+  LinkBaselines(const FloodProfile& profile, LinkPredicate is_named)
+      : profile_(profile), is_named_(std::move(is_named)) {}
+
+  void inherit_baseline(const DirectedLink& link, double pps) { baselines_[link] = {pps}; }
+  void record_round(const RoundResult& round, TimePoint start_time);
+
+  std::optional<LinkBaseline> find_baseline(const DirectedLink& link) const;
+  // True if the link's baseline was measured in front of an earlier limit.
+  bool includes_dropped_flood(const DirectedLink& link) const;
+  // Raises `baseline_pps` to the legitimate traffic that a partial profile may have missed.
+  double widen_partial_baseline(double baseline_pps) const;
+
+ private:
+  void remove_flooded_baselines();
+
+  const FloodProfile& profile_;
+  LinkPredicate is_named_;
+  std::map<DirectedLink, LinkBaseline> baselines_;
+  TimePoint onset_change_time_ = TimePoint::min();  // Of the onset that `baselines_` refer to.
+  double max_offered_pps_ = 0;  // Of all links' traffic, which the victim may not see.
+};
+
+}  // namespace bifrost
