@@ -142,13 +142,26 @@ void check_rule_rate(const Scenario& scenario, const RuleInterval& rule, Report&
   }
 }
 
+// Returns nullopt unless the "incident" event shows the incident closed, after its alert's close.
+std::optional<double> find_close_time(const Scenario& scenario, const Json& event) {
+  const auto alert = std::ranges::find(scenario.alerts, event.value("alert", ""), &AlertSpec::id);
+  if (alert == scenario.alerts.end() || event.at("body").value("state", "") != "closed" ||
+      alert->close_s > event.at("t_s").get<double>())
+    return std::nullopt;
+  return alert->close_s;
+}
+
 void check_named_entry(const GroundTruth& truth, const Json& event, const Json& ingress,
                        Report& report) {
   const Json& incident = event.at("body");
   const LinkSide side = get_link_side(ingress);
   const Prefix destination = get_destination(incident);
   const Vector vector = parse_vector(incident.at("vector").get<std::string>()).value();
-  const Position position = find_position(truth, side, destination, vector, event.at("t_s"));
+  Position position = find_position(truth, side, destination, vector, event.at("t_s"));
+  // A closed incident sends no queries, so it keeps the list that it had at the close.
+  if (const auto close_s = find_close_time(truth.get_scenario(), event)) {
+    position = std::max(position, find_position(truth, side, destination, vector, *close_s));
+  }
   if (position != Position::kEntry) {
     add_violation(report, "P2", "{} was named, but the flood to {} {} there",
                   format_link_side(side), destination, describe_position(position));

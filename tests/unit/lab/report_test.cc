@@ -220,6 +220,21 @@ TEST_F(ReportTest, ReentryMayBeLimitedOnlyIfTheFirstEntryFailed) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
 }
 
+TEST_F(ReportTest, ClosedIncidentKeepsAReentryThatWasObscuredAtTheClose) {
+  scenario_["flows"][0]["paths"][0]["links"] = {"b-edge", "b-exit", "a-edge", "a-victim"};
+  events_.erase("trace");
+  add_fault("pause", "probe:b-exit@64513", 9, 10);
+  Json& event = events_["late"] = Json(events_["incident"]);
+  event["t_s"] = 100;
+  event["body"]["ingress"][0].update({{"asn", 64512}, {"link", "a-edge"}});
+  scenario_["alerts"][0]["close_s"] = 54;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
+  event["body"]["state"] = "closed";
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["alerts"][0]["close_s"] = 56;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
+}
+
 TEST_F(ReportTest, DetectsAnInnocentNameAndWeakEvidence) {
   const Json original = events_["incident"];
   for (const Json& change : Json::parse(R"([{"link": "b-exit"}, {"match_count": 15},
