@@ -12,3 +12,17 @@ named as the ingress. The incident was closed at 82 s. The checker judged the st
 read, and at 147 s the fault was too old to explain it. A closed incident sends no queries and its list
 is a record, so the list may now also be right as of the close. Open incidents are judged as before,
 and a link that the flood never crossed is a violation at any time.
+
+### A flood whose start no probe has on record
+
+In seed 220469, both probes on the flood's path lost their disks after the flood began, and the alert
+had no `observed_pps`. All that is left to observe is a steady 1,000 pps on one link. A false alert
+about legitimate traffic on that link gives the same observations, and there a limit would be an
+innocent one. No implementation can meet the deadline in one case and spare the link in the other.
+
+The proposal was to waive the deadline whenever every probe on the path had restarted, which covered 14
+seeds. That was refused for kills and power losses, 10 of the 14: those probes had seen the earlier
+rate and kept their disks, so losing it was the implementation's choice. The deadline now waits only
+while the alert has no `observed_pps` and no reachable probe on the flood's paths has a disk that dates
+from 3 s of running before the flood. After 5 s of contact with one such probe the deadline applies for
+good, because the incident could have stored what it learned.

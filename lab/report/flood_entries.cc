@@ -110,6 +110,18 @@ std::vector<const FlowSpec*> list_flows(const Scenario& scenario, const AlertSpe
   return flows;
 }
 
+std::set<NodeId> list_path_probes(const Scenario& scenario, const FlowSpec& flow) {
+  std::set<NodeId> probes;
+  for (const PathSpec& path : flow.paths) {
+    for (const Hop& hop : path.hops) {
+      for (const LinkSide& side : list_link_sides(hop)) {
+        if (scenario.has_probe(side.asn, side.link)) probes.insert(side.get_probe());
+      }
+    }
+  }
+  return probes;
+}
+
 bool has_ambiguous_reentry(const Scenario& scenario, const FlowSpec& flow) {
   for (const PathSpec& path : flow.paths) {
     std::set<Asn> networks;

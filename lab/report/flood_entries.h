@@ -34,6 +34,8 @@ struct FloodEntry {
 std::vector<const FlowSpec*> list_flows(const Scenario& scenario, const AlertSpec& alert,
                                         bool is_attack, double time_s);
 
+std::set<NodeId> list_path_probes(const Scenario& scenario, const FlowSpec& flow);
+
 // True if `flow` reenters and no observation shows which entry came first: its packets repeat, or
 // they cross a network twice and the reentry link's mean TTL includes packets that enter there.
 bool has_ambiguous_reentry(const Scenario& scenario, const FlowSpec& flow);

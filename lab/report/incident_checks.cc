@@ -12,6 +12,8 @@ namespace {
 constexpr double kMinEntryShare = 0.01;
 // Below this rate, the evidence window holds too few of an entry's packets to confirm it.
 constexpr double kMinEntryPps = 5;
+// A restarted probe needs this long to start and to record a whole second on its disk.
+constexpr double kMinHistorySeconds = 3;
 
 // An acknowledged alert.
 struct OpenIncident {
@@ -79,6 +81,32 @@ class EntryChecker {
     }
   }
 
+  // Returns the times at which `probe` can report a rate from before `flood` started.
+  TimeSet find_history_times(const NodeId& probe, const FlowSpec& flood) const {
+    const TimeSet disk_losses = faults_.get_fault_times(probe, FaultEffect::kDiskLost);
+    TimeSet times;
+    for (const auto& part : make_time_set(-scenario_.warm_up_s, flood.start_s) -
+                                faults_.get_fault_times(probe, FaultEffect::kNotRunning)) {
+      const bool follows_fault = part.lower() > -scenario_.warm_up_s;
+      if (follows_fault && part.upper() - part.lower() < kMinHistorySeconds) continue;
+      times += make_time_set(part.upper(), find_next_start(disk_losses, part.lower()));
+    }
+    return times & faults_.get_uptime(probe) & faults_.find_route_times(alert_.asn, probe.asn);
+  }
+
+  // Returns the times at which the flood can be told from steady legitimate traffic under a false
+  // alert. That takes the alert's observed_pps or some probe's rate from before the flood.
+  TimeSet find_recognizable_times() const {
+    if (alert_.request_body.contains("observed_pps")) return make_time_set();
+    TimeSet times;
+    for (const FlowSpec* flood : entry_.floods) {
+      for (const NodeId& probe : list_path_probes(scenario_, *flood))
+        times += find_history_times(probe, *flood);
+    }
+    const auto contact_s = find_window(times & incident_.driven_times, kRecoverySeconds);
+    return times + make_time_set(contact_s.value_or(kNever));
+  }
+
   // Returns the times at which the victim can sample the entry's packets and ask its probes.
   TimeSet find_traceable_times() const {
     TimeSet times;
@@ -99,7 +127,8 @@ class EntryChecker {
       times -= truth_.find_limited_times(side, **entry_.floods.begin(), alert_.destination);
     }
     for (const Asn asn : entry_.path_networks) times &= faults_.get_router_uptime(asn);
-    return times & make_time_set(start_s_, stop_s_) & incident_.driven_times;
+    return times & make_time_set(start_s_, stop_s_) & incident_.driven_times &
+           find_recognizable_times();
   }
 
   // A deadline is missed if the entry is reachable for that long without interruption. Where the

@@ -392,6 +392,28 @@ TEST_F(ReportTest, DeadlinesApplyUnlessAllReplicasFailAtOnce) {
   EXPECT_EQ(create_report().incidents.at(0).entries.at(0).exemption, "unreachable");
 }
 
+TEST_F(ReportTest, DeadlinesNeedOneDiskFromBeforeTheFloodOrAnObservedRate) {
+  for (const char* key : {"rule", "incident", "trace"}) events_.erase(key);
+  for (const char* probe : {"probe:b-edge@64513", "probe:a-victim@64512", "probe:a-b@64512"}) {
+    EXPECT_THAT(list_broken_promises(), ElementsAre("deadline")) << probe;
+    add_fault("wipe_disk", probe, 6, 7);
+  }
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["faults"][0]["action"] = "power_loss";
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  scenario_["faults"][0]["action"] = "wipe_disk";
+  scenario_["alerts"][0]["observed_pps"] = 45000;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
+TEST_F(ReportTest, DiskLossesAfterTheFirstContactExcuseNoDeadline) {
+  for (const char* key : {"rule", "incident", "trace"}) events_.erase(key);
+  for (const char* probe : {"probe:b-edge@64513", "probe:a-victim@64512", "probe:a-b@64512"}) {
+    add_fault("wipe_disk", probe, 13.1, 14);
+  }
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
 TEST_F(ReportTest, LaterFaultDoesNotExcuseALateName) {
   events_["incident"]["t_s"] = 26;
   add_fault("kill", "probe:b-edge@64513", 20, 25);
