@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/alternatives/filters.h"
+#include "bench/history.h"
 #include "bench/incident.h"
 #include "bench/ingest.h"
 #include "bench/lookup.h"
@@ -25,5 +26,6 @@ int main(int argc, char** argv) {
   bifrost::bench::add_lookup_benchmark(app);
   bifrost::bench::add_filters_benchmark(app);
   bifrost::bench::add_rpc_benchmark(app);
+  bifrost::bench::add_history_benchmark(app);
   return bifrost::run_command_line(app, argc, argv);
 }
