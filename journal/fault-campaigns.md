@@ -26,3 +26,12 @@ rate and kept their disks, so losing it was the implementation's choice. The dea
 while the alert has no `observed_pps` and no reachable probe on the flood's paths has a disk that dates
 from 3 s of running before the flood. After 5 s of contact with one such probe the deadline applies for
 good, because the incident could have stored what it learned.
+
+### Repeated packets behind an unprobed member link
+
+In focused seed 9189, which needs no fault, five repeated packets enter one member on a probed link and
+its neighbor on an unprobed one, and the link between the two has no probe. Every sample matches at the
+probed entry, so the matches equal those of a flood that enters only there, and then the neighbor is
+pure transit. The checker already exempted this case within one network. Networks joined by a link
+without probes are one network to every observer, so the exemption now covers them too. Distinct
+packets, or a probe at either end of that link, keep the deadline.

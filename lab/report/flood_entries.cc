@@ -14,7 +14,8 @@ double get_matching_pps(const FlowSpec& flow, const AlertSpec& alert) {
 }
 
 // Adds the probes around the networks that packets can leave for `entry.asn` without passing one.
-void add_surrounding_probes(const Scenario& scenario, FloodEntry& entry) {
+// Returns those networks.
+std::vector<Asn> add_surrounding_probes(const Scenario& scenario, FloodEntry& entry) {
   std::vector<Asn> networks = {entry.asn};
   for (size_t index = 0; index < networks.size(); ++index) {
     const Asn asn = networks[index];
@@ -30,12 +31,18 @@ void add_surrounding_probes(const Scenario& scenario, FloodEntry& entry) {
       }
     }
   }
+  return networks;
 }
 
-bool has_other_way_in(const FlowSpec& flow, const Hop& first_hop) {
+// True if `flow` comes into `networks` from outside on a link other than `link`.
+bool has_other_way_in(const Scenario& scenario, const FlowSpec& flow,
+                      const std::vector<Asn>& networks, const std::string& link) {
   return std::ranges::any_of(flow.paths, [&](const PathSpec& path) {
     return std::ranges::any_of(path.hops, [&](const Hop& hop) {
-      return hop.asn == first_hop.asn && hop.inbound_link != first_hop.inbound_link;
+      if (std::ranges::count(networks, hop.asn) == 0 || hop.inbound_link == link) return false;
+      if (hop.asn == networks[0] || hop.inbound_link.empty()) return true;
+      const LinkSpec& inbound = scenario.get_link(hop.inbound_link);
+      return inbound.is_edge() || std::ranges::count(networks, inbound.get_far_asn(hop.asn)) == 0;
     });
   });
 }
@@ -62,8 +69,9 @@ void add_path(const Scenario& scenario, const AlertSpec& alert, const FlowSpec& 
     entry.required_probes.insert(side->get_probe());
   }
   if (!scenario.has_probe(entry.asn, entry.link)) {
-    add_surrounding_probes(scenario, entry);
-    entry.is_ambiguous |= flow.distinct_packet_count && has_other_way_in(flow, path.hops[0]);
+    const std::vector<Asn> networks = add_surrounding_probes(scenario, entry);
+    entry.is_ambiguous |=
+        flow.distinct_packet_count && has_other_way_in(scenario, flow, networks, entry.link);
   }
   for (const Hop& hop : path.hops) {
     entry.path_networks.insert(hop.asn);

@@ -414,6 +414,24 @@ TEST_F(ReportTest, DiskLossesAfterTheFirstContactExcuseNoDeadline) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
+TEST_F(ReportTest, RepeatedPacketsHideAnUnprobedEntryOnlyBehindAnUnprobedLink) {
+  events_.erase("trace");
+  scenario_["networks"].push_back({{"asn", 64514}});
+  for (const Json& link : Json::parse(R"([
+      {"id": "c-edge", "ends": [{"asn": 64514, "probe": false}]},
+      {"id": "a-c", "ends": [{"asn": 64512}, {"asn": 64514}]},
+      {"id": "b-c", "ends": [{"asn": 64513}, {"asn": 64514, "probe": false}]}])")) {
+    scenario_["links"].push_back(link);
+  }
+  scenario_["flows"][0]["paths"].push_back({{"links", {"c-edge", "a-c", "a-victim"}}});
+  scenario_["flows"][0]["distinct_packet_count"] = 5;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  scenario_["links"].back()["ends"][0]["probe"] = false;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["flows"][0].erase("distinct_packet_count");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
 TEST_F(ReportTest, LaterFaultDoesNotExcuseALateName) {
   events_["incident"]["t_s"] = 26;
   add_fault("kill", "probe:b-edge@64513", 20, 25);
