@@ -43,6 +43,7 @@ class SamplePath {
       : graph_(graph),
         matches_(matches),
         repeats_(repeats),
+        sample_(sample),
         is_repeated_(repeats.may_be_repeated(sample)),
         gaps_(find_path_gaps(graph, is_repeated_)) {}
 
@@ -84,13 +85,16 @@ class SamplePath {
   }
 
   void add_outbound_starts(Asn asn, int missing_arrival_count) {
-    // Another copy of a repeated packet may lie in this probe's searched buckets and just outside
-    // those of the probe by which it came in.
-    if (is_repeated_ && repeats_.receives_repeats(asn)) return;
     const Matches departures =
         select_unexplained_departures(graph_.get_nodes().at(asn), missing_arrival_count);
-    if (departures.empty()) return;
-    const std::optional<Asn> other_source = find_other_source(asn);
+    // A copy of a repeated packet may lie in this probe's first or last searched bucket, and just
+    // outside those of the probe by which it came in.
+    const bool may_miss_copy =
+        is_repeated_ && std::ranges::none_of(departures, [&](const auto* match) {
+          return std::ranges::binary_search(match->interior_samples, sample_);
+        });
+    if (departures.empty() || (may_miss_copy && repeats_.receives_repeats(asn))) return;
+    const std::optional<Asn> other_source = find_other_source(asn, may_miss_copy);
     for (const LinkObservation* match : departures) {
       if (other_source) {
         starts_.push_back({match, EntryKind::kBoundary, *other_source});
@@ -114,13 +118,13 @@ class SamplePath {
 
   // Returns a member through which the sample may have reached `asn` without a match, other than by
   // the unprobed edge links of `asn`.
-  std::optional<Asn> find_other_source(Asn asn) const {
+  std::optional<Asn> find_other_source(Asn asn, bool may_miss_copy) const {
     if (graph_.has_edge_gap(asn, wire::DIRECTION_IN)) return asn;
     const std::set<Asn> downstream_members = graph_.find_downstream_members(asn);
     for (const Asn member : graph_.find_unobserved_upstream(asn)) {
-      const bool may_have_missed_copy =
-          is_repeated_ && repeats_.receives_repeats(member) && !downstream_members.contains(member);
-      if (may_have_missed_copy || graph_.has_unobserved_edge(member, wire::DIRECTION_IN)) {
+      const bool may_have_sent_copy = may_miss_copy && repeats_.receives_repeats(member) &&
+                                      !downstream_members.contains(member);
+      if (may_have_sent_copy || graph_.has_unobserved_edge(member, wire::DIRECTION_IN)) {
         return member;
       }
     }
@@ -229,6 +233,7 @@ class SamplePath {
   const SampleGraph& graph_;
   const Matches& matches_;
   const RepeatIndex& repeats_;
+  uint32_t sample_;
   bool is_repeated_;
   PathGaps gaps_;
   std::vector<PathStart> starts_;
@@ -253,6 +258,7 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
     for (const LinkObservation& link : member.links) {
       split_groups(link.matched_samples);
       split_groups(link.unknown_samples);
+      split_groups(link.interior_samples);
     }
   }
   return groups;

@@ -24,28 +24,44 @@ auto refuse_lease(const Lease& lease, const Error& probe_error) {
                       probe_error.message);
 }
 
-// Keeps the samples for which no inbound result is a match or unknown.
+// Returns true for each sample that `result` matched or, if it is inbound, may have matched.
+Result<std::vector<bool>> find_crossing_samples(const wire::DirectionResult& result,
+                                                size_t sample_count) {
+  std::vector<const wire::IndexSet*> index_sets;
+  if (result.direction() == wire::DIRECTION_IN) index_sets.push_back(&result.unknown());
+  for (const auto& bucket : result.matches()) index_sets.push_back(&bucket.samples());
+  std::vector<bool> has_crossed(sample_count);
+  for (const wire::IndexSet* index_set : index_sets) {
+    BIFROST_ASSIGN(const auto indexes, decode_index_set(*index_set, sample_count));
+    for (const uint32_t index : indexes) has_crossed[index] = true;
+  }
+  return has_crossed;
+}
+
+// Keeps the samples that arrived on no probed link. A packet may also enter on an unprobed link,
+// leave the alliance and return, so with `is_exit_link` fewer arrivals than departures suffice.
 Result<wire::SampleBatch> select_unseen_samples(const wire::SampleBatch& samples,
-                                                const std::vector<LookupResult>& responses) {
-  std::vector<bool> is_excluded(samples.ages_ms_size());
+                                                const std::vector<LookupResult>& responses,
+                                                bool is_exit_link) {
+  BIFROST_ASSIGN(const SampleBatchView view, SampleBatchView::create(samples));
+  std::vector<int> inbound_counts(view.size());
+  std::vector<int> outbound_counts(view.size());
   for (const LookupResult& response : responses) {
     BIFROST_TRY(response);
     for (const wire::DirectionResult& result : response->results()) {
-      if (result.direction() != wire::DIRECTION_IN) continue;
-      std::vector<const wire::IndexSet*> index_sets = {&result.unknown()};
-      for (const auto& bucket : result.matches()) index_sets.push_back(&bucket.samples());
-      for (const wire::IndexSet* index_set : index_sets) {
-        BIFROST_ASSIGN(const auto indexes, decode_index_set(*index_set, is_excluded.size()));
-        for (const uint32_t index : indexes) is_excluded[index] = true;
-      }
+      BIFROST_ASSIGN(const auto has_crossed, find_crossing_samples(result, view.size()));
+      auto& counts = result.direction() == wire::DIRECTION_IN ? inbound_counts : outbound_counts;
+      for (size_t index = 0; index < view.size(); ++index)
+        counts[index] += has_crossed[index] ? 1 : 0;
     }
   }
   wire::SampleBatch unseen = samples;
   unseen.clear_digest_inputs();
   unseen.clear_ages_ms();
-  BIFROST_ASSIGN(const SampleBatchView view, SampleBatchView::create(samples));
-  for (size_t index = 0; index < is_excluded.size(); ++index) {
-    if (is_excluded[index]) continue;
+  for (size_t index = 0; index < view.size(); ++index) {
+    if (inbound_counts[index] > 0 &&
+        (!is_exit_link || inbound_counts[index] >= outbound_counts[index]))
+      continue;
     unseen.mutable_digest_inputs()->append(view.get_varying_bytes(index));
     unseen.add_ages_ms(samples.ages_ms(index));
   }
@@ -86,8 +102,10 @@ void EvidenceChecker::check_evidence(const Lease& lease, const wire::SampleBatch
 void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::EvidenceRequest request,
                                               Callback on_done) {
   std::vector<LinkId> probed_links;
+  bool is_exit_link = false;
   for (const Link& link : probes_.get_links()) {
     if (link.probe) probed_links.push_back(link.id);
+    is_exit_link |= link.id == lease.match.link && link.is_edge();
   }
   wire::LookupRequest lookup;
   *lookup.mutable_reference() = request.reference();
@@ -98,9 +116,9 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::Evidence
       [&](size_t index, auto on_response) {
         probes_.request_lookup(probed_links[index], lookup, kProbeTimeout, std::move(on_response));
       },
-      [this, lease, request = std::move(request),
+      [this, lease, is_exit_link, request = std::move(request),
        on_done = std::move(on_done)](const std::vector<LookupResult>& responses) mutable {
-        auto unseen = select_unseen_samples(request.samples(), responses);
+        auto unseen = select_unseen_samples(request.samples(), responses, is_exit_link);
         if (!unseen) return on_done(refuse_lease(lease, unseen.error()));
         if (unseen->ages_ms().empty()) {
           return on_done(refuse_lease(lease, wire::REFUSAL_INSUFFICIENT_EVIDENCE,

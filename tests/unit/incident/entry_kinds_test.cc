@@ -41,6 +41,27 @@ TEST_F(IncidentTest, ReentryWithOwnFloodStaysAnIngress) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
+TEST_F(IncidentTest, FindsUnprobedEntryOfIdenticalPacketsBesideTransitOfOthers) {
+  unprobed_ends_ = {"b-edge@b"};
+  start_alliance();
+  add_flow(kFromC, 2000).has_identical_packets = true;
+  Flow& flow = add_flow(kFromB, 2000);
+  flow.has_identical_packets = true;
+  ++flow.spec.tcp_sequence;
+  open_incident();
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge"}));
+}
+
+TEST_F(IncidentTest, LimitsUnprobedEntryOfFloodThatReturnsToItsMember) {
+  unprobed_ends_ = {"b-edge@b"};
+  start_alliance();
+  add_flow({"b-edge", "b-edge2", "c-edge", "b-c", "a-b", "a-victim"}, 3000);
+  open_incident();
+  run_for(1s);
+  expect_limits_throughout({"b-edge2"}, 10s);
+}
+
 TEST_F(IncidentTest, UploadsNameUnprobedEntryThatOwnProbesMiss) {
   unprobed_ends_ = {"a-victim@a", "a-b@a", "b-edge@b"};
   add_flow(kFromD, 100);
