@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kCheckInterval = 50ms;
 
+// A trace has no result before its last outcome, so it gives up on a silent neighbor with half of
+// its time left. An incident uses answers as they arrive, and a starved hub may yet deliver them.
+Duration get_max_silence(const VerifiedRequest& request, TimePoint now) {
+  return request.priority == wire::PRIORITY_TRACE ? (request.deadline - now) / 2 : Duration::max();
+}
+
 }  // namespace
 
 wire::Envelope make_delegation(wire::Signed message, TimeEstimate reference) {
@@ -27,7 +33,7 @@ DelegationTask::DelegationTask(DelegationContext& context, const VerifiedRequest
       envelope_(envelope),
       routes_(std::move(routes)),
       callbacks_(std::move(callbacks)),
-      max_silence_((request.deadline - context.loop.now()) / 2) {}
+      max_silence_(get_max_silence(request, context.loop.now())) {}
 
 DelegationTask::~DelegationTask() {
   for (const auto& [id, branch] : branches_) context_.tasks.erase(id);

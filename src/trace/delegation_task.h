@@ -87,7 +87,7 @@ class DelegationTask {
   wire::Envelope& envelope_;
   RouteTree routes_;
   Callbacks callbacks_;
-  Duration max_silence_;              // Leaves half of the time for another replica.
+  Duration max_silence_;
   std::map<Asn, int> branch_counts_;  // For each target without an outcome.
   std::map<uint64_t, Branch> branches_;
   std::set<Asn> reported_neighbors_;

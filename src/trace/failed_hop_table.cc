@@ -53,7 +53,8 @@ RouteCosts FailedHopTable::compute_costs() const {
     costs.hops.emplace_hint(
         costs.hops.end(), hop,
         confirmation_times_.contains(hop) ? kConfirmedHopCost : kReportedHopCost);
-    costs.relays[hop.to] = kUnreachedRelayCost;
+    uint64_t& relay_cost = costs.relays[hop.to];
+    relay_cost = relay_cost == 0 ? kUnreachedRelayCost : kDownRelayCost;
   }
   return costs;
 }

@@ -14,7 +14,8 @@ namespace bifrost {
 
 // In hops. Each cost outweighs any usual number of the smaller ones. A suspect costs more than a
 // reported hop, or it could keep a route to itself by reporting that all the others have failed.
-inline constexpr uint64_t kUnreachedRelayCost = uint64_t{1} << 6;
+inline constexpr uint64_t kUnreachedRelayCost = uint64_t{1} << 6;  // One hop to it has failed.
+inline constexpr uint64_t kDownRelayCost = uint64_t{1} << 10;      // Several have.
 inline constexpr uint64_t kReportedHopCost = uint64_t{1} << 14;
 inline constexpr uint64_t kSuspectRelayCost = uint64_t{1} << 22;
 inline constexpr uint64_t kConfirmedHopCost = uint64_t{1} << 44;

@@ -21,7 +21,8 @@ inline constexpr Duration kProgressInterval = 100ms;
 
 class NeighborMonitor {
  public:
-  NeighborMonitor(const Clock& clock, const Transport& transport, const QueueDelayMonitor& queue_delays)
+  NeighborMonitor(const Clock& clock, const Transport& transport,
+                  const QueueDelayMonitor& queue_delays)
       : clock_(clock), transport_(transport), queue_delays_(queue_delays) {}
 
   void record_connection(const NodeId& peer) { peers_[peer].connection_time = clock_.now(); }

@@ -167,6 +167,17 @@ bool RequestRouter::awaits_statement(const HopPath& path, const RouteCosts& cost
   });
 }
 
+// Does not wait for proof, which takes one attempt for each neighbor of a dead hub.
+bool RequestRouter::is_probably_unroutable(const Target& target, const HopPath& best_path,
+                                           const RouteCosts& costs) const {
+  return context_.failed_hops.has_failed_hop(target.attempts.back().path, start_time_) &&
+         std::ranges::any_of(best_path, [&](Hop hop) {
+           const auto relay = costs.relays.find(hop.to);
+           return costs.hops.contains(hop) ||
+                  (relay != costs.relays.end() && relay->second == kDownRelayCost);
+         });
+}
+
 // Uses the untried paths that have no failed hop. Returns the members that need a retry.
 std::vector<Asn> RequestRouter::reroute_targets(const std::vector<Asn>& asns,
                                                 const RouteCosts& costs) {
@@ -177,7 +188,7 @@ std::vector<Asn> RequestRouter::reroute_targets(const std::vector<Asn>& asns,
   for (const Asn asn : asns) {
     Target& target = targets_.at(asn);
     const HopPath path = routes.get_path(asn);
-    if (callbacks_.on_no_route && failed_hops.has_failed_hop(path, start_time_) &&
+    if (callbacks_.on_no_route && is_probably_unroutable(target, path, costs) &&
         !std::exchange(target.is_reported_unroutable, true)) {
       callbacks_.on_no_route(asn);
     }

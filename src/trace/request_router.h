@@ -68,6 +68,8 @@ class RequestRouter {
   bool has_viable_attempt(const Target& target) const;
   bool needs_hedge(const Target& target) const { return is_overdue_ && !target.is_hedged; }
   bool awaits_statement(const HopPath& path, const RouteCosts& costs) const;
+  bool is_probably_unroutable(const Target& target, const HopPath& best_path,
+                              const RouteCosts& costs) const;
   std::vector<Asn> reroute_targets(const std::vector<Asn>& asns, const RouteCosts& costs);
   void retry_targets(const std::vector<Asn>& asns, const RouteCosts& costs);
   bool admit_retry(Target& target, const HopPath& path);

@@ -19,8 +19,8 @@ struct RequestOptions {
   TimeEstimate reference;    // The instant from which the request's ages count back.
   // An upper bound. A member that is known to be down is reported without waiting for it.
   Duration timeout = 3s;
-  // Optional. Tells the caller not to wait for a member, because every route to it has a failed
-  // hop. The member may still answer, and the call may repeat.
+  // Optional. Tells the caller not to wait for a member, because every route to it has a failed hop
+  // or enters a member that is probably down. The member may still answer, and the call may repeat.
   std::function<void(Asn asn)> on_no_route;
 };
 

@@ -115,16 +115,27 @@ TEST(DelegationTest, ReplicaReplacesManagerThatFailsAtAnyMoment) {
   }
 }
 
-TEST(DelegationTest, FrozenMemberDelaysOnlyTheFirstRequest) {
+TEST(DelegationTest, FrozenMemberDelaysOnlyTheFirstTrace) {
+  wire::Request trace = make_query();
+  trace.clear_incident_id();
   TestAlliance alliance(kRing);
   alliance.freeze_manager(make_manager_id(2));
-  const RequestResult first = alliance.run_request();
+  const RequestResult first = alliance.run_request(trace);
   EXPECT_THAT(first.answered, ElementsAre(1, 3, 4, 5));
   EXPECT_LT(first.last_answer_delay, 400ms);
   alliance.loop.run_for(1s);
-  const RequestResult second = alliance.run_request();
+  const RequestResult second = alliance.run_request(trace);
   EXPECT_THAT(second.failures, ElementsAre(Pair(2, "unreachable")));
   EXPECT_LT(second.completion_delay, 100ms);
+}
+
+TEST(DelegationTest, IncidentKeepsUsingConnectedRelayAfterLongSilence) {
+  TestAlliance alliance(kLine);
+  alliance.set_responsive(make_manager_id(2), false);
+  alliance.interceptor = [](const NodeId&, const NodeId&, wire::Envelope&) { return false; };
+  EXPECT_THAT(alliance.run_request().failures, testing::Each(Pair(testing::_, "timeout")));
+  alliance.interceptor = nullptr;
+  EXPECT_THAT(alliance.run_request().answered, ElementsAre(1, 2, 3, 4));
 }
 
 TEST(DelegationTest, OneWayPartitionIsBypassedAndDuplicatesShareOneExecution) {

@@ -37,7 +37,10 @@ TEST_P(SiteOutageTimingTest, ReachesEveryReachableMemberAfterLosingAThird) {
   TestAlliance& alliance = outage.alliance;
   outage.schedule_outage(GetParam());
   const std::set<uint32_t> reachable = outage.list_reachable_members();
-  EXPECT_THAT(list_unanswered(reachable, alliance.run_request()), testing::IsEmpty());
+  const RequestResult first = alliance.run_request();
+  EXPECT_THAT(list_unanswered(reachable, first), testing::IsEmpty());
+  EXPECT_GT(first.answered.size() + list_unanswered(first.unroutable, first).size(),
+            0.95 * kMemberCount);
   // Until heartbeats time out, only a delegation to each replica can find a failed hop.
   const bool is_detected = GetParam() < -SiteOutage::kHeartbeatTimeout;
   EXPECT_LT(alliance.delegation_count, (is_detected ? 2 : 6) * kMemberCount);
