@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kMaxWaitingOrderCount = 1024;
 constexpr size_t kMaxEndedLeaseCount = 1000;
 constexpr Duration kCatchUpPollInterval = 20ms;
+constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kBusyRetryDelay = 500ms;
 
 using CommandResult = EnforcerPool::CommandResult;
@@ -40,6 +41,12 @@ Result<> validate_order(const wire::Order& order, Asn local_asn) {
     BIFROST_TRY(validate_name(lease_id));
   }
   return {};
+}
+
+wire::Answer make_busy_answer() {
+  wire::Answer answer;
+  answer.set_busy_retry_after_ms(to_milliseconds(kBusyRetryDelay));
+  return answer;
 }
 
 void set_final_state(std::vector<wire::LeaseStatus>& leases, LeaseVerdict verdict) {
@@ -90,21 +97,21 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
     return reply(std::move(answer));
   }
   if (order.close_incident()) return close_incident(request, reply);
-  if (waiting_orders_.size() >= kMaxWaitingOrderCount) {
-    answer.set_busy_retry_after_ms(to_milliseconds(kBusyRetryDelay));
-    return reply(std::move(answer));
-  }
+  if (waiting_orders_.size() >= kMaxWaitingOrderCount) return reply(make_busy_answer());
   waiting_orders_.emplace_back(request, std::move(reply));
-  if (waiting_orders_.size() == 1) process_waiting_orders();
+  if (waiting_orders_.size() == 1) process_waiting_orders(loop_.now() + kCatchUpTimeout);
 }
 
-void OrderService::process_waiting_orders() {
-  if (event_log_.get_state() == HistoryState::kCatchingUp) {
-    catch_up_timer_ = loop_.schedule(kCatchUpPollInterval, [this] { process_waiting_orders(); });
+// A long catch-up would outlast the leases. The busy answer sends an order to another replica.
+void OrderService::process_waiting_orders(TimePoint deadline) {
+  const bool is_catching_up = event_log_.get_state() == HistoryState::kCatchingUp;
+  if (is_catching_up && loop_.now() < deadline) {
+    catch_up_timer_ =
+        loop_.schedule(kCatchUpPollInterval, [=, this] { process_waiting_orders(deadline); });
     return;
   }
   for (auto& [request, reply] : std::exchange(waiting_orders_, {})) {
-    process_order(request, std::move(reply));
+    is_catching_up ? reply(make_busy_answer()) : process_order(request, std::move(reply));
   }
 }
 
@@ -240,13 +247,12 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   if (enforcers_->add_decision(decision) && !leases.empty()) {
     event_log_.append(make_event(decision.action(), leases, to_string(request.origin)), nullptr);
   }
-  wire::Answer busy_answer;
-  busy_answer.set_busy_retry_after_ms(to_milliseconds(kBusyRetryDelay));
   // An enforcer may hold a lease, or have an unread order, that this replica does not know of.
   enforcers_->confirm_decisions([=, this, origin = request.origin](bool is_confirmed) {
-    if (!is_confirmed) return reply(busy_answer);
+    if (!is_confirmed) return reply(make_busy_answer());
     inspect_leases(leases, [=, this](DecisionOutcome outcome) {
-      reply(outcome.is_applied ? build_answer(origin, std::move(outcome.leases)) : busy_answer);
+      reply(outcome.is_applied ? build_answer(origin, std::move(outcome.leases))
+                               : make_busy_answer());
     });
   });
 }

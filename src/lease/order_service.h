@@ -66,7 +66,7 @@ class OrderService {
  private:
   using StatusCallback = std::function<void(wire::LeaseStatus status)>;
 
-  void process_waiting_orders();
+  void process_waiting_orders(TimePoint deadline);
   void process_order(const IncomingRequest& request, ReplyFunction reply);
   void handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
                     const StatusCallback& on_done);

@@ -85,6 +85,8 @@ void LocalResponder::fail_execution(ExecutionId id, wire::FailureReason reason) 
 void LocalResponder::complete_execution(ExecutionId id, wire::Answer answer) {
   const auto entry = executions_.find(id);
   if (entry == executions_.end() || entry->second.answer) return;
+  // A neighbor does not read answers, so only a failure makes it try another replica.
+  if (answer.has_busy_retry_after_ms()) return fail_execution(id, wire::FAILURE_REASON_BUSY);
   Execution& execution = entry->second;
   VerifiedRequest& request = execution.request;
 

@@ -166,7 +166,8 @@ TEST_F(OrderChecksTest, MemberCannotSeeOrEndAnotherMembersLease) {
 TEST_F(OrderChecksTest, WaitsForTheEventLogToCatchUp) {
   start_member();
   replicas_[0].log.state = HistoryState::kCatchingUp;
-  loop_.post_after(1s, [&] {
+  EXPECT_TRUE(send_order(make_order()).has_busy_retry_after_ms());
+  loop_.post_after(400ms, [&] {
     EXPECT_EQ(count_rules(), 0);
     replicas_[0].log.state = HistoryState::kCurrent;
   });
