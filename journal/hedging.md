@@ -1,5 +1,8 @@
 # Failover in the delegation tree
 
+Relays no longer repair routes ([rerouting.md](rerouting.md)), and hedges now allow for queue delay
+([overload.md](overload.md)). This entry records the design before both.
+
 ## Problem
 
 A killed manager closes its connections and is bypassed at once. A frozen or partitioned one does not,

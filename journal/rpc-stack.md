@@ -62,3 +62,11 @@ neighbor's API after 0.86 to 1.41 s, and each resumption within 0.03 s.
   That is 80 µs per heartbeat exchange, three times a call on a hot connection. It extrapolates to
   two cores for 12,000 connections. Faster failure detection would cost proportionally more.
 - A handshake costs 2.0 to 2.6 ms.
+
+## Wall clock offsets after a local step
+
+In simulation seed 199661 a manager restarted with a wrong clock, and a trace arrived 0.17 s after
+another step. The peers' clocks should have corrected it. Their offsets, however, were stored relative
+to the local wall clock, so until the next heartbeat every peer seemed to have stepped too. `PeerClock`
+now stores the peer's wall clock relative to its monotonic clock. With the same change in the simulated
+transport, the seed's failures fell from 10 of 20 timings to none.

@@ -81,7 +81,7 @@ The last option is promising, but would end local repair on long paths, which we
 On real hosts, 332 of 361 reachable entries were limited within 5 s, and 10 never were. In the one
 incident that we examined, the entries were named after 4 s and the orders stayed pending. Each request
 learns the failed hops anew, and an order has only 2 s; keeping failed hops across requests is the next
-thing to try.
+thing to try. [rerouting.md](rerouting.md) has the result.
 
 ## A flood with 300 entries
 
