@@ -14,6 +14,8 @@ Result<> run_probe(const std::filesystem::path& config_path) {
   BIFROST_ASSIGN(config.store.boot_id, read_boot_id());
   BIFROST_ASSIGN(auto file_system, open_file_system(config.node.data_directory / "segments"));
   BIFROST_ASSIGN(const auto store, DigestStore::open(loop, file_system, config.store));
+  BIFROST_ASSIGN(config.service.rate_file_system,
+                 open_file_system(config.node.data_directory / "rates"));
   ProbeService service(loop, runtime->get_transport(), *store, config.service);
   runtime->add_health_check([&service] { return service.check_inputs(); });
 

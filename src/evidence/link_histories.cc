@@ -47,8 +47,17 @@ RateTotal sum_rates(const RoundResult& round, const RateGetter& get_pps) {
   return total;
 }
 
+bool has_rise(const wire::RateReport& rates) {
+  return rates.has_onset_age_ms() || rates.has_undated_rise();
+}
+
 Duration get_own_onset_age(const wire::RateReport& rates) {
-  return std::chrono::milliseconds(rates.onset_age_ms());
+  return 1ms *
+         (rates.has_onset_age_ms() ? rates.onset_age_ms() : rates.undated_rise().min_age_ms());
+}
+
+double get_peak_increase(const wire::RateReport& rates) {
+  return std::max(0.0, rates.peak_pps() - rates.pre_onset_pps());
 }
 
 std::optional<TrafficRise> combine_rises(const RoundResult& round,
@@ -58,13 +67,20 @@ std::optional<TrafficRise> combine_rises(const RoundResult& round,
   TrafficRise rise{.age = Duration::max(), .added_pps = added.get_pps()};
   for (const LinkObservation* link : find_reporting_links(round)) {
     if (get_added_pps(*link->rates) < added.get_largest_pps() / 2) continue;
-    rise.age = std::min(rise.age, get_own_onset_age(*link->rates));
+    if (link->rates->has_onset_age_ms()) {
+      rise.max_age = rise.age = std::min(rise.age, get_own_onset_age(*link->rates));
+    } else {
+      const wire::RateReport::UndatedRise& undated = link->rates->undated_rise();
+      rise.age =
+          std::max<Duration>(rise.members.empty() ? 0s : rise.age, 1ms * undated.min_age_ms());
+      rise.max_age = std::max<Duration>(rise.max_age, 1ms * undated.max_age_ms());
+    }
     rise.members.insert(link->link.asn);
   }
   rise.is_corroborated = rise.members.size() > 1 || rise.members.contains(round.get_origin());
   const auto get_earlier_pps = [&](const wire::RateReport& rates) {
     const bool has_history =
-        rates.has_onset_age_ms() || std::chrono::seconds(rates.steady_s()) > rise.age + 2s;
+        has_rise(rates) || std::chrono::seconds(rates.steady_s()) > rise.age + 2s;
     return has_history ? rates.pre_onset_pps() : 0;
   };
   rise.earlier_pps = sum_rates(round, get_earlier_pps).get_edge_pps();
@@ -75,7 +91,13 @@ std::optional<TrafficRise> combine_rises(const RoundResult& round,
 
 std::optional<TrafficRise> find_peak_rise(const RoundResult& round) {
   return combine_rises(round, [](const wire::RateReport& rates) {
-    return rates.has_onset_age_ms() ? std::max(0.0, rates.peak_pps() - rates.pre_onset_pps()) : 0;
+    return rates.has_onset_age_ms() ? get_peak_increase(rates) : 0;
+  });
+}
+
+std::optional<TrafficRise> find_undated_rise(const RoundResult& round) {
+  return combine_rises(round, [](const wire::RateReport& rates) {
+    return rates.has_undated_rise() ? get_peak_increase(rates) : 0;
   });
 }
 
@@ -87,7 +109,7 @@ std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration
 }
 
 bool has_baseline_rise(const wire::RateReport& rates) {
-  return rates.has_onset_age_ms() && rates.baseline_pps() > 2 * rates.pre_onset_pps();
+  return has_rise(rates) && rates.baseline_pps() > 2 * rates.pre_onset_pps();
 }
 
 size_t get_steady_second_count(const RoundResult& round) {
@@ -111,8 +133,13 @@ double get_total_peak_pps(const RoundResult& round) {
   return sum_rates(round, &wire::RateReport::peak_pps).get_pps();
 }
 
-double sum_edge_baselines(const RoundResult& round) {
-  return sum_rates(round, &wire::RateReport::baseline_pps).get_edge_pps();
+double get_total_baseline_pps(const RoundResult& round) {
+  // A transit link includes unprobed entries. Without a rise, its baseline may be the flood.
+  const auto get_confirmed_pps = [](const wire::RateReport& rates) {
+    return has_rise(rates) ? std::min(rates.baseline_pps(), rates.pre_onset_pps()) : 0;
+  };
+  return std::max(sum_rates(round, &wire::RateReport::baseline_pps).get_edge_pps(),
+                  sum_rates(round, get_confirmed_pps).get_largest_pps());
 }
 
 double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn) {

@@ -14,6 +14,7 @@ struct TrafficRise {
   // Before the round: the latest onset of the largest rises. A member that lies about a later one
   // can only raise the other links' baselines.
   Duration age{};
+  Duration max_age{};            // Exceeds `age` for an undated rise.
   std::set<Asn> members;         // Of the largest rises.
   bool is_corroborated = false;  // `members` has the victim or several members.
   double added_pps = 0;
@@ -22,6 +23,10 @@ struct TrafficRise {
 
 // Returns the rise to the links' peak rates.
 std::optional<TrafficRise> find_peak_rise(const RoundResult& round);
+
+// Returns the rise that preceded restarts of the links' probes. Its age is that of the first
+// restart.
+std::optional<TrafficRise> find_undated_rise(const RoundResult& round);
 
 // Returns the rise that the links' baselines contain, for a round whose onset had `onset_age`.
 std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration onset_age);
@@ -35,8 +40,8 @@ size_t get_steady_second_count(const RoundResult& round);
 // Lower bounds on the rates of all traffic toward the victim.
 double get_total_offered_pps(const RoundResult& round);
 double get_total_peak_pps(const RoundResult& round);
+double get_total_baseline_pps(const RoundResult& round);
 
-double sum_edge_baselines(const RoundResult& round);
 // Returns the rate that is offered on the inbound edge links of all members but `excluded_asn`.
 double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn);
 

@@ -130,19 +130,20 @@ bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time,
   }
   if (state_ == State::kAwaitingBaselines) state_ = State::kFinal;
   if (profile_.has_partial_baseline) {
-    profile_.baseline_pps = std::max(profile_.baseline_pps, sum_edge_baselines(round));
+    profile_.baseline_pps = std::max(profile_.baseline_pps, get_total_baseline_pps(round));
   }
   return true;
 }
 
 void FloodProfiler::find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now) {
-  const std::optional<TrafficRise> rise = find_peak_rise(round);
-  if (!rise || state_ == State::kTooSmall) return;
+  const double min_added_pps = kMinFirstRiseFraction * get_total_peak_pps(round);
+  std::optional<TrafficRise> rise = find_peak_rise(round);
+  if (!rise || rise->added_pps < min_added_pps) rise = find_undated_rise(round);
+  if (!rise || rise->added_pps < min_added_pps || state_ == State::kTooSmall) return;
   if (is_final()) {
     if (is_flood_stage(*rise, round)) set_link_onset(*rise, start_time, now);
     return;
   }
-  if (rise->added_pps < kMinFirstRiseFraction * get_total_peak_pps(round)) return;
   // One member alone overrules a long history of the victim's own probes only if the other members'
   // links are too small to be named without a baseline.
   const size_t steady_seconds = state_ == State::kSteady ? recorded_second_count_ : 0;
@@ -152,7 +153,7 @@ void FloodProfiler::find_link_onset(const RoundResult& round, TimePoint start_ti
     return;
   }
   // An entry's probe may see the onset first. The victim's earlier rate is still its baseline.
-  if (std::chrono::seconds(steady_seconds) > rise->age + kMinBaselineDuration) {
+  if (std::chrono::seconds(steady_seconds) > rise->max_age + kMinBaselineDuration) {
     own_baseline_pps_ = profile_.baseline_pps;
   }
   profile_ = {.baseline_pps = own_baseline_pps_.value_or(0),

@@ -53,7 +53,7 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       max_mirror_delay_(options.max_mirror_delay),
       recorders_(loop, store),
       searcher_(loop, store, recorders_, options.max_mirror_delay),
-      monitor_(loop, store, recorders_),
+      monitor_(loop, store, recorders_, options.rate_file_system),
       sampler_(loop, recorders_, options.sample_history, options.max_mirror_delay),
       // The random phase staggers the syncs of probes that share a disk.
       next_rotation_time_(loop.now() +

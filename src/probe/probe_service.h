@@ -24,6 +24,7 @@ struct ProbeOptions {
   // How long samples of outbound packets toward the member's own prefixes are kept in memory.
   Duration sample_history = 4s;
   DetectorOptions detector;
+  std::shared_ptr<FileSystem> rate_file_system;  // For the RateArchive.
 };
 
 class ProbeService {

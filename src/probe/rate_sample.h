@@ -60,6 +60,7 @@ class RateSample {
   std::span<const RateEntry> find_entries(const Prefix& destination) const;
   TrafficCount count_packets(const TrafficFilter& filter) const;
 
+  std::span<const RateEntry> get_entries() const { return entries_; }
   bool empty() const { return entries_.empty(); }
   // Traffic with fewer packets than this may have no entry.
   double get_resolution() const { return resolution_; }

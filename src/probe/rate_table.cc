@@ -6,7 +6,6 @@
 namespace bifrost {
 namespace {
 
-constexpr Duration kHistoryDuration = 15min;
 constexpr size_t kMaxEntryCount = 1024;
 
 // Slices older than `min_age` merge until they span `min_duration`.
@@ -32,7 +31,7 @@ void RateTable::add_slice(RateSlice slice, const PrefixIndex* destinations) {
   slice.sample.compact(kMaxEntryCount, destinations, random_);
   slices_.push_back(std::move(slice));
   slices_.erase(slices_.begin(),
-                std::ranges::upper_bound(slices_, now - kHistoryDuration, {}, &RateSlice::end));
+                std::ranges::upper_bound(slices_, now - kRateHistoryDuration, {}, &RateSlice::end));
   for (const Tier& tier : kTiers) {
     merge_slices(now - tier.min_age, tier.min_duration, tier.max_entry_count);
   }

@@ -12,6 +12,8 @@
 
 namespace bifrost {
 
+inline constexpr Duration kRateHistoryDuration = 15min;
+
 struct RateMeasurement {
   TrafficCount count;
   Duration duration{};
@@ -63,7 +65,7 @@ class RateTable {
 
   // Returns the rate in each second before `end`, newest first, and -1 for one with a gap.
   std::vector<float> get_history(const TrafficFilter& filter, TimePoint end,
-                                 Duration max_duration = 15min) const;
+                                 Duration max_duration = kRateHistoryDuration) const;
 
  private:
   void merge_slices(TimePoint before, Duration min_duration, size_t max_entry_count);

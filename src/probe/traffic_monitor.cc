@@ -26,21 +26,17 @@ RateMeasurement sum_measurements(std::span<const RateMeasurement> measurements) 
   return total;
 }
 
-HistoryAnalysis analyze_link_history(const RateTable& table, const TrafficFilter& filter,
-                                     PacketRate current_rate, TimePoint table_end) {
-  std::vector<double> history{current_rate.pps};
-  std::ranges::copy(table.get_history(filter, table_end), std::back_inserter(history));
-  return analyze_history(history);
-}
-
 }  // namespace
 
-TrafficMonitor::TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders)
+TrafficMonitor::TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
+                               std::shared_ptr<FileSystem> rate_file_system)
     : loop_(loop),
       store_(store),
       recorders_(recorders),
       links_{make_link_traffic(wire::DIRECTION_IN), make_link_traffic(wire::DIRECTION_OUT)},
-      slice_start_(loop.now()) {}
+      archive_(loop, std::move(rate_file_system)),
+      start_time_(loop.now()),
+      slice_start_(start_time_) {}
 
 TrafficMonitor::LinkTraffic TrafficMonitor::make_link_traffic(Direction direction) {
   return {RateTable(loop_.generate_random()),
@@ -61,6 +57,7 @@ void TrafficMonitor::close_slice() {
   if (now - slice_start_ < kMinSliceDuration) return;
   for (const Direction direction : kDirections) add_table_slice(direction, now);
   slice_start_ = now;
+  archive_.write_slices();
 
   collect_counts(
       std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0);
@@ -92,6 +89,7 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
 
   LinkTraffic& link = links_[direction];
   link.table.add_slice(std::move(slice), protected_prefixes_.get());
+  archive_.add_slice(direction, link.table.get_recent_slices(1ns).back());
   link.packet_counter.Increment(double(packet_count));
   link.rate.pps =
       std::lerp(link.rate.pps, double(packet_count) / duration_s, std::min(2 * duration_s, 1.0));
@@ -169,17 +167,34 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
     report.set_baseline_pps(traffic.baseline->rate.pps);
     report.set_baseline_resolution_pps(traffic.baseline->resolution.pps);
   }
-  if (traffic.peak_rate.pps > 0) {
-    const HistoryAnalysis analysis =
-        analyze_link_history(table, filter, offered.get_rate(), slice_start_);
-    report.set_pre_onset_pps(analysis.baseline_pps);
-    if (const auto age = analysis.get_onset_age()) {
-      report.set_onset_age_ms(to_milliseconds(loop_.now() - slice_start_ + *age));
-    } else {
-      report.set_steady_s(analysis.recorded_second_count);
-    }
-  }
+  if (traffic.peak_rate.pps > 0) report_rise(filter, direction, report);
   return report;
+}
+
+void TrafficMonitor::report_rise(const TrafficFilter& filter, Direction direction,
+                                 wire::RateReport& report) const {
+  std::vector<double> history{report.offered_pps()};
+  std::ranges::copy(get_rate_table(direction).get_history(filter, slice_start_),
+                    std::back_inserter(history));
+  const HistoryAnalysis analysis = analyze_history(history);
+  report.set_pre_onset_pps(analysis.baseline_pps);
+  if (const auto age = analysis.get_onset_age()) {
+    return report.set_onset_age_ms(to_milliseconds(loop_.now() - slice_start_ + *age));
+  }
+  report.set_steady_s(analysis.recorded_second_count);
+
+  const std::vector<double> earlier_history = archive_.get_earlier_history(filter, direction);
+  if (earlier_history.empty()) return;
+  const Duration max_peak_age =
+      std::min<Duration>(std::chrono::seconds(history.size()), kBucketLifetime);
+  history.insert(history.end(), earlier_history.begin(), earlier_history.end());
+  const HistoryAnalysis extended = analyze_history(history, 0, max_peak_age);
+  if (const auto age = extended.get_onset_age()) {
+    report.set_pre_onset_pps(extended.baseline_pps);
+    wire::RateReport::UndatedRise& rise = *report.mutable_undated_rise();
+    rise.set_min_age_ms(to_milliseconds(loop_.now() - start_time_));
+    rise.set_max_age_ms(to_milliseconds(*age + archive_.get_downtime()));
+  }
 }
 
 void TrafficMonitor::update_baseline(const TrafficFilter& filter, const RateTable& table,

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "common/metrics.h"
+#include "probe/rate_archive.h"
 #include "probe/rate_table.h"
 #include "probe/recorder_group.h"
 
@@ -18,7 +19,8 @@ class TrafficMonitor {
   static constexpr size_t kMaxWatchCount = 1024;
   static constexpr Duration kWatchLifetime = 90s;
 
-  TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders);
+  TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
+                 std::shared_ptr<FileSystem> rate_file_system);
 
   // Until the first call, the rate tables hold all destinations.
   void set_protected_prefixes(std::span<const Prefix> prefixes);
@@ -68,6 +70,8 @@ class TrafficMonitor {
   void collect_counts(bool have_watches_changed);
   void update_baseline(const TrafficFilter& filter, const RateTable& table,
                        const TimeEstimate& onset, WatchedTraffic& traffic) const;
+  void report_rise(const TrafficFilter& filter, Direction direction,
+                   wire::RateReport& report) const;
   void update_peak(const TrafficFilter& filter, const RateTable& table, PacketRate current_rate,
                    WatchedTraffic& traffic) const;
 
@@ -75,7 +79,9 @@ class TrafficMonitor {
   const DigestStore& store_;
   RecorderGroup& recorders_;
   std::array<LinkTraffic, 2> links_;  // Indexed by Direction.
+  RateArchive archive_;
   std::unique_ptr<PrefixIndex> protected_prefixes_;
+  const TimePoint start_time_;
   TimePoint slice_start_;
   std::map<TrafficFilter, Watch> watches_;
   std::shared_ptr<const FilterSet> counted_filters_;

@@ -36,9 +36,12 @@ std::vector<Route> make_routes() {
   return routes;
 }
 
+std::shared_ptr<FileSystem> get_file_system(Host& host) {
+  return {std::shared_ptr<void>(), &host.disk.segments};
+}
+
 std::unique_ptr<DigestStore> open_store(EventLoop& loop, Host& host) {
-  const std::shared_ptr<FileSystem> file_system(std::shared_ptr<void>(), &host.disk.segments);
-  return DigestStore::open(loop, file_system,
+  return DigestStore::open(loop, get_file_system(host),
                            {.link_rate = {2000}, .boot_id = std::to_string(host.boot_count)})
       .value();
 }
@@ -123,7 +126,8 @@ ProbeProcess::ProbeProcess(World& world, Host& host)
     : Process(world, host),
       mirror_random_(world.get_random_stream(fmt::format("mirror {}", host.node))),
       store_(open_store(loop, host)),
-      service_(loop, transport, *store_, {.detector = {.is_enabled = false}}),
+      service_(loop, transport, *store_,
+               {.detector = {.is_enabled = false}, .rate_file_system = get_file_system(host)}),
       sink_(service_.get_recorders().add_recorder(kDirections)) {
   service_.get_recorders().add_drain_handler([this] { drain_input(); });
 }

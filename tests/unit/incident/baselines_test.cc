@@ -1,4 +1,5 @@
 // Onsets and baselines when histories are missing, short or changed by limits.
+#include "tests/support/memory_file_system.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -181,6 +182,21 @@ TEST_F(BaselineTest, TransitOnOutboundLinkWithoutHistoryIsNotFlood) {
   flood.pps = 0;
   run_for(70s);
   EXPECT_EQ(get_limited_links(), Names{"d-edge"});
+}
+
+TEST_F(BaselineTest, ArchivedRatesShowFloodThatBeganDuringDowntime) {
+  unprobed_ends_ = {"a-edge@a"};
+  rate_disks_["a-victim@a"] = std::make_shared<MemoryFileSystem>();
+  add_flow(kFromD, 400);
+  start_alliance();
+  kill_probe("a-victim@a");
+  add_flow({"a-edge", "a-victim"}, 3000);
+  run_for(20s);
+  start_probe("a-victim@a");
+  run_for(10s);
+  open_incident();
+  run_for(2s);
+  expect_limits_throughout({"a-victim"}, 10s);
 }
 
 }  // namespace

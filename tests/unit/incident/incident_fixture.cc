@@ -128,8 +128,9 @@ void IncidentTest::start_probe(const std::string& end) {
   probe.store =
       DigestStore::open(probe.loop, std::make_shared<MemoryFileSystem>(), {.boot_id = "boot"})
           .value();
-  probe.service.emplace(probe.loop, network_.get_transport(node), *probe.store,
-                        ProbeOptions{.detector = {.is_enabled = false}});
+  probe.service.emplace(
+      probe.loop, network_.get_transport(node), *probe.store,
+      ProbeOptions{.detector = {.is_enabled = false}, .rate_file_system = rate_disks_[end]});
   RecorderGroup& recorders = probe.service->get_recorders();
   probe.sink = &recorders.add_recorder(kDirections);
   recorders.add_drain_handler([&probe] { probe.sink->mark_drained(probe.loop.now()); });

@@ -97,6 +97,7 @@ class IncidentTest : public testing::Test {
   std::map<char, Policy> policies_;
   size_t max_rules_ = 200;
   std::map<NodeId, MemoryEventStorage> disks_;
+  std::map<std::string, std::shared_ptr<FileSystem>> rate_disks_;  // By "LINK@MEMBER"; optional.
   std::string id_;
 
  private:
