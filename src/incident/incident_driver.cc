@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "common/metrics.h"
 #include "incident/limit_planner.h"
 #include "incident/link_sample_request.h"
@@ -19,11 +21,11 @@ constexpr size_t kMaxRepeatsPerRound = 32;
 constexpr uint64_t kMinDiscoveryRoundCount = 4;
 // These are sent again once the vector is known, and every lookup raises the required evidence.
 constexpr size_t kMaxPreviewSampleCount = 512;
-// Until a probe has watched the filter this long, its rates include the victim's whole subnet.
-constexpr Duration kMinSuspectWatchTime = 2s;
-// Bound the rounds that a member can cause by flapping or by making up links.
-constexpr double kSuspectResetBurst = 3;
-constexpr double kSuspectResetsPerSecond = 1.0 / 30;
+// In a driver's first rounds every suspect is new, and rates may include the victim's whole subnet.
+constexpr Duration kSuspectSettleTime = 2s;
+// Bound the rounds that erratic rates, a flapping member or made-up links can cause.
+constexpr double kBackoffResetBurst = 3;
+constexpr double kBackoffResetsPerSecond = 1.0 / 30;
 constexpr Duration kMaxLinkSampleAge = 3s;
 
 bool has_outgrown(const FloodProfile& profile, const FloodProfile& stored) {
@@ -47,9 +49,7 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
                 reconcile_limits();
                 callbacks_.on_findings();
               }),
-      suspect_reset_budget_(kSuspectResetBurst, loop_.now()),
-      suspects_time_(loop_.now() + kMinSuspectWatchTime),
-      link_sample_time_(loop_.now()),
+      reset_budget_(kBackoffResetBurst, loop_.now()),
       last_activity_time_(loop_.now()) {
   for (const Link& link : environment.probes.get_links()) has_probes_ |= link.probe.has_value();
   update_settings(std::move(settings));
@@ -150,7 +150,8 @@ bool IncidentDriver::is_urgent() const {
   const bool may_have_unknown_leases =
       round_count_ < kMinDiscoveryRoundCount && !unreached_.empty();
   return entries_.get_entries().empty() || has_unexplained_boundary || may_have_unknown_leases ||
-         delivered_rate_.get_lower_bound() > expected_pps || leases_.lacks_evidence();
+         delivered_rate_.get_lower_bound() > expected_pps || leases_.lacks_evidence() ||
+         suspects_.awaits_exact_rates();
 }
 
 bool IncidentDriver::needs_offered_samples() const {
@@ -200,10 +201,13 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
   const double flood_threshold_pps = 2 * victim_.profile.baseline_pps + victim_.tolerated_pps;
   if (delivered_rate_.get_lower_bound() > flood_threshold_pps) last_activity_time_ = now;
   if (delivered_rate_.get_lower_bound() > 1.25 * lowest_delivered_pps_ + victim_.tolerated_pps) {
-    own_stream_.schedule.reset_backoff();
+    // An overloaded alliance has erratic rates, and most members may then seem to be down.
+    if (is_impaired_ != true || take_reset_token()) own_stream_.schedule.reset_backoff();
     lowest_delivered_pps_ = delivered_rate_.pps;
   }
-  lowest_delivered_pps_ = std::min(lowest_delivered_pps_, delivered_rate_.pps);
+  if (measurement.is_available) {
+    lowest_delivered_pps_ = std::min(lowest_delivered_pps_, delivered_rate_.pps);
+  }
 
   if (!starts_round) return schedule_step(now);
   if (settings_.is_vector_pending) {
@@ -333,6 +337,7 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
   entries_.record_rates(*outcome.result, outcome.start_time);
   if (stream != nullptr) {
     pacer_.record_outcome(outcome);
+    leases_.set_min_order_timeout(pacer_.get_min_timeout());
     update_unreached(outcome);
   }
   if (stream != nullptr && outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
@@ -377,13 +382,17 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
 
 void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome) {
   if (!std::exchange(stream.has_new_evidence, false) || settings_.is_vector_pending) return;
+  const auto count_ingress_entries = [&] {
+    return std::ranges::count(entries_.get_entries() | std::views::values, EntryKind::kIngress,
+                              &Entry::kind);
+  };
+  const auto previous_ingress_count = count_ingress_entries();
   const EvidenceOutcome evidence =
       entries_.record_evidence(stream.tally, *outcome.result, outcome.start_time);
   if (!evidence.has_changed) return;
-  const auto is_ingress = [](const auto& named) {
-    return named.second.kind == EntryKind::kIngress;
-  };
-  if (std::ranges::any_of(entries_.get_entries(), is_ingress)) profiler_.record_naming();
+  if (count_ingress_entries() > 0) profiler_.record_naming();
+  // The new limit changes the mix of traffic on the sampled links behind it.
+  if (count_ingress_entries() > previous_ingress_count) link_stream_ = SampleStream();
   stream.schedule.reset_backoff();
   if (evidence.explains_flood && &stream != &link_stream_) {
     const TimePoint limit_time = loop_.now() + (outcome.last_answer_time - outcome.query_time) / 2;
@@ -396,12 +405,17 @@ void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome&
 void IncidentDriver::update_suspects(const RoundOutcome& outcome) {
   if (outcome.start_time < suspects_time_ || !profiler_.shows_flood()) return;
   suspects_time_ = outcome.start_time;
-  if (suspects_.record_round(*outcome.result, is_measurement_complete_) &&
-      suspect_reset_budget_.take_token(kSuspectResetsPerSecond, loop_.now())) {
+  const bool is_settled = outcome.start_time >= start_time_ + kSuspectSettleTime;
+  if (suspects_.record_round(*outcome.result, is_measurement_complete_, is_settled) && is_settled &&
+      take_reset_token()) {
     for (SampleStream* stream : {&own_stream_, &offered_stream_, &link_stream_}) {
       stream->schedule.reset_backoff();
     }
   }
+}
+
+bool IncidentDriver::take_reset_token() {
+  return reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now());
 }
 
 void IncidentDriver::update_unreached(const RoundOutcome& outcome) {

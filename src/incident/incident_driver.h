@@ -91,6 +91,7 @@ class IncidentDriver {
   void handle_outcome(SampleStream* stream, const RoundOutcome& outcome);
   void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);
   void update_suspects(const RoundOutcome& outcome);
+  bool take_reset_token();
   void update_unreached(const RoundOutcome& outcome);
   void adopt_leases();
   void reconcile_limits();
@@ -120,9 +121,10 @@ class IncidentDriver {
   EntryTable entries_;
   LeaseController leases_;
   SuspectLinks suspects_{victim_, entries_, leases_};
-  TokenBucket suspect_reset_budget_;
-  TimePoint suspects_time_;  // Earlier rounds do not update `suspects_`.
-  TimePoint link_sample_time_;
+  TokenBucket reset_budget_;
+  const TimePoint start_time_ = loop_.now();
+  TimePoint suspects_time_ = start_time_;  // Earlier rounds do not update `suspects_`.
+  TimePoint link_sample_time_ = start_time_;
   std::vector<UnreachedMember> unreached_;
   std::optional<bool> is_impaired_;
 

@@ -132,6 +132,9 @@ void IncidentReplica::send_report() {
   wire::IncidentSync& message = *envelope.mutable_incident_sync();
   message.set_incident_id(id_);
   *message.mutable_report() = build_driver_report(*driver_, report_.is_impaired());
+  // An isolated replica resumes soon after it meets the others, but a catch-up may last minutes.
+  if (!callbacks_.is_suspended() || !replicas_.has_responsive_replica()) active_time_ = loop_.now();
+  if (loop_.now() - active_time_ > kReportTimeout) message.mutable_report()->set_is_impaired(true);
   for (const std::string& name : replicas_.get_other_names())
     replicas_.send_message(name, envelope);
   store_report(replicas_.get_local_name(), std::move(*message.mutable_report()));

@@ -58,6 +58,7 @@ class IncidentReplica {
   std::string driver_name_;  // The author of `report_`.
   wire::DriverReport report_;
   TimePoint report_time_;
+  TimePoint active_time_ = report_time_;  // The latest report of a driver that was not suspended.
   std::optional<TimePoint> next_report_time_;
   Timer report_timer_;
   std::optional<TimePoint> driverless_since_;

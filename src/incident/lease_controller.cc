@@ -260,7 +260,10 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   }
   members_[asn].has_order_in_flight = true;
   requester_.send_request(
-      std::move(request), {.targets = {asn}, .reference = {now}, .timeout = kOrderTimeout},
+      std::move(request),
+      {.targets = {asn},
+       .reference = {now},
+       .timeout = std::max(kOrderTimeout, min_order_timeout_)},
       guard_.wrap_callback([this, plan, now](Asn responder, const wire::Answer& answer) {
         handle_answer(responder, plan, answer.order(), now);
       }),

@@ -61,6 +61,9 @@ class LeaseController {
   // their incident is a duplicate that this replica has not heard of.
   void set_merged_ids(std::set<std::string> merged_ids) { merged_ids_ = std::move(merged_ids); }
 
+  // Extends the timeout of later orders, for an alliance that answers slowly.
+  void set_min_order_timeout(Duration timeout) { min_order_timeout_ = timeout; }
+
   // `report` answers a query that was sent at `query_time`.
   void record_report(Asn asn, const wire::EnforcementReport& report, TimePoint query_time);
   // Takes over a lease that the previous driver reported at `report_time`.
@@ -116,6 +119,7 @@ class LeaseController {
   std::string incident_id_;
   TrafficFilter filter_;
   std::set<std::string> merged_ids_;
+  Duration min_order_timeout_{};
   std::function<void()> on_change_;
   std::map<Asn, MemberState> members_;
   std::map<LeaseKey, TrackedLease> leases_;

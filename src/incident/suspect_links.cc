@@ -13,19 +13,23 @@ constexpr double kMaxHiddenMatchFraction = 0.25;
 constexpr double kMinPredictedSampleCount = 12;
 constexpr Duration kReportedRateWindow = 2s;
 
-bool is_hidden(const LinkObservation& link, const WeightedSamples& samples, Duration duration) {
+// Returns nullopt if the link's rate predicts too few samples to tell.
+std::optional<bool> is_hidden(const LinkObservation& link, const WeightedSamples& samples,
+                              Duration duration) {
   const double packet_count = link.rates->offered_pps() * to_seconds(duration);
   const double mean_weight =
       samples.weights.empty() ? 1 : samples.get_total_weight() / samples.weights.size();
   double matched_weight = 0;
   for (const uint32_t sample : link.matched_samples) matched_weight += samples.weights[sample];
-  return packet_count >= kMinPredictedSampleCount * mean_weight &&
-         matched_weight < kMaxHiddenMatchFraction * packet_count;
+  if (packet_count < kMinPredictedSampleCount * mean_weight) return std::nullopt;
+  return matched_weight < kMaxHiddenMatchFraction * packet_count;
 }
 
 }  // namespace
 
-bool SuspectLinks::record_round(const RoundResult& round, bool is_complete) {
+bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
+                                bool accepts_estimates) {
+  awaits_exact_rates_ = false;
   const std::set<DirectedLink> previous_suspects = std::exchange(suspects_, {});
   Duration duration = round.get_sampled_duration();
   // The victim takes no samples at all if its last working probe is in front of a limit.
@@ -42,8 +46,12 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete) {
       }
       suspects_.insert(link.link);
       // Legitimate traffic that bypasses the victim's probes is not part of the victim's baseline.
-      if ((is_complete || link.rates->has_baseline_pps()) && is_hidden(link, round.get_samples(), duration)) {
-        hidden_by_rate.emplace(link.rates->offered_pps(), link.link);
+      if ((is_complete || link.rates->has_baseline_pps()) &&
+          is_hidden(link, round.get_samples(), duration)
+              .value_or(std::ranges::count(hidden_links_, link.link) > 0)) {
+        const bool is_reliable = accepts_estimates || link.rates->is_exact();
+        awaits_exact_rates_ |= !is_reliable;
+        if (is_reliable) hidden_by_rate.emplace(link.rates->offered_pps(), link.link);
       }
     }
   }

@@ -20,7 +20,10 @@ class SuspectLinks {
 
   // Replaces the suspects. `round` has the victim's own samples, and `is_complete` is false if some
   // traffic bypassed its probes. Returns true if a link was no suspect in the previous round.
-  bool record_round(const RoundResult& round, bool is_complete);
+  bool record_round(const RoundResult& round, bool is_complete, bool accepts_estimates);
+
+  // True if a link would be hidden, had its estimated rate been accepted.
+  bool awaits_exact_rates() const { return awaits_exact_rates_; }
 
   // At most kMaxSampledLinkCount links, those with the highest rates.
   std::vector<DirectedLink> get_hidden_links() const;
@@ -34,6 +37,7 @@ class SuspectLinks {
   const LeaseController& leases_;
   std::set<DirectedLink> suspects_;
   std::vector<DirectedLink> hidden_links_;
+  bool awaits_exact_rates_ = false;
 };
 
 }  // namespace bifrost

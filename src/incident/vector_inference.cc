@@ -36,8 +36,7 @@ std::optional<Vector> infer_vector_from_unweighted_samples(const FloodProfiler& 
     if (sample.time + offered.error_after >= profile.onset) samples.add_sample(sample, 1);
   }
   if (samples.samples.size() < kMinInferenceSampleCount) return std::nullopt;
-  return infer_vector(samples,
-                      profiler.shows_flood() ? profile.baseline_pps / profile.peak_pps : 0);
+  return infer_vector(samples, profile.baseline_pps / std::max(profile.peak_pps, 1.0));
 }
 
 std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
@@ -49,7 +48,9 @@ std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
       measurement.samples.samples.size() >= kMinInferenceSampleCount) {
     return infer_from_own_samples(measurement, baseline_pps);
   }
-  if (baseline_pps == 0 || (profiler.shows_flood() && !is_flood_arriving)) {
+  // If no traffic crosses the victim's probes, only an onset at other members shows the flood.
+  const bool has_flood = profiler.shows_flood() || profiler.get_profile().onset;
+  if (baseline_pps == 0 || (has_flood && !is_flood_arriving)) {
     return infer_vector_from_unweighted_samples(profiler, offered_samples.get_samples());
   }
   return std::nullopt;

@@ -41,6 +41,15 @@ TEST_F(HiddenEntryTest, EntryIsFoundWhileVictimTakesNoSamples) {
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+TEST_F(HiddenEntryTest, NewDriverFindsHiddenEntryInItsFirstRounds) {
+  place_fallback();
+  start_managers('c');
+  run_for(100ms);
+  kill_manager('a', 0);
+  run_for(4s);
+  EXPECT_EQ(get_named_links(1), Names{"c-edge"});
+}
+
 TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {
   start_alliance();
   kill_managers('c');

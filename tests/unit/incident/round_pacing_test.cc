@@ -3,9 +3,9 @@
 
 #include <list>
 
-#include "incident/incident_driver.h"
+#include "incident/incident_replica.h"
 #include "packet/packet_builder.h"
-#include "tests/support/simulated_loop.h"
+#include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
 
 namespace bifrost {
@@ -27,7 +27,7 @@ class RoundPacingTest : public testing::Test, public Requester, public ProbeClie
   RoundPacingTest() {
     std::vector<Member> members;
     for (uint32_t asn = 1; asn <= kMemberCount; ++asn) {
-      members.push_back(make_test_member(Asn{asn}, {}, {Asn{asn % kMemberCount + 1}}));
+      members.push_back(make_test_member(Asn{asn}, {}, {Asn{asn % kMemberCount + 1}}, 2));
     }
     roster_.emplace(make_test_roster(std::move(members)));
   }
@@ -168,6 +168,38 @@ TEST_F(RoundPacingTest, FailedPollDoesNotImpairDriver) {
     loop_.run_for(100ms);
     ASSERT_NE(driver.is_impaired(), true);
   }
+}
+
+TEST_F(RoundPacingTest, DriverThatStaysSuspendedReportsItselfImpaired) {
+  SimulatedNetwork network(loop_);
+  const NodeId driver{Asn{1}, Role::kManager, "0"};
+  const NodeId standby{Asn{1}, Role::kManager, "1"};
+  bool is_impaired = true;
+  network.get_transport(standby).set_handler(
+      wire::Envelope::kIncidentSync, [&](const NodeId& /*sender*/, wire::Envelope& message) {
+        is_impaired = message.incident_sync().report().is_impaired();
+      });
+  ReplicaSet replicas(network.get_transport(driver), *roster_);
+  network.connect(driver, standby);
+  IncidentReplica replica({loop_, *roster_, *this, *this, Asn{1}}, replicas, "test",
+                          {.is_suspended = [] { return true; }});
+  replica.update_role({.id = "test"}, true);
+  loop_.run_for(3s);
+  EXPECT_FALSE(is_impaired);
+  loop_.run_for(3s);
+  EXPECT_TRUE(is_impaired);
+}
+
+TEST_F(RoundPacingTest, OrderTimeoutCanBeExtended) {
+  set_latencies([](uint32_t /*asn*/) { return 3s; });
+  const TrafficFilter filter{parse_prefix("198.18.0.1").value()};
+  LeaseController leases(loop_, *this, "test", filter, [] {});
+  leases.set_min_order_timeout(6s);
+  leases.record_report(Asn{2}, {}, loop_.now());
+  const SampleSet evidence;
+  leases.send_orders({{{Asn{2}, LinkId{"edge"}}, {.rule = filter, .evidence = &evidence}}});
+  loop_.run_for(4s);
+  EXPECT_THAT(queries_.at(0).pending_members, testing::IsEmpty());
 }
 
 TEST_F(RoundPacingTest, LateAnswerIsEvaluatedBeforeTimeout) {

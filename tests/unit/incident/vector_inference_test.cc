@@ -48,5 +48,16 @@ TEST_F(IncidentTest, UploadsSupplyVectorOfFloodThatBypassesVictimProbes) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, UploadsSupplyVectorAfterOtherMembersGaveBaseline) {
+  unprobed_ends_ = {"a-victim@a", "a-b@a"};
+  apply_vector(wire::VECTOR_TCP_ACK, add_flow(kFromB, 200).spec);
+  start_alliance();
+  add_flow(kFromC, 3000);
+  open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
+  ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+  run_for(3s);
+  EXPECT_EQ(get_view().filter.vector, wire::VECTOR_TCP_SYN);
+}
+
 }  // namespace
 }  // namespace bifrost

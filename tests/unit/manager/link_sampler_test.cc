@@ -1,0 +1,96 @@
+#include "manager/link_sampler.h"
+
+#include <gmock/gmock.h>
+
+#include "packet/packet_builder.h"
+#include "packet/sample_batch.h"
+#include "packet/traffic_filter.h"
+#include "tests/support/simulated_loop.h"
+#include "tests/support/test_roster.h"
+#include "trace/validation.h"
+
+namespace bifrost {
+namespace {
+
+// The probe of link "up" returns 4,000 samples, of which every second one has another destination.
+class LinkSamplerTest : public testing::Test, public ProbeClient {
+ protected:
+  static wire::Request make_sample_query(const std::vector<std::string>& links) {
+    wire::Request request;
+    wire::Query& query = *request.mutable_query();
+    *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1")});
+    query.set_max_samples_per_link(UINT32_MAX);
+    for (const std::string& link : links) query.add_sampled_links()->set_link(link);
+    return request;
+  }
+
+  wire::Answer request_answer(Asn origin, const std::vector<std::string>& links) {
+    std::optional<wire::Answer> answer;
+    sampler_.handle_query({origin, std::make_shared<wire::Request>(make_sample_query(links))},
+                          [&](wire::Answer value) { answer = std::move(value); });
+    loop_.run_for(1ms);
+    return answer.value();
+  }
+
+  void request_samples(const LinkId& link, wire::SampleRequest /*request*/, Duration /*timeout*/,
+                       Callback<wire::SampleResponse> on_done) override {
+    Result<wire::SampleResponse> response = make_error(ErrorCode::kUnavailable, "down");
+    if (link.value == "up") {
+      std::vector<Sample> samples;
+      for (int index = 0; index < 4000; ++index) {
+        const IpAddress address = *parse_address(index % 2 == 0 ? "198.18.0.1" : "198.19.0.1");
+        samples.push_back(
+            {build_digest_input(PacketSpec{.source = address, .destination = address}), loop_.now()});
+      }
+      response = wire::SampleResponse();
+      *response->mutable_reference() = to_wire(TimeEstimate{loop_.now()});
+      *response->mutable_samples() = encode_sample_batch(samples, loop_.now(), 1s, 0s);
+    }
+    loop_.post([on_done, response] { on_done(response); });
+  }
+  MOCK_METHOD(const std::vector<Link>&, get_links, (), (const, override));
+  MOCK_METHOD(void, request_lookup,
+              (const LinkId&, wire::LookupRequest, Duration, Callback<wire::LookupResponse>),
+              (override));
+  MOCK_METHOD(void, request_evidence,
+              (const LinkId&, wire::EvidenceRequest, Duration, Callback<wire::EvidenceResponse>),
+              (override));
+
+  SimulatedLoop loop_;
+  LinkSampler sampler_{loop_, *this};
+};
+
+TEST_F(LinkSamplerTest, ReturnsBoundedSamplesOfWatchedTrafficOnly) {
+  const wire::Answer answer = request_answer(Asn{1}, {"up", "up", "down"});
+  const SampleBatchView batch = SampleBatchView::create(answer.query().link_samples()).value();
+  EXPECT_GT(batch.size(), 0);
+  EXPECT_LE(batch.size(), kMaxLinkSampleCount / 2);
+  EXPECT_EQ(to_string(batch.get_common_destination()), "198.18.0.1/32");
+}
+
+TEST_F(LinkSamplerTest, OneOriginCannotExhaustRateLimit) {
+  int busy_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    busy_count += request_answer(Asn{1}, {"down"}).has_busy_retry_after_ms() ? 1 : 0;
+  }
+  EXPECT_EQ(busy_count, 84);
+  EXPECT_TRUE(request_answer(Asn{2}, {"up"}).has_query());
+}
+
+TEST_F(LinkSamplerTest, RequestNeedsWatchOfOwnPrefixAndValidLinks) {
+  const auto roster = make_test_roster(
+      {make_test_member(Asn{1}, {"198.18.0.0/24"}, {Asn{2}}), make_test_member(Asn{2}, {})});
+  const auto is_valid = [&](const wire::Request& request, uint32_t origin = 1) {
+    return validate_request(request, Asn{origin}, *roster).has_value();
+  };
+  wire::Request request = make_sample_query({"up"});
+  EXPECT_TRUE(is_valid(request));
+  EXPECT_FALSE(is_valid(request, 2));
+  EXPECT_FALSE(is_valid(make_sample_query({"a\nb"})));
+  EXPECT_FALSE(is_valid(make_sample_query(std::vector<std::string>(kMaxSampledLinkCount + 1, "up"))));
+  request.mutable_query()->clear_watch();
+  EXPECT_FALSE(is_valid(request));
+}
+
+}  // namespace
+}  // namespace bifrost
