@@ -43,7 +43,6 @@ class SamplePath {
       : graph_(graph),
         matches_(matches),
         repeats_(repeats),
-        sample_(sample),
         is_repeated_(repeats.may_be_repeated(sample)),
         gaps_(find_path_gaps(graph, is_repeated_)) {}
 
@@ -85,15 +84,14 @@ class SamplePath {
   }
 
   void add_outbound_starts(Asn asn, int missing_arrival_count) {
+    // Another copy of a repeated packet may lie in this probe's searched buckets and just outside
+    // those of the probe by which it came in. The sampled copy's path is whole, so it takes two
+    // starts.
+    const bool may_miss_copy = is_repeated_ && count_possible_starts() > 1;
+    if (may_miss_copy && repeats_.receives_repeats(asn)) return;
     const Matches departures =
         select_unexplained_departures(graph_.get_nodes().at(asn), missing_arrival_count);
-    // A copy of a repeated packet may lie in this probe's first or last searched bucket, and just
-    // outside those of the probe by which it came in.
-    const bool may_miss_copy =
-        is_repeated_ && std::ranges::none_of(departures, [&](const auto* match) {
-          return std::ranges::binary_search(match->interior_samples, sample_);
-        });
-    if (departures.empty() || (may_miss_copy && repeats_.receives_repeats(asn))) return;
+    if (departures.empty()) return;
     const std::optional<Asn> other_source = find_other_source(asn, may_miss_copy);
     for (const LinkObservation* match : departures) {
       if (other_source) {
@@ -102,6 +100,12 @@ class SamplePath {
         starts_.push_back({match});
       }
     }
+  }
+
+  size_t count_possible_starts() const {
+    size_t count = gaps_.missing_arrival_counts.size();
+    for (const auto& [asn, node] : graph_.get_nodes()) count += node.entry_count;
+    return count;
   }
 
   // If only some departures lack an arrival, the packet crossed the member twice. An exit is then
@@ -137,15 +141,21 @@ class SamplePath {
     const bool may_have_exited_unobserved =
         gaps_.possible_ends.contains(asn) && graph_.has_unobserved_edge(asn, wire::DIRECTION_OUT);
     const bool includes_delivery =
-        asn == graph_.get_origin() && node.exit_count > 0 && !may_be_dropped_at_entry();
+        asn == graph_.get_origin() && node.exit_count > 0 && !may_be_dropped();
     return node.exit_count + (may_have_exited_unobserved ? 1 : 0) - (includes_delivery ? 1 : 0);
   }
 
-  // The origin also samples packets that leave it on a detour. A limit at their reentry drops them.
-  bool may_be_dropped_at_entry() const {
-    return std::ranges::any_of(gaps_.possible_ends, [&](Asn asn) {
-      const PathNode& node = graph_.get_nodes().at(asn);
-      return node.entry_count > 0 && node.get_departure_count() == 0 && !node.is_contradicted;
+  // The origin also samples packets that leave it on a detour. A limit may drop them before they
+  // return.
+  bool may_be_dropped() const {
+    const std::map<Asn, PathNode>& nodes = graph_.get_nodes();
+    return std::ranges::any_of(nodes, [&](const auto& element) {
+      const auto& [asn, node] = element;
+      if (is_repeated_ || !node.is_credible()) return false;
+      const bool is_dropped_inbound = gaps_.possible_ends.contains(asn) &&
+                                      (node.get_departure_count() == 0 ||
+                                       !graph_.has_unobserved_edge(asn, wire::DIRECTION_OUT));
+      return is_dropped_inbound || node.is_dropped_outbound;
     });
   }
 
@@ -233,7 +243,6 @@ class SamplePath {
   const SampleGraph& graph_;
   const Matches& matches_;
   const RepeatIndex& repeats_;
-  uint32_t sample_;
   bool is_repeated_;
   PathGaps gaps_;
   std::vector<PathStart> starts_;
@@ -258,7 +267,6 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
     for (const LinkObservation& link : member.links) {
       split_groups(link.matched_samples);
       split_groups(link.unknown_samples);
-      split_groups(link.interior_samples);
     }
   }
   return groups;

@@ -58,12 +58,13 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
                                  LinkObservation& observation) {
   if (result.matches().empty()) return;
   max_trial_count = std::min(max_trial_count, kMaxTrialsPerSample * get_sample_count());
-  std::vector<uint32_t> bucket_counts(get_sample_count());
+  std::vector<uint8_t> is_matched(get_sample_count());
   std::vector<int> last_bucket_indexes(get_sample_count(), -1);
   for (int bucket_index = 0; bucket_index < result.matches_size(); ++bucket_index) {
     const wire::BucketMatches& bucket = result.matches(bucket_index);
     for (const uint32_t sample : decode_indexes(bucket.samples(), get_sample_count())) {
-      if (++bucket_counts[sample] > 1) is_repeated_[first_equal_samples_[sample]] = true;
+      if (std::exchange(is_matched[sample], 1) != 0)
+        is_repeated_[first_equal_samples_[sample]] = true;
       int& last_bucket_index = last_bucket_indexes[first_equal_samples_[sample]];
       if (std::exchange(last_bucket_index, bucket_index) != bucket_index &&
           observation.matched_trials.size() < max_trial_count) {
@@ -71,9 +72,8 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
       }
     }
   }
-  for (uint32_t sample = 0; sample < bucket_counts.size(); ++sample) {
-    if (bucket_counts[sample] > 0) observation.matched_samples.push_back(sample);
-    if (bucket_counts[sample] > 2) observation.interior_samples.push_back(sample);
+  for (uint32_t sample = 0; sample < is_matched.size(); ++sample) {
+    if (is_matched[sample] != 0) observation.matched_samples.push_back(sample);
   }
 }
 

@@ -32,10 +32,8 @@ struct LinkObservation {
   DirectedLink link;
   LinkKind kind = wire::LINK_KIND_EXTERNAL;
   Asn peer_asn;
-  std::vector<uint32_t> matched_samples;  // Sorted, like the next two.
+  std::vector<uint32_t> matched_samples;  // Sorted, like unknown_samples.
   std::vector<uint32_t> unknown_samples;
-  // Matched in three or more buckets, so in one that lies wholly inside the sample's search window.
-  std::vector<uint32_t> interior_samples;
   std::vector<MatchedTrial> matched_trials;
   double expected_false_matches = 0;         // Of this round's trials.
   double window_expected_false_matches = 0;  // Of every trial that the probe counted.

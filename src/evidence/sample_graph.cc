@@ -52,8 +52,9 @@ void SampleGraph::add_crossing(const LinkObservation& match) {
     return;
   }
   node.receivers.insert(peer);
-  // An outbound limit drops a packet after the sender's probe has recorded it.
-  const bool has_arrived = nodes_.contains(peer) || !denies_crossing(peer, wire::DIRECTION_IN, asn);
+  const bool is_denied = denies_crossing(peer, wire::DIRECTION_IN, asn);
+  node.is_dropped_outbound |= is_denied;
+  const bool has_arrived = !is_denied || nodes_.contains(peer);
   if (has_arrived && !node.is_contradicted) nodes_[peer].senders.insert(asn);
 }
 

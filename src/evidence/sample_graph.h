@@ -31,6 +31,8 @@ struct PathNode {
   // The member claims to have received the sample from a peer that denies sending it, or to have
   // returned it to a peer that did not receive it. One that claims everything does both.
   bool is_contradicted = false;
+  // A receiver denies the sample. An outbound limit drops a packet after the probe has recorded it.
+  bool is_dropped_outbound = false;
 
   int get_arrival_count() const { return entry_count + static_cast<int>(senders.size()); }
   int get_departure_count() const { return exit_count + static_cast<int>(receivers.size()); }

@@ -14,6 +14,7 @@ constexpr size_t kMaxSampleCount = 16384;
 constexpr Duration kLinkRateWindow = 2s;
 // The usual time from a round's newest sample to its query.
 constexpr Duration kSampleDelay = 1s;
+constexpr size_t kMinRecentSampleCount = 32;
 // Fewer shared samples could be false matches.
 constexpr size_t kMinSharedSampleCount = 3;
 
@@ -242,6 +243,29 @@ std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) c
     }
   }
   return best_rate;
+}
+
+std::optional<RecentShare> Tally::measure_recent_share(const EntryKey& key) const {
+  double entry_weight = 0;
+  double link_weight = 0;
+  double entry_sample_count = 0;
+  size_t link_sample_count = 0;
+  Duration duration{};
+  for (const Round& round : std::views::reverse(rounds_)) {
+    duration += round.result->get_sampled_duration();
+    const LinkObservation* link = round.result->find_link(key.link);
+    if (link == nullptr) continue;
+    entry_weight += sum_weights(*round.result, round.get_attributed_samples(key));
+    entry_sample_count += round.get_attributed_samples(key).size();
+    link_weight += sum_weights(*round.result, link->matched_samples);
+    link_sample_count += link->matched_samples.size();
+    if (link_sample_count < kMinRecentSampleCount) continue;
+    RecentShare share{round.oldest_time, entry_weight / link_weight};
+    if (duration > Duration::zero())
+      share.delivered_rate = {entry_weight / to_seconds(duration), entry_sample_count};
+    return share;
+  }
+  return std::nullopt;
 }
 
 std::optional<Confirmation> Tally::confirm_link(const DirectedLink& link,

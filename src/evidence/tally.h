@@ -37,6 +37,13 @@ struct ConfirmedEntry {
   bool is_exclusive() const { return link_fraction >= kMinExclusiveFraction; }
 };
 
+// An entry's part of the newest samples that matched on its link.
+struct RecentShare {
+  TimePoint oldest_time;
+  double link_fraction = 0;
+  std::optional<RateEstimate> delivered_rate;  // Absent for relative weights.
+};
+
 struct ConfirmedLink {
   const LinkObservation* observation = nullptr;  // The latest; valid until the next add_round().
   Confirmation confirmation;
@@ -69,6 +76,9 @@ class Tally {
   // rate was measured. Unlike `link_fraction` times the current rate, it includes no transit that
   // started after the samples or stopped before them. Absent if the rounds do not enclose a rate.
   std::optional<RateEstimate> estimate_enclosed_rate(const EntryKey& key) const;
+
+  // Absent if too few samples matched on the link.
+  std::optional<RecentShare> measure_recent_share(const EntryKey& key) const;
 
  private:
   struct Round {

@@ -34,8 +34,12 @@ bool exceeds_first_entries(const EntryMap& entries, const Entry& entry) {
 }  // namespace
 
 bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedEntry& ingress) {
-  return count_own_samples(entries, tally, ingress.key.link) >=
-         kMinExclusiveFraction * ingress.samples.samples.size();
+  const Entry& entry = entries.at(ingress.key.link);
+  double granted_pps = 0;
+  for (const DirectedLink& link : entry.first_entries) granted_pps += entries.at(link).granted_pps;
+  return entry.is_flooding() && entry.link_pps > 2 * granted_pps &&
+         count_own_samples(entries, tally, ingress.key.link) >=
+             kMinExclusiveFraction * ingress.samples.samples.size();
 }
 
 void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const RoundResult& round,

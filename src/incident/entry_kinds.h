@@ -3,12 +3,12 @@
 // that first entry is known.
 #pragma once
 
-#include "incident/entry_table.h"
+#include "incident/entry.h"
 
 namespace bifrost {
 
 // True if the samples of `ingress`, whose link is named as a reentry, were not seen at the link's
-// first entries although those were observed.
+// first entries although those were observed, and their limits do not explain the link's rate.
 bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedEntry& ingress);
 
 // Records each entry's first entries. Turns an ingress whose samples all reentered into a reentry,

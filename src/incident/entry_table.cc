@@ -11,37 +11,20 @@
 #include "evidence/onset.h"
 #include "evidence/rule_narrowing.h"
 #include "incident/entry_kinds.h"
+#include "incident/rule_evasion.h"
 #include "incident/transit_balance.h"
 
 namespace bifrost {
 namespace {
 
-using EntryMessage = wire::IncidentFindings::Entry;
-
 constexpr size_t kMaxEvidenceCount = 1024;
 // A link's current rate says nothing about samples that are older than this.
 constexpr Duration kMaxCurrentSampleAge = 1s;
-// A narrowed rule is replaced if it misses more than this fraction of the entry's traffic.
-constexpr double kMaxEvasionFraction = 0.01;
 constexpr size_t kMinExplainingSampleCount = 3000;
 constexpr double kMinExplainedFraction = 0.994;
 constexpr double kMaxRemainderFraction = 0.1;  // Of the link's highest rate.
 // Allows for the errors of the baselines that are subtracted from the victim's.
 constexpr double kMinResidualFraction = 0.25;
-
-template <typename Message>
-DirectedLink get_link(const Message& message) {
-  return {Asn{message.asn()}, LinkId{message.link()}, message.direction()};
-}
-
-template <typename Message>
-void set_link(const DirectedLink& link, const Confirmation& confirmation, Message& message) {
-  message.set_asn(link.asn.value);
-  message.set_link(link.id.value);
-  message.set_direction(link.direction);
-  message.set_match_count(confirmation.match_count);
-  message.set_false_match_bound(confirmation.false_match_bound);
-}
 
 // No single member can inflate the result.
 double sum_without_largest(const std::map<Asn, double>& values) {
@@ -52,16 +35,6 @@ double sum_without_largest(const std::map<Asn, double>& values) {
     largest = std::max(largest, value);
   }
   return sum;
-}
-
-// Continues the entry's hold time, unless a pulse may have gone unobserved during the takeover.
-void inherit_flood_time(const EntryMessage& message, TimePoint report_time, TimePoint now,
-                        Entry& entry) {
-  constexpr Duration kMaxRateAge = 8s;  // The longest status interval plus a round's timeout.
-  const TimePoint rate_time = report_time - std::chrono::milliseconds(message.rate_age_ms());
-  if (!message.has_flood_age_ms() || rate_time < now - kMaxRateAge) return;
-  entry.rate_time = rate_time;
-  entry.last_flood_time = report_time - std::chrono::milliseconds(message.flood_age_ms());
 }
 
 bool may_carry_transit(const EntryKey& key) {
@@ -78,17 +51,11 @@ EntryKind get_entry_kind(wire::Placement placement) {
 
 void EntryTable::inherit_findings(const wire::IncidentFindings& findings, TimePoint report_time,
                                   TimePoint now) {
-  const auto inherit_entries = [&](const auto& messages, EntryKind kind, auto& entries) {
+  const auto inherit_entries = [&](const auto& messages, EntryKind kind, EntryMap& entries) {
     for (const EntryMessage& message : messages) {
-      entries[get_link(message)] = {
-          .kind = kind,
-          .upstream_asn = Asn{message.boundary_asn()},
-          .confirmation = {message.match_count(), message.false_match_bound()},
-          .link_pps = message.offered_pps(),
-          .share = message.share()};
-      inherit_flood_time(message, report_time, now, entries[get_link(message)]);
+      entries[get_directed_link(message)] = decode_entry(message, kind, report_time, now);
       if (message.has_baseline_pps() && &entries == &entries_) {
-        baselines_.inherit_baseline(get_link(message), message.baseline_pps());
+        baselines_.inherit_baseline(get_directed_link(message), message.baseline_pps());
       }
     }
   };
@@ -96,7 +63,11 @@ void EntryTable::inherit_findings(const wire::IncidentFindings& findings, TimePo
   inherit_entries(findings.reentries(), EntryKind::kReentry, entries_);
   inherit_entries(findings.boundaries(), EntryKind::kBoundary, entries_);
   inherit_entries(findings.minor_entries(), EntryKind::kIngress, minor_entries_);
-  for (const auto& link : findings.path()) path_[get_link(link)] = link;
+  for (auto& [link, entry] : entries_) {
+    std::erase_if(entry.first_entries,
+                  [&](const auto& first) { return !entries_.contains(first); });
+  }
+  for (const auto& link : findings.path()) path_[get_directed_link(link)] = link;
   if (!entries_.empty()) first_naming_time_ = TimePoint::min();
 }
 
@@ -177,7 +148,8 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
   });
   has_changed |= name_candidates(candidates, round, time);
   update_kinds_from_samples(entries_, tally, round, confirmed_entries);
-  update_path(tally);
+  has_changed |= apply_recent_samples(tally, round);
+  update_path(entries_, tally, path_);
   const double explained_fraction =
       sum_named_fractions(confirmed_entries) +
       victim_.profile.baseline_pps / std::max(victim_.profile.peak_pps, 1.0);
@@ -344,24 +316,30 @@ bool EntryTable::refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) co
     entry.rule = narrow_rule(filter_, confirmed.samples, baseline_fraction);
     return true;
   }
-  if (entry.is_blocked || !evades_rule(entry, confirmed)) return false;
+  if (entry.is_blocked || !evades_rule(entry, confirmed, get_threshold_pps(confirmed.key.link)))
+    return false;
   entry.rule = filter_;
   return true;
 }
 
-bool EntryTable::evades_rule(const Entry& entry, const ConfirmedEntry& confirmed) const {
-  const double fraction = get_unmatched_fraction(*entry.rule, confirmed.samples);
-  if (fraction == 0) return false;
-  // Without a measured rate, the samples that match the rule stand for the limit's rate.
-  const double delivered_pps =
-      confirmed.delivered_rate
-          ? confirmed.delivered_rate->pps
-          : std::min(entry.link_pps, entry.limit_pps / std::max(1 - fraction, 1e-9));
-  const RateEstimate unmatched{fraction * delivered_pps,
-                               fraction * confirmed.samples.samples.size()};
-  return unmatched.get_lower_bound() >
-         get_threshold_pps(confirmed.key.link) +
-             std::max(kMaxEvasionFraction * entry.link_pps, entry.limit_pps / 2);
+// Returns true if a rule was widened.
+bool EntryTable::apply_recent_samples(const Tally& tally, const RoundResult& round) {
+  bool has_widened = false;
+  for (auto& [link, entry] : entries_) {
+    const std::optional<RecentShare> share = tally.measure_recent_share({link, entry.kind});
+    if (!share) continue;
+    if (entry.kind == EntryKind::kReentry && link.direction == wire::DIRECTION_OUT) {
+      entry.link_fraction = share->link_fraction;
+    }
+    if (entry.rule && entry.rule != filter_ &&
+        passes_limit(entries_, link, *share, round, get_threshold_pps(link))) {
+      spdlog::warn("{}: the flood passes the limit at {} link {}; removing the rule's narrowing",
+                   filter_, link.asn, link.id);
+      entry.rule = filter_;
+      has_widened = true;
+    }
+  }
+  return has_widened;
 }
 
 // Samples with relative weights have no rate of their own, and an outbound link's rate includes its
@@ -388,22 +366,6 @@ bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates, con
     return is_deferred;
   });
   return has_deferred && std::exchange(last_deferral_time_, time) < time - kEvidenceWindow;
-}
-
-void EntryTable::update_path(const Tally& tally) {
-  std::set<EntryKey> keys;
-  for (const auto& [link, entry] : entries_) keys.insert({link, entry.kind});
-  for (const auto& [observation, confirmation] : tally.get_confirmed_path(keys)) {
-    if (!has_capacity_for(path_, observation->link)) continue;
-    wire::IncidentFindings::PathLink& message = path_[observation->link];
-    if (confirmation.match_count < message.match_count()) continue;
-    set_link(observation->link, confirmation, message);
-    message.set_kind(observation->kind);
-    message.set_peer_asn(observation->peer_asn.value);
-    if (observation->rates) {
-      message.set_offered_pps(std::max(message.offered_pps(), observation->rates->offered_pps()));
-    }
-  }
 }
 
 void EntryTable::update_shares() {
@@ -484,22 +446,13 @@ double EntryTable::get_corroborated_flood_pps() const {
 }
 
 void EntryTable::add_entries(wire::IncidentFindings& findings, TimePoint now) const {
-  const auto get_age_ms = [&](TimePoint time) {
-    return std::clamp<int64_t>(to_milliseconds(now - time), 0, UINT32_MAX);
-  };
   const auto add_kind = [&](const auto& entries, EntryKind kind, auto* messages) {
     for (const auto& [link, entry] : entries) {
       if (entry.kind != kind) continue;
-      EntryMessage& message = *messages->Add();
-      set_link(link, entry.confirmation, message);
-      message.set_share(entry.share);
-      message.set_offered_pps(entry.get_offered_pps());
-      if (const auto baseline = baselines_.find_baseline(link))
+      EntryMessage& message = *messages->Add() = encode_entry(link, entry, now);
+      if (const auto baseline = baselines_.find_baseline(link)) {
         message.set_baseline_pps(baseline->pps);
-      message.set_boundary_asn(entry.upstream_asn.value);
-      if (!entry.last_flood_time) continue;
-      message.set_flood_age_ms(get_age_ms(*entry.last_flood_time));
-      message.set_rate_age_ms(get_age_ms(entry.rate_time));
+      }
     }
     std::stable_sort(
         messages->pointer_begin(), messages->pointer_end(),

@@ -3,18 +3,11 @@
 // share come from its own probe from then on.
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "evidence/flood_test.h"
 #include "evidence/link_baselines.h"
-#include "packet/traffic_filter.h"
-#include "proto/incident.pb.h"
+#include "incident/entry_findings.h"
 
 namespace bifrost {
-
-// The time that a first entry's limit gets to show its effect further downstream.
-inline constexpr Duration kGracePeriod = 5s;
 
 // What the victim's network measured and decided.
 struct VictimState {
@@ -23,36 +16,6 @@ struct VictimState {
   double reported_pps = 0;  // The alert's figure.
   double tolerated_pps = 0;
 };
-
-struct Entry {
-  EntryKind kind = EntryKind::kIngress;
-  Asn upstream_asn;
-  Confirmation confirmation;
-  SampleSet evidence;
-  std::optional<TrafficFilter>
-      rule;  // Absent until there are samples or a lease to derive it from.
-  std::set<DirectedLink> first_entries;  // Of the samples on the link, unless it is an ingress.
-
-  double link_pps = 0;       // Offered on the link.
-  double link_fraction = 1;  // The entry's part of `link_pps`.
-  TimePoint rate_time;
-  bool is_rate_unknown = false;  // The link's probe has a gap; `link_pps` is the last known rate.
-  double share = 0;
-  // For a link without history: the part of the victim's baseline that it may carry.
-  std::optional<double> max_baseline_pps;
-  std::optional<TimePoint> last_flood_time;
-
-  // Maintained by the limit planner.
-  double limit_pps = 0;
-  bool is_blocked = false;  // The entry needs a limit but cannot get one.
-  std::optional<TimePoint> unlimited_since;
-  std::optional<TimePoint> limited_since;
-
-  double get_offered_pps() const { return link_pps * link_fraction; }
-  bool is_flooding() const { return last_flood_time >= rate_time; }
-};
-
-using EntryMap = std::map<DirectedLink, Entry>;
 
 struct EvidenceOutcome {
   bool has_changed = false;     // There is a new entry or rule, or a candidate that awaits samples.
@@ -79,8 +42,8 @@ class EntryTable {
   // Call after record_rates(), with the tally to which `round` was added.
   EvidenceOutcome record_evidence(const Tally& tally, const RoundResult& round, TimePoint time);
 
-  std::map<DirectedLink, Entry>& get_entries() { return entries_; }
-  const std::map<DirectedLink, Entry>& get_entries() const { return entries_; }
+  EntryMap& get_entries() { return entries_; }
+  const EntryMap& get_entries() const { return entries_; }
 
   // Zero if the link's probe has no history.
   double get_baseline_pps(const DirectedLink& link) const;
@@ -98,8 +61,8 @@ class EntryTable {
     ExcessMeasurement measurement;
     TimePoint flood_time;
     double max_baseline_pps = 0;
-    uint32_t steady_s =
-        0;  // Without an onset: the length of the link's history, if it has no rise.
+    // Without an onset: the length of the link's history, if it has no rise.
+    uint32_t steady_s = 0;
   };
 
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
@@ -113,18 +76,17 @@ class EntryTable {
   std::vector<bool> find_undated_candidates(const std::vector<Candidate>& candidates) const;
   bool name_entry(const Candidate& candidate);
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
-  bool evades_rule(const Entry& entry, const ConfirmedEntry& confirmed) const;
+  bool apply_recent_samples(const Tally& tally, const RoundResult& round);
   bool remove_possible_transit(std::vector<Candidate>& candidates, const Tally& tally,
                                const RoundResult& round, TimePoint time);
   double sum_named_fractions(const std::vector<ConfirmedEntry>& confirmed_entries) const;
-  void update_path(const Tally& tally);
   void update_shares();
 
   TrafficFilter filter_;
   const VictimState& victim_;
-  std::map<DirectedLink, Entry> entries_;
-  std::map<DirectedLink, Entry> minor_entries_;
-  std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;
+  EntryMap entries_;
+  EntryMap minor_entries_;
+  FloodPath path_;
   LinkBaselines baselines_{victim_.profile,
                            [this](const DirectedLink& link) { return entries_.contains(link); }};
   std::optional<TimePoint> first_naming_time_;

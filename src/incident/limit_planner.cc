@@ -34,6 +34,7 @@ class LimitPlanner {
     for (auto& [link, entry] : table_.get_entries()) {
       const TrackedLease* lease = leases_.find_best_lease(link);
       update_start_time(entry.limited_since, lease != nullptr && lease->is_in_force(), now_);
+      entry.granted_pps = entry.limited_since ? lease->status->limit().rate_pps() : 0;
       if (entry.kind == EntryKind::kIngress && plan_ingress(link, entry)) links.push_back(link);
     }
     for (auto& [link, entry] : table_.get_entries()) {
@@ -68,8 +69,12 @@ class LimitPlanner {
 
   bool plan_downstream(const DirectedLink& link, Entry& entry) const {
     const UpstreamState upstream = get_upstream_state(entry);
-    const bool has_excess = entry.is_flooding() && entry.link_pps > table_.get_threshold_pps(link) +
-                                                                        2 * upstream.allowed_pps;
+    // An outbound link that stands in for an unprobed reentry may also carry another flood in
+    // transit.
+    const double pps =
+        link.direction == wire::DIRECTION_OUT ? entry.get_offered_pps() : entry.link_pps;
+    const bool has_excess =
+        entry.is_flooding() && pps > table_.get_threshold_pps(link) + 2 * upstream.allowed_pps;
     update_start_time(entry.unlimited_since, has_excess, entry.rate_time);
     entry.is_blocked = false;
     if (!has_recent_flood(link, entry)) return false;
@@ -97,8 +102,7 @@ class LimitPlanner {
       state.has_blocked_entry |= first_entry.is_blocked;
       if (!first_entry.limited_since) continue;
       // A member that overstates its limit must not keep other links from being limited.
-      state.allowed_pps += std::min(leases_.find_best_lease(link)->status->limit().rate_pps(),
-                                    10 * first_entry.limit_pps);
+      state.allowed_pps += std::min(first_entry.granted_pps, 10 * first_entry.limit_pps);
       state.last_limit_time = std::max(state.last_limit_time, *first_entry.limited_since);
     }
     return state;

@@ -6,7 +6,7 @@ namespace {
 double get_passed_pps(const EntryMap& entries, const LinkObservation& link) {
   const auto named = entries.find(link.link);
   const bool is_limited = named != entries.end() && named->second.limited_since;
-  return is_limited ? std::min(link.rates->offered_pps(), named->second.limit_pps)
+  return is_limited ? std::min(link.rates->offered_pps(), named->second.granted_pps)
                     : link.rates->offered_pps();
 }
 

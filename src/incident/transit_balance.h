@@ -3,7 +3,7 @@
 // that transit. The rates on the member's links still show it.
 #pragma once
 
-#include "incident/entry_table.h"
+#include "incident/entry.h"
 
 namespace bifrost {
 

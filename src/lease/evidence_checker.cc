@@ -39,13 +39,19 @@ Result<std::vector<bool>> find_crossing_samples(const wire::DirectionResult& res
 }
 
 // Keeps the samples that arrived on no probed link. A packet may also enter on an unprobed link,
-// leave the alliance and return, so with `is_exit_link` fewer arrivals than departures suffice.
+// leave the alliance and return, so on an exit link fewer arrivals than departures suffice. One
+// departure is then assumed on an unprobed member link, if there is one.
 Result<wire::SampleBatch> select_unseen_samples(const wire::SampleBatch& samples,
                                                 const std::vector<LookupResult>& responses,
-                                                bool is_exit_link) {
+                                                const std::vector<Link>& links,
+                                                const LinkId& limited_link) {
+  const bool is_exit_link = std::ranges::any_of(
+      links, [&](const Link& link) { return link.id == limited_link && link.is_edge(); });
+  const bool has_unprobed_peer =
+      std::ranges::any_of(links, [](const Link& link) { return !link.is_edge() && !link.probe; });
   BIFROST_ASSIGN(const SampleBatchView view, SampleBatchView::create(samples));
   std::vector<int> inbound_counts(view.size());
-  std::vector<int> outbound_counts(view.size());
+  std::vector<int> outbound_counts(view.size(), has_unprobed_peer ? 1 : 0);
   for (const LookupResult& response : responses) {
     BIFROST_TRY(response);
     for (const wire::DirectionResult& result : response->results()) {
@@ -102,10 +108,8 @@ void EvidenceChecker::check_evidence(const Lease& lease, const wire::SampleBatch
 void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::EvidenceRequest request,
                                               Callback on_done) {
   std::vector<LinkId> probed_links;
-  bool is_exit_link = false;
   for (const Link& link : probes_.get_links()) {
     if (link.probe) probed_links.push_back(link.id);
-    is_exit_link |= link.id == lease.match.link && link.is_edge();
   }
   wire::LookupRequest lookup;
   *lookup.mutable_reference() = request.reference();
@@ -116,9 +120,10 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::Evidence
       [&](size_t index, auto on_response) {
         probes_.request_lookup(probed_links[index], lookup, kProbeTimeout, std::move(on_response));
       },
-      [this, lease, is_exit_link, request = std::move(request),
+      [this, lease, request = std::move(request),
        on_done = std::move(on_done)](const std::vector<LookupResult>& responses) mutable {
-        auto unseen = select_unseen_samples(request.samples(), responses, is_exit_link);
+        auto unseen = select_unseen_samples(request.samples(), responses, probes_.get_links(),
+                                            lease.match.link);
         if (!unseen) return on_done(refuse_lease(lease, unseen.error()));
         if (unseen->ages_ms().empty()) {
           return on_done(refuse_lease(lease, wire::REFUSAL_INSUFFICIENT_EVIDENCE,

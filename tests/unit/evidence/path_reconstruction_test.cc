@@ -141,6 +141,12 @@ TEST_F(PathReconstructionTest, LoopIsNotOrderedWithoutTtl) {
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{});
 }
 
+TEST_F(PathReconstructionTest, ExitOfPacketThatAnOutboundLimitDropsIsNoDelivery) {
+  add_path({"a-edge", "a-exit", "b-edge", "a-b"});
+  ttls_.erase({'a', "a-b", wire::DIRECTION_IN});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-edge@a"});
+}
+
 TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {
   unprobed_ends_ = {"b-exit@b"};
   repeated_sample_count_ = 3;

@@ -62,6 +62,38 @@ TEST_F(IncidentTest, LimitsUnprobedEntryOfFloodThatReturnsToItsMember) {
   expect_limits_throughout({"b-edge2"}, 10s);
 }
 
+TEST_F(IncidentTest, LimitsUnprobedEntryOfFloodThatReturnsAndLeavesUnobserved) {
+  unprobed_ends_ = {"b-edge@b", "a-b@b"};
+  start_alliance();
+  add_flow({"b-edge", "b-edge2", "c-edge", "b-c", "a-b", "a-victim"}, 3000);
+  open_incident();
+  run_for(1s);
+  expect_limits_throughout({"b-edge2"}, 10s);
+}
+
+TEST_F(IncidentTest, TransitGetsNoUnprobedReentryLimited) {
+  unprobed_ends_ = {"b-edge@b"};
+  policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  start_alliance();
+  add_flow({"d-edge", "d-edge2", "b-edge", "a-b", "a-victim"}, 3000);
+  add_flow(kFromC, 1000);
+  open_incident();
+  run_for(1s);
+  expect_limits_throughout({"d-edge"}, 20s);
+}
+
+TEST_F(IncidentTest, RuleIsWidenedIfMatchingSamplesKeepArriving) {
+  start_alliance();
+  add_flow(kFromC, 3000).has_ip_options = true;
+  add_flow(kFromD, 3000);
+  open_incident();
+  run_for(15s);
+  ASSERT_EQ(get_rules().size(), 2);
+  for (const Rule& rule : get_rules()) {
+    EXPECT_EQ(rule.match.filter.upper_layer_length.has_value(), rule.match.link.value == "d-edge");
+  }
+}
+
 TEST_F(IncidentTest, UploadsNameUnprobedEntryThatOwnProbesMiss) {
   unprobed_ends_ = {"a-victim@a", "a-b@a", "b-edge@b"};
   add_flow(kFromD, 100);

@@ -212,11 +212,11 @@ void IncidentTest::forward_packets(Flow& flow, std::vector<DigestInput> packets)
     if (member == kNonMember) {
       member = link.front();
     } else {
-      cross_link(member, link, wire::DIRECTION_OUT, --ttl, packets);
+      cross_link(flow, member, link, wire::DIRECTION_OUT, --ttl, packets);
       const bool is_member_link = std::ranges::count(kMemberLinks, link) > 0;
       member = is_member_link ? get_far_member(link, member) : kNonMember;
     }
-    if (member != kNonMember) cross_link(member, link, wire::DIRECTION_IN, ttl, packets);
+    if (member != kNonMember) cross_link(flow, member, link, wire::DIRECTION_IN, ttl, packets);
   }
   flow.delivered_count += packets.size();
   flow.dropped_count += sent_count - packets.size();
@@ -224,8 +224,8 @@ void IncidentTest::forward_packets(Flow& flow, std::vector<DigestInput> packets)
   for (const DigestInput& packet : packets) capture_->samples.push_back({packet, loop_.now()});
 }
 
-void IncidentTest::cross_link(char member, const std::string& link, Direction direction,
-                              uint8_t ttl, std::vector<DigestInput>& packets) {
+void IncidentTest::cross_link(const Flow& flow, char member, const std::string& link,
+                              Direction direction, uint8_t ttl, std::vector<DigestInput>& packets) {
   if (const auto probe = probes_.find(link + '@' + member); probe != probes_.end()) {
     PacketBatch batch;
     batch.ttls.fill(ttl);
@@ -240,6 +240,7 @@ void IncidentTest::cross_link(char member, const std::string& link, Direction di
   for (const auto& element : router.data_plane.get_rules()) {
     const RuleMatch& match = element.first;
     if (match.link.value != link || match.direction != direction) continue;
+    if (flow.has_ip_options && match.filter.upper_layer_length) continue;
     double& tokens = router.tokens[match];
     std::erase_if(packets, [&](const DigestInput& packet) {
       if (!match.filter.matches(packet)) return false;

@@ -36,6 +36,7 @@ class IncidentTest : public testing::Test {
     PacketSpec spec;
     uint32_t host_count = 1;  // Destinations, consecutive from that of `spec`.
     bool has_identical_packets = false;
+    bool has_ip_options = false;  // Routers do not match it with a rule that has a length.
     size_t delivered_count = 0;
     size_t dropped_count = 0;
   };
@@ -124,8 +125,8 @@ class IncidentTest : public testing::Test {
   void disconnect_node(const NodeId& node);
   void generate_traffic();
   void forward_packets(Flow& flow, std::vector<DigestInput> packets);
-  void cross_link(char member, const std::string& link, Direction direction, uint8_t ttl,
-                  std::vector<DigestInput>& packets);
+  void cross_link(const Flow& flow, char member, const std::string& link, Direction direction,
+                  uint8_t ttl, std::vector<DigestInput>& packets);
 
   std::shared_ptr<const Roster> roster_;
   std::set<NodeId> nodes_;
