@@ -60,5 +60,6 @@ incident that it had never seen.
 | A close also closes every duplicate opened before it, by wall clock | A clock step could close a new incident |
 | Record the refusal. Suspend the incident until the replicas meet, and close it if a covering incident has a close with a later logical time | Chosen. Only an incident that no sender was ever told about can be closed this way |
 
+[Further kinds of duplicates](closing.md#duplicates) were found later.
 After the change one of those seeds still failed. It restores old disks at both replicas and the
 enforcer, so that no copy of the close is left.

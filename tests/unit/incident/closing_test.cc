@@ -96,6 +96,7 @@ TEST_F(ClosingTest, CloseDoesNotApplyToLaterAlertAfterBackwardClockStep) {
 }
 
 TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
+  add_flow(kFromB, 300);
   start_alliance();
   add_flow(kFromC, 2000);
   connect_replicas(false);
@@ -107,6 +108,7 @@ TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
   // Neither the flood nor its leases are visible to the duplicate.
   kill_managers('c');
   id_ = submit_alert(alert, 1)->incident.id;
+  ASSERT_TRUE(get_view(1).is_vector_pending);
   connect_replicas(true);
   run_for(1s);
   EXPECT_EQ(get_service(1).list_incidents().size(), 1);

@@ -1,0 +1,79 @@
+# Limits that outlasted their flood or their incident
+
+## Problem
+
+In 200,000 simulated schedules of release 0.1.0, 17 kept a limit for over 75 s without a flood, and 6
+kept or revived one after a close. Later campaigns added more of the second kind. The expiry of leases
+was never at fault: in each case somebody still renewed the lease, or nobody withdrew it.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| A takeover restarted the 60 s hold | 14009, 23275, 29873, 35287, 44007, 49195, 51785, 57479, 61681, 90222, 120432, 143720, 155294, 155610 | The driver's report has the last flood time |
+| A member confirmed a close that its enforcer had not seen | 179859 | The confirmation waits for every enforcer |
+| A restarted enforcer forgot the closes | 173324, 206769, 210394 | It stores those that ended a lease |
+| An alert's record was merged at one replica only | 109318, 110848 | The merge is an event |
+| Duplicates without a vector never merged | 164692 | They share an inferred vector |
+| The sender of an alert had timed out | With `--focused`: 7052, 21276, 37939, 44724 | A close applies to earlier duplicates |
+
+The first five fixes were built together, and the seeds are assigned to them by their histories. With
+them the 22 original seeds that were examined passed in 10 timings each. That build also had other
+changes, which account for 168455, 50706 and 95417. With the last fix, its four seeds passed in 15
+timings each. Each fix has a unit test that fails without it.
+
+## The hold time
+
+All 14 schedules uploaded samples while a probe of the victim's member failed. The first guess was
+that uploaded legitimate samples kept the entry flooding. The logs showed a takeover instead: the driver
+reported itself impaired, and its successor counted the 60 s from its own start.
+
+| Option | Verdict |
+|---|---|
+| Only avoid takeovers that gain nothing | Necessary ones would still extend a limit, without bound if they repeat |
+| Read the probe's peak rate of the last 60 s | It is the maximum of one-second estimates, which noise can put above twice a baseline of 5 pps. Not built |
+| Always inherit the last flood time | A standby with an old report would withdraw a limit between two pulses |
+| Inherit it if the link's rate was known within the last 8 s | Chosen. One driver alone can go that long without a rate |
+
+## Confirming a close
+
+In 179859 an order waited in a paused enforcer's socket. The manager knew of no lease, confirmed the
+close and was killed. The enforcer then resumed and installed the rule. A manager's copy of the lease
+table says nothing about an enforcer that does not answer, so a close now sends a barrier command to each
+enforcer. The cost: while an enforcer is down, each close is retried at its member for 120 s.
+
+In 173324 both managers got old disks and the enforcer restarted, which lost its in-memory list of closed
+incidents. Storing every close was rejected, because each close in the alliance goes to every enforcer and
+would rewrite its file. Only a close that ends a lease causes a write.
+
+## Duplicates
+
+A close lists the incidents that are merged at its replica. Any other record of the same flood becomes an
+incident of its own again, and limits the flood. [Refused alerts](replication.md) were one such case.
+There were three more.
+
+**The alert was answered with another incident's identifier.** Its sender closed that one at a second
+replica, within milliseconds of the answer. The first replica now records `duplicate_of_id`.
+
+**The duplicate had no vector.** One incident inferred the vector and limited the flood, so the others had
+nothing to infer from and never merged with it. Sharing the vector also made 113553, 122931, 126144,
+155807, 69060 and 77317 pass, in which the alert's incident never named an entry.
+
+**The sender had timed out.** The replica was paused, or crashed before it could refuse the alert. It
+cannot know whether its answer arrived, so no flag on the record can settle this case.
+
+| Option | Verdict |
+|---|---|
+| Log an event when an alert is acknowledged | An answer to a dead connection counts as an acknowledgment |
+| A close applies to every duplicate whose opener did not know of it | A new alert after the close, across a partition, would be closed, and its flood left unlimited |
+| Logical time that follows the wall clock | A replica whose clock is ahead would break the rule for refused alerts |
+| The second option, but only if the wall clocks put the opening first | Chosen. It gives the result that connected replicas would have reached |
+
+Wall clocks had been rejected for this once, because a step could close a new incident. Two guards now
+prevent that. An opening stores the time of the latest close that its writer knew, so no step makes a known
+close apply. And the margin includes the largest offset that was measured between the replicas while the
+incident was open. A wrong close still happens if the replicas are apart during both a close and a new
+alert, and a clock is wrong then but corrected before they meet. The next alert opens the incident again.
+
+In 21276 the duplicate had adopted the other incident's leases, saw them end, and ordered them again 0.5 s
+later, before the replicas had reconnected. A driver now waits 3 s after an unknown incident's lease ends
+early. So that this does not delay an alert just after a close, a member no longer reports the leases of a
+closed incident while their removal is unconfirmed.
