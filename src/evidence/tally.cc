@@ -10,10 +10,10 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxSampleCount = 16384;
-// A probe averages a link's rate over this time.
-constexpr Duration kLinkRateWindow = 2s;
-// The usual time from a round's newest sample to its query.
-constexpr Duration kSampleDelay = 1s;
+// A probe averages a link's rate over 2 s. Samples must reach this far before and after a round's
+// newest one. Transit that stopped earlier is then absent from the next round's rate.
+constexpr Duration kEnclosedTimeBefore = 1500ms;
+constexpr Duration kEnclosedTimeAfter = 500ms;
 constexpr size_t kMinRecentSampleCount = 32;
 // Fewer shared samples could be false matches.
 constexpr size_t kMinSharedSampleCount = 3;
@@ -235,8 +235,8 @@ std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) c
     entry_weight += sum_weights(*round.result, samples);
     link_weight += sum_weights(*round.result, link->matched_samples);
     sample_count += samples.size();
-    if (!window_start && round.newest_time + kSampleDelay <= rounds_.back().newest_time) {
-      window_start = round.newest_time - kLinkRateWindow;
+    if (!window_start && round.newest_time + kEnclosedTimeAfter <= rounds_.back().newest_time) {
+      window_start = round.newest_time - kEnclosedTimeBefore;
     }
     if (window_start && round.oldest_time <= *window_start && entry_weight > 0) {
       keep_higher_lower_bound(best_rate, {min_link_pps * entry_weight / link_weight, sample_count});

@@ -1,0 +1,97 @@
+# Paths with unobserved links, and the kind of an entry
+
+## Problem
+
+Of the 168 schedules that failed the release check, about 60 had right baselines and a wrong reading
+of the matches: a true entry listed as a reentry or a boundary, or a reentry listed as an ingress.
+Several needed no fault, only unprobed links. The first reconstruction judged each member alone, with
+one special case per earlier failure.
+
+## Joining segments
+
+A member with an arrival, no observed departure and an unprobed edge link counted as an exit. If the
+packet had really left over a member link without probes, the next member looked like a second entry,
+and the invented exit turned the true entry into a reentry (73549, 108245). In the other direction,
+any segment without a sender could "explain" an unprobed entry, even one downstream of it (96495).
+
+| Option | Verdict |
+|---|---|
+| More conditions on the per-member exit test | Not tried. Whether a departure is missing depends on the other members |
+| Drop a start if any other start can reach it over unobserved links | Right for repeated packets, and used for them. For one packet it loses 103488, where the neighbor's only arrival is already used by an observed departure |
+| Pair each missing arrival with the nearest missing departure | Rejected on paper: with two gaps, the first choice can take the only partner of the second, and the invented exit returns |
+| Maximum bipartite matching of missing arrivals and departures | **Chosen.** A path has a handful of segments, and more than 8 are read as copies |
+
+Samples with the same answers from every link are reconstructed once, so the extra work is done a few
+times per round and not 4,096 times.
+
+Two smaller causes were fixed in the same change.
+
+- A path that crosses the victim's member twice is ordered by mean TTLs. A flood that has just started
+  is in the digests before it is in the rates, so the first entry had a TTL of 0 and ranked last
+  (147251, 148787). Such samples now wait for the next round. I inferred this cause from the timing
+  and did not print the TTLs.
+- A packet counted as repeated only if a round sampled it three times. Behind limits a round has few
+  samples, so a flood of 100 distinct packets looked unique, and a dropped copy looked like a detour
+  (5934, 90786). Probes see the flood before the limit, so a match in two buckets is the better sign.
+
+After this change 9 of 61 seeds of these kinds failed. The simulator's timings had just changed too,
+which alone made 65 of all 168 seeds pass, so that figure overstates the gain. Later checks replayed
+each scenario with 4 or 5 timings.
+
+## Changes of kind
+
+The kind of a named link followed the latest samples, and a limit then removed the samples that could
+have corrected it.
+
+| Fault | Seeds | Rule |
+|---|---|---|
+| One round without the first entry's member made its reentry an ingress for good | 33826, 161926 | A sample counts only if the known first entries answered for it |
+| A reentry with legitimate traffic never reached 90% reentered samples once the first entry was limited | 37982, 159668 | A link that stops flooding when its first entry is limited is a reentry |
+| A change of kind replaced the link's rate with an older, lower one, and the limit was withdrawn | 129435 | A named link keeps its own rate |
+| An outbound link that stands in for a reentry was limited for another flood in transit | 349047 | Only the reentry's part of the newest samples counts |
+| A packet sampled at the victim's exit and dropped by an outbound limit had "no exit", so its reentry was an ingress | 352720, focused 1083839 | Any sign of a drop means that the exit may not be the delivery |
+
+I first left out a rate check on the change from ingress to reentry, believing that 90% of 16 samples
+was enough. A new unit test refuted that: two token buckets of the same rate ran in step, the second
+passed only what the first had passed, and a link with its own flood of 1,000 pps became a reentry.
+The first entries must now explain the link's rate too.
+
+## Outbound links from samples without a rate
+
+An outbound link's rate times its own samples' fraction is wrong whenever transit starts after the
+samples or stops before them. Uploads were therefore barred from naming one, and an unprobed entry was
+never found while the victim's probe was down (122334, 123367, 144127).
+
+| Option | Verdict |
+|---|---|
+| Allow it when the victim's probes miss some traffic | Leaves the error in place for exactly those incidents |
+| Require two evaluations some seconds apart | The tally mixes 10 s of samples, so old legitimate ones still raise the fraction |
+| The lowest rate and the fraction over the same rounds | **Chosen**, but not enough: a narrowed limit downstream, or the member that supplies the samples, can remove the transit from them |
+| The member's outflow less its inflow | **Chosen** as a second condition. Alone it misses transit over unobserved links, and probes measure at different instants |
+
+The samples first had to span 3 s. With a 5 s wait for the round that notices the link, that missed the
+deadline (352147). With 2 s it passes at 8 of 8 timings.
+
+## Repeated packets at an unprobed entry
+
+A copy can match an outbound probe at the edge of the search window and miss the inbound one. The guard
+against that ignored every member that received any repeated packet, even of another flood (focused
+26772). I first lifted it for matches in three buckets, of which one lies inside the window. That fixed
+floods of one packet and not those of 100 (316525). The rule that replaced it is shorter: the sampled
+copy's own path is always whole, so the guard is needed only if the sample has a second start.
+
+Copies that enter at two members joined by an unobserved link remain undecidable from matches (focused
+9189). Only the two members' rates differ, and at a flood's start they differ for transit too.
+
+## A flood that returns to its member
+
+A member refused an outbound limit if the samples had any inbound match. A packet that enters unprobed,
+leaves on an edge link and returns always has one (focused 45518). On an edge link the member now
+counts departures against arrivals, and assumes one departure if it has an unprobed member link.
+
+## Rules that the router does not match
+
+FlowSpec's length includes IP options and a sample's does not, so a flood could match a narrowed rule
+at the requester and pass it at the router. The rule is now widened when the entry's samples keep
+arriving. Samples alone would also widen it for copies that came through another entry, so the
+member's rates must agree. A victim with only uploads has no delivered rate and does not detect this.
