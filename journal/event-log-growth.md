@@ -1,0 +1,37 @@
+# The cost of a long event log
+
+## Problem
+
+The event log is also the audit log, and is never pruned. It had been tested with 3,000 small events.
+`bifrost-bench history` writes the log of a member with 100 incidents and 300 hosted leases a day and a
+manager restart each week. It then starts a manager on it, searches it, and copies it to an empty replica
+over TLS on loopback. Both replicas share one loop and one disk thread. The machine had 32 cores and a load
+average of 30 to 240, so the times are high and noisy.
+
+## What the measurement found
+
+The expected problems were start-up time and memory. Those are linear. Four other things were wrong.
+
+| Fault | Before | Fix | After |
+|---|---|---|---|
+| Each batch of 512 events read 512 events of every writer, so a catch-up was quadratic | One year: 35.0, 35.3, 34.6 s. Ten years: unfinished after 300 s | Visit the writers by their first logical time, and stop at the first that starts after the batch | 11.8, 13.3, 9.4 s. Ten years: 119, 131, 146 s |
+| A batch was bounded by count only. A close holds up to 256 KiB, and a message 8 MiB | 500 incidents with 1,000 entries each: unfinished after 20 s, because the same batch is refused each time | Also end a batch after 1 MiB | 1.6 s, in one run |
+| An audit search held the disk thread, and so delayed every alert's acknowledgment | One year: 680, 781, 682 ms | Search in steps of 1,024 events | 4.8, 4.7, 5.2 ms. The search itself went from 0.68-0.78 s to 0.77-0.95 s |
+| A replica held all orders while it caught up, and its neighbors kept choosing it | In a unit test with a 12 s catch-up, no limit until its end | Answer `busy` after 0.5 s, as a failure that the neighbor can read | A limit within 1 s |
+
+The one-year runs of the two versions alternated. The last fault would have let every hosted lease expire
+during a catch-up of over 60 s, although the other replica was healthy.
+
+## What was left
+
+A start reads every event, at 4 to 8 µs each. Each closed incident keeps about 850 bytes in memory, so that
+its identifier stays valid. A profile of the first version had the CRC-32 as its largest item, at 20%.
+
+| Option | Verdict |
+|---|---|
+| Delete old events | Loses audit records, and a replica with an old disk could reopen an incident whose close is gone |
+| Store a snapshot of the folded state | Would make a start independent of the history, but adds a second stored format for every subscriber. Not worth it for 2 s a year while another replica serves |
+| A faster CRC-32 | Needs another library, for at most a fifth of the time |
+
+A member with a single replica has 40 s to restart it before its own leases can expire. At this volume it
+reaches that after 15 to 20 years.
