@@ -84,14 +84,14 @@ class SamplePath {
   }
 
   void add_outbound_starts(Asn asn, int missing_arrival_count) {
+    const Matches departures =
+        select_unexplained_departures(graph_.get_nodes().at(asn), missing_arrival_count);
+    if (departures.empty()) return;
     // Another copy of a repeated packet may lie in this probe's searched buckets and just outside
     // those of the probe by which it came in. The sampled copy's path is whole, so it takes two
     // starts.
     const bool may_miss_copy = is_repeated_ && count_possible_starts() > 1;
     if (may_miss_copy && repeats_.receives_repeats(asn)) return;
-    const Matches departures =
-        select_unexplained_departures(graph_.get_nodes().at(asn), missing_arrival_count);
-    if (departures.empty()) return;
     const std::optional<Asn> other_source = find_other_source(asn, may_miss_copy);
     for (const LinkObservation* match : departures) {
       if (other_source) {

@@ -88,10 +88,16 @@ bool SampleGraph::has_peer_match(Asn asn, Direction direction, Asn peer) const {
 
 bool SampleGraph::is_end_unobserved(Asn asn, Direction direction, Asn peer) const {
   const MemberObservation* member = find_member(asn);
-  return member == nullptr || member->unprobed_peers.contains(peer) ||
-         std::ranges::any_of(member->links, [&](const LinkObservation& link) {
-           return link.is_peer_link(direction, peer) && is_unknown(link);
-         });
+  if (member == nullptr || member->unprobed_peers.contains(peer)) return true;
+  const auto [peers, is_new] = unknown_peers_.try_emplace({asn, direction});
+  if (is_new) {
+    for (const LinkObservation& link : member->links) {
+      if (!link.is_edge() && link.link.direction == direction && is_unknown(link)) {
+        peers->second.insert(link.peer_asn);
+      }
+    }
+  }
+  return peers->second.contains(peer);
 }
 
 bool SampleGraph::denies_crossing(Asn asn, Direction direction, Asn peer) const {

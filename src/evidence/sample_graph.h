@@ -76,6 +76,8 @@ class SampleGraph {
   const UncertainPeers& uncertain_peers_;
   uint32_t sample_;
   std::map<Asn, PathNode> nodes_;
+  // The far ends of a member's links that answered `unknown`. Filled on first use.
+  mutable std::map<std::pair<Asn, Direction>, std::set<Asn>> unknown_peers_;
 };
 
 }  // namespace bifrost

@@ -67,23 +67,48 @@ TEST(RoundResultTest, BoundsTheTrialsOfAnAnswerWithManyLinks) {
   EXPECT_EQ(link.matched_trials.size(), (1 << 21) / 256);
 }
 
-// Returns the CPU time for one member whose links all match every sample.
-double measure_attribution_time(size_t link_count, size_t sample_count) {
-  const std::vector<uint32_t> indexes = make_range(0, sample_count);
-  wire::QueryAnswer answer;
-  for (size_t index = 0; index < link_count; ++index) {
-    add_matches(add_edge_link(answer, std::to_string(index)), 1, indexes);
-  }
-  const auto round = make_round(indexes);
+// Returns the CPU time for one member's `answer`.
+double measure_attribution_time(const wire::QueryAnswer& answer, size_t sample_count) {
+  const auto round = make_round(make_range(0, sample_count));
   round->add_answer(Asn{2}, answer);
   const std::clock_t start = std::clock();
-  EXPECT_EQ(attribute_samples(*round).size(), link_count);
+  EXPECT_FALSE(attribute_samples(*round).empty());
   return double(std::clock() - start) / CLOCKS_PER_SEC;
+}
+
+double measure_time_of_edge_links(size_t link_count, size_t sample_count) {
+  wire::QueryAnswer answer;
+  for (size_t index = 0; index < link_count; ++index) {
+    add_matches(add_edge_link(answer, std::to_string(index)), 1, make_range(0, sample_count));
+  }
+  return measure_attribution_time(answer, sample_count);
+}
+
+// Each link has its own silent peer. No two samples get the same answers.
+double measure_time_of_member_links(uint32_t link_count) {
+  constexpr uint32_t kSampleCount = 32;
+  wire::QueryAnswer answer;
+  for (uint32_t index = 0; index < link_count; ++index) {
+    wire::LinkResult& link = *answer.add_links();
+    link.set_link(std::to_string(index));
+    link.set_kind(wire::LINK_KIND_MEMBER);
+    link.set_peer_asn(100 + index);
+    *link.add_results()->mutable_unknown() =
+        encode_index_set(make_range(0, 1 + index % kSampleCount));
+  }
+  wire::DirectionResult& exit = add_edge_link(answer, "exit");
+  exit.set_direction(wire::DIRECTION_OUT);
+  add_matches(exit, 1, make_range(0, kSampleCount));
+  return measure_attribution_time(answer, kSampleCount);
 }
 
 // Both answers have the same number of matches.
 TEST(RoundResultTest, AttributionTimeIsNotQuadraticInTheLinkCount) {
-  EXPECT_LT(measure_attribution_time(4096, 128), 8 * measure_attribution_time(32, 16384));
+  EXPECT_LT(measure_time_of_edge_links(4096, 128), 8 * measure_time_of_edge_links(32, 16384));
+}
+
+TEST(RoundResultTest, AttributionTimeIsNotQuadraticInThePeerCount) {
+  EXPECT_LT(measure_time_of_member_links(8192), 6 * 64 * measure_time_of_member_links(128));
 }
 
 }  // namespace
