@@ -69,9 +69,12 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
+  if (settings.id != settings_.id) stored_profile_.reset();
   settings_ = std::move(settings);
   victim_.reported_pps = settings_.observed_rate.value_or(PacketRate{}).pps;
-  leases_.set_merged_ids(settings_.merged_ids);
+  std::set<std::string> ids = settings_.merged_ids;
+  ids.insert(settings_.id);
+  leases_.set_merged_ids(std::move(ids));
   if (settings_.profile) profiler_.adopt_profile(*settings_.profile);
   if (!stored_profile_) stored_profile_ = settings_.profile;
   update_profile();

@@ -44,8 +44,10 @@ class IncidentDriver {
   // Continues from the previous driver's last report. Call before the driver starts.
   void inherit_findings(const wire::IncidentFindings& findings,
                         std::vector<UnreachedMember> unreached, TimePoint report_time);
-  // `settings` must have the same id, filter and is_vector_pending as before.
+  // `settings` must have the same filter and is_vector_pending as before. Its id changes after a
+  // merge.
   void update_settings(IncidentSettings settings);
+  void set_callbacks(DriverCallbacks callbacks) { callbacks_ = std::move(callbacks); }
   void notify_samples_offered();
 
   const IncidentSettings& get_settings() const { return settings_; }

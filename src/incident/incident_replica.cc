@@ -25,10 +25,17 @@ IncidentReplica::IncidentReplica(const DriverEnvironment& environment, ReplicaSe
     : environment_(environment),
       loop_(environment.loop),
       replicas_(replicas),
-      id_(std::move(id)),
-      callbacks_(std::move(callbacks)),
       report_time_(loop_.now()) {
+  change_incident(std::move(id), std::move(callbacks));
+}
+
+void IncidentReplica::change_incident(std::string id, DriverCallbacks callbacks) {
+  id_ = std::move(id);
+  callbacks_ = std::move(callbacks);
   callbacks_.on_findings = [this] { schedule_report(kChangeReportDelay); };
+  if (!driver_) return;
+  driver_->set_callbacks(callbacks_);
+  schedule_report(kChangeReportDelay);
 }
 
 void IncidentReplica::update_role(IncidentSettings settings, bool takes_precedence) {

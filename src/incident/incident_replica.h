@@ -22,6 +22,8 @@ class IncidentReplica {
   // Call periodically, and when `settings` change, while this replica may act on the incident.
   // With `takes_precedence`, it starts to drive without waiting for its turn.
   void update_role(IncidentSettings settings, bool takes_precedence);
+  // Continues the work under `id`, a duplicate with the same filter.
+  void change_incident(std::string id, DriverCallbacks callbacks);
   // Keeps the last findings for display.
   void stop_driving();
 
@@ -35,6 +37,7 @@ class IncidentReplica {
   const IncidentDriver* get_driver() const { return driver_.get(); }
   // The latest findings that were sent or received.
   const wire::IncidentFindings& get_reported_findings() const { return report_.findings(); }
+  bool has_completed_round() const { return report_.has_completed_round(); }
   TimePoint get_report_time() const { return report_time_; }
   void fill_view(IncidentView& view, bool includes_history) const;
 

@@ -56,6 +56,7 @@ IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Tra
 }
 
 void IncidentSupervisor::update_replicas() {
+  transfer_merged_drivers();
   remove_unused_replicas();
   const bool is_catching_up = log_.get_state() == HistoryState::kCatchingUp;
   if (is_catching_up || !replica_set_.has_responsive_replica()) last_isolation_time_ = loop_.now();
@@ -65,6 +66,25 @@ void IncidentSupervisor::update_replicas() {
     if (catalog_.is_verified(*incident) && (!is_catching_up || replica.get_driver() != nullptr)) {
       replica.update_role(build_settings(*incident), false);
     }
+  }
+}
+
+// An alert that waited at a frozen replica may outrank the duplicate that has done all the work.
+void IncidentSupervisor::transfer_merged_drivers() {
+  for (auto next = replicas_.begin(); next != replicas_.end();) {
+    const auto merged = next++;
+    const IncidentDriver* driver = merged->second->get_driver();
+    const IncidentRecord* primary = catalog_.find_primary(merged->first);
+    if (driver == nullptr || !merged->second->has_completed_round() || primary == nullptr ||
+        primary->id == merged->first || primary->closure ||
+        primary->get_filter() != driver->get_settings().filter) {
+      continue;
+    }
+    std::unique_ptr<IncidentReplica>& replica = replicas_[primary->id];
+    if (replica && replica->has_completed_round()) continue;
+    replica = std::move(merged->second);
+    replicas_.erase(merged);
+    replica->change_incident(primary->id, build_callbacks(primary->id));
   }
 }
 

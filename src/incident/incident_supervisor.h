@@ -40,6 +40,7 @@ class IncidentSupervisor {
   std::vector<EarlierFlood> find_earlier_floods(const IncidentRecord& incident) const;
   DriverCallbacks build_callbacks(const std::string& id);
   void handle_message(const NodeId& sender, wire::IncidentSync& message);
+  void transfer_merged_drivers();
   void remove_unused_replicas();
 
   DriverEnvironment environment_;

@@ -17,6 +17,27 @@ TEST_F(IncidentTest, RestartedStandbyDoesNotDisplaceDriver) {
   }
 }
 
+TEST_F(IncidentTest, MergeKeepsFindingsOfDuplicate) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  // Earlier events make the working incident rank after the other replica's.
+  for (const char* host : {"198.18.1.1", "198.18.2.1"}) ASSERT_TRUE(submit_alert(make_alert(host)));
+  open_incident();
+  run_for(30s);
+  const uint64_t round_count = get_view().findings.round_count();
+  get_service(1).submit_alert(make_alert(), nullptr);
+  connect_replicas(true);
+  run_for(2s);
+  ASSERT_NE(get_view().id, id_);
+  EXPECT_GE(get_view(0).findings.round_count(), round_count);
+  EXPECT_GE(get_view(1).findings.round_count(), round_count);
+  expect_limits_throughout({"c-edge"}, 70s);
+  ASSERT_TRUE(close_incident(1));
+  run_for(1s);
+  EXPECT_THAT(get_limited_links(), testing::IsEmpty());
+}
+
 TEST_F(IncidentTest, DriverThatWasFrozenDuringRoundLimitsAtOnce) {
   start_alliance();
   kill_manager('a', 1);
