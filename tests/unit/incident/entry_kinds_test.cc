@@ -5,15 +5,13 @@ namespace bifrost {
 namespace {
 
 TEST_F(IncidentTest, ReentryKeepsItsKindWhileFirstEntryIsUnobserved) {
-  policies_['c'].defaults.min_rate = PacketRate{100};
+  policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
   start_alliance();
   add_flow(kFromCViaD, 3000);
-  Alert alert = make_alert();
-  alert.tolerated_rate = PacketRate{1};
-  open_incident(alert);
+  open_incident();
   run_for(5s);
   kill_managers('c');
-  expect_limits_throughout({"c-edge"}, 30s);
+  expect_limits_throughout({"d-edge"}, 30s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
