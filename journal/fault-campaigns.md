@@ -35,3 +35,15 @@ probed entry, so the matches equal those of a flood that enters only there, and 
 pure transit. The checker already exempted this case within one network. Networks joined by a link
 without probes are one network to every observer, so the exemption now covers them too. Distinct
 packets, or a probe at either end of that link, keep the deadline.
+
+### Entries of a flood that has ended
+
+In seed 378085, the first entry's member was cut off from 7 s to 45 s and the flood ended at 28 s. The
+checker required the named reentry to be corrected by 90 s. Its 45 s allowance assumes that another
+round samples the flood, but there is no packet left to sample, and by design neither probes nor
+managers store samples. A name may therefore also be right as of the end of the last flood through that
+link. A new limit is still judged at its own time.
+
+This is the weakest of these arguments. A driver that kept old samples in memory and asked again could
+have corrected this seed. It could not after a takeover, a probe's downtime or an outage of over 60 s,
+and nothing promises such a replay.

@@ -142,13 +142,20 @@ void check_rule_rate(const Scenario& scenario, const RuleInterval& rule, Report&
   }
 }
 
-// Returns nullopt unless the "incident" event shows the incident closed, after its alert's close.
-std::optional<double> find_close_time(const Scenario& scenario, const Json& event) {
+// Returns the time after which the incident of `event` got no more samples of a flood through
+// `side`: its close, or the end of the last such flood.
+double find_last_sample_time(const Scenario& scenario, const Json& event, const LinkSide& side) {
+  const Json& incident = event.at("body");
+  double time_s = -kNever;
+  for (const FlowSpec& flow : scenario.flows) {
+    if (flow.is_attack && flow.destination.overlaps(get_destination(incident)) &&
+        list_path_probes(scenario, flow).contains(side.get_probe())) {
+      time_s = std::max(time_s, flow.stop_s);
+    }
+  }
   const auto alert = std::ranges::find(scenario.alerts, event.value("alert", ""), &AlertSpec::id);
-  if (alert == scenario.alerts.end() || event.at("body").value("state", "") != "closed" ||
-      alert->close_s > event.at("t_s").get<double>())
-    return std::nullopt;
-  return alert->close_s;
+  if (alert == scenario.alerts.end() || incident.value("state", "") != "closed") return time_s;
+  return std::min(time_s, alert->close_s.value_or(kNever));
 }
 
 void check_named_entry(const GroundTruth& truth, const Json& event, const Json& ingress,
@@ -158,9 +165,11 @@ void check_named_entry(const GroundTruth& truth, const Json& event, const Json& 
   const Prefix destination = get_destination(incident);
   const Vector vector = parse_vector(incident.at("vector").get<std::string>()).value();
   Position position = find_position(truth, side, destination, vector, event.at("t_s"));
-  // A closed incident sends no queries, so it keeps the list that it had at the close.
-  if (const auto close_s = find_close_time(truth.get_scenario(), event)) {
-    position = std::max(position, find_position(truth, side, destination, vector, *close_s));
+  if (position == Position::kReentry) {
+    // Without new samples, an entry keeps the kind that the last ones gave it.
+    const double sampled_s = std::min(event.at("t_s").get<double>(),
+                                      find_last_sample_time(truth.get_scenario(), event, side));
+    position = std::max(position, find_position(truth, side, destination, vector, sampled_s));
   }
   if (position != Position::kEntry) {
     add_violation(report, "P2", "{} was named, but the flood to {} {} there",

@@ -220,7 +220,8 @@ TEST_F(ReportTest, ReentryMayBeLimitedOnlyIfTheFirstEntryFailed) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
 }
 
-TEST_F(ReportTest, ClosedIncidentKeepsAReentryThatWasObscuredAtTheClose) {
+TEST_F(ReportTest, NamedReentryMustHaveBeenObscuredAtTheCloseOrTheEndOfItsFlood) {
+  scenario_["flows"][0]["stop_s"] = kForever;
   scenario_["flows"][0]["paths"][0]["links"] = {"b-edge", "b-exit", "a-edge", "a-victim"};
   events_.erase("trace");
   add_fault("pause", "probe:b-exit@64513", 9, 10);
@@ -231,8 +232,10 @@ TEST_F(ReportTest, ClosedIncidentKeepsAReentryThatWasObscuredAtTheClose) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
   event["body"]["state"] = "closed";
   EXPECT_THAT(list_broken_promises(), IsEmpty());
-  scenario_["alerts"][0]["close_s"] = 56;
+  scenario_["alerts"][0]["close_s"] = scenario_["flows"][0]["stop_s"] = 56;
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
+  scenario_["flows"][0]["stop_s"] = 54;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
 TEST_F(ReportTest, DetectsAnInnocentNameAndWeakEvidence) {
