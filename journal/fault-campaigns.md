@@ -47,3 +47,9 @@ link. A new limit is still judged at its own time.
 This is the weakest of these arguments. A driver that kept old samples in memory and asked again could
 have corrected this seed. It could not after a takeover, a probe's downtime or an outage of over 60 s,
 and nothing promises such a replay.
+
+### Rounding
+
+An entry is minor while its link carries at most three times its legitimate rate. In focused seed
+1300699 the rates were 28.8 and 9.6 pps, and only a floating-point error made the excess positive. The
+comparison now allows 1e-6 pps.

@@ -12,6 +12,7 @@ namespace {
 constexpr double kMinEntryShare = 0.01;
 // Below this rate, the evidence window holds too few of an entry's packets to confirm it.
 constexpr double kMinEntryPps = 5;
+constexpr double kRoundingErrorPps = 1e-6;
 // A restarted probe needs this long to start and to record a whole second on its disk.
 constexpr double kMinHistorySeconds = 3;
 
@@ -56,7 +57,7 @@ class EntryChecker {
  private:
   bool is_minor() const {
     return entry_.share < kMinEntryShare || entry_.pps < kMinEntryPps ||
-           entry_.excess_pps <= alert_.request_body.value("tolerated_pps", 0.0);
+           entry_.excess_pps <= alert_.request_body.value("tolerated_pps", 0.0) + kRoundingErrorPps;
   }
 
   EventList list_named_entries(const Json& incident) const {

@@ -435,6 +435,15 @@ TEST_F(ReportTest, RepeatedPacketsHideAnUnprobedEntryOnlyBehindAnUnprobedLink) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
+TEST_F(ReportTest, EntryIsMinorUpToExactlyThreeTimesItsLegitimateRate) {
+  for (const char* key : {"rule", "incident"}) events_.erase(key);
+  scenario_["flows"].push_back(Json(scenario_["flows"][0]));
+  scenario_["flows"][1].update({{"attack", false}, {"pps", 22500 - 1e-9}});
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["flows"][1]["pps"] = 22499.99;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
 TEST_F(ReportTest, LaterFaultDoesNotExcuseALateName) {
   events_["incident"]["t_s"] = 26;
   add_fault("kill", "probe:b-edge@64513", 20, 25);
