@@ -89,13 +89,7 @@ TimeSet FaultTimeline::get_all_nodes_uptime(Asn asn) const {
 }
 
 TimeSet FaultTimeline::find_takeover_times(Asn asn) const {
-  std::optional<TimeSet> probe_uptime;
-  for (const LinkSpec& link : scenario_.links) {
-    if (!scenario_.has_probe(asn, link.id)) continue;
-    probe_uptime = probe_uptime.value_or(TimeSet()) + get_uptime({asn, Role::kProbe, link.id});
-  }
-  TimeSet times =
-      make_time_set() - (get_all_managers_uptime(asn) & probe_uptime.value_or(make_time_set()));
+  TimeSet times = make_time_set() - get_all_managers_uptime(asn);
   for (const auto& [outage_times, components] : get_outages()) {
     if (!components.contains(asn)) continue;
     const size_t reachable_count =

@@ -29,8 +29,8 @@ class FaultTimeline {
   TimeSet get_any_manager_uptime(Asn asn) const;
   TimeSet get_all_managers_uptime(Asn asn) const;
   TimeSet get_all_nodes_uptime(Asn asn) const;
-  // Returns the times at which the driver of an incident of `asn` may change: one of its managers
-  // or all of its probes are down, or it reaches at most half of the networks.
+  // Returns the times at which the driver of an incident of `asn` may change to a replica with an
+  // old view: one of its managers is down, or it reaches at most half of the networks.
   TimeSet find_takeover_times(Asn asn) const;
 
   // Returns the times at which each network of some route, ends included, has a manager up.

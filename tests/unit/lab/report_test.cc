@@ -171,6 +171,17 @@ TEST_F(ReportTest, DetectsAnIncidentThatKeepsListingAHealthyMember) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("unreached"));
 }
 
+TEST_F(ReportTest, OnlyARecentClockStepExplainsAListedGap) {
+  for (const double time_s : {125, 165}) {
+    add_read(time_s, "open")["body"]["unreached"].push_back(
+        {{"asn", 64513}, {"reason", "coverage_gap"}});
+  }
+  add_fault("step_clock", "manager:64512/0", 13, 14)["value"] = 30'000;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("unreached"));
+  add_fault("step_clock", "manager:64512/0", 15, 16)["value"] = 30'000;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, DetectsALostSealedBucketAlsoBeforeADiskLoss) {
   add_fault("power_loss", "probe:b-edge@64513", 10, 11);
   add_fault("wipe_disk", "probe:b-edge@64513", 35, 36);
@@ -306,7 +317,9 @@ TEST_F(ReportTest, DetectsALimitThatOutlastsItsFlood) {
   scenario_["flows"][0]["stop_s"] = 20;
   add_rule("renewal", "renew", 60);
   EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
-  add_fault("kill", "probe:a-edge@64512", 50, 55);
+  for (const char* probe : {"probe:a-edge@64512", "probe:a-victim@64512", "probe:a-b@64512"}) {
+    add_fault("kill", probe, 50, 55);
+  }
   EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
   add_fault("kill", "manager:64512/0", 50, 55);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
