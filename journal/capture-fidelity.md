@@ -58,3 +58,9 @@ pcap carry no count, and no receiver can tell their loss from silence.
 Every unknown EtherType counted as "not IP", which is no gap. A tap on a MACsec link therefore answered
 "not seen" for all traffic, with full coverage. Four types that are known to enclose IP now give a gap.
 Treating every unknown type so would let any vendor's keepalive cause a permanent one.
+
+## Skipping unmatched packets was wrong
+
+One ordinary packet in 65,536 has a checksum that equals its pseudo-header's sum. Skipping every
+unmatched packet with a partial checksum removed such packets from traces, which simulation seeds such
+as 471226 found. They now stay in the result, with `may_be_merged`.

@@ -14,6 +14,7 @@ struct PacketCounts {
   size_t unknown = 0;
   size_t not_seen = 0;
   size_t expired = 0;
+  size_t possibly_merged = 0;
   size_t total = 0;
   std::map<std::string, size_t> skipped_by_reason;
 };
@@ -25,6 +26,8 @@ PacketCounts count_packets(const Json& trace) {
       ++counts.found;
     } else if (packet.value("expired", false)) {
       ++counts.expired;
+    } else if (packet.value("may_be_merged", false)) {
+      ++counts.possibly_merged;
     } else {
       ++(packet.at("unknown").empty() ? counts.not_seen : counts.unknown);
     }
@@ -57,6 +60,9 @@ Section describe_counts(const Json& trace, const PacketCounts& counts) {
                                  {"Not seen", std::to_string(counts.not_seen)},
                                  {"Unknown", std::to_string(counts.unknown)},
                                  {"Expired", std::to_string(counts.expired)}}};
+  if (counts.possibly_merged > 0) {
+    section.properties.emplace_back("Possibly merged", std::to_string(counts.possibly_merged));
+  }
   for (const auto& [reason, count] : counts.skipped_by_reason) {
     section.properties.emplace_back("Skipped", fmt::format("{} ({})", count, reason));
   }

@@ -51,7 +51,7 @@ nlohmann::json summarize_links(const std::vector<TraceOutcome>& outcomes) {
 }  // namespace
 
 size_t estimate_json_size(const TraceOutcome& outcome) {
-  size_t size = 64 + 11 * outcome.unknown.size();
+  size_t size = (outcome.matches.empty() ? 88 : 64) + 11 * outcome.unknown.size();
   for (const TraceMatch& match : outcome.matches) size += 48 + match.link.value.size();
   return size * outcome.packet_count;
 }
@@ -78,6 +78,7 @@ std::string format_json(const TraceResult& result) {
   for (const TracedPacket& packet : result.packets) {
     const fmt::format_int index(packet.index);
     text.append(R"({"index":)").append(index.data(), index.size());
+    if (packet.may_be_merged) text += R"(,"may_be_merged":true)";
     text += outcome_texts[packet.outcome_index];
   }
   close_array(text);

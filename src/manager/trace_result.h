@@ -28,6 +28,7 @@ struct TraceOutcome {
 struct TracedPacket {
   uint32_t index = 0;  // In the capture.
   uint32_t outcome_index = 0;
+  bool may_be_merged = false;  // It has no match, and an offload may be the cause.
 };
 
 struct SkippedPacket {

@@ -76,20 +76,15 @@ struct TraceService::Trace {
     if (--pending_batch_count == 0) finish_trace();
   }
 
-  // The parts of a merged packet have other digests, so "not seen" would be a wrong answer.
-  void skip_unmatched_merged_packets() {
+  // The parts of a merged packet have other digests, so "not seen" may be a wrong answer. The
+  // packet stays in the result, because one ordinary packet in 65,536 has a checksum that looks
+  // partial.
+  void flag_unmatched_merged_packets() {
     if (possibly_merged_indexes.empty()) return;
-    std::erase_if(result.packets, [this](const TracedPacket& packet) {
-      TraceOutcome& outcome = result.outcomes[packet.outcome_index];
-      if (!outcome.matches.empty() ||
-          !std::ranges::binary_search(possibly_merged_indexes, packet.index)) {
-        return false;
-      }
-      --outcome.packet_count;
-      result.skipped.push_back({packet.index, to_string(SkipReason::kMerged)});
-      return true;
-    });
-    std::ranges::sort(result.skipped, {}, &SkippedPacket::index);
+    for (TracedPacket& packet : result.packets) {
+      packet.may_be_merged = result.outcomes[packet.outcome_index].matches.empty() &&
+                             std::ranges::binary_search(possibly_merged_indexes, packet.index);
+    }
   }
 
   void finish_trace() {
@@ -99,7 +94,7 @@ struct TraceService::Trace {
       return;
     }
     result.unreached = unreached.get_members();
-    skip_unmatched_merged_packets();
+    flag_unmatched_merged_packets();
     if (!std::ranges::is_sorted(result.packets, {}, &TracedPacket::index)) {
       std::ranges::sort(result.packets, {}, &TracedPacket::index);
     }

@@ -121,7 +121,7 @@ TEST_F(TraceServiceTest, ResultAccountsForEveryPacket) {
                 {"index": 5, "reason": "not_ip"}]})"_json);
 }
 
-TEST_F(TraceServiceTest, PossiblyMergedPacketIsMatchedOrSkipped) {
+TEST_F(TraceServiceTest, PossiblyMergedPacketIsMatchedOrFlagged) {
   roster_.set(make_test_roster({make_test_member({1}, {"198.18.0.0/24"})}));
   capture_.clear();
   append_pcap_header(capture_, LinkType::kRawIp);
@@ -136,8 +136,9 @@ TEST_F(TraceServiceTest, PossiblyMergedPacketIsMatchedOrSkipped) {
   requester_.complete_calls();
   EXPECT_EQ(results_.at(0).at("packets"), R"([
     {"index": 0, "matches": [{"asn": 1, "link": "edge", "direction": "in"}], "unknown": []},
+    {"index": 1, "matches": [], "unknown": [], "may_be_merged": true},
     {"index": 2, "matches": [], "unknown": []}])"_json);
-  EXPECT_EQ(results_.at(0).at("skipped"), R"([{"index": 1, "reason": "merged"}])"_json);
+  EXPECT_TRUE(results_.at(0).at("skipped").empty());
 }
 
 TEST_F(TraceServiceTest, AnyTimeIgnoresTimestamps) {
