@@ -50,6 +50,7 @@ have corrected it.
 | A change of kind replaced the link's rate with an older, lower one, and the limit was withdrawn | 129435 | A named link keeps its own rate |
 | An outbound link that stands in for a reentry was limited for another flood in transit | 349047 | Only the reentry's part of the newest samples counts |
 | A packet sampled at the victim's exit and dropped by an outbound limit had "no exit", so its reentry was an ingress | 352720, focused 1083839 | Any sign of a drop means that the exit may not be the delivery |
+| With repeated packets, an entry of 160 pps was taken for the reentry of an exit with 2 pps | Focused 2122390 | A reentry of copies has at most twice the exits' rate |
 
 I first left out a rate check on the change from ingress to reentry, believing that 90% of 16 samples
 was enough. A new unit test refuted that: two token buckets of the same rate ran in step, the second
@@ -88,6 +89,11 @@ Copies that enter at two members joined by an unobserved link remain undecidable
 A member refused an outbound limit if the samples had any inbound match. A packet that enters unprobed,
 leaves on an edge link and returns always has one (focused 45518). On an edge link the member now
 counts departures against arrivals, and assumes one departure if it has an unprobed member link.
+
+The requester must also choose which of the member's two departures lacks an arrival. I took the higher
+mean TTL, and that limited the victim's own delivery link, an innocent one (focused 2122089, 2060004).
+Before a probe counts a filter exactly, its mean rests on one packet's TTL, so the two can be equal.
+The exit must now have the strictly highest TTL and no more samples than the member's other exits.
 
 ## Rules that the router does not match
 

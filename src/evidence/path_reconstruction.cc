@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <limits>
 
 #include "evidence/path_gaps.h"
 #include "evidence/repeat_index.h"
@@ -16,6 +17,10 @@ using SampleEntries = std::map<EntryKey, Asn>;
 // Zero if the link's current rate includes no packet.
 double get_mean_ttl(const LinkObservation* link) {
   return link->rates ? link->rates->mean_ttl() : 0;
+}
+
+double get_offered_pps(const LinkObservation* link) {
+  return link->rates ? link->rates->offered_pps() : 0;
 }
 
 // Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for an
@@ -115,8 +120,13 @@ class SamplePath {
       return node.matches;
     }
     const LinkObservation* first = std::ranges::max(node.matches, {}, estimate_entry_ttl);
-    const bool is_first_known = std::ranges::all_of(
-        node.matches, [](const auto* match) { return get_mean_ttl(match) > 0; });
+    const bool is_first_known = std::ranges::all_of(node.matches, [&](const auto* match) {
+      // A delivery link carries the other entries' samples too.
+      const bool is_smaller_exit = match->is_edge() && !match->is_inbound() &&
+                                   match->matched_samples.size() < first->matched_samples.size();
+      return match == first || (get_mean_ttl(match) > 0 && !is_smaller_exit &&
+                                estimate_entry_ttl(match) < estimate_entry_ttl(first));
+    });
     return is_first_known && first->is_edge() && !first->is_inbound() ? Matches{first} : Matches{};
   }
 
@@ -179,9 +189,27 @@ class SamplePath {
     });
     if (awaits_ttl()) return starts_.clear();
     std::ranges::stable_sort(starts_, {}, &PathStart::get_upstream_rank);
-    for (size_t index = 0; index < exit_count && index + 1 < starts_.size(); ++index) {
+    const double max_reentry_pps = get_max_reentry_pps();
+    for (size_t index = 0; exit_count > 0 && index + 1 < starts_.size(); ++index) {
+      if (starts_[index].match->is_inbound() &&
+          get_offered_pps(starts_[index].match) > max_reentry_pps)
+        continue;
+      --exit_count;
       if (starts_[index].kind == EntryKind::kIngress) starts_[index].kind = EntryKind::kReentry;
     }
+  }
+
+  // Copies match at every entry, so only rates show that an exit cannot feed one of them.
+  double get_max_reentry_pps() const {
+    if (!is_repeated_) return std::numeric_limits<double>::infinity();
+    double exit_pps = 0;
+    for (const LinkObservation* match : matches_) {
+      const bool is_delivery = match->link.asn == graph_.get_origin() &&
+                               graph_.get_nodes().at(match->link.asn).exit_count == 1;
+      if (match->is_edge() && !match->is_inbound() && !is_delivery)
+        exit_pps += get_offered_pps(match);
+    }
+    return 2 * exit_pps;
   }
 
   // Returns `members` and the nodes from which the sample may have reached them.

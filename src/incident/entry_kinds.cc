@@ -26,18 +26,23 @@ bool exceeds_first_entries(const EntryMap& entries, const Entry& entry) {
   double passed_pps = 0;
   for (const DirectedLink& link : entry.first_entries) {
     const Entry& first_entry = entries.at(link);
-    passed_pps += first_entry.limited_since ? first_entry.limit_pps : first_entry.link_pps;
+    passed_pps += first_entry.limited_since ? first_entry.granted_pps : first_entry.link_pps;
   }
   return !entry.first_entries.empty() && entry.link_pps > 2 * passed_pps;
+}
+
+// The limits of the first entries pass this rate. By default a member grants at least 100 pps.
+double sum_granted_rates(const EntryMap& entries, const Entry& entry) {
+  double granted_pps = 0;
+  for (const DirectedLink& link : entry.first_entries) granted_pps += entries.at(link).granted_pps;
+  return granted_pps;
 }
 
 }  // namespace
 
 bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedEntry& ingress) {
   const Entry& entry = entries.at(ingress.key.link);
-  double granted_pps = 0;
-  for (const DirectedLink& link : entry.first_entries) granted_pps += entries.at(link).granted_pps;
-  return entry.is_flooding() && entry.link_pps > 2 * granted_pps &&
+  return entry.is_flooding() && entry.link_pps > 2 * sum_granted_rates(entries, entry) &&
          count_own_samples(entries, tally, ingress.key.link) >=
              kMinExclusiveFraction * ingress.samples.samples.size();
 }
@@ -66,8 +71,12 @@ void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const Roun
   }
 }
 
-bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry) {
-  if (entry.kind != EntryKind::kIngress || entry.is_flooding()) return false;
+bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry, double threshold_pps) {
+  if (entry.kind != EntryKind::kIngress ||
+      (entry.is_flooding() &&
+       entry.link_pps > threshold_pps + 1.25 * sum_granted_rates(entries, entry))) {
+    return false;
+  }
   return std::ranges::any_of(entry.first_entries, [&](const DirectedLink& link) {
     const Entry& first_entry = entries.at(link);
     return first_entry.kind == EntryKind::kIngress && first_entry.limited_since &&

@@ -16,8 +16,9 @@ bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedE
 void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const RoundResult& round,
                                const std::vector<ConfirmedEntry>& confirmed_entries);
 
-// True if `entry` is an ingress that has stopped flooding while a first entry of its samples floods
-// and is limited. That limit leaves too few samples to show that the link is a reentry.
-bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry);
+// True if `entry` is an ingress whose rate has fallen to `threshold_pps` plus what its first
+// entries' limits pass, while one of them still floods. Those limits leave too few samples to show
+// that the link is a reentry.
+bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry, double threshold_pps);
 
 }  // namespace bifrost

@@ -118,7 +118,9 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     }
   }
   for (auto& [link, entry] : entries_) {
-    if (is_relieved_by_first_entry(entries_, entry)) entry.kind = EntryKind::kReentry;
+    if (is_relieved_by_first_entry(entries_, entry, get_threshold_pps(link))) {
+      entry.kind = EntryKind::kReentry;
+    }
   }
   update_shares();
 }

@@ -47,6 +47,7 @@ class PathReconstructionTest : public testing::Test {
   Names unprobed_ends_;
   std::string answering_members_ = "abcd";
   std::map<std::tuple<char, std::string, Direction>, double> ttls_;
+  std::map<std::string, double> link_rates_;
   size_t repeated_sample_count_ = 0;  // These match in a second bucket.
 
  private:
@@ -78,6 +79,7 @@ class PathReconstructionTest : public testing::Test {
       }
       result.set_direction(direction);
       result.mutable_rates()->set_mean_ttl(ttl);
+      if (link_rates_.contains(name)) result.mutable_rates()->set_offered_pps(link_rates_.at(name));
       add_matches(result, 1, make_range(0, kSampleCount));
       add_matches(result, 2, make_range(0, repeated_sample_count_));
     }
@@ -145,6 +147,22 @@ TEST_F(PathReconstructionTest, ExitOfPacketThatAnOutboundLimitDropsIsNoDelivery)
   add_path({"a-edge", "a-exit", "b-edge", "a-b"});
   ttls_.erase({'a', "a-b", wire::DIRECTION_IN});
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-edge@a"});
+}
+
+TEST_F(PathReconstructionTest, EqualTtlsDoNotSeparateExitFromDelivery) {
+  unprobed_ends_ = {"a-edge@a", "a-b@a"};
+  add_path({"a-edge", "a-exit", "b-edge", "a-b", "a-delivery"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-exit@a"});
+  ttls_[{'a', "a-delivery", wire::DIRECTION_OUT}] = ttls_[{'a', "a-exit", wire::DIRECTION_OUT}];
+  EXPECT_FALSE(find_entries(EntryKind::kIngress).contains("a-delivery@a"));
+}
+
+TEST_F(PathReconstructionTest, EntryOfCopiesIsNoReentryOfSmallerExit) {
+  repeated_sample_count_ = 3;
+  link_rates_ = {{"b-exit", 2}, {"c-edge", 2}, {"d-edge", 160}};
+  add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
+  add_path({"d-edge", "a-d", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"c-edge@c"});
 }
 
 TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {

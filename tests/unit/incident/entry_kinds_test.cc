@@ -29,6 +29,19 @@ TEST_F(IncidentTest, ReentryWithLegitimateTrafficIsReleasedWhenFirstEntryAnswers
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, ReentryIsRecognizedBehindLimitThatPolicyRaised) {
+  min_rate_ = {100};
+  add_flow(kFromD, 40);
+  start_alliance();
+  kill_managers('c');
+  add_flow(kFromCViaD, 600);
+  open_incident();
+  run_for(10s);
+  start_managers('c');
+  run_for(25s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 TEST_F(IncidentTest, ReentryWithOwnFloodStaysAnIngress) {
   start_alliance();
   add_flow(kFromCViaD, 3000);

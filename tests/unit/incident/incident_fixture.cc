@@ -47,7 +47,7 @@ void IncidentTest::start_alliance() {
                               make_test_member(get_asn('c'), {}, {}, 2),
                               make_test_member(get_asn('d'), {}, {}, 2)});
   for (const char member : kMembers) {
-    policies_[member].defaults.min_rate = {1};
+    policies_[member].defaults.min_rate = min_rate_;
     const NodeId node = make_node(member, Role::kEnforcer, "0");
     Router& router = *(routers_[member] = std::make_unique<Router>(MemoryDataPlane(loop_)));
     router.enforcer.emplace(loop_, network_.get_transport(node), router.data_plane, max_rules_);

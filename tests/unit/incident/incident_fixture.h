@@ -56,7 +56,7 @@ class IncidentTest : public testing::Test {
     return links;
   }
 
-  // Set `unprobed_ends_`, `policies_` and `max_rules_` first. Runs for 8 s.
+  // Set `unprobed_ends_`, `policies_`, `min_rate_` and `max_rules_` first. Runs for 8 s.
   void start_alliance();
   void start_manager(char member, int index);
   void kill_manager(char member, int index);
@@ -96,6 +96,7 @@ class IncidentTest : public testing::Test {
   SimulatedNetwork network_{loop_};
   Names unprobed_ends_;
   std::map<char, Policy> policies_;
+  PacketRate min_rate_{1};
   size_t max_rules_ = 200;
   std::map<NodeId, MemoryEventStorage> disks_;
   std::map<std::string, std::shared_ptr<FileSystem>> rate_disks_;  // By "LINK@MEMBER"; optional.
