@@ -21,6 +21,7 @@ struct FloodProfile {
   bool has_short_baseline = false;
   bool has_partial_baseline = false;  // The victim's probes saw only a part of its traffic.
   uint32_t revision = 0;              // How often an earlier onset has lowered the baseline.
+  Duration onset_error{};  // How much earlier the flood may have begun, if no probe saw it begin.
   // Rounds that started earlier asked for the baselines of another onset.
   TimePoint onset_change_time = TimePoint::min();
   bool has_uncorroborated_onset = false;  // Only one other member reported it.
@@ -32,7 +33,8 @@ bool supersedes(const FloodProfile& profile, const FloodProfile& other);
 struct LinkBaseline {
   double pps = 0;
   double resolution_pps = 0;  // The rate that one sampled packet adds to `pps`.
-  bool has_rise = false;      // The link's rate doubled before `pps` was measured.
+  // If the link's rate doubled before `pps` was measured: the rate before that.
+  std::optional<double> pre_rise_pps;
 };
 
 // Returns the rate beyond which a link's traffic is excess. A link without a reliable baseline may

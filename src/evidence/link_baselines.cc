@@ -8,16 +8,15 @@
 namespace bifrost {
 
 void LinkBaselines::record_round(const RoundResult& round, TimePoint start_time) {
-  max_offered_pps_ = std::max(max_offered_pps_, get_total_offered_pps(round));
+  max_offered_pps_ = std::max(max_offered_pps_, get_net_offered_pps(round));
   if (start_time < profile_.onset_change_time) return;
   if (onset_change_time_ != profile_.onset_change_time) remove_flooded_baselines();
   onset_change_time_ = profile_.onset_change_time;
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
-      if (link.rates && link.rates->has_baseline_pps() && has_capacity_for(baselines_, link.link)) {
-        baselines_.try_emplace(link.link, link.rates->baseline_pps(),
-                               link.rates->baseline_resolution_pps(),
-                               has_baseline_rise(*link.rates));
+      if (!link.rates || !has_capacity_for(baselines_, link.link)) continue;
+      if (const auto baseline = read_baseline(*link.rates, profile_, start_time)) {
+        baselines_.try_emplace(link.link, *baseline);
       }
     }
   }
@@ -28,19 +27,23 @@ void LinkBaselines::remove_flooded_baselines() {
     const auto& [link, baseline] = element;
     // One member alone must not turn the start of small legitimate traffic into flood.
     return baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps ||
-           (baseline.has_rise && (!profile_.has_uncorroborated_onset || is_named_(link)));
+           (baseline.pre_rise_pps && (!profile_.has_uncorroborated_onset || is_named_(link)));
   });
 }
 
 std::optional<LinkBaseline> LinkBaselines::find_baseline(const DirectedLink& link) const {
   const auto baseline = baselines_.find(link);
-  return baseline == baselines_.end() ? std::nullopt : std::optional(baseline->second);
+  if (baseline == baselines_.end()) return std::nullopt;
+  const auto& [pps, resolution_pps, pre_rise_pps] = baseline->second;
+  // On a link that is known to carry the flood, the rise is the flood.
+  return pre_rise_pps && is_named_(link) ? LinkBaseline{*pre_rise_pps, resolution_pps}
+                                         : baseline->second;
 }
 
 bool LinkBaselines::includes_dropped_flood(const DirectedLink& link) const {
   const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
   // The victim's baseline may come from probes that its legitimate traffic does not cross.
-  const bool has_flood_evidence = baseline.has_rise || is_named_(link);
+  const bool has_flood_evidence = baseline.pre_rise_pps || is_named_(link);
   if ((profile_.baseline_pps == 0 || !has_flood_evidence) &&
       baseline.pps < 2 * kMaxUnseenBaselineFraction * profile_.peak_pps) {
     return false;

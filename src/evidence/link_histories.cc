@@ -51,6 +51,10 @@ bool has_rise(const wire::RateReport& rates) {
   return rates.has_onset_age_ms() || rates.has_undated_rise();
 }
 
+bool has_baseline_rise(const wire::RateReport& rates) {
+  return has_rise(rates) && rates.baseline_pps() > 2 * rates.pre_onset_pps();
+}
+
 Duration get_own_onset_age(const wire::RateReport& rates) {
   return 1ms *
          (rates.has_onset_age_ms() ? rates.onset_age_ms() : rates.undated_rise().min_age_ms());
@@ -108,8 +112,22 @@ std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration
   });
 }
 
-bool has_baseline_rise(const wire::RateReport& rates) {
-  return has_rise(rates) && rates.baseline_pps() > 2 * rates.pre_onset_pps();
+std::optional<LinkBaseline> read_baseline(const wire::RateReport& rates,
+                                          const FloodProfile& profile, TimePoint start_time) {
+  if (!rates.has_baseline_pps()) return std::nullopt;
+  LinkBaseline baseline{rates.baseline_pps(), rates.baseline_resolution_pps()};
+  if (has_baseline_rise(rates)) baseline.pre_rise_pps = rates.pre_onset_pps();
+  if (!profile.onset || profile.onset_error == 0s ||
+      baseline.pps <= kMaxUnseenBaselineFraction * profile.peak_pps) {
+    return baseline;
+  }
+  const Duration max_onset_age = start_time - *profile.onset + profile.onset_error;
+  if (!has_rise(rates) && std::chrono::seconds(rates.steady_s()) <= max_onset_age)
+    return std::nullopt;
+  if (baseline.pre_rise_pps && get_own_onset_age(rates) <= max_onset_age) {
+    baseline.pps = *std::exchange(baseline.pre_rise_pps, std::nullopt);
+  }
+  return baseline;
 }
 
 size_t get_steady_second_count(const RoundResult& round) {
@@ -129,16 +147,31 @@ double get_total_offered_pps(const RoundResult& round) {
   return sum_rates(round, &wire::RateReport::offered_pps).get_pps();
 }
 
+double get_net_offered_pps(const RoundResult& round) {
+  double exit_pps = 0;
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (link->is_edge() && !link->is_inbound() && link->link.asn != round.get_origin()) {
+      exit_pps += link->rates->offered_pps();
+    }
+  }
+  const double total_pps = get_total_offered_pps(round);
+  return std::max(total_pps - exit_pps, total_pps / 2);
+}
+
 double get_total_peak_pps(const RoundResult& round) {
   return sum_rates(round, &wire::RateReport::peak_pps).get_pps();
 }
 
-double get_total_baseline_pps(const RoundResult& round) {
+double get_total_baseline_pps(const RoundResult& round, const FloodProfile& profile,
+                              TimePoint start_time) {
+  const auto get_baseline_pps = [&](const wire::RateReport& rates) {
+    return read_baseline(rates, profile, start_time).value_or(LinkBaseline{}).pps;
+  };
   // A transit link includes unprobed entries. Without a rise, its baseline may be the flood.
   const auto get_confirmed_pps = [](const wire::RateReport& rates) {
     return has_rise(rates) ? std::min(rates.baseline_pps(), rates.pre_onset_pps()) : 0;
   };
-  return std::max(sum_rates(round, &wire::RateReport::baseline_pps).get_edge_pps(),
+  return std::max(sum_rates(round, get_baseline_pps).get_edge_pps(),
                   sum_rates(round, get_confirmed_pps).get_largest_pps());
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "evidence/flood_test.h"
 #include "evidence/round_result.h"
 
 namespace bifrost {
@@ -31,16 +32,21 @@ std::optional<TrafficRise> find_undated_rise(const RoundResult& round);
 // Returns the rise that the links' baselines contain, for a round whose onset had `onset_age`.
 std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration onset_age);
 
-// True if the link's own history shows that its rate doubled before its baseline was measured.
-bool has_baseline_rise(const wire::RateReport& rates);
+// Returns the baseline in `rates`, from a round that started at `start_time`. It is absent if the
+// link's history does not reach back before every possible onset.
+std::optional<LinkBaseline> read_baseline(const wire::RateReport& rates,
+                                          const FloodProfile& profile, TimePoint start_time);
 
 // Returns the length of the history without a rise that a substantial part of the traffic has.
 size_t get_steady_second_count(const RoundResult& round);
 
-// Lower bounds on the rates of all traffic toward the victim.
+// Estimates of the rates of all traffic toward the victim.
 double get_total_offered_pps(const RoundResult& round);
+// The same without traffic that leaves the alliance at other members, and may be counted twice.
+double get_net_offered_pps(const RoundResult& round);
 double get_total_peak_pps(const RoundResult& round);
-double get_total_baseline_pps(const RoundResult& round);
+double get_total_baseline_pps(const RoundResult& round, const FloodProfile& profile,
+                              TimePoint start_time);
 
 // Returns the rate that is offered on the inbound edge links of all members but `excluded_asn`.
 double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn);

@@ -42,6 +42,7 @@ wire::IncidentEvent::Profile encode_profile_rates(const FloodProfile& profile) {
   message.set_baseline_pps(profile.baseline_pps);
   message.set_peak_pps(profile.peak_pps);
   message.set_has_partial_baseline(profile.has_partial_baseline);
+  message.set_onset_error_ms(to_milliseconds(profile.onset_error));
   message.set_revision(profile.revision);
   message.set_has_short_baseline(profile.has_short_baseline);
   return message;
@@ -53,7 +54,8 @@ FloodProfile decode_profile_rates(const wire::IncidentEvent::Profile& message) {
           message.peak_pps(),
           message.has_short_baseline(),
           message.has_partial_baseline(),
-          message.revision()};
+          message.revision(),
+          1ms * message.onset_error_ms()};
 }
 
 std::vector<UnreachedMember> get_unreached_members(const wire::DriverReport& report) {

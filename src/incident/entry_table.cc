@@ -182,7 +182,16 @@ EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confir
   FloodProfile profile = victim_.profile;
   if (!baseline) profile.baseline_pps = bound_unknown_baseline(confirmed, named_fraction);
   candidate.steady_s = observation->rates->steady_s();
-  candidate.max_baseline_pps = profile.baseline_pps;
+  // The test below applies to the entry's own part of the link, and a limit to all of it.
+  candidate.max_baseline_pps = may_carry_transit(confirmed.key)
+                                   ? baselines_.widen_partial_baseline(victim_.profile.baseline_pps)
+                                   : profile.baseline_pps;
+  // Known transit is not the entry's baseline, once its own part exceeds that of the whole link.
+  if (baseline && confirmed.key.link.direction == wire::DIRECTION_OUT &&
+      !profile.has_partial_baseline && confirmed.link_fraction > 0.5 &&
+      observation->rates->offered_pps() > 2 * baseline->pps) {
+    baseline->pps = std::min(baseline->pps, bound_unknown_baseline(confirmed, named_fraction));
+  }
   const auto measure = [&](bool uses_peak_rate) {
     return measure_excess(confirmed, *observation->rates, baseline, profile, uses_peak_rate);
   };
@@ -201,7 +210,7 @@ EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confir
       (!first_naming_time_ || sample_time + confirmed.samples.error_after < *first_naming_time_);
   if (candidate.measurement.excess_pps == 0 && is_from_earlier_flood) {
     if (const ExcessMeasurement peak = measure(true); peak.excess_pps > 0) {
-      candidate = {&confirmed, peak, sample_time, profile.baseline_pps};
+      candidate = {&confirmed, peak, sample_time, candidate.max_baseline_pps};
     }
   }
   return candidate;
@@ -393,7 +402,6 @@ double EntryTable::get_baseline_pps(const DirectedLink& link) const {
 double EntryTable::bound_unknown_baseline(const ConfirmedEntry& confirmed,
                                           double named_fraction) const {
   const double baseline_pps = victim_.profile.baseline_pps;
-  if (may_carry_transit(confirmed.key)) return baselines_.widen_partial_baseline(baseline_pps);
   std::map<Asn, double> sums;
   double claimed_pps = 0;
   for (const auto& [link, entry] : minor_entries_) {

@@ -106,6 +106,13 @@ void FloodProfiler::record_history(const Measurement& measurement,
   const TimePoint onset = measurement.history_end_time - *onset_age;
   profile_ = {onset, analysis.baseline_pps, analysis.peak_pps, analysis.has_short_baseline,
               !measurement.is_complete};
+  // The only second before the rise may be a part of it.
+  if (*analysis.last_baseline_index + 1 == measurement.history_pps.size()) {
+    profile_.baseline_pps =
+        std::min(profile_.baseline_pps, kMaxUnseenBaselineFraction * profile_.peak_pps);
+    profile_.has_partial_baseline = true;
+    return;
+  }
   own_baseline_pps_ = analysis.baseline_pps;
   history_points_ = measurement.active_points;
   history_start_time_ = measurement.history_end_time -
@@ -130,18 +137,22 @@ bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time,
   }
   if (state_ == State::kAwaitingBaselines) state_ = State::kFinal;
   if (profile_.has_partial_baseline) {
-    profile_.baseline_pps = std::max(profile_.baseline_pps, get_total_baseline_pps(round));
+    profile_.baseline_pps =
+        std::max(profile_.baseline_pps, get_total_baseline_pps(round, profile_, start_time));
   }
   return true;
 }
 
 void FloodProfiler::find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now) {
+  if (is_final() && !undated_since_) undated_since_ = start_time;
   const double min_added_pps = kMinFirstRiseFraction * get_total_peak_pps(round);
   std::optional<TrafficRise> rise = find_peak_rise(round);
   if (!rise || rise->added_pps < min_added_pps) rise = find_undated_rise(round);
   if (!rise || rise->added_pps < min_added_pps || state_ == State::kTooSmall) return;
   if (is_final()) {
-    if (is_flood_stage(*rise, round)) set_link_onset(*rise, start_time, now);
+    // A rise after the flood was known is a later stage.
+    if (start_time - rise->age < *undated_since_ && is_flood_stage(*rise, round))
+      set_link_onset(*rise, start_time, now);
     return;
   }
   // One member alone overrules a long history of the victim's own probes only if the other members'
@@ -170,7 +181,7 @@ void FloodProfiler::revise_onset(const RoundResult& round, TimePoint start_time,
   if (const auto& stored = settings.stored_onset;
       stored && *stored < *profile_.onset - kMinBaselineDuration &&
       std::chrono::abs(start_time - rise->age - *stored) <= kMaxHistoryResolution) {
-    rise->age = start_time - *stored;
+    rise->max_age = rise->age = start_time - *stored;
     rise->is_corroborated = true;
   }
   const TimePoint onset = start_time - rise->age;
@@ -201,6 +212,7 @@ bool FloodProfiler::is_flood_stage(const TrafficRise& rise, const RoundResult& r
 
 void FloodProfiler::set_link_onset(const TrafficRise& rise, TimePoint start_time, TimePoint now) {
   profile_.onset = start_time - rise.age;
+  profile_.onset_error = std::max<Duration>(rise.max_age - rise.age, 0s);
   profile_.has_uncorroborated_onset = !rise.is_corroborated;
   profile_.onset_change_time = now;
   must_find_onset_ = false;

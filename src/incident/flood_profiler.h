@@ -54,7 +54,8 @@ class FloodProfiler {
   State state_ = State::kNoOnset;
   FloodProfile profile_{.has_partial_baseline = true};
   size_t recorded_second_count_ = 0;
-  SteadyTraffic steady_traffic_;  // The largest that was found legitimate.
+  SteadyTraffic steady_traffic_;            // The largest that was found legitimate.
+  std::optional<TimePoint> undated_since_;  // The first round of a final profile without an onset.
   size_t link_onset_count_ = 0;
   bool must_find_onset_ = false;  // Of an adopted profile.
   // The baseline as measured or adopted, without the links' reports. Absent if there is none.

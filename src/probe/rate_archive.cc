@@ -17,7 +17,9 @@ constexpr Duration kMaxWriteInterval = 10s;
 constexpr size_t kMaxRateFileCount = kRateHistoryDuration / kMaxWriteInterval;
 constexpr size_t kMaxRateFileSize = 64 << 10;
 constexpr size_t kMaxArchivedEntryCount = 256;
-constexpr size_t kRateChecksumSize = 8;
+// The last character is the format version.
+constexpr std::string_view kRateFileMagic = "BFRSTRT1";
+constexpr size_t kRateHeaderSize = kRateFileMagic.size() + sizeof(uint64_t);
 // Legitimate traffic may have doubled in a longer time.
 constexpr Duration kMaxDowntime = 5min;
 
@@ -32,17 +34,18 @@ std::optional<uint64_t> parse_rate_file_name(const std::string& name) {
 }
 
 Result<wire::StoredRates> read_rate_file(FileSystem& file_system, const FileEntry& file) {
-  if (file.size < kRateChecksumSize || file.size > kMaxRateFileSize) {
+  if (file.size < kRateHeaderSize || file.size > kMaxRateFileSize) {
     return make_error(ErrorCode::kCorrupt, "{} has the invalid size {}", file.name, file.size);
   }
   std::vector<uint8_t> bytes(file.size);
   BIFROST_TRY(file_system.read_range(file.name, 0, bytes));
-  const ByteSpan payload = ByteSpan(bytes).subspan(kRateChecksumSize);
+  const ByteSpan payload = ByteSpan(bytes).subspan(kRateHeaderSize);
   wire::StoredRates rates;
-  if (compute_checksum(payload) != load_big_u64(bytes.data()) ||
+  if (!to_string_view(bytes).starts_with(kRateFileMagic) ||
+      compute_checksum(payload) != load_big_u64(&bytes[kRateFileMagic.size()]) ||
       !rates.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
       std::cmp_not_equal(rates.slices_size(), kDirections.size())) {
-    return make_error(ErrorCode::kCorrupt, "{} is torn or corrupt", file.name);
+    return make_error(ErrorCode::kCorrupt, "{} is torn, corrupt or of another version", file.name);
   }
   return rates;
 }
@@ -90,9 +93,9 @@ RateEntry decode_entry(const wire::StoredRates::Entry& message) {
 
 std::string encode_rate_file(const wire::StoredRates& rates) {
   const std::string payload = rates.SerializeAsString();
-  std::array<uint8_t, kRateChecksumSize> checksum{};
+  std::array<uint8_t, sizeof(uint64_t)> checksum{};
   store_big_u64(checksum.data(), compute_checksum(to_byte_span(payload)));
-  return std::string(to_string_view(checksum)) + payload;
+  return std::string(kRateFileMagic).append(to_string_view(checksum)).append(payload);
 }
 
 RateArchive::RateArchive(EventLoop& loop, std::shared_ptr<FileSystem> file_system)

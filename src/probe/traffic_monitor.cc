@@ -193,7 +193,7 @@ void TrafficMonitor::report_rise(const TrafficFilter& filter, Direction directio
     report.set_pre_onset_pps(extended.baseline_pps);
     wire::RateReport::UndatedRise& rise = *report.mutable_undated_rise();
     rise.set_min_age_ms(to_milliseconds(loop_.now() - start_time_));
-    rise.set_max_age_ms(to_milliseconds(*age + archive_.get_downtime()));
+    rise.set_max_age_ms(to_milliseconds(*age + archive_.get_downtime() + 2 * kMaxOnsetError));
   }
 }
 

@@ -199,5 +199,31 @@ TEST_F(BaselineTest, ArchivedRatesShowFloodThatBeganDuringDowntime) {
   expect_limits_throughout({"a-victim"}, 10s);
 }
 
+TEST_F(BaselineTest, HistoryWithinOnsetErrorIsNotBaseline) {
+  rate_disks_["a-victim@a"] = std::make_shared<MemoryFileSystem>();
+  add_flow(kFromD, 100);
+  start_alliance();
+  add_flow({"a-edge", "a-victim"}, 3000);
+  kill_probe("a-victim@a");
+  restart_probe("a-edge@a");
+  run_for(20s);
+  start_probe("a-victim@a");
+  open_incident();
+  run_for(2s);
+  expect_limits_throughout({"a-edge"}, 10s);
+}
+
+TEST_F(BaselineTest, LaterStageDoesNotDateLimitedFlood) {
+  start_alliance();
+  add_flow({"a-edge", "a-victim"}, 3000);
+  for (const std::string end : {"a-edge@a", "a-victim@a"}) restart_probe(end);
+  open_incident();
+  run_for(10s);
+  add_flow(kFromC, 3000);
+  run_for(6s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-edge", "c-edge"}));
+  expect_rates_below(50);
+}
+
 }  // namespace
 }  // namespace bifrost
