@@ -12,7 +12,7 @@ legitimate samples and waited for a flood.
 | Option | Verdict |
 |---|---|
 | Store the vector before ordering a limit | Adds a disk write to the critical path, and helps neither a lost disk nor a duplicate at another replica. Not built |
-| Fall back to `any` after a timeout | Limits other protocols of an innocent kind on the entry links. Not built |
+| Fall back to `any` after a timeout | Also limits legitimate protocols on the entry links. Not built |
 | Take the vector from the leases that members report | **Chosen.** Fixed 113553, 122931, 126144, 145898, 153098, 91333, 93829, 139112, 196547, 69060, 77317, 77969, 165743, 173401, 168455 and 196412 |
 
 A member could report an invented lease to fix a wrong vector. So leases count only if a flood is on
@@ -40,6 +40,9 @@ own last report overdue by the takeover timeout becomes a standby.
 | A restarted replica drove before the first report arrived, won by rank, and had no findings (50706, 95417) | It waits 1.25 s, and a driver without a completed round yields. After a restart of all replicas this costs 1.25 s |
 | An alert that had waited at a frozen replica outranked its working duplicate, whose driver was destroyed (347850, focused 25576) | The driver moves to the new primary. Moving drivers without a completed round too was dropped: a replica that was catching up then ordered under its own identifier |
 | A driver that is suspended by a long catch-up kept reporting that it was healthy | It reports itself impaired after 4 s |
+
+The driver also waited for each poll, up to 2 s with frozen probes, while uploads were ready to be sent
+(focused 2290160). Polls now run beside the rounds that need no own samples.
 
 ## The 40-network seed 1003
 

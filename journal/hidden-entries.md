@@ -9,17 +9,17 @@ enforcer has died hides an entry from a restarted manager in the same way (14383
 
 ## Options
 
-Only the last was built.
+The last two were built.
 
 | Option | Assessment |
 |---|---|
 | Let a fallback pass more | A 1% entry needs 160 pps through it, whatever the victim tolerates |
 | Lift the fallback when the member returns | Sends the whole flood to the victim, again each time the member flaps |
 | Send the boundary's old samples again | Works for 60 s, and not for a flood that moves behind the limit (159755) |
-| Sample at the limited link | Must guess when to look, and does not know about an orphaned rule |
-| Sample at the suspected entry | **Chosen.** Answers already report each link's rate, so a link with an excess and almost no matches points at itself. Nothing is sent while there is no such link |
+| Sample at the suspected entry | The first version. Answers already report each link's rate, so a link with an excess and almost no matches points at itself. Dropped for what it discloses; see below |
+| Notice the suspect in that way, but sample at the limited links | **Chosen.** Nothing is sent while no suspect is hidden |
 
-It fixed 23253, 31642, 34831, 47024, 47034, 85055, 130027, 139574, 143836, 160721, 172592, 180463,
+It fixed 23253, 31642, 34831, 47024, 47034, 85055, 130027, 139574, 143836, 160721, 180463,
 189534 and 194068, each in three timings. Restarting the backoff for a new suspect was part of the same
 change, and fixed 97213: a repeated packet needs 16 buckets, which took 10.1 s with rounds 4 s apart.
 
@@ -29,9 +29,16 @@ Another member now chooses samples. With rates attached, it could inflate a thir
 link into an ingress, so the samples have no weights, like uploads. The price is a few seconds more for
 an unprobed entry.
 
-A member now also discloses packets that the requester did not have: headers of traffic to the
-requester's own prefixes. That is new information where a prefix is multihomed. A probe samples at most
-1,024 prefixes on request, so the manager's rate limit keeps other members from using them up.
+The first version let any member sample any link for traffic to its own prefixes. For a multihomed
+prefix, that showed one provider the headers that go through another, without any incident. Now a
+member returns only packets that match a lease which the requester has in force on that link, and
+`share_samples = false` refuses even those. A member may still sample all of its own links.
+
+The restriction gives up two cases: the limited link's probe is down while the entry's is up (172592,
+which the first version passed), and an orphaned rule at another member.
+
+A probe samples at most 1,024 prefixes on request, so the manager's rate limit keeps other members from
+using them up.
 
 ## What the first version missed
 
@@ -40,3 +47,4 @@ requester's own prefixes. That is new information where a prefix is multihomed. 
 | 159755, 169763 | The victim's last working probe was on the limited link, which is never sampled. With a sampled duration of zero, no link looked hidden | Use the rates' 2 s window if a limit is in force |
 | 164725, 160721 | Suspects were ignored for a driver's first 2 s, while rates cover the whole subnet. After a takeover the next round came 5 s later | Exact rates count at once, and rounds stay urgent until they arrive. My first guess, that short rounds cleared the list, was a real fault but left 5 of 8 timings failing |
 | Focused 1080150 | Link samples from before another entry's limit understated an outbound link's own share for 10 s | A new ingress clears their tally |
+| Focused 1080150, timing 3 | That link's 107 pps became significant only after several seconds, when rounds were 2.6 s apart | Link rounds back off by 1.25 instead of 1.5. This adds margin and removes no cause |

@@ -23,6 +23,7 @@ RequesterPolicy read_requester_policy(const TomlTable& table, RequesterPolicy po
       table.get_integer("min_ipv6_prefix_length", 0, 128, policy.min_ipv6_prefix_length);
   policy.max_rules = table.get_integer("max_rules", 0, kMaxRuleCount, policy.max_rules);
   policy.allow_fallback = table.get_bool("allow_fallback", policy.allow_fallback);
+  policy.share_samples = table.get_bool("share_samples", policy.share_samples);
   return policy;
 }
 

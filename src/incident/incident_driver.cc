@@ -113,12 +113,13 @@ void IncidentDriver::run_step() {
   if (callbacks_.is_suspended()) return schedule_step(now + kSuspendedRetryDelay);
   reconcile_limits();
 
-  const TimePoint own_round_time = get_due_time(own_stream_, is_urgent());
+  const TimePoint own_round_time = is_polling_ ? TimePoint::max() : get_due_time(own_stream_, is_urgent());
   const TimePoint offered_round_time = offered_samples_.get_size() == 0
                                            ? TimePoint::max()
                                            : get_due_time(offered_stream_, needs_offered_samples());
-  const TimePoint link_round_time =
-      suspects_.get_hidden_links().empty() ? TimePoint::max() : get_due_time(link_stream_, true);
+  const TimePoint link_round_time = suspects_.select_sampled_links(environment_.local_asn).empty()
+                                        ? TimePoint::max()
+                                        : get_due_time(link_stream_, true);
   const size_t entry_member_count = get_entry_members().size();
   const TimePoint status_round_time =
       entry_member_count == 0 ? TimePoint::max()
@@ -139,7 +140,11 @@ void IncidentDriver::run_step() {
     return measure_victim(own_stream_.schedule.get_sample_count(is_urgent()));
   }
   if (now >= status_round_time) return start_status_round();
-  if (now >= next_poll_time_) return measure_victim(0);
+  if (now >= next_poll_time_) {
+    // A frozen probe delays the poll, which must not delay the rounds that need no own samples.
+    next_poll_time_ = now + kPollInterval;
+    if (!std::exchange(is_polling_, true)) measure_victim(0);
+  }
   schedule_step(std::min({round_time, status_round_time, next_poll_time_}));
 }
 
@@ -212,7 +217,11 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
     lowest_delivered_pps_ = std::min(lowest_delivered_pps_, delivered_rate_.pps);
   }
 
-  if (!starts_round) return schedule_step(now);
+  if (!starts_round) {
+    is_polling_ = false;
+    if (!is_awaiting_reply_) schedule_step(now);
+    return;
+  }
   if (settings_.is_vector_pending) {
     if (const auto vector = infer_vector_from_samples(profiler_, measurement, offered_samples_)) {
       own_stream_.schedule.record_round(now);
@@ -252,7 +261,7 @@ void IncidentDriver::sample_hidden_links() {
   counter.Increment();
   request_link_samples(
       loop_, environment_.requester,
-      {settings_.id, settings_.filter, suspects_.get_hidden_links(),
+      {settings_.id, settings_.filter, suspects_.select_sampled_links(environment_.local_asn),
        std::min(loop_.now() - link_sample_time_, kMaxLinkSampleAge)},
       guard_.wrap_callback(std::bind_front(&IncidentDriver::handle_link_samples, this)));
 }
@@ -395,7 +404,10 @@ void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome&
   if (!evidence.has_changed) return;
   if (count_ingress_entries() > 0) profiler_.record_naming();
   // The new limit changes the mix of traffic on the sampled links behind it.
-  if (count_ingress_entries() > previous_ingress_count) link_stream_ = SampleStream();
+  if (count_ingress_entries() > previous_ingress_count) {
+link_stream_.tally = Tally();
+link_stream_.schedule.reset_backoff();
+}
   stream.schedule.reset_backoff();
   if (evidence.explains_flood && &stream != &link_stream_) {
     const TimePoint limit_time = loop_.now() + (outcome.last_answer_time - outcome.query_time) / 2;

@@ -1,5 +1,5 @@
 // Drives one open incident: measures at the victim, queries the alliance, names the entries and
-// keeps their limits in force. One measurement or round is awaited at a time. Two drivers of the
+// keeps their limits in force. One round is awaited at a time. Two drivers of the
 // same incident are harmless, because queries are reads and orders are idempotent.
 #pragma once
 
@@ -117,7 +117,7 @@ class IncidentDriver {
 
   SampleStream own_stream_;
   SampleStream offered_stream_;
-  SampleStream link_stream_;  // From the probes of hidden links.
+  SampleStream link_stream_{Tally(), RoundSchedule(kLinkRoundBackoffFactor)};
   SampleStream* latest_stream_ = nullptr;
   RoundPacer pacer_{loop_};
   EntryTable entries_;
@@ -138,6 +138,7 @@ class IncidentDriver {
   TimePoint last_activity_time_;
   uint64_t round_count_ = 0;
   uint64_t used_sample_count_ = 0;
+  bool is_polling_ = false;
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
   CallbackGuard guard_;

@@ -14,7 +14,6 @@ constexpr int kLargeRoundCount = 3;
 
 constexpr Duration kMinUrgentInterval = 100ms;
 constexpr Duration kMaxUrgentInterval = 4s;
-constexpr double kBackoffFactor = 1.5;
 constexpr int kSettledBackoffExponent = 8;  // 2.6 s; a probe averages rates over 2 s.
 constexpr int kMaxBackoffExponent = 16;
 
@@ -24,7 +23,7 @@ TimePoint RoundSchedule::get_due_time(bool is_urgent, size_t member_count) const
   if (!last_round_time_) return TimePoint::min();
   if (!is_urgent) return *last_round_time_ + std::clamp<Duration>(member_count * 100ms, 5s, 30s);
   const Duration interval =
-      from_seconds(to_seconds(kMinUrgentInterval) * std::pow(kBackoffFactor, backoff_exponent_));
+      from_seconds(to_seconds(kMinUrgentInterval) * std::pow(backoff_factor_, backoff_exponent_));
   return *last_round_time_ + std::min(interval, kMaxUrgentInterval);
 }
 

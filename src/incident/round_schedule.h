@@ -10,8 +10,15 @@
 
 namespace bifrost {
 
+inline constexpr double kRoundBackoffFactor = 1.5;
+// A probe collects link samples only from the first request on, so their evidence grows with time.
+inline constexpr double kLinkRoundBackoffFactor = 1.25;
+
 class RoundSchedule {
  public:
+  RoundSchedule() = default;
+  explicit RoundSchedule(double backoff_factor) : backoff_factor_(backoff_factor) {}
+
   // `is_urgent`: flood reaches the victim, or an order lacks evidence.
   TimePoint get_due_time(bool is_urgent, size_t member_count) const;
   size_t get_sample_count(bool is_urgent) const;
@@ -28,6 +35,7 @@ class RoundSchedule {
 
  private:
   std::optional<TimePoint> last_round_time_;
+  double backoff_factor_ = kRoundBackoffFactor;
   int backoff_exponent_ = 0;
 };
 

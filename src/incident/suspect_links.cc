@@ -11,6 +11,8 @@ namespace {
 constexpr double kMaxHiddenMatchFraction = 0.25;
 // With fewer predicted samples, chance explains the lack of matches.
 constexpr double kMinPredictedSampleCount = 12;
+// A limited link can hide a suspect only if it carries this much of the suspect's rate.
+constexpr double kMinHidingRateFraction = 0.2;
 constexpr Duration kReportedRateWindow = 2s;
 
 // Returns nullopt if the link's rate predicts too few samples to tell.
@@ -21,6 +23,7 @@ std::optional<bool> is_hidden(const LinkObservation& link, const WeightedSamples
       samples.weights.empty() ? 1 : samples.get_total_weight() / samples.weights.size();
   double matched_weight = 0;
   for (const uint32_t sample : link.matched_samples) matched_weight += samples.weights[sample];
+  for (const uint32_t sample : link.unknown_samples) matched_weight += samples.weights[sample];
   if (packet_count < kMinPredictedSampleCount * mean_weight) return std::nullopt;
   return matched_weight < kMaxHiddenMatchFraction * packet_count;
 }
@@ -37,7 +40,7 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
       std::ranges::any_of(leases_.get_leases() | std::views::values, &TrackedLease::is_in_force)) {
     duration = kReportedRateWindow;
   }
-  std::multimap<double, DirectedLink, std::greater<>> hidden_by_rate;
+  const std::map<DirectedLink, double> previous_rates = std::exchange(hidden_rates_, {});
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       const bool may_be_entry = link.is_inbound() ? link.is_edge() : member.has_unprobed_edge_links;
@@ -48,22 +51,40 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
       // Legitimate traffic that bypasses the victim's probes is not part of the victim's baseline.
       if ((is_complete || link.rates->has_baseline_pps()) &&
           is_hidden(link, round.get_samples(), duration)
-              .value_or(std::ranges::count(hidden_links_, link.link) > 0)) {
+              .value_or(previous_rates.contains(link.link))) {
         const bool is_reliable = accepts_estimates || link.rates->is_exact();
         awaits_exact_rates_ |= !is_reliable;
-        if (is_reliable) hidden_by_rate.emplace(link.rates->offered_pps(), link.link);
+        if (is_reliable) hidden_rates_.emplace(link.link, link.rates->offered_pps());
       }
     }
   }
-  hidden_links_.clear();
-  std::ranges::copy(hidden_by_rate | std::views::values | std::views::take(kMaxSampledLinkCount),
-                    std::back_inserter(hidden_links_));
   return !std::ranges::includes(previous_suspects, suspects_);
 }
 
-std::vector<DirectedLink> SuspectLinks::get_hidden_links() const {
-  std::vector<DirectedLink> links = hidden_links_;
-  std::erase_if(links, [&](const DirectedLink& link) { return !needs_samples(link); });
+std::vector<DirectedLink> SuspectLinks::select_sampled_links(Asn local_asn) const {
+  std::vector<DirectedLink> links;
+  std::optional<double> min_remote_pps;
+  for (const auto& [link, pps] : hidden_rates_) {
+    if (!needs_samples(link)) continue;
+    if (link.asn == local_asn) {
+      links.push_back(link);
+    } else {
+      min_remote_pps = std::min(min_remote_pps.value_or(pps), pps);
+    }
+  }
+  // An ingress may be a reentry that was named while its first entry's member was silent.
+  for (const bool is_ingress : {false, true}) {
+    if (!min_remote_pps) break;
+    for (const auto& [link, entry] : entries_.get_entries()) {
+      const TrackedLease* lease = leases_.find_best_lease(link);
+      if ((entry.kind == EntryKind::kIngress) == is_ingress && lease != nullptr &&
+          lease->is_in_force() && entry.link_pps > kMinHidingRateFraction * *min_remote_pps &&
+          std::ranges::count(links, link) == 0) {
+        links.push_back(link);
+      }
+    }
+  }
+  links.resize(std::min<size_t>(links.size(), kMaxSampledLinkCount));
   return links;
 }
 

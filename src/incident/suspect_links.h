@@ -25,8 +25,9 @@ class SuspectLinks {
   // True if a link would be hidden, had its estimated rate been accepted.
   bool awaits_exact_rates() const { return awaits_exact_rates_; }
 
-  // At most kMaxSampledLinkCount links, those with the highest rates.
-  std::vector<DirectedLink> get_hidden_links() const;
+  // Returns at most kMaxSampledLinkCount links whose samples show the hidden floods: hidden links
+  // of `local_asn`, and the limited links that may hide those of other members.
+  std::vector<DirectedLink> select_sampled_links(Asn local_asn) const;
 
  private:
   bool needs_samples(const DirectedLink& link) const;
@@ -36,7 +37,7 @@ class SuspectLinks {
   const EntryTable& entries_;
   const LeaseController& leases_;
   std::set<DirectedLink> suspects_;
-  std::vector<DirectedLink> hidden_links_;
+  std::map<DirectedLink, double> hidden_rates_;
   bool awaits_exact_rates_ = false;
 };
 

@@ -271,6 +271,7 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   wire::EnforcementReport report;
   report.set_nonce(enforcers_->create_nonce(origin));
   report.set_allows_fallback(policy.allow_fallback);
+  report.set_shares_samples(policy.share_samples);
   int64_t free_requester_rules = policy.max_rules;
   const auto is_reported = [&](const Lease& lease, wire::LeaseState state) {
     if (lease.requester != origin) return false;

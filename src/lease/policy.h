@@ -21,6 +21,7 @@ struct RequesterPolicy {
   int min_ipv6_prefix_length = 16;
   uint32_t max_rules = kMaxRuleCount;  // For one requester at one enforcer.
   bool allow_fallback = false;
+  bool share_samples = true;
 };
 
 struct Policy {

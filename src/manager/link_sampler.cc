@@ -1,11 +1,8 @@
 #include "manager/link_sampler.h"
 
-#include <set>
-
 #include "common/fault_counter.h"
 #include "common/protocol_limits.h"
 #include "evidence/sample_set.h"
-#include "packet/traffic_filter.h"
 #include "trace/member_outcome.h"
 #include "trace/validation.h"
 
@@ -31,14 +28,18 @@ struct PendingSampleQuery {
   size_t max_count_per_link = 0;
   SampleSet samples;
 
-  void add_response(const wire::SampleResponse& response) {
+  void add_response(const wire::SampleResponse& response, const std::vector<TrafficFilter>& rules) {
     const auto batch = SampleBatchView::create(response.samples());
     if (!batch) return;
     const TimePoint reference_time(Duration(response.reference().time_ns()));
     const Duration clock_error(response.reference().error_ns());
     std::ranges::copy_if(select_evenly(batch->get_samples(reference_time), max_count_per_link),
-                         std::back_inserter(samples.samples),
-                         [&](const Sample& sample) { return filter.matches(sample.input); });
+                         std::back_inserter(samples.samples), [&](const Sample& sample) {
+                           return filter.matches(sample.input) &&
+                                  std::ranges::any_of(rules, [&](const TrafficFilter& rule) {
+                                    return rule.matches(sample.input);
+                                  });
+                         });
     samples.widen_errors({.error_before = batch->get_window_before() - kMaxPathDelay + clock_error,
                           .error_after = batch->get_window_after() + clock_error});
   }
@@ -46,8 +47,33 @@ struct PendingSampleQuery {
 
 }  // namespace
 
-LinkSampler::LinkSampler(EventLoop& loop, ProbeClient& probes)
-    : loop_(loop), probes_(probes), total_budget_(kTotalRequestBurst, loop.now()) {}
+LinkSampler::LinkSampler(EventLoop& loop, ProbeClient& probes, Asn local_asn,
+                         QueryResponder::EnforcementReporter report_enforcement)
+    : loop_(loop),
+      probes_(probes),
+      local_asn_(local_asn),
+      report_enforcement_(std::move(report_enforcement)),
+      total_budget_(kTotalRequestBurst, loop.now()) {}
+
+LinkSampler::RulesByLink LinkSampler::find_permitted_rules(const IncomingRequest& request,
+                                                           const TrafficFilter& watch) const {
+  const wire::EnforcementReport report = report_enforcement_(request.origin, watch.destination);
+  RulesByLink rules;
+  for (const wire::Query::SampledLink& link : request.request->query().sampled_links()) {
+    std::vector<TrafficFilter> link_rules;
+    if (request.origin == local_asn_) link_rules.push_back(watch);
+    for (const wire::LeaseStatus& lease : report.leases()) {
+      const bool is_in_force =
+          lease.state() == wire::LEASE_STATE_ACTIVE || lease.state() == wire::LEASE_STATE_ANNOUNCED;
+      if (report.shares_samples() && is_in_force && lease.limit().link() == link.link() &&
+          lease.limit().direction() == link.direction()) {
+        link_rules.push_back(*from_wire(lease.limit().filter()));
+      }
+    }
+    if (!link_rules.empty()) rules[{LinkId{link.link()}, link.direction()}] = std::move(link_rules);
+  }
+  return rules;
+}
 
 bool LinkSampler::admit_request(Asn origin) {
   const TimePoint now = loop_.now();
@@ -66,14 +92,17 @@ void LinkSampler::handle_query(const IncomingRequest& request, ReplyFunction rep
     return reply(std::move(answer));
   }
   const wire::Query& query = request.request->query();
-  std::set<std::pair<LinkId, Direction>> links;
-  for (const wire::Query::SampledLink& link : query.sampled_links()) {
-    links.emplace(LinkId{link.link()}, link.direction());
+  const TrafficFilter watch = *from_wire(query.watch().filter());
+  const RulesByLink links = find_permitted_rules(request, watch);
+  if (links.empty()) {
+    wire::Answer answer;
+    answer.set_refusal("samples need share_samples and a lease in force on the link");
+    return reply(std::move(answer));
   }
   const size_t max_count =
       std::min<size_t>(query.max_samples_per_link(), kMaxLinkSampleCount / links.size());
-  const auto pending = std::make_shared<PendingSampleQuery>(PendingSampleQuery{
-      std::move(reply), *from_wire(query.watch().filter()), links.size(), max_count});
+  const auto pending = std::make_shared<PendingSampleQuery>(
+      PendingSampleQuery{std::move(reply), watch, links.size(), max_count});
 
   wire::SampleRequest message;
   *message.mutable_filter() = query.watch().filter();
@@ -82,16 +111,18 @@ void LinkSampler::handle_query(const IncomingRequest& request, ReplyFunction rep
   message.set_min_count(kAwaitedSampleCount);
   message.set_max_count(max_count);
   message.set_timeout_ms(to_milliseconds(kMaxSampleWait));
-  const auto on_response = [this, pending](const Result<wire::SampleResponse>& response) {
-    if (response) pending->add_response(*response);
+  const auto on_response = [this, pending](const std::vector<TrafficFilter>& rules,
+                                           const Result<wire::SampleResponse>& response) {
+    if (response) pending->add_response(*response, rules);
     if (--pending->pending_link_count > 0) return;
     wire::Answer answer;
     *answer.mutable_query()->mutable_link_samples() = pending->samples.encode_batch(loop_.now());
     pending->reply(std::move(answer));
   };
-  for (const auto& [link, direction] : links) {
-    message.set_direction(direction);
-    probes_.request_samples(link, message, kSampleResponseTimeout, on_response);
+  for (const auto& [link, rules] : links) {
+    message.set_direction(link.second);
+    probes_.request_samples(link.first, message, kSampleResponseTimeout,
+                            std::bind_front(on_response, rules));
   }
 }
 

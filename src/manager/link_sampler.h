@@ -1,30 +1,37 @@
 // Answers a query for samples of the local member's links. A flood that a limit drops on its way
-// does not appear in the victim's samples, so the victim asks for them where it seems to enter.
+// does not appear in the victim's samples, so the victim asks for them in front of that limit.
 #pragma once
 
 #include <map>
 
 #include "common/event_loop.h"
 #include "common/token_bucket.h"
-#include "trace/probe_client.h"
-#include "trace/request_handler.h"
+#include "manager/query_responder.h"
+#include "packet/traffic_filter.h"
 
 namespace bifrost {
 
 class LinkSampler {
  public:
-  LinkSampler(EventLoop& loop, ProbeClient& probes);
+  LinkSampler(EventLoop& loop, ProbeClient& probes, Asn local_asn,
+              QueryResponder::EnforcementReporter report_enforcement);
 
-  // A RequestHandler for a query with `sampled_links`. Only packets that match the query's watch,
-  // and so are addressed to the origin's prefixes, are returned. A link that is unknown or has no
-  // working probe contributes none. Answers busy above a rate limit.
+  // A RequestHandler for a query with `sampled_links`. Another member gets only packets that match
+  // both its watch and one of its leases in force on that link, and only if the policy has
+  // `share_samples`. Answers busy above a rate limit.
   void handle_query(const IncomingRequest& request, ReplyFunction reply);
 
  private:
+  using RulesByLink = std::map<std::pair<LinkId, Direction>, std::vector<TrafficFilter>>;
+
   bool admit_request(Asn origin);
+  RulesByLink find_permitted_rules(const IncomingRequest& request,
+                                   const TrafficFilter& watch) const;
 
   EventLoop& loop_;
   ProbeClient& probes_;
+  Asn local_asn_;
+  QueryResponder::EnforcementReporter report_enforcement_;
   TokenBucket total_budget_;
   std::map<Asn, TokenBucket> origin_budgets_;
 };

@@ -13,6 +13,8 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
       orders_(environment.loop, environment.transport, log_, environment.roster, probes_,
               std::move(policy)),
       responder_(environment.loop, probes_, std::bind_front(&OrderService::build_report, &orders_)),
+      link_sampler_(environment.loop, probes_, environment.transport.get_local_node().asn,
+                    std::bind_front(&OrderService::build_report, &orders_)),
       capture_clock_(environment.loop, environment.transport, environment.roster,
                      probes_.get_links()),
       traces_(environment.loop, requester_, capture_clock_, environment.roster,
@@ -20,7 +22,11 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
       incidents_(environment.loop, environment.transport, log_, environment.roster, requester_,
                  probes_) {
   delegation_.set_handler(wire::Request::kQuery,
-                          std::bind_front(&QueryResponder::handle_query, &responder_));
+                          [this](const IncomingRequest& request, ReplyFunction reply) {
+                            request.request->query().sampled_links().empty()
+                                ? responder_.handle_query(request, std::move(reply))
+                                : link_sampler_.handle_query(request, std::move(reply));
+                          });
   delegation_.set_handler(wire::Request::kOrder,
                           std::bind_front(&OrderService::handle_order, &orders_));
   probes_.set_alert_handler(std::bind_front(&Manager::handle_flood_alert, this));

@@ -6,6 +6,7 @@
 
 #include "incident/incident_service.h"
 #include "lease/order_service.h"
+#include "manager/link_sampler.h"
 #include "manager/probe_pool.h"
 #include "manager/query_responder.h"
 #include "manager/trace_service.h"
@@ -55,6 +56,7 @@ class Manager {
   SurveyingRequester requester_;
   OrderService orders_;
   QueryResponder responder_;
+  LinkSampler link_sampler_;
   CaptureClock capture_clock_;
   TraceService traces_;
   IncidentService incidents_;

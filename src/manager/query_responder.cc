@@ -92,10 +92,7 @@ struct QueryResponder::PendingQuery {
 
 QueryResponder::QueryResponder(EventLoop& loop, ProbePool& probes,
                                EnforcementReporter report_enforcement)
-    : loop_(loop),
-      probes_(probes),
-      report_enforcement_(std::move(report_enforcement)),
-      link_sampler_(loop, probes) {
+    : loop_(loop), probes_(probes), report_enforcement_(std::move(report_enforcement)) {
   for (const Link& link : probes.get_links()) {
     if (link.probe) pruners_.try_emplace(link.id, loop, probes, link.id);
   }
@@ -105,8 +102,6 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   const TimePoint now = loop_.now();
   const Duration remaining_time = std::max<Duration>(request.deadline - now, 0s);
   const wire::Query& message = request.request->query();
-  if (!message.sampled_links().empty())
-    return link_sampler_.handle_query(request, std::move(reply));
   const auto query =
       std::make_shared<PendingQuery>(PendingQuery{.request = request,
                                                   .reply = std::move(reply),

@@ -7,7 +7,6 @@
 #include <map>
 
 #include "common/event_loop.h"
-#include "manager/link_sampler.h"
 #include "manager/lookup_pruner.h"
 #include "trace/request_handler.h"
 
@@ -36,7 +35,6 @@ class QueryResponder {
   EventLoop& loop_;
   ProbePool& probes_;
   EnforcementReporter report_enforcement_;
-  LinkSampler link_sampler_;
   std::map<LinkId, LookupPruner> pruners_;
 };
 

@@ -50,6 +50,13 @@ TEST_F(HiddenEntryTest, NewDriverFindsHiddenEntryInItsFirstRounds) {
   EXPECT_EQ(get_named_links(1), Names{"c-edge"});
 }
 
+TEST_F(HiddenEntryTest, FallbackStaysIfItsMemberSharesNoSamples) {
+  policies_['b'].defaults.share_samples = false;
+  place_fallback();
+  start_managers('c');
+  expect_limits_throughout({"b-c"}, 20s);
+}
+
 TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {
   start_alliance();
   kill_managers('c');
@@ -68,7 +75,7 @@ TEST_F(HiddenEntryTest, LinkSamplesOfLegitimateTrafficPlaceNoLimit) {
   place_fallback();
   SampleSet legitimate_samples;
   size_t edit_count = 0;
-  edit_answers('c', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+  edit_answers('b', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {
     if (!answer.has_link_samples()) return;
     *answer.mutable_link_samples() = legitimate_samples.encode_batch(loop_.now());
     ++edit_count;

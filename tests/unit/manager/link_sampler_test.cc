@@ -40,7 +40,8 @@ class LinkSamplerTest : public testing::Test, public ProbeClient {
       for (int index = 0; index < 4000; ++index) {
         const IpAddress address = *parse_address(index % 2 == 0 ? "198.18.0.1" : "198.19.0.1");
         samples.push_back(
-            {build_digest_input(PacketSpec{.source = address, .destination = address}), loop_.now()});
+            {build_digest_input(PacketSpec{.source = address, .destination = address}),
+             loop_.now()});
       }
       response = wire::SampleResponse();
       *response->mutable_reference() = to_wire(TimeEstimate{loop_.now()});
@@ -57,7 +58,8 @@ class LinkSamplerTest : public testing::Test, public ProbeClient {
               (override));
 
   SimulatedLoop loop_;
-  LinkSampler sampler_{loop_, *this};
+  wire::EnforcementReport report_;
+  LinkSampler sampler_{loop_, *this, Asn{1}, [this](Asn, const Prefix&) { return report_; }};
 };
 
 TEST_F(LinkSamplerTest, ReturnsBoundedSamplesOfWatchedTrafficOnly) {
@@ -68,13 +70,38 @@ TEST_F(LinkSamplerTest, ReturnsBoundedSamplesOfWatchedTrafficOnly) {
   EXPECT_EQ(to_string(batch.get_common_destination()), "198.18.0.1/32");
 }
 
+TEST_F(LinkSamplerTest, OtherMemberGetsOnlyWhatItsLeaseLimits) {
+  const auto count_samples = [&] {
+    return request_answer(Asn{2}, {"up"}).query().link_samples().ages_ms_size();
+  };
+  report_.set_shares_samples(true);
+  EXPECT_EQ(count_samples(), 0);
+  wire::LeaseStatus& lease = *report_.add_leases();
+  wire::Limit& limit = *lease.mutable_limit();
+  limit.set_link("up");
+  *limit.mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1")});
+  lease.set_state(wire::LEASE_STATE_DRY_RUN);
+  EXPECT_EQ(count_samples(), 0);
+  lease.set_state(wire::LEASE_STATE_ACTIVE);
+  EXPECT_GT(count_samples(), 0);
+
+  report_.set_shares_samples(false);
+  EXPECT_EQ(count_samples(), 0);
+  report_.set_shares_samples(true);
+  limit.set_link("other");
+  EXPECT_EQ(count_samples(), 0);
+  limit.set_link("up");
+  limit.mutable_filter()->set_vector(wire::VECTOR_ICMP);
+  EXPECT_EQ(count_samples(), 0);
+}
+
 TEST_F(LinkSamplerTest, OneOriginCannotExhaustRateLimit) {
   int busy_count = 0;
   for (int index = 0; index < 100; ++index) {
-    busy_count += request_answer(Asn{1}, {"down"}).has_busy_retry_after_ms() ? 1 : 0;
+    busy_count += request_answer(Asn{2}, {"down"}).has_busy_retry_after_ms() ? 1 : 0;
   }
   EXPECT_EQ(busy_count, 84);
-  EXPECT_TRUE(request_answer(Asn{2}, {"up"}).has_query());
+  EXPECT_TRUE(request_answer(Asn{1}, {"up"}).has_query());
 }
 
 TEST_F(LinkSamplerTest, RequestNeedsWatchOfOwnPrefixAndValidLinks) {
@@ -87,7 +114,8 @@ TEST_F(LinkSamplerTest, RequestNeedsWatchOfOwnPrefixAndValidLinks) {
   EXPECT_TRUE(is_valid(request));
   EXPECT_FALSE(is_valid(request, 2));
   EXPECT_FALSE(is_valid(make_sample_query({"a\nb"})));
-  EXPECT_FALSE(is_valid(make_sample_query(std::vector<std::string>(kMaxSampledLinkCount + 1, "up"))));
+  EXPECT_FALSE(
+      is_valid(make_sample_query(std::vector<std::string>(kMaxSampledLinkCount + 1, "up"))));
   request.mutable_query()->clear_watch();
   EXPECT_FALSE(is_valid(request));
 }

@@ -1,0 +1,50 @@
+# Pacing rounds in an overloaded alliance
+
+## Problem
+
+With too little CPU, [1,000 networks](scale.md#32-cores-a-miss) limited none of 100 incidents. Four
+things in the driver turned slowness into more load:
+
+- A round that timed out was repeated at once, to every member, with the same timeout.
+- Members that had timed out were not waited for, so the next rounds overlapped.
+- A driver that missed most answers called itself impaired, and its standby started to drive too.
+- Probes that timed out made the victim's rate fall and rise, and each rise restarted the backoff.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Cap the concurrent rounds of a manager | The incidents of a burst have different origins. Not built |
+| Back off after any timeout | A frozen member times out too, and would slow every incident. Not built |
+| Smaller rounds | Most of a round's cost is one signed answer per member. Not built |
+| Back off when answers that do arrive are late | **Chosen.** A dead member gives no late answer, and one slow member is under the threshold of a quarter |
+
+[docs/incidents.md](../docs/incidents.md#a-slow-alliance) has the rules. Resuming a round is sound
+because its samples stay in the digests for 60 s and each member's answer is added once. Its rates keep
+the first query's time, so they count as older than they are; nonces use the later query's time.
+
+## Measurements
+
+In `OverloadedAllianceCompletesEveryIncident`, 100 drivers share one processor that needs 20 s for one
+round of each. The 0.1.0 driver completed no round in 120 s. With pacing, all 100 had one after 31.6 s.
+
+On running daemons, `bifrost-lab generate --incidents 20 --duration-s 60` (40 networks, 600 probes,
+240 entries) ran under `taskset` on 2 cores of a machine that had other work. The share of those cores
+that the lab got was not controlled, so only the difference from 0.1.0 is larger than the noise. The
+last row and 0.1.0's last two runs alternated.
+
+| Build | Named in 20 s | Limited in 10 s | Limited in 45 s | Failed orders |
+|---|---|---|---|---|
+| 0.1.0 | 83, 52, 47 | 47, 25, 24 | 71, 41, 41 | 536, 440, 344 |
+| Pacing of rounds | 152 | 25 | 170 | 662 |
+| Also longer order timeouts and origin routing | 117 | 69 | 113 | 13 |
+| Also bounded backoff resets | 173 | 112 | 215 | 41 |
+| Also waiting for connected relays | 122, 120, 227 | 55, 26, 150 | 150, 103, 235 | 23, 10, 36 |
+
+Pacing rounds alone named entries that it could not limit, because orders kept their 2 s timeout. In
+the third row, members behind a starved hub saw no late answers but only unreachable members, and ran
+up to 88 rounds on erratic rates. Such a driver now gets three backoff resets, and then one in 30 s.
+
+The alliance now keeps making progress, but it still misses the deadlines at this load. A driver that
+gets no answer at all cannot tell overload from a partition, so it keeps the short timeout and its
+standby takes over. The 1,000-network case was not repeated here.
