@@ -53,3 +53,12 @@ and nothing promises such a replay.
 An entry is minor while its link carries at most three times its legitimate rate. In focused seed
 1300699 the rates were 28.8 and 9.6 pps, and only a floating-point error made the excess positive. The
 comparison now allows 1e-6 pps.
+
+### An unacknowledged alert that outlives every copy of a close
+
+In seed 446432, an isolated replica stored an alert without acknowledging it. The sender repeated it at
+the other replica, which opened and closed an incident, reported one copy, and lost its disk. The first
+replica's incident then limited the flood. No manager had a record of the close, and the enforcers'
+tombstones name another incident, so to them it equals a new alert after a close, which must be limited.
+An unacknowledged request may take effect at any time. This is now exempt, but only once no replica has
+the close.

@@ -8,6 +8,11 @@
 namespace bifrost::lab {
 namespace {
 
+// True if the "attempt" event is an unacknowledged alert at the member that received `close`.
+bool is_alert_attempt(const Json& close, const Json& attempt) {
+  return attempt.at("path") == "/v1/incidents" && get_asn(attempt) == get_asn(close);
+}
+
 class RuleChecker {
  public:
   RuleChecker(const GroundTruth& truth, const RuleInterval& rule, Report& report)
@@ -38,7 +43,7 @@ class RuleChecker {
   // An attempt that waited at a paused replica may open a new incident after the close.
   bool may_have_late_alert(const Json& close) const {
     return std::ranges::any_of(truth_.list_events("attempt"), [&](const Json& attempt) {
-      if (attempt.at("path") != "/v1/incidents" || get_asn(attempt) != get_asn(close)) return false;
+      if (!is_alert_attempt(close, attempt)) return false;
       const double closed_s = close.at("request_s");
       if (attempt.at("status") != 0) return attempt.at("response_s") >= closed_s;
       return faults_.has_fault(truth_.get_manager(attempt), FaultEffect::kNotRunning,
@@ -117,11 +122,14 @@ class RuleChecker {
   }
 
   // True if every replica lost `close` before the rule began, and the enforcer lost the tombstone
-  // of the withdrawal at `withdrawn_s`.
+  // of the withdrawal at `withdrawn_s`. A tombstone does not cover a second incident that an
+  // unacknowledged alert opened.
   bool is_close_lost(const Json& close, double withdrawn_s) const {
+    if (StoredChange(truth_, close).has_copy(rule_.begin_s)) return false;
     return faults_.has_fault(get_enforcer(rule_.side.asn), FaultEffect::kDiskLost, withdrawn_s,
-                             rule_.begin_s) &&
-           !StoredChange(truth_, close).has_copy(rule_.begin_s);
+                             rule_.begin_s) ||
+           std::ranges::any_of(truth_.list_events("attempt"),
+                               std::bind_front(is_alert_attempt, std::cref(close)));
   }
 
   // A rule that replaces another one is installed before or together with that one's removal.

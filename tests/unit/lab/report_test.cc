@@ -347,6 +347,17 @@ TEST_F(ReportTest, LimitMayReturnOnlyAfterTheLossOfEveryCopyOfTheClose) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("revival"));
 }
 
+TEST_F(ReportTest, UnacknowledgedAlertMayLimitOnlyAfterEveryReplicaLostTheClose) {
+  add_request("attempt", "attempt", 7.5, {{"path", "/v1/incidents"}, {"status", 0}});
+  add_close(20);
+  add_rule("removal", "remove", 20.1);
+  add_rule("revival", "install", 39);
+  add_fault("wipe_disk", "manager:64512/0", 31, 32);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("revival"));
+  add_fault("restore_old_disk", "manager:64512/1", 31, 32)["snapshot_s"] = 10;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, IncidentMayBeLostOnlyWithEveryCopy) {
   add_read(39, "").update({{"status", 404}, {"body", {{"error", {{"code", "not_found"}}}}}});
   add_fault("wipe_disk", "manager:64512/1", 31, 32);
