@@ -9,6 +9,7 @@ namespace bifrost {
 
 void LinkBaselines::record_round(const RoundResult& round, TimePoint start_time) {
   max_offered_pps_ = std::max(max_offered_pps_, get_net_offered_pps(round));
+  max_detour_pps_ = std::max(max_detour_pps_, get_own_detour_pps(round));
   if (start_time < profile_.onset_change_time) return;
   if (onset_change_time_ != profile_.onset_change_time) remove_flooded_baselines();
   onset_change_time_ = profile_.onset_change_time;
@@ -54,7 +55,7 @@ bool LinkBaselines::includes_dropped_flood(const DirectedLink& link) const {
 
 double LinkBaselines::widen_partial_baseline(double baseline_pps) const {
   if (!profile_.has_partial_baseline) return baseline_pps;
-  const double peak_pps = std::max(profile_.peak_pps, max_offered_pps_);
+  const double peak_pps = std::max(profile_.peak_pps - max_detour_pps_, max_offered_pps_);
   return std::max(baseline_pps, kMaxUnseenBaselineFraction * peak_pps);
 }
 

@@ -34,6 +34,7 @@ class LinkBaselines {
   std::map<DirectedLink, LinkBaseline> baselines_;
   TimePoint onset_change_time_ = TimePoint::min();  // Of the onset that `baselines_` refer to.
   double max_offered_pps_ = 0;  // Of all links' traffic, which the victim may not see.
+  double max_detour_pps_ = 0;   // Counted twice in the profile's peak.
 };
 
 }  // namespace bifrost

@@ -47,6 +47,10 @@ RateTotal sum_rates(const RoundResult& round, const RateGetter& get_pps) {
   return total;
 }
 
+bool is_outbound_edge(const LinkObservation& link) {
+  return link.is_edge() && !link.is_inbound();
+}
+
 bool has_rise(const wire::RateReport& rates) {
   return rates.has_onset_age_ms() || rates.has_undated_rise();
 }
@@ -150,12 +154,29 @@ double get_total_offered_pps(const RoundResult& round) {
 double get_net_offered_pps(const RoundResult& round) {
   double exit_pps = 0;
   for (const LinkObservation* link : find_reporting_links(round)) {
-    if (link->is_edge() && !link->is_inbound() && link->link.asn != round.get_origin()) {
+    if (is_outbound_edge(*link) && link->link.asn != round.get_origin()) {
       exit_pps += link->rates->offered_pps();
     }
   }
   const double total_pps = get_total_offered_pps(round);
   return std::max(total_pps - exit_pps, total_pps / 2);
+}
+
+double get_own_detour_pps(const RoundResult& round) {
+  double exit_pps = 0;
+  std::vector<uint32_t> exit_counts(round.get_sample_count());
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (!is_outbound_edge(*link) || link->link.asn != round.get_origin()) continue;
+    exit_pps += link->rates->offered_pps();
+    for (const uint32_t sample : link->matched_samples) ++exit_counts[sample];
+  }
+  double duplicate_count = 0;
+  for (uint32_t sample = 0; sample < exit_counts.size(); ++sample) {
+    if (exit_counts[sample] > 1 && !round.is_repeated(sample)) {
+      duplicate_count += 1 - 1.0 / exit_counts[sample];
+    }
+  }
+  return exit_pps * duplicate_count / std::max<size_t>(exit_counts.size(), 1);
 }
 
 double get_total_peak_pps(const RoundResult& round) {

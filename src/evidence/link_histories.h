@@ -48,6 +48,9 @@ double get_total_peak_pps(const RoundResult& round);
 double get_total_baseline_pps(const RoundResult& round, const FloodProfile& profile,
                               TimePoint start_time);
 
+// Returns the rate that the victim's probes count twice, because it leaves its network on a detour.
+double get_own_detour_pps(const RoundResult& round);
+
 // Returns the rate that is offered on the inbound edge links of all members but `excluded_asn`.
 double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn);
 

@@ -225,5 +225,17 @@ TEST_F(BaselineTest, LaterStageDoesNotDateLimitedFlood) {
   expect_rates_below(50);
 }
 
+TEST_F(BaselineTest, DetourDoesNotRaiseBoundOfLinkWithoutHistory) {
+  unprobed_ends_ = {"b-edge@b"};
+  start_alliance();
+  add_flow({"a-edge", "a-edge2", "b-edge", "a-b", "a-victim"}, 3000);
+  add_flow(kFromD, 500);
+  run_for(2s);
+  for (const std::string end : {"d-edge@d", "a-victim@a"}) restart_probe(end);
+  open_incident();
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-edge", "d-edge"}));
+}
+
 }  // namespace
 }  // namespace bifrost
