@@ -41,8 +41,9 @@ own last report overdue by the takeover timeout becomes a standby.
 | An alert that had waited at a frozen replica outranked its working duplicate, whose driver was destroyed (347850, focused 25576) | The driver moves to the new primary. Moving drivers without a completed round too was dropped: a replica that was catching up then ordered under its own identifier |
 | A driver that is suspended by a long catch-up kept reporting that it was healthy | It reports itself impaired after 4 s |
 
-The driver also waited for each poll, up to 2 s with frozen probes, while uploads were ready to be sent
-(focused 2290160). Polls now run beside the rounds that need no own samples.
+The driver also waited for each measurement of the victim, up to 2 s with frozen probes, while uploads
+or link samples were ready to be sent (476481). Polls now run beside the rounds, and other
+rounds wait at most 250 ms for the victim's samples.
 
 ## The 40-network seed 1003
 

@@ -46,5 +46,4 @@ using them up.
 |---|---|---|
 | 159755, 169763 | The victim's last working probe was on the limited link, which is never sampled. With a sampled duration of zero, no link looked hidden | Use the rates' 2 s window if a limit is in force |
 | 164725, 160721 | Suspects were ignored for a driver's first 2 s, while rates cover the whole subnet. After a takeover the next round came 5 s later | Exact rates count at once, and rounds stay urgent until they arrive. My first guess, that short rounds cleared the list, was a real fault but left 5 of 8 timings failing |
-| Focused 1080150 | Link samples from before another entry's limit understated an outbound link's own share for 10 s | A new ingress clears their tally |
-| Focused 1080150, timing 3 | That link's 107 pps became significant only after several seconds, when rounds were 2.6 s apart | Link rounds back off by 1.25 instead of 1.5. This adds margin and removes no cause |
+| Focused 1080150 | An outbound link's 107 pps over a baseline of 34 needs about 500 samples, and rounds had backed off by then | Link rounds back off by 1.25 instead of 1.5. Clearing their tally at each new limit first seemed to fix it, but discarded 1.7 s of samples and left 1 of 8 timings failing. Dropped |

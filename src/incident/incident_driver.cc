@@ -113,7 +113,7 @@ void IncidentDriver::run_step() {
   if (callbacks_.is_suspended()) return schedule_step(now + kSuspendedRetryDelay);
   reconcile_limits();
 
-  const TimePoint own_round_time = is_polling_ ? TimePoint::max() : get_due_time(own_stream_, is_urgent());
+  const TimePoint own_round_time = get_own_round_time();
   const TimePoint offered_round_time = offered_samples_.get_size() == 0
                                            ? TimePoint::max()
                                            : get_due_time(offered_stream_, needs_offered_samples());
@@ -125,7 +125,7 @@ void IncidentDriver::run_step() {
       entry_member_count == 0 ? TimePoint::max()
                               : last_round_time_ + get_status_interval(entry_member_count);
   const TimePoint round_time =
-      std::max({next_evaluation_time_, pacer_.get_earliest_round_time(),
+      std::max({next_evaluation_time_, sampling_deadline_, pacer_.get_earliest_round_time(),
                 std::min({own_round_time, offered_round_time, link_round_time})});
 
   is_awaiting_reply_ = true;
@@ -137,15 +137,29 @@ void IncidentDriver::run_step() {
     if (link_round_time < std::min(own_round_time, offered_round_time))
       return sample_hidden_links();
     if (offered_round_time < own_round_time) return start_offered_round();
-    return measure_victim(own_stream_.schedule.get_sample_count(is_urgent()));
+    return advance_own_round();
   }
   if (now >= status_round_time) return start_status_round();
   if (now >= next_poll_time_) {
-    // A frozen probe delays the poll, which must not delay the rounds that need no own samples.
     next_poll_time_ = now + kPollInterval;
-    if (!std::exchange(is_polling_, true)) measure_victim(0);
+    if (!is_measuring_) measure_victim(0);
   }
   schedule_step(std::min({round_time, status_round_time, next_poll_time_}));
+}
+
+TimePoint IncidentDriver::get_own_round_time() const {
+  if (unsent_measurement_) return TimePoint::min();
+  return is_measuring_ ? TimePoint::max() : get_due_time(own_stream_, is_urgent());
+}
+
+void IncidentDriver::advance_own_round() {
+  if (const auto measurement = std::exchange(unsent_measurement_, std::nullopt)) {
+    return start_round(own_stream_, measurement->samples, measurement->sampled_duration);
+  }
+  // A frozen probe delays the samples, so the other streams wait only this long for their turn.
+  sampling_deadline_ = loop_.now() + kPollInterval;
+  measure_victim(own_stream_.schedule.get_sample_count(is_urgent()));
+  schedule_step(sampling_deadline_);
 }
 
 bool IncidentDriver::is_urgent() const {
@@ -163,7 +177,8 @@ bool IncidentDriver::is_urgent() const {
 }
 
 bool IncidentDriver::needs_offered_samples() const {
-  return entries_.get_entries().empty() || !is_measurement_complete_ || victim_.delivered_pps == 0;
+  return entries_.get_entries().empty() || !is_measurement_complete_ ||
+         victim_.delivered_pps == 0 || suspects_.has_suspects();
 }
 
 TimePoint IncidentDriver::get_due_time(const SampleStream& stream, bool is_stream_urgent) const {
@@ -189,6 +204,7 @@ void IncidentDriver::measure_victim(size_t sample_count) {
       request.limited_links.insert(key.link.id);
     }
   }
+  is_measuring_ = true;
   monitor_.measure_traffic(std::move(request),
                            [this, sample_count](const Measurement& measurement) {
                              handle_measurement(measurement, sample_count > 0);
@@ -217,19 +233,17 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
     lowest_delivered_pps_ = std::min(lowest_delivered_pps_, delivered_rate_.pps);
   }
 
-  if (!starts_round) {
-    is_polling_ = false;
-    if (!is_awaiting_reply_) schedule_step(now);
-    return;
-  }
+  is_measuring_ = false;
+  sampling_deadline_ = TimePoint::min();
+  if (!is_awaiting_reply_) schedule_step(now);
+  if (!starts_round) return;
   if (settings_.is_vector_pending) {
     if (const auto vector = infer_vector_from_samples(profiler_, measurement, offered_samples_)) {
       own_stream_.schedule.record_round(now);
-      schedule_step(now);
       return callbacks_.on_vector(*vector);
     }
   }
-  start_round(own_stream_, measurement.samples, measurement.sampled_duration);
+  unsent_measurement_ = measurement;
 }
 
 void IncidentDriver::update_profile() {
@@ -394,20 +408,12 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
 
 void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome) {
   if (!std::exchange(stream.has_new_evidence, false) || settings_.is_vector_pending) return;
-  const auto count_ingress_entries = [&] {
-    return std::ranges::count(entries_.get_entries() | std::views::values, EntryKind::kIngress,
-                              &Entry::kind);
-  };
-  const auto previous_ingress_count = count_ingress_entries();
   const EvidenceOutcome evidence =
       entries_.record_evidence(stream.tally, *outcome.result, outcome.start_time);
   if (!evidence.has_changed) return;
-  if (count_ingress_entries() > 0) profiler_.record_naming();
-  // The new limit changes the mix of traffic on the sampled links behind it.
-  if (count_ingress_entries() > previous_ingress_count) {
-link_stream_.tally = Tally();
-link_stream_.schedule.reset_backoff();
-}
+  if (std::ranges::count(entries_.get_entries() | std::views::values, EntryKind::kIngress,
+                         &Entry::kind) > 0)
+    profiler_.record_naming();
   stream.schedule.reset_backoff();
   if (evidence.explains_flood && &stream != &link_stream_) {
     const TimePoint limit_time = loop_.now() + (outcome.last_answer_time - outcome.query_time) / 2;

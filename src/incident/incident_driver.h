@@ -73,6 +73,8 @@ class IncidentDriver {
 
   void schedule_step(TimePoint time);
   void run_step();
+  TimePoint get_own_round_time() const;
+  void advance_own_round();
   bool is_urgent() const;
   bool needs_offered_samples() const;
   TimePoint get_due_time(const SampleStream& stream, bool is_stream_urgent) const;
@@ -138,7 +140,9 @@ class IncidentDriver {
   TimePoint last_activity_time_;
   uint64_t round_count_ = 0;
   uint64_t used_sample_count_ = 0;
-  bool is_polling_ = false;
+  TimePoint sampling_deadline_ = TimePoint::min();
+  std::optional<Measurement> unsent_measurement_;
+  bool is_measuring_ = false;
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
   CallbackGuard guard_;

@@ -88,6 +88,11 @@ std::vector<DirectedLink> SuspectLinks::select_sampled_links(Asn local_asn) cons
   return links;
 }
 
+bool SuspectLinks::has_suspects() const {
+  return std::ranges::any_of(suspects_,
+                             [&](const DirectedLink& link) { return needs_samples(link); });
+}
+
 bool SuspectLinks::needs_samples(const DirectedLink& link) const {
   const auto named = entries_.get_entries().find(link);
   if (named == entries_.get_entries().end()) return true;

@@ -22,6 +22,7 @@ class SuspectLinks {
   // traffic bypassed its probes. Returns true if a link was no suspect in the previous round.
   bool record_round(const RoundResult& round, bool is_complete, bool accepts_estimates);
 
+  bool has_suspects() const;
   // True if a link would be hidden, had its estimated rate been accepted.
   bool awaits_exact_rates() const { return awaits_exact_rates_; }
 

@@ -38,6 +38,19 @@ TEST_F(IncidentTest, MergeKeepsFindingsOfDuplicate) {
   EXPECT_THAT(get_limited_links(), testing::IsEmpty());
 }
 
+TEST_F(IncidentTest, FrozenVictimProbeDoesNotDelayUploads) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    return !message.has_sample_request();
+  });
+  run_for(2s);
+  get_service().add_flow_samples(capture_delivered(1s));
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(1s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(IncidentTest, DriverThatWasFrozenDuringRoundLimitsAtOnce) {
   start_alliance();
   kill_manager('a', 1);
