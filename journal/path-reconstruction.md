@@ -71,7 +71,9 @@ never found while the victim's probe was down (122334, 123367, 144127).
 | The member's outflow less its inflow | **Chosen** as a second condition. Alone it misses transit over unobserved links, and probes measure at different instants |
 
 The samples first had to span 3 s. With a 5 s wait for the round that notices the link, that missed the
-deadline (352147). With 2 s it passes at 8 of 8 timings.
+deadline (352147). With 2 s it passes at 8 of 8 timings. The flood test still used the fraction of the
+whole tally, which transit from before its limit diluted for 10 s (367735); it now uses that of the
+same rounds.
 
 ## Repeated packets at an unprobed entry
 

@@ -32,6 +32,10 @@ struct ConfirmedEntry {
   double link_fraction = 0;    // Of the weight of the samples that matched on the link.
   // The rate at which the victim received the entry's packets. Absent for relative weights.
   std::optional<RateEstimate> delivered_rate;
+  // For an outbound link and relative weights: the entry's part of the link's rate, from samples
+  // that enclose the time over which that rate was measured. It includes no transit that started
+  // after the samples or stopped before them. Absent if the rounds do not enclose a rate.
+  std::optional<RateEstimate> enclosed_rate;
 
   // Nearly all of the link's samples are the entry's, so the link's own rate describes the entry.
   bool is_exclusive() const { return link_fraction >= kMinExclusiveFraction; }
@@ -72,11 +76,6 @@ class Tally {
   // Counts the samples of `key` for which each of `links` gave an answer other than `unknown`.
   size_t count_observed_samples(const EntryKey& key, const std::set<DirectedLink>& links) const;
 
-  // Returns the entry's part of its link's rate, from samples that enclose the time over which that
-  // rate was measured. Unlike `link_fraction` times the current rate, it includes no transit that
-  // started after the samples or stopped before them. Absent if the rounds do not enclose a rate.
-  std::optional<RateEstimate> estimate_enclosed_rate(const EntryKey& key) const;
-
   // Absent if too few samples matched on the link.
   std::optional<RecentShare> measure_recent_share(const EntryKey& key) const;
 
@@ -93,6 +92,7 @@ class Tally {
   void remove_old_rounds();
   void find_repeated_inputs();
   std::optional<ConfirmedEntry> confirm_entry(const EntryKey& key) const;
+  std::optional<RateEstimate> estimate_enclosed_rate(const EntryKey& key) const;
   // `input_hashes` has one element per sample that matched on `link`.
   std::optional<Confirmation> confirm_link(const DirectedLink& link,
                                            const std::vector<uint64_t>& input_hashes) const;

@@ -141,7 +141,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       candidates.push_back(measure_candidate(confirmed, round, time, named_fraction));
     }
   }
-  has_changed |= remove_possible_transit(candidates, tally, round, time);
+  has_changed |= remove_possible_transit(candidates, round, time);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return candidate.confirmed->key.kind == EntryKind::kAdjacent &&
            std::ranges::none_of(entries_, [&](const auto& named) {
@@ -355,7 +355,7 @@ bool EntryTable::apply_recent_samples(const Tally& tally, const RoundResult& rou
 
 // Samples with relative weights have no rate of their own, and an outbound link's rate includes its
 // transit. Returns true if a candidate starts to wait for further samples.
-bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates, const Tally& tally,
+bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates,
                                          const RoundResult& round, TimePoint time) {
   bool has_deferred = false;
   std::erase_if(candidates, [&](const Candidate& candidate) {
@@ -371,7 +371,7 @@ bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates, con
       return true;
     // A victim without own samples does not wait at the start, when no limit has changed a rate.
     if (victim_.delivered_pps == 0 && !first_naming_time_) return false;
-    const std::optional<RateEstimate> rate = tally.estimate_enclosed_rate(key);
+    const std::optional<RateEstimate>& rate = candidate.confirmed->enclosed_rate;
     const bool is_deferred = !rate || rate->get_lower_bound() <= threshold_pps;
     has_deferred |= is_deferred && key.kind == EntryKind::kIngress;
     return is_deferred;

@@ -53,6 +53,33 @@ TEST_F(TallyTest, OtherRequestersTrialsRaiseThreshold) {
   EXPECT_EQ(add_round(make_range(40, 60), {1}), 100);
 }
 
+TEST_F(TallyTest, OutboundFractionOfUploadsExcludesTransitThatHasStopped) {
+  const auto add_upload = [&](uint32_t second, size_t transit_count) {
+    constexpr size_t kOwnCount = 100;
+    WeightedSamples samples;
+    for (const uint32_t number : make_range(second * 10'000, kOwnCount + transit_count)) {
+      samples.add_sample(make_sample(number, TimePoint(second * 1s)), 1);
+    }
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(true);
+    add_matches(add_edge_link(answer, "transit"), second, make_range(0, transit_count));
+    wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
+    outbound.set_direction(wire::DIRECTION_OUT);
+    outbound.mutable_rates()->set_offered_pps(samples.samples.size());
+    add_matches(outbound, second, make_range(0, samples.samples.size()));
+    const auto round = std::make_shared<RoundResult>(Asn{2}, std::move(samples), 0s);
+    round->add_answer(Asn{2}, answer);
+    tally_.add_round(round);
+    return tally_.get_confirmed_entries().at(0);
+  };
+  EXPECT_FALSE(add_upload(0, 900).enclosed_rate);
+  add_upload(1, 0);
+  add_upload(3, 0);
+  const ConfirmedEntry entry = add_upload(4, 0);
+  EXPECT_EQ(entry.enclosed_rate.value_or(RateEstimate{}).pps, 100);
+  EXPECT_EQ(entry.link_fraction, 1);
+}
+
 TEST(RoundResultTest, BoundsTheTrialsOfAnAnswerWithManyLinks) {
   const std::vector<uint32_t> indexes = make_range(0, 4096);
   wire::QueryAnswer answer;
