@@ -57,6 +57,104 @@ the onset of one that has just been closed, and a link baseline far above the vi
 Storing the onset as wall time had the same effect after a clock step: links with a baseline of 0 to
 5 pps got limits of 54 and 63 pps. A driver that starts from the disk now finds the onset again.
 
+## One onset, chosen once
+
+Release 0.1.0 still limited four innocent links and set seven limits at the flood's own rate in 200,000
+schedules, and about 30 of its missed deadlines had the same origin. The profiler took the onset from
+whichever history answered first and never looked again. That history was often short (a restarted
+probe), partial (a manager that had not connected to every probe yet) or shaped by the limits. It then
+showed the flood's second stage or the expiry of the limits, and everything earlier became baseline.
+
+| Option | Result |
+|---|---|
+| Name a link only if its own history shows the rise | Rejected. An entry whose probe lost its disk could never be limited, although the victim's rise proves that its 1,000 pps are not part of a baseline of 50 |
+| Send each link's whole history, and analyze the sum | Not built. It is 900 values per link and round, and one restarted probe truncates the sum |
+| Take the earliest rise of any link | Rejected. The start of a small legitimate link would become the onset |
+| Each probe always reports its own rise, in two numbers. Each round looks for a flood inside the baselines, and moves the onset to it | **Chosen.** A late onset only raises baselines, so the first choice errs on the safe side, and later ones need evidence |
+
+The onset moves at most four times per driver, because each move costs a round and a member could
+invent them. A move that lowers the baseline raises the profile's revision. `supersedes()` is the one
+place that ranks profiles, for the catalog, the profiler and the driver.
+
+The innocent limits had four different causes:
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| 110249 | Without an onset, the baseline was a complete zero | It is unknown: a link without history needs 10% of the peak |
+| 75186 | An isolated replica measured a peak of 56 pps behind its peer's limit, so 10% of it was nothing | That peak includes what the links offer |
+| 167519 | A customer link that carried only a detour gave a "complete" baseline of 1 pps, which overruled the links' own | Every customer probe must have answered. A small link's baseline is overruled only if its own history rose |
+| 107072 | An outbound link's peak was transit, but samples from after the limit attributed it to the unprobed edge | An outbound entry counts only with what was delivered |
+
+## Rates across a restart
+
+If every probe on a flood's path has restarted, each sees steady traffic, exactly as with a false
+alert. I first argued that no implementation could limit such a flood. That is true only if the disks
+are lost: one power loss of the victim's probe was enough to leave a flood unlimited for ever.
+
+| Option | Result |
+|---|---|
+| Believe any alert while histories are short | Rejected. A false alert and a restart would limit the largest legitimate link |
+| Restore the rate table | Rejected. No clock relates two boots, and the last seconds are lost, so a baseline could come from before the legitimate traffic began |
+| Store coarse rates, and use only their order | **Chosen.** They prove a rise and date it at the restart, only if no probe saw the rise itself |
+
+Dating at the restart caused a new fault: a probe that had restarted a little earlier reported the
+flood as its baseline. The onset now has an error, and a history that starts within it is no baseline.
+
+## Each change's own gain
+
+I replayed the 73 schedules that had failed for a cause in this area, at `124ecc5`, with one change
+turned off at a time. Two failed with all changes on and are not counted. Most schedules are now
+protected by several changes, so the column sums to less than 71.
+
+| Change turned off | Schedules that fail again |
+|---|---|
+| Stored rates | 9 |
+| Outbound links report their rise, which shows unprobed entries | 5 |
+| The onset moves earlier | 5 |
+| A detour counts once in the peak | 4 |
+| No baseline from within the onset's error | 3 |
+| The rise on a named link is flood | 3 |
+| A baseline without an onset is unknown | 1, an innocent link |
+| A rise after the first limit is not the onset | 1 |
+| Steady traffic stays legitimate when its probes restart | 0; only a unit test fails |
+| A partial baseline becomes complete when the missing probes show no traffic | 0; only a unit test fails |
+| A transit link without history may carry the whole baseline | 0; only a unit test fails |
+| One second of history is no baseline | 0 |
+| Only a link that rose has its baseline overruled | 0 |
+
+Two attempts were wrong. Applying the transit link's bound to naming too hid unprobed entries of 65 to
+80 pps, because naming tests only the entry's own part. Bounding an outbound link's known baseline by
+the victim's unexplained baseline fixed two schedules, but let other members' figures overrule the
+link's own history. The link is now compared as a whole when no flood is in transit on it.
+
+## What remains assumed
+
+An innocent limit is not impossible by construction. It needs one of these:
+
+- Legitimate traffic on a link doubles at or after the onset, and no other link loses it.
+- A link has no history, the victim's baseline is partial, and the link's legitimate rate exceeds 10%
+  of the peak.
+- The alert is false, and no probe on the path of most of the traffic has 5 s of history.
+
+## Floods that do not double the rate
+
+Each link's own rise is now reported, so a link that goes from 0 to 500 pps beside a baseline of 1,000
+could be named. I did not do that. The same rates result when a new legitimate sender starts, and no
+figure that a probe has separates the two. Only the operator knows whether 50% more is harmful.
+`tolerated_pps` cannot carry that decision, because alerts that already set it would start to limit
+more. A narrower vector or port remains the way to make such a flood double its own baseline.
+
+## Legitimate traffic that starts with the flood
+
+New traffic cannot be told from the flood, for the same reason. Rerouted traffic can, and a flood
+that congests a link makes rerouting likely: it is missing on another edge link. The missing rate is
+now added to the tolerated excess. In `ReroutedLegitimateTrafficIsNotLimited`, 400 pps change links
+ten times during a flood and are never limited; without the change the test fails.
+
+My first version summed every link's difference from its baseline. Counting noise then hid an entry
+with 2% of the flood in the first round. Only a fall beyond 3 standard deviations counts now, and a
+member cannot claim to miss what the other members' links still carry.
+
 ## Legitimate packets lost
 
 The benchmark loses about 8.6% of legitimate packets. In its scenarios 8.8% of them enter on the same

@@ -138,7 +138,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       if (kind == named->second.kind) has_changed |= refresh_entry(named->second, confirmed);
     } else if (named == entries_.end() || named->second.kind != EntryKind::kReentry ||
                has_own_flood(entries_, tally, confirmed)) {
-      candidates.push_back(measure_candidate(confirmed, round, time, named_fraction));
+      candidates.push_back(measure_candidate(confirmed, tally, round, time, named_fraction));
     }
   }
   has_changed |= remove_possible_transit(candidates, round, time);
@@ -169,9 +169,19 @@ double EntryTable::sum_named_fractions(const std::vector<ConfirmedEntry>& confir
   return fraction;
 }
 
+bool EntryTable::may_carry_other_flood(const DirectedLink& link, const Tally& tally) const {
+  const auto is_unlimited = [&](const DirectedLink& first_entry) {
+    const auto named = entries_.find(first_entry);
+    return named == entries_.end() ? !minor_entries_.contains(first_entry)
+                                   : !named->second.limited_since;
+  };
+  // For a boundary, the tally considers all of the link's samples.
+  return std::ranges::any_of(tally.find_first_entries({link, EntryKind::kBoundary}), is_unlimited);
+}
+
 EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confirmed,
-                                                    const RoundResult& round, TimePoint time,
-                                                    double named_fraction) const {
+                                                    const Tally& tally, const RoundResult& round,
+                                                    TimePoint time, double named_fraction) const {
   Candidate candidate{.confirmed = &confirmed, .flood_time = time};
   const LinkObservation* observation = round.find_link(confirmed.key.link);
   if (observation == nullptr || !observation->rates) return candidate;
@@ -186,11 +196,13 @@ EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confir
   candidate.max_baseline_pps = may_carry_transit(confirmed.key)
                                    ? baselines_.widen_partial_baseline(victim_.profile.baseline_pps)
                                    : profile.baseline_pps;
-  // Known transit is not the entry's baseline, once its own part exceeds that of the whole link.
+  // An outbound link that has doubled without a flood in transit is compared as a whole.
   if (baseline && confirmed.key.link.direction == wire::DIRECTION_OUT &&
-      !profile.has_partial_baseline && confirmed.link_fraction > 0.5 &&
-      observation->rates->offered_pps() > 2 * baseline->pps) {
-    baseline->pps = std::min(baseline->pps, bound_unknown_baseline(confirmed, named_fraction));
+      confirmed.link_fraction > 0.5 &&
+      observation->rates->offered_pps() > 2 * baseline->pps + victim_.tolerated_pps &&
+      !may_carry_other_flood(confirmed.key.link, tally)) {
+    baseline->pps *= confirmed.link_fraction;
+    baseline->resolution_pps *= confirmed.link_fraction;
   }
   const auto measure = [&](bool uses_peak_rate) {
     return measure_excess(confirmed, *observation->rates, baseline, profile, uses_peak_rate);

@@ -69,8 +69,10 @@ class EntryTable {
   bool exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const;
   bool is_flood_rate(double flood_pps) const;
   double get_flood_pps(const DirectedLink& link, const Entry& entry) const;
-  Candidate measure_candidate(const ConfirmedEntry& confirmed, const RoundResult& round,
-                              TimePoint time, double named_fraction) const;
+  bool may_carry_other_flood(const DirectedLink& link, const Tally& tally) const;
+  Candidate measure_candidate(const ConfirmedEntry& confirmed, const Tally& tally,
+                              const RoundResult& round, TimePoint time,
+                              double named_fraction) const;
   bool name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
                        TimePoint time);
   std::vector<bool> find_undated_candidates(const std::vector<Candidate>& candidates) const;

@@ -237,5 +237,30 @@ TEST_F(BaselineTest, DetourDoesNotRaiseBoundOfLinkWithoutHistory) {
   EXPECT_EQ(get_limited_links(), (Names{"a-edge", "d-edge"}));
 }
 
+TEST_F(BaselineTest, OutboundLinkThatDoublesIsNamedDespiteLegitimateTransit) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_flow(kFromC, 200);
+  start_alliance();
+  add_flow(kFromD, 3000);
+  add_flow(kFromB, 380);
+  open_incident();
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-b", "d-edge"}));
+}
+
+TEST_F(BaselineTest, FirstSecondOfFloodIsNotVictimBaseline) {
+  add_flow(kFromD, 50);
+  start_alliance();
+  restart_probe("a-victim@a");
+  run_for(650ms);
+  add_flow(kFromB, 1500);
+  add_flow(kFromC, 1500);
+  run_for(400ms);
+  restart_probe("c-edge@c");
+  open_incident();
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), (Names{"b-edge", "c-edge"}));
+}
+
 }  // namespace
 }  // namespace bifrost

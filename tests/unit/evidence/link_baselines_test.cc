@@ -1,0 +1,59 @@
+#include "evidence/link_baselines.h"
+
+#include <gtest/gtest.h>
+
+namespace bifrost {
+namespace {
+
+class LinkBaselinesTest : public testing::Test {
+ protected:
+  void record_baseline(double pps, std::optional<double> pre_rise_pps, TimePoint start_time = {}) {
+    wire::QueryAnswer answer;
+    answer.add_links()->set_link(link_.id.value);
+    wire::RateReport& rates = *answer.mutable_links(0)->add_results()->mutable_rates();
+    rates.set_baseline_pps(pps);
+    rates.set_pre_onset_pps(pre_rise_pps.value_or(pps));
+    if (pre_rise_pps) rates.set_onset_age_ms(10'000);
+    RoundResult round(Asn{1}, {}, {});
+    round.add_answer(link_.asn, answer);
+    baselines_.record_round(round, start_time);
+  }
+
+  double get_baseline_pps() const { return baselines_.find_baseline(link_).value().pps; }
+
+  DirectedLink link_{Asn{2}, LinkId{"edge"}};
+  bool is_named_ = false;
+  FloodProfile profile_{.baseline_pps = 1, .peak_pps = 1000};
+  LinkBaselines baselines_{profile_, [this](const DirectedLink&) { return is_named_; }};
+};
+
+TEST_F(LinkBaselinesTest, SteadyBaselineOutranksSmallerVictimBaseline) {
+  record_baseline(23, std::nullopt);
+  EXPECT_FALSE(baselines_.includes_dropped_flood(link_));
+}
+
+TEST_F(LinkBaselinesTest, RiseOnNamedLinkIsFlood) {
+  record_baseline(75, 1);
+  EXPECT_TRUE(baselines_.includes_dropped_flood(link_));
+  is_named_ = true;
+  EXPECT_EQ(get_baseline_pps(), 1);
+}
+
+TEST_F(LinkBaselinesTest, OnlyRoundWithNewOnsetReplacesBaseline) {
+  record_baseline(600, 4);
+  profile_.onset_change_time = TimePoint(2s);
+  record_baseline(610, 4, TimePoint(1s));
+  record_baseline(4, std::nullopt, TimePoint(2s));
+  EXPECT_EQ(get_baseline_pps(), 4);
+}
+
+TEST_F(LinkBaselinesTest, UncorroboratedOnsetKeepsSmallBaseline) {
+  record_baseline(20, 0);
+  profile_.onset_change_time = TimePoint(2s);
+  profile_.has_uncorroborated_onset = true;
+  record_baseline(0, std::nullopt, TimePoint(2s));
+  EXPECT_EQ(get_baseline_pps(), 20);
+}
+
+}  // namespace
+}  // namespace bifrost
