@@ -365,22 +365,25 @@ bool EntryTable::apply_recent_samples(const Tally& tally, const RoundResult& rou
   return has_widened;
 }
 
-// Samples with relative weights have no rate of their own, and an outbound link's rate includes its
-// transit. Returns true if a candidate starts to wait for further samples.
+// An outbound link's rate includes its transit, and samples with relative weights have no rate of
+// their own. Returns true if a candidate starts to wait for further samples.
 bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates,
                                          const RoundResult& round, TimePoint time) {
   bool has_deferred = false;
   std::erase_if(candidates, [&](const Candidate& candidate) {
     const EntryKey& key = candidate.confirmed->key;
-    if (key.link.direction == wire::DIRECTION_IN || candidate.confirmed->delivered_rate ||
-        candidate.flood_time != time) {
-      return false;
-    }
+    if (key.link.direction == wire::DIRECTION_IN || candidate.flood_time != time) return false;
     const auto [offered_pps, excess_pps] = candidate.measurement;
     const double threshold_pps = offered_pps - excess_pps;
-    if (excess_pps == 0 ||
-        compute_unexplained_outflow_pps(entries_, round, key.link.asn) < excess_pps / 2)
-      return true;
+    const double outflow_pps = compute_unexplained_outflow_pps(entries_, round, key.link.asn, time);
+    if (candidate.confirmed->delivered_rate) {
+      // A small error in a large transit is enough for an excess. The rates refute it, unless the
+      // transit may also leave on an unprobed member link.
+      return key.kind != EntryKind::kBoundary && excess_pps > 0 &&
+             candidate.confirmed->link_fraction < 0.5 && outflow_pps < offered_pps / 2 &&
+             round.get_members().at(key.link.asn).unprobed_peers.empty();
+    }
+    if (excess_pps == 0 || outflow_pps < offered_pps / 2) return true;
     // A victim without own samples does not wait at the start, when no limit has changed a rate.
     if (victim_.delivered_pps == 0 && !first_naming_time_) return false;
     const std::optional<RateEstimate>& rate = candidate.confirmed->enclosed_rate;

@@ -70,12 +70,14 @@ class LimitPlanner {
   bool plan_downstream(const DirectedLink& link, Entry& entry) const {
     const UpstreamState upstream = get_upstream_state(entry);
     // An outbound link that stands in for an unprobed reentry may also carry another flood in
-    // transit.
-    const double pps =
-        link.direction == wire::DIRECTION_OUT ? entry.get_offered_pps() : entry.link_pps;
+    // transit. Behind its own limit, the samples no longer show the reentry's part.
+    const double pps = link.direction == wire::DIRECTION_OUT && !has_lease(link)
+                           ? entry.get_offered_pps()
+                           : entry.link_pps;
     const bool has_excess =
         entry.is_flooding() && pps > table_.get_threshold_pps(link) + 2 * upstream.allowed_pps;
-    update_start_time(entry.unlimited_since, has_excess, entry.rate_time);
+    // Time without a rate does not count: a resumed probe first reports its backlog.
+    update_start_time(entry.unlimited_since, has_excess && !entry.is_rate_unknown, entry.rate_time);
     entry.is_blocked = false;
     if (!has_recent_flood(link, entry)) return false;
     if (has_lease(link)) {
@@ -83,7 +85,7 @@ class LimitPlanner {
                                        entry.kind != EntryKind::kBoundary;
       return has_excess || !is_limited_upstream;
     }
-    if (!has_excess) return false;
+    if (!entry.unlimited_since) return false;
     const bool has_grace_ended =
         entry.rate_time >=
         std::max(*entry.unlimited_since, upstream.last_limit_time) + kGracePeriod;

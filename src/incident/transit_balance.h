@@ -8,8 +8,9 @@
 namespace bifrost {
 
 // Returns the rate that leaves `asn` on observed links, less the rate that arrives on them and
-// passes the limits of `entries`. A peer's probe counts only for a link without a rate at the
-// member's end.
-double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn);
+// passes the limits of `entries`, in a round that started at `time`. A peer's probe counts only for
+// a link without a rate at the member's end.
+double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
+                                       TimePoint time);
 
 }  // namespace bifrost
