@@ -460,8 +460,11 @@ void IncidentDriver::adopt_leases() {
 void IncidentDriver::reconcile_limits() {
   if (callbacks_.is_suspended()) return;
   leases_.expire_leases();
-  const DesiredLimits limits = plan_limits(entries_, leases_, victim_.tolerated_pps, loop_.now());
+  DesiredLimits limits = plan_limits(entries_, leases_, victim_.tolerated_pps, loop_.now());
   if (!limits.empty()) last_activity_time_ = loop_.now();
+  if (callbacks_.may_lack_close()) {
+    for (auto& [link, limit] : limits) limit.rule.reset();
+  }
   leases_.send_orders(limits);
 }
 

@@ -33,6 +33,8 @@ struct DriverCallbacks {
   std::function<void(Vector)> on_vector;
   std::function<void(const FloodProfile&)> on_profile;
   std::function<void()> on_findings;
+  // While true, leases are renewed but no new one is ordered.
+  std::function<bool()> may_lack_close = [] { return false; };
 };
 
 class IncidentDriver {

@@ -63,6 +63,9 @@ void IncidentSupervisor::update_replicas() {
   if (loop_.now() - last_isolation_time_ > kReplicaSettleTime) suspended_ids_.clear();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     IncidentReplica& replica = get_replica(incident->id);
+    if (replica.has_completed_round() && is_isolated(incident->id)) {
+      reconnection_deadline_ = loop_.now() + kReplicaSettleTime;
+    }
     if (catalog_.is_verified(*incident) && (!is_catching_up || replica.get_driver() != nullptr)) {
       replica.update_role(build_settings(*incident), false);
     }
@@ -186,6 +189,10 @@ DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
     }
     return loop_.now() - creation_time > kNewIncidentAge &&
            log_.get_state() == HistoryState::kCatchingUp;
+  };
+  // After an isolation, members may answer before the replica that has closed a duplicate does.
+  callbacks.may_lack_close = [this] {
+    return loop_.now() < reconnection_deadline_ && !replica_set_.has_responsive_replica();
   };
   callbacks.on_vector = [this, change](Vector vector) mutable {
     change.set_inferred_vector(vector);

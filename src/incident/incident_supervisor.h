@@ -53,6 +53,7 @@ class IncidentSupervisor {
   IncidentCloser closer_;
   std::set<std::string> suspended_ids_;
   TimePoint last_isolation_time_;
+  TimePoint reconnection_deadline_;
   std::map<std::string, std::unique_ptr<IncidentReplica>> replicas_;
 };
 

@@ -118,11 +118,18 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
                  status.detail().empty() ? "" : ": " + quote_text(status.detail()));
   }
   lease.status = status;
+  const TimePoint assumed_expiry_time = lease.expiry_time;
   lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
                                                 kMaxRuleLifetime);
-  if (lease.is_held() && !was_held) {
-    lease.next_order_time = lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
+  if (!lease.is_held()) return;
+  const TimePoint renewal_time =
+      lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
+  if (!was_held) {
+    lease.next_order_time = renewal_time;
     if (lease.requested.link().empty()) lease.requested = status.limit();
+  } else if (lease.expiry_time < assumed_expiry_time - kOrderTimeout) {
+    // An inherited expiry is too late by the time that the report waited at a paused replica.
+    lease.next_order_time = std::min(lease.next_order_time, renewal_time);
   }
 }
 

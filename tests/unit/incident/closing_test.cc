@@ -35,6 +35,23 @@ TEST_F(ClosingTest, TakeoverRestartsHoldTimeOfUnobservedLink) {
   EXPECT_THAT(get_limited_links(), testing::IsEmpty());
 }
 
+TEST_F(ClosingTest, TakeoverRenewsByMembersExpiryInsteadOfDelayedReport) {
+  start_alliance();
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (!message.incident_sync().has_report()) return true;
+    auto& findings = *message.mutable_incident_sync()->mutable_report()->mutable_findings();
+    for (auto& lease : *findings.mutable_limits())
+      lease.mutable_status()->set_expires_in_ms(60'000);
+    return true;
+  });
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(38s);
+  kill_manager('a', 0);
+  run_for(10s);
+  EXPECT_GT(get_rules().at(0).expiry, loop_.now() + 40s);
+}
+
 TEST_F(ClosingTest, CloseAppliesToMergedRecordThatClosingReplicaLacks) {
   start_alliance();
   add_flow(kFromC, 2000);
@@ -69,6 +86,27 @@ TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAcrossPartition) {
   connect_replicas(true);
   expect_limits_throughout({}, 10s);
   EXPECT_FALSE(get_service().get_incident(duplicate_id)->is_open());
+}
+
+TEST_F(ClosingTest, IsolatedDuplicateOrdersNothingBeforeReplicasReconnect) {
+  start_alliance();
+  connect_replicas(false);
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope&) {
+    return sender != NodeId{get_asn('a'), Role::kManager, "1"};
+  });
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(10s);
+  ASSERT_TRUE(close_incident());
+  run_for(1s);
+  network_.set_interceptor(nullptr);
+  id_ = get_service(1).list_incidents().at(0).id;
+  for (int step = 0; step < 100 && get_named_links(1).empty(); ++step) run_for(100ms);
+  ASSERT_EQ(get_named_links(1), Names{"c-edge"});
+  expect_limits_throughout({}, 500ms);
+  connect_replicas(true);
+  expect_limits_throughout({}, 5s);
 }
 
 TEST_F(ClosingTest, CloseDoesNotApplyToLaterAlertAcrossPartition) {
