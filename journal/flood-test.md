@@ -85,6 +85,10 @@ The innocent limits had four different causes:
 | 167519 | A customer link that carried only a detour gave a "complete" baseline of 1 pps, which overruled the links' own | Every customer probe must have answered. A small link's baseline is overruled only if its own history rose |
 | 107072 | An outbound link's peak was transit, but samples from after the limit attributed it to the unprobed edge | An outbound entry counts only with what was delivered |
 
+A later campaign found a fifth, in seed 730015. The victim's probes saw 5 pps, the flood's member was
+silent, and a steady link of 22 pps counted as most of the flood. A steady link is now named only if
+the alert states a rate that it helps to explain.
+
 ## Rates across a restart
 
 If every probe on a flood's path has restarted, each sees steady traffic, exactly as with a false
@@ -99,6 +103,8 @@ are lost: one power loss of the victim's probe was enough to leave a flood unlim
 
 Dating at the restart caused a new fault: a probe that had restarted a little earlier reported the
 flood as its baseline. The onset now has an error, and a history that starts within it is no baseline.
+I also used the stored rate before the rise as a named link's baseline. A slice of several seconds
+includes some of the flood, and a link without legitimate traffic got a limit of 57 pps.
 
 ## Each change's own gain
 

@@ -32,9 +32,9 @@ bool supersedes(const FloodProfile& profile, const FloodProfile& other);
 
 struct LinkBaseline {
   double pps = 0;
-  double resolution_pps = 0;  // The rate that one sampled packet adds to `pps`.
-  // If the link's rate doubled before `pps` was measured: the rate before that.
-  std::optional<double> pre_rise_pps;
+  double resolution_pps = 0;           // The rate that one sampled packet adds to `pps`.
+  bool has_rise = false;               // The link's rate doubled before `pps` was measured.
+  std::optional<double> pre_rise_pps;  // Absent if only coarse stored rates show that rise.
 };
 
 // Returns the rate beyond which a link's traffic is excess. A link without a reliable baseline may

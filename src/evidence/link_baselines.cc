@@ -28,23 +28,21 @@ void LinkBaselines::remove_flooded_baselines() {
     const auto& [link, baseline] = element;
     // One member alone must not turn the start of small legitimate traffic into flood.
     return baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps ||
-           (baseline.pre_rise_pps && (!profile_.has_uncorroborated_onset || is_named_(link)));
+           (baseline.has_rise && (!profile_.has_uncorroborated_onset || is_named_(link)));
   });
 }
 
 std::optional<LinkBaseline> LinkBaselines::find_baseline(const DirectedLink& link) const {
   const auto baseline = baselines_.find(link);
   if (baseline == baselines_.end()) return std::nullopt;
-  const auto& [pps, resolution_pps, pre_rise_pps] = baseline->second;
   // On a link that is known to carry the flood, the rise is the flood.
-  return pre_rise_pps && is_named_(link) ? LinkBaseline{*pre_rise_pps, resolution_pps}
-                                         : baseline->second;
+  return is_named_(link) ? remove_rise(baseline->second) : baseline->second;
 }
 
 bool LinkBaselines::includes_dropped_flood(const DirectedLink& link) const {
   const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
   // The victim's baseline may come from probes that its legitimate traffic does not cross.
-  const bool has_flood_evidence = baseline.pre_rise_pps || is_named_(link);
+  const bool has_flood_evidence = baseline.has_rise || is_named_(link);
   if ((profile_.baseline_pps == 0 || !has_flood_evidence) &&
       baseline.pps < 2 * kMaxUnseenBaselineFraction * profile_.peak_pps) {
     return false;

@@ -120,18 +120,23 @@ std::optional<LinkBaseline> read_baseline(const wire::RateReport& rates,
                                           const FloodProfile& profile, TimePoint start_time) {
   if (!rates.has_baseline_pps()) return std::nullopt;
   LinkBaseline baseline{rates.baseline_pps(), rates.baseline_resolution_pps()};
-  if (has_baseline_rise(rates)) baseline.pre_rise_pps = rates.pre_onset_pps();
-  if (!profile.onset || profile.onset_error == 0s ||
-      baseline.pps <= kMaxUnseenBaselineFraction * profile.peak_pps) {
+  baseline.has_rise = has_baseline_rise(rates);
+  if (baseline.has_rise && rates.has_onset_age_ms()) baseline.pre_rise_pps = rates.pre_onset_pps();
+  if (profile.onset_error == 0s || baseline.pps <= kMaxUnseenBaselineFraction * profile.peak_pps) {
     return baseline;
   }
+  if (!profile.onset) return std::nullopt;
   const Duration max_onset_age = start_time - *profile.onset + profile.onset_error;
-  if (!has_rise(rates) && std::chrono::seconds(rates.steady_s()) <= max_onset_age)
+  if (!has_rise(rates) && std::chrono::seconds(rates.steady_s()) <= max_onset_age) {
     return std::nullopt;
-  if (baseline.pre_rise_pps && get_own_onset_age(rates) <= max_onset_age) {
-    baseline.pps = *std::exchange(baseline.pre_rise_pps, std::nullopt);
   }
-  return baseline;
+  return get_own_onset_age(rates) <= max_onset_age ? remove_rise(baseline) : baseline;
+}
+
+std::optional<LinkBaseline> remove_rise(const LinkBaseline& baseline) {
+  if (!baseline.has_rise) return baseline;
+  if (!baseline.pre_rise_pps) return std::nullopt;
+  return LinkBaseline{*baseline.pre_rise_pps, baseline.resolution_pps};
 }
 
 size_t get_steady_second_count(const RoundResult& round) {

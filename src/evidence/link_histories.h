@@ -37,6 +37,9 @@ std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration
 std::optional<LinkBaseline> read_baseline(const wire::RateReport& rates,
                                           const FloodProfile& profile, TimePoint start_time);
 
+// Returns the baseline from before the rise that `baseline` contains, if any.
+std::optional<LinkBaseline> remove_rise(const LinkBaseline& baseline);
+
 // Returns the length of the history without a rise that a substantial part of the traffic has.
 size_t get_steady_second_count(const RoundResult& round);
 

@@ -284,7 +284,9 @@ std::vector<bool> EntryTable::find_undated_candidates(
       steady_pps += candidate.measurement.offered_pps;
     largest = std::max(largest, {candidate.measurement.offered_pps, candidate.steady_s});
   }
+  // Only the alert's rate can show that steady traffic is a flood.
   const bool is_flood_steady =
+      victim_.reported_pps > 0 &&
       steady_pps >= std::max(victim_.profile.peak_pps / 2, victim_.reported_pps / 4);
   for (size_t index = 0; index < candidates.size(); ++index) {
     // A longer history than the largest entry's may reach back before the flood.

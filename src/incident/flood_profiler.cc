@@ -131,7 +131,10 @@ bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time,
     revise_onset(round, start_time, now, settings);
   }
   if (start_time < profile_.onset_change_time) return false;
-  if (state_ == State::kNoOnset &&
+  // A partial measurement says nothing about the traffic that bypasses the victim's probes.
+  const bool lacks_baseline =
+      state_ == State::kNoOnset || (state_ < State::kNoOnset && profile_.has_partial_baseline);
+  if (lacks_baseline &&
       is_legitimate(get_steady_second_count(round), get_total_offered_pps(round), settings)) {
     return false;
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "evidence/link_histories.h"
+
 namespace bifrost {
 namespace {
 
@@ -37,6 +39,14 @@ TEST_F(LinkBaselinesTest, RiseOnNamedLinkIsFlood) {
   EXPECT_TRUE(baselines_.includes_dropped_flood(link_));
   is_named_ = true;
   EXPECT_EQ(get_baseline_pps(), 1);
+}
+
+TEST_F(LinkBaselinesTest, StoredRatesGiveNoBaseline) {
+  wire::RateReport rates;
+  rates.set_baseline_pps(678);
+  rates.set_pre_onset_pps(62);
+  rates.mutable_undated_rise();
+  EXPECT_FALSE(remove_rise(read_baseline(rates, profile_, {}).value()));
 }
 
 TEST_F(LinkBaselinesTest, OnlyRoundWithNewOnsetReplacesBaseline) {

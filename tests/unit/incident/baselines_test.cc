@@ -262,5 +262,17 @@ TEST_F(BaselineTest, FirstSecondOfFloodIsNotVictimBaseline) {
   EXPECT_EQ(get_limited_links(), (Names{"b-edge", "c-edge"}));
 }
 
+TEST_F(BaselineTest, SteadyTrafficThatBypassesVictimProbesIsNotFlood) {
+  unprobed_ends_ = {"a-victim@a", "a-d@a"};
+  add_flow(kFromB, 20);
+  add_flow(kFromD, 300);
+  start_alliance();
+  open_incident();
+  for (int upload = 0; upload < 10; ++upload) {
+    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+  }
+  EXPECT_EQ(get_named_links(), Names{});
+}
+
 }  // namespace
 }  // namespace bifrost
