@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "lab/report/report.h"
+#include "tests/simulation/world.h"
 
 namespace bifrost::simulation {
 namespace {
@@ -25,6 +26,23 @@ TEST(SimulationTest, SameSeedGivesSameHistory) {
   }
 }
 
+TEST(SimulationTest, RandomStreamsAreIndependent) {
+  const lab::Scenario scenario;
+  World world(scenario);
+  World other_world(scenario);
+  const uint64_t additional_draw = other_world.get_random_stream("b")();
+  const uint64_t expected = world.get_random_stream("a")();
+  EXPECT_EQ(other_world.get_random_stream("a")(), expected);
+  EXPECT_NE(additional_draw, expected);
+}
+
+TEST(SimulationTest, FocusedSchedulesThatLimitedInnocentLinksBreakNoPromise) {
+  for (const uint64_t seed : {4308, 36472, 47291, 2060004}) {
+    SCOPED_TRACE(seed);
+    expect_no_violation(generate_schedule(seed, ScheduleProfile::kFocused));
+  }
+}
+
 TEST(SimulationTest, FrozenVictimProbeDelaysOnlyTheFirstSurvey) {
   const lab::Json document = lab::Json::parse(R"({
     "duration_s": 15, "limit_deadline_s": 4,
@@ -38,7 +56,8 @@ TEST(SimulationTest, FrozenVictimProbeDelaysOnlyTheFirstSurvey) {
   expect_no_violation(document);
 }
 
-// Each of these seeds once broke a promise; see journal/history-checker.md.
+// Each of these seeds once broke a promise; see journal/history-checker.md and
+// journal/fault-campaigns.md.
 class RegressionTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(RegressionTest, ScheduleBreaksNoPromise) {
@@ -57,6 +76,28 @@ INSTANTIATE_TEST_SUITE_P(RefusedAlert, RegressionTest,
 INSTANTIATE_TEST_SUITE_P(DetourAndPartialBaseline, RegressionTest, testing::Values(257, 1254),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(RestartedRelay, RegressionTest, testing::Values(73170),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(PausedDriver, RegressionTest, testing::Values(28475),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(HiddenVector, RegressionTest, testing::Values(126144),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(EntryBehindLimit, RegressionTest, testing::Values(130027, 139574),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(DetourNextToUnprobedLink, RegressionTest, testing::Values(118472, 124436),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(UnprobedEntry, RegressionTest, testing::Values(118777, 127214),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(LateOnset, RegressionTest, testing::Values(84861, 182565),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(MissingRateHistory, RegressionTest, testing::Values(126140, 128826),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(HoldAfterTakeover, RegressionTest, testing::Values(155294, 23275),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(LostClose, RegressionTest, testing::Values(173324, 206769),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(PossiblyMergedPacket, RegressionTest, testing::Values(471226),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(InnocentOutboundLink, RegressionTest, testing::Values(759667),
                          testing::PrintToStringParamName());
 
 }  // namespace
