@@ -62,3 +62,31 @@ replica's incident then limited the flood. No manager had a record of the close,
 tombstones name another incident, so to them it equals a new alert after a close, which must be limited.
 An unacknowledged request may take effect at any time. This is now exempt, but only once no replica has
 the close.
+
+### Refused proposals
+
+| Seed | Proposal | Why it was refused |
+|---|---|---|
+| 403949 | Add a 3-sigma term to the margin for minor entries | The link's rate rose fourfold, which 10 s of counts show. The system compared the entry's part of the rate with the whole link's baseline |
+| 172592 | Exempt an entry behind a fallback whose probe is down | An earlier commit passed this seed, and a fallback's rate is the requester's choice |
+
+## Exemptions that are wider than their reason
+
+Six stricter checks ran beside the real ones on the 144,000 default and 53,500 focused schedules of
+`f3cba5d`. The counts are schedules that only the stricter check failed.
+
+| Stricter check | Default | Focused | Outcome |
+|---|---|---|---|
+| A clock step explains gaps for 110 s, not for the rest of the run | 0 | 0 | Adopted |
+| A clock step explains no gap | 6,261 | 2,321 | The exemption is needed |
+| An outage of all the victim's probes does not restart the hold time | 0 | 0 | Adopted |
+| An entry behind a limit is due while the limited link's probe works | 5 | 7 | Open. Most are unprobed entries whose packets leave their member and return to it |
+| A small entry is exempt only after its probe's disk loss, not after any restart | 19 | 22 | Open; not diagnosed |
+| Only faults of probes on the path obscure a first entry, not any node's in those networks | 38 | 40 | Open; not diagnosed |
+
+The first was too strict at first. In focused seed 3620367, a step was undone while the manager was
+paused, and a process cannot date a step within its own pause. The 110 s now run from the end of such a
+pause.
+
+Three documented behaviors are not checked against histories: the accuracy of an entry's `share`, the
+5 s before a fallback, and the contents of `boundaries` and the path graph.

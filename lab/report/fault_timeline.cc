@@ -60,6 +60,16 @@ bool FaultTimeline::has_fault(const NodeId& node, FaultEffect effect, double fro
   return overlaps_interval(get_fault_times(node, effect), from_s, to_s);
 }
 
+TimeSet FaultTimeline::find_apparent_step_times() const {
+  TimeSet times = get_fault_times(kClockStepped);
+  for (const NodeId& node : node_faults_ | std::views::keys) {
+    for (const auto& part : get_fault_times(node, kNotRunning)) {
+      if (has_fault(node, kClockStepped, part.lower(), part.upper())) times += part;
+    }
+  }
+  return times;
+}
+
 TimeSet FaultTimeline::get_uptime(const NodeId& node) const {
   return make_time_set() - get_fault_times(node, kDisconnected);
 }

@@ -22,6 +22,9 @@ class FaultTimeline {
   // The union over all nodes.
   const TimeSet& get_fault_times(FaultEffect effect) const;
   bool has_fault(const NodeId& node, FaultEffect effect, double from_s, double to_s) const;
+  // Returns the times at which some clock was stepped, or its node had stopped running under a step
+  // and so cannot tell when that ended.
+  TimeSet find_apparent_step_times() const;
 
   // A node is up while it is running and connected.
   TimeSet get_uptime(const NodeId& node) const;

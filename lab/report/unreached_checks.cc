@@ -11,8 +11,8 @@ namespace {
 bool has_clock_step(const FaultTimeline& faults, double until_s) {
   // The step may have affected a packet at the end of retention, in an incident's previous round.
   constexpr double kMaxStepAgeSeconds = 110;
-  return overlaps_interval(faults.get_fault_times(FaultEffect::kClockStepped),
-                           until_s - kMaxStepAgeSeconds, until_s);
+  return overlaps_interval(faults.find_apparent_step_times(), until_s - kMaxStepAgeSeconds,
+                           until_s);
 }
 
 // Finds causes for the `unreached` list of one "trace" or "query" event.

@@ -178,7 +178,9 @@ TEST_F(ReportTest, OnlyARecentClockStepExplainsAListedGap) {
   }
   add_fault("step_clock", "manager:64512/0", 13, 14)["value"] = 30'000;
   EXPECT_THAT(list_broken_promises(), ElementsAre("unreached"));
-  add_fault("step_clock", "manager:64512/0", 15, 16)["value"] = 30'000;
+  add_fault("pause", "manager:64512/1", 13.5, 16);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("unreached"));
+  add_fault("pause", "manager:64512/0", 13.5, 16);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
