@@ -75,6 +75,15 @@ deadline (352147). With 2 s it passes at 8 of 8 timings. The flood test still us
 whole tally, which transit from before its limit diluted for 10 s (367735); it now uses that of the
 same rounds.
 
+A later campaign still found five innocent outbound limits, all in the focused profile.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 3080891, 3200014 | A resumed probe's backlog of up to 39 s counted as one round's traffic, so 2 pps were "delivered" at 34 | The backlog's duration is part of the rate's |
+| 3260276 | 25 samples of a repeated transit packet had no inbound match; I did not find out why | The rate balance also applies to own samples that are a minority on the link |
+| 3630328 | A backlog in link samples was looked up at the wrong time, and the balance counted a limit at once while the outbound average still held the flood | A limit enters the balance after 2.25 s |
+| 3200553 | Uploads with a fixed budget under-sampled a burst of transit | A minority of the link needs rates that are 3 s apart |
+
 ## Repeated packets at an unprobed entry
 
 A copy can match an outbound probe at the edge of the search window and miss the inbound one. The guard

@@ -14,6 +14,10 @@ constexpr size_t kMaxSampleCount = 16384;
 // newest one. Transit that stopped earlier is then absent from the next round's rate.
 constexpr Duration kEnclosedTimeBefore = 1500ms;
 constexpr Duration kEnclosedTimeAfter = 500ms;
+// A short burst of transit has left the average of a link's rate after this time.
+constexpr Duration kMaxBurstEffectTime = 3s;
+// A larger time error means that the probe read a backlog, which took that long to arrive.
+constexpr Duration kMaxLiveSampleError = 500ms;
 constexpr size_t kMinRecentSampleCount = 32;
 // Fewer shared samples could be false matches.
 constexpr size_t kMinSharedSampleCount = 3;
@@ -130,9 +134,12 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
       entry_weight += samples.weights[sample];
     }
     if (duration == Duration::zero()) continue;
+    const Duration backlog_duration =
+        std::max(entry.samples.error_before - kMaxLiveSampleError, Duration::zero());
     // The rounds from before the entry became active would dilute its rate.
-    keep_higher_lower_bound(entry.delivered_rate, {entry_weight / to_seconds(duration),
-                                                   static_cast<double>(input_hashes.size())});
+    keep_higher_lower_bound(entry.delivered_rate,
+                            {entry_weight / to_seconds(duration + backlog_duration),
+                             static_cast<double>(input_hashes.size())});
   }
   const auto confirmation = confirm_link(key.link, input_hashes);
   if (!confirmation) return std::nullopt;
@@ -246,7 +253,11 @@ std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) c
     if (!window_start && round.newest_time + kEnclosedTimeAfter <= rounds_.back().newest_time) {
       window_start = round.newest_time - kEnclosedTimeBefore;
     }
-    if (window_start && round.oldest_time <= *window_start && entry_weight > 0) {
+    // An uploader with a fixed budget samples a burst less densely than the traffic around it.
+    const bool may_hold_burst =
+        entry_weight < link_weight / 2 &&
+        round.newest_time + kMaxBurstEffectTime > rounds_.back().newest_time;
+    if (window_start && round.oldest_time <= *window_start && entry_weight > 0 && !may_hold_burst) {
       keep_higher_lower_bound(best_rate, {min_link_pps * entry_weight / link_weight, sample_count});
     }
   }

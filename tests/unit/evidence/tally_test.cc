@@ -27,6 +27,26 @@ class TallyTest : public testing::Test {
     return entries.empty() ? 0 : entries[0].confirmation.match_count;
   }
 
+  // Adds samples with relative weights. Returns the outbound link, which has 100 of its own.
+  ConfirmedEntry add_upload(uint32_t second, size_t transit_count, Duration offset = {}) {
+    constexpr size_t kOwnCount = 100;
+    WeightedSamples samples;
+    for (const uint32_t number : make_range(second * 10'000, kOwnCount + transit_count)) {
+      samples.add_sample(make_sample(number, TimePoint(second * 1s + offset)), 1);
+    }
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(true);
+    add_matches(add_edge_link(answer, "transit"), second, make_range(0, transit_count));
+    wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
+    outbound.set_direction(wire::DIRECTION_OUT);
+    outbound.mutable_rates()->set_offered_pps(samples.samples.size());
+    add_matches(outbound, second, make_range(0, samples.samples.size()));
+    const auto round = std::make_shared<RoundResult>(Asn{2}, std::move(samples), 0s);
+    round->add_answer(Asn{2}, answer);
+    tally_.add_round(round);
+    return tally_.get_confirmed_entries().at(0);
+  }
+
   Tally tally_;
   double probe_expected_count_ = 0.01;
 };
@@ -54,30 +74,33 @@ TEST_F(TallyTest, OtherRequestersTrialsRaiseThreshold) {
 }
 
 TEST_F(TallyTest, OutboundFractionOfUploadsExcludesTransitThatHasStopped) {
-  const auto add_upload = [&](uint32_t second, size_t transit_count) {
-    constexpr size_t kOwnCount = 100;
-    WeightedSamples samples;
-    for (const uint32_t number : make_range(second * 10'000, kOwnCount + transit_count)) {
-      samples.add_sample(make_sample(number, TimePoint(second * 1s)), 1);
-    }
-    wire::QueryAnswer answer;
-    answer.set_has_unprobed_edge_links(true);
-    add_matches(add_edge_link(answer, "transit"), second, make_range(0, transit_count));
-    wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
-    outbound.set_direction(wire::DIRECTION_OUT);
-    outbound.mutable_rates()->set_offered_pps(samples.samples.size());
-    add_matches(outbound, second, make_range(0, samples.samples.size()));
-    const auto round = std::make_shared<RoundResult>(Asn{2}, std::move(samples), 0s);
-    round->add_answer(Asn{2}, answer);
-    tally_.add_round(round);
-    return tally_.get_confirmed_entries().at(0);
-  };
   EXPECT_FALSE(add_upload(0, 900).enclosed_rate);
   add_upload(1, 0);
   add_upload(3, 0);
   const ConfirmedEntry entry = add_upload(4, 0);
   EXPECT_EQ(entry.enclosed_rate.value_or(RateEstimate{}).pps, 100);
   EXPECT_EQ(entry.link_fraction, 1);
+}
+
+TEST_F(TallyTest, MinorityOfOutboundLinkNeedsRatesThatOutlastABurst) {
+  add_upload(0, 900);
+  add_upload(2, 900);
+  EXPECT_TRUE(add_upload(3, 900).enclosed_rate);
+  tally_ = Tally();
+  add_upload(0, 900, 400ms);
+  add_upload(2, 900);
+  EXPECT_FALSE(add_upload(3, 900).enclosed_rate);
+}
+
+TEST_F(TallyTest, BacklogDoesNotInflateDeliveredRate) {
+  WeightedSamples samples = make_round(make_range(0, 100))->get_samples();
+  samples.error_before = 9500ms;
+  wire::QueryAnswer answer;
+  add_matches(add_edge_link(answer, "edge"), 1, make_range(0, 100));
+  const auto round = std::make_shared<RoundResult>(Asn{1}, std::move(samples), 1s);
+  round->add_answer(Asn{2}, answer);
+  tally_.add_round(round);
+  EXPECT_EQ(tally_.get_confirmed_entries().at(0).delivered_rate.value_or(RateEstimate{}).pps, 10);
 }
 
 TEST(RoundResultTest, BoundsTheTrialsOfAnAnswerWithManyLinks) {
