@@ -34,8 +34,9 @@ prefix, that showed one provider the headers that go through another, without an
 member returns only packets that match a lease which the requester has in force on that link, and
 `share_samples = false` refuses even those. A member may still sample all of its own links.
 
-The restriction gives up two cases: the limited link's probe is down while the entry's is up (172592,
-which the first version passed), and an orphaned rule at another member.
+The restriction broke 172592, where the limited link's probe is down and the entry's is up. Such a limit
+now passes at least 10 pps, which confirms an entry with a sixth of the link's traffic in one evidence
+window. Smaller entries there, and an orphaned rule at another member, remain undetected.
 
 A probe samples at most 1,024 prefixes on request, so the manager's rate limit keeps other members from
 using them up.
@@ -47,3 +48,5 @@ using them up.
 | 159755, 169763 | The victim's last working probe was on the limited link, which is never sampled. With a sampled duration of zero, no link looked hidden | Use the rates' 2 s window if a limit is in force |
 | 164725, 160721 | Suspects were ignored for a driver's first 2 s, while rates cover the whole subnet. After a takeover the next round came 5 s later | Exact rates count at once, and rounds stay urgent until they arrive. My first guess, that short rounds cleared the list, was a real fault but left 5 of 8 timings failing |
 | Focused 1080150 | An outbound link's 107 pps over a baseline of 34 needs about 500 samples, and rounds had backed off by then | Link rounds back off by 1.25 instead of 1.5. Clearing their tally at each new limit first seemed to fix it, but discarded 1.7 s of samples and left 1 of 8 timings failing. Dropped |
+| Focused 3630328 | **An innocent limit.** A resumed probe's samples were up to 9 s older than their times. The driver capped that error at 1 s, so they matched only their own link and looked like an unprobed entry | Such a batch is dropped |
+| Focused 3150221, 43666 | With its own probe down, the victim sampled only a detour that leaves it | Its inbound member links are sampled too. Keeping rounds urgent for any suspect was dropped: rerouted legitimate traffic is a suspect too, and in a unit test an extra round during its move limited it |

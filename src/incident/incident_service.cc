@@ -217,6 +217,7 @@ void IncidentService::reply_to_alerts() {
       if (!alert.own_id.empty() && alert.own_id != incident.id) {
         record_duplicate(alert.own_id, incident.id);
       }
+      supervisor_.resume_incident(incident.id);
       alert.on_done(IncidentChange{build_view(incident, false), alert.is_new, *alert.copy_count});
     }
   }

@@ -34,6 +34,7 @@ class IncidentSupervisor {
   const IncidentReplica* find_replica(const std::string& id) const;
   // Sends no query or order for the incident until the replicas have met or an alert is accepted.
   void suspend_refused_incident(const std::string& id) { suspended_ids_.insert(id); }
+  void resume_incident(const std::string& id) { suspended_ids_.erase(id); }
 
  private:
   IncidentSettings build_settings(const IncidentRecord& incident) const;

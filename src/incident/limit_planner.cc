@@ -10,6 +10,8 @@ namespace {
 // Applies when neither the link's probe nor the rule's drop counter shows whether the flood lasts.
 constexpr Duration kUnobservedHoldTime = 10min;
 constexpr double kMinLimitPps = 1;
+// While its probe is down, a limit behind a first entry passes enough for the victim to sample.
+constexpr double kMinUnsampledLimitPps = 10;
 
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;
@@ -130,6 +132,9 @@ class LimitPlanner {
       if (entry.is_flooding() || entry.limit_pps == 0) {
         entry.limit_pps =
             std::max(kMinLimitPps, std::round(table_.get_baseline_pps(link) + shares[index]));
+      }
+      if (entry.kind != EntryKind::kIngress && entry.is_rate_unknown) {
+        entry.limit_pps = std::max(entry.limit_pps, kMinUnsampledLimitPps);
       }
       limits[link] = {entry.rule, entry.limit_pps, get_placement(entry.kind), &entry.evidence,
                       entry.link_pps};

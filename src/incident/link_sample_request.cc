@@ -7,7 +7,7 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kLinkSampleTimeout = 2s;
-// A wider search window makes a round costlier, so a member may widen it only this much.
+// A wider search window makes a round costlier, so a batch with a larger error is dropped.
 constexpr Duration kMaxLinkSampleError = 1s;
 
 struct LinkSampleCollector {
@@ -21,6 +21,9 @@ struct LinkSampleCollector {
   void add_batch(const wire::SampleBatch& message, size_t max_count, TimePoint now) {
     const auto batch = SampleBatchView::create(message);
     if (!batch || batch->empty()) return;
+    const Duration error_before = batch->get_window_before() - kMaxPathDelay;
+    // With a narrower window, a stalled probe's backlog would match nowhere further upstream.
+    if (std::max(error_before, batch->get_window_after()) > kMaxLinkSampleError) return;
     const TimePoint oldest_time = start_time - request.max_sample_age - kMaxLinkSampleError;
     for (const Sample& sample : select_evenly(batch->get_samples(now), max_count)) {
       if (sample.time >= oldest_time && request.filter.matches(sample.input)) {
@@ -28,10 +31,9 @@ struct LinkSampleCollector {
       }
     }
     samples.widen_errors(
-        {.error_before = now - start_time +
-                         std::min(batch->get_window_before() - kMaxPathDelay, kMaxLinkSampleError),
+        {.error_before = now - start_time + error_before,
          // Unlike the victim's samples, these still had to cross the links further downstream.
-         .error_after = kMaxPathDelay + std::min(batch->get_window_after(), kMaxLinkSampleError)});
+         .error_after = kMaxPathDelay + batch->get_window_after()});
   }
 };
 

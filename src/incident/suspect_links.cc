@@ -33,6 +33,7 @@ std::optional<bool> is_hidden(const LinkObservation& link, const WeightedSamples
 bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
                                 bool accepts_estimates) {
   awaits_exact_rates_ = false;
+  unsampled_own_links_.clear();
   const std::set<DirectedLink> previous_suspects = std::exchange(suspects_, {});
   Duration duration = round.get_sampled_duration();
   // The victim takes no samples at all if its last working probe is in front of a limit.
@@ -43,6 +44,11 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
   const std::map<DirectedLink, double> previous_rates = std::exchange(hidden_rates_, {});
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
+      if (asn == round.get_origin() && link.is_inbound() && !link.is_edge() && link.rates &&
+          has_excess(*link.rates) &&
+          is_hidden(link, round.get_samples(), duration).value_or(true)) {
+        unsampled_own_links_.push_back(link.link);
+      }
       const bool may_be_entry = link.is_inbound() ? link.is_edge() : member.has_unprobed_edge_links;
       if (!may_be_entry || !link.rates || !has_excess(*link.rates) || !needs_samples(link.link)) {
         continue;
@@ -72,6 +78,7 @@ std::vector<DirectedLink> SuspectLinks::select_sampled_links(Asn local_asn) cons
       min_remote_pps = std::min(min_remote_pps.value_or(pps), pps);
     }
   }
+  if (min_remote_pps) std::ranges::copy(unsampled_own_links_, std::back_inserter(links));
   // An ingress may be a reentry that was named while its first entry's member was silent.
   for (const bool is_ingress : {false, true}) {
     if (!min_remote_pps) break;

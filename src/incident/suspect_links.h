@@ -27,7 +27,7 @@ class SuspectLinks {
   bool awaits_exact_rates() const { return awaits_exact_rates_; }
 
   // Returns at most kMaxSampledLinkCount links whose samples show the hidden floods: hidden links
-  // of `local_asn`, and the limited links that may hide those of other members.
+  // of `local_asn`, and the own or limited links that may carry those of other members.
   std::vector<DirectedLink> select_sampled_links(Asn local_asn) const;
 
  private:
@@ -40,6 +40,7 @@ class SuspectLinks {
   std::set<DirectedLink> suspects_;
   std::map<DirectedLink, double> hidden_rates_;
   bool awaits_exact_rates_ = false;
+  std::vector<DirectedLink> unsampled_own_links_;  // Inbound member links with a hidden flood.
 };
 
 }  // namespace bifrost

@@ -57,6 +57,33 @@ TEST_F(HiddenEntryTest, FallbackStaysIfItsMemberSharesNoSamples) {
   expect_limits_throughout({"b-c"}, 20s);
 }
 
+TEST_F(HiddenEntryTest, FallbackWithoutProbePassesEnoughToConfirmEntry) {
+  place_fallback();
+  kill_probe("b-c@b");
+  start_managers('c');
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, SamplesWithLargeTimeErrorAreNotUsed) {
+  place_fallback();
+  edit_answers('b', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    if (answer.has_link_samples()) answer.mutable_link_samples()->set_window_before_ms(9000);
+  });
+  start_managers('c');
+  expect_limits_throughout({"b-c"}, 20s);
+}
+
+TEST_F(HiddenEntryTest, OwnInboundLinkIsSampledIfVictimSamplesOnlyDetour) {
+  unprobed_ends_ = {"a-edge@a", "a-victim@a", "a-d@a"};
+  start_alliance();
+  add_flow({"a-edge", "a-edge2", "d-edge", "a-d", "a-victim"}, 2000);
+  add_flow(kFromC, 1000);
+  open_incident();
+  run_for(8s);
+  EXPECT_THAT(get_limited_links(), testing::Contains("c-edge"));
+}
+
 TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {
   start_alliance();
   kill_managers('c');
