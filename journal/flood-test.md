@@ -159,7 +159,9 @@ ten times during a flood and are never limited; without the change the test fail
 
 My first version summed every link's difference from its baseline. Counting noise then hid an entry
 with 2% of the flood in the first round. Only a fall beyond 3 standard deviations counts now, and a
-member cannot claim to miss what the other members' links still carry.
+member cannot claim to miss what the other members' links still carry. That left the first 200 ms
+after a reroute, when the new link has an excess and the fall is not yet significant. So a small rise
+must be 1.5 s old.
 
 ## Legitimate packets lost
 

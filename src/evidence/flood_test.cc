@@ -7,6 +7,8 @@
 namespace bifrost {
 namespace {
 
+constexpr Duration kMinRerouteDetectionTime = 1500ms;
+
 struct RateRange {
   double estimate = 0;
   double lower_bound = 0;
@@ -99,6 +101,11 @@ ExcessMeasurement measure_excess(const ConfirmedEntry& entry, const wire::RateRe
     rate.lower_bound = std::min(rate.lower_bound, entry.sample_fraction * profile.peak_pps);
   }
   ExcessMeasurement measurement{.offered_pps = rate.estimate};
+  // Rerouted traffic shows on its new link before its old link's fall is significant.
+  if (rates.has_onset_age_ms() && 1ms * rates.onset_age_ms() < kMinRerouteDetectionTime &&
+      rate.estimate < profile.baseline_pps / 2) {
+    return measurement;
+  }
   if (rate.lower_bound > get_excess_threshold(get_upper_bound(baseline), profile)) {
     measurement.excess_pps = std::max(0.0, rate.estimate - get_excess_threshold(baseline, profile));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "evidence/onset.h"
 #include "evidence/rate_estimate.h"
 
 namespace bifrost {
@@ -122,6 +123,11 @@ std::optional<LinkBaseline> read_baseline(const wire::RateReport& rates,
   LinkBaseline baseline{rates.baseline_pps(), rates.baseline_resolution_pps()};
   baseline.has_rise = has_baseline_rise(rates);
   if (baseline.has_rise && rates.has_onset_age_ms()) baseline.pre_rise_pps = rates.pre_onset_pps();
+  // Without an onset, the probe reports the baseline of whichever onset it was last asked about.
+  if (!profile.onset && profile.has_partial_baseline && rates.steady_s() >= kMinSteadyLinkSeconds &&
+      baseline.pps > profile.peak_pps / 2) {
+    return std::nullopt;
+  }
   if (profile.onset_error == 0s || baseline.pps <= kMaxUnseenBaselineFraction * profile.peak_pps) {
     return baseline;
   }

@@ -54,6 +54,19 @@ TEST(FloodTest, EarlierTransitIsNotPeakOfOutboundEntry) {
   EXPECT_EQ(measure_excess(entry, rates, LinkBaseline{50}, profile, true).excess_pps, 0);
 }
 
+TEST(FloodTest, SmallRiseWaitsUntilRerouteWouldShow) {
+  wire::RateReport rates;
+  rates.set_offered_pps(28);
+  rates.set_observed_packet_count(56);
+  for (const auto& [age_ms, expected_pps] : {std::pair(100, 0), std::pair(2100, 28)}) {
+    rates.set_onset_age_ms(age_ms);
+    EXPECT_EQ(
+        measure_excess({.link_fraction = 1}, rates, LinkBaseline{}, {.baseline_pps = 400}, false)
+            .excess_pps,
+        expected_pps);
+  }
+}
+
 TEST(FloodTest, RevisionOutranksCompleteness) {
   const FloodProfile partial{.baseline_pps = 50, .has_partial_baseline = true};
   const FloodProfile complete{.baseline_pps = 650};
