@@ -40,6 +40,7 @@ own last report overdue by the takeover timeout becomes a standby.
 | A restarted replica drove before the first report arrived, won by rank, and had no findings (50706, 95417) | It waits 1.25 s, and a driver without a completed round yields. After a restart of all replicas this costs 1.25 s |
 | An alert that had waited at a frozen replica outranked its working duplicate, whose driver was destroyed (347850, focused 25576) | The driver moves to the new primary. Moving drivers without a completed round too was dropped: a replica that was catching up then ordered under its own identifier |
 | A driver that is suspended by a long catch-up kept reporting that it was healthy | It reports itself impaired after 4 s |
+| A resumed replica refused an alert as isolated and then accepted its retry. The incident stayed suspended (605713) | Accepting an alert resumes it |
 
 The driver also waited for each measurement of the victim, up to 2 s with frozen probes, while uploads
 or link samples were ready to be sent (476481). Polls now run beside the rounds, and other

@@ -50,3 +50,13 @@ using them up.
 | Focused 1080150 | An outbound link's 107 pps over a baseline of 34 needs about 500 samples, and rounds had backed off by then | Link rounds back off by 1.25 instead of 1.5. Clearing their tally at each new limit first seemed to fix it, but discarded 1.7 s of samples and left 1 of 8 timings failing. Dropped |
 | Focused 3630328 | **An innocent limit.** A resumed probe's samples were up to 9 s older than their times. The driver capped that error at 1 s, so they matched only their own link and looked like an unprobed entry | Such a batch is dropped |
 | Focused 3150221, 43666 | With its own probe down, the victim sampled only a detour that leaves it | Its inbound member links are sampled too. Keeping rounds urgent for any suspect was dropped: rerouted legitimate traffic is a suspect too, and in a unit test an extra round during its move limited it |
+| 619957, 648743 | A flood that bypassed the victim's working probes left its rate low, so rounds were 5 s apart when its probe returned | A suspect keeps rounds urgent while the victim's measurement is incomplete |
+
+## Still failing
+
+| Seeds | Cause |
+|---|---|
+| 725267, 765032, 779729 | Another member's enforcer is cut off while its rule is in force. Its manager knows no active lease, so it shares no samples |
+| 172592 | The fallback's enforcer is down as well as its probe, so the limit cannot be raised. Without that fault the schedule passes |
+| Focused 1090289, 3290432 | The victim's probes see none of one path, and no limit is on it at which to sample |
+| 640532; focused 3062074, 3350202 | Named about a second late while the victim's probes fail or return. Not traced |

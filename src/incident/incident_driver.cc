@@ -173,7 +173,7 @@ bool IncidentDriver::is_urgent() const {
       round_count_ < kMinDiscoveryRoundCount && !unreached_.empty();
   return entries_.get_entries().empty() || has_unexplained_boundary || may_have_unknown_leases ||
          delivered_rate_.get_lower_bound() > expected_pps || leases_.lacks_evidence() ||
-         suspects_.awaits_exact_rates();
+         suspects_.awaits_exact_rates() || (!is_measurement_complete_ && suspects_.has_suspects());
 }
 
 bool IncidentDriver::needs_offered_samples() const {
