@@ -77,3 +77,18 @@ In 21276 the duplicate had adopted the other incident's leases, saw them end, an
 later, before the replicas had reconnected. A driver now waits 3 s after an unknown incident's lease ends
 early. So that this does not delay an alert just after a close, a member no longer reports the leases of a
 closed incident while their removal is unconfirmed.
+
+Focused seed 3215026 was the same race without an adopted lease: an isolated replica reached the members
+just before it reached the other replica, and its duplicate's rules lasted 0.2 s. After an isolation, a
+driver now orders no new lease until another replica responds, or for 2 s. Renewals are not deferred.
+
+Seed 446432 is not fixed. The only copy of a close was wiped while a duplicate waited at the other replica.
+Members could keep each close's filter and time, but then one member's wrong clock or lie would suppress a
+real alert. The checker exempts this case.
+
+## A renewal that came too late
+
+In focused seed 3230641 a paused replica read the driver's report over 20 s late, took over, and scheduled
+the renewals from that report's remaining lifetimes. The members' answers corrected each expiry but not the
+renewal time, and the leases expired during a later outage of 21 s. An expiry that moves earlier now moves
+the renewal too. This seed and 3215026 then passed in 5 timings each.
