@@ -1,6 +1,8 @@
 // The protocol numbers and header sizes that the parser's implementations share.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -34,9 +36,11 @@ constexpr bool may_hide_ip_packet(uint16_t ether_type) {
 }
 
 // AH and ESP count as upper layers, as they do for IPv4 and in nftables.
+inline constexpr std::array kExtensionHeaders = {kHeaderHopByHop, kHeaderRouting, kHeaderFragment,
+                                                 kHeaderDestinationOptions};
+
 constexpr bool is_extension_header(uint8_t type) {
-  return type == kHeaderHopByHop || type == kHeaderRouting || type == kHeaderFragment ||
-         type == kHeaderDestinationOptions;
+  return std::ranges::find(kExtensionHeaders, type) != kExtensionHeaders.end();
 }
 
 }  // namespace bifrost::frame_format

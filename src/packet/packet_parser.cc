@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "packet/frame_format.h"
-#include "packet/packet_parser_avx2.h"
+#include "packet/vector_parser.h"
 
 namespace bifrost {
 namespace {
@@ -269,15 +269,13 @@ void parse_packets(std::span<const ByteSpan> frames, LinkType link_type, PacketB
                    [[maybe_unused]] InstructionSet instruction_set) {
   if (link_type != LinkType::kEthernet) return append_frames(frames, link_type, batch);
 #ifdef __x86_64__
-  if (instruction_set == InstructionSet::kAvx2) {
-    // A failed attempt costs as much as several frames, so a short run delays the next attempt.
-    constexpr size_t kMinRunFrameCount = 8;
-    constexpr size_t kBackoffFrameCount = 64;
-    while (true) {
-      const size_t common_count = avx2::parse_common_frames(frames, batch);
-      if (common_count == frames.size()) return;
-      const size_t general_count = std::min(
-          frames.size() - common_count, common_count < kMinRunFrameCount ? kBackoffFrameCount : 1);
+  if (instruction_set >= InstructionSet::kAvx2) {
+    // A failed attempt costs as much as several frames, so consecutive failures back off.
+    size_t backoff_count = kMinFrameGroupSize;
+    while (frames.size() >= kMinFrameGroupSize) {
+      const size_t common_count = parse_common_frames(frames, batch, instruction_set);
+      backoff_count = common_count == 0 ? 2 * backoff_count : kMinFrameGroupSize;
+      const size_t general_count = std::min(frames.size() - common_count, backoff_count);
       append_frames(frames.subspan(common_count, general_count), link_type, batch);
       frames = frames.subspan(common_count + general_count);
     }

@@ -1,11 +1,9 @@
 #include "packet/traffic_matcher.h"
 
-#ifdef __x86_64__
-#include <immintrin.h>
-#endif
-
 #include <algorithm>
 #include <bit>
+
+#include "packet/intrinsics.h"
 
 namespace bifrost {
 namespace {
@@ -107,7 +105,7 @@ MatchCount TrafficMatcher::count_matches(std::span<const DigestInput> inputs,
   MatchCount count;
   size_t index = 0;
 #ifdef __x86_64__
-  if (instruction_set_ == InstructionSet::kAvx2 && inputs.size() >= kMatchGroupSize) {
+  if (instruction_set_ >= InstructionSet::kAvx2 && inputs.size() >= kMatchGroupSize) {
     index = inputs.size() / kMatchGroupSize * kMatchGroupSize;
     count = is_ipv6_ ? count_matches_avx2<2>(ranges_, inputs.first(index), ttls)
                      : count_matches_avx2<1>(ranges_, inputs.first(index), ttls);

@@ -6,6 +6,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "packet/packet_builder.h"
+#include "tests/support/parser_equality.h"
 
 namespace bifrost {
 namespace {
@@ -124,6 +125,7 @@ TEST(PacketParserTest, TruncationGivesTheSameInputOrACoverageLoss) {
 
 std::vector<std::string> generate_frames() {
   const bool has_tags = *rc::gen::arbitrary<bool>();
+  const size_t intact_weight = *rc::gen::element(3, 100);
   std::vector<std::string> frames(*rc::gen::inRange<size_t>(0, PacketBatch::kCapacity + 1));
   for (std::string& frame : frames) {
     PacketSpec spec = generate_spec();
@@ -132,7 +134,7 @@ std::vector<std::string> generate_frames() {
     if (has_tags && *rc::gen::arbitrary<bool>()) spec.mpls_label = 1000;
     frame = build_frame(spec);
     const size_t offset = *rc::gen::arbitrary<size_t>() % frame.size();
-    const int damage = *rc::gen::element(0, 0, 0, 1, 2);
+    const int damage = *rc::gen::weightedElement<int>({{intact_weight, 0}, {1, 1}, {1, 2}});
     if (damage == 1) frame[offset] = *rc::gen::arbitrary<char>();
     if (damage == 2) frame.resize(offset);
   }
@@ -140,53 +142,27 @@ std::vector<std::string> generate_frames() {
 }
 
 TEST(PacketParserTest, BatchEqualsSinglePacketsOnMixedAndDamagedFrames) {
-  const auto batch = std::make_unique<PacketBatch>();
   EXPECT_TRUE(rc::check([&] {
     const std::vector<std::string> contents = generate_frames();
     std::vector<ByteSpan> frames(contents.size());
     std::ranges::transform(contents, frames.begin(), to_byte_span);
-    batch->clear();
-    const auto instruction_set =
-        *rc::gen::arbitrary<bool>() ? detect_instruction_set() : InstructionSet::kPortable;
-    const size_t call_size = *rc::gen::element(1, 3, 256);
-    for (size_t start = 0; start < frames.size(); start += call_size) {
-      parse_packets(std::span(frames).subspan(start, std::min(call_size, frames.size() - start)),
-                    LinkType::kEthernet, *batch, instruction_set);
-    }
-
-    size_t index = 0;
-    uint64_t lost_count = 0;
-    uint16_t max_length = 0;
-    for (const ByteSpan frame : frames) {
-      const auto packet = parse_packet(frame, LinkType::kEthernet);
-      if (!packet) {
-        lost_count += is_coverage_loss(packet.error()) ? 1 : 0;
-        continue;
-      }
-      RC_ASSERT((batch->inputs[index] == packet->input && batch->ttls[index] == packet->ttl));
-      max_length = std::max(max_length, packet->input.get_upper_layer_length());
-      ++index;
-    }
-    RC_ASSERT(batch->packet_count == index);
-    RC_ASSERT(batch->get_lost_count() == lost_count);
-    RC_ASSERT(batch->max_upper_layer_length == max_length);
+    RC_ASSERT(is_batch_equal_to_single_packets(frames, LinkType::kEthernet,
+                                               *rc::gen::element(1, 3, 27, 256)));
   }));
 }
 
-// Parses `frame` first in its batch and after `other`, which are separate loops.
-bool is_batch_equal_to_single_packet(ByteSpan frame, ByteSpan other, PacketBatch& batch) {
-  batch.clear();
-  parse_packets(std::array{frame}, LinkType::kEthernet, batch);
-  parse_packets(std::array{other, frame}, LinkType::kEthernet, batch);
-  const auto packet = parse_packet(frame, LinkType::kEthernet);
-  if (!packet) return batch.skip_counts[static_cast<size_t>(packet.error())] == 2;
-  return batch.packet_count == 3 && std::ranges::all_of(std::array{0, 2}, [&](size_t index) {
-           return batch.inputs[index] == packet->input && batch.ttls[index] == packet->ttl;
-         });
+// Parses `frame` among frames of its own kind and among mixed ones, which are separate loops.
+bool is_batch_equal_to_single_packet(ByteSpan frame, ByteSpan original, ByteSpan other,
+                                     size_t lane) {
+  std::array<ByteSpan, 16> frames;
+  frames.fill(original);
+  frames[lane % frames.size()] = frame;
+  if (!is_batch_equal_to_single_packets(frames, LinkType::kEthernet)) return false;
+  frames[(lane + 3) % frames.size()] = other;
+  return is_batch_equal_to_single_packets(frames, LinkType::kEthernet);
 }
 
 TEST(PacketParserTest, BatchEqualsSinglePacketForEveryTruncationAndByteValueOfCommonFrames) {
-  const auto batch = std::make_unique<PacketBatch>();
   std::vector<std::string> frames;
   for (int variant = 0; variant < 8; ++variant) {
     PacketSpec spec{.destination =
@@ -200,11 +176,11 @@ TEST(PacketParserTest, BatchEqualsSinglePacketForEveryTruncationAndByteValueOfCo
     const ByteSpan other = to_byte_span(frames[variant ^ 1]);
     for (size_t offset = 0; offset < frame.size(); ++offset) {
       const std::vector<uint8_t> truncated(frame.begin(), frame.begin() + offset);
-      ASSERT_TRUE(is_batch_equal_to_single_packet(truncated, other, *batch));
+      ASSERT_TRUE(is_batch_equal_to_single_packet(truncated, frame, other, offset));
       std::vector<uint8_t> changed(frame.begin(), frame.end());
       for (int value = 0; value < 256; ++value) {
         changed[offset] = value;
-        ASSERT_TRUE(is_batch_equal_to_single_packet(changed, other, *batch))
+        ASSERT_TRUE(is_batch_equal_to_single_packet(changed, frame, other, value + offset))
             << "variant " << variant << ", offset " << offset << ", value " << value;
       }
     }
