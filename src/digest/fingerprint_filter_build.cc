@@ -32,30 +32,40 @@ Partition plan_partition(size_t offset, size_t key_count) {
 // Reuses its scratch memory from one partition to the next.
 class PartitionBuilder {
  public:
-  explicit PartitionBuilder(InstructionSet instruction_set) : encoder_(instruction_set) {}
+  // `filter` must be zeroed.
+  PartitionBuilder(uint8_t* filter, InstructionSet instruction_set)
+      : encoder_(filter, instruction_set) {}
 
-  // Writes the partition at `offset` of the zeroed buffer `filter`.
-  Partition build(const StagingAreas& areas, size_t partition_index, size_t offset,
-                  uint8_t* filter) {
-    keys_.clear();
-    for (const auto& area : areas) {
-      area->visit_partition(partition_index, [this](std::span<const uint32_t> remainders) {
-        keys_.insert(keys_.end(), remainders.begin(), remainders.end());
-      });
-    }
+  // Writes the partition, which has `staged_count` remainders, at `offset` of the filter.
+  Partition build(const StagingAreas& areas, size_t partition_index, size_t staged_count,
+                  size_t offset) {
+    const auto visit_blocks = [&](const auto& visit) {
+      for (const auto& area : areas) area->visit_partition(partition_index, visit);
+    };
     // All partitions have about the same number of distinct keys, so one that is little larger than
     // a deduplicated one has few duplicates.
-    if (keys_.size() > std::min(last_distinct_count_ + last_distinct_count_ / 16, kMaxKeyCount)) {
+    const bool needs_deduplication =
+        staged_count > std::min(last_distinct_count_ + last_distinct_count_ / 16, kMaxKeyCount);
+    if (needs_deduplication) {
+      keys_.clear();
+      visit_blocks([this](auto block) { keys_.insert(keys_.end(), block.begin(), block.end()); });
       deduplicate_keys();
       last_distinct_count_ = keys_.size();
     }
-    const Partition partition = plan_partition(offset, keys_.size());
-    encoder_.encode_keys(partition, keys_, filter);
+    const Partition partition =
+        plan_partition(offset, needs_deduplication ? keys_.size() : staged_count);
+    encoder_.start_partition(partition);
+    if (needs_deduplication) {
+      encoder_.add_keys(keys_);
+    } else {
+      visit_blocks([this](auto block) { encoder_.add_keys(block); });
+    }
+    encoder_.write_partition();
     return partition;
   }
 
  private:
-  static constexpr size_t kMaxCacheSize = 4096;
+  static constexpr size_t kMaxCacheSize = 16384;
 
   // Drops each key that a direct-mapped cache still holds. `shift` selects the index bits.
   void drop_cached_keys(int shift) {
@@ -94,12 +104,18 @@ class PartitionBuilder {
   std::vector<uint32_t> cache_;
 };
 
+std::vector<size_t> count_staged_keys(const StagingAreas& areas) {
+  std::vector<size_t> counts(areas.front()->get_partition_count());
+  for (size_t index = 0; index < counts.size(); ++index) {
+    for (const auto& area : areas) counts[index] += area->get_partition_size(index);
+  }
+  return counts;
+}
+
 // The filter's size if no packet repeats.
-size_t get_max_filter_size(const StagingAreas& areas, size_t partition_count) {
-  size_t size = get_directory_offset(partition_count);
-  for (size_t index = 0; index < partition_count; ++index) {
-    size_t key_count = 0;
-    for (const auto& area : areas) key_count += area->get_partition_size(index);
+size_t get_max_filter_size(std::span<const size_t> staged_counts) {
+  size_t size = get_directory_offset(staged_counts.size());
+  for (const size_t key_count : staged_counts) {
     size = plan_partition(size, std::min(key_count, kMaxKeyCount)).get_end_offset();
   }
   return size + kPaddingSize;
@@ -109,14 +125,15 @@ size_t get_max_filter_size(const StagingAreas& areas, size_t partition_count) {
 
 FingerprintFilter FingerprintFilter::build(const StagingAreas& areas,
                                            InstructionSet instruction_set) {
-  const size_t partition_count = areas.front()->get_partition_count();
-  PageBuffer buffer(get_max_filter_size(areas, partition_count));
+  const std::vector<size_t> staged_counts = count_staged_keys(areas);
+  const size_t partition_count = staged_counts.size();
+  PageBuffer buffer(get_max_filter_size(staged_counts));
   buffer.prefault(buffer.size());
   store_value<uint32_t>(buffer.data(), partition_count);
-  PartitionBuilder builder(instruction_set);
+  PartitionBuilder builder(buffer.data(), instruction_set);
   size_t offset = get_directory_offset(partition_count);
   for (size_t index = 0; index < partition_count; ++index) {
-    const Partition partition = builder.build(areas, index, offset, buffer.data());
+    const Partition partition = builder.build(areas, index, staged_counts[index], offset);
     store_value(buffer.data() + get_directory_offset(index), partition);
     offset = partition.get_end_offset();
   }

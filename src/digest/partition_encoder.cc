@@ -1,13 +1,13 @@
 #include "digest/partition_encoder.h"
 
-#ifdef __x86_64__
-#include <immintrin.h>
-#endif
+#include "packet/intrinsics.h"
 
 namespace bifrost {
 namespace {
 
 using namespace filter_layout;
+
+constexpr size_t kFingerprintsPerCacheLine = 32;
 
 // Writes up to kWindowBitCount bits at `position`. All later bits must be zero.
 void append_bits(uint8_t* bytes, size_t position, uint64_t bits) {
@@ -63,21 +63,21 @@ void encode_slot_index(Partition partition, uint16_t* slots, uint8_t* filter) {
   }
 }
 
-void scale_keys(std::span<uint32_t> keys, uint32_t slot_count) {
-  for (uint32_t& key : keys) key = scale_remainder(key, slot_count);
+void scale_keys(std::span<const uint32_t> keys, uint32_t slot_count, uint32_t* output) {
+  for (const uint32_t key : keys) *output++ = scale_remainder(key, slot_count);
 }
 
 #ifdef __x86_64__
 
-[[BIFROST_AVX2_TARGET]] void scale_keys_avx2(std::span<uint32_t> keys, uint32_t slot_count) {
+[[BIFROST_AVX2_TARGET]] void scale_keys_avx2(std::span<const uint32_t> keys, uint32_t slot_count,
+                                             uint32_t* output) {
   using Lanes = uint32_t __attribute__((vector_size(32)));
-  for (; keys.size() >= 8; keys = keys.subspan(8)) {
-    Lanes lanes;
-    std::memcpy(&lanes, keys.data(), sizeof(lanes));
+  for (; keys.size() >= 8; keys = keys.subspan(8), output += 8) {
+    auto lanes = Lanes(load_256(keys.data()));
     lanes = (lanes >> 16) * slot_count + ((lanes & 0xffff) * slot_count >> 16);
-    std::memcpy(keys.data(), &lanes, sizeof(lanes));
+    std::memcpy(output, &lanes, sizeof(lanes));
   }
-  scale_keys(keys, slot_count);
+  scale_keys(keys, slot_count, output);
 }
 
 // A count below 8 has a unary code of at most one byte. A table lookup gives each slot's code and
@@ -119,13 +119,13 @@ void scale_keys(std::span<uint32_t> keys, uint32_t slot_count) {
 #endif
 
 struct EncoderKernels {
-  void (*scale_keys)(std::span<uint32_t> keys, uint32_t slot_count);
+  void (*scale_keys)(std::span<const uint32_t> keys, uint32_t slot_count, uint32_t* output);
   void (*encode_slot_index)(Partition partition, uint16_t* slots, uint8_t* filter);
 };
 
 EncoderKernels select_kernels([[maybe_unused]] InstructionSet instruction_set) {
 #ifdef __x86_64__
-  if (instruction_set == InstructionSet::kAvx2) {
+  if (instruction_set >= InstructionSet::kAvx2) {
     // Before Zen 3, AMD's PEXT is microcoded.
     const bool has_slow_pext = __builtin_cpu_is("amdfam15h") || __builtin_cpu_is("amdfam17h");
     return {scale_keys_avx2, has_slow_pext ? encode_slot_index : encode_slot_index_avx2};
@@ -141,19 +141,37 @@ size_t load_slot(const uint32_t& scaled_key) {
 
 }  // namespace
 
-void PartitionEncoder::encode_keys(Partition partition, std::span<uint32_t> keys, uint8_t* filter) {
-  const EncoderKernels kernels = select_kernels(instruction_set_);
-  kernels.scale_keys(keys, partition.slot_count);
+void PartitionEncoder::start_partition(Partition partition) {
+  partition_ = partition;
+  added_count_ = 0;
+  scaled_keys_.resize(partition.key_count);
+  ranks_.resize(partition.key_count);
   slot_positions_.assign(partition.slot_count, 0);
-  uint16_t* const positions = slot_positions_.data();
-#pragma GCC unroll 8
-  for (const uint32_t& key : keys) ++positions[load_slot(key)];
+}
 
-  kernels.encode_slot_index(partition, positions, filter);
-  uint8_t* const fingerprints = filter + partition.get_fingerprint_offset();
+void PartitionEncoder::add_keys(std::span<const uint32_t> remainders) {
+  const std::span keys(scaled_keys_.data() + added_count_, remainders.size());
+  select_kernels(instruction_set_).scale_keys(remainders, partition_.slot_count, keys.data());
+  // write_partition() stores the fingerprints in random order.
+  const uint8_t* const fingerprints = filter_ + partition_.get_fingerprint_offset();
+  for (size_t index = 0; index < keys.size(); index += kFingerprintsPerCacheLine) {
+    __builtin_prefetch(fingerprints + 2 * (added_count_ + index), 1);
+  }
+  uint16_t* const counts = slot_positions_.data();
+  uint16_t* rank = ranks_.data() + added_count_;
 #pragma GCC unroll 8
-  for (const uint32_t& key : keys) {
-    store_value<uint16_t>(fingerprints + 2 * size_t{positions[load_slot(key)]++}, key);
+  for (const uint32_t& key : keys) *rank++ = counts[load_slot(key)]++;
+  added_count_ += keys.size();
+}
+
+void PartitionEncoder::write_partition() {
+  uint16_t* const positions = slot_positions_.data();
+  select_kernels(instruction_set_).encode_slot_index(partition_, positions, filter_);
+  uint8_t* const fingerprints = filter_ + partition_.get_fingerprint_offset();
+  const uint16_t* rank = ranks_.data();
+#pragma GCC unroll 8
+  for (const uint32_t& key : scaled_keys_) {
+    store_value<uint16_t>(fingerprints + 2 * (size_t{positions[load_slot(key)]} + *rank++), key);
   }
 }
 

@@ -13,14 +13,24 @@ namespace bifrost {
 // Reuses its scratch memory from one partition to the next.
 class PartitionEncoder {
  public:
-  explicit PartitionEncoder(InstructionSet instruction_set) : instruction_set_(instruction_set) {}
+  // `filter` must be zeroed, and hold every partition and the padding after the last.
+  PartitionEncoder(uint8_t* filter, InstructionSet instruction_set)
+      : filter_(filter), instruction_set_(instruction_set) {}
 
-  // `keys` holds partition.key_count remainders, and is overwritten. `filter` must be zero from
-  // partition.offset through the padding after the partition.
-  void encode_keys(filter_layout::Partition partition, std::span<uint32_t> keys, uint8_t* filter);
+  void start_partition(filter_layout::Partition partition);
+  // The calls for one partition must add partition.key_count remainders in all.
+  void add_keys(std::span<const uint32_t> remainders);
+  // Partitions must be written in the order of their offsets.
+  void write_partition();
 
  private:
+  uint8_t* filter_;
   InstructionSet instruction_set_;
+  filter_layout::Partition partition_;
+  size_t added_count_ = 0;
+  std::vector<uint32_t> scaled_keys_;
+  std::vector<uint16_t> ranks_;  // Per key: the number of earlier keys in its slot.
+  // Per slot: its key count, and later the index of its first key.
   std::vector<uint16_t> slot_positions_;
 };
 

@@ -39,6 +39,20 @@ class QueryTable {
   std::vector<uint32_t> next_;
 };
 
+// Each copy of a repeated packet would wait for the previous one's update of the same cursor. Does
+// nothing unless the first few hashes show such a flood.
+std::span<uint64_t> drop_consecutive_duplicates(std::span<uint64_t> hashes) {
+  if (hashes.size() < 4 || (hashes[0] != hashes[1] && hashes[2] != hashes[3])) return hashes;
+  size_t count = 0;
+  uint64_t previous = ~hashes[0];
+#pragma GCC unroll 4
+  for (const uint64_t hash : hashes) {
+    hashes[count] = hash;
+    count += hash != std::exchange(previous, hash) ? 1 : 0;
+  }
+  return hashes.first(count);
+}
+
 }  // namespace
 
 StagingArea::StagingArea(size_t partition_count, size_t prefaulted_packet_count)
@@ -51,6 +65,8 @@ StagingArea::StagingArea(size_t partition_count, size_t prefaulted_packet_count)
 }
 
 uint32_t StagingArea::allocate_block(uint32_t previous_end) {
+  // append_hashes() prefetches all but the first cache line of a block.
+  __builtin_prefetch(get_remainders() + size_t{block_count_ + 1} * kBlockSize, 1);
   previous_block_ends_[block_count_] = previous_end;
   return block_count_++ * kBlockSize;
 }
@@ -62,7 +78,7 @@ void StagingArea::append(const KeyedHash& hash, std::span<const DigestInput> inp
     const auto chunk = inputs.subspan(offset, std::min(kChunkSize, inputs.size() - offset));
     destinations_.insert_destinations(chunk);
     hash.hash_inputs(chunk, hashes.data());
-    append_hashes({hashes.data(), chunk.size()});
+    append_hashes(drop_consecutive_duplicates({hashes.data(), chunk.size()}));
   }
 }
 

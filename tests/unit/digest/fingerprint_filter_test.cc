@@ -86,7 +86,9 @@ TEST(FingerprintFilterTest, HasTheSameBytesWithEveryInstructionSet) {
     const int repetition_count = *rc::gen::element(0, 6, 30, 300);
     for (int index = 0; index < repetition_count; ++index) bucket.stage_packets(0, 8);
     const std::string expected(to_string_view(bucket.seal(InstructionSet::kPortable).get_bytes()));
-    RC_ASSERT((to_string_view(bucket.seal().get_bytes()) == expected));
+    for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
+      RC_ASSERT((to_string_view(bucket.seal(instruction_set).get_bytes()) == expected));
+    }
   }));
 }
 
@@ -104,6 +106,24 @@ TEST(FingerprintFilterTest, FindsTheNeighborsOfOftenRepeatedKeys) {
   for (int index = 0; index < 150; ++index) bucket.stage_packets(0, 30);
   bucket.seal();
   EXPECT_EQ(bucket.find_matches(0, 200'000).size(), 200'000);
+}
+
+TEST(FingerprintFilterTest, StagesOneOfEachRunOfIdenticalPackets) {
+  const KeyedHash hash({1}, detect_hash_implementation());
+  const std::vector<DigestInput> distinct = make_inputs(0, 100);
+  std::vector<DigestInput> inputs;
+  for (size_t index = 0; index < distinct.size(); ++index) {
+    inputs.insert(inputs.end(), 3 - index % 3, distinct[index]);
+  }
+  const StagingAreas areas = {std::make_shared<StagingArea>(1, 0)};
+  areas[0]->append(hash, inputs);
+  EXPECT_EQ(areas[0]->get_partition_size(0), distinct.size());
+
+  std::vector<uint64_t> hashes(distinct.size());
+  std::vector<uint8_t> matches(distinct.size());
+  hash.hash_inputs(distinct, hashes.data());
+  match_staged_hashes(areas, hashes, matches.data());
+  EXPECT_EQ(std::ranges::count(matches, 1), distinct.size());
 }
 
 TEST(FingerprintFilterTest, StoresAFloodOfFewDistinctPacketsInLittleSpace) {
