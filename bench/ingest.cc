@@ -36,13 +36,15 @@ std::vector<IngestCase> list_cases() {
   };
   const auto probe = make_probe({});
   const auto portable = make_probe({.hash_implementation = HashImplementation::kPortable});
-  const auto& [rate, duration, mix, distinct_count] = kFlood;
+  const auto& [rate, duration, mix, distinct_count, host_count] = kFlood;
   return {
       {"probe_2m", kOrdinaryLoad, probe},
       {"library_2m", kOrdinaryLoad, run_library_pipeline},
       {"library_bulk_2m", kOrdinaryLoad, run_bulk_library_pipeline},
       {"spie_2m", {kOrdinaryLoad.rate, 10s}, run_spie_pipeline},
       {"portable_2m", kOrdinaryLoad, portable},
+      // Enough destinations to saturate the destination summary.
+      {"many_hosts_2m", {kOrdinaryLoad.rate, kOrdinaryLoad.duration, mix, 0, 4e9}, probe},
       {"probe_45m", kFlood, probe},
       {"library_45m", kFlood, run_library_pipeline},
       {"library_bulk_45m", kFlood, run_bulk_library_pipeline},

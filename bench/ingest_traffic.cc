@@ -8,7 +8,6 @@ namespace bifrost::bench {
 namespace {
 
 constexpr double kBackgroundPps = 2e6;
-constexpr double kBackgroundHostCount = 1e6;
 constexpr size_t kPcapRecordHeaderSize = 16;
 constexpr size_t kFrameCount = 200'000;
 constexpr size_t kMaxRecordSize = kPcapRecordHeaderSize + 100;
@@ -18,9 +17,9 @@ constexpr size_t kTcpSequenceOffset = 4;
 constexpr uint64_t kAbsentFlag = uint64_t{1} << 63;
 
 // The rank is log-uniform, which is Zipf's law with exponent 1.
-IpAddress draw_background_host(bool is_ipv6, std::mt19937_64& random) {
-  const auto rank = static_cast<uint32_t>(
-      std::pow(kBackgroundHostCount, std::uniform_real_distribution<>()(random)));
+IpAddress draw_background_host(double host_count, bool is_ipv6, std::mt19937_64& random) {
+  const auto rank =
+      static_cast<uint32_t>(std::pow(host_count, std::uniform_real_distribution<>()(random)));
   IpAddress address{.is_ipv6 = is_ipv6};
   store_big_u32(address.bytes.data(), rank * 2654435761U);
   return address;
@@ -42,9 +41,10 @@ TrafficGenerator::TrafficGenerator(const TrafficProfile& profile, uint64_t seed)
   for (size_t index = 0; index < kFrameCount; ++index) {
     const bool is_flood = !draw(std::min(kBackgroundPps / profile.rate.pps, 1.0));
     const bool is_ipv6 = is_mixed ? draw(0.3) : profile.mix == FrameMix::kIpv6;
-    PacketSpec spec{
-        .destination = is_flood ? get_victim(is_ipv6) : draw_background_host(is_ipv6, random_),
-        .tcp_flags = is_flood ? kTcpFlagSyn : kTcpFlagAck};
+    PacketSpec spec{.destination = is_flood ? get_victim(is_ipv6)
+                                            : draw_background_host(profile.background_host_count,
+                                                                   is_ipv6, random_),
+                    .tcp_flags = is_flood ? kTcpFlagSyn : kTcpFlagAck};
     const bool repeats = is_flood && profile.distinct_flood_packet_count != 0;
     if (!repeats) store_big_u64(spec.source.bytes.data(), random_());
     if (is_mixed && draw(0.3)) spec.vlan_id = 100;

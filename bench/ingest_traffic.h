@@ -26,6 +26,7 @@ struct TrafficProfile {
   Duration duration{};  // In bucket time.
   FrameMix mix = FrameMix::kIpv4;
   size_t distinct_flood_packet_count = 0;  // 0: no packet repeats.
+  double background_host_count = 1e6;
 };
 
 class TrafficGenerator {

@@ -9,28 +9,42 @@
 #include <vector>
 
 #include "packet/destination_slot.h"
+#include "packet/instruction_set.h"
 
 namespace bifrost {
 
 // For an open bucket. One thread inserts while others read.
 class DestinationBitmap {
  public:
+  // A fuller bitmap excludes too few lookups to be worth a test per packet.
+  static constexpr size_t kSaturatedSlotCount = kDestinationSlotCount / 4 * 3;
+
   void insert(DestinationSlot slot) {
+    // An unconditional store would make each packet of a flood wait for the previous one.
+    if (contains(slot)) [[likely]] {
+      return;
+    }
     std::atomic<uint64_t>& word = words_[slot / 64];
     word.store(word.load(std::memory_order_relaxed) | uint64_t{1} << (slot % 64),
                std::memory_order_relaxed);
+    ++inserted_count_;
   }
   bool contains(DestinationSlot slot) const {
     return (words_[slot / 64].load(std::memory_order_relaxed) >> (slot % 64) & 1) != 0;
   }
-  // Requires at most DestinationSplit::kMaxInputCount inputs.
-  void insert_destinations(std::span<const DigestInput> inputs);
+  // Sets every slot once it has set kSaturatedSlotCount. Requires at most InputSet::kCapacity
+  // inputs.
+  void insert_destinations(std::span<const DigestInput> inputs,
+                           InstructionSet instruction_set = detect_instruction_set());
   void insert_all(const DestinationBitmap& other);
   void clear();
   std::vector<uint32_t> get_slots() const;  // Increasing.
 
  private:
+  void fill_words(uint64_t value);
+
   std::array<std::atomic<uint64_t>, kDestinationSlotCount / 64> words_{};
+  size_t inserted_count_ = 0;  // Slots that insert() has set.
 };
 
 // For a sealed bucket: 2 bytes per slot, and at most 8 KiB.

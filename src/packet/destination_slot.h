@@ -11,10 +11,11 @@ namespace bifrost {
 
 using DestinationSlot = uint16_t;
 inline constexpr size_t kDestinationSlotCount = 65536;
+inline constexpr uint64_t kDestinationMultiplier = 0x9e3779b97f4a7c15;
 
 // `address_bits` is an IPv4 address or the first 64 bits of an IPv6 address.
 constexpr DestinationSlot hash_destination(uint64_t address_bits) {
-  return (address_bits * 0x9e3779b97f4a7c15) >> 48;
+  return (address_bits * kDestinationMultiplier) >> 48;
 }
 
 inline DestinationSlot get_destination_slot(const IpAddress& address) {

@@ -42,7 +42,7 @@ void SampleCandidates::select_samples(size_t max_count) {
 }
 
 void SampleRing::add_packets(const PacketBatch& batch, TimePoint earliest_arrival, TimePoint now) {
-  static_assert(PacketBatch::kCapacity <= DestinationSplit::kMaxInputCount);
+  static_assert(PacketBatch::kCapacity <= InputSet::kCapacity);
   const PrefixIndex& destinations = *destinations_;
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - earliest_arrival) + 1);
   // Returns true if `count` packets with the destination of `input` are all passed over.
@@ -56,13 +56,7 @@ void SampleRing::add_packets(const PacketBatch& batch, TimePoint earliest_arriva
   const auto add_packet = [&](const DigestInput& input) {
     if (!skip_packets(input, 1)) retain_sample({input, now}, max_read_delay_ms);
   };
-  const std::span<const DigestInput> inputs = batch.get_inputs();
-  const auto split = split_by_destination(inputs);
-  if (split && skip_packets(inputs[split->frequent_index], inputs.size() - split->other_count)) {
-    for (const uint8_t index : split->get_other_indexes()) add_packet(inputs[index]);
-  } else {
-    for (const DigestInput& input : inputs) add_packet(input);
-  }
+  visit_by_destination(batch.get_inputs(), skip_packets, add_packet);
 }
 
 void SampleRing::retain_sample(const Sample& sample, uint32_t max_read_delay_ms) {

@@ -1,0 +1,59 @@
+#include "digest/destination_summary.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "packet/packet_builder.h"
+
+namespace bifrost {
+namespace {
+
+TEST(DestinationBitmapTest, HasTheSlotOfEachAddressWithEveryInstructionSet) {
+  std::mt19937 random(1);
+  for (size_t count = 0; count <= 256; ++count) {
+    std::vector<DigestInput> inputs;
+    std::set<uint32_t> expected;
+    PacketSpec spec;
+    while (inputs.size() < count) {
+      if (random() % 2 == 0) {
+        spec.source = spec.destination = {.is_ipv6 = random() % 2 == 0};
+        for (IpAddress* address : {&spec.source, &spec.destination}) {
+          std::generate_n(address->bytes.begin(), address->get_bit_count() / 8, std::ref(random));
+        }
+      }
+      inputs.push_back(build_digest_input(spec));
+      expected.insert(get_destination_slot(spec.destination));
+    }
+    for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
+      DestinationBitmap bitmap;
+      bitmap.insert_destinations(inputs, instruction_set);
+      ASSERT_TRUE(std::ranges::equal(bitmap.get_slots(), expected)) << count << " inputs";
+    }
+  }
+}
+
+TEST(DestinationBitmapTest, IsExactUntilSaturatedAndThenContainsEverySlotUntilCleared) {
+  DestinationBitmap bitmap;
+  for (int bucket = 0; bucket < 2; ++bucket) {
+    std::set<uint32_t> expected;
+    uint32_t address = 0;
+    const auto insert_until = [&](size_t slot_count) {
+      while (expected.size() < slot_count) {
+        DigestInput input{{4}};
+        store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], ++address);
+        bitmap.insert_destinations({&input, 1});
+        expected.insert(get_destination_slot(input));
+      }
+    };
+    insert_until(DestinationBitmap::kSaturatedSlotCount - 1);
+    EXPECT_TRUE(std::ranges::equal(bitmap.get_slots(), expected));
+    insert_until(DestinationBitmap::kSaturatedSlotCount);
+    EXPECT_EQ(bitmap.get_slots().size(), kDestinationSlotCount);
+    bitmap.clear();
+  }
+}
+
+}  // namespace
+}  // namespace bifrost
