@@ -216,6 +216,7 @@ void FrameDispatcher::deliver_batch(Direction direction) {
   }
   channel.lost_count += batch.get_lost_count();
   for (size_t index = 0; index < kSkipReasonCount; ++index) {
+    if (batch.skip_counts[index] == 0) continue;
     count_skipped_frames(static_cast<SkipReason>(index), batch.skip_counts[index]);
   }
   batch.clear();
