@@ -50,6 +50,7 @@ have corrected it.
 | A change of kind replaced the link's rate with an older, lower one, and the limit was withdrawn | 129435 | A named link keeps its own rate |
 | An outbound link that stands in for a reentry was limited for another flood in transit | 349047 | Only the reentry's part of the newest samples counts |
 | A packet sampled at the victim's exit and dropped by an outbound limit had "no exit", so its reentry was an ingress | 352720, focused 1083839 | Any sign of a drop means that the exit may not be the delivery |
+| My own regression: a boundary that became an ingress kept its transit's first entries, and was taken for their reentry | 541033 | They are cleared at that change |
 | With repeated packets, an entry of 160 pps was taken for the reentry of an exit with 2 pps | Focused 2122390 | A reentry of copies has at most twice the exits' rate |
 
 I first left out a rate check on the change from ingress to reentry, believing that 90% of 16 samples

@@ -49,6 +49,7 @@ EntryMessage encode_entry(const DirectedLink& link, const Entry& entry, TimePoin
        entry.first_entries | std::views::take(kMaxSharedFirstEntryCount)) {
     set_link(first, *message.add_first_entries());
   }
+  if (entry.max_baseline_pps) message.set_max_baseline_pps(*entry.max_baseline_pps);
   if (entry.last_flood_time) {
     message.set_flood_age_ms(get_age_ms(*entry.last_flood_time));
     message.set_rate_age_ms(get_age_ms(entry.rate_time));
@@ -65,6 +66,7 @@ Entry decode_entry(const EntryMessage& message, EntryKind kind, TimePoint report
               .share = message.share()};
   for (const auto& first : message.first_entries())
     entry.first_entries.insert(get_directed_link(first));
+  if (message.has_max_baseline_pps()) entry.max_baseline_pps = message.max_baseline_pps();
   inherit_flood_time(message, report_time, now, entry);
   return entry;
 }

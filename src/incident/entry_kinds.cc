@@ -65,7 +65,9 @@ void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const Roun
       }
     } else if (entry.kind == EntryKind::kBoundary && !entry.first_entries.empty() &&
                round.get_members().contains(entry.upstream_asn) &&
-               count_confirmed_samples({link, entry.kind}) == 0) {
+               count_confirmed_samples({link, entry.kind}) == 0 &&
+               // Samples from other links say nothing about this one.
+               (!entry.is_flooding() || !tally.find_first_entries({link, entry.kind}).empty())) {
       entry.kind = EntryKind::kAdjacent;
     }
   }

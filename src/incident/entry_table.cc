@@ -208,6 +208,13 @@ EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confir
     return measure_excess(confirmed, *observation->rates, baseline, profile, uses_peak_rate);
   };
   candidate.measurement = measure(false);
+  if (confirmed.key.kind == EntryKind::kIngress) {
+    // The link's transit is measured. A larger bound could hide the flood, and so end its limit.
+    const double transit_pps =
+        std::max(0.0, observation->rates->offered_pps() - candidate.measurement.offered_pps);
+    candidate.max_baseline_pps =
+        std::min(candidate.max_baseline_pps, profile.baseline_pps + transit_pps);
+  }
   if (is_baseline_void) {
     // The link's other traffic may also have gone elsewhere, so only what arrived counts.
     if (confirmed.delivered_rate->get_lower_bound() <= get_excess_threshold(baseline, profile)) {
@@ -313,6 +320,8 @@ bool EntryTable::name_entry(const Candidate& candidate) {
     return false;
   }
   minor_entries_.erase(link);
+  // The first entries of a boundary are those of its transit, which does not reenter there.
+  if (entry.kind > EntryKind::kReentry && kind <= EntryKind::kReentry) entry.first_entries.clear();
   entry.kind = kind;
   spdlog::info("{}: {} link {} is an entry with an excess of {:.0f} pps and {} matches", filter_,
                link.asn, link.id, candidate.measurement.excess_pps,

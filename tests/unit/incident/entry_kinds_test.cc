@@ -82,6 +82,21 @@ TEST_F(IncidentTest, LimitsUnprobedEntryOfFloodThatReturnsAndLeavesUnobserved) {
   expect_limits_throughout({"b-edge2"}, 10s);
 }
 
+TEST_F(IncidentTest, FormerBoundaryIsNoReentryOfItsTransit) {
+  unprobed_ends_ = {"b-edge@b"};
+  start_alliance();
+  kill_probe("b-edge2@b");
+  add_flow(kFromC, 3000);
+  Flow& own_flood = add_flow(kFromB, 2000);
+  open_incident();
+  run_for(2s);
+  start_probe("b-edge2@b");
+  run_for(15s);
+  own_flood.pps = 0;
+  expect_limits_throughout({"a-b", "c-edge"}, 20s);
+  EXPECT_EQ(get_named_links(), (Names{"a-b", "c-edge"}));
+}
+
 TEST_F(IncidentTest, TransitGetsNoUnprobedReentryLimited) {
   unprobed_ends_ = {"b-edge@b"};
   policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
