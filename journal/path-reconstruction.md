@@ -113,3 +113,12 @@ FlowSpec's length includes IP options and a sample's does not, so a flood could 
 at the requester and pass it at the router. The rule is now widened when the entry's samples keep
 arriving. Samples alone would also widen it for copies that came through another entry, so the
 member's rates must agree. A victim with only uploads has no delivered rate and does not detect this.
+
+## Still failing
+
+| Seeds | Observation |
+|---|---|
+| Focused 3570550 | An outbound entry without history is named while a flood is in transit, so its baseline bound is the victim's whole baseline. Its own 72 pps stay below twice that, and the limit ends after 60 s |
+| Focused 3216383 | An outbound entry is not named again after a restart while its enforcer is unreachable. Probably the rate balance fails, because it does not know the limits in force |
+| Focused 2647, 1090289, 2210213, 3290432 | The victim's probe is down, and its other probes see only the route on which the unprobed entry has no probe either |
+| 648743; focused 39400, 3062074 | An unprobed entry is named up to about 1 s late around an outage of the victim's probe |
