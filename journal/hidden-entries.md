@@ -16,8 +16,8 @@ The last two were built.
 | Let a fallback pass more | A 1% entry needs 160 pps through it, whatever the victim tolerates |
 | Lift the fallback when the member returns | Sends the whole flood to the victim, again each time the member flaps |
 | Send the boundary's old samples again | Works for 60 s, and not for a flood that moves behind the limit (159755) |
-| Sample at the suspected entry | The first version. Answers already report each link's rate, so a link with an excess and almost no matches points at itself. Dropped for what it discloses; see below |
-| Notice the suspect in that way, but sample at the limited links | **Chosen.** Nothing is sent while no suspect is hidden |
+| Sample at the suspected entry | The first version. Answers already report each link's rate, so a link with an excess and almost no matches points at itself. See below for what it discloses |
+| Notice the suspect in that way, but sample at the limited links | **Chosen for multihomed prefixes**; the previous row is used for all others |
 
 It fixed 23253, 31642, 34831, 47024, 47034, 85055, 130027, 139574, 143836, 160721, 180463,
 189534 and 194068, each in three timings. Restarting the backoff for a new suspect was part of the same
@@ -36,7 +36,10 @@ member returns only packets that match a lease which the requester has in force 
 
 The restriction broke 172592, where the limited link's probe is down and the entry's is up. Such a limit
 now passes at least 10 pps, which confirms an entry with a sixth of the link's traffic in one evidence
-window. Smaller entries there, and an orphaned rule at another member, remain undetected.
+window. Smaller entries there, and an orphaned rule at another member, stayed undetected (725267, 765032,
+779729), as did a path with no limit and no working probe of the victim (focused 1090289, 3290432). So
+the restriction now applies only where it protects someone: a member that is the destination's only
+protector in the roster may sample any link.
 
 A probe samples at most 1,024 prefixes on request, so the manager's rate limit keeps other members from
 using them up.
@@ -51,12 +54,3 @@ using them up.
 | Focused 3630328 | **An innocent limit.** A resumed probe's samples were up to 9 s older than their times. The driver capped that error at 1 s, so they matched only their own link and looked like an unprobed entry | Such a batch is dropped |
 | Focused 3150221, 43666 | With its own probe down, the victim sampled only a detour that leaves it | Its inbound member links are sampled too. Keeping rounds urgent for any suspect was dropped: rerouted legitimate traffic is a suspect too, and in a unit test an extra round during its move limited it |
 | 619957, 648743 | A flood that bypassed the victim's working probes left its rate low, so rounds were 5 s apart when its probe returned | A suspect keeps rounds urgent while the victim's measurement is incomplete |
-
-## Still failing
-
-| Seeds | Cause |
-|---|---|
-| 725267, 765032, 779729 | Another member's enforcer is cut off while its rule is in force. Its manager knows no active lease, so it shares no samples |
-| 172592 | The fallback's enforcer is down as well as its probe, so the limit cannot be raised. Without that fault the schedule passes |
-| Focused 1090289, 3290432 | The victim's probes see none of one path, and no limit is on it at which to sample |
-| 640532; focused 3062074, 3350202 | Named about a second late while the victim's probes fail or return. Not traced |

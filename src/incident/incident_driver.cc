@@ -117,9 +117,10 @@ void IncidentDriver::run_step() {
   const TimePoint offered_round_time = offered_samples_.get_size() == 0
                                            ? TimePoint::max()
                                            : get_due_time(offered_stream_, needs_offered_samples());
-  const TimePoint link_round_time = suspects_.select_sampled_links(environment_.local_asn).empty()
-                                        ? TimePoint::max()
-                                        : get_due_time(link_stream_, true);
+  const TimePoint link_round_time =
+      suspects_.select_sampled_links(environment_.local_asn, is_sole_protector_).empty()
+          ? TimePoint::max()
+          : get_due_time(link_stream_, true);
   const size_t entry_member_count = get_entry_members().size();
   const TimePoint status_round_time =
       entry_member_count == 0 ? TimePoint::max()
@@ -275,7 +276,8 @@ void IncidentDriver::sample_hidden_links() {
   counter.Increment();
   request_link_samples(
       loop_, environment_.requester,
-      {settings_.id, settings_.filter, suspects_.select_sampled_links(environment_.local_asn),
+      {settings_.id, settings_.filter,
+       suspects_.select_sampled_links(environment_.local_asn, is_sole_protector_),
        std::min(loop_.now() - link_sample_time_, kMaxLinkSampleAge)},
       guard_.wrap_callback(std::bind_front(&IncidentDriver::handle_link_samples, this)));
 }
@@ -426,6 +428,8 @@ void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome&
 void IncidentDriver::update_suspects(const RoundOutcome& outcome) {
   if (outcome.start_time < suspects_time_ || !profiler_.shows_flood()) return;
   suspects_time_ = outcome.start_time;
+  is_sole_protector_ = environment_.roster.get()->is_sole_protector(environment_.local_asn,
+                                                                    settings_.filter.destination);
   const bool is_settled = outcome.start_time >= start_time_ + kSuspectSettleTime;
   if (suspects_.record_round(*outcome.result, is_measurement_complete_, is_settled) && is_settled &&
       take_reset_token()) {

@@ -116,6 +116,7 @@ class IncidentDriver {
   bool has_probes_ = false;
   bool has_victim_probe_ = false;
   bool is_measurement_complete_ = false;  // No traffic bypassed the latest own samples.
+  bool is_sole_protector_ = false;
   bool has_remote_answer_ = false;
   std::optional<FloodProfile> stored_profile_;
 

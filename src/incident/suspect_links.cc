@@ -67,12 +67,13 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
   return !std::ranges::includes(previous_suspects, suspects_);
 }
 
-std::vector<DirectedLink> SuspectLinks::select_sampled_links(Asn local_asn) const {
+std::vector<DirectedLink> SuspectLinks::select_sampled_links(Asn local_asn,
+                                                             bool is_sole_protector) const {
   std::vector<DirectedLink> links;
   std::optional<double> min_remote_pps;
   for (const auto& [link, pps] : hidden_rates_) {
     if (!needs_samples(link)) continue;
-    if (link.asn == local_asn) {
+    if (is_sole_protector || link.asn == local_asn) {
       links.push_back(link);
     } else {
       min_remote_pps = std::min(min_remote_pps.value_or(pps), pps);

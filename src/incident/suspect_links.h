@@ -26,9 +26,10 @@ class SuspectLinks {
   // True if a link would be hidden, had its estimated rate been accepted.
   bool awaits_exact_rates() const { return awaits_exact_rates_; }
 
-  // Returns at most kMaxSampledLinkCount links whose samples show the hidden floods: hidden links
-  // of `local_asn`, and the own or limited links that may carry those of other members.
-  std::vector<DirectedLink> select_sampled_links(Asn local_asn) const;
+  // Returns at most kMaxSampledLinkCount links whose samples show the hidden floods. Only the
+  // destination's sole protector may sample another member's hidden link; otherwise the own or
+  // limited links that may carry its flood replace it.
+  std::vector<DirectedLink> select_sampled_links(Asn local_asn, bool is_sole_protector) const;
 
  private:
   bool needs_samples(const DirectedLink& link) const;

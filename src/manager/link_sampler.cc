@@ -47,10 +47,11 @@ struct PendingSampleQuery {
 
 }  // namespace
 
-LinkSampler::LinkSampler(EventLoop& loop, ProbeClient& probes, Asn local_asn,
-                         QueryResponder::EnforcementReporter report_enforcement)
+LinkSampler::LinkSampler(EventLoop& loop, ProbeClient& probes, const RosterHolder& roster,
+                         Asn local_asn, QueryResponder::EnforcementReporter report_enforcement)
     : loop_(loop),
       probes_(probes),
+      roster_(roster),
       local_asn_(local_asn),
       report_enforcement_(std::move(report_enforcement)),
       total_budget_(kTotalRequestBurst, loop.now()) {}
@@ -58,10 +59,13 @@ LinkSampler::LinkSampler(EventLoop& loop, ProbeClient& probes, Asn local_asn,
 LinkSampler::RulesByLink LinkSampler::find_permitted_rules(const IncomingRequest& request,
                                                            const TrafficFilter& watch) const {
   const wire::EnforcementReport report = report_enforcement_(request.origin, watch.destination);
+  const bool needs_no_lease = request.origin == local_asn_ ||
+                              (report.shares_samples() &&
+                               roster_.get()->is_sole_protector(request.origin, watch.destination));
   RulesByLink rules;
   for (const wire::Query::SampledLink& link : request.request->query().sampled_links()) {
     std::vector<TrafficFilter> link_rules;
-    if (request.origin == local_asn_) link_rules.push_back(watch);
+    if (needs_no_lease) link_rules.push_back(watch);
     for (const wire::LeaseStatus& lease : report.leases()) {
       const bool is_in_force =
           lease.state() == wire::LEASE_STATE_ACTIVE || lease.state() == wire::LEASE_STATE_ANNOUNCED;
@@ -96,7 +100,7 @@ void LinkSampler::handle_query(const IncomingRequest& request, ReplyFunction rep
   const RulesByLink links = find_permitted_rules(request, watch);
   if (links.empty()) {
     wire::Answer answer;
-    answer.set_refusal("samples need share_samples and a lease in force on the link");
+    answer.set_refusal("samples need share_samples and, for a multihomed prefix, a lease");
     return reply(std::move(answer));
   }
   const size_t max_count =

@@ -13,12 +13,12 @@ namespace bifrost {
 
 class LinkSampler {
  public:
-  LinkSampler(EventLoop& loop, ProbeClient& probes, Asn local_asn,
+  LinkSampler(EventLoop& loop, ProbeClient& probes, const RosterHolder& roster, Asn local_asn,
               QueryResponder::EnforcementReporter report_enforcement);
 
-  // A RequestHandler for a query with `sampled_links`. Another member gets only packets that match
-  // both its watch and one of its leases in force on that link, and only if the policy has
-  // `share_samples`. Answers busy above a rate limit.
+  // A RequestHandler for a query with `sampled_links`. Another member gets packets that match its
+  // watch, if the policy has `share_samples`. Unless it is their destination's sole protector, they
+  // must also match one of its leases in force on that link. Answers busy above a rate limit.
   void handle_query(const IncomingRequest& request, ReplyFunction reply);
 
  private:
@@ -30,6 +30,7 @@ class LinkSampler {
 
   EventLoop& loop_;
   ProbeClient& probes_;
+  const RosterHolder& roster_;
   Asn local_asn_;
   QueryResponder::EnforcementReporter report_enforcement_;
   TokenBucket total_budget_;

@@ -56,6 +56,13 @@ const Member* Roster::find_member(Asn asn) const {
   return index ? &members_[*index] : nullptr;
 }
 
+bool Roster::is_sole_protector(Asn asn, const Prefix& prefix) const {
+  const auto overlaps_prefix = [&](const Prefix& other) { return other.overlaps(prefix); };
+  return may_protect(asn, prefix) && std::ranges::none_of(get_members(), [&](const Member& member) {
+           return member.asn != asn && std::ranges::any_of(member.prefixes, overlaps_prefix);
+         });
+}
+
 bool Roster::may_protect(Asn asn, const Prefix& destination) const {
   const Member* member = find_member(asn);
   return member != nullptr && member->may_protect(destination);

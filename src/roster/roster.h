@@ -55,6 +55,8 @@ class Roster {
   // Returns null when `asn` is not a member.
   const Member* find_member(Asn asn) const;
   bool may_protect(Asn asn, const Prefix& destination) const;
+  // True if `asn` may protect `prefix` and no other member may protect any part of it.
+  bool is_sole_protector(Asn asn, const Prefix& prefix) const;
 
   bool operator==(const Roster&) const = default;
 

@@ -6,6 +6,9 @@ namespace {
 
 class HiddenEntryTest : public IncidentTest {
  protected:
+  // The victim is multihomed, so other members share samples only of limited links.
+  HiddenEntryTest() { prefixes_of_d_ = {"198.18.0.0/24"}; }
+
   // Each limit passes 1 pps, which is too little to confirm a link.
   void open_strict_incident() {
     Alert alert = make_alert();
@@ -82,6 +85,15 @@ TEST_F(HiddenEntryTest, OwnInboundLinkIsSampledIfVictimSamplesOnlyDetour) {
   open_incident();
   run_for(8s);
   EXPECT_THAT(get_limited_links(), testing::Contains("c-edge"));
+}
+
+TEST_F(HiddenEntryTest, SoleProtectorSamplesHiddenLinkItself) {
+  prefixes_of_d_.clear();
+  policies_['b'].defaults.share_samples = false;
+  place_fallback();
+  start_managers('c');
+  run_for(7s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
 TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {

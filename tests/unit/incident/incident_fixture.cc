@@ -45,7 +45,7 @@ void IncidentTest::start_alliance() {
                                                {get_asn('b'), get_asn('c'), get_asn('d')}, 2),
                               make_test_member(get_asn('b'), {"198.19.0.0/24"}, {get_asn('c')}, 2),
                               make_test_member(get_asn('c'), {}, {}, 2),
-                              make_test_member(get_asn('d'), {}, {}, 2)});
+                              make_test_member(get_asn('d'), prefixes_of_d_, {}, 2)});
   for (const char member : kMembers) {
     policies_[member].defaults.min_rate = min_rate_;
     const NodeId node = make_node(member, Role::kEnforcer, "0");

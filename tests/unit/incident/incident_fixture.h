@@ -95,6 +95,7 @@ class IncidentTest : public testing::Test {
   SimulatedLoop loop_;
   SimulatedNetwork network_{loop_};
   Names unprobed_ends_;
+  std::vector<std::string> prefixes_of_d_;
   std::map<char, Policy> policies_;
   PacketRate min_rate_{1};
   size_t max_rules_ = 200;

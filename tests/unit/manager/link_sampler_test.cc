@@ -15,10 +15,10 @@ namespace {
 // The probe of link "up" returns 4,000 samples, of which every second one has another destination.
 class LinkSamplerTest : public testing::Test, public ProbeClient {
  protected:
-  static wire::Request make_sample_query(const std::vector<std::string>& links) {
+  wire::Request make_sample_query(const std::vector<std::string>& links) const {
     wire::Request request;
     wire::Query& query = *request.mutable_query();
-    *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1")});
+    *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix(destination_)});
     query.set_max_samples_per_link(UINT32_MAX);
     for (const std::string& link : links) query.add_sampled_links()->set_link(link);
     return request;
@@ -58,8 +58,13 @@ class LinkSamplerTest : public testing::Test, public ProbeClient {
               (override));
 
   SimulatedLoop loop_;
+  std::string destination_ = "198.18.0.1";
   wire::EnforcementReport report_;
-  LinkSampler sampler_{loop_, *this, Asn{1}, [this](Asn, const Prefix&) { return report_; }};
+  // Members 2 and 3 may both protect 198.18.0.1. Only member 3 may protect 198.19.0.1.
+  RosterHolder roster_{make_test_roster({make_test_member(Asn{2}, {"198.18.0.0/24"}, {Asn{3}}),
+                                         make_test_member(Asn{3}, {"198.18.0.0/15"})})};
+  LinkSampler sampler_{loop_, *this, roster_, Asn{1},
+                       [this](Asn, const Prefix&) { return report_; }};
 };
 
 TEST_F(LinkSamplerTest, ReturnsBoundedSamplesOfWatchedTrafficOnly) {
@@ -93,6 +98,16 @@ TEST_F(LinkSamplerTest, OtherMemberGetsOnlyWhatItsLeaseLimits) {
   limit.set_link("up");
   limit.mutable_filter()->set_vector(wire::VECTOR_ICMP);
   EXPECT_EQ(count_samples(), 0);
+}
+
+TEST_F(LinkSamplerTest, SoleProtectorNeedsNoLease) {
+  report_.set_shares_samples(true);
+  destination_ = "198.18.0.0/15";
+  EXPECT_TRUE(request_answer(Asn{3}, {"up"}).has_refusal());
+  destination_ = "198.19.0.1";
+  EXPECT_GT(request_answer(Asn{3}, {"up"}).query().link_samples().ages_ms_size(), 0);
+  report_.set_shares_samples(false);
+  EXPECT_TRUE(request_answer(Asn{3}, {"up"}).has_refusal());
 }
 
 TEST_F(LinkSamplerTest, OneOriginCannotExhaustRateLimit) {
