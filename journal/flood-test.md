@@ -105,6 +105,8 @@ Dating at the restart caused a new fault: a probe that had restarted a little ea
 flood as its baseline. The onset now has an error, and a history that starts within it is no baseline.
 I also used the stored rate before the rise as a named link's baseline. A slice of several seconds
 includes some of the flood, and a link without legitimate traffic got a limit of 57 pps.
+The victim's stored rates also corroborate a single member's onset, which 60 s of steady history at the
+victim otherwise overrule (focused seed 3070342).
 
 ## Each change's own gain
 

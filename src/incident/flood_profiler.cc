@@ -150,7 +150,12 @@ void FloodProfiler::find_link_onset(const RoundResult& round, TimePoint start_ti
   if (is_final() && !undated_since_) undated_since_ = start_time;
   const double min_added_pps = kMinFirstRiseFraction * get_total_peak_pps(round);
   std::optional<TrafficRise> rise = find_peak_rise(round);
-  if (!rise || rise->added_pps < min_added_pps) rise = find_undated_rise(round);
+  const std::optional<TrafficRise> undated_rise = find_undated_rise(round);
+  if (!rise || rise->added_pps < min_added_pps) {
+    rise = undated_rise;
+  } else if (undated_rise && undated_rise->members.contains(round.get_origin())) {
+    rise->is_corroborated |= rise->age <= undated_rise->max_age + kMaxHistoryResolution;
+  }
   if (!rise || rise->added_pps < min_added_pps || state_ == State::kTooSmall) return;
   if (is_final()) {
     // A rise after the flood was known is a later stage.

@@ -274,5 +274,20 @@ TEST_F(BaselineTest, SteadyTrafficThatBypassesVictimProbesIsNotFlood) {
   EXPECT_EQ(get_named_links(), Names{});
 }
 
+TEST_F(BaselineTest, VictimArchiveCorroboratesSingleMember) {
+  unprobed_ends_ = {"a-b@a"};
+  rate_disks_["a-victim@a"] = std::make_shared<MemoryFileSystem>();
+  add_flow(kFromD, 300);
+  start_alliance();
+  kill_probe("a-victim@a");
+  add_flow(kFromB, 1000);
+  run_for(2s);
+  start_probe("a-victim@a");
+  run_for(70s);
+  open_incident();
+  run_for(2s);
+  expect_limits_throughout({"b-edge"}, 5s);
+}
+
 }  // namespace
 }  // namespace bifrost
