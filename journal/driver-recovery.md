@@ -54,3 +54,10 @@ showed them. Uploads got a small round every 5 s, because some probe of the vict
 now follow the urgent schedule whenever traffic bypasses the victim's probes. With that and the
 suspects of [hidden-entries.md](hidden-entries.md), 12 of 12 timings pass; the two were not measured
 apart.
+
+## A resumed probe's backlog
+
+In focused seed 3062074 the victim's probe resumed after 72 s. Its first samples stood for the whole
+backlog and were expired upstream, so they made the entry a boundary and outweighed the later samples
+for 8 s. Their tally is now cleared when current samples follow. Refusing such samples was rejected,
+because a probe that always lags would then name nothing.

@@ -155,6 +155,10 @@ TimePoint IncidentDriver::get_own_round_time() const {
 
 void IncidentDriver::advance_own_round() {
   if (const auto measurement = std::exchange(unsent_measurement_, std::nullopt)) {
+    // A stalled probe's backlog is mostly unknown upstream, and its weights would hide the mix of
+    // the newer samples for a whole evidence window.
+    const bool is_backlog = measurement->samples.error_before > kEvidenceWindow;
+    if (std::exchange(has_sent_backlog_, is_backlog) && !is_backlog) own_stream_.tally = Tally();
     return start_round(own_stream_, measurement->samples, measurement->sampled_duration);
   }
   // A frozen probe delays the samples, so the other streams wait only this long for their turn.

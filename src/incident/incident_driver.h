@@ -145,6 +145,7 @@ class IncidentDriver {
   uint64_t used_sample_count_ = 0;
   TimePoint sampling_deadline_ = TimePoint::min();
   std::optional<Measurement> unsent_measurement_;
+  bool has_sent_backlog_ = false;
   bool is_measuring_ = false;
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
