@@ -47,4 +47,10 @@ class SystemClock final : public Clock {
   WallTime wall_now() const override { return std::chrono::system_clock::now(); }
 };
 
+// Returns the first instant after `time` that is a multiple of `period` from `origin`. Requires
+// `origin` <= `time`.
+inline TimePoint get_next_multiple(TimePoint time, Duration period, TimePoint origin = {}) {
+  return time + period - (time - origin) % period;
+}
+
 }  // namespace bifrost

@@ -39,6 +39,12 @@ class EventLoop : public Clock {
  public:
   virtual Timer schedule(Duration delay, std::function<void()> callback) = 0;
 
+  // For periodic work. Runs `callback` once, after at most `period`. A loop may shorten the delay
+  // so that timers whose periods divide each other share a wakeup.
+  virtual Timer schedule_coalesced(Duration period, std::function<void()> callback) {
+    return schedule(period, std::move(callback));
+  }
+
   // Runs `callback` after the current one returns. May be called from any thread.
   virtual void post(std::function<void()> callback) = 0;
 

@@ -57,7 +57,7 @@ void CaptureClock::record_anchor() {
   }
   anchors_.push_back(anchor);
   while (anchors_.front().time < anchor.time - kBucketLifetime) anchors_.pop_front();
-  anchor_timer_ = loop_.schedule(kAnchorInterval, [this] { record_anchor(); });
+  anchor_timer_ = loop_.schedule_coalesced(kAnchorInterval, [this] { record_anchor(); });
 }
 
 // An even number of clocks has two medians.

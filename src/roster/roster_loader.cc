@@ -125,7 +125,7 @@ void RosterLoader::poll_files() {
     file_fingerprint_ = std::move(fingerprint);
     reload();
   }
-  poll_timer_ = loop_.schedule(kPollInterval, [this] { poll_files(); });
+  poll_timer_ = loop_.schedule_coalesced(kPollInterval, [this] { poll_files(); });
 }
 
 void RosterLoader::apply_membership(const Result<Membership>& membership) {

@@ -26,10 +26,8 @@ class TimerQueue {
  public:
   explicit TimerQueue(asio::io_context& context) : timer_(context) {}
 
-  Timer schedule(Duration delay, std::function<void()> callback) {
-    constexpr Duration kMaxDelay = std::chrono::years(100);
-    const Key key{SystemClock().now() + std::clamp(delay, Duration(0), kMaxDelay),
-                  next_sequence_++};
+  Timer schedule_at(TimePoint deadline, std::function<void()> callback) {
+    const Key key{deadline, next_sequence_++};
     callbacks_->emplace(key, std::move(callback));
     arm_timer();
     // The pointer is weak because pending handlers may own Timers when the loop is destroyed.
@@ -118,6 +116,7 @@ class SignalWatch {
 struct AsioLoop::State {
   asio::io_context context{1};
   TimerQueue timers{context};
+  const TimePoint start_time = SystemClock().now();
   std::list<SignalWatch> signal_watches;
   std::optional<asio::thread_pool> blocking_thread;
   std::array<uint64_t, 32> random_values{};  // Refilled with one system call.
@@ -137,7 +136,14 @@ WallTime AsioLoop::wall_now() const {
 }
 
 Timer AsioLoop::schedule(Duration delay, std::function<void()> callback) {
-  return state_->timers.schedule(delay, std::move(callback));
+  constexpr Duration kMaxDelay = std::chrono::years(100);
+  return state_->timers.schedule_at(now() + std::clamp(delay, Duration(0), kMaxDelay),
+                                    std::move(callback));
+}
+
+Timer AsioLoop::schedule_coalesced(Duration period, std::function<void()> callback) {
+  return state_->timers.schedule_at(get_next_multiple(now(), period, state_->start_time),
+                                    std::move(callback));
 }
 
 void AsioLoop::post(std::function<void()> callback) {

@@ -23,6 +23,7 @@ class AsioLoop final : public EventLoop {
   TimePoint now() const override;
   WallTime wall_now() const override;
   Timer schedule(Duration delay, std::function<void()> callback) override;
+  Timer schedule_coalesced(Duration period, std::function<void()> callback) override;
   void post(std::function<void()> callback) override;
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
   uint64_t generate_random() override;

@@ -21,6 +21,8 @@ constexpr Duration kManagerDisconnectDelay = 5s;
 // Probes and enforcers never dial, so closing only frees memory. It would also cost a manager that
 // is short of CPU one handshake for each of them.
 constexpr Duration kDefaultDisconnectDelay = 60s;
+// This many peers get their heartbeats in the same tick, so that their replies share a wakeup.
+constexpr int kHeartbeatGroupSize = 16;
 constexpr Duration kMaxRoundTripAllowance = 1s;
 constexpr Duration kMinRedialDelay = 20ms;
 constexpr Duration kMaxRedialDelay = 1s;
@@ -42,7 +44,7 @@ struct Peer {
   Timer redial_timer;
   Duration redial_delay = kMinRedialDelay;
   Duration last_round_trip_run_time{};
-  uint32_t heartbeat_phase = 0;
+  int64_t heartbeat_phase = 0;
   std::string last_error;
 };
 
@@ -319,7 +321,8 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     peer.connection = connection.shared_from_this();
     peer.dial_attempt = nullptr;
     peer.last_round_trip_run_time = get_run_time(loop_.now());
-    peer.heartbeat_phase = static_cast<uint32_t>(loop_.generate_random());
+    if (node.role != Role::kManager)
+      peer.heartbeat_phase = own_node_connection_count_++ / kHeartbeatGroupSize;
     remove_inbound_handshake(connection);
     if (!connection.uses_context(*context_)) connection.send_certificate_update(credentials_.node);
     spdlog::info("connected to {}", node);
@@ -344,7 +347,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   // A clock that stops while a tick is late. Measuring a peer's silence on it keeps a pause or
   // starvation of this process from counting against the peer.
   Duration get_run_time(TimePoint now) const {
-    return tick_count_ * tick_interval_ + std::min(now - last_tick_time_, tick_interval_);
+    return last_tick_run_time_ + std::min(now - last_tick_time_, tick_interval_);
   }
 
   // Positive for an unresponsive peer. The timeout covers the interval between heartbeats, the one
@@ -359,37 +362,51 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   // One timer serves all connections, so an idle process wakes once per interval.
   void run_tick() {
     ++tick_count_;
-    last_tick_time_ = loop_.now();
-    tick_timer_ = loop_.schedule(tick_interval_, [this] { run_tick(); });
-    for (const ConnectionPointer& connection : list_established_connections()) {
-      maintain_connection(*connection);
+    const TimePoint now = loop_.now();
+    last_tick_run_time_ = get_run_time(now);
+    last_tick_time_ = now;
+    tick_timer_ = loop_.schedule_coalesced(tick_interval_, [this] { run_tick(); });
+    // Closing runs handlers that may change peers_.
+    for (const ConnectionPointer& connection : check_peers()) {
+      if (!connection->is_closed() && !close_if_revoked(*connection)) {
+        connection->close("heartbeat timeout");
+      }
     }
-    update_peer_gauges();
+    send_heartbeats();
   }
 
-  void maintain_connection(PeerConnection& connection) {
-    if (connection.is_closed() || close_if_revoked(connection)) return;
-    const NodeId& node = connection.get_peer().node;
-    const Peer& peer = peers_.at(node);
-    const int64_t period_ticks = get_heartbeat_interval(node.role) / tick_interval_;
+  // Updates the gauges. Returns the connections that have timed out or whose certificate has
+  // expired; other causes of revocation are checked when the roster or the credentials change.
+  std::vector<ConnectionPointer> check_peers() {
     const Duration disconnect_delay =
         is_manager() ? kManagerDisconnectDelay : kDefaultDisconnectDelay;
-    if (get_overdue_time(peer, last_tick_time_) > disconnect_delay) {
-      connection.close("heartbeat timeout");
-    } else if (is_dialed(node) && (tick_count_ + peer.heartbeat_phase) % period_ticks == 0) {
-      connection.send_heartbeat(true);
-    }
-  }
-
-  void update_peer_gauges() {
+    const WallTime wall_now = loop_.wall_now();
+    std::vector<ConnectionPointer> failed_connections;
     int connected_count = 0;
-    int unavailable_count = 0;
+    int responsive_count = 0;
     for (const auto& [node, peer] : peers_) {
-      if (peer.connection) ++connected_count;
-      if (!peer.connection || get_overdue_time(peer, last_tick_time_) > 0s) ++unavailable_count;
+      if (!peer.connection) continue;
+      const Duration overdue_time = get_overdue_time(peer, last_tick_time_);
+      if (overdue_time > disconnect_delay || wall_now > peer.connection->get_peer().expiry_time) {
+        failed_connections.push_back(peer.connection);
+        continue;
+      }
+      ++connected_count;
+      if (overdue_time <= 0s) ++responsive_count;
     }
     metrics_.connected_peers.Set(connected_count);
-    metrics_.unavailable_peers.Set(unavailable_count);
+    metrics_.unavailable_peers.Set(static_cast<double>(peers_.size()) - responsive_count);
+    return failed_connections;
+  }
+
+  void send_heartbeats() {
+    for (const auto& [node, peer] : peers_) {
+      const int64_t period_ticks = get_heartbeat_interval(node.role) / tick_interval_;
+      if (peer.connection && is_dialed(node) &&
+          (tick_count_ + peer.heartbeat_phase) % period_ticks == 0) {
+        peer.connection->send_heartbeat(true);
+      }
+    }
   }
 
   // For events that a remote host can cause at any rate.
@@ -410,7 +427,9 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   std::map<NodeId, Peer> peers_;
   const Duration tick_interval_;
   int64_t tick_count_ = 0;
+  int64_t own_node_connection_count_ = 0;  // To probes and enforcers, since the start.
   TimePoint last_tick_time_;
+  Duration last_tick_run_time_{};
   Timer tick_timer_;
   LogThrottle log_throttle_{kWarningInterval};
 };

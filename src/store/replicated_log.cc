@@ -63,7 +63,7 @@ void ReplicatedLog::append(wire::Event event, AppendCallback on_done) {
 }
 
 void ReplicatedLog::handle_tick() {
-  tick_timer_ = loop_.schedule(kTickInterval, [this] { handle_tick(); });
+  tick_timer_ = loop_.schedule_coalesced(kTickInterval, [this] { handle_tick(); });
   handle_progress();
   // Repeats what a full send queue or a failed write at the replica interrupted.
   for (const auto& [peer, replica] : replicas_) {

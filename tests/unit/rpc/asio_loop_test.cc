@@ -27,6 +27,16 @@ TEST_F(AsioLoopTest, RunsTimersInOrderUnlessCancelled) {
   EXPECT_THAT(calls, ElementsAre(1, 3));
 }
 
+TEST_F(AsioLoopTest, CoalescedTimerSharesTheDeadlineOfAnEarlierOne) {
+  constexpr Duration kPeriod = 1s;
+  std::vector<int> calls;
+  const Timer first = loop_.schedule_coalesced(kPeriod, [&] { calls.push_back(1); });
+  const Timer exact = loop_.schedule(kPeriod, [&] { calls.push_back(3); });
+  const Timer second = loop_.schedule_coalesced(kPeriod, [&] { calls.push_back(2); });
+  ASSERT_TRUE(run_until([&] { return calls.size() == 3; }));
+  EXPECT_THAT(calls, ElementsAre(1, 2, 3));
+}
+
 TEST_F(AsioLoopTest, RunsBlockingWorkInOrderAndFinishesItBeforeReturning) {
   std::vector<int> work_calls;
   std::vector<int> done_calls;
