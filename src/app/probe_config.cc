@@ -125,6 +125,9 @@ Result<ProbeConfig> read_probe_config(const TomlTable& root) {
   if (root.contains("memory_limit_bytes")) {
     config.store.memory_limit_bytes = root.get_integer("memory_limit_bytes", 1, INT64_MAX);
   }
+  config.store.sync_interval =
+      1s * root.get_integer("sync_interval_s", 1, 5, config.store.sync_interval / 1s);
+  config.service.status_interval = config.store.sync_interval;
   config.service.sample_history = from_seconds(
       root.get_number("sample_history_s", 0, 60, to_seconds(config.service.sample_history)));
   config.service.detector = read_detector(root.get_table("detector"));

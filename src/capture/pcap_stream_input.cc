@@ -3,6 +3,7 @@
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
@@ -123,6 +124,8 @@ class Listener {
   }
 
   bool accept_connection() {
+    // Every drain() comes here, and accept4() allocates a socket even if no connection is waiting.
+    if (pollfd listener{socket_.get(), POLLIN}; poll(&listener, 1, 0) == 0) return false;
     sockaddr_storage address{};
     socklen_t size = sizeof(address);
     FileDescriptor descriptor(accept4(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size,

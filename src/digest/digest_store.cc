@@ -37,6 +37,11 @@ uint64_t get_boot_hash(const DigestStoreOptions& options) {
   return compute_checksum(to_byte_span(options.boot_id));
 }
 
+size_t get_closed_bucket_bytes(const Bucket& bucket) {
+  return sizeof(Bucket) + bucket.get_filter_size_bytes() +
+         (bucket.destinations ? bucket.destinations->get_size_bytes() : 0);
+}
+
 struct DirectionState {
   std::unique_ptr<OpenBucket> open_bucket;
   uint64_t open_bucket_id = 0;
@@ -64,6 +69,7 @@ class DigestStoreImpl final : public DigestStore {
       restore_direction(direction, std::move(recovered.directions[direction]));
     }
     preload_filters(*file_system);
+    closed_bytes_bound_ = get_memory_usage_bytes();
     const TimePoint now = loop.now();
     for (DirectionState& state : directions_) {
       state.open_bucket_start = state.previous_end = now;
@@ -193,13 +199,9 @@ class DigestStoreImpl final : public DigestStore {
   }
 
   size_t get_memory_usage_bytes() const override {
-    size_t usage = 0;
+    size_t usage = get_open_bucket_bytes();
     for (const DirectionState& state : directions_) {
-      usage += state.open_bucket->get_memory_usage_bytes();
-      for (const auto& bucket : state.closed_buckets) {
-        usage += sizeof(Bucket) + bucket->get_filter_size_bytes() +
-                 (bucket->destinations ? bucket->destinations->get_size_bytes() : 0);
-      }
+      for (const auto& bucket : state.closed_buckets) usage += get_closed_bucket_bytes(*bucket);
     }
     return usage;
   }
@@ -211,6 +213,14 @@ class DigestStoreImpl final : public DigestStore {
   };
 
   TimePoint get_expiry_horizon() const { return loop_.now() - kBucketLifetime; }
+
+  size_t get_open_bucket_bytes() const {
+    size_t usage = 0;
+    for (const DirectionState& state : directions_) {
+      usage += state.open_bucket->get_memory_usage_bytes();
+    }
+    return usage;
+  }
 
   // Thread-safe.
   void post_while_alive(std::function<void()> callback) {
@@ -294,6 +304,7 @@ class DigestStoreImpl final : public DigestStore {
                          bucket->destinations = contents.destinations;
                          bucket->filter = contents.filter;
                          state.open_bucket->recycle_areas(std::exchange(bucket->areas, {}));
+                         closed_bytes_bound_ += get_closed_bucket_bytes(*bucket);
                          enforce_memory_limit();
                          sync_queue_.schedule_write();
                        });
@@ -309,7 +320,9 @@ class DigestStoreImpl final : public DigestStore {
 
   // Buckets become durable in order, so every durable filter is released before any is lost.
   void enforce_memory_limit() {
+    if (closed_bytes_bound_ + get_open_bucket_bytes() <= memory_limit_) return;
     size_t usage = get_memory_usage_bytes();
+    closed_bytes_bound_ = usage;
     if (usage <= memory_limit_) return;
     const TimePoint grace_start =
         loop_.now() - kEvictionGraceIntervalCount * options_.sync_interval;
@@ -353,6 +366,8 @@ class DigestStoreImpl final : public DigestStore {
   EventLoop& loop_;
   const DigestStoreOptions options_;
   const size_t memory_limit_;
+  // An upper bound on the memory of the sealed buckets, which saves most scans of them.
+  size_t closed_bytes_bound_ = 0;
   CallbackGuard guard_;
   std::array<DirectionState, kDirectionCount> directions_;
   SyncQueue sync_queue_;

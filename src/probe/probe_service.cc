@@ -51,6 +51,7 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       transport_(transport),
       store_(store),
       max_mirror_delay_(options.max_mirror_delay),
+      status_interval_(options.status_interval),
       recorders_(loop, store),
       searcher_(loop, store, recorders_, options.max_mirror_delay),
       monitor_(loop, store, recorders_, options.rate_file_system),
@@ -258,16 +259,15 @@ void ProbeService::run_tick() {
   sampler_.start_slice();
   const TimePoint now = loop_.now();
   // One tick after a rotation, its sync has usually finished.
-  if (std::exchange(is_status_due_, false)) send_to_managers(build_status());
+  if (std::exchange(has_new_rotation_, false)) send_status_if_due();
   if (now >= next_rotation_time_) {
-    next_rotation_time_ +=
-        ((now - next_rotation_time_) / kRotationInterval + 1) * kRotationInterval;
+    next_rotation_time_ = get_next_multiple(now, kRotationInterval, next_rotation_time_);
     for (const Direction direction : kDirections) {
       rotate_bucket(direction);
       send_flood_alerts(direction);
     }
     searcher_.remove_expired_trials();
-    is_status_due_ = true;
+    has_new_rotation_ = true;
   }
   const Duration interval =
       monitor_.is_quiet() && !sampler_.has_samples() ? kRotationInterval : kTickInterval;
@@ -343,6 +343,19 @@ Envelope ProbeService::build_status() {
   status.set_inbound_pps(monitor_.get_link_rate(wire::DIRECTION_IN).pps);
   status.set_outbound_pps(monitor_.get_link_rate(wire::DIRECTION_OUT).pps);
   return message;
+}
+
+void ProbeService::send_status_if_due() {
+  const Envelope message = build_status();
+  const wire::ProbeStatus& status = message.probe_status();
+  if (++unreported_rotation_count_ * kRotationInterval < status_interval_ &&
+      status.sealed_through_ns() == reported_status_.sealed_through_ns() &&
+      status.is_recording() == reported_status_.is_recording()) {
+    return;
+  }
+  unreported_rotation_count_ = 0;
+  reported_status_ = status;
+  send_to_managers(message);
 }
 
 void ProbeService::send_to_managers(const Envelope& message) {

@@ -21,6 +21,8 @@ namespace bifrost {
 struct ProbeOptions {
   // Longest time from a packet's passage over the link to its arrival at any input.
   Duration max_mirror_delay = 50ms;
+  // Managers get a status this often, and when the seal acknowledgment or an input's state changes.
+  Duration status_interval = 1s;
   // How long samples of outbound packets toward the member's own prefixes are kept in memory.
   Duration sample_history = 4s;
   DetectorOptions detector;
@@ -58,12 +60,14 @@ class ProbeService {
   void run_fast_rotation(Direction direction);
   void send_flood_alerts(Direction direction);
   wire::Envelope build_status();
+  void send_status_if_due();
   void send_to_managers(const wire::Envelope& message);
 
   EventLoop& loop_;
   Transport& transport_;
   DigestStore& store_;
   const Duration max_mirror_delay_;
+  const Duration status_interval_;
   RecorderGroup recorders_;
   DigestSearcher searcher_;
   TrafficMonitor monitor_;
@@ -75,7 +79,9 @@ class ProbeService {
   std::set<NodeId> managers_;
   TimePoint next_rotation_time_;
   LogThrottle refusal_log_throttle_{1s};
-  bool is_status_due_ = false;
+  bool has_new_rotation_ = false;
+  int unreported_rotation_count_ = 0;
+  wire::ProbeStatus reported_status_;
   Timer tick_timer_;
   prometheus::Counter& lookup_counter_;
   prometheus::Gauge& coverage_gauge_;
