@@ -1,5 +1,6 @@
 #include "lab/cluster/budget.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -31,22 +32,27 @@ int64_t get_hard_limit(int resource) {
   return static_cast<int64_t>(std::min<rlim_t>(limit.rlim_max, kUnlimited));
 }
 
-void apply_cgroup_limits(Resources& available) {
+// This process's cgroup and its ancestors.
+std::vector<Path> list_cgroup_directories() {
   const Path root = "/sys/fs/cgroup";
   Path group;
   std::ifstream groups("/proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     if (line.starts_with("0::/")) group = line.substr(4);
   }
-  for (;; group = group.parent_path()) {
-    const Path directory = root / group;
+  std::vector<Path> directories = {root};
+  for (; !group.empty(); group = group.parent_path()) directories.push_back(root / group);
+  return directories;
+}
+
+void apply_cgroup_limits(Resources& available) {
+  for (const Path& directory : list_cgroup_directories()) {
     available.thread_count =
         std::min(available.thread_count, read_kernel_number(directory / "pids.max", kUnlimited) -
                                              read_kernel_number(directory / "pids.current", 0));
     available.memory_bytes = std::min(
         available.memory_bytes, read_kernel_number(directory / "memory.max", kUnlimited) -
                                     read_kernel_number(directory / "memory.stat", 0, "anon "));
-    if (group.empty()) return;
   }
 }
 
@@ -85,6 +91,21 @@ Resources estimate_resources(const Scenario& scenario, const HostList& hosts) {
   }
   needed.descriptor_count += kSpareDescriptorCount;
   return needed;
+}
+
+double count_available_cores() {
+  cpu_set_t cpus;
+  // The call fails on a machine with more than CPU_SETSIZE cores.
+  double core_count =
+      sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+  for (const Path& directory : list_cgroup_directories()) {
+    double quota_us = 0;
+    double period_us = 0;
+    if (std::ifstream(directory / "cpu.max") >> quota_us >> period_us) {
+      core_count = std::min(core_count, quota_us / period_us);
+    }
+  }
+  return core_count;
 }
 
 Resources measure_available_resources() {

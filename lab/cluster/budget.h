@@ -15,6 +15,9 @@ struct Resources {
 // Covers this host's share of the scenario.
 Resources estimate_resources(const Scenario& scenario, const HostList& hosts);
 
+// Takes the CPU affinity and the cgroup's quota into account.
+double count_available_cores();
+
 // Takes kernel limits, hard resource limits and the cgroup's limits into account.
 Resources measure_available_resources();
 

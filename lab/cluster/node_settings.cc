@@ -1,5 +1,8 @@
 #include "lab/cluster/node_settings.h"
 
+#include <algorithm>
+
+#include "lab/scenario/link_rates.h"
 #include "probe/flood_detector.h"
 
 namespace bifrost::lab {
@@ -7,6 +10,9 @@ namespace {
 
 // Leaves room for packets that a user feeds to a probe.
 constexpr double kMinLinkRatePps = 10'000;
+// A real probe has its own disk; those of one lab host share one.
+constexpr int64_t kMaxSyncsPerSecond = 1250;
+constexpr int64_t kMaxSyncIntervalSeconds = 5;
 
 // JSON scalars and arrays have the same syntax in TOML.
 std::string format_toml_value(const Json& value) {
@@ -67,8 +73,10 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
   config["policy"].update(scenario.get_network(network.asn).policy);
 }
 
-void add_probe_settings(const Scenario& scenario, const NodeLayout& node, double peak_pps,
+void add_probe_settings(const Scenario& scenario, const NodeLayout& node, const ProbeSizing& sizing,
                         Json& config) {
+  const double peak_pps = sizing.peak_rates[scenario.link_indexes.at(node.id.name)];
+  if (sizing.sync_interval_s > 1) config["sync_interval_s"] = sizing.sync_interval_s;
   config["link_rate_pps"] = std::llround(std::max(kMinLinkRatePps, peak_pps));
   const LinkEnd& end = *scenario.get_link(node.id.name).find_end(node.id.asn);
   if (end.memory_limit_bytes) config["memory_limit_bytes"] = *end.memory_limit_bytes;
@@ -86,8 +94,17 @@ void add_probe_settings(const Scenario& scenario, const NodeLayout& node, double
 
 }  // namespace
 
+ProbeSizing compute_probe_sizing(const Scenario& scenario, const Layout& layout) {
+  int64_t probe_count = 0;
+  for (const NetworkLayout* network : layout.list_local_networks()) {
+    probe_count += std::ssize(network->probes);
+  }
+  return {compute_peak_rates(scenario),
+          std::min((probe_count - 1) / kMaxSyncsPerSecond + 1, kMaxSyncIntervalSeconds)};
+}
+
 std::string format_node_config(const Scenario& scenario, const NetworkLayout& network,
-                               const NodeLayout& node, const std::vector<double>& peak_rates) {
+                               const NodeLayout& node, const ProbeSizing& sizing) {
   Json config = {
       {"asn", network.asn.value},
       {"name", node.id.name},
@@ -101,8 +118,7 @@ std::string format_node_config(const Scenario& scenario, const NetworkLayout& ne
       add_manager_settings(scenario, network, node, config);
       break;
     case Role::kProbe:
-      add_probe_settings(scenario, node, peak_rates[scenario.link_indexes.at(node.id.name)],
-                         config);
+      add_probe_settings(scenario, node, sizing, config);
       break;
     case Role::kEnforcer:
       config["dataplane"] = {{"type", "socket"},

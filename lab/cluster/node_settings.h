@@ -4,8 +4,16 @@
 
 namespace bifrost::lab {
 
-// Returns the text of a daemon's configuration file. `peak_rates` is from compute_peak_rates().
+// The probes' settings that depend on the whole lab.
+struct ProbeSizing {
+  std::vector<double> peak_rates;  // Indexed by link.
+  int64_t sync_interval_s = 1;
+};
+
+ProbeSizing compute_probe_sizing(const Scenario& scenario, const Layout& layout);
+
+// Returns the text of a daemon's configuration file.
 std::string format_node_config(const Scenario& scenario, const NetworkLayout& network,
-                               const NodeLayout& node, const std::vector<double>& peak_rates);
+                               const NodeLayout& node, const ProbeSizing& sizing);
 
 }  // namespace bifrost::lab

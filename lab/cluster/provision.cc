@@ -3,9 +3,10 @@
 #include <sodium.h>
 
 #include <fstream>
+#include <future>
 
+#include "lab/cluster/budget.h"
 #include "lab/cluster/node_settings.h"
-#include "lab/scenario/link_rates.h"
 #include "roster/roster_file.h"
 
 namespace bifrost::lab {
@@ -21,16 +22,10 @@ class Provisioner {
       : scenario_(scenario),
         layout_(layout),
         secret_(layout.hosts.names.empty() ? generate_token() : layout.hosts.secret),
-        peak_rates_(compute_peak_rates(scenario)) {}
+        probe_sizing_(compute_probe_sizing(scenario, layout)) {}
 
   Result<> write_files() const {
-    std::vector<Member> members;
-    for (const auto& [asn, network] : layout_.networks) {
-      const CertifiedKey ca = create_ca(asn, derive_key("ca", asn), now_);
-      const PrivateKey signing_key = derive_key("signing", asn);
-      members.push_back(make_member(network, ca.certificate, signing_key.public_key));
-      if (network.is_local) BIFROST_TRY(write_network_files(network, ca, signing_key));
-    }
+    BIFROST_ASSIGN(std::vector<Member> members, provision_members());
     const Roster roster(1, std::move(members));
     const PrivateKey key = derive_key("alliance", {});
     const Path directory = layout_.paths.get_state_directory();
@@ -41,6 +36,29 @@ class Provisioner {
   }
 
  private:
+  Result<std::vector<Member>> provision_members() const {
+    std::vector<Member> members(scenario_.networks.size());
+    std::atomic<size_t> next_index = 0;
+    const auto run_worker = [&]() -> Result<> {
+      for (size_t index = next_index++; index < members.size(); index = next_index++) {
+        BIFROST_ASSIGN(members[index], provision_member(scenario_.networks[index].asn));
+      }
+      return {};
+    };
+    std::vector<std::future<Result<>>> workers(std::max(1L, std::lround(count_available_cores())));
+    for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
+    for (auto& worker : workers) BIFROST_TRY(worker.get());
+    return members;
+  }
+
+  Result<Member> provision_member(Asn asn) const {
+    const NetworkLayout& network = layout_.networks.at(asn);
+    const CertifiedKey ca = create_ca(asn, derive_key("ca", asn), now_);
+    const PrivateKey signing_key = derive_key("signing", asn);
+    if (network.is_local) BIFROST_TRY(write_network_files(network, ca, signing_key));
+    return make_member(network, ca.certificate, signing_key.public_key);
+  }
+
   PrivateKey derive_key(std::string_view purpose, Asn asn) const {
     const std::string input = fmt::format("{} {} {}", purpose, asn, secret_);
     KeySeed seed;
@@ -79,7 +97,7 @@ class Provisioner {
       BIFROST_TRY(write_lab_file(node_directory / "node.crt", to_pem(identity.certificate)));
       BIFROST_TRY(write_lab_file(node_directory / "node.key", to_pem(identity.key)));
       BIFROST_TRY(write_lab_file(paths.get_config_file(node->id),
-                                 format_node_config(scenario_, network, *node, peak_rates_)));
+                                 format_node_config(scenario_, network, *node, probe_sizing_)));
     }
     return {};
   }
@@ -87,7 +105,7 @@ class Provisioner {
   const Scenario& scenario_;
   const Layout& layout_;
   const std::string secret_;
-  const std::vector<double> peak_rates_;
+  const ProbeSizing probe_sizing_;
   const WallTime now_ = SystemClock().wall_now();
 };
 

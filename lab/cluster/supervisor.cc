@@ -2,11 +2,12 @@
 
 #include <arpa/inet.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <cmath>
-#include <thread>
 
+#include "lab/cluster/budget.h"
 #include "lab/cluster/provision.h"
 #include "lab/preload/durable_image.h"
 
@@ -14,6 +15,10 @@ namespace bifrost::lab {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Routers and clients stand for other machines. Without a higher priority than busy daemons, they
+// delay packets by more than the protocol assumes.
+constexpr int kDaemonNiceIncrement = 5;
 
 int64_t to_nanoseconds(double milliseconds) {
   return std::llround(milliseconds * 1e6);
@@ -59,7 +64,7 @@ Result<> Supervisor::start_daemons(const NetworkWaiter& wait_for_network) {
   // Managers dial higher ASNs, so in descending order most peers are already listening.
   std::vector<const NetworkLayout*> networks = layout_.list_local_networks();
   std::ranges::reverse(networks);
-  const size_t window = std::max(2U, std::thread::hardware_concurrency() / 2);
+  const size_t window = std::max(2L, std::lround(count_available_cores()));
   for (size_t index = 0; index < networks.size(); ++index) {
     if (index >= window) BIFROST_TRY(wait_for_network(*networks[index - window]));
     for (const NodeLayout* node : networks[index]->list_nodes()) {
@@ -110,6 +115,7 @@ Result<> Supervisor::start_daemon(Daemon& daemon) {
   const Path log_file = layout_.paths.get_log_file(daemon.id);
   BIFROST_ASSIGN(daemon.pid, spawn_process(daemon.command, log_file));
   children_[daemon.pid] = {format_target(daemon.id), 0, log_file};
+  setpriority(PRIO_PROCESS, daemon.pid, getpriority(PRIO_PROCESS, 0) + kDaemonNiceIncrement);
   // A real probe has its own machine, so one that a manager wakes must not preempt that manager.
   const sched_param parameters{};
   if (daemon.id.role == Role::kProbe) sched_setscheduler(daemon.pid, SCHED_BATCH, &parameters);

@@ -66,6 +66,10 @@ Connection classify_socket(int descriptor) {
 class NetworkEmulator {
  public:
   ssize_t send_bytes(int descriptor, const void* bytes, size_t size, int flags) {
+    if (control_block->send_delay_ns == 0 && control_block->outbound_partition_count == 0 &&
+        !has_sender_) {
+      return BIFROST_NEXT(send)(descriptor, bytes, size, flags);
+    }
     std::unique_lock lock(mutex_);
     const ConnectionPointer& connection = get_connection(descriptor);
     if (!connection->is_tls ||
@@ -86,15 +90,9 @@ class NetworkEmulator {
   }
 
   ssize_t receive_bytes(int descriptor, void* buffer, size_t size, int flags) {
-    std::unique_lock lock(mutex_);
-    const ConnectionPointer connection = get_connection(descriptor);
-    if (!connection->is_tls || control_block->inbound_partition_count == 0) {
-      lock.unlock();
+    if (control_block->inbound_partition_count == 0 || !block_reader(descriptor)) {
       return BIFROST_NEXT(recv)(descriptor, buffer, size, flags);
     }
-    blocked_readers_.insert(connection);
-    start_sender();
-    segment_added_.notify_one();
     errno = EAGAIN;
     return -1;
   }
@@ -117,8 +115,19 @@ class NetworkEmulator {
     return connection;
   }
 
+  // Returns false for a connection that partitions do not affect.
+  bool block_reader(int descriptor) {
+    const std::lock_guard lock(mutex_);
+    const ConnectionPointer& connection = get_connection(descriptor);
+    if (!connection->is_tls) return false;
+    blocked_readers_.insert(connection);
+    start_sender();
+    segment_added_.notify_one();
+    return true;
+  }
+
   void start_sender() {
-    if (!sender_.joinable()) sender_ = std::thread(&NetworkEmulator::run_sender, this);
+    if (!has_sender_.exchange(true)) std::thread(&NetworkEmulator::run_sender, this).detach();
   }
 
   // The daemon's edge-triggered epoll has already reported the held input. Setting SO_RCVLOWAT
@@ -175,7 +184,7 @@ class NetworkEmulator {
   std::unordered_map<int, ConnectionPointer> connections_;
   std::deque<Segment> segments_;
   std::set<ConnectionPointer> blocked_readers_;
-  std::thread sender_;
+  std::atomic<bool> has_sender_ = false;
 };
 
 // Never destroyed, because the sender thread and calls of close() outlive static destructors.

@@ -18,6 +18,11 @@ void append_packets(const Path& path, std::span<const Packet> packets) {
   }
 }
 
+bool is_delivered_by(const FlowSpec& flow, Asn asn) {
+  return std::ranges::any_of(flow.paths,
+                             [&](const PathSpec& path) { return path.hops.back().asn == asn; });
+}
+
 }  // namespace
 
 CaptureWriter::CaptureWriter(const Scenario& scenario, const LabPaths& paths, Asn asn)
@@ -37,10 +42,15 @@ CaptureWriter::CaptureWriter(const Scenario& scenario, const LabPaths& paths, As
              packet.delivered_s < alert.samples->stop_s &&
              alert.destination.contains(packet.spec.destination);
     };
-    captures_.push_back({paths.get_sample_capture(index), selects, alert.samples->per_s});
+    Capture* capture = nullptr;
     for (size_t flow_index = 0; flow_index < scenario.flows.size(); ++flow_index) {
-      if (!scenario.flows[flow_index].destination.overlaps(alert.destination)) continue;
-      captures_by_flow_[flow_index].push_back(&captures_.back());
+      const FlowSpec& flow = scenario.flows[flow_index];
+      if (!flow.destination.overlaps(alert.destination) || !is_delivered_by(flow, asn)) continue;
+      if (capture == nullptr) {
+        capture = &captures_.emplace_back(
+            Capture{paths.get_sample_capture(index), selects, alert.samples->per_s});
+      }
+      captures_by_flow_[flow_index].push_back(capture);
     }
   }
 }

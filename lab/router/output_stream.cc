@@ -9,8 +9,10 @@ constexpr size_t kMaxQueuedBytes = 32 << 20;
 }  // namespace
 
 OutputStream::OutputStream(AsioLoop& loop, Endpoint endpoint, std::string preamble)
-    : loop_(loop), endpoint_(std::move(endpoint)), preamble_(std::move(preamble)) {
-  connect();
+    : loop_(loop), endpoint_(std::move(endpoint)), preamble_(std::move(preamble)) {}
+
+void OutputStream::start_connecting() {
+  if (!std::exchange(is_started_, true)) connect();
 }
 
 void OutputStream::flush() {

@@ -12,6 +12,9 @@ class OutputStream {
   OutputStream(AsioLoop& loop, Endpoint endpoint, std::string preamble = "");
   OutputStream(const OutputStream&) = delete;
 
+  // Further calls do nothing.
+  void start_connecting();
+
   std::string& get_buffer() { return buffer_; }
   void flush();
 
@@ -24,6 +27,7 @@ class OutputStream {
   std::string preamble_;
   std::string buffer_;
   std::unique_ptr<TcpStream> stream_;
+  bool is_started_ = false;
   bool is_connected_ = false;
   Timer reconnection_timer_;
 };

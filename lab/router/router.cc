@@ -6,6 +6,7 @@
 #include <list>
 
 #include "common/protocol_limits.h"
+#include "lab/cluster/budget.h"
 #include "lab/router/captures.h"
 #include "lab/router/output_stream.h"
 #include "lab/router/rule_table.h"
@@ -16,6 +17,7 @@ namespace bifrost::lab {
 namespace {
 
 constexpr Duration kMaxTickInterval = 20ms;
+constexpr Duration kMaxBatchInterval = 100ms;  // The burst that a rule's token bucket absorbs.
 constexpr Duration kIdleTickInterval = 250ms;  // For a router that no flow crosses.
 // A router that was not scheduled for longer skips packets instead of sending one huge batch.
 constexpr double kMaxBatchSeconds = 1;
@@ -30,6 +32,18 @@ Duration compute_tick_interval(const Scenario& scenario) {
     }
   }
   return interval;
+}
+
+// Each batch of a path costs three writes per hop, whatever its size. In a lab with many paths per
+// core, sources therefore emit only every few ticks. All routers use the same instants, so paths
+// that share a link also share its writes.
+Duration compute_batch_interval(const Scenario& scenario, const Layout& layout, Duration tick) {
+  constexpr double kBatchesPerCoreSecond = 800;
+  size_t path_count = 0;
+  for (const FlowSpec& flow : scenario.flows) path_count += flow.paths.size();
+  const double core_count = count_available_cores() * std::max(layout.hosts.names.size(), 1UL);
+  const Duration interval = from_seconds(path_count / (core_count * kBatchesPerCoreSecond));
+  return std::clamp(interval, tick, kMaxBatchInterval) / tick * tick;
 }
 
 class Router {
@@ -48,7 +62,8 @@ class Router {
         random_(scenario.seed ^ asn.value) {
     add_mirrors();
     add_routes();
-    tick_interval_ = routes_.empty() ? kIdleTickInterval : compute_tick_interval(scenario);
+    if (!routes_.empty())
+      batch_interval_ = compute_batch_interval(scenario, layout, tick_interval_);
   }
 
   Result<> start() {
@@ -123,17 +138,24 @@ class Router {
       if (hop_index + 1 == hops.size()) continue;
       const Endpoint& next = layout_.networks.at(hops[hop_index + 1].asn).router;
       route.next_router = &next_routers_.try_emplace(next, loop_, next).first->second;
+      route.next_router->start_connecting();
     }
   }
 
   void accept_router(std::unique_ptr<TcpStream> stream) {
     const auto entry = router_streams_.insert(router_streams_.end(), std::move(stream));
-    (*entry)->start(
-        {.on_data = [this](std::string_view input) { return decode_packets(input, packets_); },
-         .on_closed = [this, entry](const Error&) { router_streams_.erase(entry); }});
+    (*entry)->start({.on_data = std::bind_front(&Router::receive_packets, this),
+                     .on_closed = [this, entry](const Error&) { router_streams_.erase(entry); }});
+  }
+
+  size_t receive_packets(std::string_view input) {
+    if (packets_.empty()) schedule_tick(get_next_multiple(loop_.now(), tick_interval_));
+    return decode_packets(input, packets_);
   }
 
   void accept_enforcer(std::unique_ptr<TcpStream> stream) {
+    // In a large lab, a network's daemons start long after its router.
+    for (auto& [endpoint, mirror] : mirrors_) mirror.start_connecting();
     enforcer_stream_ = std::move(stream);
     enforcer_stream_->start({.on_data = std::bind_front(&Router::execute_commands, this)});
   }
@@ -154,34 +176,42 @@ class Router {
     return offset;
   }
 
+  void schedule_tick(TimePoint time) {
+    tick_timer_ =
+        loop_.schedule(std::min(time, next_batch_time_) - loop_.now(), [this] { run_tick(); });
+  }
+
   void run_tick() {
-    tick_timer_ = loop_.schedule(tick_interval_, [this] { run_tick(); });
     const TimePoint now = loop_.now();
     const WallTime wall_time = loop_.wall_now();
     // The warm-up's traffic also runs while the daemons start, so no probe records its beginning.
     const double now_s = clock_.is_started() ? clock_.get_time_s() : -scenario_.warm_up_s;
-    const double previous_s =
-        now_s -
-        std::min(to_seconds(now - std::exchange(previous_tick_time_, now)), kMaxBatchSeconds);
 
     rules_.advance_time(now);
-    for (FlowSource& source : flow_sources_) source.generate_packets(previous_s, now_s, packets_);
+    if (now >= next_batch_time_) generate_batch(now, now_s, wall_time);
     // Interleaves the paths, so that they compete evenly for a rule's tokens.
     std::ranges::shuffle(packets_, random_);
     for (Packet& packet : packets_) forward_packet(packet, now_s, wall_time);
     packets_.clear();
-    generate_background(now_s - previous_s, wall_time);
 
     // In this order, every probe on a packet's path has it before a client can ask about it.
     for (auto& [endpoint, mirror] : mirrors_) mirror.flush();
     for (auto& [endpoint, router] : next_routers_) router.flush();
     captures_.flush(now_s);
     if (std::floor(now_s) != std::floor(counted_since_s_)) report_counts(now_s);
+    schedule_tick(next_batch_time_);
   }
 
-  void generate_background(double elapsed_s, WallTime wall_time) {
+  void generate_batch(TimePoint now, double now_s, WallTime wall_time) {
+    next_batch_time_ = get_next_multiple(now, batch_interval_);
+    const double elapsed_s =
+        std::min(to_seconds(now - std::exchange(previous_batch_time_, now)), kMaxBatchSeconds);
+    for (FlowSource& source : flow_sources_) {
+      source.generate_packets(now_s - elapsed_s, now_s, packets_);
+    }
     background_elapsed_s_ += elapsed_s;
-    if (from_seconds(background_elapsed_s_) + tick_interval_ / 2 < background_interval_) return;
+    if (now < next_background_time_) return;
+    next_background_time_ = get_next_multiple(now, background_interval_, next_background_time_);
     for (auto& [source, mirror] : backgrounds_) {
       source.append_frames(background_elapsed_s_, wall_time, mirror->get_buffer());
     }
@@ -260,9 +290,14 @@ class Router {
   // Each interval costs one write per feed, so large labs use a longer one.
   const Duration background_interval_ =
       std::clamp<Duration>(std::ssize(scenario_.links) * 2ms, kIdleTickInterval, 1s);
-  Duration tick_interval_{};
+  const Duration tick_interval_ = compute_tick_interval(scenario_);
+  Duration batch_interval_ = kIdleTickInterval;
   Timer tick_timer_;
-  TimePoint previous_tick_time_ = loop_.now();
+  TimePoint previous_batch_time_ = loop_.now();
+  TimePoint next_batch_time_;
+  // The random phase spreads the routers' writes over the interval.
+  TimePoint next_background_time_ =
+      loop_.now() + Duration(random_.draw_index(background_interval_.count()));
   double background_elapsed_s_ = 0;
   double counted_since_s_ = 0;
 };
