@@ -2,6 +2,7 @@
 // them when it ends, as TCP's retransmission does. Bytes in flight when a socket closes are lost.
 // The daemons' streams use send() and recv() on non-blocking sockets, so no other call is covered.
 #include <netinet/in.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -95,6 +96,13 @@ class NetworkEmulator {
     }
     errno = EAGAIN;
     return -1;
+  }
+
+  bool is_reader_blocked(int descriptor) {
+    if (control_block->inbound_partition_count == 0) return false;
+    const std::lock_guard lock(mutex_);
+    const auto entry = connections_.find(descriptor);
+    return entry != connections_.end() && blocked_readers_.contains(entry->second);
   }
 
   void remove_connection(int descriptor) {
@@ -215,6 +223,15 @@ BIFROST_INTERPOSE ssize_t send(int descriptor, const void* bytes, size_t size, i
 
 BIFROST_INTERPOSE ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
   return bifrost::lab::get_emulator().receive_bytes(descriptor, buffer, size, flags);
+}
+
+// Asio re-arms a socket before each wait. With held input, that would report it again at once and
+// make a partitioned daemon spin.
+BIFROST_INTERPOSE int epoll_ctl(int poll_set, int operation, int descriptor,
+                                epoll_event* event) noexcept {
+  if (operation == EPOLL_CTL_MOD && bifrost::lab::get_emulator().is_reader_blocked(descriptor))
+    return 0;
+  return BIFROST_NEXT(epoll_ctl)(poll_set, operation, descriptor, event);
 }
 
 BIFROST_INTERPOSE int close(int descriptor) {

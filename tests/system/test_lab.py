@@ -209,3 +209,15 @@ def test_minimal_scenario_is_read_from_a_pipe(tmp_path):
     text = '{"duration_s": 1, "networks": [{"asn": 64512}], "links": []}'
     result = run_program("bifrost-lab", "run", "/dev/stdin", "--directory", tmp_path, input=text)
     assert result.returncode == 0, result.stderr
+
+
+def test_partitioned_daemon_stays_idle(start_lab):
+    fault = make_fault("partition", "probe:a-b@64512")
+    lab = start_lab(make_chain(warm_up_s=0, faults=[fault]))
+    networks = json.loads((lab.directory / "cluster.json").read_text())["networks"]
+    (pid,) = (probe["pid"] for probe in networks[0]["probes"] if probe["link"] == "a-b")
+
+    wait_until(lambda: not get_probe_status(lab, 64512, "a-b")["connected"])
+
+    cpu_time_ns = int(Path(f"/proc/{pid}/schedstat").read_text().split()[0])
+    assert cpu_time_ns < 1e9
