@@ -17,12 +17,21 @@ constexpr Duration kPollTimeout = 2s;
 constexpr double kFastPollingSeconds = 3;
 constexpr Duration kFastPollInterval = 40ms;
 constexpr Duration kSlowPollInterval = 250ms;
+// An incident that lists hundreds of unreached members costs milliseconds per poll at both ends,
+// just when the alliance is short of CPU.
+constexpr size_t kLargeIncidentBytes = 64 << 10;
+constexpr Duration kLargeIncidentPollInterval = 1s;
 constexpr Duration kReadInterval = 1s;
 // A burst of alerts merges into one incident. Only this many of them get its read events.
 constexpr size_t kMaxReadAlertCount = 4;
 
 // What one polling thread last recorded for each alert.
 using Summaries = std::map<std::string, std::multiset<std::string>>;
+
+Duration get_poll_interval(const Exchange& last_poll, double fast_until_s) {
+  if (last_poll.body_size_bytes >= kLargeIncidentBytes) return kLargeIncidentPollInterval;
+  return last_poll.response_s < fast_until_s ? kFastPollInterval : kSlowPollInterval;
+}
 
 class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
  public:
@@ -92,8 +101,7 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
         }
       }
       previous_status = exchange.status;
-      std::this_thread::sleep_for(exchange.response_s < fast_until_s ? kFastPollInterval
-                                                                     : kSlowPollInterval);
+      std::this_thread::sleep_for(get_poll_interval(exchange, fast_until_s));
     }
   }
 

@@ -78,6 +78,7 @@ Exchange ApiClient::send_to_replica(size_t index, const HttpRequest& request, Du
     return exchange;
   }
   exchange.status = response->status;
+  exchange.body_size_bytes = response->body.size();
   exchange.retry_after = get_header(response->headers, "retry-after");
   Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   if (body.is_object()) exchange.body = std::move(body);

@@ -16,6 +16,7 @@ struct Exchange {
   double request_s = 0;
   double response_s = 0;
   int status = 0;  // 0 if there was no response; `error` then has the cause.
+  size_t body_size_bytes = 0;
   Json body;
   std::string error;
   std::string retry_after;

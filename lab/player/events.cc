@@ -31,12 +31,16 @@ std::optional<Json> describe_seal(const NodeId& probe, const Json& response, Wal
 bool update_summary(std::multiset<std::string>& summary, const Json& incident) {
   const auto previous_summary = std::exchange(summary, {incident.value("state", "")});
   for (const char* list : {"ingress", "reentries", "boundaries", "limits", "unreached"}) {
-    for (const Json& element : incident.value(list, Json::array())) {
-      std::string text = list;
-      for (const char* key : {"asn", "link", "placement", "state", "reason"}) {
-        text += element.value(key, Json()).dump();
+    if (!incident.contains(list)) continue;
+    for (const Json& element : incident[list]) {
+      std::string text = fmt::format("{} {}", list, element.value("asn", 0U));
+      for (const char* key : {"link", "placement", "state", "reason"}) {
+        const auto field = element.find(key);
+        text += ' ';
+        if (field != element.end() && field->is_string())
+          text += field->get_ref<const std::string&>();
       }
-      summary.insert(text);
+      summary.insert(std::move(text));
     }
   }
   return summary != previous_summary;

@@ -17,7 +17,7 @@ namespace bifrost::lab {
 namespace {
 
 constexpr Duration kMaxTickInterval = 20ms;
-constexpr Duration kMaxBatchInterval = 100ms;  // The burst that a rule's token bucket absorbs.
+constexpr Duration kMaxBatchInterval = 200ms;
 constexpr Duration kIdleTickInterval = 250ms;  // For a router that no flow crosses.
 // A router that was not scheduled for longer skips packets instead of sending one huge batch.
 constexpr double kMaxBatchSeconds = 1;
@@ -38,7 +38,7 @@ Duration compute_tick_interval(const Scenario& scenario) {
 // core, sources therefore emit only every few ticks. All routers use the same instants, so paths
 // that share a link also share its writes.
 Duration compute_batch_interval(const Scenario& scenario, const Layout& layout, Duration tick) {
-  constexpr double kBatchesPerCoreSecond = 800;
+  constexpr double kBatchesPerCoreSecond = 450;
   size_t path_count = 0;
   for (const FlowSpec& flow : scenario.flows) path_count += flow.paths.size();
   const double core_count = count_available_cores() * std::max(layout.hosts.names.size(), 1UL);
@@ -187,7 +187,7 @@ class Router {
     // The warm-up's traffic also runs while the daemons start, so no probe records its beginning.
     const double now_s = clock_.is_started() ? clock_.get_time_s() : -scenario_.warm_up_s;
 
-    rules_.advance_time(now);
+    rules_.advance_time(now, batch_interval_);
     if (now >= next_batch_time_) generate_batch(now, now_s, wall_time);
     // Interleaves the paths, so that they compete evenly for a rule's tokens.
     std::ranges::shuffle(packets_, random_);

@@ -23,12 +23,13 @@ SocketReply RuleTable::execute_command(const SocketCommand& command, TimePoint n
   return reply;
 }
 
-void RuleTable::advance_time(TimePoint now) {
-  constexpr double kBurstSeconds = 0.1;  // Absorbs the jitter of batched forwarding.
+void RuleTable::advance_time(TimePoint now, Duration batch_interval) {
+  constexpr Duration kMinBurstDuration = 100ms;  // Absorbs the jitter of batched forwarding.
+  const double burst_s = to_seconds(std::max(kMinBurstDuration, batch_interval));
   expire_rules(now);
   for (auto& [match, entry] : entries_) {
     const double pps = entry.rule.rate.pps;
-    entry.token_count = std::min(entry.token_count, 1 + pps * kBurstSeconds) +
+    entry.token_count = std::min(entry.token_count, 1 + pps * burst_s) +
                         pps * to_seconds(now - std::exchange(entry.refill_time, now));
   }
 }

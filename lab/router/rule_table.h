@@ -19,7 +19,7 @@ class RuleTable {
 
   SocketReply execute_command(const SocketCommand& command, TimePoint now);
   // Expires rules and adds the tokens that accrued since the previous call.
-  void advance_time(TimePoint now);
+  void advance_time(TimePoint now, Duration batch_interval = 0s);
   // Returns false if a rule drops the packet.
   bool admit_packet(const std::string& link, Direction direction, const PacketSpec& spec);
 
