@@ -96,7 +96,12 @@ Result<Scenario> play_until_event(std::string_view type, const LabOptions& optio
   BIFROST_ASSIGN(const std::string scenario_text, read_file(options.scenario_file));
   BIFROST_ASSIGN(Scenario scenario, parse_scenario_text(scenario_text, options.scenario_file));
   BIFROST_ASSIGN(const HostList hosts, load_host_list(options.hosts_file, options.host));
-  BIFROST_TRY(check_budget(estimate_resources(scenario, hosts), measure_available_resources()));
+  const Resources needed = estimate_resources(scenario, hosts);
+  const Resources available = measure_available_resources();
+  BIFROST_TRY(check_budget(needed, available));
+  if (const auto shortage = describe_core_shortage(needed, available)) {
+    fmt::print(stderr, "warning: {}\n", *shortage);
+  }
   BIFROST_ASSIGN(const LabPaths paths, resolve_paths(options.directory));
   BIFROST_TRY(prepare_directory(paths, scenario_text));
   BIFROST_ASSIGN(const pid_t player_pid, spawn_player(options, paths));

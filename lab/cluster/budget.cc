@@ -25,6 +25,13 @@ constexpr int64_t kProbeBytes = 5 * kMebibyte;
 constexpr int64_t kEnforcerAndRouterBytes = 6 * kMebibyte;
 constexpr double kDigestBytesPerPacket = 2.5;
 constexpr int64_t kSpareDescriptorCount = 256;
+constexpr double kIdleCoresPerManager = 0.0022;
+constexpr double kIdleCoresPerProbe = 0.0008;
+constexpr double kCoresPerPath = 0.001;
+// From an alert until its entries are named.
+constexpr double kIncidentSecondsPerNetwork = 0.0008;
+constexpr double kIncidentSecondsPerProbe = 0.0001;
+constexpr double kIncidentSecondsPerPath = 0.015;
 
 int64_t get_hard_limit(int resource) {
   rlimit limit{};
@@ -54,6 +61,31 @@ void apply_cgroup_limits(Resources& available) {
         available.memory_bytes, read_kernel_number(directory / "memory.max", kUnlimited) -
                                     read_kernel_number(directory / "memory.stat", 0, "anon "));
   }
+}
+
+double estimate_core_count(const Scenario& scenario) {
+  double burst_s = std::max(scenario.name_deadline_s, 1.0);
+  if (!scenario.alerts.empty()) {
+    const auto [first, last] = std::ranges::minmax_element(scenario.alerts, {}, &AlertSpec::at_s);
+    burst_s = std::max(burst_s, last->at_s - first->at_s);
+  }
+  const double incident_rate = std::min(std::ranges::count_if(scenario.flows, &FlowSpec::is_attack),
+                                        std::ssize(scenario.alerts)) /
+                               burst_s;
+  double core_count = 0;
+  for (const NetworkSpec& network : scenario.networks) {
+    core_count +=
+        network.manager_count * kIdleCoresPerManager + incident_rate * kIncidentSecondsPerNetwork;
+  }
+  for (const LinkSpec& link : scenario.links) {
+    core_count += std::ranges::count_if(link.ends, &LinkEnd::has_probe) *
+                  (kIdleCoresPerProbe + incident_rate * kIncidentSecondsPerProbe);
+  }
+  for (const FlowSpec& flow : scenario.flows) {
+    core_count += flow.paths.size() *
+                  (kCoresPerPath + (flow.is_attack ? kIncidentSecondsPerPath / burst_s : 0));
+  }
+  return core_count;
 }
 
 }  // namespace
@@ -90,6 +122,7 @@ Resources estimate_resources(const Scenario& scenario, const HostList& hosts) {
     }
   }
   needed.descriptor_count += kSpareDescriptorCount;
+  needed.core_count = estimate_core_count(scenario) / std::max(hosts.names.size(), 1UL);
   return needed;
 }
 
@@ -115,7 +148,8 @@ Resources measure_available_resources() {
                 get_hard_limit(RLIMIT_NPROC)});
   Resources available{thread_limit - read_kernel_number("/proc/loadavg", 0, "/"),
                       get_hard_limit(RLIMIT_NOFILE),
-                      read_kernel_number("/proc/meminfo", kUnlimited >> 10, "MemAvailable:") << 10};
+                      read_kernel_number("/proc/meminfo", kUnlimited >> 10, "MemAvailable:") << 10,
+                      count_available_cores()};
   apply_cgroup_limits(available);
   return available;
 }
@@ -136,6 +170,15 @@ Result<> check_budget(const Resources& needed, const Resources& available) {
   if (shortages.empty()) return {};
   return make_error(ErrorCode::kTooLarge, "the scenario does not fit this machine: {}",
                     fmt::join(shortages, "; "));
+}
+
+std::optional<std::string> describe_core_shortage(const Resources& needed,
+                                                  const Resources& available) {
+  if (needed.core_count <= available.core_count) return std::nullopt;
+  return fmt::format(
+      "the scenario needs about {:.1f} cores and {:g} are available, so incidents may miss their "
+      "deadlines (use fewer incidents or networks, or more machines with --hosts)",
+      needed.core_count, available.core_count);
 }
 
 }  // namespace bifrost::lab

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <sched.h>
+#include <sys/personality.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -22,6 +23,18 @@ constexpr int kDaemonNiceIncrement = 5;
 
 int64_t to_nanoseconds(double milliseconds) {
   return std::llround(milliseconds * 1e6);
+}
+
+// Daemons that share one address layout take a tenth less CPU time (journal/density.md). This
+// applies to the processes that the calling thread starts. It is limited to large labs that listen
+// only on loopback addresses; a container may refuse it.
+void disable_address_randomization_if_dense(const Layout& layout) {
+  constexpr double kMinDaemonsPerCore = 100;
+  size_t daemon_count = 0;
+  for (const auto& [asn, network] : layout.networks) daemon_count += network.list_nodes().size();
+  if (layout.hosts.names.empty() && daemon_count >= kMinDaemonsPerCore * count_available_cores()) {
+    personality(ADDR_NO_RANDOMIZE);
+  }
 }
 
 Result<> run_file_operations(const std::function<void()>& operations) {
@@ -61,6 +74,7 @@ Result<> Supervisor::start_daemons(const NetworkWaiter& wait_for_network) {
   for (const FaultSpec& fault : scenario_.faults) {
     for (const NodeId& node : fault.nodes) actions[node].insert(fault.action);
   }
+  disable_address_randomization_if_dense(layout_);
   // Managers dial higher ASNs, so in descending order most peers are already listening.
   std::vector<const NetworkLayout*> networks = layout_.list_local_networks();
   std::ranges::reverse(networks);

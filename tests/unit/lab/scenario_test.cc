@@ -96,6 +96,20 @@ RC_GTEST_PROP(GeneratorTest, GeneratesValidScenariosOfTheRequestedSize, (uint64_
   RC_ASSERT(std::ssize(scenario->faults) == options.fault_count);
 }
 
+TEST(BudgetTest, WarnsAboutTooFewCoresButDoesNotRefuse) {
+  const auto estimate_incidents = [](int incident_count) {
+    const Json document = generate_scenario({.incident_count = incident_count}).value();
+    return estimate_resources(parse_scenario_text(document.dump(), "generated").value(), {});
+  };
+  const Resources needed = estimate_incidents(100);
+  Resources available = needed;
+  available.core_count = 2;
+  EXPECT_TRUE(check_budget(needed, available));
+  EXPECT_THAT(describe_core_shortage(needed, available),
+              testing::Optional(HasSubstr("2 are available")));
+  EXPECT_EQ(describe_core_shortage(estimate_incidents(1), available), std::nullopt);
+}
+
 TEST(BudgetTest, RefusesEachShortage) {
   const Resources needed = estimate_resources(load_scenario(kExampleScenarioFile).value(), {});
   EXPECT_TRUE(check_budget(needed, needed));
