@@ -86,7 +86,7 @@ Six stricter checks ran beside the real ones on the 144,000 default and 53,500 f
 
 The first was too strict at first. In focused seed 3620367, a step was undone while the manager was
 paused, and a process cannot date a step within its own pause. The 110 s now run from the end of such a
-pause.
+pause, or of one that begins within 1 s of the step (focused seed 4312276).
 
 Three documented behaviors are not checked against histories: the accuracy of an entry's `share`, the
 5 s before a fallback, and the contents of `boundaries` and the path graph.

@@ -61,10 +61,12 @@ bool FaultTimeline::has_fault(const NodeId& node, FaultEffect effect, double fro
 }
 
 TimeSet FaultTimeline::find_apparent_step_times() const {
+  constexpr double kDetectionSeconds = 1;  // A running node notices a step within this time.
   TimeSet times = get_fault_times(kClockStepped);
   for (const NodeId& node : node_faults_ | std::views::keys) {
     for (const auto& part : get_fault_times(node, kNotRunning)) {
-      if (has_fault(node, kClockStepped, part.lower(), part.upper())) times += part;
+      if (has_fault(node, kClockStepped, part.lower() - kDetectionSeconds, part.upper()))
+        times += part;
     }
   }
   return times;

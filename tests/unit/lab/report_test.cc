@@ -179,8 +179,9 @@ TEST_F(ReportTest, OnlyARecentClockStepExplainsAListedGap) {
   add_fault("step_clock", "manager:64512/0", 13, 14)["value"] = 30'000;
   EXPECT_THAT(list_broken_promises(), ElementsAre("unreached"));
   add_fault("pause", "manager:64512/1", 13.5, 16);
+  add_fault("pause", "manager:64512/0", 15.1, 16);
   EXPECT_THAT(list_broken_promises(), ElementsAre("unreached"));
-  add_fault("pause", "manager:64512/0", 13.5, 16);
+  add_fault("pause", "manager:64512/0", 14.9, 16);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
