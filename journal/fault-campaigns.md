@@ -1,9 +1,76 @@
 # Fault campaigns after 0.1.0
 
+At 0.1.0, about 85 of 100,000 simulated schedules broke a promise. The goal was none in 100,000 new
+ones. The fixes have their own entries; this one covers the search for failures and the checker.
+
+## Campaigns
+
+Each campaign used seeds that had never run, and replayed every seed that had ever failed at 8 timings.
+The machines had 8 virtual cores each. Core-hours include their start-up.
+
+| Commit | Default seeds | Failed | Per 100,000 | Focused: failed of run | Earlier seeds that failed again: default, focused | Core-hours |
+|---|---|---|---|---|---|---|
+| `cdcb956`, before any fix | 200,001 to 248,000 | 42 | 88 | 163 of 48,000 | 142 of 222 | 15 |
+| `dbfa02d` | 300,001 to 396,000 | 21 | 22 | 80 of 73,500 | 14 of 264, 48 of 163 | 26 |
+| `f3cba5d` | 400,001 to 544,000 | 14 | 10 | 17 of 53,500 | 5 of 285, 10 of 243 | 30 |
+| `f39e7c4` | 600,001 to 792,000 | 19 | 10 | 22 of 81,750 | 5 of 299, 12 of 260 | 42 |
+| `1e53152` | 1,000,001 to 1,140,000 | 4 | 2.9 | 13 of 97,750 | 7 of 318, 15 of 282 | 31 |
+
+Changes caused new failures, and replaying old seeds did not show them. Half of the third row was a
+breach of P1 from new capture code, which skipped an ordinary packet of a trace as merged. The fourth
+row had two innocent limits, where the two before it had none among the default seeds.
+
+## Random streams
+
+One generator served the whole simulation, so one more message anywhere changed every later delay, and a
+seed could pass for no reason. Now each process, disk, mirror, directed network path and client has a
+stream that is seeded from its name. The scenarios are unchanged. This moved the timings once, and of
+the 222 seeds that had failed at some time, 142 still failed at one of 8 timings.
+
+`--timing-count` plays one scenario with other delays and packets, which separates a fix from luck.
+Focused seed 3200553 passed after a related fix, and still failed at 9 of 24 timings.
+
+## Finding rare failures
+
+The focused profile puts 2 to 7 faults on one incident's flood paths, at least half of them in the
+victim's network. Each begins or ends near the alert, the close, a flood's start or end, or another
+fault. It also has twice the unprobed links and three times the detours. Before any fix it failed 3.9
+times as often as the default profile, and named an innocent link in 8 of 48,000 schedules against none.
+
+## Simulator speed: no gain
+
+The plan was to make a schedule several times cheaper than its 0.27 s. The profile was flat: the largest
+symbol, `malloc`, had 4%, the C library 24% in all, and 79% of the time was inside the daemons'
+callbacks. Reading each incident from every replica once a second took 15%, traffic 10% and the checker
+about 2%. These are two runs of 40 schedules on a busy machine, in CPU seconds:
+
+| Build | glibc | mimalloc |
+|---|---|---|
+| Release | 15.0, 16.7 | 16.2, 13.2 |
+| With PGO and LTO | 13.9, 18.6 | 10.9, 13.8 |
+
+Only both together gained more than the noise, about 20%. That did not justify a second build
+configuration. A larger gain needs fewer reads or packets, which would check less.
+
+## The lab
+
+Process schedule `small 1113` had reported four unanswered traces. They were the slower attempts of
+hedged traces: the task ended with the first answer, and the lab stopped under the second. The `end`
+event now waits for them, so they are judged like any other trace.
+
+A directory path of 600 characters failed with SQLite's "unable to open database file". SQLite allows
+512 bytes, so the lab now refuses a directory over 400.
+
 ## Changes to the checker
 
 A check changed only where it demanded what no implementation could know or do. Each change has a unit
 test on both sides of its boundary.
+
+The changes exempt almost nothing. In default seeds 800,001 to 803,000, with 13,168 entries, the changes
+for missing history, repeated packets and named reentries applied to none; the other two were not
+counted. 10,096 of those entries (77%) were reachable for 10 s in a row and so under a deadline. In the
+192,000 schedules of `f39e7c4`, 93.9% of the 797,357 entries that existed at the alert had no
+`exemption` in the report; that includes entries which were handled although no deadline applied.
 
 ### A closed incident's entries
 
