@@ -39,6 +39,11 @@ std::optional<LinkBaseline> LinkBaselines::find_baseline(const DirectedLink& lin
   return is_named_(link) ? remove_rise(baseline->second) : baseline->second;
 }
 
+double LinkBaselines::get_legitimate_pps(const DirectedLink& link) const {
+  const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
+  return includes_dropped_flood(link) ? 0 : std::min(baseline.pps, profile_.baseline_pps);
+}
+
 bool LinkBaselines::includes_dropped_flood(const DirectedLink& link) const {
   const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
   // The victim's baseline may come from probes that its legitimate traffic does not cross.

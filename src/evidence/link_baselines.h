@@ -21,6 +21,8 @@ class LinkBaselines {
   void record_round(const RoundResult& round, TimePoint start_time);
 
   std::optional<LinkBaseline> find_baseline(const DirectedLink& link) const;
+  // At most the victim's baseline. Zero if the link's probe has no history.
+  double get_legitimate_pps(const DirectedLink& link) const;
   // True if the link's baseline was measured in front of an earlier limit.
   bool includes_dropped_flood(const DirectedLink& link) const;
   // Raises `baseline_pps` to the legitimate traffic that a partial profile may have missed.

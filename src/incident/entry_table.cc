@@ -8,40 +8,17 @@
 #include "common/protocol_limits.h"
 #include "evidence/link_histories.h"
 #include "evidence/link_map.h"
-#include "evidence/onset.h"
 #include "evidence/rule_narrowing.h"
 #include "incident/entry_kinds.h"
 #include "incident/rule_evasion.h"
-#include "incident/transit_balance.h"
 
 namespace bifrost {
 namespace {
 
 constexpr size_t kMaxEvidenceCount = 1024;
-// A link's current rate says nothing about samples that are older than this.
-constexpr Duration kMaxCurrentSampleAge = 1s;
 constexpr size_t kMinExplainingSampleCount = 3000;
 constexpr double kMinExplainedFraction = 0.994;
 constexpr double kMaxRemainderFraction = 0.1;  // Of the link's highest rate.
-// Allows for the errors of the baselines that are subtracted from the victim's.
-constexpr double kMinResidualFraction = 0.25;
-
-// No single member can inflate the result.
-double sum_without_largest(const std::map<Asn, double>& values) {
-  double sum = 0;
-  double largest = 0;
-  for (const auto& [asn, value] : values) {
-    sum += std::min(largest, value);
-    largest = std::max(largest, value);
-  }
-  return sum;
-}
-
-bool may_carry_transit(const EntryKey& key) {
-  return key.link.direction == wire::DIRECTION_OUT || key.kind == EntryKind::kBoundary ||
-         key.kind == EntryKind::kAdjacent;
-}
-
 EntryKind get_entry_kind(wire::Placement placement) {
   if (placement == wire::PLACEMENT_INGRESS) return EntryKind::kIngress;
   return placement == wire::PLACEMENT_REENTRY ? EntryKind::kReentry : EntryKind::kAdjacent;
@@ -129,6 +106,8 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
                                             TimePoint time) {
   const std::vector<ConfirmedEntry> confirmed_entries = tally.get_confirmed_entries();
   const double named_fraction = sum_named_fractions(confirmed_entries);
+  const CandidateEvaluator evaluator(
+      {victim_, baselines_, entries_, minor_entries_, first_naming_time_}, tally, round, time);
   std::vector<Candidate> candidates;
   bool has_changed = false;
   for (const ConfirmedEntry& confirmed : confirmed_entries) {
@@ -138,10 +117,10 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       if (kind == named->second.kind) has_changed |= refresh_entry(named->second, confirmed);
     } else if (named == entries_.end() || named->second.kind != EntryKind::kReentry ||
                has_own_flood(entries_, tally, confirmed)) {
-      candidates.push_back(measure_candidate(confirmed, tally, round, time, named_fraction));
+      candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
     }
   }
-  has_changed |= remove_possible_transit(candidates, round, time);
+  has_changed |= remove_possible_transit(candidates, evaluator, time);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return candidate.confirmed->key.kind == EntryKind::kAdjacent &&
            std::ranges::none_of(entries_, [&](const auto& named) {
@@ -169,72 +148,6 @@ double EntryTable::sum_named_fractions(const std::vector<ConfirmedEntry>& confir
   return fraction;
 }
 
-bool EntryTable::may_carry_other_flood(const DirectedLink& link, const Tally& tally) const {
-  const auto is_unlimited = [&](const DirectedLink& first_entry) {
-    const auto named = entries_.find(first_entry);
-    return named == entries_.end() ? !minor_entries_.contains(first_entry)
-                                   : !named->second.limited_since;
-  };
-  // For a boundary, the tally considers all of the link's samples.
-  return std::ranges::any_of(tally.find_first_entries({link, EntryKind::kBoundary}), is_unlimited);
-}
-
-EntryTable::Candidate EntryTable::measure_candidate(const ConfirmedEntry& confirmed,
-                                                    const Tally& tally, const RoundResult& round,
-                                                    TimePoint time, double named_fraction) const {
-  Candidate candidate{.confirmed = &confirmed, .flood_time = time};
-  const LinkObservation* observation = round.find_link(confirmed.key.link);
-  if (observation == nullptr || !observation->rates) return candidate;
-  std::optional<LinkBaseline> baseline = baselines_.find_baseline(confirmed.key.link);
-  const bool is_baseline_void =
-      confirmed.delivered_rate && baselines_.includes_dropped_flood(confirmed.key.link);
-  if (is_baseline_void) baseline.reset();
-  FloodProfile profile = victim_.profile;
-  if (!baseline) profile.baseline_pps = bound_unknown_baseline(confirmed, named_fraction);
-  candidate.steady_s = observation->rates->steady_s();
-  // The test below applies to the entry's own part of the link, and a limit to all of it.
-  candidate.max_baseline_pps = may_carry_transit(confirmed.key)
-                                   ? baselines_.widen_partial_baseline(victim_.profile.baseline_pps)
-                                   : profile.baseline_pps;
-  // An outbound link that has doubled without a flood in transit is compared as a whole.
-  if (baseline && confirmed.key.link.direction == wire::DIRECTION_OUT &&
-      confirmed.link_fraction > 0.5 &&
-      observation->rates->offered_pps() > 2 * baseline->pps + victim_.tolerated_pps &&
-      !may_carry_other_flood(confirmed.key.link, tally)) {
-    baseline->pps *= confirmed.link_fraction;
-    baseline->resolution_pps *= confirmed.link_fraction;
-  }
-  const auto measure = [&](bool uses_peak_rate) {
-    return measure_excess(confirmed, *observation->rates, baseline, profile, uses_peak_rate);
-  };
-  candidate.measurement = measure(false);
-  if (confirmed.key.kind == EntryKind::kIngress) {
-    // The link's transit is measured. A larger bound could hide the flood, and so end its limit.
-    const double transit_pps =
-        std::max(0.0, observation->rates->offered_pps() - candidate.measurement.offered_pps);
-    candidate.max_baseline_pps =
-        std::min(candidate.max_baseline_pps, profile.baseline_pps + transit_pps);
-  }
-  if (is_baseline_void) {
-    // The link's other traffic may also have gone elsewhere, so only what arrived counts.
-    if (confirmed.delivered_rate->get_lower_bound() <= get_excess_threshold(baseline, profile)) {
-      candidate.measurement.excess_pps = 0;
-    }
-    return candidate;
-  }
-  // Samples from after the first limit do not show the mix of traffic at the link's peak.
-  const TimePoint sample_time = confirmed.samples.get_newest_time();
-  const bool is_from_earlier_flood =
-      sample_time < time - kMaxCurrentSampleAge &&
-      (!first_naming_time_ || sample_time + confirmed.samples.error_after < *first_naming_time_);
-  if (candidate.measurement.excess_pps == 0 && is_from_earlier_flood) {
-    if (const ExcessMeasurement peak = measure(true); peak.excess_pps > 0) {
-      candidate = {&confirmed, peak, sample_time, candidate.max_baseline_pps};
-    }
-  }
-  return candidate;
-}
-
 bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
                                  TimePoint time) {
   std::vector<double> excess_pps;
@@ -249,7 +162,7 @@ bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const
   const double rerouted_pps = get_missing_baseline_pps(round, victim_.profile.baseline_pps);
   const std::vector<bool> is_minor =
       select_minor_entries(excess_pps, victim_.tolerated_pps + 2 * rerouted_pps);
-  const std::vector<bool> is_undated = find_undated_candidates(candidates);
+  const std::vector<bool> is_undated = find_undated_candidates(candidates, entries_, victim_);
   bool has_named = false;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& candidate = candidates[index];
@@ -267,42 +180,6 @@ bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const
     update_shares();
   }
   return has_named;
-}
-
-// Without an onset, no baseline protects legitimate links. So nothing is named until most of the
-// flood is located, and steady links are named only if they make up the flood.
-std::vector<bool> EntryTable::find_undated_candidates(
-    const std::vector<Candidate>& candidates) const {
-  std::vector<bool> is_undated(candidates.size());
-  const FloodProfile& profile = victim_.profile;
-  if (profile.onset || (profile.baseline_pps > 0 && !profile.has_partial_baseline)) {
-    return is_undated;
-  }
-  double located_pps = 0;
-  double steady_pps = 0;
-  std::pair<double, uint32_t> largest;  // The rate and steady_s of the largest candidate.
-  for (const auto& [link, entry] : entries_) {
-    if (entry.kind == EntryKind::kIngress) located_pps += entry.get_offered_pps();
-  }
-  for (const Candidate& candidate : candidates) {
-    if (candidate.confirmed->key.kind != EntryKind::kIngress) continue;
-    located_pps += candidate.measurement.offered_pps;
-    if (candidate.steady_s >= kMinSteadyLinkSeconds)
-      steady_pps += candidate.measurement.offered_pps;
-    largest = std::max(largest, {candidate.measurement.offered_pps, candidate.steady_s});
-  }
-  // Only the alert's rate can show that steady traffic is a flood.
-  const bool is_flood_steady =
-      victim_.reported_pps > 0 &&
-      steady_pps >= std::max(victim_.profile.peak_pps / 2, victim_.reported_pps / 4);
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    // A longer history than the largest entry's may reach back before the flood.
-    const size_t max_steady_s = kMinSteadyLinkSeconds + (is_flood_steady ? largest.second : 0);
-    is_undated[index] = candidates[index].steady_s >= max_steady_s ||
-                        (located_pps < victim_.delivered_pps / 2 &&
-                         candidates[index].confirmed->key.kind != EntryKind::kBoundary);
-  }
-  return is_undated;
 }
 
 bool EntryTable::name_entry(const Candidate& candidate) {
@@ -376,31 +253,15 @@ bool EntryTable::apply_recent_samples(const Tally& tally, const RoundResult& rou
   return has_widened;
 }
 
-// An outbound link's rate includes its transit, and samples with relative weights have no rate of
-// their own. Returns true if a candidate starts to wait for further samples.
+// Returns true if a candidate starts to wait for further samples.
 bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates,
-                                         const RoundResult& round, TimePoint time) {
+                                         const CandidateEvaluator& evaluator, TimePoint time) {
   bool has_deferred = false;
   std::erase_if(candidates, [&](const Candidate& candidate) {
-    const EntryKey& key = candidate.confirmed->key;
-    if (key.link.direction == wire::DIRECTION_IN || candidate.flood_time != time) return false;
-    const auto [offered_pps, excess_pps] = candidate.measurement;
-    const double threshold_pps = offered_pps - excess_pps;
-    const double outflow_pps = compute_unexplained_outflow_pps(entries_, round, key.link.asn, time);
-    if (candidate.confirmed->delivered_rate) {
-      // A small error in a large transit is enough for an excess. The rates refute it, unless the
-      // transit may also leave on an unprobed member link.
-      return key.kind != EntryKind::kBoundary && excess_pps > 0 &&
-             candidate.confirmed->link_fraction < 0.5 && outflow_pps < offered_pps / 2 &&
-             round.get_members().at(key.link.asn).unprobed_peers.empty();
-    }
-    if (excess_pps == 0 || outflow_pps < offered_pps / 2) return true;
-    // A victim without own samples does not wait at the start, when no limit has changed a rate.
-    if (victim_.delivered_pps == 0 && !first_naming_time_) return false;
-    const std::optional<RateEstimate>& rate = candidate.confirmed->enclosed_rate;
-    const bool is_deferred = !rate || rate->get_lower_bound() <= threshold_pps;
-    has_deferred |= is_deferred && key.kind == EntryKind::kIngress;
-    return is_deferred;
+    const TransitResult result = evaluator.check_transit(candidate);
+    has_deferred |=
+        result == TransitResult::kDeferred && candidate.confirmed->key.kind == EntryKind::kIngress;
+    return result != TransitResult::kOwnTraffic;
   });
   return has_deferred && std::exchange(last_deferral_time_, time) < time - kEvidenceWindow;
 }
@@ -417,29 +278,7 @@ void EntryTable::update_shares() {
 }
 
 double EntryTable::get_baseline_pps(const DirectedLink& link) const {
-  const LinkBaseline baseline = baselines_.find_baseline(link).value_or(LinkBaseline{});
-  return baselines_.includes_dropped_flood(link)
-             ? 0
-             : std::min(baseline.pps, victim_.profile.baseline_pps);
-}
-
-// A link may carry the victim's baseline, less that of the known minor entries. Their members are
-// believed as far as the victim's own samples or several members agree.
-double EntryTable::bound_unknown_baseline(const ConfirmedEntry& confirmed,
-                                          double named_fraction) const {
-  const double baseline_pps = victim_.profile.baseline_pps;
-  std::map<Asn, double> sums;
-  double claimed_pps = 0;
-  for (const auto& [link, entry] : minor_entries_) {
-    if (link.direction != wire::DIRECTION_IN) continue;
-    const double pps = std::min(get_baseline_pps(link), entry.link_pps);
-    sums[link.asn] += pps;
-    claimed_pps += pps;
-  }
-  const double other_pps = confirmed.victim_pps * (1 - named_fraction - confirmed.sample_fraction);
-  const double known_pps = std::max(sum_without_largest(sums), std::min(claimed_pps, other_pps));
-  return baselines_.widen_partial_baseline(
-      std::max(baseline_pps - known_pps, kMinResidualFraction * baseline_pps));
+  return baselines_.get_legitimate_pps(link);
 }
 
 double EntryTable::get_threshold_pps(const DirectedLink& link) const {

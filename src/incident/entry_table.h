@@ -3,19 +3,10 @@
 // share come from its own probe from then on.
 #pragma once
 
-#include "evidence/flood_test.h"
-#include "evidence/link_baselines.h"
+#include "incident/entry_candidates.h"
 #include "incident/entry_findings.h"
 
 namespace bifrost {
-
-// What the victim's network measured and decided.
-struct VictimState {
-  FloodProfile profile;
-  double delivered_pps = 0;
-  double reported_pps = 0;  // The alert's figure.
-  double tolerated_pps = 0;
-};
 
 struct EvidenceOutcome {
   bool has_changed = false;     // There is a new entry or rule, or a candidate that awaits samples.
@@ -56,31 +47,16 @@ class EntryTable {
   void add_entries(wire::IncidentFindings& findings, TimePoint now) const;
 
  private:
-  struct Candidate {
-    const ConfirmedEntry* confirmed = nullptr;
-    ExcessMeasurement measurement;
-    TimePoint flood_time;
-    double max_baseline_pps = 0;
-    // Without an onset: the length of the link's history, if it has no rise.
-    uint32_t steady_s = 0;
-  };
-
-  double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
   bool exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const;
   bool is_flood_rate(double flood_pps) const;
   double get_flood_pps(const DirectedLink& link, const Entry& entry) const;
-  bool may_carry_other_flood(const DirectedLink& link, const Tally& tally) const;
-  Candidate measure_candidate(const ConfirmedEntry& confirmed, const Tally& tally,
-                              const RoundResult& round, TimePoint time,
-                              double named_fraction) const;
   bool name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
                        TimePoint time);
-  std::vector<bool> find_undated_candidates(const std::vector<Candidate>& candidates) const;
   bool name_entry(const Candidate& candidate);
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
   bool apply_recent_samples(const Tally& tally, const RoundResult& round);
-  bool remove_possible_transit(std::vector<Candidate>& candidates, const RoundResult& round,
-                               TimePoint time);
+  bool remove_possible_transit(std::vector<Candidate>& candidates,
+                               const CandidateEvaluator& evaluator, TimePoint time);
   double sum_named_fractions(const std::vector<ConfirmedEntry>& confirmed_entries) const;
   void update_shares();
 

@@ -1,0 +1,80 @@
+// A link that passes the evidence test may still carry only legitimate traffic or transit. This
+// measures such a candidate's own excess. It reads the entry table and changes nothing.
+#pragma once
+
+#include "evidence/flood_test.h"
+#include "evidence/link_baselines.h"
+#include "incident/entry.h"
+
+namespace bifrost {
+
+// Allows for the errors of the baselines that are subtracted from the victim's.
+inline constexpr double kMinResidualFraction = 0.25;
+
+// What the victim's network measured and decided.
+struct VictimState {
+  FloodProfile profile;
+  double delivered_pps = 0;
+  double reported_pps = 0;  // The alert's figure.
+  double tolerated_pps = 0;
+};
+
+struct Candidate {
+  const ConfirmedEntry* confirmed = nullptr;
+  ExcessMeasurement measurement;
+  TimePoint flood_time;
+  double max_baseline_pps = 0;
+  // Without an onset: the length of the link's history, if it has no rise.
+  uint32_t steady_s = 0;
+};
+
+enum class TransitResult {
+  kOwnTraffic,
+  kPossibleTransit,
+  kDeferred,  // Further samples may decide.
+};
+
+// Valid for one evaluation of a tally. The arguments must outlive it.
+class CandidateEvaluator {
+ public:
+  struct TableState {
+    const VictimState& victim;
+    const LinkBaselines& baselines;
+    const EntryMap& entries;
+    const EntryMap& minor_entries;
+    std::optional<TimePoint> first_naming_time;
+  };
+
+  // `round` started at `time` and supplies the rates.
+  CandidateEvaluator(const TableState& table, const Tally& tally, const RoundResult& round,
+                     TimePoint time)
+      : table_(table), tally_(tally), round_(round), time_(time) {}
+
+  // `named_fraction` is the named ingress links' part of the tally's samples.
+  Candidate measure_candidate(const ConfirmedEntry& confirmed, double named_fraction) const;
+  // An outbound link's rate includes its transit, and samples with relative weights have no rate of
+  // their own.
+  TransitResult check_transit(const Candidate& candidate) const;
+
+ private:
+  double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
+  bool may_carry_other_flood(const DirectedLink& link) const;
+
+  TableState table_;
+  const Tally& tally_;
+  const RoundResult& round_;
+  TimePoint time_;
+};
+
+// Marks the candidates that must wait. Without an onset, no baseline protects legitimate links. So
+// nothing is named until most of the flood is located, and steady links are named only if they make
+// up the flood.
+std::vector<bool> find_undated_candidates(const std::vector<Candidate>& candidates,
+                                          const EntryMap& entries, const VictimState& victim);
+
+bool may_carry_transit(const EntryKey& key);
+
+// No single member can inflate the result.
+double sum_without_largest(const std::map<Asn, double>& values);
+
+}  // namespace bifrost
