@@ -30,7 +30,8 @@ After a successful round the driver waits half of the round's duration for its l
 was frozen for 90 s in its first round therefore waited 45 s (28475, 42457, 48225, 51082, 61371, 90659,
 156723, 170213). Capping that wait would have fixed the seeds, but the resumed driver would still act
 on 90 s old rates and could displace the replica that had taken over. Instead, a driver that finds its
-own last report overdue by the takeover timeout becomes a standby.
+own last report overdue by the takeover timeout becomes a standby. It stays one for 0.5 s, because until
+it has read the queued heartbeats its successor seems dead (focused 31102).
 
 ## Takeovers that lose work
 

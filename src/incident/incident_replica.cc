@@ -13,6 +13,8 @@ constexpr Duration kChangeReportDelay = 25ms;
 constexpr Duration kReportTimeout = 4s;
 // A replica that knows of no driver waits this long for a report from a responsive replica.
 constexpr Duration kFirstReportTimeout = kReportInterval * 5 / 4;
+// Time for a resumed process to read the heartbeats and reports that were sent while it was frozen.
+constexpr Duration kResumeSettleTime = 500ms;
 // Each standby gives those that rank before it this long to take over.
 constexpr Duration kTakeoverStagger = 1s;
 constexpr size_t kMaxForwardedSampleCount = 8192;
@@ -56,7 +58,7 @@ bool IncidentReplica::has_healthy_remote_driver() const {
 }
 
 bool IncidentReplica::is_takeover_due() {
-  if (has_healthy_remote_driver()) {
+  if (has_healthy_remote_driver() || loop_.now() < earliest_takeover_time_) {
     driverless_since_.reset();
     return false;
   }
@@ -81,6 +83,7 @@ void IncidentReplica::discard_stale_driver() {
                  to_seconds(loop_.now() - report_time_));
   stop_driving();
   driver_name_.clear();
+  earliest_takeover_time_ = loop_.now() + kResumeSettleTime;
 }
 
 void IncidentReplica::start_driving(IncidentSettings settings) {
