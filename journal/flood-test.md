@@ -89,6 +89,10 @@ A later campaign found a fifth, in seed 730015. The victim's probes saw 5 pps, t
 silent, and a steady link of 22 pps counted as most of the flood. A steady link is now named only if
 the alert states a rate that it helps to explain.
 
+An onset can also be too early. In seed 1079261 a restarted manager had reached one probe, which
+carried 80 of 650 pps, and there the start of legitimate traffic looked like a first stage. A partial
+history that saw less than half of the flood now yields to the links' later onset.
+
 ## Rates across a restart
 
 If every probe on a flood's path has restarted, each sees steady traffic, exactly as with a false
@@ -143,6 +147,12 @@ An innocent limit is not impossible by construction. It needs one of these:
 - A link has no history, the victim's baseline is partial, and the link's legitimate rate exceeds 10%
   of the peak.
 - The alert is false, and no probe on the path of most of the traffic has 5 s of history.
+
+Three focused schedules with four faults each still fail here, all by limiting too little. In 3561770
+(timing 5) and 4210703, a probe that lost its disk reports the flood as its baseline to a driver whose
+onset is late, and the limit rises to that rate. In 4081627, the visible part of a first stage is under
+20% of the peak and stays in the baseline. Discarding such baselines would also discard those of large
+legitimate links, so I left them.
 
 ## Floods that do not double the rate
 

@@ -7,6 +7,8 @@
 namespace bifrost {
 namespace {
 
+// The margin over a baseline's bound that must be significant, if stored rates show a rise too.
+constexpr double kRisenLinkMargin = 1.5;
 constexpr Duration kMinRerouteDetectionTime = 1500ms;
 
 struct RateRange {
@@ -108,6 +110,15 @@ ExcessMeasurement measure_excess(const ConfirmedEntry& entry, const wire::RateRe
   }
   if (rate.lower_bound > get_excess_threshold(get_upper_bound(baseline), profile)) {
     measurement.excess_pps = std::max(0.0, rate.estimate - get_excess_threshold(baseline, profile));
+  } else if (!baseline && rates.has_undated_rise() && entry.is_exclusive() &&
+             entry.key.link.direction == wire::DIRECTION_IN &&
+             entry.key.kind == EntryKind::kIngress) {
+    const double threshold_pps =
+        std::max(2 * rates.pre_onset_pps(), kRisenLinkMargin * profile.baseline_pps);
+    if (rate.lower_bound > threshold_pps) {
+      measurement.excess_pps =
+          std::max(0.0, rate.estimate - get_excess_threshold(baseline, profile));
+    }
   }
   return measurement;
 }

@@ -11,8 +11,9 @@ void LinkBaselines::record_round(const RoundResult& round, TimePoint start_time)
   max_offered_pps_ = std::max(max_offered_pps_, get_net_offered_pps(round));
   max_detour_pps_ = std::max(max_detour_pps_, get_own_detour_pps(round));
   if (start_time < profile_.onset_change_time) return;
-  if (onset_change_time_ != profile_.onset_change_time) remove_flooded_baselines();
+  if (onset_change_time_ != profile_.onset_change_time) remove_outdated_baselines();
   onset_change_time_ = profile_.onset_change_time;
+  onset_ = profile_.onset;
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       if (!link.rates || !has_capacity_for(baselines_, link.link)) continue;
@@ -23,9 +24,10 @@ void LinkBaselines::record_round(const RoundResult& round, TimePoint start_time)
   }
 }
 
-void LinkBaselines::remove_flooded_baselines() {
+void LinkBaselines::remove_outdated_baselines() {
   std::erase_if(baselines_, [&](const auto& element) {
     const auto& [link, baseline] = element;
+    if (onset_ && profile_.onset > onset_) return true;
     // One member alone must not turn the start of small legitimate traffic into flood.
     return baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps ||
            (baseline.has_rise && (!profile_.has_uncorroborated_onset || is_named_(link)));

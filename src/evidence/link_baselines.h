@@ -29,12 +29,13 @@ class LinkBaselines {
   double widen_partial_baseline(double baseline_pps) const;
 
  private:
-  void remove_flooded_baselines();
+  void remove_outdated_baselines();
 
   const FloodProfile& profile_;
   LinkPredicate is_named_;
   std::map<DirectedLink, LinkBaseline> baselines_;
   TimePoint onset_change_time_ = TimePoint::min();  // Of the onset that `baselines_` refer to.
+  std::optional<TimePoint> onset_;
   double max_offered_pps_ = 0;  // Of all links' traffic, which the victim may not see.
   double max_detour_pps_ = 0;   // Counted twice in the profile's peak.
 };

@@ -50,6 +50,7 @@ void FloodProfiler::adopt_profile(const FloodProfile& stored) {
   must_find_onset_ = !profile_.onset;
   own_baseline_pps_ = stored.baseline_pps;
   history_points_.clear();
+  partial_history_ = {stored.peak_pps, TimePoint::max()};
   history_start_time_ = stored.has_partial_baseline ? TimePoint::max() : TimePoint::min();
 }
 
@@ -106,6 +107,9 @@ void FloodProfiler::record_history(const Measurement& measurement,
   const TimePoint onset = measurement.history_end_time - *onset_age;
   profile_ = {onset, analysis.baseline_pps, analysis.peak_pps, analysis.has_short_baseline,
               !measurement.is_complete};
+  if (!measurement.is_complete && settings.earlier_floods.empty()) {
+    partial_history_ = {analysis.peak_pps, measurement.history_end_time};
+  }
   // The only second before the rise may be a part of it.
   if (*analysis.last_baseline_index + 1 == measurement.history_pps.size()) {
     profile_.baseline_pps =
@@ -125,6 +129,7 @@ void FloodProfiler::record_history(const Measurement& measurement,
 
 bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time, TimePoint now,
                                  const IncidentSettings& settings) {
+  replace_partial_onset(round, start_time, now);
   if (!profile_.onset) {
     find_link_onset(round, start_time, now);
   } else if (start_time >= profile_.onset_change_time) {
@@ -182,6 +187,21 @@ void FloodProfiler::find_link_onset(const RoundResult& round, TimePoint start_ti
   set_link_onset(*rise, start_time, now);
 }
 
+// Beside a small part of the flood, the start of legitimate traffic looks like an earlier stage.
+void FloodProfiler::replace_partial_onset(const RoundResult& round, TimePoint start_time,
+                                          TimePoint now) {
+  if (!partial_history_ || !profile_.onset || !profile_.has_partial_baseline) return;
+  auto& [peak_pps, end_time] = *partial_history_;
+  end_time = std::min(end_time, start_time);
+  const std::optional<TrafficRise> rise = find_peak_rise(round);
+  if (!rise || !rise->is_corroborated || rise->added_pps < 2 * peak_pps) return;
+  const TimePoint onset = start_time - rise->age;
+  if (onset < *profile_.onset + kMinBaselineDuration || onset > end_time) return;
+  own_baseline_pps_.reset();
+  history_start_time_ = TimePoint::max();
+  set_link_onset(*rise, start_time, now);
+}
+
 void FloodProfiler::revise_onset(const RoundResult& round, TimePoint start_time, TimePoint now,
                                  const IncidentSettings& settings) {
   std::optional<TrafficRise> rise = find_baseline_rise(round, start_time - *profile_.onset);
@@ -224,6 +244,7 @@ void FloodProfiler::set_link_onset(const TrafficRise& rise, TimePoint start_time
   profile_.has_uncorroborated_onset = !rise.is_corroborated;
   profile_.onset_change_time = now;
   must_find_onset_ = false;
+  partial_history_.reset();
   ++link_onset_count_;
 }
 

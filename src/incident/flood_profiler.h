@@ -46,6 +46,7 @@ class FloodProfiler {
   void find_adopted_onset(const Measurement& measurement);
   void complete_baseline(const Measurement& measurement);
   void find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
+  void replace_partial_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
   void revise_onset(const RoundResult& round, TimePoint start_time, TimePoint now,
                     const IncidentSettings& settings);
   bool is_flood_stage(const TrafficRise& rise, const RoundResult& round) const;
@@ -56,6 +57,8 @@ class FloodProfiler {
   size_t recorded_second_count_ = 0;
   SteadyTraffic steady_traffic_;            // The largest that was found legitimate.
   std::optional<TimePoint> undated_since_;  // The first round of a final profile without an onset.
+  // The peak and the end of the partial history that gave the onset.
+  std::optional<std::pair<double, TimePoint>> partial_history_;
   size_t link_onset_count_ = 0;
   bool must_find_onset_ = false;  // Of an adopted profile.
   // The baseline as measured or adopted, without the links' reports. Absent if there is none.

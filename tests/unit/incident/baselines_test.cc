@@ -289,5 +289,19 @@ TEST_F(BaselineTest, VictimArchiveCorroboratesSingleMember) {
   expect_limits_throughout({"b-edge"}, 5s);
 }
 
+TEST_F(BaselineTest, SmallPartOfFloodDoesNotDateIt) {
+  add_flow(kFromD, 10);
+  start_alliance();
+  add_flow(kFromD2, 100);
+  run_for(10s);
+  add_flow(kFromD, 400);
+  add_flow(kFromC, 4000);
+  kill_probe("a-victim@a");
+  kill_probe("a-b@a");
+  open_incident();
+  run_for(5s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 10s);
+}
+
 }  // namespace
 }  // namespace bifrost
