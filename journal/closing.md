@@ -67,11 +67,22 @@ cannot know whether its answer arrived, so no flag on the record can settle this
 | Logical time that follows the wall clock | A replica whose clock is ahead would break the rule for refused alerts |
 | The second option, but only if the wall clocks put the opening first | Chosen. It gives the result that connected replicas would have reached |
 
-Wall clocks had been rejected for this once, because a step could close a new incident. Two guards now
-prevent that. An opening stores the time of the latest close that its writer knew, so no step makes a known
-close apply. And the margin includes the largest offset that was measured between the replicas while the
-incident was open. A wrong close still happens if the replicas are apart during both a close and a new
-alert, and a clock is wrong then but corrected before they meet. The next alert opens the incident again.
+Wall clocks had been rejected for this once, because a step could close a new incident. The first version
+had two guards. An opening stores the time of the latest close that its writer knew, so no step makes a known
+close apply. And the margin included the largest offset that was measured between the replicas. That still
+closed a newer, acknowledged alert if the replicas were apart during both events, and a clock was wrong then
+but corrected before they met. A unit test reproduced it with either replica's clock.
+
+| Option | Verdict |
+|---|---|
+| Each process watches for its own steps and logs them | It misses a step while it is down, and the other replica can act before that event arrives |
+| Store monotonic times, and translate them with the measured offset | Wrong after a reboot or a move to another host, which nothing in the event would show |
+| Store the writer's name and clock epoch (wall time minus monotonic time), and use a timestamp only while that replica's heartbeats show the same epoch | Chosen. It keeps no state and survives process restarts. In doubt the duplicate stays open |
+
+A reboot changes the epoch too. I expected that to be too rare to matter, but focused seed 37939, one of
+the rule's four, then failed in 4 of 10 timings. A replica needs no wall clock to know that an earlier
+process's record precedes its own start, so a close after that start applies too. Not covered: a clock that
+is slewed by more than the 1,000 ppm that all time translation here assumes.
 
 In 21276 the duplicate had adopted the other incident's leases, saw them end, and ordered them again 0.5 s
 later, before the replicas had reconnected. A driver now waits 3 s after an unknown incident's lease ends

@@ -36,9 +36,13 @@ void apply_profile(const wire::IncidentEvent::Profile& profile, EventRank order,
 // True if an operator made `closure` after `record` was opened. A close that the opener knew of
 // never counts, however the clocks were stepped.
 bool precedes_close(const IncidentRecord& record, const Closure& closure,
-                    Duration max_clock_error) {
+                    const ReplicaClocks& clocks) {
+  const ReplicaTime opening{record.opened_at, record.opener_clock};
+  const ReplicaTime closing{closure.time, closure.writer_clock};
   return record.latest_close_time && closure.time > *record.latest_close_time &&
-         closure.time > record.opened_at + max_clock_error && closure.actor != kSystemActor;
+         closure.actor != kSystemActor &&
+         (clocks.is_before(opening, closing) ||
+          (!record.is_local && clocks.has_restart_between(opening, closing)));
 }
 
 // An incident whose vector is pending stands for any vector.
@@ -107,6 +111,7 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
   if (opened.has_tolerated_pps()) alert.tolerated_rate = PacketRate{opened.tolerated_pps()};
   keep_earliest(record.alert, order, std::move(alert));
   record.opened_at = from_unix_ms(event.unix_ms());
+  record.opener_clock = event.incident().writer_clock();
   if (opened.has_latest_close_unix_ms()) {
     record.latest_close_time = from_unix_ms(opened.latest_close_unix_ms());
   }
@@ -120,7 +125,8 @@ void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
                                    IncidentRecord& primary) {
   const auto close_record = [&](IncidentRecord& record) {
     keep_earliest(record.closure, order,
-                  Closure{from_unix_ms(event.unix_ms()), event.actor(), primary.id});
+                  Closure{from_unix_ms(event.unix_ms()), event.actor(), primary.id,
+                          event.incident().writer_clock()});
     open_ids_.erase(record.id);
   };
   close_record(primary);
@@ -229,13 +235,13 @@ bool IncidentCatalog::has_only_refused_alerts(const IncidentRecord& primary) con
 }
 
 std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
-    Duration max_clock_error) const {
+    const ReplicaClocks& clocks) const {
   const auto closed_primaries =
       get_closed_primaries(is_history_verified_ ? kMaxListedClosedIncidents : 0);
   const auto is_superseded = [&](const std::string& id) {
     const IncidentRecord& record = records_.at(id);
     const auto follows_opening = [&](const IncidentRecord* closed) {
-      return precedes_close(record, closed->closure->value, max_clock_error) &&
+      return precedes_close(record, closed->closure->value, clocks) &&
              covers_flood(*closed, record);
     };
     if (std::ranges::any_of(closed_primaries, follows_opening)) return true;

@@ -14,6 +14,7 @@
 
 #include "evidence/flood_test.h"
 #include "incident/incident_view.h"
+#include "incident/replica_clocks.h"
 #include "proto/event.pb.h"
 
 namespace bifrost {
@@ -37,12 +38,14 @@ struct Closure {
   WallTime time;
   std::string actor;
   std::string primary_id;
+  wire::WriterClock writer_clock;
 };
 
 struct IncidentRecord {
   std::string id;
   std::optional<Ordered<Alert>> alert;  // Absent until the opening event arrives.
   WallTime opened_at;
+  wire::WriterClock opener_clock;
   // The opener knew of no later close. Absent in the events of release 0.1.0.
   std::optional<WallTime> latest_close_time;
   bool is_refused = false;      // The opening alert was answered with an error.
@@ -88,9 +91,8 @@ class IncidentCatalog {
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
   // Returns the open primaries that a close would have included, with all of their merged
-  // incidents, if its writer had known them. The replicas' wall clocks differ by at most
-  // `max_clock_error`.
-  std::vector<const IncidentRecord*> find_duplicates_of_closed(Duration max_clock_error) const;
+  // incidents, if its writer had known them.
+  std::vector<const IncidentRecord*> find_duplicates_of_closed(const ReplicaClocks& clocks) const;
   WallTime get_latest_close_time() const { return latest_close_time_; }
   // Returns the records that are merged into `primary`, and those of the last `max_closed_count`
   // closed incidents whose destination overlaps its own.

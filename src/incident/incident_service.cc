@@ -20,8 +20,6 @@ constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
 // An incident's baselines go out of date, so it must not stay open for an unrelated later flood.
 constexpr Duration kIdleTimeout = 15min;
-// Added to the measured difference between the replicas' wall clocks.
-constexpr Duration kWallClockMargin = 100ms;
 
 wire::Event make_event(wire::IncidentEvent change, const std::string& actor) {
   wire::Event event;
@@ -175,7 +173,7 @@ void IncidentService::store_opening(const std::string& id) {
       std::exchange(opening->second.is_being_written, true)) {
     return;
   }
-  log_.append(opening->second.event, [this, id](const Result<int>& copy_count) {
+  append_with_clock(opening->second.event, [this, id](const Result<int>& copy_count) {
     if (copy_count) {
       unstored_openings_.erase(id);
     } else {
@@ -241,13 +239,13 @@ void IncidentService::record_duplicate(const std::string& id, const std::string&
 // A sender that gets no answer repeats its alert at another replica, where the incident may be
 // closed before the first record arrives. That close applies to the first record too.
 void IncidentService::close_duplicates() {
-  if (catalog_.get_open_primaries().empty()) max_clock_offset_ = {};
+  ReplicaClocks clocks(transport_.get_local_node().name, loop_, start_time_);
   for (const NodeId& replica : known_replicas_) {
-    const PeerStatus status = transport_.get_peer_status(replica).value_or(PeerStatus{});
-    max_clock_offset_ = std::max(max_clock_offset_, std::chrono::abs(status.wall_clock_offset));
+    if (const auto status = transport_.get_peer_status(replica)) {
+      clocks.add_replica(replica.name, *status);
+    }
   }
-  for (const IncidentRecord* incident :
-       catalog_.find_duplicates_of_closed(max_clock_offset_ + kWallClockMargin)) {
+  for (const IncidentRecord* incident : catalog_.find_duplicates_of_closed(clocks)) {
     record_system_change(make_close(incident->id, catalog_.get_merged_ids(*incident),
                                     build_view(*incident, false).findings));
   }
@@ -373,6 +371,12 @@ IncidentView IncidentService::build_view(const IncidentRecord& incident,
   return view;
 }
 
+void IncidentService::append_with_clock(wire::Event event, EventLog::AppendCallback on_done) {
+  *event.mutable_incident()->mutable_writer_clock() =
+      make_writer_clock(transport_.get_local_node().name, loop_);
+  log_.append(std::move(event), std::move(on_done));
+}
+
 void IncidentService::record_system_change(wire::IncidentEvent change) {
   wire::Event event = make_event(std::move(change), kSystemActor);
   handle_event(event);
@@ -388,7 +392,7 @@ void IncidentService::record_decision(wire::IncidentEvent change, const std::str
       return IncidentChange{build_view(*catalog_.find_primary(id), false), false, copy_count};
     }));
   };
-  log_.append(make_event(std::move(change), actor), std::move(on_stored));
+  append_with_clock(make_event(std::move(change), actor), std::move(on_stored));
 }
 
 void IncidentService::post_result(ChangeCallback on_done, Result<IncidentChange> result) {

@@ -79,6 +79,7 @@ class IncidentService {
   void close_duplicates();
   void share_inferred_vectors();
 
+  void append_with_clock(wire::Event event, EventLog::AppendCallback on_done);
   // Takes effect at once; the log receives it in the background.
   void record_system_change(wire::IncidentEvent change);
   // Takes effect once it is durable.
@@ -97,15 +98,13 @@ class IncidentService {
   EventLog& log_;
   const RosterHolder& roster_;
   Asn local_asn_;
+  const TimePoint start_time_ = loop_.now();
   IncidentCatalog catalog_;
   IncidentSupervisor supervisor_;
   std::map<std::string, UnstoredOpening> unstored_openings_;
   std::vector<PendingAlert> pending_alerts_;
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.
   std::set<NodeId> known_replicas_;
-  // The largest offset of another replica's wall clock since the last time without an open
-  // incident.
-  Duration max_clock_offset_{};
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;
   Timer update_timer_;

@@ -133,6 +133,58 @@ TEST_F(ClosingTest, CloseDoesNotApplyToLaterAlertAfterBackwardClockStep) {
   EXPECT_TRUE(get_view().is_open());
 }
 
+// The parameter is the index of the replica whose wall clock is wrong.
+class CorrectedClockTest : public IncidentTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CorrectedClockTest, CloseDoesNotApplyToLaterAlertAcrossPartition) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  ProcessLoop& stepped_loop = get_manager_loop('a', GetParam());
+  stepped_loop.set_wall_clock_offset(GetParam() == 0 ? 60s : -60s);
+  open_incident();
+  ASSERT_TRUE(close_incident());
+  run_for(1s);
+  id_ = submit_alert(make_alert(), 1)->incident.id;
+  stepped_loop.set_wall_clock_offset(0s);
+  connect_replicas(true);
+  run_for(2s);
+  EXPECT_TRUE(get_view().is_open());
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, CorrectedClockTest, testing::Values(0, 1));
+
+TEST_F(ClosingTest, CloseAppliesToEarlierDuplicateAfterProcessRestart) {
+  start_alliance();
+  connect_replicas(false);
+  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  kill_manager('a', 1);
+  open_incident();
+  ASSERT_TRUE(close_incident());
+  start_manager('a', 1);
+  connect_replicas(true);
+  run_for(2s);
+  EXPECT_FALSE(get_service().get_incident(duplicate_id)->is_open());
+}
+
+TEST_F(ClosingTest, CloseAppliesToDuplicateFromBeforeReboot) {
+  start_alliance();
+  connect_replicas(false);
+  // Like a reboot, the offset gives the two processes different clock epochs.
+  get_manager_loop('a', 1).set_wall_clock_offset(1s);
+  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  kill_manager('a', 1);
+  start_manager('a', 1);
+  connect_replicas(false);
+  open_incident();
+  ASSERT_THAT(close_incident()->incident.merged_ids, testing::IsEmpty());
+  ASSERT_NE(id_, duplicate_id);
+  connect_replicas(true);
+  run_for(2s);
+  EXPECT_FALSE(get_service().get_incident(duplicate_id)->is_open());
+}
+
 TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
   add_flow(kFromB, 300);
   start_alliance();

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "incident/alert_aggregation.h"
+#include "tests/support/simulated_loop.h"
 #include "tests/support/test_roster.h"
 
 namespace bifrost {
@@ -103,16 +104,52 @@ TEST_F(CatalogTest, AggregateStaysWithinOneRosterPrefix) {
   EXPECT_EQ(get_destinations(), (std::set<std::string>{"10.1.0.0/28", "10.1.0.16/28"}));
 }
 
-TEST_F(CatalogTest, CloseAppliesToDuplicateOnlyBeyondClockError) {
-  add_opening("closed", "198.18.0.1");
-  add_opening("duplicate", "198.18.0.1").set_latest_close_unix_ms(0);
-  add_opening("unrelated", "198.18.0.1", wire::VECTOR_ICMP).set_latest_close_unix_ms(0);
-  add_event("closed").mutable_closed();
-  events_.back().set_unix_ms(5000);
-  for (const wire::Event& event : events_) catalog_.apply_event(event);
-  EXPECT_EQ(catalog_.find_duplicates_of_closed(4s),
-            std::vector{catalog_.find_primary("duplicate")});
-  EXPECT_TRUE(catalog_.find_duplicates_of_closed(6s).empty());
+// Replica 1 opens a duplicate 5 s before replica 0, the local one, closes the incident.
+class DuplicateCloseTest : public CatalogTest {
+ protected:
+  DuplicateCloseTest() {
+    add_opening("closed", "198.18.0.1");
+    add_opening("duplicate", "198.18.0.1").set_latest_close_unix_ms(0);
+    set_last_writer("1");
+    add_opening("unrelated", "198.18.0.1", wire::VECTOR_ICMP).set_latest_close_unix_ms(0);
+    set_last_writer("1");
+    loop_.run_for(5s);
+    add_event("closed").mutable_closed();
+    set_last_writer("0");
+  }
+
+  void set_last_writer(const std::string& name) {
+    events_.back().set_unix_ms(to_unix_ms(loop_.wall_now()));
+    *events_.back().mutable_incident()->mutable_writer_clock() = make_writer_clock(name, loop_);
+  }
+
+  size_t count_duplicates(std::optional<PeerStatus> opener_status) {
+    for (const wire::Event& event : events_) catalog_.apply_event(event);
+    ReplicaClocks clocks("0", loop_, TimePoint());
+    if (opener_status) clocks.add_replica("1", *opener_status);
+    return catalog_.find_duplicates_of_closed(clocks).size();
+  }
+
+  SimulatedLoop loop_;
+};
+
+TEST_F(DuplicateCloseTest, AppliesOnlyBeyondClockError) {
+  EXPECT_EQ(count_duplicates(PeerStatus{.clock_offset = 4s, .wall_clock_offset = 4s}), 1);
+  EXPECT_EQ(count_duplicates(PeerStatus{.clock_offset = 6s, .wall_clock_offset = 6s}), 0);
+  EXPECT_EQ(count_duplicates(PeerStatus{.clock_error = 6s}), 0);
+  loop_.run_for(1h);
+  EXPECT_EQ(count_duplicates(PeerStatus{}), 0);
+}
+
+TEST_F(DuplicateCloseTest, DoesNotApplyIfOpenerIsDisconnectedOrRebooted) {
+  EXPECT_EQ(count_duplicates(std::nullopt), 0);
+  EXPECT_EQ(count_duplicates(PeerStatus{.clock_offset = -100s}), 0);
+}
+
+TEST_F(DuplicateCloseTest, DoesNotApplyToEventsWithoutWriterClock) {
+  for (wire::Event& event : events_) event.mutable_incident()->clear_writer_clock();
+  EXPECT_EQ(count_duplicates(PeerStatus{}), 0);
+  EXPECT_EQ(catalog_.get_open_primaries().size(), 2);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ class ProcessLoop final : public EventLoop {
   ProcessLoop(EventLoop& loop) : loop_(loop) {}
 
   TimePoint now() const override { return loop_.now(); }
-  WallTime wall_now() const override { return loop_.wall_now(); }
+  WallTime wall_now() const override { return loop_.wall_now() + wall_clock_offset_; }
   Timer schedule(Duration delay, std::function<void()> callback) override {
     const auto timer = std::make_shared<Timer>();
     *timer = loop_.schedule(
@@ -32,10 +32,13 @@ class ProcessLoop final : public EventLoop {
 
   // Delays the timers that fall due within `duration` until its end. Messages are still delivered.
   void pause_for(Duration duration) { resume_time_ = now() + duration; }
+  // PeerStatus does not show this offset.
+  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
 
  private:
   EventLoop& loop_;
   TimePoint resume_time_;
+  Duration wall_clock_offset_{};
   CallbackGuard guard_;
 };
 
