@@ -93,6 +93,10 @@ Focused seed 3215026 was the same race without an adopted lease: an isolated rep
 just before it reached the other replica, and its duplicate's rules lasted 0.2 s. After an isolation, a
 driver now orders no new lease until another replica responds, or for 2 s. Renewals are not deferred.
 
+In focused seed 4241147 a replica that could receive but not send merged the accepted incident into its own
+refused one. It missed the close and never met the other replica again, and the enforcers' tombstones did not
+name its id. A refused record is now the primary only if no accepted duplicate is open.
+
 Seed 446432 is not fixed. The only copy of a close was wiped while a duplicate waited at the other replica.
 Members could keep each close's filter and time, but then one member's wrong clock or lie would suppress a
 real alert. The checker exempts this case.

@@ -94,6 +94,7 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     groups_.reset();
   } else if (change.is_refused()) {
     record.is_refused = true;
+    groups_.reset();
   } else if (change.has_duplicate_of_id()) {
     record.duplicate_of_id = change.duplicate_of_id();
   } else if (change.has_profile()) {
@@ -156,9 +157,11 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
   std::vector<const IncidentRecord*> records;
   records.reserve(open_ids_.size());
   for (const std::string& id : open_ids_) records.push_back(&records_.at(id));
-  // A filter sorts before those that it covers.
+  // A filter sorts before those that it covers. Orders carry the primary's id, and a close at
+  // another replica may not list the id of a refused alert.
   std::ranges::stable_sort(records, {}, [&](const IncidentRecord* record) {
-    return std::tuple(record->get_filter(), !is_verified(*record), record->alert->order);
+    return std::tuple(record->get_filter(), !is_verified(*record), record->is_refused,
+                      record->alert->order);
   });
 
   Groups& groups = groups_.emplace();

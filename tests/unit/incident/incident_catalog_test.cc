@@ -104,6 +104,16 @@ TEST_F(CatalogTest, AggregateStaysWithinOneRosterPrefix) {
   EXPECT_EQ(get_destinations(), (std::set<std::string>{"10.1.0.0/28", "10.1.0.16/28"}));
 }
 
+TEST_F(CatalogTest, AcceptedAlertIsPrimaryOfEarlierRefusedAlert) {
+  add_opening("refused", "10.0.0.1");
+  add_opening("accepted", "10.0.0.1");
+  for (const wire::Event& event : events_) catalog_.apply_event(event);
+  ASSERT_EQ(catalog_.find_primary("accepted")->id, "refused");
+  add_event("refused").set_is_refused(true);
+  catalog_.apply_event(events_.back());
+  EXPECT_EQ(catalog_.find_primary("refused")->id, "accepted");
+}
+
 // Replica 1 opens a duplicate 5 s before replica 0, the local one, closes the incident.
 class DuplicateCloseTest : public CatalogTest {
  protected:
