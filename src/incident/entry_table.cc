@@ -19,6 +19,13 @@ constexpr size_t kMaxEvidenceCount = 1024;
 constexpr size_t kMinExplainingSampleCount = 3000;
 constexpr double kMinExplainedFraction = 0.994;
 constexpr double kMaxRemainderFraction = 0.1;  // Of the link's highest rate.
+
+SampleSet select_evidence(const ConfirmedEntry& confirmed) {
+  SampleSet evidence{select_evenly(confirmed.samples.samples, kMaxEvidenceCount)};
+  evidence.widen_errors(confirmed.samples);
+  return evidence;
+}
+
 EntryKind get_entry_kind(wire::Placement placement) {
   if (placement == wire::PLACEMENT_INGRESS) return EntryKind::kIngress;
   return placement == wire::PLACEMENT_REENTRY ? EntryKind::kReentry : EntryKind::kAdjacent;
@@ -115,6 +122,12 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
     const auto named = entries_.find(link);
     if (named != entries_.end() && kind >= named->second.kind) {
       if (kind == named->second.kind) has_changed |= refresh_entry(named->second, confirmed);
+      // The link's member tests only that the samples crossed the link, whatever their kind.
+      if (link.direction == wire::DIRECTION_IN && kind == EntryKind::kReentry &&
+          named->second.unlimited_since && !named->second.evidence.samples.empty() &&
+          confirmed.samples.get_newest_time() > named->second.evidence.get_newest_time()) {
+        named->second.evidence = select_evidence(confirmed);
+      }
     } else if (named == entries_.end() || named->second.kind != EntryKind::kReentry ||
                has_own_flood(entries_, tally, confirmed)) {
       candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
@@ -219,8 +232,7 @@ bool EntryTable::refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) co
   if (confirmed.confirmation.match_count > entry.confirmation.match_count) {
     entry.confirmation = confirmed.confirmation;
   }
-  entry.evidence = {select_evenly(confirmed.samples.samples, kMaxEvidenceCount)};
-  entry.evidence.widen_errors(confirmed.samples);
+  entry.evidence = select_evidence(confirmed);
   if (!entry.rule) {
     const double baseline_fraction =
         get_baseline_pps(confirmed.key.link) / std::max(entry.link_pps, 1.0);
