@@ -329,6 +329,9 @@ std::map<EntryKey, Attribution> attribute_samples(const RoundResult& round) {
       Attribution& attribution = attributions[key];
       if (samples.size() > attribution.samples.size()) attribution.upstream_asn = upstream_asn;
       attribution.samples.insert(attribution.samples.end(), samples.begin(), samples.end());
+      if (repeats.may_be_repeated(sample)) {
+        std::ranges::copy(samples, std::back_inserter(attribution.repeated_samples));
+      }
     }
   }
   for (auto& [key, attribution] : attributions) std::ranges::sort(attribution.samples);

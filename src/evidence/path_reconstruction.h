@@ -26,8 +26,9 @@ struct EntryKey {
 };
 
 struct Attribution {
-  std::vector<uint32_t> samples;  // Sorted.
-  Asn upstream_asn;               // The member behind a boundary or an adjacent link.
+  std::vector<uint32_t> samples;           // Sorted.
+  std::vector<uint32_t> repeated_samples;  // Those of `samples` that may have copies.
+  Asn upstream_asn;                        // The member behind a boundary or an adjacent link.
 };
 
 // A sample has several first entries if identical packets entered on several links.

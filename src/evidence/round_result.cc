@@ -84,4 +84,16 @@ const LinkObservation* RoundResult::find_link(const DirectedLink& link) const {
   return found == member->second.links.end() ? nullptr : &*found;
 }
 
+std::vector<const LinkObservation*> RoundResult::find_arrival_links(Asn asn) const {
+  std::vector<const LinkObservation*> links;
+  for (const auto& [member_asn, member] : members_) {
+    for (const LinkObservation& link : member.links) {
+      if (member_asn == asn ? link.is_inbound() : link.is_peer_link(wire::DIRECTION_OUT, asn)) {
+        links.push_back(&link);
+      }
+    }
+  }
+  return links;
+}
+
 }  // namespace bifrost

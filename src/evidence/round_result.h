@@ -75,6 +75,8 @@ class RoundResult {
   const std::map<Asn, MemberObservation>& get_members() const { return members_; }
   // Returns null if the member reported nothing about `link`.
   const LinkObservation* find_link(const DirectedLink& link) const;
+  // Returns the observations of the links into `asn`, from either end.
+  std::vector<const LinkObservation*> find_arrival_links(Asn asn) const;
 
  private:
   void decode_matches(const wire::DirectionResult& result, size_t max_trial_count,

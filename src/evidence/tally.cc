@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "common/protocol_limits.h"
+#include "evidence/sample_graph.h"
 
 namespace bifrost {
 namespace {
@@ -14,6 +15,8 @@ constexpr size_t kMaxSampleCount = 16384;
 // newest one. Transit that stopped earlier is then absent from the next round's rate.
 constexpr Duration kEnclosedTimeBefore = 1500ms;
 constexpr Duration kEnclosedTimeAfter = 500ms;
+// A probe that stalled averages over the whole stall, which the samples do not enclose.
+constexpr Duration kMaxRateWindow = 2500ms;
 // A short burst of transit has left the average of a link's rate after this time.
 constexpr Duration kMaxBurstEffectTime = 3s;
 // A larger time error means that the probe read a backlog, which took that long to arrive.
@@ -32,6 +35,29 @@ void keep_higher_lower_bound(std::optional<RateEstimate>& best_rate, const RateE
   if (!best_rate || rate.get_lower_bound() > best_rate->get_lower_bound()) best_rate = rate;
 }
 
+Duration get_backlog_duration(const SampleSet& samples) {
+  return std::max(samples.error_before - kMaxLiveSampleError, Duration::zero());
+}
+
+// True if all links into the member are measured, and their rates before any limit are too low to
+// explain the rate of `outbound`.
+bool has_negligible_transit(const RoundResult& round, const LinkObservation& outbound) {
+  const Asn asn = outbound.link.asn;
+  const std::set<Asn>& unprobed_peers = round.get_members().at(asn).unprobed_peers;
+  for (const Asn peer_asn : unprobed_peers) {
+    const auto peer = round.get_members().find(peer_asn);
+    if (peer == round.get_members().end() || peer->second.unprobed_peers.contains(asn))
+      return false;
+  }
+  double arrival_pps = 0;
+  for (const LinkObservation* link : round.find_arrival_links(asn)) {
+    if (link->link.asn != asn && !unprobed_peers.contains(link->link.asn)) continue;
+    if (!link->rates || link->has_gap) return false;
+    arrival_pps += link->rates->offered_pps();
+  }
+  return arrival_pps <= (1 - kMinExclusiveFraction) * outbound.rates->offered_pps();
+}
+
 }  // namespace
 
 std::span<const uint32_t> Tally::Round::get_attributed_samples(const EntryKey& key) const {
@@ -45,12 +71,13 @@ void Tally::add_round(std::shared_ptr<const RoundResult> round) {
   if (const auto known = std::ranges::find(rounds_, round, &Round::result);
       known != rounds_.end()) {
     known->attributions = std::move(attributions);
-    return;
+    return remove_transit_copies();
   }
   const WeightedSamples& samples = round->get_samples();
   rounds_.push_back({std::move(round), std::move(attributions), samples.get_oldest_time(),
                      samples.get_newest_time()});
   remove_old_rounds();
+  remove_transit_copies();
   find_repeated_inputs();
   total_weight_ = 0;
   for (const Round& kept : rounds_) {
@@ -65,6 +92,15 @@ size_t Tally::get_sample_count() const {
 }
 
 void Tally::remove_old_rounds() {
+  // A backlog is older than its timestamps, and its weights would outweigh all later samples.
+  const TimePoint window_start = rounds_.back().newest_time - kEvidenceWindow;
+  const auto is_old_backlog = [&](const Round& round) {
+    return round.result->get_sampled_duration() > Duration::zero() &&
+           round.newest_time - get_backlog_duration(round.result->get_samples()) < window_start;
+  };
+  rounds_.erase(std::remove_if(rounds_.begin(), rounds_.end() - 1, is_old_backlog),
+                rounds_.end() - 1);
+
   TimePoint oldest_time = TimePoint::max();
   TimePoint newest_time = TimePoint::min();
   size_t sample_count = 0;
@@ -77,6 +113,37 @@ void Tally::remove_old_rounds() {
     if (!fits && round != rounds_.rbegin()) {
       rounds_.erase(rounds_.begin(), round.base());
       return;
+    }
+  }
+}
+
+// A copy of a repeated packet may lie inside an outbound probe's searched buckets and just outside
+// the inbound probe's. Its input then arrives at the member for other samples.
+void Tally::remove_transit_copies() {
+  std::map<Asn, boost::unordered_flat_set<uint64_t>> arrived_hashes;
+  const auto get_arrived_hashes = [&](Asn asn) -> const auto& {
+    const auto [hashes, is_new] = arrived_hashes.try_emplace(asn);
+    if (!is_new) return hashes->second;
+    for (const Round& round : rounds_) {
+      for (const LinkObservation* link : round.result->find_arrival_links(asn)) {
+        if (!is_above_noise(link)) continue;
+        for (const uint32_t sample : link->matched_samples) {
+          hashes->second.insert(round.result->get_input_hashes()[sample]);
+        }
+      }
+    }
+    return hashes->second;
+  };
+  for (Round& round : rounds_) {
+    for (auto& [key, attribution] : round.attributions) {
+      if (key.link.direction == wire::DIRECTION_IN || attribution.repeated_samples.empty())
+        continue;
+      const auto& hashes = get_arrived_hashes(key.link.asn);
+      std::vector<bool> is_transit(round.result->get_sample_count());
+      for (const uint32_t sample : attribution.repeated_samples) {
+        is_transit[sample] = hashes.contains(round.result->get_input_hashes()[sample]);
+      }
+      std::erase_if(attribution.samples, [&](uint32_t sample) { return is_transit[sample]; });
     }
   }
 }
@@ -134,12 +201,11 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
       entry_weight += samples.weights[sample];
     }
     if (duration == Duration::zero()) continue;
-    const Duration backlog_duration =
-        std::max(entry.samples.error_before - kMaxLiveSampleError, Duration::zero());
     // The rounds from before the entry became active would dilute its rate.
-    keep_higher_lower_bound(entry.delivered_rate,
-                            {entry_weight / to_seconds(duration + backlog_duration),
-                             static_cast<double>(input_hashes.size())});
+    keep_higher_lower_bound(
+        entry.delivered_rate,
+        {entry_weight / to_seconds(duration + get_backlog_duration(entry.samples)),
+         static_cast<double>(input_hashes.size())});
   }
   const auto confirmation = confirm_link(key.link, input_hashes);
   if (!confirmation) return std::nullopt;
@@ -242,16 +308,21 @@ std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) c
   double entry_weight = 0;
   double link_weight = 0;
   double sample_count = 0;
+  bool has_transit = false;
   for (const Round& round : std::views::reverse(rounds_)) {
     const LinkObservation* link = round.result->find_link(key.link);
     if (link == nullptr || !link->rates) break;
+    const bool includes_stall = link->rates->observed_packet_count() >
+                                link->rates->offered_pps() * to_seconds(kMaxRateWindow);
+    if (includes_stall && &round == &rounds_.back()) break;
+    has_transit = has_transit || !has_negligible_transit(*round.result, *link);
     const std::span<const uint32_t> samples = round.get_attributed_samples(key);
     min_link_pps = std::min(min_link_pps, link->rates->offered_pps());
     entry_weight += sum_weights(*round.result, samples);
     link_weight += sum_weights(*round.result, link->matched_samples);
     sample_count += samples.size();
     if (!window_start && round.newest_time + kEnclosedTimeAfter <= rounds_.back().newest_time) {
-      window_start = round.newest_time - kEnclosedTimeBefore;
+      window_start = round.newest_time - (has_transit ? kEnclosedTimeBefore : 0s);
     }
     // An uploader with a fixed budget samples a burst less densely than the traffic around it.
     const bool may_hold_burst =

@@ -90,6 +90,7 @@ class Tally {
   };
 
   void remove_old_rounds();
+  void remove_transit_copies();
   void find_repeated_inputs();
   std::optional<ConfirmedEntry> confirm_entry(const EntryKey& key) const;
   std::optional<RateEstimate> estimate_enclosed_rate(const EntryKey& key) const;

@@ -36,10 +36,13 @@ class TallyTest : public testing::Test {
     }
     wire::QueryAnswer answer;
     answer.set_has_unprobed_edge_links(true);
-    add_matches(add_edge_link(answer, "transit"), second, make_range(0, transit_count));
+    wire::DirectionResult& transit = add_edge_link(answer, "transit");
+    if (inbound_pps_) transit.mutable_rates()->set_offered_pps(*inbound_pps_);
+    add_matches(transit, second, make_range(0, transit_count));
     wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
     outbound.set_direction(wire::DIRECTION_OUT);
     outbound.mutable_rates()->set_offered_pps(samples.samples.size());
+    outbound.mutable_rates()->set_observed_packet_count(samples.samples.size() * rate_window_s_);
     add_matches(outbound, second, make_range(0, samples.samples.size()));
     const auto round = std::make_shared<RoundResult>(Asn{2}, std::move(samples), 0s);
     round->add_answer(Asn{2}, answer);
@@ -47,7 +50,26 @@ class TallyTest : public testing::Test {
     return tally_.get_confirmed_entries().at(0);
   }
 
+  // Adds a round in which 20 repeated packets leave a member that has unprobed edge links.
+  void add_repeated_departures(uint32_t first_packet_number, bool has_arrivals) {
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(true);
+    if (has_arrivals) add_matches(add_edge_link(answer, "transit"), 1, make_range(0, 20));
+    wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
+    outbound.set_direction(wire::DIRECTION_OUT);
+    for (const uint32_t bucket_id : {1, 2}) add_matches(outbound, bucket_id, make_range(0, 20));
+    const auto round = make_round(make_range(first_packet_number, 20));
+    round->add_answer(Asn{1}, answer);
+    tally_.add_round(round);
+  }
+
+  size_t count_outbound_samples() const {
+    return tally_.count_observed_samples({{Asn{1}, {"outbound"}, wire::DIRECTION_OUT}}, {});
+  }
+
   Tally tally_;
+  std::optional<double> inbound_pps_;
+  size_t rate_window_s_ = 2;
   double probe_expected_count_ = 0.01;
 };
 
@@ -90,6 +112,42 @@ TEST_F(TallyTest, MinorityOfOutboundLinkNeedsRatesThatOutlastABurst) {
   add_upload(0, 900, 400ms);
   add_upload(2, 900);
   EXPECT_FALSE(add_upload(3, 900).enclosed_rate);
+}
+
+TEST_F(TallyTest, RateThatSpansStallIsNotEnclosed) {
+  rate_window_s_ = 4;
+  add_upload(0, 0);
+  add_upload(2, 0);
+  EXPECT_FALSE(add_upload(3, 0).enclosed_rate);
+  rate_window_s_ = 2;
+  EXPECT_TRUE(add_upload(4, 0).enclosed_rate);
+}
+
+TEST_F(TallyTest, MemberWithoutTransitNeedsNoSamplesFromBeforeItsRate) {
+  for (const std::optional<double> inbound_pps : {std::optional<double>(), {5}, {50}}) {
+    tally_ = Tally();
+    inbound_pps_ = inbound_pps;
+    EXPECT_FALSE(add_upload(0, 0).enclosed_rate);
+    EXPECT_EQ(add_upload(1, 0).enclosed_rate.has_value(), inbound_pps == 5);
+  }
+}
+
+TEST_F(TallyTest, RepeatedPacketThatArrivesInAnotherRoundIsTransit) {
+  add_repeated_departures(0, false);
+  add_repeated_departures(100, true);
+  EXPECT_EQ(count_outbound_samples(), 20);
+  add_repeated_departures(5, true);
+  EXPECT_EQ(count_outbound_samples(), 5);
+}
+
+TEST_F(TallyTest, BacklogOlderThanEvidenceWindowLeavesWithNextRound) {
+  add_round(make_range(0, 20), {1});
+  WeightedSamples backlog = make_round(make_range(100, 100), TimePoint(1s))->get_samples();
+  backlog.error_before = 60s;
+  tally_.add_round(std::make_shared<RoundResult>(Asn{1}, std::move(backlog), 1s));
+  EXPECT_EQ(tally_.get_sample_count(), 120);
+  EXPECT_EQ(add_round(make_range(20, 20), {2}, 2s), 40);
+  EXPECT_EQ(tally_.get_confirmed_entries().at(0).sample_fraction, 1);
 }
 
 TEST_F(TallyTest, BacklogDoesNotInflateDeliveredRate) {
