@@ -11,6 +11,7 @@ namespace bifrost {
 
 // The time that a first entry's limit gets to show its effect further downstream.
 inline constexpr Duration kGracePeriod = 5s;
+inline constexpr Duration kLimitHoldTime = 60s;
 
 struct Entry {
   EntryKind kind = EntryKind::kIngress;
@@ -31,6 +32,9 @@ struct Entry {
   // For a link without history: the part of the victim's baseline that it may carry.
   std::optional<double> max_baseline_pps;
   std::optional<TimePoint> last_flood_time;
+  // An outbound ingress that had no flood for the hold time. A new rise may be transit, so the link
+  // must pass the flood test again.
+  bool needs_flood_test = false;
 
   // Maintained by the limit planner.
   double limit_pps = 0;

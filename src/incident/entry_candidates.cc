@@ -10,6 +10,8 @@ namespace {
 
 // A link's current rate says nothing about samples that are older than this.
 constexpr Duration kMaxCurrentSampleAge = 1s;
+// With fewer samples, a link may carry half of an entry's traffic and match almost none of them.
+constexpr size_t kMinBypassSampleCount = 16;
 
 }  // namespace
 
@@ -36,6 +38,21 @@ bool CandidateEvaluator::may_carry_other_flood(const DirectedLink& link) const {
   };
   // For a boundary, the tally considers all of the link's samples.
   return std::ranges::any_of(tally_.find_first_entries({link, EntryKind::kBoundary}), is_unlimited);
+}
+
+// Sums the baselines of the minor entries, except those whose samples bypass `link`.
+double CandidateEvaluator::sum_crossing_baselines(const DirectedLink& link) const {
+  const std::set<DirectedLink> first_entries =
+      tally_.find_first_entries({link, EntryKind::kBoundary});
+  double baseline_pps = 0;
+  for (const auto& [minor_link, entry] : table_.minor_entries) {
+    if (first_entries.contains(minor_link) ||
+        tally_.count_observed_samples({minor_link, EntryKind::kIngress}, {link}) <
+            kMinBypassSampleCount) {
+      baseline_pps += table_.baselines.get_legitimate_pps(minor_link);
+    }
+  }
+  return baseline_pps;
 }
 
 Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
@@ -69,8 +86,11 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
   candidate.measurement = measure(false);
   if (confirmed.key.kind == EntryKind::kIngress) {
     // The link's transit is measured. A larger bound could hide the flood, and so end its limit.
-    const double transit_pps =
+    double transit_pps =
         std::max(0.0, observation->rates->offered_pps() - candidate.measurement.offered_pps);
+    if (!baseline && confirmed.key.link.direction == wire::DIRECTION_OUT) {
+      transit_pps = std::min(transit_pps, sum_crossing_baselines(confirmed.key.link));
+    }
     candidate.max_baseline_pps =
         std::min(candidate.max_baseline_pps, profile.baseline_pps + transit_pps);
   }
@@ -132,7 +152,10 @@ TransitResult CandidateEvaluator::check_transit(const Candidate& candidate) cons
   }
   if (excess_pps == 0 || outflow_pps < offered_pps / 2) return kPossibleTransit;
   // A victim without own samples does not wait at the start, when no limit has changed a rate.
-  if (table_.victim.delivered_pps == 0 && !table_.first_naming_time) return kOwnTraffic;
+  if (table_.victim.delivered_pps == 0 && !table_.first_naming_time &&
+      outflow_pps - compute_unobserved_inflow_pps(table_.entries, round_, key.link.asn, time_) >=
+          offered_pps / 2)
+    return kOwnTraffic;
   const std::optional<RateEstimate>& rate = candidate.confirmed->enclosed_rate;
   const double threshold_pps = offered_pps - excess_pps;
   return rate && rate->get_lower_bound() > threshold_pps ? kOwnTraffic : kDeferred;

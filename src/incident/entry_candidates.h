@@ -58,6 +58,7 @@ class CandidateEvaluator {
 
  private:
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
+  double sum_crossing_baselines(const DirectedLink& link) const;
   bool may_carry_other_flood(const DirectedLink& link) const;
 
   TableState table_;

@@ -67,6 +67,12 @@ void EntryTable::adopt_lease(const DirectedLink& link, const TrafficFilter& rule
     minor_entries_.erase(link);
     first_naming_time_ = TimePoint::min();
   }
+  // Another driver has located the entry behind an inherited boundary.
+  if (const EntryKind kind = get_entry_kind(status.limit().placement());
+      entry.kind > EntryKind::kReentry && kind <= EntryKind::kReentry) {
+    entry.kind = kind;
+    entry.first_entries.clear();
+  }
   if (!entry.last_flood_time) entry.last_flood_time = now;
   if (rule.destination == filter_.destination && (!entry.rule || rule < *entry.rule)) {
     entry.rule = rule;
@@ -94,10 +100,16 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     if (entry.is_rate_unknown) continue;
     entry.link_pps = pps;
     entry.rate_time = time;
+    const bool has_hold_ended =
+        entry.last_flood_time < time - kLimitHoldTime && !exceeds_limit(link, entry, pps);
+    entry.needs_flood_test = link.direction == wire::DIRECTION_OUT &&
+                             entry.kind == EntryKind::kIngress && !entry.limited_since &&
+                             (entry.needs_flood_test || has_hold_ended);
   }
   if (!is_flood_rate(get_flood_pps())) return;
   for (auto& [link, entry] : entries_) {
-    if (entry.rate_time == time && exceeds_limit(link, entry, entry.link_pps)) {
+    if (entry.rate_time == time && !entry.needs_flood_test &&
+        exceeds_limit(link, entry, entry.link_pps)) {
       entry.last_flood_time = std::max(entry.last_flood_time, std::optional(time));
     }
   }
@@ -120,7 +132,9 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
   for (const ConfirmedEntry& confirmed : confirmed_entries) {
     const auto& [link, kind] = confirmed.key;
     const auto named = entries_.find(link);
-    if (named != entries_.end() && kind >= named->second.kind) {
+    const bool is_named =
+        named != entries_.end() && !(named->second.needs_flood_test && kind == EntryKind::kIngress);
+    if (is_named && kind >= named->second.kind) {
       if (kind == named->second.kind) has_changed |= refresh_entry(named->second, confirmed);
       // The link's member tests only that the samples crossed the link, whatever their kind.
       if (link.direction == wire::DIRECTION_IN && kind == EntryKind::kReentry &&
@@ -128,7 +142,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
           confirmed.samples.get_newest_time() > named->second.evidence.get_newest_time()) {
         named->second.evidence = select_evidence(confirmed);
       }
-    } else if (named == entries_.end() || named->second.kind != EntryKind::kReentry ||
+    } else if (!is_named || named->second.kind != EntryKind::kReentry ||
                has_own_flood(entries_, tally, confirmed)) {
       candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
     }
@@ -201,7 +215,7 @@ bool EntryTable::name_entry(const Candidate& candidate) {
   const auto [element, is_new] = entries_.try_emplace(link);
   Entry& entry = element->second;
   // What upstream limits let through does not change an entry's kind.
-  if (!is_new &&
+  if (!is_new && !entry.needs_flood_test &&
       (entry.kind <= kind || candidate.measurement.excess_pps <= 2 * victim_.tolerated_pps)) {
     return false;
   }
@@ -213,6 +227,7 @@ bool EntryTable::name_entry(const Candidate& candidate) {
   // The first entries of a boundary are those of its transit, which does not reenter there.
   if (entry.kind > EntryKind::kReentry && kind <= EntryKind::kReentry) entry.first_entries.clear();
   entry.kind = kind;
+  entry.needs_flood_test = false;
   spdlog::info("{}: {} link {} is an entry with an excess of {:.0f} pps and {} matches", filter_,
                link.asn, link.id, candidate.measurement.excess_pps,
                candidate.confirmed->confirmation.match_count);

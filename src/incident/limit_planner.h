@@ -10,8 +10,6 @@
 
 namespace bifrost {
 
-inline constexpr Duration kLimitHoldTime = 60s;
-
 // The result refers to the evidence in `table`.
 DesiredLimits plan_limits(EntryTable& table, const LeaseController& leases, double tolerated_pps,
                           TimePoint now);

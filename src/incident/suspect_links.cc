@@ -106,6 +106,7 @@ bool SuspectLinks::needs_samples(const DirectedLink& link) const {
   if (named == entries_.get_entries().end()) return true;
   const TrackedLease* lease = leases_.find_best_lease(link);
   return named->second.kind != EntryKind::kIngress || !named->second.rule ||
+         named->second.needs_flood_test ||
          (lease != nullptr && !lease->is_held() && leases_.lacks_evidence());
 }
 

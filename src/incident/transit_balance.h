@@ -13,4 +13,9 @@ namespace bifrost {
 double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
                                        TimePoint time);
 
+// Returns the rate that may reach `asn` over member links without a probe at either end: what the
+// members behind them receive and do not visibly forward. The origin's is taken as delivered.
+double compute_unobserved_inflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
+                                     TimePoint time);
+
 }  // namespace bifrost

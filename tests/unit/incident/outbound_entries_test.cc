@@ -1,0 +1,55 @@
+// An outbound link that stands in for an unprobed entry is limited for its own flood only.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+TEST_F(IncidentTest, TransitDoesNotRestoreLimitOfReleasedOutboundEntry) {
+  unprobed_ends_ = {"b-edge@b"};
+  policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  add_flow(kFromB, 100);
+  start_alliance();
+  add_flow(kFromD, 3000);
+  Flow& own_flood = add_flow(kFromB, 2000);
+  open_incident();
+  run_for(2s);
+  ASSERT_EQ(get_limited_links(), (Names{"a-b", "d-edge"}));
+  own_flood.pps = 0;
+  run_for(75s);
+  Flow& transit = add_flow(kFromC, 2000);
+  expect_limits_throughout({"d-edge"}, 15s);
+  transit.pps = 0;
+  own_flood.pps = 2000;
+  run_for(8s);
+  expect_limits_throughout({"a-b", "d-edge"}, 70s);
+}
+
+TEST_F(IncidentTest, TransitOverUnobservedMemberLinkNamesNoOutboundLink) {
+  unprobed_ends_ = {"a-victim@a", "a-b@a", "b-edge@b", "b-c@b", "b-c@c"};
+  add_flow(kFromB, 200);
+  start_alliance();
+  open_incident();
+  const SampleSet legitimate_samples = capture_delivered(500ms);
+  add_flow(kFromC, 3000);
+  run_for(2s);
+  ASSERT_TRUE(get_service().add_samples(id_, legitimate_samples));
+  expect_limits_throughout({}, 10s);
+}
+
+TEST_F(IncidentTest, FloodInTransitDoesNotRaiseBaselineBoundOfOutboundEntry) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_flow(kFromD, 500);
+  start_alliance();
+  add_flow(kFromD2, 5000);
+  open_incident();
+  kill_probe("a-b@b");
+  start_probe("a-b@b");
+  run_for(15s);
+  add_flow(kFromC, 3000);
+  add_flow(kFromB, 800);
+  run_for(10s);
+  expect_limits_throughout({"a-b", "c-edge", "d-edge2"}, 80s);
+}
+
+}  // namespace
+}  // namespace bifrost
