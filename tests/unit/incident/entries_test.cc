@@ -218,6 +218,21 @@ TEST_F(IncidentTest, FallbackFollowsGracePeriodAndIsReleased) {
   EXPECT_THAT(get_view().findings.boundaries(), IsEmpty());
 }
 
+TEST_F(IncidentTest, GracePeriodDoesNotRunWhileRateIsUnknown) {
+  policies_['b'].defaults.allow_fallback = true;
+  start_alliance();
+  kill_managers('c');
+  add_flow(kFromC, 3000);
+  open_incident();
+  run_for(2s);
+  kill_probe("b-c@b");
+  run_for(10s);
+  start_probe("b-c@b");
+  expect_limits_throughout({}, 5s);
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"b-c"});
+}
+
 TEST_F(IncidentTest, FallbackFacesRefusingIngress) {
   policies_['a'].defaults.allow_fallback = true;
   policies_['b'].defaults.allow_fallback = true;
