@@ -64,10 +64,14 @@ void Clients::send_request(Asn asn, size_t replica_number, const HttpRequest& re
     if (std::exchange(*is_finished, true)) return;
     --pending_request_count_;
     const bool has_response = response.status != 0;
-    on_done({node, request_s, world_.get_time_s(), response.status,
-             has_response ? Json::parse(response.body) : Json::object(),
-             has_response ? "" : response.body,
-             std::string(get_header(response.headers, "Retry-After"))});
+    on_done({.manager = node,
+             .request_s = request_s,
+             .response_s = world_.get_time_s(),
+             .status = response.status,
+             .body_size_bytes = has_response ? response.body.size() : 0,
+             .body = has_response ? Json::parse(response.body) : Json::object(),
+             .error = has_response ? "" : response.body,
+             .retry_after = std::string(get_header(response.headers, "Retry-After"))});
   };
   ManagerProcess* manager = alliance_.find_manager(node);
   if (manager == nullptr) return world_.loop.post([finish] { finish({0, "connection refused"}); });
