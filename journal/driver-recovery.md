@@ -30,8 +30,8 @@ After a successful round the driver waits half of the round's duration for its l
 was frozen for 90 s in its first round therefore waited 45 s (28475, 42457, 48225, 51082, 61371, 90659,
 156723, 170213). Capping that wait would have fixed the seeds, but the resumed driver would still act
 on 90 s old rates and could displace the replica that had taken over. Instead, a driver that finds its
-own last report overdue by the takeover timeout becomes a standby. It stays one for 0.5 s, because until
-it has read the queued heartbeats its successor seems dead (focused 31102).
+own last report overdue by the takeover timeout becomes a standby. Any resumed replica stays one for 0.5 s,
+because the driver seems dead until the queued heartbeats have been read (focused 31102).
 
 ## Takeovers that lose work
 
@@ -62,3 +62,10 @@ In focused seed 3062074 the victim's probe resumed after 72 s. Its first samples
 backlog and were expired upstream, so they made the entry a boundary and outweighed the later samples
 for 8 s. Their tally is now cleared when current samples follow. Refusing such samples was rejected,
 because a probe that always lags would then name nothing.
+
+## Still failing
+
+Focused seed 4141121 is named 0.8 s late. The client spends 4.5 s at an isolated replica, and a frozen
+probe then makes each round take 1 s: two to infer the vector, and two more for the new driver's onset
+and baselines. Inferring the vector without waiting for a measurement gained 0.5 s and left 3 of 8
+timings failing, so it was dropped. Passing the onset to the new driver is untried.

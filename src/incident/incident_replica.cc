@@ -41,6 +41,9 @@ void IncidentReplica::change_incident(std::string id, DriverCallbacks callbacks)
 }
 
 void IncidentReplica::update_role(IncidentSettings settings, bool takes_precedence) {
+  const TimePoint now = loop_.now();
+  const bool was_frozen = now - std::exchange(update_time_, now) > kReportTimeout / 2;
+  if (was_frozen) earliest_takeover_time_ = now + kResumeSettleTime;
   if (!driver_) {
     if (takes_precedence || is_takeover_due()) start_driving(std::move(settings));
   } else if (driver_->get_settings().filter == settings.filter &&
@@ -83,7 +86,6 @@ void IncidentReplica::discard_stale_driver() {
                  to_seconds(loop_.now() - report_time_));
   stop_driving();
   driver_name_.clear();
-  earliest_takeover_time_ = loop_.now() + kResumeSettleTime;
 }
 
 void IncidentReplica::start_driving(IncidentSettings settings) {

@@ -65,6 +65,7 @@ class IncidentReplica {
   std::optional<TimePoint> next_report_time_;
   Timer report_timer_;
   std::optional<TimePoint> driverless_since_;
+  TimePoint update_time_ = report_time_;
   TimePoint earliest_takeover_time_ = TimePoint::min();
   std::deque<RatePoint> rate_history_;
   TimePoint next_rate_point_time_;

@@ -51,6 +51,21 @@ TEST_F(IncidentTest, FrozenVictimProbeDoesNotDelayUploads) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, ResumedStandbyWaitsForReports) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(10s);
+  const NodeId driver{get_asn('a'), Role::kManager, "0"};
+  const NodeId standby{get_asn('a'), Role::kManager, "1"};
+  get_manager_loop('a', 1).pause_for(7s);
+  network_.set_responsive(driver, standby, false);
+  run_for(7100ms);
+  EXPECT_EQ(get_view(1).driver_name, "0");
+  run_for(1s);
+  EXPECT_EQ(get_view(1).driver_name, "1");
+}
+
 TEST_F(IncidentTest, DriverThatWasFrozenDuringRoundLimitsAtOnce) {
   start_alliance();
   kill_manager('a', 1);
