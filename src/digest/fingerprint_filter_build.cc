@@ -5,6 +5,7 @@
 
 #include "digest/filter_layout.h"
 #include "digest/fingerprint_filter.h"
+#include "digest/grouped_loop.h"
 #include "digest/partition_encoder.h"
 
 namespace bifrost {
@@ -68,16 +69,23 @@ class PartitionBuilder {
   static constexpr size_t kMaxCacheSize = 16384;
 
   // Drops each key that a direct-mapped cache still holds. `shift` selects the index bits.
-  void drop_cached_keys(int shift) {
+  [[gnu::flatten]] void drop_cached_keys(int shift) {
     const size_t mask = std::min(std::bit_ceil(4 * keys_.size() + 2), kMaxCacheSize) - 1;
     cache_.assign(mask + 1, 0);
     cache_[0] = UINT32_MAX;  // No entry may start out equal to a key that maps to it.
     uint32_t* const cache = cache_.data();
     uint32_t* output = keys_.data();
-    for (const uint32_t key : keys_) {
-      *output = key;
-      output += std::exchange(cache[std::rotr(key, shift) & mask], key) != key ? 1 : 0;
-    }
+    const uint32_t* const keys = keys_.data();
+    run_steps_in_groups(
+        keys_.size(), [=](size_t index, uint64_t& key) { key = keys[index]; },
+        [=](size_t, uint64_t& value) {
+          value = std::exchange(cache[std::rotr<uint32_t>(value, shift) & mask], value);
+        },
+        [&](size_t index, uint64_t cached_key) {
+          const uint32_t key = keys[index];
+          *output = key;
+          output += cached_key != key ? 1 : 0;
+        });
     keys_.resize(output - keys_.data());
   }
 

@@ -1,5 +1,6 @@
 #include "digest/partition_encoder.h"
 
+#include "digest/grouped_loop.h"
 #include "packet/intrinsics.h"
 
 namespace bifrost {
@@ -145,7 +146,6 @@ void PartitionEncoder::start_partition(Partition partition) {
   partition_ = partition;
   added_count_ = 0;
   scaled_keys_.resize(partition.key_count);
-  ranks_.resize(partition.key_count);
   slot_positions_.assign(partition.slot_count, 0);
 }
 
@@ -158,9 +158,9 @@ void PartitionEncoder::add_keys(std::span<const uint32_t> remainders) {
     __builtin_prefetch(fingerprints + 2 * (added_count_ + index), 1);
   }
   uint16_t* const counts = slot_positions_.data();
-  uint16_t* rank = ranks_.data() + added_count_;
-#pragma GCC unroll 8
-  for (const uint32_t& key : keys) *rank++ = counts[load_slot(key)]++;
+  run_steps_in_groups(
+      keys.size(), [=](size_t index, uint64_t& slot) { slot = load_slot(keys[index]); },
+      [=](size_t, uint64_t slot) { ++counts[slot]; });
   added_count_ += keys.size();
 }
 
@@ -168,11 +168,13 @@ void PartitionEncoder::write_partition() {
   uint16_t* const positions = slot_positions_.data();
   select_kernels(instruction_set_).encode_slot_index(partition_, positions, filter_);
   uint8_t* const fingerprints = filter_ + partition_.get_fingerprint_offset();
-  const uint16_t* rank = ranks_.data();
-#pragma GCC unroll 8
-  for (const uint32_t& key : scaled_keys_) {
-    store_value<uint16_t>(fingerprints + 2 * (size_t{positions[load_slot(key)]} + *rank++), key);
-  }
+  const uint32_t* const keys = scaled_keys_.data();
+  run_steps_in_groups(
+      scaled_keys_.size(), [=](size_t index, uint64_t& slot) { slot = load_slot(keys[index]); },
+      [=](size_t, uint64_t& value) { value = positions[value]++; },
+      [=](size_t index, uint64_t position) {
+        store_value<uint16_t>(fingerprints + 2 * position, keys[index]);
+      });
 }
 
 }  // namespace bifrost

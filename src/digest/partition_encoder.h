@@ -29,7 +29,6 @@ class PartitionEncoder {
   filter_layout::Partition partition_;
   size_t added_count_ = 0;
   std::vector<uint32_t> scaled_keys_;
-  std::vector<uint16_t> ranks_;  // Per key: the number of earlier keys in its slot.
   // Per slot: its key count, and later the index of its first key.
   std::vector<uint16_t> slot_positions_;
 };

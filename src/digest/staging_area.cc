@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "digest/grouped_loop.h"
+
 namespace bifrost {
 namespace {
 
@@ -45,11 +47,12 @@ std::span<uint64_t> drop_consecutive_duplicates(std::span<uint64_t> hashes) {
   if (hashes.size() < 4 || (hashes[0] != hashes[1] && hashes[2] != hashes[3])) return hashes;
   size_t count = 0;
   uint64_t previous = ~hashes[0];
-#pragma GCC unroll 4
-  for (const uint64_t hash : hashes) {
-    hashes[count] = hash;
-    count += hash != std::exchange(previous, hash) ? 1 : 0;
-  }
+  run_steps_in_groups(
+      hashes.size(), [&](size_t index, uint64_t& hash) { hash = hashes[index]; },
+      [&](size_t, uint64_t hash) {
+        hashes[count] = hash;
+        count += hash != std::exchange(previous, hash) ? 1 : 0;
+      });
   return hashes.first(count);
 }
 
@@ -57,6 +60,7 @@ std::span<uint64_t> drop_consecutive_duplicates(std::span<uint64_t> hashes) {
 
 StagingArea::StagingArea(size_t partition_count, size_t prefaulted_packet_count)
     : cursors_(partition_count),
+      writer_cursors_(partition_count),
       remainders_(partition_count * (kMaxMeanPartitionSize + 2 * kBlockSize) * sizeof(uint32_t)),
       previous_block_ends_(std::make_unique_for_overwrite<uint32_t[]>(
           remainders_.size() / sizeof(uint32_t) / kBlockSize)) {
@@ -82,20 +86,31 @@ void StagingArea::append(const KeyedHash& hash, std::span<const DigestInput> inp
   }
 }
 
-void StagingArea::append_hashes(std::span<const uint64_t> hashes) {
-  std::atomic<uint32_t>* const cursors = cursors_.data();
+[[gnu::flatten]] void StagingArea::append_hashes(std::span<const uint64_t> hashes) {
+  uint32_t* const cursors = writer_cursors_.data();
   uint32_t* const remainders = get_remainders();
   const size_t partition_count = cursors_.size();
-#pragma GCC unroll 4
-  for (const uint64_t hash : hashes) {
-    std::atomic<uint32_t>& cursor = cursors[get_partition_index(hash, partition_count)];
-    size_t position = cursor.load(std::memory_order_relaxed);
-    if (position % kBlockSize == 0) [[unlikely]] {
-      position = allocate_block(position);
+  const auto select_partition = [&](size_t index, uint64_t& partition) {
+    partition = get_partition_index(hashes[index], partition_count);
+  };
+  const auto reserve_position = [&](size_t, uint64_t& value) {
+    uint32_t& cursor = cursors[value];
+    value = cursor;
+    if (value % kBlockSize == 0) [[unlikely]] {
+      value = allocate_block(value);
     }
-    remainders[position] = static_cast<uint32_t>(hash);
+    cursor = value + 1;
+  };
+  const auto store_remainder = [&](size_t index, uint64_t position) {
+    remainders[position] = static_cast<uint32_t>(hashes[index]);
     __builtin_prefetch(remainders + position + kRemaindersPerCacheLine, 1);
-    cursor.store(position + 1, std::memory_order_release);
+  };
+  run_steps_in_groups(hashes.size(), select_partition, reserve_position, store_remainder);
+
+  std::atomic<uint32_t>* const published_cursors = cursors_.data();
+#pragma GCC unroll 8
+  for (size_t index = 0; index < partition_count; ++index) {
+    published_cursors[index].store(cursors[index], std::memory_order_release);
   }
 }
 
@@ -110,6 +125,7 @@ size_t StagingArea::get_partition_size(size_t partition_index) const {
 
 void StagingArea::clear() {
   for (std::atomic<uint32_t>& cursor : cursors_) cursor.store(0, std::memory_order_relaxed);
+  std::ranges::fill(writer_cursors_, 0);
   block_count_ = 0;
   destinations_.clear();
 }

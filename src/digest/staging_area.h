@@ -71,6 +71,7 @@ class StagingArea {
 
   // Per partition: the index after its last remainder, or 0 if it is empty.
   std::vector<std::atomic<uint32_t>> cursors_;
+  std::vector<uint32_t> writer_cursors_;  // Ahead of cursors_ during an append.
   PageBuffer remainders_;
   std::unique_ptr<uint32_t[]> previous_block_ends_;
   uint32_t block_count_ = 0;
