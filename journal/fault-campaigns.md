@@ -67,7 +67,7 @@ A check changed only where it demanded what no implementation could know or do. 
 test on both sides of its boundary.
 
 The changes exempt almost nothing. In default seeds 800,001 to 803,000, with 13,168 entries, the changes
-for missing history, repeated packets and named reentries applied to none; the other two were not
+for missing history, repeated packets and named reentries applied to none; the others were not
 counted. 10,096 of those entries (77%) were reachable for 10 s in a row and so under a deadline. In the
 192,000 schedules of `f39e7c4`, 93.9% of the 797,357 entries that existed at the alert had no
 `exemption` in the report; that includes entries which were handled although no deadline applied.
@@ -129,6 +129,13 @@ replica's incident then limited the flood. No manager had a record of the close,
 tombstones name another incident, so to them it equals a new alert after a close, which must be limited.
 An unacknowledged request may take effect at any time. This is now exempt, but only once no replica has
 the close.
+
+### A name between two polls
+
+In seed 640532 the deadline was 18.53 s and the entry's rule reached the router at 18.1 s, but the
+client's next poll came after the deadline. The promise was kept and the measurement was late. A rule
+that is installed within the second before the first read with the name now dates the name. The reported
+latencies still come from the reads.
 
 ### Refused proposals
 

@@ -12,6 +12,7 @@ namespace {
 constexpr double kMinEntryShare = 0.01;
 // Below this rate, the evidence window holds too few of an entry's packets to confirm it.
 constexpr double kMinEntryPps = 5;
+constexpr double kPollIntervalSeconds = 1;
 constexpr double kRoundingErrorPps = 1e-6;
 // A restarted probe needs this long to start and to record a whole second on its disk.
 constexpr double kMinHistorySeconds = 3;
@@ -132,13 +133,20 @@ class EntryChecker {
            find_recognizable_times();
   }
 
+  // The client sees a name up to a poll interval late. A rule that the router got within that
+  // interval dates it better, because only a named entry is limited.
+  double find_naming_time(const EntryReport& result) const {
+    if (!result.named_s) return kNever;
+    const double read_s = start_s_ + *result.named_s;
+    return std::min(read_s, find_next_start(limited_times_, read_s - kPollIntervalSeconds));
+  }
+
   // A deadline is missed if the entry is reachable for that long without interruption. Where the
   // flood ends before limit_deadline_s, a limit is still due after name_deadline_s.
   bool check_deadlines(const EntryReport& result) const {
     const TimeSet traceable_times = find_traceable_times();
-    const auto unnamed_s =
-        find_window(traceable_times - make_time_set(start_s_ + result.named_s.value_or(kNever)),
-                    scenario_.name_deadline_s);
+    const auto unnamed_s = find_window(traceable_times - make_time_set(find_naming_time(result)),
+                                       scenario_.name_deadline_s);
     const TimeSet unlimited_times =
         (traceable_times & order_times_) - full_table_times_ - limited_times_;
     auto unlimited_s = find_window(unlimited_times, scenario_.limit_deadline_s);

@@ -471,6 +471,16 @@ TEST_F(ReportTest, EntryIsMinorUpToExactlyThreeTimesItsLegitimateRate) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
+TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
+  events_["incident"]["t_s"] = 18.5;
+  events_["rule"]["t_s"] = 17.9;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  for (const double rule_s : {17.4, 18.1}) {
+    events_["rule"]["t_s"] = rule_s;
+    EXPECT_THAT(list_broken_promises(), ElementsAre("deadline")) << rule_s;
+  }
+}
+
 TEST_F(ReportTest, LaterFaultDoesNotExcuseALateName) {
   events_["incident"]["t_s"] = 26;
   add_fault("kill", "probe:b-edge@64513", 20, 25);
