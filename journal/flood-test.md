@@ -152,7 +152,8 @@ Three focused schedules with four faults each still fail here, all by limiting t
 (timing 5) and 4210703, a probe that lost its disk reports the flood as its baseline to a driver whose
 onset is late, and the limit rises to that rate. In 4081627, the visible part of a first stage is under
 20% of the peak and stays in the baseline. Discarding such baselines would also discard those of large
-legitimate links, so I left them.
+legitimate links, so I left them. Focused seed 3570550 (timing 10) is the cost of another guard: only one
+member reports the earlier onset, so a baseline of 49 pps, under 5% of the peak, keeps its flood.
 
 ## Floods that do not double the rate
 
