@@ -12,8 +12,10 @@ using Verdict = DestinationIndex::Verdict;
 constexpr Duration kSummaryTimeout = 4s;
 // A probe whose input is later than this reports a gap, which leaves time for a lookup.
 constexpr Duration kMaxInputWait = 500ms;
-// A probe with a usual mirror delay summarizes up to this age without waiting.
-constexpr Duration kSettledAge = 200ms;
+// A probe with the default mirror delay summarizes up to this age without waiting.
+constexpr Duration kSettledAge = 60ms;
+// A scope may end this far in the future, because of the error of the clock offsets.
+constexpr Duration kMaxScopeLead = 200ms;
 constexpr size_t kMaxWaiterCount = 4096;
 
 }  // namespace
@@ -23,7 +25,7 @@ void LookupPruner::check_query(std::shared_ptr<const QueryScope> scope, Duration
   const TimePoint now = loop_.now();
   // The reference time comes from other members, and must not hold up a shared request.
   const bool is_in_range =
-      scope->traffic_start > now - kBucketLifetime && scope->end < now + kSettledAge;
+      scope->traffic_start > now - kBucketLifetime && scope->end < now + kMaxScopeLead;
   // A probe that is down is reported as such, whatever is cached.
   const Verdict verdict =
       is_in_range && probes_.is_available(link_) ? index_.check_scope(*scope) : Verdict::kPossible;

@@ -28,10 +28,19 @@ wire::LookupRequest make_lookup_request(const IncomingRequest& request) {
 }
 
 // Only a first round gets a new summary at once, and a manager requests at most 2,000 a second.
+// A survey's wait rarely delays its round: an earlier summary already shows the flood on its paths,
+// and the other members have until those have looked up the samples.
 Duration get_summary_interval(const wire::Request& request, int64_t probe_count) {
-  const bool is_urgent =
-      get_effective_priority(request) == wire::PRIORITY_FIRST_ROUND && !request.query().is_survey();
-  return std::clamp<Duration>(probe_count * 500us, is_urgent ? 0ms : 100ms, 500ms);
+  const bool is_first_round = get_effective_priority(request) == wire::PRIORITY_FIRST_ROUND;
+  const Duration lookup_interval = is_first_round ? 0ms : 100ms;
+  return std::clamp<Duration>(probe_count * 500us,
+                              request.query().is_survey() ? 250ms : lookup_interval, 500ms);
+}
+
+// Every incident polls its entries' rates without samples. Those links are in older summaries too,
+// so these queries cause at most 50 summary requests a second, or one per probe in 2 s.
+Duration get_max_summary_age(const wire::Query& query, int64_t probe_count) {
+  return query.samples().ages_ms().empty() ? std::min<Duration>(probe_count * 20ms, 2s) : 0s;
 }
 
 wire::LookupResponse make_unknown_response(const wire::SampleBatch& batch, ErrorCode cause) {
@@ -121,6 +130,7 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   schedule_expiry(*query);
   std::shared_ptr<const QueryScope> scope;
   if (auto value = get_query_scope(message, request.reference)) {
+    value->max_summary_age = get_max_summary_age(message, pruners_.size());
     scope = std::make_shared<const QueryScope>(std::move(*value));
   }
   const Duration interval = get_summary_interval(*request.request, pruners_.size());

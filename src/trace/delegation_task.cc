@@ -16,6 +16,16 @@ Duration get_max_silence(const VerifiedRequest& request, TimePoint now) {
   return request.priority == wire::PRIORITY_TRACE ? (request.deadline - now) / 2 : Duration::max();
 }
 
+// Each replica fetches its own summaries, so all surveys prefer the same replica. A hub's replicas
+// share them instead, because it spends more on relaying. A replica that lacks probes hides
+// nothing: it asks for the samples, and those go to any replica.
+uint64_t get_replica_seed(const VerifiedRequest& request, const Member& member) {
+  constexpr size_t kMinHubNeighborCount = 32;
+  return request.request->query().is_survey() && member.neighbors.size() < kMinHubNeighborCount
+             ? member.asn.value
+             : static_cast<uint8_t>(request.hash.front());
+}
+
 }  // namespace
 
 wire::Envelope make_delegation(wire::Signed message, TimeEstimate reference) {
@@ -78,7 +88,7 @@ bool DelegationTask::send_to_member(Asn neighbor, const std::vector<Asn>& target
                                     std::set<NodeId> tried_peers) {
   const Member* member = graph_->get_roster().find_member(neighbor);
   if (member == nullptr) return false;
-  const auto seed = static_cast<uint8_t>(request_.hash.front());
+  const uint64_t seed = get_replica_seed(request_, *member);
   while (const auto peer =
              context_.neighbors.choose_replica(*member, seed, tried_peers, max_silence_)) {
     tried_peers.insert(*peer);
@@ -248,8 +258,9 @@ void DelegationTask::erase_branch(uint64_t delegation_id) {
 
 void DelegationTask::schedule_check() {
   if (branches_.empty() || branch_counts_.empty()) return;
-  const TimePoint due_time = context_.loop.now() + kCheckInterval;
-  check_timer_ = context_.loop.schedule(kCheckInterval, [this, due_time] {
+  const TimePoint now = context_.loop.now();
+  const TimePoint due_time = get_next_multiple(now, kCheckInterval);
+  check_timer_ = context_.loop.schedule(due_time - now, [this, due_time] {
     const Duration delay = context_.loop.now() - due_time;
     context_.queue_delays.record_timer_delay(delay);
     // After a stall of this process, replies may be waiting in its sockets.

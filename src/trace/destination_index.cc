@@ -84,7 +84,7 @@ DestinationIndex::Verdict DestinationIndex::check_scope(const QueryScope& scope)
   if (has_traffic(scope) || !coverage_.get_gaps(scope.start, scope.end + kMaxPathDelay).empty()) {
     return Verdict::kPossible;
   }
-  const bool is_covered = covered_start_ <= scope.traffic_start && scope.end <= covered_end_;
+  const bool is_covered = covered_start_ <= scope.traffic_start && scope.end - scope.max_summary_age <= covered_end_;
   return is_covered ? Verdict::kAbsent : Verdict::kUncovered;
 }
 

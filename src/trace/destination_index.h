@@ -19,6 +19,7 @@ struct QueryScope {
   TimePoint start;
   TimePoint end;
   TimePoint traffic_start;  // Traffic since this time matters too, for a watch's rates.
+  Duration max_summary_age{};  // Summaries that end this long before `end` suffice.
 };
 
 // `query` is valid. Returns nullopt if it watches too many addresses for a summary to exclude.

@@ -10,6 +10,8 @@ namespace {
 // A partial reply waits for the next multiple of this on the clock. Answers that arrive close
 // together then share a message, and the replies for all incidents share a write.
 constexpr Duration kReplyAlignment = 4ms;
+// A survey has the most answers, and its origin collects the candidates for at least this long.
+constexpr Duration kSurveyReplyAlignment = 20ms;
 constexpr size_t kMaxReplyBytes = 1 << 20;
 
 // A manager of version 0.1.0 sends no routes, and expects the relay to compute them.
@@ -88,8 +90,9 @@ void RelayedRequest::add_failed_hop(Hop hop) {
 }
 
 void RelayedRequest::schedule_aligned_reply() {
-  const TimePoint now = context_.loop.now();
-  schedule_reply(now + kReplyAlignment - now.time_since_epoch() % kReplyAlignment);
+  const Duration alignment =
+      request_.request->query().is_survey() ? kSurveyReplyAlignment : kReplyAlignment;
+  schedule_reply(get_next_multiple(context_.loop.now(), alignment));
 }
 
 void RelayedRequest::schedule_reply(TimePoint time) {

@@ -50,7 +50,7 @@ class QueryResponderTest : public testing::Test {
     auto request = std::make_shared<wire::Request>();
     const Sample sample{build_digest_input({.destination = kVictim}), loop_.now() - sample_age};
     wire::Query& query = *request->mutable_query();
-    *query.mutable_samples() = encode_sample_batch({&sample, 1}, loop_.now(), 1s, 1s);
+    *query.mutable_samples() = encode_sample_batch({&sample, sample_count_}, loop_.now(), 1s, 1s);
     query.set_is_survey(sends_surveys_);
     if (!watched_prefix.empty()) {
       *query.mutable_watch()->mutable_filter() =
@@ -67,7 +67,7 @@ class QueryResponderTest : public testing::Test {
   bool causes_lookup(Duration sample_age = 0s, std::string_view watched_prefix = "") {
     const int previous_count = lookup_count_;
     start_query(sample_age, watched_prefix);
-    loop_.run_for(200ms);
+    loop_.run_for(300ms);
     return lookup_count_ > previous_count;
   }
 
@@ -93,6 +93,7 @@ class QueryResponderTest : public testing::Test {
   wire::LookupResponse lookup_;
   wire::SummaryResponse summary_;
   bool sends_surveys_ = false;
+  size_t sample_count_ = 1;  // 0 or 1.
   int lookup_count_ = 0;
   int summary_count_ = 0;
   std::vector<wire::QueryAnswer> answers_;
@@ -154,6 +155,30 @@ TEST_F(QueryResponderTest, ManyQueriesShareFewSummaries) {
   EXPECT_EQ(answers_.size(), 1000);
   EXPECT_EQ(lookup_count_, 0);
   EXPECT_LE(summary_count_, 11);
+}
+
+TEST_F(QueryResponderTest, SurveysCauseFourSummariesPerSecond) {
+  sends_surveys_ = true;
+  for (int index = 0; index < 100; ++index) {
+    start_query();
+    loop_.run_for(10ms);
+  }
+  loop_.run_for(300ms);
+  EXPECT_EQ(answers_.size(), 100);
+  EXPECT_EQ(summary_count_, 5);
+}
+
+TEST_F(QueryResponderTest, OnlyQueryWithoutSamplesAcceptsAnEarlierSummary) {
+  sample_count_ = 0;
+  for (int index = 0; index < 2; ++index) {
+    start_query(0s, "10.1.0.1");
+    loop_.run_for(8ms);
+  }
+  EXPECT_EQ(answers_.size(), 2);
+  EXPECT_EQ(summary_count_, 1);
+  sample_count_ = 1;
+  add_bucket(kVictim, 0s);
+  EXPECT_TRUE(causes_lookup(0s, "10.1.0.1"));
 }
 
 TEST_F(QueryResponderTest, CachedSummaryAnswersOnlyForItsInterval) {

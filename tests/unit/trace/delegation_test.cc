@@ -67,6 +67,23 @@ TEST(DelegationTest, HubCoalescesAnswers) {
   EXPECT_LE(alliance.reply_counts[2], 2);
 }
 
+TEST(DelegationTest, SurveysUseOneReplicaAndOtherQueriesUseAll) {
+  for (const bool is_survey : {true, false}) {
+    TestAlliance alliance({{1, 2}}, 2);
+    std::set<NodeId> receivers;
+    alliance.interceptor = [&](const NodeId&, const NodeId& receiver, wire::Envelope& message) {
+      if (message.has_delegation()) receivers.insert(receiver);
+      return true;
+    };
+    wire::Request request = make_query();
+    request.mutable_query()->set_is_survey(is_survey);
+    for (int index = 0; index < 20; ++index) alliance.run_request(request);
+    ASSERT_EQ(receivers.size(), is_survey ? 1 : 2);
+    alliance.kill_manager(*receivers.begin());
+    EXPECT_THAT(alliance.run_request(request).failures, IsEmpty());
+  }
+}
+
 TEST(DelegationTest, SlowMemberDelaysNoOtherAndCausesNoHedge) {
   TestAlliance alliance(kLine, 2);
   alliance.handlers[3] = [](const IncomingRequest&, const ReplyFunction&) {};
