@@ -16,6 +16,12 @@ Duration get_survey_allowance(const RoundRequest& request) {
   return has_samples && request.members.size() >= kMinSurveyMemberCount ? 1s : 0s;
 }
 
+// A burst of first rounds can exceed a large alliance's CPU before any round has shown that it is
+// slow. A deadline that they all miss would discard their work. Evaluations do not wait for it.
+Duration get_min_lifetime(size_t member_count) {
+  return std::min<Duration>(int64_t(member_count) * 10ms, kMaxRequestTimeout);
+}
+
 class QueryRound {
  public:
   QueryRound(EventLoop& loop, RoundRequest request, std::shared_ptr<RoundResult> result,
@@ -31,7 +37,7 @@ class QueryRound {
         awaited_members_(pending_members_),
         start_wall_time_(loop.wall_now()),
         outcome_{.query_time = loop.now(),
-                 .deadline = loop.now() + timeout_,
+                 .deadline = loop.now() + std::max(timeout_, get_min_lifetime(member_count_)),
                  .result = std::move(result)},
         on_outcome_(std::move(on_outcome)) {
     outcome_.start_time = outcome_.last_answer_time = outcome_.query_time;
@@ -40,7 +46,7 @@ class QueryRound {
     if (!request.is_alliance_wide && !awaited_members_.empty()) schedule_first_outcome();
   }
 
-  Duration get_timeout() const { return timeout_; }
+  Duration get_lifetime() const { return outcome_.deadline - outcome_.query_time; }
 
   void handle_answer(Asn responder, wire::QueryAnswer answer) {
     pending_members_.erase(responder);
@@ -104,6 +110,8 @@ class QueryRound {
       schedule_outcome(std::max(min_overdue_delay_ - elapsed, elapsed / 4));
     } else if (awaited_members_.size() < member_count_ / 2) {
       schedule_outcome(std::max(min_overdue_delay_, elapsed));
+    } else if (get_lifetime() > timeout_) {
+      schedule_outcome(std::max(min_overdue_delay_, timeout_ - elapsed));
     }
   }
 
@@ -165,7 +173,7 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   }
   const auto round = std::make_shared<QueryRound>(loop, std::move(request), std::move(result),
                                                   std::move(on_outcome));
-  options.timeout = round->get_timeout();
+  options.timeout = round->get_lifetime();
   options.on_no_route = [round](Asn asn) { round->handle_missing_route(asn); };
   requester.send_request(
       std::move(message), std::move(options),

@@ -24,7 +24,9 @@ TimePoint RoundSchedule::get_due_time(bool is_urgent, size_t member_count) const
   if (!is_urgent) return *last_round_time_ + std::clamp<Duration>(member_count * 100ms, 5s, 30s);
   const Duration interval =
       from_seconds(to_seconds(kMinUrgentInterval) * std::pow(backoff_factor_, backoff_exponent_));
-  return *last_round_time_ + std::min(interval, kMaxUrgentInterval);
+  // A round's cost and latency grow with the alliance, so short intervals would be no backoff.
+  const Duration min_interval = std::min(backoff_exponent_, 3) * int64_t(member_count) * 800us;
+  return *last_round_time_ + std::min(std::max(interval, min_interval), kMaxUrgentInterval);
 }
 
 size_t RoundSchedule::get_sample_count(bool is_urgent) const {
