@@ -29,7 +29,6 @@ class LoadRunner {
     for (auto& thread : threads) thread = std::jthread([this] { run_client(); });
     threads.clear();
     result_.elapsed_s = to_seconds(std::max(clock_.now() - start_time_, load_.duration));
-    std::ranges::sort(result_.latencies_s);
     return result_;
   }
 

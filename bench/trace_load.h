@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/trace_traffic.h"
+#include "lab/report/report.h"
 
 namespace bifrost::bench {
 
@@ -20,10 +21,10 @@ struct TraceLoadResult : TraceTally {
   uint64_t request_count = 0;
   uint64_t busy_count = 0;
   uint64_t error_count = 0;
-  std::vector<double> latencies_s;  // Of the results, in increasing order.
+  std::vector<double> latencies_s;  // Of the results.
 
   double get_latency_s(double quantile) const {
-    return latencies_s.empty() ? 0 : latencies_s[quantile * (latencies_s.size() - 1)];
+    return lab::compute_quantile(latencies_s, quantile).value_or(0);
   }
 };
 
