@@ -7,6 +7,7 @@
 #include "bench/ingest.h"
 #include "bench/lookup.h"
 #include "bench/probe.h"
+#include "bench/pruning.h"
 #include "bench/rpc.h"
 #include "bench/trace.h"
 #include "common/command.h"
@@ -24,6 +25,7 @@ int main(int argc, char** argv) {
   bifrost::bench::add_probe_benchmark(app);
   bifrost::bench::add_trace_benchmark(app);
   bifrost::bench::add_lookup_benchmark(app);
+  bifrost::bench::add_pruning_benchmark(app);
   bifrost::bench::add_filters_benchmark(app);
   bifrost::bench::add_rpc_benchmark(app);
   bifrost::bench::add_history_benchmark(app);

@@ -32,6 +32,7 @@ struct Bucket {
   KeyedHash hash;
   StagingAreas areas;
   std::shared_ptr<const DestinationSummary> destinations;  // Set once sealed.
+  std::shared_ptr<const DestinationSummary> networks;      // The same, but lost in a restart.
   std::shared_ptr<const FingerprintFilter> filter;
   std::optional<FilterLocation> location;
 

@@ -16,6 +16,7 @@ namespace bifrost {
 
 struct SealedContents {
   std::shared_ptr<const DestinationSummary> destinations;
+  std::shared_ptr<const DestinationSummary> networks;
   std::shared_ptr<const FingerprintFilter> filter;
 };
 

@@ -5,14 +5,13 @@
 
 #include "packet/destination_split.h"
 #include "packet/intrinsics.h"
+#include "packet/network_slot.h"
 
 namespace bifrost {
 namespace {
 
-void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& bitmap) {
-  const auto insert_slot = [&bitmap](const DigestInput& input) {
-    bitmap.insert(get_destination_slot(input));
-  };
+// Calls `insert_slot` at least once per destination.
+void insert_distinct_slots(std::span<const DigestInput> inputs, const auto& insert_slot) {
   const auto insert_frequent_slot = [&](const DigestInput& input, size_t) {
     insert_slot(input);
     return true;
@@ -20,16 +19,30 @@ void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& bitmap
   visit_by_destination(inputs, insert_frequent_slot, insert_slot);
 }
 
+void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
+                  DestinationBitmap& networks) {
+  if (destinations.is_saturated()) {
+    return insert_distinct_slots(
+        inputs, [&](const DigestInput& input) { networks.insert(get_network_slot(input)); });
+  }
+  insert_distinct_slots(inputs, [&](const DigestInput& input) {
+    const uint64_t address_bits = get_destination_bits(input);
+    destinations.insert(hash_destination(address_bits));
+    networks.insert(hash_network(address_bits));
+  });
+}
+
 #ifdef __x86_64__
 
 // The same code needs a quarter fewer instructions with MOVBE and BMI2.
 [[BIFROST_AVX2_TARGET, gnu::flatten]] void insert_slots_avx2(std::span<const DigestInput> inputs,
-                                                             DestinationBitmap& bitmap) {
-  insert_slots(inputs, bitmap);
+                                                             DestinationBitmap& destinations,
+                                                             DestinationBitmap& networks) {
+  insert_slots(inputs, destinations, networks);
 }
 
-// Returns the slots of eight inputs, one per 64-bit lane.
-[[BIFROST_AVX512_TARGET]] inline __v8du get_eight_slots(const DigestInput* inputs) {
+// Returns get_destination_bits() of eight inputs, one per 64-bit lane.
+[[BIFROST_AVX512_TARGET]] inline __m512i load_eight_destinations(const DigestInput* inputs) {
   // The words with the IPv4 destinations of two inputs, and then those with the IPv6 ones.
   constexpr __m512i kWordIndexes = {1, 9, 6, 14, 1, 9, 6, 14};
   __m512i pairs[4];
@@ -43,22 +56,55 @@ void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& bitmap
   const __m512i ipv4_words = _mm512_maskz_shuffle_i32x4(0xaaaa, low, high, 0x88);
   const __m512i ipv6_words = _mm512_shuffle_i32x4(low, high, 0xdd);
   const __m512i byte_swap = _mm512_broadcast_i32x4(__m128i{0x0001020304050607, 0x08090a0b0c0d0e0f});
-  return __v8du(_mm512_shuffle_epi8(ipv4_words | ipv6_words, byte_swap)) * kDestinationMultiplier >>
-         48;
+  return _mm512_shuffle_epi8(ipv4_words | ipv6_words, byte_swap);
 }
 
-// This is no slower than splitting by destination, even during a flood.
-[[BIFROST_AVX512_TARGET, gnu::flatten]] void insert_slots_avx512(
-    std::span<const DigestInput> inputs, DestinationBitmap& bitmap) {
+[[BIFROST_AVX512_TARGET]] inline __m512i hash_eight_destinations(__m512i address_bits) {
+  return __m512i(__v8du(address_bits) * kDestinationMultiplier >> 48);
+}
+
+[[BIFROST_AVX512_TARGET]] inline __m512i hash_eight_networks(__m512i address_bits) {
+  const __m512i ipv6_bits = _mm512_srli_epi64(address_bits, 32);
+  return _mm512_srli_epi64(
+      _mm512_mask_mul_epu32(address_bits, _mm512_test_epi64_mask(ipv6_bits, ipv6_bits), ipv6_bits,
+                            _mm512_set1_epi64(kNetworkMultiplier)),
+      16);
+}
+
+// Reads `addresses` up to the next multiple of eight.
+template <__m512i (*kHash)(__m512i)>
+[[BIFROST_AVX512_TARGET]] inline void insert_addresses(std::span<const uint64_t> addresses,
+                                                       DestinationBitmap& bitmap) {
+  if (bitmap.is_saturated()) return;
   std::array<DestinationSlot, InputSet::kCapacity> slots;
-  const size_t count = inputs.size() / 8 * 8;
-  for (size_t index = 0; index < count; index += 8) {
+  for (size_t index = 0; index < addresses.size(); index += 8) {
     _mm_storeu_si128(reinterpret_cast<__m128i_u*>(&slots[index]),
-                     _mm512_cvtepi64_epi16(__m512i(get_eight_slots(&inputs[index]))));
+                     _mm512_cvtepi64_epi16(kHash(_mm512_loadu_si512(&addresses[index]))));
   }
 #pragma GCC unroll 8
-  for (size_t index = 0; index < count; ++index) bitmap.insert(slots[index]);
-  for (const DigestInput& input : inputs.subspan(count)) bitmap.insert(get_destination_slot(input));
+  for (const DestinationSlot slot : std::span(slots).first(addresses.size())) bitmap.insert(slot);
+}
+
+// Drops the repeats of the first input's destination, which are most inputs during a flood.
+[[BIFROST_AVX512_TARGET, gnu::flatten]] void insert_slots_avx512(
+    std::span<const DigestInput> inputs, DestinationBitmap& destinations,
+    DestinationBitmap& networks) {
+  alignas(64) std::array<uint64_t, InputSet::kCapacity + 8> addresses;
+  addresses[0] = get_destination_bits(inputs[0]);
+  const __m512i first_address = _mm512_set1_epi64(addresses[0]);
+  size_t count = 1;
+  for (; inputs.size() >= 8; inputs = inputs.first(inputs.size() - 8)) {
+    const __m512i group = load_eight_destinations(inputs.last(8).data());
+    const __mmask8 mask = _mm512_cmpneq_epi64_mask(group, first_address);
+    _mm512_storeu_si512(&addresses[count], _mm512_mask_compress_epi64(group, mask, group));
+    count += std::popcount(mask);
+  }
+  for (size_t index = 1; index < inputs.size(); ++index) {
+    addresses[count++] = get_destination_bits(inputs[index]);
+  }
+  _mm512_storeu_si512(&addresses[count], first_address);
+  insert_addresses<hash_eight_destinations>({addresses.data(), count}, destinations);
+  insert_addresses<hash_eight_networks>({addresses.data(), count}, networks);
 }
 
 #endif
@@ -73,11 +119,18 @@ auto select_slot_inserter([[maybe_unused]] InstructionSet instruction_set) {
 
 }  // namespace
 
-void DestinationBitmap::insert_destinations(std::span<const DigestInput> inputs,
-                                            InstructionSet instruction_set) {
-  if (inserted_count_ >= kSaturatedSlotCount) return;
-  select_slot_inserter(instruction_set)(inputs, *this);
-  if (inserted_count_ >= kSaturatedSlotCount) fill_words(UINT64_MAX);
+void insert_destinations(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
+                         DestinationBitmap& networks, InstructionSet instruction_set) {
+  if (inputs.empty() || (destinations.is_saturated() && networks.is_saturated())) return;
+  select_slot_inserter(instruction_set)(inputs, destinations, networks);
+  destinations.saturate_at(kSaturatedDestinationCount);
+  networks.saturate_at(kSaturatedNetworkCount);
+}
+
+void DestinationBitmap::saturate_at(size_t slot_count) {
+  if (inserted_count_ < slot_count || is_saturated()) return;
+  fill_words(UINT64_MAX);
+  inserted_count_ = kDestinationSlotCount;
 }
 
 void DestinationBitmap::insert_all(const DestinationBitmap& other) {

@@ -16,9 +16,6 @@ namespace bifrost {
 // For an open bucket. One thread inserts while others read.
 class DestinationBitmap {
  public:
-  // A fuller bitmap excludes too few lookups to be worth a test per packet.
-  static constexpr size_t kSaturatedSlotCount = kDestinationSlotCount / 4 * 3;
-
   void insert(DestinationSlot slot) {
     // An unconditional store would make each packet of a flood wait for the previous one.
     if (contains(slot)) [[likely]] {
@@ -32,10 +29,9 @@ class DestinationBitmap {
   bool contains(DestinationSlot slot) const {
     return (words_[slot / 64].load(std::memory_order_relaxed) >> (slot % 64) & 1) != 0;
   }
-  // Sets every slot once it has set kSaturatedSlotCount. Requires at most InputSet::kCapacity
-  // inputs.
-  void insert_destinations(std::span<const DigestInput> inputs,
-                           InstructionSet instruction_set = detect_instruction_set());
+  // Sets every slot if insert() has set `slot_count` or more.
+  void saturate_at(size_t slot_count);
+  bool is_saturated() const { return inserted_count_ == kDestinationSlotCount; }
   void insert_all(const DestinationBitmap& other);
   void clear();
   std::vector<uint32_t> get_slots() const;  // Increasing.
@@ -46,6 +42,17 @@ class DestinationBitmap {
   std::array<std::atomic<uint64_t>, kDestinationSlotCount / 64> words_{};
   size_t inserted_count_ = 0;  // Slots that insert() has set.
 };
+
+// A fuller bitmap excludes too few lookups to be worth a test per packet. A query spans many
+// buckets, between which a link's networks vary less than its hosts.
+inline constexpr size_t kSaturatedDestinationCount = kDestinationSlotCount / 4;
+inline constexpr size_t kSaturatedNetworkCount = kDestinationSlotCount / 4 * 3;
+
+// Inserts each input's destination slot and network slot, and saturates the bitmaps at those
+// counts. Requires at most InputSet::kCapacity inputs.
+void insert_destinations(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
+                         DestinationBitmap& networks,
+                         InstructionSet instruction_set = detect_instruction_set());
 
 // For a sealed bucket: 2 bytes per slot, and at most 8 KiB.
 class DestinationSummary {

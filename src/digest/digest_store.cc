@@ -39,7 +39,8 @@ uint64_t get_boot_hash(const DigestStoreOptions& options) {
 
 size_t get_closed_bucket_bytes(const Bucket& bucket) {
   return sizeof(Bucket) + bucket.get_filter_size_bytes() +
-         (bucket.destinations ? bucket.destinations->get_size_bytes() : 0);
+         (bucket.destinations ? bucket.destinations->get_size_bytes() : 0) +
+         (bucket.networks ? bucket.networks->get_size_bytes() : 0);
 }
 
 struct DirectionState {
@@ -188,8 +189,13 @@ class DigestStoreImpl final : public DigestStore {
     std::vector<BucketDestinations> result;
     visit_buckets(direction, [&](const Bucket& bucket) {
       if (!bucket.overlaps(start, end)) return;
-      result.push_back({bucket.info, bucket.is_staged() ? get_destination_slots(bucket.areas)
-                                                        : bucket.destinations->get_slots()});
+      if (bucket.is_staged()) {
+        result.push_back(
+            {bucket.info, get_destination_slots(bucket.areas), get_network_slots(bucket.areas)});
+        return;
+      }
+      result.push_back({bucket.info, bucket.destinations->get_slots()});
+      if (bucket.networks) result.back().network_slots = bucket.networks->get_slots();
     });
     return result;
   }
@@ -302,6 +308,7 @@ class DigestStoreImpl final : public DigestStore {
     sealer_.seal_areas(bucket->areas, packet_count,
                        [this, &state, bucket](const SealedContents& contents) {
                          bucket->destinations = contents.destinations;
+                         bucket->networks = contents.networks;
                          bucket->filter = contents.filter;
                          state.open_bucket->recycle_areas(std::exchange(bucket->areas, {}));
                          closed_bytes_bound_ += get_closed_bucket_bytes(*bucket);

@@ -54,6 +54,7 @@ struct DigestLookupResult {
 struct BucketDestinations {
   BucketInfo bucket;
   std::vector<uint32_t> slots;  // Increasing values of get_destination_slot().
+  std::optional<std::vector<uint32_t>> network_slots;  // Absent for a recovered bucket.
 };
 
 class DigestStore {

@@ -56,6 +56,14 @@ std::span<uint64_t> drop_consecutive_duplicates(std::span<uint64_t> hashes) {
   return hashes.first(count);
 }
 
+std::vector<uint32_t> merge_slots(const StagingAreas& areas,
+                                  const DestinationBitmap& (StagingArea::*get_bitmap)() const) {
+  if (areas.size() == 1) return (*areas.front().*get_bitmap)().get_slots();
+  DestinationBitmap merged;
+  for (const auto& area : areas) merged.insert_all((*area.*get_bitmap)());
+  return merged.get_slots();
+}
+
 }  // namespace
 
 StagingArea::StagingArea(size_t partition_count, size_t prefaulted_packet_count)
@@ -80,7 +88,7 @@ void StagingArea::append(const KeyedHash& hash, std::span<const DigestInput> inp
   alignas(64) std::array<uint64_t, kChunkSize> hashes;
   for (size_t offset = 0; offset < inputs.size(); offset += kChunkSize) {
     const auto chunk = inputs.subspan(offset, std::min(kChunkSize, inputs.size() - offset));
-    destinations_.insert_destinations(chunk);
+    insert_destinations(chunk, destinations_, networks_);
     hash.hash_inputs(chunk, hashes.data());
     append_hashes(drop_consecutive_duplicates({hashes.data(), chunk.size()}));
   }
@@ -128,12 +136,15 @@ void StagingArea::clear() {
   std::ranges::fill(writer_cursors_, 0);
   block_count_ = 0;
   destinations_.clear();
+  networks_.clear();
 }
 
 std::vector<uint32_t> get_destination_slots(const StagingAreas& areas) {
-  DestinationBitmap merged;
-  for (const auto& area : areas) merged.insert_all(area->get_destinations());
-  return merged.get_slots();
+  return merge_slots(areas, &StagingArea::get_destinations);
+}
+
+std::vector<uint32_t> get_network_slots(const StagingAreas& areas) {
+  return merge_slots(areas, &StagingArea::get_networks);
 }
 
 void match_staged_hashes(const StagingAreas& areas, std::span<const uint64_t> hashes,

@@ -38,6 +38,7 @@ class StagingArea {
   size_t get_partition_count() const { return cursors_.size(); }
   size_t get_partition_size(size_t partition_index) const;
   const DestinationBitmap& get_destinations() const { return destinations_; }
+  const DestinationBitmap& get_networks() const { return networks_; }
 
   // Calls `visit` with each std::span<const uint32_t> of remainders in the partition.
   template <typename Visitor>
@@ -76,12 +77,14 @@ class StagingArea {
   std::unique_ptr<uint32_t[]> previous_block_ends_;
   uint32_t block_count_ = 0;
   DestinationBitmap destinations_;
+  DestinationBitmap networks_;
 };
 
 // The areas of one bucket. They have the same partition count.
 using StagingAreas = std::vector<std::shared_ptr<StagingArea>>;
 
 std::vector<uint32_t> get_destination_slots(const StagingAreas& areas);
+std::vector<uint32_t> get_network_slots(const StagingAreas& areas);
 
 // Sets matches[i] to 1 if hashes[i] is staged, otherwise to 0. Scans each partition at most once,
 // however many hashes fall into it. `areas` must not be empty.

@@ -18,15 +18,23 @@ constexpr DestinationSlot hash_destination(uint64_t address_bits) {
   return (address_bits * kDestinationMultiplier) >> 48;
 }
 
-inline DestinationSlot get_destination_slot(const IpAddress& address) {
+inline uint64_t get_address_bits(const IpAddress& address) {
   const uint8_t* bytes = address.bytes.data();
-  return hash_destination(address.is_ipv6 ? load_big_u64(bytes) : load_big_u32(bytes));
+  return address.is_ipv6 ? load_big_u64(bytes) : load_big_u32(bytes);
+}
+
+inline uint64_t get_destination_bits(const DigestInput& input) {
+  // The other family's field is zero, which avoids a branch that mixed traffic would mispredict.
+  return load_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset]) |
+         load_big_u64(&input.bytes[DigestInput::kIpv6DestinationOffset]);
+}
+
+inline DestinationSlot get_destination_slot(const IpAddress& address) {
+  return hash_destination(get_address_bits(address));
 }
 
 inline DestinationSlot get_destination_slot(const DigestInput& input) {
-  // The other family's field is zero, which avoids a branch that mixed traffic would mispredict.
-  return hash_destination(load_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset]) |
-                          load_big_u64(&input.bytes[DigestInput::kIpv6DestinationOffset]));
+  return hash_destination(get_destination_bits(input));
 }
 
 }  // namespace bifrost

@@ -11,9 +11,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A fuller summary rarely excludes a destination, and costs the manager 2 bytes per slot.
-constexpr size_t kMaxSummarySlotCount = kDestinationSlotCount / 4;
-
 // Rounds outward.
 template <typename Message>
 void set_ages(TimePoint start, TimePoint end, TimePoint reference_time, Message& message) {
@@ -84,12 +81,15 @@ wire::SummaryResponse encode_summary(const SearchResult& search, const DigestSto
   const Duration before = after + search.samples.get_window_after();
   wire::SummaryResponse summary;
   for (const DirectionSearchResult& result : search.directions) {
-    for (const auto& [bucket, slots] : store.get_destinations(
+    for (const auto& [bucket, slots, network_slots] : store.get_destinations(
              result.direction, search.get_window_start(0s), search.get_window_end(0s))) {
       wire::BucketSummary& message = *summary.add_buckets();
       message.set_bucket_id(bucket.id);
       set_ages(bucket.start - before, bucket.end + after, search.reference.time, message);
-      if (slots.size() <= kMaxSummarySlotCount) *message.mutable_slots() = encode_index_set(slots);
+      if (slots.size() < kDestinationSlotCount) *message.mutable_slots() = encode_index_set(slots);
+      if (network_slots && network_slots->size() < kDestinationSlotCount) {
+        *message.mutable_network_slots() = encode_index_set(*network_slots);
+      }
     }
     for (const CoverageGap& gap : result.gaps) {
       *summary.add_gaps() =

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/protocol_limits.h"
+#include "packet/network_slot.h"
 #include "packet/sample_batch.h"
 
 namespace bifrost {
@@ -11,80 +12,126 @@ namespace {
 // A watch of more than 2^10 slots collides with nearly every summary.
 constexpr int kMaxEnumeratedBitCount = 10;
 
-// Returns how many of the address bits that determine a slot lie beyond `prefix`.
-int count_slot_bits(const Prefix& prefix) {
-  return std::max((prefix.address.is_ipv6 ? 64 : 32) - prefix.length, 0);
+int get_host_prefix_length(const Prefix& prefix) {
+  return prefix.address.is_ipv6 ? 64 : 32;
 }
 
-bool append_prefix_slots(const Prefix& prefix, std::vector<DestinationSlot>& slots) {
-  const uint8_t* bytes = prefix.address.bytes.data();
-  const bool is_ipv6 = prefix.address.is_ipv6;
-  const int bit_count = count_slot_bits(prefix);
-  if (bit_count > kMaxEnumeratedBitCount) return false;
-  const uint64_t first = is_ipv6 ? load_big_u64(bytes) : load_big_u32(bytes);
-  for (uint64_t offset = 0; offset >> bit_count == 0; ++offset) {
-    slots.push_back(hash_destination(first + offset));
+// Returns the slots of the subnets of `subnet_length` that overlap `prefix`, unless there are too
+// many.
+std::optional<std::vector<DestinationSlot>> enumerate_slots(const Prefix& prefix, int subnet_length,
+                                                            DestinationSlot (*hash)(uint64_t)) {
+  const int bit_count = std::max(subnet_length - prefix.length, 0);
+  if (bit_count > kMaxEnumeratedBitCount) return std::nullopt;
+  const int shift = get_host_prefix_length(prefix) - subnet_length;
+  std::vector<DestinationSlot> slots(size_t{1} << bit_count);
+  for (uint64_t index = 0; index < slots.size(); ++index) {
+    slots[index] = hash(get_address_bits(prefix.address) + (index << shift));
   }
+  return slots;
+}
+
+// Returns false if `prefix` has too many network slots.
+bool set_watched_slots(const Prefix& prefix, QueryScope& scope) {
+  const bool is_ipv6 = prefix.address.is_ipv6;
+  auto network_slots = enumerate_slots(prefix, get_network_prefix_length(is_ipv6), hash_network);
+  if (!network_slots || prefix.overlaps({{.is_ipv6 = true}, 32})) return false;
+  scope.network_slots = std::move(*network_slots);
+  scope.slots = enumerate_slots(prefix, get_host_prefix_length(prefix), hash_destination);
   return true;
 }
 
-bool have_common_slot(std::span<const DestinationSlot> left,
-                      std::span<const DestinationSlot> right) {
-  if (left.size() > right.size()) std::swap(left, right);
-  return std::ranges::any_of(
-      left, [&](DestinationSlot slot) { return std::ranges::binary_search(right, slot); });
+void add_sample_slots(const SampleBatchView& samples,
+                      DestinationSlot (*get_slot)(const DigestInput&),
+                      std::vector<DestinationSlot>& slots) {
+  const Prefix& destination = samples.get_common_destination();
+  const size_t scanned_count =
+      destination.length >= get_host_prefix_length(destination) ? 1 : samples.size();
+  for (size_t index = 0; index < scanned_count; ++index) {
+    const DestinationSlot slot = get_slot(samples.get_input(index));
+    if (slots.empty() || slots.back() != slot) slots.push_back(slot);
+  }
+  std::ranges::sort(slots);
+  slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
+}
+
+bool may_contain_any(const std::optional<DestinationSummary>& summary,
+                     std::span<const DestinationSlot> slots) {
+  return !summary ||
+         std::ranges::any_of(slots, [&](DestinationSlot slot) { return summary->contains(slot); });
+}
+
+std::optional<DestinationSummary> decode_slots(const wire::IndexSet& message) {
+  const auto slots = decode_index_set(message, kDestinationSlotCount);
+  return slots ? std::optional(DestinationSummary(*slots)) : std::nullopt;
 }
 
 }  // namespace
 
 std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEstimate& reference) {
   const TimePoint earliest = reference.time - reference.error;
-  QueryScope scope{.start = earliest, .end = reference.time + reference.error};
+  QueryScope scope{.slots = std::vector<DestinationSlot>(),
+                   .start = earliest,
+                   .end = reference.time + reference.error};
   const SampleBatchView samples = *SampleBatchView::create(query.samples());
   if (!samples.empty()) scope.start -= samples.get_max_age() + samples.get_window_before();
   scope.traffic_start = scope.start;
   if (query.has_watch()) {
     const Prefix prefix = *from_wire(query.watch().filter().destination());
-    if (!append_prefix_slots(prefix, scope.slots)) return std::nullopt;
+    if (!set_watched_slots(prefix, scope)) return std::nullopt;
     scope.traffic_start = std::min(scope.start, earliest - kEvidenceWindow);
   }
   // A later end would make every probe wait for its mirror delay, which rates do not need.
   if (!samples.empty()) {
     scope.end -= std::max<Duration>(samples.get_min_age() - samples.get_window_after(), 0s);
   }
-  const size_t scanned_count =
-      count_slot_bits(samples.get_common_destination()) == 0 ? 1 : samples.size();
-  for (size_t index = 0; index < scanned_count; ++index) {
-    const DestinationSlot slot = get_destination_slot(samples.get_input(index));
-    if (scope.slots.empty() || scope.slots.back() != slot) scope.slots.push_back(slot);
-  }
-  std::ranges::sort(scope.slots);
-  scope.slots.erase(std::unique(scope.slots.begin(), scope.slots.end()), scope.slots.end());
+  if (scope.slots) add_sample_slots(samples, get_destination_slot, *scope.slots);
+  add_sample_slots(samples, get_network_slot, scope.network_slots);
   return scope;
 }
 
+bool DestinationIndex::Bucket::may_contain(const QueryScope& scope) const {
+  return end >= scope.traffic_start && start <= scope.end + kMaxPathDelay &&
+         may_contain_any(networks, scope.network_slots) &&
+         (!scope.slots || may_contain_any(destinations, *scope.slots));
+}
+
+size_t DestinationIndex::Bucket::get_size_bytes() const {
+  return (destinations ? destinations->get_size_bytes() : 0) +
+         (networks ? networks->get_size_bytes() : 0);
+}
+
 bool DestinationIndex::has_traffic(const QueryScope& scope) const {
-  return std::ranges::any_of(scope.slots,
-                             [&](DestinationSlot slot) { return slot_union_[slot]; }) &&
-         std::ranges::any_of(buckets_, [&](const Bucket& bucket) {
-           return bucket.end >= scope.traffic_start && bucket.start <= scope.end + kMaxPathDelay &&
-                  (!bucket.slots || have_common_slot(scope.slots, *bucket.slots));
-         });
+  const auto is_in_union = [&](DestinationSlot slot) { return slot_union_[slot]; };
+  return (!scope.slots || std::ranges::any_of(*scope.slots, is_in_union)) &&
+         std::ranges::any_of(buckets_,
+                             [&](const Bucket& bucket) { return bucket.may_contain(scope); });
 }
 
 void DestinationIndex::add_to_union(const Bucket& bucket) {
-  if (!bucket.slots) {
+  if (!bucket.destinations) {
     slot_union_.set();
     return;
   }
-  for (const DestinationSlot slot : *bucket.slots) slot_union_[slot] = true;
+  for (const uint32_t slot : bucket.destinations->get_slots()) slot_union_[slot] = true;
+}
+
+// The buckets that end at or after the result fit in kMaxSizeBytes.
+TimePoint DestinationIndex::find_eviction_time() {
+  size_t size_bytes = 0;
+  for (const Bucket& bucket : buckets_) size_bytes += bucket.get_size_bytes();
+  if (size_bytes <= kMaxSizeBytes) return TimePoint::min();
+  std::ranges::sort(buckets_, {}, &Bucket::end);
+  auto bucket = buckets_.begin();
+  for (; size_bytes > kMaxSizeBytes; ++bucket) size_bytes -= bucket->get_size_bytes();
+  return std::prev(bucket)->end + 1ns;
 }
 
 DestinationIndex::Verdict DestinationIndex::check_scope(const QueryScope& scope) const {
   if (has_traffic(scope) || !coverage_.get_gaps(scope.start, scope.end + kMaxPathDelay).empty()) {
     return Verdict::kPossible;
   }
-  const bool is_covered = covered_start_ <= scope.traffic_start && scope.end - scope.max_summary_age <= covered_end_;
+  const bool is_covered =
+      covered_start_ <= scope.traffic_start && scope.end - scope.max_summary_age <= covered_end_;
   return is_covered ? Verdict::kAbsent : Verdict::kUncovered;
 }
 
@@ -104,15 +151,15 @@ void DestinationIndex::add_summary(const wire::SummaryResponse& summary, TimePoi
         std::ranges::find(buckets_.rbegin(), buckets_.rend(), message.bucket_id(), &Bucket::id);
     Bucket& bucket = known == buckets_.rend() ? buckets_.emplace_back() : *known;
     bucket = {message.bucket_id(), to_time(message.start_age_ms()), to_time(message.end_age_ms())};
-    const auto slots = decode_index_set(message.slots(), kDestinationSlotCount);
-    if (message.has_slots() && slots) bucket.slots.emplace(slots->begin(), slots->end());
+    if (message.has_slots()) bucket.destinations = decode_slots(message.slots());
+    if (message.has_network_slots()) bucket.networks = decode_slots(message.network_slots());
     add_to_union(bucket);
   }
   for (const wire::Gap& gap : summary.gaps()) {
     coverage_.add_gap({.start = to_time(gap.start_age_ms()), .end = to_time(gap.end_age_ms())});
   }
 
-  const TimePoint expiry = reference - kBucketLifetime;
+  const TimePoint expiry = std::max(reference - kBucketLifetime, find_eviction_time());
   const bool is_contiguous = start <= covered_end_ && reference >= covered_start_;
   covered_start_ = std::max(is_contiguous ? std::min(covered_start_, start) : start, expiry);
   covered_end_ = is_contiguous ? std::max(covered_end_, reference) : reference;

@@ -8,17 +8,19 @@
 
 #include "common/transport.h"
 #include "digest/coverage.h"
-#include "packet/destination_slot.h"
+#include "digest/destination_summary.h"
 
 namespace bifrost {
 
 // What a query can observe at a probe.
 struct QueryScope {
-  std::vector<DestinationSlot> slots;  // Increasing.
+  // Both are increasing.
+  std::optional<std::vector<DestinationSlot>> slots;  // Absent: too many to enumerate.
+  std::vector<DestinationSlot> network_slots;
   // The samples' windows, which end no later than the reference time.
   TimePoint start;
   TimePoint end;
-  TimePoint traffic_start;  // Traffic since this time matters too, for a watch's rates.
+  TimePoint traffic_start;     // Traffic since this time matters too, for a watch's rates.
   Duration max_summary_age{};  // Summaries that end this long before `end` suffice.
 };
 
@@ -28,6 +30,9 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
 // One probe's summaries for one contiguous interval.
 class DestinationIndex {
  public:
+  // About 30 s of the fullest summaries. The oldest buckets are evicted first.
+  static constexpr size_t kMaxSizeBytes = 1 << 20;
+
   enum class Verdict {
     kAbsent,     // The probe recorded the whole scope and saw none of its destinations.
     kPossible,   // It saw one, or has a gap.
@@ -47,11 +52,17 @@ class DestinationIndex {
     uint64_t id = 0;
     TimePoint start;
     TimePoint end;
-    std::optional<std::vector<DestinationSlot>> slots;  // Increasing. Absent: any slot.
+    // Absent: any slot.
+    std::optional<DestinationSummary> destinations;
+    std::optional<DestinationSummary> networks;
+
+    bool may_contain(const QueryScope& scope) const;
+    size_t get_size_bytes() const;
   };
 
   bool has_traffic(const QueryScope& scope) const;
   void add_to_union(const Bucket& bucket);
+  TimePoint find_eviction_time();
 
   TimePoint covered_start_ = TimePoint::min();
   TimePoint covered_end_ = TimePoint::min();

@@ -1,10 +1,11 @@
 #include "trace/surveying_requester.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "packet/network_slot.h"
 #include "packet/sample_batch.h"
 #include "trace/destination_index.h"
 
@@ -15,6 +16,25 @@ constexpr size_t kMinSampleCount = 256;
 constexpr size_t kMinSamplesPerSlot = 4;
 constexpr Duration kMinBatchDelay = 20ms;
 constexpr Duration kMaxBatchDelay = 200ms;
+
+// Returns one sample per distinct pair of slots, each with `time`. A watch covers the slots of its
+// prefix, so it needs only the first sample, for the window.
+std::vector<Sample> select_representatives(const wire::Query& query, const SampleBatchView& samples,
+                                           TimePoint time) {
+  if (query.has_watch() &&
+      from_wire(query.watch().filter().destination())->contains(samples.get_common_destination())) {
+    return {{samples.get_input(0), time}};
+  }
+  std::set<std::pair<DestinationSlot, DestinationSlot>> slots;
+  std::vector<Sample> representatives;
+  for (size_t index = 0; index < samples.size(); ++index) {
+    const DigestInput input = samples.get_input(index);
+    if (slots.insert({get_destination_slot(input), get_network_slot(input)}).second) {
+      representatives.push_back({input, time});
+    }
+  }
+  return representatives;
+}
 
 // The handlers of its outstanding requests own it.
 class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
@@ -106,18 +126,11 @@ std::optional<wire::Query> make_survey(const wire::Query& query) {
       query.recursion() != wire::RECURSION_COMPLETE || !get_query_scope(query, {})) {
     return std::nullopt;
   }
-  // One sample per destination slot, with a window that spans those of all the samples.
-  std::map<DestinationSlot, size_t> indexes;
-  for (size_t index = 0; index < samples->size(); ++index) {
-    indexes.try_emplace(get_destination_slot(samples->get_input(index)), index);
-  }
-  if (indexes.size() * kMinSamplesPerSlot > samples->size()) return std::nullopt;
   const TimePoint reference;
-  std::vector<Sample> representatives;
-  representatives.reserve(indexes.size());
-  for (const auto& [slot, index] : indexes) {
-    representatives.push_back({samples->get_input(index), reference - samples->get_min_age()});
-  }
+  const std::vector<Sample> representatives =
+      select_representatives(query, *samples, reference - samples->get_min_age());
+  if (representatives.size() * kMinSamplesPerSlot > samples->size()) return std::nullopt;
+  // Their window spans those of all the samples.
   const Duration age_range = samples->get_max_age() - samples->get_min_age();
   wire::Query survey;
   survey.set_is_survey(true);

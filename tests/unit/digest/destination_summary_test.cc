@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "packet/network_slot.h"
 #include "packet/packet_builder.h"
 
 namespace bifrost {
@@ -15,6 +16,7 @@ TEST(DestinationBitmapTest, HasTheSlotOfEachAddressWithEveryInstructionSet) {
   for (size_t count = 0; count <= 256; ++count) {
     std::vector<DigestInput> inputs;
     std::set<uint32_t> expected;
+    std::set<uint32_t> expected_networks;
     PacketSpec spec;
     while (inputs.size() < count) {
       if (random() % 2 == 0) {
@@ -25,10 +27,14 @@ TEST(DestinationBitmapTest, HasTheSlotOfEachAddressWithEveryInstructionSet) {
       }
       inputs.push_back(build_digest_input(spec));
       expected.insert(get_destination_slot(spec.destination));
+      expected_networks.insert(hash_network(get_address_bits(spec.destination)));
     }
     for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
       DestinationBitmap bitmap;
-      bitmap.insert_destinations(inputs, instruction_set);
+      DestinationBitmap networks;
+      insert_destinations(inputs, bitmap, networks, instruction_set);
+      ASSERT_TRUE(std::ranges::equal(networks.get_slots(), expected_networks))
+          << count << " inputs";
       ASSERT_TRUE(std::ranges::equal(bitmap.get_slots(), expected)) << count << " inputs";
     }
   }
@@ -36,6 +42,7 @@ TEST(DestinationBitmapTest, HasTheSlotOfEachAddressWithEveryInstructionSet) {
 
 TEST(DestinationBitmapTest, IsExactUntilSaturatedAndThenContainsEverySlotUntilCleared) {
   DestinationBitmap bitmap;
+  DestinationBitmap networks;
   for (int bucket = 0; bucket < 2; ++bucket) {
     std::set<uint32_t> expected;
     uint32_t address = 0;
@@ -43,15 +50,26 @@ TEST(DestinationBitmapTest, IsExactUntilSaturatedAndThenContainsEverySlotUntilCl
       while (expected.size() < slot_count) {
         DigestInput input{{4}};
         store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], ++address);
-        bitmap.insert_destinations({&input, 1});
+        insert_destinations({&input, 1}, bitmap, networks);
         expected.insert(get_destination_slot(input));
       }
     };
-    insert_until(DestinationBitmap::kSaturatedSlotCount - 1);
+    insert_until(kSaturatedDestinationCount - 1);
     EXPECT_TRUE(std::ranges::equal(bitmap.get_slots(), expected));
-    insert_until(DestinationBitmap::kSaturatedSlotCount);
+    insert_until(kSaturatedDestinationCount);
     EXPECT_EQ(bitmap.get_slots().size(), kDestinationSlotCount);
     bitmap.clear();
+  }
+}
+
+TEST(DestinationBitmapTest, RecordsNetworksAfterDestinationsSaturate) {
+  for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
+    DestinationBitmap destinations;
+    DestinationBitmap networks;
+    destinations.saturate_at(0);
+    const DigestInput input = build_digest_input({.destination = *parse_address("10.1.2.3")});
+    insert_destinations({&input, 1}, destinations, networks, instruction_set);
+    EXPECT_EQ(networks.get_slots(), std::vector<uint32_t>{0x0a01});
   }
 }
 

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <thread>
 
-#include "packet/destination_slot.h"
+#include "packet/network_slot.h"
 #include "tests/unit/digest/store_fixture.h"
 
 namespace bifrost {
@@ -71,6 +71,8 @@ TEST_F(StoreTest, SkipsSamplesTowardUnseenDestinations) {
         store->get_destinations(wire::DIRECTION_IN, recorded.time, loop.now());
     ASSERT_THAT(destinations, SizeIs(1));
     EXPECT_THAT(destinations[0].slots, ElementsAre(get_destination_slot(recorded.inputs[0])));
+    EXPECT_THAT(destinations[0].network_slots.value(),
+                ElementsAre(get_network_slot(recorded.inputs[0])));
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
+#include "packet/traffic_filter.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/support/test_roster.h"
 #include "trace/destination_index.h"
@@ -19,7 +20,8 @@ using testing::ElementsAre;
 wire::Query make_large_query(size_t sample_count, const std::function<int(int)>& draw_below) {
   std::vector<Sample> samples(sample_count);
   for (Sample& sample : samples) {
-    const IpAddress destination{false, {10, 0, 0, static_cast<uint8_t>(draw_below(32))}};
+    const IpAddress destination{
+        false, {10, static_cast<uint8_t>(draw_below(2)), 0, static_cast<uint8_t>(draw_below(32))}};
     sample = {build_digest_input({.destination = destination}),
               TimePoint(-1ms * draw_below(60000))};
   }
@@ -30,13 +32,22 @@ wire::Query make_large_query(size_t sample_count, const std::function<int(int)>&
 }
 
 RC_GTEST_PROP(SurveyTest, ScopeContainsTheQuerysScope, ()) {
-  const wire::Query query =
-      make_large_query(256, [](int limit) { return *rc::gen::inRange(0, limit); });
+  wire::Query query = make_large_query(256, [](int limit) { return *rc::gen::inRange(0, limit); });
+  if (const int length = *rc::gen::element(0, 15, 16, 24, 32); length > 0) {
+    *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{{{false, {10}}, length}});
+  }
   const QueryScope expected = get_query_scope(query, {}).value();
   const QueryScope scope = get_query_scope(make_survey(query).value(), {}).value();
-  RC_ASSERT(scope.slots == expected.slots);
+  RC_ASSERT(scope.slots == expected.slots && scope.network_slots == expected.network_slots);
   RC_ASSERT(scope.start <= expected.start && scope.traffic_start <= expected.traffic_start);
   RC_ASSERT(scope.end >= expected.end);
+}
+
+TEST(SurveyTest, FloodAcrossShortPrefixNeedsOneSample) {
+  int draw_count = 0;
+  wire::Query query = make_large_query(256, [&](int limit) { return draw_count++ % limit; });
+  *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("10.0.0.0/15")});
+  EXPECT_EQ(make_survey(query).value().samples().ages_ms_size(), 1);
 }
 
 class SurveyingRequesterTest : public testing::Test, private Requester {
