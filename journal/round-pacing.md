@@ -48,3 +48,7 @@ up to 88 rounds on erratic rates. Such a driver now gets three backoff resets, a
 The alliance now keeps making progress, but it still misses the deadlines at this load. A driver that
 gets no answer at all cannot tell overload from a partition, so it keeps the short timeout and its
 standby takes over. The 1,000-network case was not repeated here.
+
+Those runs also paused after a slow round that was complete. In seed 1125379 the answers were late
+because a partition had just healed, and the pause cost the deadline. A driver now pauses only after it
+has lost answers; the lab runs were not repeated.

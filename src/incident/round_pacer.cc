@@ -40,6 +40,12 @@ void RoundPacer::record_outcome(const RoundOutcome& outcome) {
     backoff_exponent_ = std::min(backoff_exponent_ + 1, kMaxCongestionExponent);
     if (is_latest && outcome.last_answer_time > outcome.query_time) incomplete_round_ = outcome;
   }
+  // Answers are also late after a partition, so only lost answers cause a delay. The shortest one
+  // lets a status round refresh the nonces.
+  if (backoff_exponent_ == 0) {
+    earliest_round_time_ = loop_.now() + 1ms;
+    return;
+  }
   const Duration max_delay = std::min(
       std::max<Duration>(duration, 1s) / 2 * (1 << backoff_exponent_), kMaxCongestionDelay);
   earliest_round_time_ = loop_.now() + Duration(1 + loop_.generate_random() % max_delay.count());

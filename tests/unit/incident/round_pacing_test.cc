@@ -130,6 +130,13 @@ TEST_F(RoundPacingTest, SlowRoundIsResumedWithOnlyTheMissingMembers) {
   EXPECT_EQ(queries_.back().options.timeout, 3s);
 }
 
+TEST_F(RoundPacingTest, SlowButCompleteRoundCausesNoDelay) {
+  set_latencies([](uint32_t /*asn*/) { return 2s; });
+  start_driver();
+  loop_.run_for(6050ms);
+  EXPECT_EQ(queries_.size(), 4);
+}
+
 TEST_F(RoundPacingTest, DeadMembersAndOneSlowMemberDoNotDelayRounds) {
   const auto count_rounds = [&] {
     queries_.clear();
