@@ -1,7 +1,9 @@
 #include "lab/cluster/node_settings.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "lab/cluster/budget.h"
 #include "lab/scenario/link_rates.h"
 #include "probe/flood_detector.h"
 
@@ -10,9 +12,10 @@ namespace {
 
 // Leaves room for packets that a user feeds to a probe.
 constexpr double kMinLinkRatePps = 10'000;
-// A real probe has its own disk; those of one lab host share one.
-constexpr int64_t kMaxSyncsPerSecond = 1250;
-constexpr int64_t kMaxSyncIntervalSeconds = 5;
+// A real probe has its own disk. Those of a lab host share one, and a sync takes 0.3 ms of CPU.
+constexpr double kMaxSyncsPerSecond = 1250;
+constexpr double kMaxSyncsPerCoreSecond = 40;
+constexpr double kMaxSyncIntervalSeconds = 5;
 
 // JSON scalars and arrays have the same syntax in TOML.
 std::string format_toml_value(const Json& value) {
@@ -99,8 +102,11 @@ ProbeSizing compute_probe_sizing(const Scenario& scenario, const Layout& layout)
   for (const NetworkLayout* network : layout.list_local_networks()) {
     probe_count += std::ssize(network->probes);
   }
-  return {compute_peak_rates(scenario),
-          std::min((probe_count - 1) / kMaxSyncsPerSecond + 1, kMaxSyncIntervalSeconds)};
+  const double sync_rate =
+      std::min(kMaxSyncsPerSecond, kMaxSyncsPerCoreSecond * count_available_cores());
+  const double interval_s =
+      std::clamp(std::ceil(probe_count / sync_rate), 1.0, kMaxSyncIntervalSeconds);
+  return {compute_peak_rates(scenario), std::llround(interval_s)};
 }
 
 std::string format_node_config(const Scenario& scenario, const NetworkLayout& network,
