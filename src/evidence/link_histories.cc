@@ -13,6 +13,8 @@ using RateGetter = std::function<double(const wire::RateReport&)>;
 
 // The part of the traffic that must be steady to show that there is no flood.
 constexpr double kMinSteadyFraction = 0.25;
+// Of a rise, in the reports of the victim or of members other than the largest.
+constexpr double kMinCorroboratedFraction = 0.2;
 
 std::vector<const LinkObservation*> find_reporting_links(const RoundResult& round) {
   std::vector<const LinkObservation*> links;
@@ -27,6 +29,9 @@ std::vector<const LinkObservation*> find_reporting_links(const RoundResult& roun
 // Inbound edge links carry different packets. Any other link may carry those of unprobed entries.
 class RateTotal {
  public:
+  RateTotal() = default;
+  RateTotal(double edge_pps, double largest_pps) : edge_pps_(edge_pps), largest_pps_(largest_pps) {}
+
   void add_rate(const LinkObservation& link, double pps) {
     if (link.is_edge() && link.is_inbound()) edge_pps_ += pps;
     largest_pps_ = std::max(largest_pps_, pps);
@@ -44,6 +49,27 @@ RateTotal sum_rates(const RoundResult& round, const RateGetter& get_pps) {
   RateTotal total;
   for (const LinkObservation* link : find_reporting_links(round)) {
     total.add_rate(*link, get_pps(*link->rates));
+  }
+  return total;
+}
+
+// Omits the largest contribution of a member other than the victim.
+RateTotal sum_corroborated_rates(const RoundResult& round, const RateGetter& get_pps) {
+  RateTotal total;
+  RateTotal omitted;
+  for (const auto& [asn, member] : round.get_members()) {
+    RateTotal part;
+    for (const LinkObservation& link : member.links) {
+      if (link.rates) part.add_rate(link, get_pps(*link.rates));
+    }
+    if (asn != round.get_origin()) {
+      const auto edge_pps = std::minmax({part.get_edge_pps(), omitted.get_edge_pps()});
+      const auto largest_pps = std::minmax({part.get_largest_pps(), omitted.get_largest_pps()});
+      part = {edge_pps.first, largest_pps.first};
+      omitted = {edge_pps.second, largest_pps.second};
+    }
+    total = {total.get_edge_pps() + part.get_edge_pps(),
+             std::max(total.get_largest_pps(), part.get_largest_pps())};
   }
   return total;
 }
@@ -69,13 +95,18 @@ double get_peak_increase(const wire::RateReport& rates) {
   return std::max(0.0, rates.peak_pps() - rates.pre_onset_pps());
 }
 
-std::optional<TrafficRise> combine_rises(const RoundResult& round,
-                                         const RateGetter& get_added_pps) {
+std::optional<TrafficRise> combine_rises(const RoundResult& round, const RateGetter& get_added_pps,
+                                         double victim_peak_pps = 0) {
   const RateTotal added = sum_rates(round, get_added_pps);
   if (added.get_pps() == 0) return std::nullopt;
   TrafficRise rise{.age = Duration::max(), .added_pps = added.get_pps()};
+  const RateTotal corroborated = sum_corroborated_rates(round, get_added_pps);
+  rise.corroborated_pps = corroborated.get_pps();
+  rise.is_corroborated = rise.corroborated_pps >= kMinCorroboratedFraction * rise.added_pps ||
+                         (victim_peak_pps > 0 && rise.corroborated_pps >= victim_peak_pps / 2);
+  const double min_added_pps = (rise.is_corroborated ? corroborated : added).get_largest_pps() / 2;
   for (const LinkObservation* link : find_reporting_links(round)) {
-    if (get_added_pps(*link->rates) < added.get_largest_pps() / 2) continue;
+    if (get_added_pps(*link->rates) < min_added_pps) continue;
     if (link->rates->has_onset_age_ms()) {
       rise.max_age = rise.age = std::min(rise.age, get_own_onset_age(*link->rates));
     } else {
@@ -86,7 +117,6 @@ std::optional<TrafficRise> combine_rises(const RoundResult& round,
     }
     rise.members.insert(link->link.asn);
   }
-  rise.is_corroborated = rise.members.size() > 1 || rise.members.contains(round.get_origin());
   const auto get_earlier_pps = [&](const wire::RateReport& rates) {
     const bool has_history =
         has_rise(rates) || std::chrono::seconds(rates.steady_s()) > rise.age + 2s;
@@ -98,10 +128,11 @@ std::optional<TrafficRise> combine_rises(const RoundResult& round,
 
 }  // namespace
 
-std::optional<TrafficRise> find_peak_rise(const RoundResult& round) {
-  return combine_rises(round, [](const wire::RateReport& rates) {
+std::optional<TrafficRise> find_peak_rise(const RoundResult& round, double victim_peak_pps) {
+  const auto get_added_pps = [](const wire::RateReport& rates) {
     return rates.has_onset_age_ms() ? get_peak_increase(rates) : 0;
-  });
+  };
+  return combine_rises(round, get_added_pps, victim_peak_pps);
 }
 
 std::optional<TrafficRise> find_undated_rise(const RoundResult& round) {

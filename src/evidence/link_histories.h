@@ -17,13 +17,14 @@ struct TrafficRise {
   Duration age{};
   Duration max_age{};            // Exceeds `age` for an undated rise.
   std::set<Asn> members;         // Of the largest rises.
-  bool is_corroborated = false;  // `members` has the victim or several members.
+  bool is_corroborated = false;  // `corroborated_pps` is a substantial part of the flood.
   double added_pps = 0;
-  double earlier_pps = 0;  // On all links whose history reaches back before `age`.
+  double corroborated_pps = 0;  // The part of `added_pps` that no single other member can inflate.
+  double earlier_pps = 0;       // On all links whose history reaches back before `age`.
 };
 
-// Returns the rise to the links' peak rates.
-std::optional<TrafficRise> find_peak_rise(const RoundResult& round);
+// Returns the rise to the links' peak rates. `victim_peak_pps` is 0 if it is unknown.
+std::optional<TrafficRise> find_peak_rise(const RoundResult& round, double victim_peak_pps);
 
 // Returns the rise that preceded restarts of the links' probes. Its age is that of the first
 // restart.

@@ -122,7 +122,7 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
 }
 
 EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResult& round,
-                                            TimePoint time) {
+                                            TimePoint time, SampleSource source) {
   const std::vector<ConfirmedEntry> confirmed_entries = tally.get_confirmed_entries();
   const double named_fraction = sum_named_fractions(confirmed_entries);
   const CandidateEvaluator evaluator(
@@ -135,7 +135,11 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
     const bool is_named =
         named != entries_.end() && !(named->second.needs_flood_test && kind == EntryKind::kIngress);
     if (is_named && kind >= named->second.kind) {
-      if (kind == named->second.kind) has_changed |= refresh_entry(named->second, confirmed);
+      // The member that chose the samples must not widen the rule of another member's limit.
+      const bool keeps_rule =
+          source == SampleSource::kLinks && named->second.limited_since && named->second.rule;
+      if (kind == named->second.kind && !keeps_rule)
+        has_changed |= refresh_entry(named->second, confirmed);
       // The link's member tests only that the samples crossed the link, whatever their kind.
       if (link.direction == wire::DIRECTION_IN && kind == EntryKind::kReentry &&
           named->second.unlimited_since && !named->second.evidence.samples.empty() &&

@@ -8,6 +8,9 @@
 
 namespace bifrost {
 
+// Samples of links may come from other members.
+enum class SampleSource { kVictim, kLinks };
+
 struct EvidenceOutcome {
   bool has_changed = false;     // There is a new entry or rule, or a candidate that awaits samples.
   bool explains_flood = false;  // No further entry can carry 1% of the flood.
@@ -31,7 +34,8 @@ class EntryTable {
   // Updates baselines and the named entries' rates from a round that started at `time`.
   void record_rates(const RoundResult& round, TimePoint time);
   // Call after record_rates(), with the tally to which `round` was added.
-  EvidenceOutcome record_evidence(const Tally& tally, const RoundResult& round, TimePoint time);
+  EvidenceOutcome record_evidence(const Tally& tally, const RoundResult& round, TimePoint time,
+                                  SampleSource source = SampleSource::kVictim);
 
   EntryMap& get_entries() { return entries_; }
   const EntryMap& get_entries() const { return entries_; }

@@ -154,7 +154,7 @@ bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time,
 void FloodProfiler::find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now) {
   if (is_final() && !undated_since_) undated_since_ = start_time;
   const double min_added_pps = kMinFirstRiseFraction * get_total_peak_pps(round);
-  std::optional<TrafficRise> rise = find_peak_rise(round);
+  std::optional<TrafficRise> rise = find_peak_rise(round, profile_.peak_pps);
   const std::optional<TrafficRise> undated_rise = find_undated_rise(round);
   if (!rise || rise->added_pps < min_added_pps) {
     rise = undated_rise;
@@ -193,7 +193,7 @@ void FloodProfiler::replace_partial_onset(const RoundResult& round, TimePoint st
   if (!partial_history_ || !profile_.onset || !profile_.has_partial_baseline) return;
   auto& [peak_pps, end_time] = *partial_history_;
   end_time = std::min(end_time, start_time);
-  const std::optional<TrafficRise> rise = find_peak_rise(round);
+  const std::optional<TrafficRise> rise = find_peak_rise(round, profile_.peak_pps);
   if (!rise || !rise->is_corroborated || rise->added_pps < 2 * peak_pps) return;
   const TimePoint onset = start_time - rise->age;
   if (onset < *profile_.onset + kMinBaselineDuration || onset > end_time) return;
@@ -206,6 +206,8 @@ void FloodProfiler::revise_onset(const RoundResult& round, TimePoint start_time,
                                  const IncidentSettings& settings) {
   std::optional<TrafficRise> rise = find_baseline_rise(round, start_time - *profile_.onset);
   if (!rise || !is_flood_stage(*rise, round) || link_onset_count_ >= kMaxLinkOnsetCount) return;
+  // A rise that fits into the victim's baseline may be the start of its legitimate traffic.
+  rise->is_corroborated &= rise->corroborated_pps > 2 * own_baseline_pps_.value_or(0);
   if (const auto& stored = settings.stored_onset;
       stored && *stored < *profile_.onset - kMinBaselineDuration &&
       std::chrono::abs(start_time - rise->age - *stored) <= kMaxHistoryResolution) {

@@ -414,8 +414,9 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
 
 void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome) {
   if (!std::exchange(stream.has_new_evidence, false) || settings_.is_vector_pending) return;
-  const EvidenceOutcome evidence =
-      entries_.record_evidence(stream.tally, *outcome.result, outcome.start_time);
+  const EvidenceOutcome evidence = entries_.record_evidence(
+      stream.tally, *outcome.result, outcome.start_time,
+      &stream == &link_stream_ ? SampleSource::kLinks : SampleSource::kVictim);
   if (!evidence.has_changed) return;
   if (std::ranges::count(entries_.get_entries() | std::views::values, EntryKind::kIngress,
                          &Entry::kind) > 0)

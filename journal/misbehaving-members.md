@@ -1,0 +1,21 @@
+# False rates and samples from one member
+
+## Problem
+
+An ingress member repeats the evidence test, but that proves only that the packets crossed its link.
+Legitimate links are protected by the flood test, which the requester alone applies. Since the links'
+histories can date a flood and members supply samples, one member's answers affect that test for the
+others. No simulated schedule has a member that lies, so these cases came from reading the code. Each was
+reproduced by a unit test first.
+
+| False report | Result | Fix |
+|---|---|---|
+| Ten links that rose by 200 pps ten minutes ago | A real rise of 200 pps of legitimate traffic elsewhere counted as corroboration, because links were compared one by one. The onset moved before that rise, and the legitimate link was limited, although the victim's history was complete | Corroboration is a rate: the rise without the largest other member's part. To revise an onset it must exceed twice the victim's own baseline |
+| One link with five times the flood's peak and an early onset, while the victim's probe has no history | Only rises of half the largest were dated, so the honest ones were ignored. No link had a baseline, and legitimate traffic of a sixth of the peak was limited | If the corroborated rate is a fifth of the rise or half of the victim's peak, its links date the flood too, and the latest onset wins |
+| A hidden link, whose "samples" are another entry's legitimate packets from earlier queries | They missed that entry's narrowed rule, so the rule was widened to legitimate traffic | Link samples do not update an entry that is limited and has a rule |
+
+The threshold of a fifth also fixed focused seed 4381459 (8 of 10 timings failed before, none after), in
+which a member with a quarter of the flood was the only second witness.
+
+One guess was not confirmed. I expected old link samples to name a legitimate link by the peak rate of an
+earlier burst. The test passed without a change.
