@@ -81,9 +81,51 @@ A later campaign still found five innocent outbound limits, all in the focused p
 | Seeds | Cause | Fix |
 |---|---|---|
 | 3080891, 3200014 | A resumed probe's backlog of up to 39 s counted as one round's traffic, so 2 pps were "delivered" at 34 | The backlog's duration is part of the rate's |
-| 3260276 | 25 samples of a repeated transit packet had no inbound match; I did not find out why | The rate balance also applies to own samples that are a minority on the link |
+| 3260276 | 25 samples of a repeated transit packet had no inbound match; see "Repeated packets" below | The rate balance also applies to own samples that are a minority on the link |
 | 3630328 | A backlog in link samples was looked up at the wrong time, and the balance counted a limit at once while the outbound average still held the flood | A limit enters the balance after 2.25 s |
 | 3200553 | Uploads with a fixed budget under-sampled a burst of transit | A minority of the link needs rates that are 3 s apart |
+
+### A stalled probe's rate
+
+Seed 1029211 limited an innocent link in 4 of 10 timings. I had assumed that every rate is an average
+over 2 s. A paused probe closes one slice for its whole pause, so its average held a transit flood that
+had been limited 2.7 s earlier, while the uploads showed the new mix: 22 pps were read as 104. The
+report's packet count divided by its rate gives the window. I considered requiring samples over that
+longer window, but an uploader with a fixed budget under-samples the flood in it. A window above 2.5 s
+now encloses nothing; 0 of 10 timings fail.
+
+### Members without transit
+
+The 1.5 s of samples before a rate only exclude transit that has stopped. Where the arrivals, before any
+limit, are at most a tenth of the link's rate, there was none. The 0.5 s after the rate remain, because
+two probes close their slices at different times. Failing timings fell from 4 to 1 of 10 for 1125379,
+and from 3 to 0 of 24 for focused 39400. Adding the arrivals of members behind a link without probes
+took focused 3350202 from 10 to 0 of 24. I did not extend the exemption of a victim without samples to
+one that sees little (630568): a first round's rates are estimates, and their error could pass the
+balance.
+
+### Found by reading
+
+No campaign had shown these two. Each has a unit test that limits the wrong link without the fix.
+
+| Fault | Fix |
+|---|---|
+| A named link counted as flooding whenever its whole rate was high. A minute after an outbound entry's flood had ended, a flood in transit restored its limit: a fallback that the member had not allowed | After the hold time the link is a candidate again |
+| Transit over a member link without probes is part of the rate balance. An upload from before the flood then named the link at once | The exemption from waiting subtracts what the members behind such links receive and do not visibly forward |
+
+Transit that starts within the hold time still prolongs the limit. Behind that limit there are too few
+samples to tell it from the entry's own flood.
+
+### Entries that were missed or released early
+
+| Seeds | Cause | Fix | Failing timings |
+|---|---|---|---|
+| Focused 3062074 | A resumed probe's backlog of 72 s stayed in the tally for 10 s, and its weights cut the entry's fraction to 0.02 | A backlog's age counts toward the window | 4, then 0 of 24 |
+| Focused 3570550 | A flood in transit raised the bound on an unknown baseline above the entry's own 72 pps, so the limit ended after 60 s | Transit adds at most the baselines of the minor entries that may cross the link | 22, then 0 of 24 |
+| Focused 31102 | A new driver adopted an ingress lease and kept the inherited boundary | The lease promotes it | 7, then 0 of 24 |
+| 668792 | A refused ingress kept old evidence once its samples counted as reentries | They renew it | 10, then 0 of 10 |
+
+The counts compare builds before and after all changes of these four sections together.
 
 ## Repeated packets at an unprobed entry
 
@@ -92,6 +134,13 @@ against that ignored every member that received any repeated packet, even of ano
 26772). I first lifted it for matches in three buckets, of which one lies inside the window. That fixed
 floods of one packet and not those of 100 (316525). The rule that replaced it is shorter: the sampled
 copy's own path is always whole, so the guard is needed only if the sample has a second start.
+
+That argument was wrong. If the sampled copy enters unobserved and then joins the other copy's path, there
+is no second start, and 1% of a transit link's samples named it (focused 3260276 in 2 of 24 timings,
+4260641 in 6). The rate balance missed both: 4 pps are within its noise, and in 4260641 a real unprobed
+entry satisfied it. Assuming a second start wherever a downstream member has an unobserved link would
+have brought back the first guard's misses. The tally now discards a repeated sample whose input arrived
+at the member for any sample in the window, and neither seed fails in 24 timings.
 
 Copies that enter at two members joined by an unobserved link remain undecidable from matches (focused
 9189). Only the two members' rates differ, and at a flood's start they differ for transit too.
@@ -118,7 +167,5 @@ member's rates must agree. A victim with only uploads has no delivered rate and 
 
 | Seeds | Observation |
 |---|---|
-| Focused 3570550 | An outbound entry without history is named while a flood is in transit, so its baseline bound is the victim's whole baseline. Its own 72 pps stay below twice that, and the limit ends after 60 s |
-| Focused 3216383 | An outbound entry is not named again after a restart while its enforcer is unreachable. Probably the rate balance fails, because it does not know the limits in force |
-| Focused 2647, 1090289, 2210213, 3290432 | The victim's probe is down, and its other probes see only the route on which the unprobed entry has no probe either |
-| 648743; focused 39400, 3062074 | An unprobed entry is named up to about 1 s late around an outage of the victim's probe |
+| Focused 3216383 | A restarted manager cannot reach its enforcer, so it does not know an inbound limit that is in force. The rate balance is -330 pps and refutes a true outbound entry. That entry's own rule is still in force |
+| 630568 (3 of 10 timings), 1125379 (1 of 10) | Faults at the victim delay the first usable round by 8 s or more, which leaves no time for samples that enclose a rate |

@@ -96,4 +96,19 @@ std::vector<const LinkObservation*> RoundResult::find_arrival_links(Asn asn) con
   return links;
 }
 
+std::set<Asn> RoundResult::find_unprobed_region(Asn asn) const {
+  std::set<Asn> region{asn};
+  for (std::vector<Asn> stack{asn}; !stack.empty();) {
+    const Asn member = stack.back();
+    stack.pop_back();
+    for (const Asn peer : members_.at(member).unprobed_peers) {
+      if (members_.contains(peer) && members_.at(peer).unprobed_peers.contains(member) &&
+          region.insert(peer).second) {
+        stack.push_back(peer);
+      }
+    }
+  }
+  return region;
+}
+
 }  // namespace bifrost

@@ -77,6 +77,9 @@ class RoundResult {
   const LinkObservation* find_link(const DirectedLink& link) const;
   // Returns the observations of the links into `asn`, from either end.
   std::vector<const LinkObservation*> find_arrival_links(Asn asn) const;
+  // Returns `asn`, which must have answered, and the answering members that are joined to it by
+  // links without a probe at either end.
+  std::set<Asn> find_unprobed_region(Asn asn) const;
 
  private:
   void decode_matches(const wire::DirectionResult& result, size_t max_trial_count,

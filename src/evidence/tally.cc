@@ -39,21 +39,29 @@ Duration get_backlog_duration(const SampleSet& samples) {
   return std::max(samples.error_before - kMaxLiveSampleError, Duration::zero());
 }
 
-// True if all links into the member are measured, and their rates before any limit are too low to
-// explain the rate of `outbound`.
-bool has_negligible_transit(const RoundResult& round, const LinkObservation& outbound) {
-  const Asn asn = outbound.link.asn;
+// Returns the rate, before any limit, on the links into `asn` that have a probe. It is infinite if
+// one of them has a gap, or if an unprobed peer did not answer.
+double bound_arrival_pps(const RoundResult& round, Asn asn) {
   const std::set<Asn>& unprobed_peers = round.get_members().at(asn).unprobed_peers;
-  for (const Asn peer_asn : unprobed_peers) {
-    const auto peer = round.get_members().find(peer_asn);
-    if (peer == round.get_members().end() || peer->second.unprobed_peers.contains(asn))
-      return false;
+  for (const Asn peer : unprobed_peers) {
+    if (!round.get_members().contains(peer)) return std::numeric_limits<double>::infinity();
   }
   double arrival_pps = 0;
   for (const LinkObservation* link : round.find_arrival_links(asn)) {
     if (link->link.asn != asn && !unprobed_peers.contains(link->link.asn)) continue;
-    if (!link->rates || link->has_gap) return false;
+    if (!link->rates || link->has_gap) return std::numeric_limits<double>::infinity();
     arrival_pps += link->rates->offered_pps();
+  }
+  return arrival_pps;
+}
+
+// True if the rates alone show that nearly all of `outbound` entered at its member's unprobed edge.
+bool has_negligible_transit(const RoundResult& round, const LinkObservation& outbound) {
+  double arrival_pps = 0;
+  for (const Asn asn : round.find_unprobed_region(outbound.link.asn)) {
+    if (asn != outbound.link.asn && round.get_members().at(asn).has_unprobed_edge_links)
+      return false;
+    arrival_pps += bound_arrival_pps(round, asn);
   }
   return arrival_pps <= (1 - kMinExclusiveFraction) * outbound.rates->offered_pps();
 }

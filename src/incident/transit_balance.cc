@@ -43,19 +43,10 @@ double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResul
 
 double compute_unobserved_inflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
                                      TimePoint time) {
-  const std::map<Asn, MemberObservation>& members = round.get_members();
   double inflow_pps = 0;
-  std::set<Asn> visited{asn, round.get_origin()};
-  for (std::vector<Asn> stack{asn}; !stack.empty();) {
-    const Asn receiver = stack.back();
-    stack.pop_back();
-    for (const Asn peer : members.at(receiver).unprobed_peers) {
-      if (members.contains(peer) && members.at(peer).unprobed_peers.contains(receiver) &&
-          visited.insert(peer).second) {
-        inflow_pps += std::max(0.0, -compute_unexplained_outflow_pps(entries, round, peer, time));
-        stack.push_back(peer);
-      }
-    }
+  for (const Asn member : round.find_unprobed_region(asn)) {
+    if (member == asn || member == round.get_origin()) continue;
+    inflow_pps += std::max(0.0, -compute_unexplained_outflow_pps(entries, round, member, time));
   }
   return inflow_pps;
 }
