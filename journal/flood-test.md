@@ -153,7 +153,9 @@ Three focused schedules with four faults each still fail here, all by limiting t
 onset is late, and the limit rises to that rate. In 4081627, the visible part of a first stage is under
 20% of the peak and stays in the baseline. Discarding such baselines would also discard those of large
 legitimate links, so I left them. Focused seed 3570550 (timing 10) is the cost of another guard: only one
-member reports the earlier onset, so a baseline of 49 pps, under 5% of the peak, keeps its flood.
+member reports the earlier onset, so a baseline of 49 pps, under 5% of the peak, keeps its flood. In
+5042136, a detour leaves the victim's network while its own probe is paused. That exit cannot be told
+from the delivery, so the peak counts it twice and an entry without history stays under 10% of it.
 
 ## Floods that do not double the rate
 
