@@ -107,3 +107,10 @@ In focused seed 3230641 a paused replica read the driver's report over 20 s late
 the renewals from that report's remaining lifetimes. The members' answers corrected each expiry but not the
 renewal time, and the leases expired during a later outage of 21 s. An expiry that moves earlier now moves
 the renewal too. This seed and 3215026 then passed in 5 timings each.
+
+## Still failing
+
+In focused seed 4231755 (2 of 10 timings), a repeated packet's reentry behind an unprobed exit is named as an
+ingress. A replica that recovers from a partition then becomes the driver, and the reentry's limit stays. The
+likely cause is that this driver never saw the link's flood rate, so what the first limit passes counts as a
+flood. Letting a driver without a path step down did not help, and was dropped.

@@ -13,9 +13,20 @@ reproduced by a unit test first.
 | Ten links that rose by 200 pps ten minutes ago | A real rise of 200 pps of legitimate traffic elsewhere counted as corroboration, because links were compared one by one. The onset moved before that rise, and the legitimate link was limited, although the victim's history was complete | Corroboration is a rate: the rise without the largest other member's part. To revise an onset it must exceed twice the victim's own baseline |
 | One link with five times the flood's peak and an early onset, while the victim's probe has no history | Only rises of half the largest were dated, so the honest ones were ignored. No link had a baseline, and legitimate traffic of a sixth of the peak was limited | If the corroborated rate is a fifth of the rise or half of the victim's peak, its links date the flood too, and the latest onset wins |
 | A hidden link, whose "samples" are another entry's legitimate packets from earlier queries | They missed that entry's narrowed rule, so the rule was widened to legitimate traffic | Link samples do not update an entry that is limited and has a rule |
+| An onset before every link's history, after a false alert; or an earlier stage from before the victim's history | Nobody could contradict it, a steady link lost its baseline, and was limited | Under an uncorroborated onset, a link with 60 s of steady history and no baseline is not named. The profile stores that flag, so it survives a takeover |
 
 The threshold of a fifth also fixed focused seed 4381459 (8 of 10 timings failed before, none after), in
 which a member with a quarter of the flood was the only second witness.
 
 One guess was not confirmed. I expected old link samples to name a legitimate link by the peak rate of an
 earlier burst. The test passed without a change.
+
+## Not fixed
+
+These need a victim whose own history is missing, partial or shorter than the claimed onset's age. Refusing
+every single witness would close them, but after several disk losses one honest probe may be the only one
+that saw the flood begin.
+
+- A huge baseline raises the victim's partial baseline, so that no link is limited anywhere. Reproduced.
+- A false onset can still remove the baseline of a link with under 60 s of history, or of one whose
+  legitimate traffic doubled after that onset. From the code; not reproduced.

@@ -13,6 +13,8 @@ namespace bifrost {
 
 // A history without a rise needs this length to show that its traffic is steady.
 inline constexpr size_t kMinSteadyLinkSeconds = 5;
+// A steady history of this length outweighs an onset that only one other member reports.
+inline constexpr size_t kLongHistorySeconds = 60;
 // A ramp or an earlier stage of a flood lasts at most this long.
 inline constexpr size_t kMaxRampSeconds = 120;
 

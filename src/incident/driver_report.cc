@@ -43,19 +43,20 @@ wire::IncidentEvent::Profile encode_profile_rates(const FloodProfile& profile) {
   message.set_peak_pps(profile.peak_pps);
   message.set_has_partial_baseline(profile.has_partial_baseline);
   message.set_onset_error_ms(to_milliseconds(profile.onset_error));
+  message.set_has_uncorroborated_onset(profile.has_uncorroborated_onset);
   message.set_revision(profile.revision);
   message.set_has_short_baseline(profile.has_short_baseline);
   return message;
 }
 
 FloodProfile decode_profile_rates(const wire::IncidentEvent::Profile& message) {
-  return {std::nullopt,
-          message.baseline_pps(),
-          message.peak_pps(),
-          message.has_short_baseline(),
-          message.has_partial_baseline(),
-          message.revision(),
-          1ms * message.onset_error_ms()};
+  return {.baseline_pps = message.baseline_pps(),
+          .peak_pps = message.peak_pps(),
+          .has_short_baseline = message.has_short_baseline(),
+          .has_partial_baseline = message.has_partial_baseline(),
+          .revision = message.revision(),
+          .onset_error = 1ms * message.onset_error_ms(),
+          .has_uncorroborated_onset = message.has_uncorroborated_onset()};
 }
 
 std::vector<UnreachedMember> get_unreached_members(const wire::DriverReport& report) {

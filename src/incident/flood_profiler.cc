@@ -6,10 +6,9 @@ namespace bifrost {
 namespace {
 
 // Traffic without an onset is either legitimate or a flood that is older than the probes. It is
-// taken for a flood for this many seconds of history, and for the longer time if its rate is within
-// kMaxMatchingRateRatio of the alert's figure.
+// taken for a flood for this many seconds of history, and for kLongHistorySeconds if its rate is
+// within kMaxMatchingRateRatio of the alert's figure.
 constexpr size_t kMinSteadySeconds = 5;
-constexpr size_t kLongHistorySeconds = 60;
 constexpr double kMaxMatchingRateRatio = 1.5;
 // Traffic this many times smaller than the alert's figure is not the flood that it reports. A
 // saturated link may deliver only a few percent of a flood.

@@ -83,6 +83,40 @@ TEST_F(MisbehavingMemberTest, InventedOnsetDoesNotOverrideRiseAtOtherMembers) {
   expect_limits_throughout({"b-edge"}, 10s);
 }
 
+TEST_F(MisbehavingMemberTest, OnsetBeforeAllHistoriesDoesNotLimitSteadyLink) {
+  add_flow(kFromD2, 400);
+  start_alliance();
+  run_for(100s);
+  kill_probe("a-victim@a");
+  start_probe("a-victim@a");
+  run_for(20s);
+  edit_answers('c', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    add_edge_link(answer, 0, 400).set_onset_age_ms(3'600'000);
+  });
+  open_incident();
+  expect_limits_throughout({}, 10s);
+  kill_manager('a', 0);
+  expect_limits_throughout({}, 10s);
+}
+
+TEST_F(MisbehavingMemberTest, InventedEarlierStageDoesNotLimitSteadyLink) {
+  add_flow(kFromD2, 400);
+  start_alliance();
+  run_for(60s);
+  add_flow(kFromB, 2000);
+  open_incident();
+  run_for(3s);
+  size_t answer_count = 0;
+  edit_answers('c', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    if (answer_count++ > 0) return;
+    wire::RateReport& rates = add_edge_link(answer, 0, 0);
+    rates.set_baseline_pps(700);
+    rates.set_onset_age_ms(110'000);
+  });
+  expect_limits_throughout({"b-edge"}, 30s);
+  EXPECT_GT(answer_count, 1);
+}
+
 TEST_F(MisbehavingMemberTest, LinkSamplesDoNotWidenRuleAtOtherMember) {
   add_flow(kFromD, 100).spec.destination_port = kLegitimatePort;
   start_alliance();
