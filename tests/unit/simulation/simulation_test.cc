@@ -97,7 +97,7 @@ INSTANTIATE_TEST_SUITE_P(LostClose, RegressionTest, testing::Values(173324, 2067
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(PossiblyMergedPacket, RegressionTest, testing::Values(471226),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(InnocentOutboundLink, RegressionTest, testing::Values(759667),
+INSTANTIATE_TEST_SUITE_P(InnocentOutboundLink, RegressionTest, testing::Values(759667, 1029211),
                          testing::PrintToStringParamName());
 
 }  // namespace
