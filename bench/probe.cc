@@ -121,13 +121,6 @@ class QueryLoad {
   Timer timer_;
 };
 
-size_t choose_sender_count(const ProbeProcessOptions& options) {
-  if (!options.uses_af_packet) return 2 * options.capture_thread_count;
-  // A sender of frames runs the kernel's whole transmit and receive path.
-  const double free_cpu_count = double(std::thread::hardware_concurrency()) - options.core_count;
-  return size_t(std::max(1.0, std::min(std::ceil(options.link_rate.pps / 300e3), free_cpu_count)));
-}
-
 Result<Report> run_trial(const ProbeProcessOptions& options, Duration duration) {
   const PacketRate rate = options.link_rate;
   fmt::print(stderr, "{} Mpps for {} s\n", rate.pps / 1e6, to_seconds(duration));
@@ -136,7 +129,9 @@ Result<Report> run_trial(const ProbeProcessOptions& options, Duration duration) 
   BIFROST_ASSIGN(const auto transport, probe.start_probe(loop, options));
   BIFROST_ASSIGN(const ProcessUsage initial_usage, probe.read_usage());
 
-  const size_t sender_count = choose_sender_count(options);
+  // A sender of frames runs the kernel's whole transmit and receive path.
+  const size_t sender_count = options.uses_af_packet ? size_t(std::ceil(rate.pps / 300e3))
+                                                     : 2 * options.capture_thread_count;
   const TimePoint start = loop.now() + kStartDelay;
   ProbeSenders senders;
   BIFROST_TRY(senders.start_threads(probe.get_feed(), sender_count, rate, start, start + duration));

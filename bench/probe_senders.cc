@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
-#include <sched.h>
 #include <sys/ioctl.h>
 
 #include <random>
@@ -92,25 +91,6 @@ Result<FileDescriptor> open_packet_socket() {
   return sender;
 }
 
-// Returns the CPUs that this thread may use.
-std::vector<int> list_allowed_cpus() {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof(allowed), &allowed);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
-
-// The receiving CPU selects a frame's ring, so a pinned sender acts as one receive queue of a NIC.
-void pin_sender(size_t thread_index) {
-  const std::vector<int> cpus = list_allowed_cpus();
-  cpu_set_t chosen{};
-  CPU_SET(cpus[thread_index % cpus.size()], &chosen);
-  sched_setaffinity(0, sizeof(chosen), &chosen);
-}
-
 }  // namespace
 
 Result<> ProbeSenders::start_threads(const std::optional<Endpoint>& feed, size_t thread_count,
@@ -125,7 +105,6 @@ Result<> ProbeSenders::start_threads(const std::optional<Endpoint>& feed, size_t
 
 void ProbeSenders::send_packets(int socket, bool is_stream, size_t thread_index, PacketRate rate,
                                 TimePoint start, TimePoint end) {
-  if (!is_stream) pin_sender(thread_index);
   const SystemClock clock;
   Chunk chunk(thread_index);
   for (uint64_t chunk_count = 0;; ++chunk_count) {

@@ -19,8 +19,6 @@ namespace {
 constexpr size_t kBlockSize = 256 << 10;
 constexpr size_t kMinBlockCount = 4;
 constexpr unsigned kBlockTimeoutMs = 10;
-constexpr ptrdiff_t kPrefetchDistance = 2048;
-constexpr ptrdiff_t kCacheLineSize = 64;
 // Room for a tunnel, VLAN tags, MPLS labels and IPv6 extension headers.
 constexpr uint32_t kSnapshotLength = 512;
 
@@ -157,13 +155,7 @@ bool PacketRing::consume_block(FrameDispatcher& dispatcher) {
   if ((status.load(std::memory_order_acquire) & TP_STATUS_USER) == 0) return false;
   const uint8_t* block_end = reinterpret_cast<uint8_t*>(&block) + header.blk_len;
   uint8_t* position = reinterpret_cast<uint8_t*>(&block) + header.offset_to_first_pkt;
-  const uint8_t* prefetch_position = reinterpret_cast<uint8_t*>(&block);
   for (uint32_t i = 0; i < header.num_pkts; ++i) {
-    // Another CPU wrote the records, and each holds the offset of the next.
-    for (; prefetch_position - position < kPrefetchDistance && prefetch_position < block_end;
-         prefetch_position += kCacheLineSize) {
-      __builtin_prefetch(prefetch_position, 1);
-    }
     auto& packet = *reinterpret_cast<tpacket3_hdr*>(position);
     if (has_valid_frame(packet, block_end - position)) {
       dispatch_packet(packet, link_type_, dispatcher);
