@@ -43,8 +43,8 @@ std::vector<IngestCase> list_cases() {
       {"library_bulk_2m", kOrdinaryLoad, run_bulk_library_pipeline},
       {"spie_2m", {kOrdinaryLoad.rate, 10s}, run_spie_pipeline},
       {"portable_2m", kOrdinaryLoad, portable},
-      // Enough destinations to saturate the destination summary.
-      {"many_hosts_2m", {kOrdinaryLoad.rate, kOrdinaryLoad.duration, mix, 0, 4e9}, probe},
+      // Too few destinations to saturate the destination summaries.
+      {"few_hosts_2m", {kOrdinaryLoad.rate, kOrdinaryLoad.duration, mix, 0, 10e3}, probe},
       {"probe_45m", kFlood, probe},
       {"library_45m", kFlood, run_library_pipeline},
       {"library_bulk_45m", kFlood, run_bulk_library_pipeline},

@@ -46,7 +46,7 @@ class DestinationBitmap {
 // A fuller bitmap excludes too few lookups to be worth a test per packet. A query spans many
 // buckets, between which a link's networks vary less than its hosts.
 inline constexpr size_t kSaturatedDestinationCount = kDestinationSlotCount / 4;
-inline constexpr size_t kSaturatedNetworkCount = kDestinationSlotCount / 4 * 3;
+inline constexpr size_t kSaturatedNetworkCount = kDestinationSlotCount / 2;
 
 // Inserts each input's destination slot and network slot, and saturates the bitmaps at those
 // counts. Requires at most InputSet::kCapacity inputs.
