@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "packet/destination_split.h"
 #include "packet/intrinsics.h"
@@ -153,10 +154,15 @@ void DestinationBitmap::fill_words(uint64_t value) {
 std::vector<uint32_t> DestinationBitmap::get_slots() const {
   std::vector<uint32_t> slots;
   for (size_t index = 0; index < words_.size(); ++index) {
-    for (uint64_t bits = words_[index].load(std::memory_order_relaxed); bits != 0;
-         bits &= bits - 1) {
-      slots.push_back(index * 64 + std::countr_zero(bits));
+    uint64_t bits = words_[index].load(std::memory_order_relaxed);
+    if (bits == UINT64_MAX) {
+      slots.reserve(kDestinationSlotCount);
+      std::array<uint32_t, 64> word_slots;
+      std::iota(word_slots.begin(), word_slots.end(), static_cast<uint32_t>(index * 64));
+      slots.insert(slots.end(), word_slots.begin(), word_slots.end());
+      continue;
     }
+    for (; bits != 0; bits &= bits - 1) slots.push_back(index * 64 + std::countr_zero(bits));
   }
   return slots;
 }
@@ -167,6 +173,10 @@ DestinationSummary::DestinationSummary(std::span<const uint32_t> slots) {
     return;
   }
   bitmap_ = std::make_unique<DestinationBitmap>();
+  if (slots.size() == kDestinationSlotCount) {
+    bitmap_->saturate_at(0);
+    return;
+  }
   for (const uint32_t slot : slots) bitmap_->insert(slot);
 }
 
