@@ -39,7 +39,7 @@ because the driver seems dead until the queued heartbeats have been read (focuse
 |---|---|
 | A poll of the victim's rate asks only the probes with traffic. One dead probe failed it, and the driver called itself impaired | Only a survey of all probes can do that |
 | A restarted replica drove before the first report arrived, won by rank, and had no findings (50706, 95417) | It waits 1.25 s, and a driver without a completed round yields. After a restart of all replicas this costs 1.25 s |
-| An alert that had waited at a frozen replica outranked its working duplicate, whose driver was destroyed (347850, focused 25576) | The driver moves to the new primary. Moving drivers without a completed round too was dropped: a replica that was catching up then ordered under its own identifier |
+| An alert that had waited at a frozen replica outranked its working duplicate, whose driver was destroyed (347850, focused 25576 and 5000954) | The driver moves to the new primary. Moving drivers without a completed round too was dropped: a replica that was catching up then ordered under its own identifier |
 | A driver that is suspended by a long catch-up kept reporting that it was healthy | It reports itself impaired after 4 s |
 | A resumed replica refused an alert as isolated and then accepted its retry. The incident stayed suspended (605713) | Accepting an alert resumes it |
 
@@ -68,4 +68,5 @@ because a probe that always lags would then name nothing.
 Focused seed 4141121 is named 0.8 s late. The client spends 4.5 s at an isolated replica, and a frozen
 probe then makes each round take 1 s: two to infer the vector, and two more for the new driver's onset
 and baselines. Inferring the vector without waiting for a measurement gained 0.5 s and left 3 of 8
-timings failing, so it was dropped. Passing the onset to the new driver is untried.
+timings failing, so it was dropped. Passing the onset to the new driver changed no result either. Seed
+630568 has the same shape, and fails in 3 of 8 timings.

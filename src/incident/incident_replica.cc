@@ -157,6 +157,7 @@ void IncidentReplica::send_report() {
 void IncidentReplica::store_report(std::string driver_name, wire::DriverReport report) {
   driver_name_ = std::move(driver_name);
   report_ = std::move(report);
+  has_completed_round_ |= report_.has_completed_round();
   report_time_ = loop_.now();
   if (report_time_ < next_rate_point_time_ || !report_.has_completed_round()) return;
   next_rate_point_time_ = report_time_ + kReportInterval * 9 / 10;

@@ -37,7 +37,8 @@ class IncidentReplica {
   const IncidentDriver* get_driver() const { return driver_.get(); }
   // The latest findings that were sent or received.
   const wire::IncidentFindings& get_reported_findings() const { return report_.findings(); }
-  bool has_completed_round() const { return report_.has_completed_round(); }
+  // Includes the rounds from before the vector was inferred.
+  bool has_completed_round() const { return has_completed_round_; }
   TimePoint get_report_time() const { return report_time_; }
   void fill_view(IncidentView& view, bool includes_history) const;
 
@@ -60,6 +61,7 @@ class IncidentReplica {
 
   std::string driver_name_;  // The author of `report_`.
   wire::DriverReport report_;
+  bool has_completed_round_ = false;
   TimePoint report_time_;
   TimePoint active_time_ = report_time_;  // The latest report of a driver that was not suspended.
   std::optional<TimePoint> next_report_time_;
