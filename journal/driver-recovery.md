@@ -63,10 +63,12 @@ backlog and were expired upstream, so they made the entry a boundary and outweig
 for 8 s. Their tally is now cleared when current samples follow. Refusing such samples was rejected,
 because a probe that always lags would then name nothing.
 
-## Still failing
+## A late alert without a vector
 
-Focused seed 4141121 is named 0.8 s late. The client spends 4.5 s at an isolated replica, and a frozen
-probe then makes each round take 1 s: two to infer the vector, and two more for the new driver's onset
-and baselines. Inferring the vector without waiting for a measurement gained 0.5 s and left 3 of 8
-timings failing, so it was dropped. Passing the onset to the new driver changed no result either. Seed
-630568 has the same shape, and fails in 3 of 8 timings.
+In focused seed 4141121 the client spends 4.5 s at an isolated replica, and a frozen probe then makes
+each round take 1 s: two to infer the vector, and two more for the new driver's onset and baselines.
+Two changes were tried: inferring from uploads without waiting for a measurement, and passing the
+links' onset to the new driver. Each alone left 3 of 8 timings failing; together they left none.
+
+Seed 630568 has the same start and still fails in 3 of 8 timings. Its entry is unprobed, which takes
+almost 4 s more after the other entries are limited.

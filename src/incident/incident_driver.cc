@@ -68,6 +68,11 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   used_sample_count_ = findings.used_sample_count();
 }
 
+void IncidentDriver::inherit_onset(const IncidentDriver& previous) {
+  profiler_.adopt_link_onset(previous.profiler_.get_profile());
+  update_profile();
+}
+
 void IncidentDriver::update_settings(IncidentSettings settings) {
   if (settings.id != settings_.id) stored_profile_.reset();
   settings_ = std::move(settings);
@@ -396,7 +401,12 @@ void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& ou
   }
   update_profile();
   if (stream == &own_stream_) update_suspects(outcome);
-  if (settings_.is_vector_pending && is_flood_hidden()) {
+  // The next measurement would reach the same result, but frozen probes delay it by seconds.
+  if (settings_.is_vector_pending && stream == &offered_stream_ && victim_.profile.onset &&
+      victim_.delivered_pps == 0) {
+    const auto vector = infer_vector_from_samples(profiler_, {}, offered_samples_);
+    if (vector) callbacks_.on_vector(*vector);
+  } else if (settings_.is_vector_pending && is_flood_hidden()) {
     const auto vector = infer_vector_from_leases(outcome, settings_.filter.destination);
     if (vector) callbacks_.on_vector(*vector);
   }
