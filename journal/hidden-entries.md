@@ -52,5 +52,6 @@ using them up.
 | 164725, 160721 | Suspects were ignored for a driver's first 2 s, while rates cover the whole subnet. After a takeover the next round came 5 s later | Exact rates count at once, and rounds stay urgent until they arrive. My first guess, that short rounds cleared the list, was a real fault but left 5 of 8 timings failing |
 | Focused 1080150 | An outbound link's 107 pps over a baseline of 34 needs about 500 samples, and rounds had backed off by then | Link rounds back off by 1.25 instead of 1.5. Clearing their tally at each new limit first seemed to fix it, but discarded 1.7 s of samples and left 1 of 8 timings failing. Dropped |
 | Focused 3630328 | **An innocent limit.** A resumed probe's samples were up to 9 s older than their times. The driver capped that error at 1 s, so they matched only their own link and looked like an unprobed entry | Such a batch is dropped |
+| Focused 5382799 | Three links on one path returned the same packets, which then counted as repeated, so a reentry was named as an ingress | Each input is kept only from the first link that returns it |
 | Focused 3150221, 43666 | With its own probe down, the victim sampled only a detour that leaves it | Its inbound member links are sampled too. Keeping rounds urgent for any suspect was dropped: rerouted legitimate traffic is a suspect too, and in a unit test an extra round during its move limited it |
 | 619957, 648743 | A flood that bypassed the victim's working probes left its rate low, so rounds were 5 s apart when its probe returned | A suspect keeps rounds urgent while the victim's measurement is incomplete |

@@ -1,10 +1,18 @@
 #include "evidence/sample_set.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/protocol_limits.h"
 
 namespace bifrost {
+
+std::vector<Sample> SampleSet::select_new_inputs(std::vector<Sample> candidates) const {
+  boost::unordered_flat_set<DigestInput, std::hash<DigestInput>> inputs;
+  for (const Sample& sample : samples) inputs.insert(sample.input);
+  std::erase_if(candidates, [&](const Sample& sample) { return inputs.contains(sample.input); });
+  return candidates;
+}
 
 void SampleSet::widen_errors(const SampleSet& other) {
   error_before = std::max(error_before, other.error_before);

@@ -20,6 +20,10 @@ struct SampleSet {
   TimePoint get_oldest_time() const { return std::ranges::min(samples, {}, &Sample::time).time; }
   TimePoint get_newest_time() const { return std::ranges::max(samples, {}, &Sample::time).time; }
 
+  // Returns the `candidates` whose input is not in this set. Links on one path sample the same
+  // packets, which must not look like a flood of repeated ones.
+  std::vector<Sample> select_new_inputs(std::vector<Sample> candidates) const;
+
   void widen_errors(const SampleSet& other);
   // The batch's window covers the errors and the path delay.
   wire::SampleBatch encode_batch(TimePoint reference_time) const;

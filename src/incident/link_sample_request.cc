@@ -25,7 +25,8 @@ struct LinkSampleCollector {
     // With a narrower window, a stalled probe's backlog would match nowhere further upstream.
     if (std::max(error_before, batch->get_window_after()) > kMaxLinkSampleError) return;
     const TimePoint oldest_time = start_time - request.max_sample_age - kMaxLinkSampleError;
-    for (const Sample& sample : select_evenly(batch->get_samples(now), max_count)) {
+    for (const Sample& sample :
+         samples.select_new_inputs(select_evenly(batch->get_samples(now), max_count))) {
       if (sample.time >= oldest_time && request.filter.matches(sample.input)) {
         samples.add_sample(sample, 1);
       }

@@ -33,7 +33,8 @@ struct PendingSampleQuery {
     if (!batch) return;
     const TimePoint reference_time(Duration(response.reference().time_ns()));
     const Duration clock_error(response.reference().error_ns());
-    std::ranges::copy_if(select_evenly(batch->get_samples(reference_time), max_count_per_link),
+    std::ranges::copy_if(samples.select_new_inputs(
+                             select_evenly(batch->get_samples(reference_time), max_count_per_link)),
                          std::back_inserter(samples.samples), [&](const Sample& sample) {
                            return filter.matches(sample.input) &&
                                   std::ranges::any_of(rules, [&](const TrafficFilter& rule) {

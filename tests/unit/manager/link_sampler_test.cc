@@ -35,7 +35,7 @@ class LinkSamplerTest : public testing::Test, public ProbeClient {
   void request_samples(const LinkId& link, wire::SampleRequest /*request*/, Duration /*timeout*/,
                        Callback<wire::SampleResponse> on_done) override {
     Result<wire::SampleResponse> response = make_error(ErrorCode::kUnavailable, "down");
-    if (link.value == "up") {
+    if (link.value.starts_with("up")) {
       std::vector<Sample> samples;
       for (int index = 0; index < 4000; ++index) {
         const IpAddress address = *parse_address(index % 2 == 0 ? "198.18.0.1" : "198.19.0.1");
@@ -108,6 +108,11 @@ TEST_F(LinkSamplerTest, SoleProtectorNeedsNoLease) {
   EXPECT_GT(request_answer(Asn{3}, {"up"}).query().link_samples().ages_ms_size(), 0);
   report_.set_shares_samples(false);
   EXPECT_TRUE(request_answer(Asn{3}, {"up"}).has_refusal());
+}
+
+TEST_F(LinkSamplerTest, PacketsOfSeveralLinksAreReturnedOnce) {
+  EXPECT_EQ(request_answer(Asn{1}, {"up", "up2"}).query().link_samples().ages_ms_size(),
+            request_answer(Asn{1}, {"up", "down"}).query().link_samples().ages_ms_size());
 }
 
 TEST_F(LinkSamplerTest, OneOriginCannotExhaustRateLimit) {
