@@ -221,10 +221,8 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
   entry.sample_fraction = entry_weight / total_weight_;
   if (duration > Duration::zero()) entry.victim_pps = total_weight_ / to_seconds(duration);
   entry.link_fraction = entry_weight / std::max(link_weight, entry_weight);
-  if (key.link.direction == wire::DIRECTION_OUT && !entry.delivered_rate) {
-    entry.enclosed_rate = estimate_enclosed_rate(key);
-  }
-  if (entry.enclosed_rate && entry.enclosed_rate->pps > 0) {
+  if (key.link.direction == wire::DIRECTION_OUT) entry.enclosed_rate = estimate_enclosed_rate(key);
+  if (!entry.delivered_rate && entry.enclosed_rate && entry.enclosed_rate->pps > 0) {
     // The older rounds may hold transit that has been limited since.
     const double link_pps = rounds_.back().result->find_link(key.link)->rates->offered_pps();
     entry.link_fraction = std::max(entry.link_fraction, entry.enclosed_rate->pps / link_pps);

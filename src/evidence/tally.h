@@ -32,7 +32,7 @@ struct ConfirmedEntry {
   double link_fraction = 0;    // Of the weight of the samples that matched on the link.
   // The rate at which the victim received the entry's packets. Absent for relative weights.
   std::optional<RateEstimate> delivered_rate;
-  // For an outbound link and relative weights: the entry's part of the link's rate, from samples
+  // For an outbound link: the entry's part of the link's rate, from samples
   // that enclose the time over which that rate was measured. It includes no transit that started
   // after the samples or stopped before them. Absent if the rounds do not enclose a rate.
   std::optional<RateEstimate> enclosed_rate;

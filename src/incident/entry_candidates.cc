@@ -55,6 +55,28 @@ double CandidateEvaluator::sum_crossing_baselines(const DirectedLink& link) cons
   return baseline_pps;
 }
 
+// A limit or congestion further downstream lowers the delivered rate. The enclosed rate replaces it
+// if that and the member's rate balance both show an excess.
+std::optional<ExcessMeasurement> CandidateEvaluator::measure_enclosed_excess(
+    const ConfirmedEntry& confirmed, const wire::RateReport& rates,
+    const std::optional<LinkBaseline>& baseline, const FloodProfile& profile) const {
+  if (confirmed.key.kind != EntryKind::kIngress || !confirmed.enclosed_rate || !rates.is_exact())
+    return std::nullopt;
+  const ConfirmedEntry enclosed{
+      .key = confirmed.key,
+      .sample_fraction = 1,
+      .link_fraction =
+          std::min(1.0, confirmed.enclosed_rate->pps / std::max(rates.offered_pps(), 1.0)),
+      .delivered_rate = confirmed.enclosed_rate};
+  const ExcessMeasurement measurement = measure_excess(enclosed, rates, baseline, profile, false);
+  const double outflow_pps =
+      compute_unexplained_outflow_pps(table_.entries, round_, confirmed.key.link.asn, time_);
+  if (measurement.excess_pps == 0 ||
+      outflow_pps <= measurement.offered_pps - measurement.excess_pps)
+    return std::nullopt;
+  return measurement;
+}
+
 Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
                                                 double named_fraction) const {
   Candidate candidate{.confirmed = &confirmed, .flood_time = time_};
@@ -100,6 +122,11 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
       candidate.measurement.excess_pps = 0;
     }
     return candidate;
+  }
+  if (candidate.measurement.excess_pps == 0 && confirmed.delivered_rate) {
+    candidate.measurement =
+        measure_enclosed_excess(confirmed, *observation->rates, baseline, profile)
+            .value_or(candidate.measurement);
   }
   // Samples from after the first limit do not show the mix of traffic at the link's peak.
   const TimePoint sample_time = confirmed.samples.get_newest_time();

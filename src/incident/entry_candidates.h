@@ -58,6 +58,9 @@ class CandidateEvaluator {
 
  private:
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
+  std::optional<ExcessMeasurement> measure_enclosed_excess(
+      const ConfirmedEntry& confirmed, const wire::RateReport& rates,
+      const std::optional<LinkBaseline>& baseline, const FloodProfile& profile) const;
   double sum_crossing_baselines(const DirectedLink& link) const;
   bool may_carry_other_flood(const DirectedLink& link) const;
 

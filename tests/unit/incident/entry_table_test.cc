@@ -61,6 +61,20 @@ TEST_F(EntryTableTest, RateBalanceRefutesSamplesWithoutInboundMatch) {
   EXPECT_FALSE(entries_.contains(kOutbound));
 }
 
+TEST_F(EntryTableTest, LossDownstreamDoesNotHideOutboundEntry) {
+  // The victim receives 40 of the entry's 400 pps, which is below the threshold of 100.
+  for (const uint32_t second : {0, 1, 2}) {
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(true);
+    add_link(answer, kOutbound, 40, 400);
+    answer.mutable_links(0)->mutable_results(0)->mutable_rates()->set_is_exact(true);
+    const auto round = make_round(make_range(second * 40, 40), kRoundTime + second * 1s);
+    round->add_answer(kOrigin, answer);
+    record_round(round);
+    EXPECT_EQ(entries_.contains(kOutbound), second > 0);
+  }
+}
+
 TEST_F(EntryTableTest, LimitEntersRateBalanceOnceAveragesReflectIt) {
   entries_[kInbound] = {.granted_pps = 10, .limited_since = kRoundTime};
   const auto round = make_transit_round(800);
