@@ -127,6 +127,16 @@ samples to tell it from the entry's own flood.
 
 The counts compare builds before and after all changes of these four sections together.
 
+The next campaign found that the victim's own samples were weaker evidence than uploads. Behind a
+fallback, 120 pps arrived as 40 against a threshold of 54 (1209230), and older samples that could not
+contain the entry diluted it (focused 5002392). Link samples did not help, because a link with a third
+of its expected matches does not count as hidden. Own samples now get an enclosed rate too. It is used
+only when the delivered rate shows no excess and the rate balance exceeds the threshold by itself.
+
+In focused 5290063, an enforcer installed two limits and could not confirm them, so the balance was
+-480 pps and refuted a true entry. Such a deficit no longer refutes the victim's own samples. I left it
+in force for uploads and link samples, where the balance is the only guard against chosen samples.
+
 ## Repeated packets at an unprobed entry
 
 A copy can match an outbound probe at the edge of the search window and miss the inbound one. The guard
@@ -168,4 +178,5 @@ member's rates must agree. A victim with only uploads has no delivered rate and 
 | Seeds | Observation |
 |---|---|
 | Focused 3216383 | A restarted manager cannot reach its enforcer, so it does not know an inbound limit that is in force. The rate balance is -330 pps and refutes a true outbound entry. That entry's own rule is still in force |
+| Focused 5360670 | Uploads have a time error of 38 s for 5 s after a probe's restart and show only a boundary. The entry is named about 1.5 s late |
 | 630568 (3 of 10 timings), 1125379 (1 of 10) | Faults at the victim delay the first usable round by 8 s or more, which leaves no time for samples that enclose a rate |

@@ -170,9 +170,17 @@ TransitResult CandidateEvaluator::check_transit(const Candidate& candidate) cons
       compute_unexplained_outflow_pps(table_.entries, round_, key.link.asn, time_);
   if (candidate.confirmed->delivered_rate) {
     // A small error in a large transit is enough for an excess. The rates refute it, unless the
-    // transit may also leave on an unprobed member link.
-    const bool is_refuted = key.kind != EntryKind::kBoundary && excess_pps > 0 &&
-                            candidate.confirmed->link_fraction < 0.5 &&
+    // transit may also leave on an unprobed member link, or a limit drops it whose order got no
+    // confirmation.
+    const bool may_drop_transit =
+        outflow_pps < -offered_pps && std::ranges::any_of(
+                                          table_.entries,
+                                          [&](const auto& named) {
+                                            return named.first.asn == key.link.asn &&
+                                                   named.second.is_blocked;
+                                          });
+    const bool is_refuted = !may_drop_transit && key.kind != EntryKind::kBoundary &&
+                            excess_pps > 0 && candidate.confirmed->link_fraction < 0.5 &&
                             outflow_pps < offered_pps / 2 &&
                             round_.get_members().at(key.link.asn).unprobed_peers.empty();
     return is_refuted ? kPossibleTransit : kOwnTraffic;

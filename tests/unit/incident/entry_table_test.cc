@@ -61,6 +61,15 @@ TEST_F(EntryTableTest, RateBalanceRefutesSamplesWithoutInboundMatch) {
   EXPECT_FALSE(entries_.contains(kOutbound));
 }
 
+TEST_F(EntryTableTest, DeficitBehindUnconfirmedLimitRefutesNothing) {
+  const auto round = make_transit_round(3000);
+  record_round(round);
+  EXPECT_FALSE(entries_.contains(kOutbound));
+  entries_.at(kInbound).is_blocked = true;
+  record_round(round);
+  EXPECT_TRUE(entries_.contains(kOutbound));
+}
+
 TEST_F(EntryTableTest, LossDownstreamDoesNotHideOutboundEntry) {
   // The victim receives 40 of the entry's 400 pps, which is below the threshold of 100.
   for (const uint32_t second : {0, 1, 2}) {
