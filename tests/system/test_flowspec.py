@@ -8,6 +8,7 @@ import pytest
 
 from support.enforcement import (
     INGRESS_ASN,
+    kill_victim_probes,
     make_vector_scenario,
     replace_data_plane,
     wait_for_leases,
@@ -117,6 +118,7 @@ def test_routers_hold_rules_only_while_the_enforcer_runs(
         wait_until(lambda: all(bird.count_routes() == count for bird in routers), timeout_s)
 
     wait_for_routes(18)
+    kill_victim_probes(lab)
     leases = wait_for_leases(manager, 18, state="announced")
     for bird in routers:
         assert bird.list_flows() == dict(get_expected_flow(lease, rate_unit) for lease in leases)

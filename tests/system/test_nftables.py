@@ -12,6 +12,7 @@ from support.enforcement import (
     ROUTER_MAC,
     build_routable_frame,
     build_tcp_header,
+    kill_victim_probes,
     list_leases,
     make_vector_scenario,
     replace_data_plane,
@@ -89,6 +90,7 @@ def test_each_vector_limits_exactly_its_packets(namespace, start_lab):
     manager = lab.get_manager(INGRESS_ASN)
     replace_data_plane(lab.get_enforcer(INGRESS_ASN), SETTINGS)
     wait_until(lambda: len(list_objects(namespace, "counter")) == 18)
+    kill_victim_probes(lab)
 
     for lease in wait_for_leases(manager, 18, state="active"):
         packets = dict(list_packets(lease))
@@ -109,6 +111,7 @@ def test_restart_and_flush_keep_the_rules_and_closing_deletes_them(namespace, st
     enforcer, manager = lab.get_enforcer(INGRESS_ASN), lab.get_manager(INGRESS_ASN)
     replace_data_plane(enforcer, SETTINGS)
     wait_until(lambda: len(list_objects(namespace, "counter")) == 18)
+    kill_victim_probes(lab)
     leases = wait_for_leases(manager, 18, state="active")
     counters = list_objects(namespace, "counter")
 

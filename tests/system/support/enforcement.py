@@ -51,6 +51,13 @@ def replace_data_plane(enforcer, settings):
     enforcer.restart()
 
 
+def kill_victim_probes(lab):
+    """Keeps the rules narrowed. A replaced data plane does not drop the lab's floods, and a victim
+    that sees a flood pass its limit widens the rule."""
+    for link in ("a-victim", "a-b"):
+        lab.get_probe(VICTIM_ASN, link).kill()
+
+
 def build_tcp_header(flags=0x02, port=80, sequence=0):
     return struct.pack("!HHIIBBHHH", 40000, port, sequence, 0, 5 << 4, flags, 65535, 0, 0)
 
