@@ -33,6 +33,10 @@ reported itself impaired, and its successor counted the 60 s from its own start.
 | Always inherit the last flood time | A standby with an old report would withdraw a limit between two pulses |
 | Inherit it if the link's rate was known within the last 8 s | Chosen. One driver alone can go that long without a rate |
 
+In seed 1212678 an entry's probe returned after 97 s, and its limit was withdrawn 0.1 s later: the hold time had
+run out during the outage, and the first rate showed no flood. A replica that returned from a partition did the
+same in focused seed 4001748. After 10 s without a rate, a link now counts as unobserved until its rates span 5 s.
+
 ## Confirming a close
 
 In 179859 an order waited in a paused enforcer's socket. The manager knew of no lease, confirmed the

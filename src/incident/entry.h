@@ -27,6 +27,7 @@ struct Entry {
   double link_pps = 0;       // Offered on the link.
   double link_fraction = 1;  // The entry's part of `link_pps`.
   TimePoint rate_time;
+  std::optional<TimePoint> rate_recovery_time;  // Of the first rate after a long time without one.
   bool is_rate_unknown = false;  // The link's probe has a gap; `link_pps` is the last known rate.
   double share = 0;
   // For a link without history: the part of the victim's baseline that it may carry.

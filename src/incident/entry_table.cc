@@ -99,6 +99,7 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     const double pps = observation && observation->rates ? observation->rates->offered_pps() : 0;
     entry.is_rate_unknown = observation && observation->has_gap && !exceeds_limit(link, entry, pps);
     if (entry.is_rate_unknown) continue;
+    if (time > entry.rate_time + kEvidenceWindow) entry.rate_recovery_time = time;
     entry.link_pps = pps;
     entry.rate_time = time;
     const bool has_hold_ended =

@@ -54,7 +54,10 @@ class LimitPlanner {
   bool has_recent_flood(const DirectedLink& link, const Entry& entry) const {
     if (!has_lease(link)) return entry.last_flood_time > now_ - kEvidenceWindow;
     if (entry.last_flood_time > now_ - kLimitHoldTime) return true;
-    if (!entry.is_rate_unknown) return false;
+    // A probe that has just started reports a rate of 0, so the first rates after an outage do not
+    // show that the flood has ended.
+    const bool is_recovering = entry.rate_recovery_time > entry.rate_time - kGracePeriod;
+    if (!entry.is_rate_unknown && !is_recovering) return false;
     const std::optional<TimePoint> last_drop_time = leases_.find_best_lease(link)->last_drop_time;
     return last_drop_time ? last_drop_time > now_ - kLimitHoldTime
                           : entry.last_flood_time > now_ - kUnobservedHoldTime;

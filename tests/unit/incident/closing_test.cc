@@ -35,6 +35,20 @@ TEST_F(ClosingTest, TakeoverRestartsHoldTimeOfUnobservedLink) {
   EXPECT_THAT(get_limited_links(), testing::IsEmpty());
 }
 
+TEST_F(ClosingTest, FirstRateAfterProbeOutageDoesNotEndLimit) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  open_incident();
+  run_for(5s);
+  kill_probe("c-edge@c");
+  run_for(90s);
+  flood.pps = 0;
+  start_probe("c-edge@c");
+  expect_limits_throughout({"c-edge"}, 4s);
+  flood.pps = 2000;
+  expect_limits_throughout({"c-edge"}, 10s);
+}
+
 TEST_F(ClosingTest, TakeoverRenewsByMembersExpiryInsteadOfDelayedReport) {
   start_alliance();
   network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
