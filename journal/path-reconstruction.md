@@ -133,6 +133,12 @@ contain the entry diluted it (focused 5002392). Link samples did not help, becau
 of its expected matches does not count as hidden. Own samples now get an enclosed rate too. It is used
 only when the delivered rate shows no excess and the rate balance exceeds the threshold by itself.
 
+Three more links without history lost their limits after 60 s, because the bound on their baseline was
+fixed at naming or lost with the managers (focused 5081506, 5301206, 5442143). It now follows the minor
+entries, or the far end of an outbound link. That figure names nothing, and it is at least a quarter of
+the victim's baseline. Subtracting what the victim still receives would have been simpler, but a narrowed
+rule passes the link's own legitimate traffic.
+
 In focused 5290063, an enforcer installed two limits and could not confirm them, so the balance was
 -480 pps and refuted a true entry. Such a deficit no longer refutes the victim's own samples. I left it
 in force for uploads and link samples, where the balance is the only guard against chosen samples.

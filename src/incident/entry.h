@@ -32,6 +32,8 @@ struct Entry {
   double share = 0;
   // For a link without history: the part of the victim's baseline that it may carry.
   std::optional<double> max_baseline_pps;
+  // Another bound on that baseline, which follows what other links report after the naming.
+  std::optional<double> inferred_baseline_pps;
   std::optional<TimePoint> last_flood_time;
   // An outbound ingress that had no flood for the hold time. A new rise may be transit, so the link
   // must pass the flood test again.

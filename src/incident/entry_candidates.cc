@@ -161,6 +161,23 @@ double CandidateEvaluator::bound_unknown_baseline(const ConfirmedEntry& confirme
       std::max(baseline_pps - known_pps, kMinResidualFraction * baseline_pps));
 }
 
+std::optional<double> CandidateEvaluator::infer_baseline_pps(const DirectedLink& link) const {
+  if (link.direction == wire::DIRECTION_IN) return bound_unknown_baseline({}, 0);
+  const LinkObservation* near_end = round_.find_link(link);
+  if (near_end == nullptr || near_end->is_edge()) return std::nullopt;
+  const auto peer = round_.get_members().find(near_end->peer_asn);
+  if (peer == round_.get_members().end() || peer->second.unprobed_peers.contains(link.asn))
+    return std::nullopt;
+  std::optional<double> baseline_pps;
+  for (const LinkObservation& far_end : peer->second.links) {
+    if (!far_end.is_peer_link(wire::DIRECTION_IN, link.asn)) continue;
+    const std::optional<LinkBaseline> baseline = table_.baselines.find_baseline(far_end.link);
+    if (!baseline) return std::nullopt;
+    baseline_pps = baseline_pps.value_or(0) + baseline->pps;
+  }
+  return baseline_pps;
+}
+
 TransitResult CandidateEvaluator::check_transit(const Candidate& candidate) const {
   using enum TransitResult;
   const EntryKey& key = candidate.confirmed->key;

@@ -55,6 +55,9 @@ class CandidateEvaluator {
   // An outbound link's rate includes its transit, and samples with relative weights have no rate of
   // their own.
   TransitResult check_transit(const Candidate& candidate) const;
+  // Bounds the baseline of a named ingress: by the minor entries if it is inbound, and otherwise by
+  // the far end's baseline. Absent if the far end has none.
+  std::optional<double> infer_baseline_pps(const DirectedLink& link) const;
 
  private:
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;

@@ -161,6 +161,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
            });
   });
   has_changed |= name_candidates(candidates, round, time);
+  infer_missing_baselines(evaluator);
   update_kinds_from_samples(entries_, tally, round, confirmed_entries);
   has_changed |= apply_recent_samples(tally, round);
   update_path(entries_, tally, path_);
@@ -309,6 +310,13 @@ bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates,
   return has_deferred && std::exchange(last_deferral_time_, time) < time - kEvidenceWindow;
 }
 
+void EntryTable::infer_missing_baselines(const CandidateEvaluator& evaluator) {
+  for (auto& [link, entry] : entries_) {
+    if (entry.kind != EntryKind::kIngress || baselines_.find_baseline(link)) continue;
+    if (const auto pps = evaluator.infer_baseline_pps(link)) entry.inferred_baseline_pps = pps;
+  }
+}
+
 void EntryTable::update_shares() {
   double total_pps = get_flood_pps();
   for (const auto& [link, entry] : minor_entries_) total_pps += get_flood_pps(link, entry);
@@ -330,8 +338,12 @@ double EntryTable::get_threshold_pps(const DirectedLink& link) const {
     const double min_bound_pps =
         (may_carry_transit({link, entries_.at(link).kind}) ? 1 : kMinResidualFraction) *
         victim_.profile.baseline_pps;
-    return get_excess_threshold(
-        std::nullopt, {.baseline_pps = entries_.at(link).max_baseline_pps.value_or(min_bound_pps)});
+    double bound_pps = entries_.at(link).max_baseline_pps.value_or(min_bound_pps);
+    if (const std::optional<double> inferred_pps = entries_.at(link).inferred_baseline_pps) {
+      const double residual_pps = kMinResidualFraction * victim_.profile.baseline_pps;
+      bound_pps = std::min(bound_pps, std::max(*inferred_pps, residual_pps));
+    }
+    return get_excess_threshold(std::nullopt, {.baseline_pps = bound_pps});
   }
   return std::min(get_excess_threshold(baselines_.find_baseline(link), victim_.profile),
                   get_excess_threshold(std::nullopt, victim_.profile));

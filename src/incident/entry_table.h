@@ -63,6 +63,7 @@ class EntryTable {
   bool remove_possible_transit(std::vector<Candidate>& candidates,
                                const CandidateEvaluator& evaluator, TimePoint time);
   double sum_named_fractions(const std::vector<ConfirmedEntry>& confirmed_entries) const;
+  void infer_missing_baselines(const CandidateEvaluator& evaluator);
   void update_shares();
 
   TrafficFilter filter_;

@@ -51,5 +51,24 @@ TEST_F(IncidentTest, FloodInTransitDoesNotRaiseBaselineBoundOfOutboundEntry) {
   expect_limits_throughout({"a-b", "c-edge", "d-edge2"}, 80s);
 }
 
+TEST_F(IncidentTest, FarEndBoundsBaselineOfOutboundEntryAfterManagersRestart) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_flow(kFromD, 500);
+  start_alliance();
+  add_flow(kFromD2, 5000);
+  open_incident();
+  kill_probe("a-b@b");
+  start_probe("a-b@b");
+  run_for(15s);
+  Flow& flood = add_flow(kFromB, 800);
+  run_for(10s);
+  kill_managers('a');
+  start_managers('a');
+  expect_limits_throughout({"a-b", "d-edge2"}, 80s);
+  flood.pps = 0;
+  run_for(70s);
+  EXPECT_EQ(get_limited_links(), Names{"d-edge2"});
+}
+
 }  // namespace
 }  // namespace bifrost
