@@ -1,6 +1,9 @@
 #include "lab/cluster/supervisor.h"
 
 #include <arpa/inet.h>
+#include <sched.h>
+#include <sys/personality.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <cmath>
@@ -14,8 +17,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Routers and clients stand for other machines. Without a higher priority than busy daemons, they
+// delay packets by more than the protocol assumes.
+constexpr int kDaemonNiceIncrement = 5;
+
 int64_t to_nanoseconds(double milliseconds) {
   return std::llround(milliseconds * 1e6);
+}
+
+// Daemons that share one address layout take a tenth less CPU time (journal/density.md). This
+// applies to the processes that the calling thread starts. It is limited to large labs that listen
+// only on loopback addresses; a container may refuse it.
+void disable_address_randomization_if_dense(const Layout& layout) {
+  constexpr double kMinDaemonsPerCore = 100;
+  size_t daemon_count = 0;
+  for (const auto& [asn, network] : layout.networks) daemon_count += network.list_nodes().size();
+  if (layout.hosts.names.empty() && daemon_count >= kMinDaemonsPerCore * count_available_cores()) {
+    personality(ADDR_NO_RANDOMIZE);
+  }
 }
 
 Result<> run_file_operations(const std::function<void()>& operations) {
@@ -55,7 +74,7 @@ Result<> Supervisor::start_daemons(const NetworkWaiter& wait_for_network) {
   for (const FaultSpec& fault : scenario_.faults) {
     for (const NodeId& node : fault.nodes) actions[node].insert(fault.action);
   }
-  cpu_sharing_.set_address_layout();
+  disable_address_randomization_if_dense(layout_);
   // Managers dial higher ASNs, so in descending order most peers are already listening.
   std::vector<const NetworkLayout*> networks = layout_.list_local_networks();
   std::ranges::reverse(networks);
@@ -110,7 +129,10 @@ Result<> Supervisor::start_daemon(Daemon& daemon) {
   const Path log_file = layout_.paths.get_log_file(daemon.id);
   BIFROST_ASSIGN(daemon.pid, spawn_process(daemon.command, log_file));
   children_[daemon.pid] = {format_target(daemon.id), 0, log_file};
-  cpu_sharing_.set_priority(daemon.id, daemon.pid);
+  setpriority(PRIO_PROCESS, daemon.pid, getpriority(PRIO_PROCESS, 0) + kDaemonNiceIncrement);
+  // A real probe has its own machine, so one that a manager wakes must not preempt that manager.
+  const sched_param parameters{};
+  if (daemon.id.role == Role::kProbe) sched_setscheduler(daemon.pid, SCHED_BATCH, &parameters);
   return {};
 }
 

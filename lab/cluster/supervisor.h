@@ -5,7 +5,6 @@
 #include <mutex>
 #include <set>
 
-#include "lab/cluster/cpu_sharing.h"
 #include "lab/cluster/processes.h"
 #include "lab/preload/control_block.h"
 
@@ -70,7 +69,6 @@ class Supervisor {
 
   const Scenario& scenario_;
   const Layout& layout_;
-  const CpuSharing cpu_sharing_{layout_};
   std::mutex mutex_;
   std::map<NodeId, Daemon> daemons_;
   std::map<Asn, pid_t> router_pids_;
