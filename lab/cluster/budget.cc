@@ -29,9 +29,9 @@ constexpr double kIdleCoresPerManager = 0.0022;
 constexpr double kIdleCoresPerProbe = 0.0008;
 constexpr double kCoresPerPath = 0.001;
 // From an alert until its entries are named.
-constexpr double kIncidentSecondsPerNetwork = 0.0008;
+constexpr double kIncidentSecondsPerNetwork = 0.0018;
 constexpr double kIncidentSecondsPerProbe = 0.0001;
-constexpr double kIncidentSecondsPerPath = 0.015;
+constexpr double kIncidentSecondsPerPath = 0.02;
 
 int64_t get_hard_limit(int resource) {
   rlimit limit{};
