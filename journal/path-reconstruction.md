@@ -185,4 +185,4 @@ member's rates must agree. A victim with only uploads has no delivered rate and 
 |---|---|
 | Focused 3216383 | A restarted manager cannot reach its enforcer, so it does not know an inbound limit that is in force. The rate balance is -330 pps and refutes a true outbound entry. That entry's own rule is still in force |
 | Focused 5360670 | Uploads have a time error of 38 s for 5 s after a probe's restart and show only a boundary. The entry is named about 1.5 s late |
-| 630568 (3 of 10 timings), 1125379 (1 of 10) | Faults at the victim delay the first usable round by 8 s or more, which leaves no time for samples that enclose a rate |
+| 630568 (3 of 10 timings) | Faults at the victim delay the first usable round by almost 8 s, which leaves no time for samples that enclose a rate |
