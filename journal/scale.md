@@ -44,6 +44,8 @@ round used it up. Counting from its end cut the managers' CPU during the burst f
 
 ## 32 cores: a miss
 
+[density.md](density.md) has the later work on this.
+
 The first start of 1,000 networks and 5,000 probes, on one busy machine with 32 cores, was not ready
 after 330 s at a load average of 5,000. We suspect TLS handshakes that time out and repeat. The lab now
 starts a few networks at a time, and is ready in 65 to 105 s on four hosts with 8 cores. We did not
