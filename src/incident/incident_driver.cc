@@ -427,7 +427,13 @@ void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome&
   const EvidenceOutcome evidence = entries_.record_evidence(
       stream.tally, *outcome.result, outcome.start_time,
       &stream == &link_stream_ ? SampleSource::kLinks : SampleSource::kVictim);
-  if (!evidence.has_changed) return;
+  if (!evidence.has_changed) {
+    if (outcome.is_update || entries_.get_entries().empty()) return;
+    const size_t member_count = environment_.roster.get()->get_members().size();
+    next_evaluation_time_ =
+        std::max(next_evaluation_time_, outcome.start_time + get_min_repeat_interval(member_count));
+    return;
+  }
   if (std::ranges::count(entries_.get_entries() | std::views::values, EntryKind::kIngress,
                          &Entry::kind) > 0)
     profiler_.record_naming();

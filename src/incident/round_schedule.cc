@@ -48,6 +48,10 @@ void RoundSchedule::postpone_round(TimePoint limit_time) {
   backoff_exponent_ = std::max(backoff_exponent_, kSettledBackoffExponent);
 }
 
+Duration get_min_repeat_interval(size_t member_count) {
+  return std::clamp<Duration>((int64_t(member_count) - 100) * 3ms, 0s, kMaxUrgentInterval);
+}
+
 Duration get_status_interval(size_t member_count) {
   return std::clamp<Duration>(member_count * 50ms, 2s, 5s);
 }

@@ -39,6 +39,11 @@ class RoundSchedule {
   int backoff_exponent_ = 0;
 };
 
+// The least time from a round that added nothing to the named entries to the next round of any
+// stream. Flood from unreachable members keeps rounds urgent, and the core links' probes receive
+// the samples of most incidents.
+Duration get_min_repeat_interval(size_t member_count);
+
 // The interval between queries for rates, leases and nonces, which have no samples and go only to
 // the `member_count` members with an entry.
 Duration get_status_interval(size_t member_count);

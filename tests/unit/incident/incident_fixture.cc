@@ -41,11 +41,16 @@ Alert IncidentTest::make_alert(std::string_view destination) {
 void IncidentTest::start_alliance() {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
-  roster_ = make_test_roster({make_test_member(get_asn('a'), {"198.18.0.0/20", "2001:db8::/32"},
-                                               {get_asn('b'), get_asn('c'), get_asn('d')}, 2),
-                              make_test_member(get_asn('b'), {"198.19.0.0/24"}, {get_asn('c')}, 2),
-                              make_test_member(get_asn('c'), {}, {}, 2),
-                              make_test_member(get_asn('d'), prefixes_of_d_, {}, 2)});
+  std::vector<Member> members = {
+      make_test_member(get_asn('a'), {"198.18.0.0/20", "2001:db8::/32"},
+                       {get_asn('b'), get_asn('c'), get_asn('d')}, 2),
+      make_test_member(get_asn('b'), {"198.19.0.0/24"}, {get_asn('c')}, 2),
+      make_test_member(get_asn('c'), {}, {}, 2),
+      make_test_member(get_asn('d'), prefixes_of_d_, {}, 2)};
+  for (uint32_t asn = 1; asn <= offline_member_count_; ++asn) {
+    members.push_back(make_test_member(Asn{asn}, {}, {get_asn('d')}, 1));
+  }
+  roster_ = make_test_roster(std::move(members));
   for (const char member : kMembers) {
     policies_[member].defaults.min_rate = min_rate_;
     const NodeId node = make_node(member, Role::kEnforcer, "0");

@@ -96,6 +96,7 @@ class IncidentTest : public testing::Test {
   SimulatedNetwork network_{loop_};
   Names unprobed_ends_;
   std::vector<std::string> prefixes_of_d_;
+  uint32_t offline_member_count_ = 0;  // Further members of the roster, which never run.
   std::map<char, Policy> policies_;
   PacketRate min_rate_{1};
   size_t max_rules_ = 200;

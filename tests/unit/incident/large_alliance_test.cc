@@ -2,7 +2,7 @@
 
 #include "incident/query_round.h"
 #include "incident/round_schedule.h"
-#include "tests/support/simulated_loop.h"
+#include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
 namespace {
@@ -63,6 +63,18 @@ TEST(RoundScheduleTest, LargeAllianceBacksOffSoonerUnlessRoundsMakeProgress) {
   EXPECT_GT(schedule.get_due_time(true, 1000), TimePoint(2s));
   schedule.reset_backoff();
   EXPECT_EQ(schedule.get_due_time(true, 1000), schedule.get_due_time(true, 40));
+}
+
+TEST_F(IncidentTest, FloodFromUnreachableMemberCausesFewRoundsInLargeAlliance) {
+  offline_member_count_ = 996;
+  start_alliance();
+  kill_managers('c');
+  add_flow(kFromC, 1000);
+  add_flow(kFromD, 1000);
+  open_incident();
+  run_for(2s);
+  EXPECT_EQ(get_limited_links(), Names{"d-edge"});
+  EXPECT_EQ(get_view().findings.round_count(), 2);
 }
 
 }  // namespace
