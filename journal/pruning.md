@@ -46,8 +46,41 @@ Each replica has its own cache, so I expected that choosing a neighbor's replica
 by request would halve the summaries. Calls fell from 6,783 to 6,718. Every round needs a new summary
 for its newest samples whichever replica serves it. I dropped the change.
 
-## Limits
+## Dense links and short prefixes
 
-A link's background traffic in the lab has a few hundred destinations. A real backbone link fills far
-more of the 65,536 slots, and is then searched as if there were no pruning. The answers stay right.
-Summaries of only the roster's prefixes would keep more of the gain there.
+Lab links have a few hundred destinations. `bifrost-bench pruning` showed that hashed hosts fail much
+earlier than I had assumed: a /24 has 256 slots, and one of them is nearly always set. Cells give the
+share of victims without traffic that skip the probe, without / with the network summary.
+
+| Hosts and /16s per direction | /32 | /24 | /16 |
+|---|---|---|---|
+| 1,000 in 1,000 | 97% / 100% | 0.1% / 98% | 0 / 100% |
+| 10,000 in 3,000 | 74% / 99% | 0 / 91% | 0 / 100% |
+| 100,000 in 3,000 | 0 / 91% | 0 / 92% | 0 / 100% |
+| 1,000,000 in 15,000 | 0 / 54% | 0 / 61% | 0 / 100% |
+| 1,000,000 in all | 0 / 0 | 0 / 0 | |
+
+The clustering is an assumption; I had no backbone trace.
+
+| Option | Assessment |
+|---|---|
+| Slots for only the roster's prefixes | Not built. It needs a prefix lookup per packet, a bucket would depend on the roster version that it was recorded with, and it does nothing for short prefixes |
+| More slots, or a bit per /24 | Not built. 2 MB per open bucket means a cache miss per packet |
+| A second 8 KiB bitmap with a bit per IPv4 /16 | Chosen. Traffic to other /16s cannot collide, however dense, and it needs no roster and no disk format |
+
+A link that carries traffic to the victim's /16 and has many hosts still gets the samples.
+
+The cost at ingest, as the summaries' percentage of a `perf` profile of `bifrost-bench ingest`, in which
+the timed pipeline is about 27 (one run each, busy machine):
+
+| Version | 2 Mpps | 45 Mpps |
+|---|---|---|
+| Hosts only | 4.2 | 3.4 to 3.6 |
+| A scalar second pass; hosts saturate at a quarter | 5.8 for that pass | 8.6 |
+| One vector pass that drops repeats of the first destination | 5.8 | 2.3 |
+
+I had estimated 0.3 ns per packet for the scalar pass; it lowered the packet rate by 8 to 12%.
+
+Two related faults appeared. A flood across a prefix had too many distinct slots for a survey, so its
+samples went to every member; the watch already covers those slots, and one sample now suffices. And
+the manager's cache could hold 32 kB per bucket, over 2 GB for the largest hub; it now has 1 MiB per probe.

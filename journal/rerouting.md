@@ -84,4 +84,4 @@ I also expected fewer than 4 delegations per member in the regression test, whos
 A cut at 0 took 5.4, because until heartbeats time out only a delegation to each replica finds a dead
 hop. That lasts 1.35 s per outage.
 
-None of this has run on real hosts yet.
+[scale.md](scale.md#after-origin-routing) has the runs on real hosts.
