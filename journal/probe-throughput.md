@@ -62,6 +62,19 @@ not show whether the checkpoints or the lower CPU use removed the unknown answer
 AF_PACKET was lossless at 4 Mpps on 0.85 cores. The senders stop at 4.2 Mpps, so the probe's own limit
 is still unknown.
 
+That limit came from sharing three rings. With 14 rings, the senders reach 9 to 10 Mpps, and the probe
+still loses no packet. Three runs of 3 s each on an idle Zen 3, with the probe on four cores:
+
+| Variant | Probe's ns per packet at 8 Mpps | Senders' highest Mpps |
+|---|---|---|
+| 14 rings | 184, 190, 194 | 9.7, 9.8, 10.2 (47 unpinned senders) |
+| Also a prefetch 2 KiB ahead in the ring, and 28 pinned senders | 193, 195, 211 | 9.2, 9.4. Both changes were removed |
+| 28 rings, on another VM | 315, 316, 322 | Not reached |
+
+With 28 rings no packet was lost, but 72% to 76% of the answers were unknown with the reason `busy`. The
+likely cause is that the threads' staging, 1.9 GB, exceeds the default memory limit of 1.6 GB, so that
+lookups go to the disk. I did not confirm it.
+
 ## Open
 
 - Reusing the memory of expired buckets and writing segments with `O_DIRECT` would address the largest
