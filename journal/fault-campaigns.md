@@ -15,6 +15,15 @@ The machines had 8 virtual cores each. Core-hours include their start-up.
 | `f3cba5d` | 400,001 to 544,000 | 14 | 10 | 17 of 53,500 | 5 of 285, 10 of 243 | 30 |
 | `f39e7c4` | 600,001 to 792,000 | 19 | 10 | 22 of 81,750 | 5 of 299, 12 of 260 | 42 |
 | `1e53152` | 1,000,001 to 1,140,000 | 4 | 2.9 | 13 of 97,750 | 7 of 318, 15 of 282 | 31 |
+| `5fe52b3` | 1,200,001 to 1,344,000 | 2 | 1.4 | 10 of 127,500 | 2 of 322, 9 of 295 | 36 |
+| `efba177` | 1,400,001 to 1,520,000 | 4 | 3.3 | 9 of 158,000 | 1 of 324, 10 of 305 | 46, with 200 process schedules |
+
+The goal was missed. The last three rows do not differ beyond counting error, and together give 10
+failures in 404,000. At that rate one campaign of 100,000 in twelve is clean by chance, so a single clean
+one would not show that the faults are gone.
+
+On running daemons, 180 small and 20 large schedules passed twice: seeds from 2001 with the daemons of
+`35aab63` (23 core-hours), and seeds from 3001 at `efba177`.
 
 Changes caused new failures, and replaying old seeds did not show them. Half of the third row was a
 breach of P1 from new capture code, which skipped an ordinary packet of a trace as merged. The fourth
@@ -142,6 +151,7 @@ latencies still come from the reads.
 | Seed | Proposal | Why it was refused |
 |---|---|---|
 | 403949 | Add a 3-sigma term to the margin for minor entries | The link's rate rose fourfold, which 10 s of counts show. The system compared the entry's part of the rate with the whole link's baseline |
+| Focused 5301206 | Allow the withdrawal of a small entry that a noisy rate had named | An implementation that does not name on noise passes, and is the safer one |
 | 172592 | Exempt an entry behind a fallback whose probe is down | An earlier commit passed this seed, and a fallback's rate is the requester's choice |
 
 ## Exemptions that are wider than their reason
