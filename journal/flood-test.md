@@ -89,6 +89,10 @@ A later campaign found a fifth, in seed 730015. The victim's probes saw 5 pps, t
 silent, and a steady link of 22 pps counted as most of the flood. A steady link is now named only if
 the alert states a rate that it helps to explain.
 
+In focused seed 6320623, the victim's probe had just restarted and showed no traffic yet, so an exit
+link's 3 pps counted as the complete baseline, and the victim's own link was limited. Traffic at a probe
+that did not measure the baseline now makes it partial again.
+
 An onset can also be too early. In seed 1079261 a restarted manager had reached one probe, which
 carried 80 of 650 pps, and there the start of legitimate traffic looked like a first stage. A partial
 history that saw less than half of the flood now yields to the links' later onset.

@@ -63,19 +63,26 @@ void FloodProfiler::find_adopted_onset(const Measurement& measurement) {
   }
 }
 
-// A baseline was complete if the probes that it lacked turn out to see none of the traffic.
-void FloodProfiler::complete_baseline(const Measurement& measurement) {
-  if (profile_.has_partial_baseline && own_baseline_pps_ && measurement.is_complete &&
-      std::ranges::includes(history_points_, measurement.active_points)) {
+// A baseline is complete while all traffic crosses the probes that measured it. A probe that has
+// just started may not show its traffic yet.
+void FloodProfiler::update_completeness(const Measurement& measurement) {
+  if (!own_baseline_pps_ || history_points_.empty() || !measurement.is_complete) return;
+  const bool is_complete = std::ranges::includes(history_points_, measurement.active_points);
+  if (is_complete && profile_.has_partial_baseline) {
     profile_.has_partial_baseline = false;
     profile_.baseline_pps = *own_baseline_pps_;
+  } else if (!is_complete && !profile_.has_partial_baseline &&
+             history_points_[0].second == measurement.active_points[0].second) {
+    profile_.has_partial_baseline = true;
+    ++profile_.revision;
+    history_points_.clear();
   }
 }
 
 void FloodProfiler::record_history(const Measurement& measurement,
                                    const IncidentSettings& settings) {
   if (must_find_onset_) return find_adopted_onset(measurement);
-  if (!needs_history()) return complete_baseline(measurement);
+  if (!needs_history()) return update_completeness(measurement);
   const HistoryAnalysis analysis =
       analyze_history(measurement.history_pps, settings.observed_rate.value_or(PacketRate{}).pps);
   if (state_ < State::kNoOnset && analysis.recorded_second_count == 0) return;

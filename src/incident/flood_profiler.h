@@ -46,7 +46,7 @@ class FloodProfiler {
   };
 
   void find_adopted_onset(const Measurement& measurement);
-  void complete_baseline(const Measurement& measurement);
+  void update_completeness(const Measurement& measurement);
   void find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
   void replace_partial_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
   void revise_onset(const RoundResult& round, TimePoint start_time, TimePoint now,
