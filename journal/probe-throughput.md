@@ -72,8 +72,9 @@ still loses no packet. Three runs of 3 s each on an idle Zen 3, with the probe o
 | 28 rings, on another VM | 315, 316, 322 | Not reached |
 
 With 28 rings no packet was lost, but 72% to 76% of the answers were unknown with the reason `busy`. The
-likely cause is that the threads' staging, 1.9 GB, exceeds the default memory limit of 1.6 GB, so that
-lookups go to the disk. I did not confirm it.
+threads' staging, 1.9 GB, exceeded the default memory limit of 1.6 GB, so every lookup went to the disk.
+The default now adds the staging in use. In one run each at 2 Mpps with 28 rings, on a busy machine,
+unknown answers fell from 15,603 of 19,988 to none.
 
 ## Open
 

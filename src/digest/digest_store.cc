@@ -25,14 +25,6 @@ constexpr size_t kMaxPreloadSize = 512 << 20;
 // For this many sync intervals, a bucket that is not yet durable may exceed the memory limit.
 constexpr int kEvictionGraceIntervalCount = 3;
 
-size_t get_memory_limit(const DigestStoreOptions& options) {
-  constexpr double kMinDefaultLimit = 32 << 20;
-  // 76 buckets at 19.2 bits per packet, and 4 staging areas at 32 bits.
-  constexpr double kBytesPerPps = 200;
-  return options.memory_limit_bytes.value_or(
-      static_cast<size_t>(std::max(kMinDefaultLimit, options.link_rate.pps * kBytesPerPps)));
-}
-
 uint64_t get_boot_hash(const DigestStoreOptions& options) {
   return compute_checksum(to_byte_span(options.boot_id));
 }
@@ -60,7 +52,6 @@ class DigestStoreImpl final : public DigestStore {
                   TimePoint recovery_start)
       : loop_(loop),
         options_(options),
-        memory_limit_(get_memory_limit(options)),
         sync_queue_(loop, SegmentLog(file_system, std::move(recovered.segments)),
                     {get_boot_hash(options), options.sync_interval, recovered.sealed_through},
                     [this] { enforce_memory_limit(); }),
@@ -228,6 +219,15 @@ class DigestStoreImpl final : public DigestStore {
     return usage;
   }
 
+  size_t get_memory_limit() const {
+    constexpr double kMinSealedBytes = 32 << 20;
+    constexpr double kSealedBytesPerPps = 184;  // 76 buckets at 19.2 bits per packet.
+    const double sealed_bytes =
+        std::max(kMinSealedBytes, options_.link_rate.pps * kSealedBytesPerPps);
+    return options_.memory_limit_bytes.value_or(static_cast<size_t>(sealed_bytes) +
+                                                get_open_bucket_bytes());
+  }
+
   // Thread-safe.
   void post_while_alive(std::function<void()> callback) {
     loop_.post(guard_.wrap_callback(std::move(callback)));
@@ -259,7 +259,7 @@ class DigestStoreImpl final : public DigestStore {
     const std::vector<DirectedBucket> buckets = list_closed_buckets();
     for (const auto& [direction, bucket] : std::views::reverse(buckets)) {
       usage += bucket->location->size;
-      if (usage > std::min(memory_limit_, kMaxPreloadSize)) return;
+      if (usage > std::min(get_memory_limit(), kMaxPreloadSize)) return;
       if (auto filter = read_filter(file_system, *bucket->location)) {
         bucket->filter = std::move(*filter);
       } else {
@@ -327,14 +327,15 @@ class DigestStoreImpl final : public DigestStore {
 
   // Buckets become durable in order, so every durable filter is released before any is lost.
   void enforce_memory_limit() {
-    if (closed_bytes_bound_ + get_open_bucket_bytes() <= memory_limit_) return;
+    const size_t memory_limit = get_memory_limit();
+    if (closed_bytes_bound_ + get_open_bucket_bytes() <= memory_limit) return;
     size_t usage = get_memory_usage_bytes();
     closed_bytes_bound_ = usage;
-    if (usage <= memory_limit_) return;
+    if (usage <= memory_limit) return;
     const TimePoint grace_start =
         loop_.now() - kEvictionGraceIntervalCount * options_.sync_interval;
     for (const auto& [direction, bucket] : list_closed_buckets()) {
-      if (usage <= memory_limit_) return;
+      if (usage <= memory_limit) return;
       if (!bucket->filter) continue;
       if (!bucket->location) {
         if (bucket->info.end > grace_start || !sync_queue_.abandon_bucket(*bucket)) continue;
@@ -349,7 +350,7 @@ class DigestStoreImpl final : public DigestStore {
     report_degraded_mode(
         "bucket_evicted",
         fmt::format("dropped a bucket that is not on disk to stay within memory_limit_bytes = {}",
-                    memory_limit_));
+                    get_memory_limit()));
     state.coverage.add_gap({wire::GAP_REASON_EVICTED, bucket->info.start, bucket->info.end});
     std::erase(state.closed_buckets, bucket);
   }
@@ -372,7 +373,6 @@ class DigestStoreImpl final : public DigestStore {
 
   EventLoop& loop_;
   const DigestStoreOptions options_;
-  const size_t memory_limit_;
   // An upper bound on the memory of the sealed buckets, which saves most scans of them.
   size_t closed_bytes_bound_ = 0;
   CallbackGuard guard_;

@@ -219,6 +219,16 @@ TEST_F(MemoryLimitTest, ServesOlderBucketsFromDisk) {
   }
 }
 
+TEST_F(MemoryLimitTest, DefaultAllowsForEveryCaptureThread) {
+  options.memory_limit_bytes.reset();
+  options.link_rate = PacketRate{500'000};
+  restart_process();
+  for (int index = 0; index < 28; ++index) store->add_writer(wire::DIRECTION_IN);
+  const GroupAnswer answer = look_up(record_buckets(5).front());
+  EXPECT_EQ(answer.match_count, 100);
+  EXPECT_EQ(answer.disk_bucket_count, 0);
+}
+
 TEST_F(MemoryLimitTest, ReadFailureIsAGap) {
   const DegradedModeCounter counter("read_failed");
   const PacketGroup group = record_buckets(10, 10'000)[0];
