@@ -152,11 +152,14 @@ An innocent limit is not impossible by construction. It needs one of these:
   of the peak.
 - The alert is false, and no probe on the path of most of the traffic has 5 s of history.
 
-Three focused schedules with four faults each still fail here, all by limiting too little. In 3561770
-(timing 5) and 4210703, a probe that lost its disk reports the flood as its baseline to a driver whose
-onset is late, and the limit rises to that rate. In 4081627, the visible part of a first stage is under
-20% of the peak and stays in the baseline. Discarding such baselines would also discard those of large
-legitimate links, so I left them. Focused seed 3570550 (timing 10) is the cost of another guard: only one
+A probe that lost its disk may report the flood as its baseline to a driver whose onset is late. I first
+left that, because discarding such baselines would discard those of large legitimate links too. It is
+enough that a partial baseline never grows by a large link that is already named; that fixed five
+schedules.
+
+The schedules that still fail here all limit too little. In focused seeds 4081627, 6132139 and 6390624,
+the visible part of a first stage is too small to move the onset, and stays in the baseline.
+Focused seed 3570550 (timing 10) is the cost of another guard: only one
 member reports the earlier onset, so a baseline of 49 pps, under 5% of the peak, keeps its flood. In
 5042136, a detour leaves the victim's network while its own probe is paused. That exit cannot be told
 from the delivery, so the peak counts it twice and an entry without history stays under 10% of it.

@@ -2,17 +2,15 @@
 // restart, and after 15 minutes. A link's first report counts, until the onset moves.
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "evidence/flood_test.h"
+#include "evidence/link_histories.h"
 
 namespace bifrost {
 
 class LinkBaselines {
  public:
-  using LinkPredicate = std::function<bool(const DirectedLink&)>;
-
   // `profile` is read on every call and must outlive the table.
   LinkBaselines(const FloodProfile& profile, LinkPredicate is_named)
       : profile_(profile), is_named_(std::move(is_named)) {}

@@ -226,16 +226,23 @@ double get_total_peak_pps(const RoundResult& round) {
 }
 
 double get_total_baseline_pps(const RoundResult& round, const FloodProfile& profile,
-                              TimePoint start_time) {
-  const auto get_baseline_pps = [&](const wire::RateReport& rates) {
-    return read_baseline(rates, profile, start_time).value_or(LinkBaseline{}).pps;
-  };
-  // A transit link includes unprobed entries. Without a rise, its baseline may be the flood.
-  const auto get_confirmed_pps = [](const wire::RateReport& rates) {
-    return has_rise(rates) ? std::min(rates.baseline_pps(), rates.pre_onset_pps()) : 0;
-  };
-  return std::max(sum_rates(round, get_baseline_pps).get_edge_pps(),
-                  sum_rates(round, get_confirmed_pps).get_largest_pps());
+                              TimePoint start_time, const LinkPredicate& is_named) {
+  RateTotal reported;
+  RateTotal confirmed;
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    const wire::RateReport& rates = *link->rates;
+    const auto add_baseline = [&](RateTotal& total, double pps) {
+      if (pps <= 2 * kMaxUnseenBaselineFraction * profile.peak_pps || !is_named(link->link)) {
+        total.add_rate(*link, pps);
+      }
+    };
+    add_baseline(reported, read_baseline(rates, profile, start_time).value_or(LinkBaseline{}).pps);
+    // A transit link includes unprobed entries. Without a rise, its baseline may be the flood.
+    if (has_rise(rates)) {
+      add_baseline(confirmed, std::min(rates.baseline_pps(), rates.pre_onset_pps()));
+    }
+  }
+  return std::max(reported.get_edge_pps(), confirmed.get_largest_pps());
 }
 
 double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn) {

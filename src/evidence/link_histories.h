@@ -2,6 +2,7 @@
 // reports the rise in its own link's history, and these functions date a flood from those reports.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 
@@ -9,6 +10,8 @@
 #include "evidence/round_result.h"
 
 namespace bifrost {
+
+using LinkPredicate = std::function<bool(const DirectedLink&)>;
 
 // The rises of several links, taken as one event.
 struct TrafficRise {
@@ -49,8 +52,9 @@ double get_total_offered_pps(const RoundResult& round);
 // The same without traffic that leaves the alliance at other members, and may be counted twice.
 double get_net_offered_pps(const RoundResult& round);
 double get_total_peak_pps(const RoundResult& round);
+// Omits the large baselines of named links, which may be the flood before a late onset.
 double get_total_baseline_pps(const RoundResult& round, const FloodProfile& profile,
-                              TimePoint start_time);
+                              TimePoint start_time, const LinkPredicate& is_named);
 
 // Returns the rate that the victim's probes count twice, because it leaves its network on a detour.
 double get_own_detour_pps(const RoundResult& round);

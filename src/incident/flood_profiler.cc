@@ -79,6 +79,13 @@ void FloodProfiler::update_completeness(const Measurement& measurement) {
   }
 }
 
+double FloodProfiler::get_visible_baseline_pps(const Measurement& measurement) const {
+  const bool has_same_probes = !measurement.active_points.empty() &&
+                               std::ranges::includes(history_points_, measurement.active_points);
+  return has_same_probes ? own_baseline_pps_.value_or(profile_.baseline_pps)
+                         : profile_.baseline_pps;
+}
+
 void FloodProfiler::record_history(const Measurement& measurement,
                                    const IncidentSettings& settings) {
   if (must_find_onset_) return find_adopted_onset(measurement);
@@ -151,8 +158,8 @@ bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time,
   }
   if (state_ == State::kAwaitingBaselines) state_ = State::kFinal;
   if (profile_.has_partial_baseline) {
-    profile_.baseline_pps =
-        std::max(profile_.baseline_pps, get_total_baseline_pps(round, profile_, start_time));
+    profile_.baseline_pps = std::max(
+        profile_.baseline_pps, get_total_baseline_pps(round, profile_, start_time, is_named_));
   }
   return true;
 }

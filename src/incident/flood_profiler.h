@@ -19,6 +19,8 @@ namespace bifrost {
 
 class FloodProfiler {
  public:
+  explicit FloodProfiler(LinkPredicate is_named) : is_named_(std::move(is_named)) {}
+
   // Has no effect if the profiler's own profile is final and `stored` does not supersede it.
   void adopt_profile(const FloodProfile& stored);
   // Takes the onset of `previous` if only the links' histories gave it. Call before any other use.
@@ -33,6 +35,8 @@ class FloodProfiler {
   void record_naming();
 
   const FloodProfile& get_profile() const { return profile_; }
+  // Returns the part of the baseline that the probes of `measurement` may see.
+  double get_visible_baseline_pps(const Measurement& measurement) const;
   bool needs_history() const { return state_ <= State::kNoOnset || must_find_onset_; }
   bool shows_flood() const { return state_ >= State::kNoOnset && profile_.peak_pps > 0; }
   // The baseline and the peak only grow, until the next revision.
@@ -54,6 +58,7 @@ class FloodProfiler {
   bool is_flood_stage(const TrafficRise& rise, const RoundResult& round) const;
   void set_link_onset(const TrafficRise& rise, TimePoint start_time, TimePoint now);
 
+  LinkPredicate is_named_;
   State state_ = State::kNoOnset;
   FloodProfile profile_{.has_partial_baseline = true};
   size_t recorded_second_count_ = 0;

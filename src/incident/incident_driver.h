@@ -111,7 +111,8 @@ class IncidentDriver {
   DriverCallbacks callbacks_;
 
   VictimMonitor monitor_;
-  FloodProfiler profiler_;
+  FloodProfiler profiler_{
+      [this](const DirectedLink& link) { return entries_.get_entries().contains(link); }};
   VictimState victim_;
   RateEstimate delivered_rate_;
   double lowest_delivered_pps_ = 0;  // Since the backoff was last reset.

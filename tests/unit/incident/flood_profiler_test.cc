@@ -9,7 +9,7 @@ TEST(FloodProfilerTest, TrafficAtAnotherProbeMakesBaselinePartial) {
   Measurement measurement{.is_available = true, .is_complete = true};
   measurement.active_points = {{LinkId{"exit"}, wire::DIRECTION_OUT}};
   measurement.history_pps = {400, 400, 3, 3, 3, 3};
-  FloodProfiler profiler;
+  FloodProfiler profiler([](const DirectedLink&) { return false; });
   profiler.record_history(measurement, {});
   const FloodProfile stored = profiler.get_profile();
   ASSERT_FALSE(stored.has_partial_baseline);
@@ -18,6 +18,27 @@ TEST(FloodProfilerTest, TrafficAtAnotherProbeMakesBaselinePartial) {
   profiler.record_history(measurement, {});
   profiler.adopt_profile(stored);
   EXPECT_TRUE(profiler.get_profile().has_partial_baseline);
+}
+
+TEST(FloodProfilerTest, PartialBaselineGrowsOnlyByUnnamedLinks) {
+  Measurement measurement{.is_available = true};
+  measurement.active_points = {{LinkId{"peer"}, wire::DIRECTION_IN}};
+  measurement.history_pps = {400, 400, 3, 3, 3, 3};
+  FloodProfiler profiler([](const DirectedLink& link) { return link.id.value == "named"; });
+  profiler.record_history(measurement, {});
+
+  wire::QueryAnswer answer;
+  for (const auto& [name, pps] : {std::pair("named", 1000), std::pair("minor", 50)}) {
+    wire::LinkResult& link = *answer.add_links();
+    link.set_link(name);
+    link.set_kind(wire::LINK_KIND_EXTERNAL);
+    link.add_results()->mutable_rates()->set_baseline_pps(pps);
+  }
+  RoundResult round(Asn{1}, {}, {});
+  round.add_answer(Asn{2}, answer);
+  profiler.record_round(round, {}, {}, {});
+  EXPECT_EQ(profiler.get_profile().baseline_pps, 50);
+  EXPECT_EQ(profiler.get_visible_baseline_pps(measurement), 3);
 }
 
 }  // namespace
