@@ -44,6 +44,7 @@ TEST_P(SiteOutageTimingTest, ReachesEveryReachableMemberAfterLosingAThird) {
   // Until heartbeats time out, only a delegation to each replica can find a failed hop.
   const bool is_detected = GetParam() < -SiteOutage::kHeartbeatTimeout;
   EXPECT_LT(alliance.delegation_count, (is_detected ? 2 : 6) * kMemberCount);
+  EXPECT_LT(first.last_answer_delay, is_detected ? 1s : 3s);
   expect_individual_answers(outage, 1500ms);
 
   alliance.loop.run_for(SiteOutage::kDisconnectTimeout);
