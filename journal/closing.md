@@ -112,17 +112,14 @@ the renewals from that report's remaining lifetimes. The members' answers correc
 renewal time, and the leases expired during a later outage of 21 s. An expiry that moves earlier now moves
 the renewal too. This seed and 3215026 then passed in 5 timings each.
 
+## What a new driver does not know
+
+| Seed | Cause | Fix |
+|---|---|---|
+| Focused 4231755 | A repeated packet's reentry was named as an ingress. The next driver had never seen that link's flood rate, so what the first limit passed counted as a flood. Letting a driver without a path step down did not help | The link's own reported peak of the last 60 s counts too |
+
 ## Still failing
 
-In focused seed 4231755 (2 of 10 timings), a repeated packet's reentry behind an unprobed exit is named as an
-ingress. A replica that recovers from a partition then becomes the driver, and the reentry's limit stays. The
-likely cause is that this driver never saw the link's flood rate, so what the first limit passes counts as a
-flood. Letting a driver without a path step down did not help, and was dropped.
-
-Two default seeds end an outbound entry's limit after the 60 s hold, during its flood. These causes are read from
-their histories and not confirmed by a fix.
-
-| Seed | Observation |
-|---|---|
-| 1464185 | The entry is named behind its reentry's limit and listed with 3 of its link's 600 pps. It is the only entry that floods, so the incident's total stays below the flood threshold |
-| 1472381 | The link's probe gets an old disk, and then all managers restart. Nobody has the link's baseline of 23 pps any more, and its 96 pps are below twice the victim's |
+In seed 1464185 an outbound entry is named behind its reentry's limit and listed with 3 of its link's 600 pps. It
+is the only entry that floods, so the incident's total stays below the flood threshold and the limit ends after
+the 60 s hold. This cause is read from the history and not confirmed by a fix.

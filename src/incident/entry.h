@@ -26,6 +26,7 @@ struct Entry {
 
   double link_pps = 0;       // Offered on the link.
   double link_fraction = 1;  // The entry's part of `link_pps`.
+  double peak_pps = 0;  // The link's highest reported rate, also from before this driver started.
   TimePoint rate_time;
   std::optional<TimePoint> rate_recovery_time;  // Of the first rate after a long time without one.
   bool is_rate_unknown = false;  // The link's probe has a gap; `link_pps` is the last known rate.

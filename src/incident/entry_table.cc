@@ -85,9 +85,11 @@ bool EntryTable::exceeds_limit(const DirectedLink& link, const Entry& entry, dou
   const double threshold_pps = get_threshold_pps(link);
   // A link behind an unobserved exit keeps carrying what the first entry's limit passes.
   const auto path_link = path_.find(link);
-  const bool is_remainder = path_link != path_.end() &&
-                            pps < kMaxRemainderFraction * path_link->second.offered_pps() &&
-                            pps < threshold_pps + 2 * victim_.tolerated_pps;
+  const double peak_pps = path_link != path_.end()
+                              ? std::max(entry.peak_pps, path_link->second.offered_pps())
+                              : entry.peak_pps;
+  const bool is_remainder =
+      pps < kMaxRemainderFraction * peak_pps && pps < threshold_pps + 2 * victim_.tolerated_pps;
   return !is_remainder && pps > std::max(entry.limit_pps, threshold_pps);
 }
 
@@ -101,6 +103,7 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     if (entry.is_rate_unknown) continue;
     if (time > entry.rate_time + kEvidenceWindow) entry.rate_recovery_time = time;
     entry.link_pps = pps;
+    if (pps > 0) entry.peak_pps = std::max(entry.peak_pps, observation->rates->peak_pps());
     entry.rate_time = time;
     const bool has_hold_ended =
         entry.last_flood_time < time - kLimitHoldTime && !exceeds_limit(link, entry, pps);
