@@ -158,7 +158,8 @@ enough that a partial baseline never grows by a large link that is already named
 schedules.
 
 The schedules that still fail here all limit too little. In focused seeds 4081627, 6132139 and 6390624,
-the visible part of a first stage is too small to move the onset, and stays in the baseline.
+a part of a first stage stays in the baseline. I guessed that the 20% threshold was the cause, but
+lowering it to 5% for rises on named links fixed none of them, so I kept it.
 Focused seed 3570550 (timing 10) is the cost of another guard: only one
 member reports the earlier onset, so a baseline of 49 pps, under 5% of the peak, keeps its flood. In
 5042136, a detour leaves the victim's network while its own probe is paused. That exit cannot be told
