@@ -17,6 +17,7 @@ The machines had 8 virtual cores each. Core-hours include their start-up.
 | `1e53152` | 1,000,001 to 1,140,000 | 4 | 2.9 | 13 of 97,750 | 7 of 318, 15 of 282 | 31 |
 | `5fe52b3` | 1,200,001 to 1,344,000 | 2 | 1.4 | 10 of 127,500 | 2 of 322, 9 of 295 | 36 |
 | `efba177` | 1,400,001 to 1,520,000 | 4 | 3.3 | 9 of 158,000 | 1 of 324, 10 of 305 | 46, with 200 process schedules |
+| `43125bf` | 233,500 from 20,000,001 | 1 | 0.4 | Not run | 5 of 328, 15 of 314 | 55 |
 
 The goal was missed. The last three rows do not differ beyond counting error, and together give 10
 failures in 404,000. At that rate one campaign of 100,000 in twelve is clean by chance, so a single clean
