@@ -69,6 +69,8 @@ In focused seed 4141121 the client spends 4.5 s at an isolated replica, and a fr
 each round take 1 s: two to infer the vector, and two more for the new driver's onset and baselines.
 Two changes were tried: inferring from uploads without waiting for a measurement, and passing the
 links' onset to the new driver. Each alone left 3 of 8 timings failing; together they left none.
+Passing the onset was then removed, so that seed is open again. It made the new driver skip the victim's
+own history, and an alert 0.1 s after a flood's start limited two legitimate links in 1 of 24 timings.
 
 Seed 630568 has the same start and still fails in 3 of 8 timings. Its entry is unprobed, which takes
 almost 4 s more after the other entries are limited.

@@ -253,18 +253,6 @@ bool FloodProfiler::is_flood_stage(const TrafficRise& rise, const RoundResult& r
   return rise.added_pps > std::max(rise.earlier_pps, kMinRevisingRiseFraction * peak_pps);
 }
 
-void FloodProfiler::adopt_link_onset(const FloodProfile& previous) {
-  if (is_final() || !previous.onset || previous.onset_change_time == TimePoint::min() ||
-      !previous.has_partial_baseline || previous.revision > 0) {
-    return;
-  }
-  state_ = State::kAwaitingBaselines;
-  profile_.onset = previous.onset;
-  profile_.onset_error = previous.onset_error;
-  profile_.onset_change_time = previous.onset_change_time;
-  profile_.has_uncorroborated_onset = previous.has_uncorroborated_onset;
-}
-
 void FloodProfiler::set_link_onset(const TrafficRise& rise, TimePoint start_time, TimePoint now) {
   profile_.onset = start_time - rise.age;
   profile_.onset_error = std::max<Duration>(rise.max_age - rise.age, 0s);

@@ -23,8 +23,6 @@ class FloodProfiler {
 
   // Has no effect if the profiler's own profile is final and `stored` does not supersede it.
   void adopt_profile(const FloodProfile& stored);
-  // Takes the onset of `previous` if only the links' histories gave it. Call before any other use.
-  void adopt_link_onset(const FloodProfile& previous);
   void record_history(const Measurement& measurement, const IncidentSettings& settings);
   // `round` started at `start_time`. Returns false if its evidence must wait for the links'
   // baselines or for a sign of a flood.

@@ -68,11 +68,6 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   used_sample_count_ = findings.used_sample_count();
 }
 
-void IncidentDriver::inherit_onset(const IncidentDriver& previous) {
-  profiler_.adopt_link_onset(previous.profiler_.get_profile());
-  update_profile();
-}
-
 void IncidentDriver::update_settings(IncidentSettings settings) {
   if (settings.id != settings_.id) stored_profile_.reset();
   settings_ = std::move(settings);

@@ -46,8 +46,6 @@ class IncidentDriver {
   // Continues from the previous driver's last report. Call before the driver starts.
   void inherit_findings(const wire::IncidentFindings& findings,
                         std::vector<UnreachedMember> unreached, TimePoint report_time);
-  // Continues from the driver that inferred the vector. Call before the driver starts.
-  void inherit_onset(const IncidentDriver& previous);
   // `settings` must have the same filter and is_vector_pending as before. Its id changes after a
   // merge.
   void update_settings(IncidentSettings settings);

@@ -51,9 +51,7 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
     driver_->update_settings(std::move(settings));
   } else {
     report_.Clear();
-    const std::unique_ptr<IncidentDriver> previous = std::move(driver_);
     start_driving(std::move(settings));
-    driver_->inherit_onset(*previous);
   }
 }
 
