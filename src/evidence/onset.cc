@@ -47,11 +47,11 @@ std::optional<size_t> find_rise(Rates rates, size_t peak_index) {
   size_t last_high_index = peak_index;
   for (size_t index = peak_index + 1;
        index < rates.size() && index <= last_high_index + kMaxPulseGapSeconds; ++index) {
-    if (!exceeds(rates[peak_index], 2, rates[index])) {
+    // A second within counting noise of half the peak is neither a pulse nor evidence of a rise.
+    if (rates[index] >= rates[peak_index] / 2) {
       last_high_index = index;
-    } else if (index == last_high_index + 1 &&
-               exceeds(rates[peak_index], 2, get_plateau_rate(rates, index))) {
-      rise = index;
+    } else if (exceeds(rates[peak_index], 2, get_plateau_rate(rates, index))) {
+      rise = last_high_index + 1;
     }
   }
   return rise;

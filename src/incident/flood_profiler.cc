@@ -17,6 +17,8 @@ constexpr double kMaxObservedRateRatio = 100;
 constexpr Duration kBaselineWindow = 15s;
 // A history needs this much time before a rise to give a baseline.
 constexpr Duration kMinBaselineDuration = 3s;
+// The time that a flood needs to show in a probe's history.
+constexpr Duration kMaxRiseDelay = 1s;
 // Each onset from the links costs a round, so a member that lies must not supply more.
 constexpr size_t kMaxLinkOnsetCount = 4;
 // The duration of a probe's oldest time slices.
@@ -123,13 +125,6 @@ void FloodProfiler::record_history(const Measurement& measurement,
   if (!measurement.is_complete && settings.earlier_floods.empty()) {
     partial_history_ = {analysis.peak_pps, measurement.history_end_time};
   }
-  // The only second before the rise may be a part of it.
-  if (*analysis.last_baseline_index + 1 == measurement.history_pps.size()) {
-    profile_.baseline_pps =
-        std::min(profile_.baseline_pps, kMaxUnseenBaselineFraction * profile_.peak_pps);
-    profile_.has_partial_baseline = true;
-    return;
-  }
   own_baseline_pps_ = analysis.baseline_pps;
   history_points_ = measurement.active_points;
   history_start_time_ = measurement.history_end_time -
@@ -154,6 +149,12 @@ bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time,
       state_ == State::kNoOnset || (state_ < State::kNoOnset && profile_.has_partial_baseline);
   if (lacks_baseline &&
       is_legitimate(get_steady_second_count(round), get_total_offered_pps(round), settings)) {
+    return false;
+  }
+  // An alert may match steady traffic by chance, while its flood is too recent to show.
+  first_round_time_ = std::min(first_round_time_, start_time);
+  if (lacks_baseline && start_time < first_round_time_ + kMaxRiseDelay &&
+      get_steady_second_count(round) >= kMinSteadySeconds) {
     return false;
   }
   if (state_ == State::kAwaitingBaselines) state_ = State::kFinal;

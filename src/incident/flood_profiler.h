@@ -64,6 +64,7 @@ class FloodProfiler {
   std::optional<TimePoint> undated_since_;  // The first round of a final profile without an onset.
   // The peak and the end of the partial history that gave the onset.
   std::optional<std::pair<double, TimePoint>> partial_history_;
+  TimePoint first_round_time_ = TimePoint::max();
   size_t link_onset_count_ = 0;
   bool must_find_onset_ = false;  // Of an adopted profile.
   // The baseline as measured or adopted, without the links' reports. Absent if there is none.

@@ -30,6 +30,10 @@ TEST(OnsetTest, EarlierStagesAndPulsesBelongToFlood) {
   expect_onset(analyze_phases({{2, 9000}, {20, 500}, {2, 9000}, {100, 500}}), 24, 500);
 }
 
+TEST(OnsetTest, NoiseBeforeMarginalRiseIsNotPulse) {
+  EXPECT_EQ(analyze_phases({{1, 240}, {15, 88}, {1, 92}, {1, 88}}).last_baseline_index, 1);
+}
+
 TEST(OnsetTest, FindsFloodThatHasEnded) {
   const HistoryAnalysis analysis = analyze_phases({{50, 500}, {10, 9000}, {100, 500}});
   expect_onset(analysis, 60, 500);

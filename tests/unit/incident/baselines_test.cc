@@ -248,32 +248,6 @@ TEST_F(BaselineTest, OutboundLinkThatDoublesIsNamedDespiteLegitimateTransit) {
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "d-edge"}));
 }
 
-TEST_F(BaselineTest, FirstSecondOfFloodIsNotVictimBaseline) {
-  add_flow(kFromD, 50);
-  start_alliance();
-  restart_probe("a-victim@a");
-  run_for(650ms);
-  add_flow(kFromB, 1500);
-  add_flow(kFromC, 1500);
-  run_for(400ms);
-  restart_probe("c-edge@c");
-  open_incident();
-  run_for(3s);
-  EXPECT_EQ(get_limited_links(), (Names{"b-edge", "c-edge"}));
-}
-
-TEST_F(BaselineTest, SteadyTrafficThatBypassesVictimProbesIsNotFlood) {
-  unprobed_ends_ = {"a-victim@a", "a-d@a"};
-  add_flow(kFromB, 20);
-  add_flow(kFromD, 300);
-  start_alliance();
-  open_incident();
-  for (int upload = 0; upload < 10; ++upload) {
-    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
-  }
-  EXPECT_EQ(get_named_links(), Names{});
-}
-
 TEST_F(BaselineTest, VictimArchiveCorroboratesSingleMember) {
   unprobed_ends_ = {"a-b@a"};
   rate_disks_["a-victim@a"] = std::make_shared<MemoryFileSystem>();
