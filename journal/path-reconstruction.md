@@ -139,6 +139,20 @@ entries, or the far end of an outbound link. That figure names nothing, and it i
 the victim's baseline. Subtracting what the victim still receives would have been simpler, but a narrowed
 rule passes the link's own legitimate traffic.
 
+Seed 1472381 has no far-end probe, so the minor entries bound outbound links too.
+
+In focused 6320623 an understated victim baseline got an innocent link limited. I tried to refute it with
+the minor entries' baselines, which left 1 of 10 timings failing instead of 4. I dropped that once the
+profiler marked such a baseline as partial.
+
+In 1493141 a resumed probe's first answer still had the rate from before its pause, which promoted and
+limited a reentry. I first blamed an average over the stall, and guarding against that changed nothing.
+The grace period now restarts with the first rate after an outage.
+
+In 1464185, a limit at the reentry dropped most link samples before their path was
+whole. The outbound entry kept a fraction of 3 in 600 pps, the incident seemed to have no flood, and the
+limit ended. A limited outbound link's whole rate now counts for that test.
+
 In focused 5290063, an enforcer installed two limits and could not confirm them, so the balance was
 -480 pps and refuted a true entry. Such a deficit no longer refutes the victim's own samples. I left it
 in force for uploads and link samples, where the balance is the only guard against chosen samples.
@@ -185,4 +199,7 @@ member's rates must agree. A victim with only uploads has no delivered rate and 
 |---|---|
 | Focused 3216383 | A restarted manager cannot reach its enforcer, so it does not know an inbound limit that is in force. The rate balance is -330 pps and refutes a true outbound entry. That entry's own rule is still in force |
 | Focused 5360670 | Uploads have a time error of 38 s for 5 s after a probe's restart and show only a boundary. The entry is named about 1.5 s late |
+| Focused 6172908 | As 3216383, with limits that a cut-off enforcer installed and could not confirm. Assuming them in force would let uploads from behind a narrowed fallback name an innocent link |
+| Focused 6183814 | No fault. The flood enters unprobed, leaves, reenters unprobed at another member and crosses the first again toward an unobserved link. Only a boundary is named |
+| Focused 6473063 | The reentry's member is down for 8.5 s, and the unprobed first entry is named about 2 s late |
 | 630568 (3 of 10 timings) | Faults at the victim delay the first usable round by almost 8 s, which leaves no time for samples that enclose a rate |

@@ -42,6 +42,11 @@ struct LinkObservation {
 
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
   bool is_inbound() const { return link.direction == wire::DIRECTION_IN; }
+  // A probe averages over 2 s, but after a stall over that whole stall.
+  bool has_stalled_rate() const {
+    constexpr double kMaxRateWindowSeconds = 2.5;
+    return rates && rates->observed_packet_count() > rates->offered_pps() * kMaxRateWindowSeconds;
+  }
   bool is_peer_link(Direction direction, Asn peer) const {
     return !is_edge() && link.direction == direction && peer_asn == peer;
   }

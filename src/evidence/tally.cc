@@ -15,8 +15,6 @@ constexpr size_t kMaxSampleCount = 16384;
 // newest one. Transit that stopped earlier is then absent from the next round's rate.
 constexpr Duration kEnclosedTimeBefore = 1500ms;
 constexpr Duration kEnclosedTimeAfter = 500ms;
-// A probe that stalled averages over the whole stall, which the samples do not enclose.
-constexpr Duration kMaxRateWindow = 2500ms;
 // A short burst of transit has left the average of a link's rate after this time.
 constexpr Duration kMaxBurstEffectTime = 3s;
 // A larger time error means that the probe read a backlog, which took that long to arrive.
@@ -318,9 +316,7 @@ std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) c
   for (const Round& round : std::views::reverse(rounds_)) {
     const LinkObservation* link = round.result->find_link(key.link);
     if (link == nullptr || !link->rates) break;
-    const bool includes_stall = link->rates->observed_packet_count() >
-                                link->rates->offered_pps() * to_seconds(kMaxRateWindow);
-    if (includes_stall && &round == &rounds_.back()) break;
+    if (link->has_stalled_rate() && &round == &rounds_.back()) break;
     has_transit = has_transit || !has_negligible_transit(*round.result, *link);
     const std::span<const uint32_t> samples = round.get_attributed_samples(key);
     min_link_pps = std::min(min_link_pps, link->rates->offered_pps());

@@ -161,8 +161,15 @@ double CandidateEvaluator::bound_unknown_baseline(const ConfirmedEntry& confirme
       std::max(baseline_pps - known_pps, kMinResidualFraction * baseline_pps));
 }
 
-std::optional<double> CandidateEvaluator::infer_baseline_pps(const DirectedLink& link) const {
+double CandidateEvaluator::infer_baseline_pps(const DirectedLink& link) const {
   if (link.direction == wire::DIRECTION_IN) return bound_unknown_baseline({}, 0);
+  if (const std::optional<double> pps = find_far_end_baseline_pps(link)) return *pps;
+  return bound_unknown_baseline({.victim_pps = table_.victim.delivered_pps}, 0) +
+         sum_crossing_baselines(link);
+}
+
+std::optional<double> CandidateEvaluator::find_far_end_baseline_pps(
+    const DirectedLink& link) const {
   const LinkObservation* near_end = round_.find_link(link);
   if (near_end == nullptr || near_end->is_edge()) return std::nullopt;
   const auto peer = round_.get_members().find(near_end->peer_asn);

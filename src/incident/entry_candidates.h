@@ -55,11 +55,12 @@ class CandidateEvaluator {
   // An outbound link's rate includes its transit, and samples with relative weights have no rate of
   // their own.
   TransitResult check_transit(const Candidate& candidate) const;
-  // Bounds the baseline of a named ingress: by the minor entries if it is inbound, and otherwise by
-  // the far end's baseline. Absent if the far end has none.
-  std::optional<double> infer_baseline_pps(const DirectedLink& link) const;
+  // Bounds the baseline of a named ingress by the far end of an outbound link, or else by the minor
+  // entries.
+  double infer_baseline_pps(const DirectedLink& link) const;
 
  private:
+  std::optional<double> find_far_end_baseline_pps(const DirectedLink& link) const;
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
   std::optional<ExcessMeasurement> measure_enclosed_excess(
       const ConfirmedEntry& confirmed, const wire::RateReport& rates,

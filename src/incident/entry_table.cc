@@ -99,8 +99,11 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     if (!round.get_members().contains(link.asn) || time <= entry.rate_time) continue;
     const LinkObservation* observation = round.find_link(link);
     const double pps = observation && observation->rates ? observation->rates->offered_pps() : 0;
+    const bool was_rate_unknown = entry.is_rate_unknown;
     entry.is_rate_unknown = observation && observation->has_gap && !exceeds_limit(link, entry, pps);
     if (entry.is_rate_unknown) continue;
+    // A resumed probe's first rate predates its pause, so a promotion awaits the grace period.
+    if (was_rate_unknown && entry.kind == EntryKind::kReentry) entry.unlimited_since = time;
     if (time > entry.rate_time + kEvidenceWindow) entry.rate_recovery_time = time;
     entry.link_pps = pps;
     if (pps > 0) entry.peak_pps = std::max(entry.peak_pps, observation->rates->peak_pps());
@@ -111,7 +114,14 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
                              entry.kind == EntryKind::kIngress && !entry.limited_since &&
                              (entry.needs_flood_test || has_hold_ended);
   }
-  if (!is_flood_rate(get_flood_pps())) return;
+  double flood_pps = get_flood_pps();
+  for (const auto& [link, entry] : entries_) {
+    // Behind its own limit, too few samples arrive to correct an outbound link's fraction.
+    if (link.direction == wire::DIRECTION_OUT && entry.limited_since) {
+      flood_pps = std::max(flood_pps, entry.link_pps - get_baseline_pps(link));
+    }
+  }
+  if (!is_flood_rate(flood_pps)) return;
   for (auto& [link, entry] : entries_) {
     if (entry.rate_time == time && !entry.needs_flood_test &&
         exceeds_limit(link, entry, entry.link_pps)) {
@@ -316,7 +326,7 @@ bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates,
 void EntryTable::infer_missing_baselines(const CandidateEvaluator& evaluator) {
   for (auto& [link, entry] : entries_) {
     if (entry.kind != EntryKind::kIngress || baselines_.find_baseline(link)) continue;
-    if (const auto pps = evaluator.infer_baseline_pps(link)) entry.inferred_baseline_pps = pps;
+    entry.inferred_baseline_pps = evaluator.infer_baseline_pps(link);
   }
 }
 

@@ -91,6 +91,21 @@ TEST_F(EntryTableTest, LimitEntersRateBalanceOnceAveragesReflectIt) {
   EXPECT_EQ(compute_unexplained_outflow_pps(entries_, *round, kOrigin, kRoundTime + 3s), 990);
 }
 
+TEST_F(EntryTableTest, LimitedOutboundIngressFloodsDespiteSmallSampleFraction) {
+  victim_.delivered_pps = 50;
+  entries_[kOutbound] = {.link_fraction = 0.005, .limited_since = TimePoint{}};
+  table_.record_rates(*make_transit_round(0), kRoundTime);
+  EXPECT_TRUE(entries_.at(kOutbound).is_flooding());
+}
+
+TEST_F(EntryTableTest, FirstRateAfterProbeOutageDoesNotPromoteReentry) {
+  for (const bool is_rate_unknown : {true, false}) {
+    entries_[kInbound] = {.kind = EntryKind::kReentry, .is_rate_unknown = is_rate_unknown};
+    record_round(make_transit_round(1000));
+    EXPECT_EQ(entries_.at(kInbound).kind == EntryKind::kReentry, is_rate_unknown);
+  }
+}
+
 TEST_F(EntryTableTest, TakeoverKeepsBaselineBound) {
   entries_[kOutbound] = {.max_baseline_pps = 20};
   wire::IncidentFindings findings;
