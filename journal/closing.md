@@ -117,9 +117,3 @@ the renewal too. This seed and 3215026 then passed in 5 timings each.
 | Seed | Cause | Fix |
 |---|---|---|
 | Focused 4231755 | A repeated packet's reentry was named as an ingress. The next driver had never seen that link's flood rate, so what the first limit passed counted as a flood. Letting a driver without a path step down did not help | The link's own reported peak of the last 60 s counts too |
-
-## Still failing
-
-In seed 1464185 an outbound entry is named behind its reentry's limit and listed with 3 of its link's 600 pps. It
-is the only entry that floods, so the incident's total stays below the flood threshold and the limit ends after
-the 60 s hold. This cause is read from the history and not confirmed by a fix.

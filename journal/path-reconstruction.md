@@ -58,6 +58,11 @@ was enough. A new unit test refuted that: two token buckets of the same rate ran
 passed only what the first had passed, and a link with its own flood of 1,000 pps became a reentry.
 The first entries must now explain the link's rate too.
 
+Generated scenarios outside the campaign's shapes found two faults in these rules, both on a link that is
+a reentry and an entry at once. With 5% of its own (164 pps), the 90% rule demoted it; its own samples
+must now show no excess. With repeated packets, it was too large to be the reentry, so the exit went to
+a true entry of 37 pps, which lost its limit. The next entry now needs half the exit's rate.
+
 ## Outbound links from samples without a rate
 
 An outbound link's rate times its own samples' fraction is wrong whenever transit starts after the
@@ -202,4 +207,5 @@ member's rates must agree. A victim with only uploads has no delivered rate and 
 | Focused 6172908 | As 3216383, with limits that a cut-off enforcer installed and could not confirm. Assuming them in force would let uploads from behind a narrowed fallback name an innocent link |
 | Focused 6183814 | No fault. The flood enters unprobed, leaves, reenters unprobed at another member and crosses the first again toward an unobserved link. Only a boundary is named |
 | Focused 6473063 | The reentry's member is down for 8.5 s, and the unprobed first entry is named about 2 s late |
+| Generated scenarios without faults | Of 11 in which a limit is removed during its flood, at least 9 still fail. Not traced |
 | 630568 (3 of 10 timings) | Faults at the victim delay the first usable round by almost 8 s, which leaves no time for samples that enclose a rate |

@@ -190,10 +190,14 @@ class SamplePath {
     if (awaits_ttl()) return starts_.clear();
     std::ranges::stable_sort(starts_, {}, &PathStart::get_upstream_rank);
     const double max_reentry_pps = get_max_reentry_pps();
+    double min_reentry_pps = 0;
     for (size_t index = 0; exit_count > 0 && index + 1 < starts_.size(); ++index) {
-      if (starts_[index].match->is_inbound() &&
-          get_offered_pps(starts_[index].match) > max_reentry_pps)
-        continue;
+      if (starts_[index].match->is_inbound()) {
+        const double pps = get_offered_pps(starts_[index].match);
+        // A larger entry may receive the exits' copies too, so another one needs half their rate.
+        if (pps > max_reentry_pps) min_reentry_pps = max_reentry_pps / 4;
+        if (pps > max_reentry_pps || pps < min_reentry_pps) continue;
+      }
       --exit_count;
       if (starts_[index].kind == EntryKind::kIngress) starts_[index].kind = EntryKind::kReentry;
     }

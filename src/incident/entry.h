@@ -23,6 +23,7 @@ struct Entry {
   // The named links on which the link's samples first entered. For an ingress or a reentry, only
   // the samples that reentered count.
   std::set<DirectedLink> first_entries;
+  bool has_own_excess = false;  // Samples that did not reenter have shown a flood, which lasts.
 
   double link_pps = 0;       // Offered on the link.
   double link_fraction = 1;  // The entry's part of `link_pps`.

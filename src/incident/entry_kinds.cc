@@ -47,8 +47,10 @@ bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedE
              kMinExclusiveFraction * ingress.samples.samples.size();
 }
 
-void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const RoundResult& round,
-                               const std::vector<ConfirmedEntry>& confirmed_entries) {
+void update_kinds_from_samples(
+    EntryMap& entries, const Tally& tally, const RoundResult& round,
+    const std::vector<ConfirmedEntry>& confirmed_entries,
+    const std::function<double(const DirectedLink&)>& get_flood_threshold_pps) {
   const auto count_confirmed_samples = [&](const EntryKey& key) -> size_t {
     const auto found = std::ranges::equal_range(confirmed_entries, key, {}, &ConfirmedEntry::key);
     return found.empty() ? 0 : found.front().samples.samples.size();
@@ -59,8 +61,14 @@ void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const Roun
     }
     if (entry.kind == EntryKind::kIngress) {
       const size_t count = count_confirmed_samples({link, EntryKind::kReentry});
-      if (count > 0 && !exceeds_first_entries(entries, entry) &&
-          count >= kMinExclusiveFraction * (count + count_own_samples(entries, tally, link))) {
+      entry.has_own_excess &= entry.is_flooding();
+      if (count == 0) continue;
+      const double own_count = count_own_samples(entries, tally, link);
+      if (count < kMinExclusiveFraction * (count + own_count)) continue;
+      const RateEstimate own_rate{entry.link_pps * own_count / (count + own_count), own_count};
+      entry.has_own_excess |= !entry.first_entries.empty() &&
+                              own_rate.get_lower_bound() > get_flood_threshold_pps(link);
+      if (!entry.has_own_excess && !exceeds_first_entries(entries, entry)) {
         entry.kind = EntryKind::kReentry;
       }
     } else if (entry.kind == EntryKind::kBoundary && !entry.first_entries.empty() &&
@@ -76,7 +84,8 @@ void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const Roun
 bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry, double threshold_pps) {
   if (entry.kind != EntryKind::kIngress ||
       (entry.is_flooding() &&
-       entry.link_pps > threshold_pps + 1.25 * sum_granted_rates(entries, entry))) {
+       (entry.has_own_excess ||
+        entry.link_pps > threshold_pps + 1.25 * sum_granted_rates(entries, entry)))) {
     return false;
   }
   return std::ranges::any_of(entry.first_entries, [&](const DirectedLink& link) {

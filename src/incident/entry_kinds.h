@@ -3,6 +3,8 @@
 // that first entry is known.
 #pragma once
 
+#include <functional>
+
 #include "incident/entry.h"
 
 namespace bifrost {
@@ -11,10 +13,13 @@ namespace bifrost {
 // first entries although those were observed, and their limits do not explain the link's rate.
 bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedEntry& ingress);
 
-// Records each entry's first entries. Turns an ingress whose samples all reentered into a reentry,
-// and a boundary behind which an entry was found into an adjacent link.
-void update_kinds_from_samples(EntryMap& entries, const Tally& tally, const RoundResult& round,
-                               const std::vector<ConfirmedEntry>& confirmed_entries);
+// Records each entry's first entries. Turns an ingress whose samples nearly all reentered into a
+// reentry, unless the others exceed `get_flood_threshold_pps`. Turns a boundary behind which an
+// entry was found into an adjacent link.
+void update_kinds_from_samples(
+    EntryMap& entries, const Tally& tally, const RoundResult& round,
+    const std::vector<ConfirmedEntry>& confirmed_entries,
+    const std::function<double(const DirectedLink&)>& get_flood_threshold_pps);
 
 // True if `entry` is an ingress whose rate has fallen to `threshold_pps` plus what its first
 // entries' limits pass, while one of them still floods. Those limits leave too few samples to show

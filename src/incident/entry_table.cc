@@ -175,7 +175,9 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
   });
   has_changed |= name_candidates(candidates, round, time);
   infer_missing_baselines(evaluator);
-  update_kinds_from_samples(entries_, tally, round, confirmed_entries);
+  update_kinds_from_samples(
+      entries_, tally, round, confirmed_entries,
+      [this](const DirectedLink& link) { return get_threshold_pps(link) + victim_.tolerated_pps; });
   has_changed |= apply_recent_samples(tally, round);
   update_path(entries_, tally, path_);
   const double explained_fraction =

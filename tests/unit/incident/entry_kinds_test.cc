@@ -52,6 +52,15 @@ TEST_F(IncidentTest, ReentryWithOwnFloodStaysAnIngress) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
+TEST_F(IncidentTest, ReentryWithSmallOwnFloodStaysAnIngress) {
+  start_alliance();
+  add_flow(kFromCViaD, 6000);
+  add_flow(kFromD, 300);
+  open_incident();
+  run_for(1s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 15s);
+}
+
 TEST_F(IncidentTest, FindsUnprobedEntryOfIdenticalPacketsBesideTransitOfOthers) {
   unprobed_ends_ = {"b-edge@b"};
   start_alliance();
