@@ -207,5 +207,7 @@ member's rates must agree. A victim with only uploads has no delivered rate and 
 | Focused 6172908 | As 3216383, with limits that a cut-off enforcer installed and could not confirm. Assuming them in force would let uploads from behind a narrowed fallback name an innocent link |
 | Focused 6183814 | No fault. The flood enters unprobed, leaves, reenters unprobed at another member and crosses the first again toward an unobserved link. Only a boundary is named |
 | Focused 6473063 | The reentry's member is down for 8.5 s, and the unprobed first entry is named about 2 s late |
+| Two generated scenarios that 0.1.0 passes | A link that is a reentry and a small entry loses its limit. Recording an excess of its own at any share of the samples fixed both, but kept a true reentry named in `ReentryIsRecognizedBehindLimitThatPolicyRaised`, probably because the mix after a limit was applied to the rate from before it |
+| Three more that 0.1.0 passes | A reentry is limited while its first entry, with 900 pps of legitimate traffic, shows no significant excess. A reentry of one repeated packet keeps its limit for over 75 s. An entry is not named in time. Not fixed |
 | Generated scenarios without faults | Of 11 in which a limit is removed during its flood, at least 9 still fail. Not traced |
 | 630568 (3 of 10 timings) | Faults at the victim delay the first usable round by almost 8 s, which leaves no time for samples that enclose a rate |
