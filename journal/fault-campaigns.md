@@ -147,6 +147,11 @@ client's next poll came after the deadline. The promise was kept and the measure
 that is installed within the second before the first read with the name now dates the name. The reported
 latencies still come from the reads.
 
+### A fault of zero length
+
+The simulator applied a fault whose `until_s` equals its `at_s`, but the checker saw an empty interval
+and so demanded packets from a wiped disk. Such a fault now lasts 1 µs. No generated schedule has one.
+
 ### Refused proposals
 
 | Seed | Proposal | Why it was refused |

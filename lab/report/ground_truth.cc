@@ -59,7 +59,11 @@ void GroundTruth::index_faults() {
   for (const Json& event : list_events("fault")) {
     TimeSet& times = fault_times[event.at("fault")];
     if (event.at("phase") == "begin") times = make_time_set(event.at("t_s"));
-    if (event.at("phase") == "end") times -= make_time_set(event.at("completed_s"));
+    if (event.at("phase") != "end" || times.empty()) continue;
+    // A simulated restart may take no time, but an empty interval would be no fault at all.
+    constexpr double kMinFaultSeconds = 1e-6;
+    times -= make_time_set(
+        std::max(event.at("completed_s").get<double>(), times.begin()->lower() + kMinFaultSeconds));
   }
   for (const auto& [index, times] : fault_times) {
     const FaultSpec& fault = scenario_.faults.at(index);

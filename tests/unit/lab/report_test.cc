@@ -164,6 +164,14 @@ TEST_F(ReportTest, DetectsAHealthyMemberListedAsUnreached) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
+TEST_F(ReportTest, InstantRestartExplainsOnlyAGapOfItsOwnProbe) {
+  replace_match_by_gap();
+  add_fault("wipe_disk", "probe:b-exit@64513", 12, 12);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("unreached"));
+  add_fault("wipe_disk", "probe:b-edge@64513", 12, 12);
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, DetectsAnIncidentThatKeepsListingAHealthyMember) {
   for (const double time_s : {9, 45}) {
     add_read(time_s, "open")["body"]["unreached"].push_back({{"asn", 64513}});
