@@ -18,10 +18,12 @@ The machines had 8 virtual cores each. Core-hours include their start-up.
 | `5fe52b3` | 1,200,001 to 1,344,000 | 2 | 1.4 | 10 of 127,500 | 2 of 322, 9 of 295 | 36 |
 | `efba177` | 1,400,001 to 1,520,000 | 4 | 3.3 | 9 of 158,000 | 1 of 324, 10 of 305 | 46, with 200 process schedules |
 | `43125bf` | 233,500 from 20,000,001 | 1 | 0.4 | Not run | 5 of 328, 15 of 314 | 55 |
+| `ce87937` | 169,750 from 21,000,001 | 3 | 1.8 | Not run | 4 of 329, 10 of 314 | 37 |
 
-The goal was missed. The last three rows do not differ beyond counting error, and together give 10
-failures in 404,000. At that rate one campaign of 100,000 in twelve is clean by chance, so a single clean
-one would not show that the faults are gone.
+The goal was missed. The last two campaigns also ran seeds 1 to 100,000, which passed both times, but
+failures among those had guided the fixes. Their new seeds give 4 failures in 403,250, two of them limits
+on innocent outbound links. At that rate about one campaign of 100,000 in three is clean by chance, so a
+single clean one would not show that the faults are gone.
 
 On running daemons, 180 small and 20 large schedules passed twice: seeds from 2001 with the daemons of
 `35aab63` (23 core-hours), and seeds from 3001 at `efba177`.
