@@ -3,12 +3,22 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
 namespace bifrost::lab {
+namespace {
+
+constexpr size_t kMaxQueuedEventBytes = 128 << 10;
+
+FileDescriptor open_history_file(const Path& path) {
+  return FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+}
+
+}  // namespace
 
 ScenarioClock::ScenarioClock() {
   void* memory =
@@ -39,8 +49,29 @@ void ScenarioClock::sleep_until(double time_s) const {
   std::this_thread::sleep_until(state_->start_time.load() + from_seconds(time_s));
 }
 
-HistoryWriter::HistoryWriter(const Path& path, const ScenarioClock& clock)
-    : file_(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)), clock_(clock) {}
+Result<HistoryQueue> create_history_queue() {
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return make_system_error("create", "the history queue");
+  }
+  return HistoryQueue{FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+}
+
+Result<> drain_history_queue(const HistoryQueue& queue, const Path& path) {
+  const FileDescriptor file = open_history_file(path);
+  std::string buffer(kMaxQueuedEventBytes, '\0');
+  while (true) {
+    const ssize_t size = recv(queue.receiver.get(), buffer.data(), buffer.size(), 0);
+    if (size == 0) return {};
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) return make_system_error("read", "the history queue");
+    BIFROST_TRY(write_all(file, std::string_view(buffer).substr(0, size), path.native()));
+  }
+}
+
+HistoryWriter::HistoryWriter(const Path& path, const ScenarioClock& clock,
+                             const HistoryQueue& queue)
+    : file_(open_history_file(path)), clock_(clock), queue_(queue) {}
 
 void HistoryWriter::append(std::string_view type, const Json& fields,
                            std::optional<double> time_s) const {
@@ -49,6 +80,10 @@ void HistoryWriter::append(std::string_view type, const Json& fields,
       {"event", type}, {"t_s", *time_s}, {"unix_s", to_unix_seconds(clock_.to_wall_time(*time_s))}};
   if (!fields.is_null()) event.update(fields);
   const std::string line = event.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  if (queue_.sender && line.size() <= kMaxQueuedEventBytes &&
+      send(queue_.sender.get(), line.data(), line.size(), MSG_NOSIGNAL) > 0) {
+    return;
+  }
   if (write(file_.get(), line.data(), line.size()) != std::ssize(line)) {
     spdlog::error("{}", make_system_error("append to", "the history").value().message);
   }

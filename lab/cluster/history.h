@@ -32,10 +32,24 @@ class ScenarioClock {
   State* state_;
 };
 
+// Writers of one file take its inode lock in turn, and on a busy machine each handoff waits for the
+// scheduler. Hundreds of writers then block for seconds (journal/density.md). A large lab therefore
+// sends its events through this socket to a single writer.
+struct HistoryQueue {
+  FileDescriptor sender;
+  FileDescriptor receiver;
+};
+
+Result<HistoryQueue> create_history_queue();
+
+// Appends the queued events to `path` in order. Returns when every copy of the sender is closed.
+Result<> drain_history_queue(const HistoryQueue& queue, const Path& path);
+
 // Appends each event with one write, so threads and processes can share the file.
 class HistoryWriter {
  public:
-  HistoryWriter(const Path& path, const ScenarioClock& clock);
+  // Writes directly to `path` if `queue` is not open or rejects an event, such as an oversized one.
+  HistoryWriter(const Path& path, const ScenarioClock& clock, const HistoryQueue& queue);
 
   // `time_s` defaults to the current time.
   void append(std::string_view type, const Json& fields, std::optional<double> time_s = {}) const;
@@ -43,6 +57,7 @@ class HistoryWriter {
  private:
   FileDescriptor file_;
   const ScenarioClock& clock_;
+  const HistoryQueue& queue_;
 };
 
 // Follows a history file while it grows.

@@ -38,12 +38,18 @@ bool is_manager_ready(const Json& status) {
                              [](const Json& probe) { return probe.value("recording", false); });
 }
 
+// Also keeps the standard streams open.
+void close_descriptors_except(const FileDescriptor& kept) {
+  for (int descriptor = STDERR_FILENO + 1; descriptor < kept.get(); ++descriptor) close(descriptor);
+  closefrom(std::max(kept.get(), STDERR_FILENO) + 1);
+}
+
 class Player {
  public:
   Player(const Scenario& scenario, const Layout& layout)
       : scenario_(scenario),
         layout_(layout),
-        history_(layout.paths.get_history_file(), clock_),
+        history_(layout.paths.get_history_file(), clock_, history_queue_),
         supervisor_(scenario, layout),
         playback_{scenario, layout, clock_, history_, supervisor_} {}
 
@@ -53,6 +59,11 @@ class Player {
     sigemptyset(&signals);
     for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD}) sigaddset(&signals, number);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    if (history_queue_.receiver) {
+      std::thread([this] {
+        stop_lab(drain_history_queue(history_queue_, layout_.paths.get_history_file()));
+      }).detach();
+    }
     std::thread([this] {
       if (const Result<> result = start_alliance(); !result) stop_lab(result);
       play_scenario();
@@ -74,15 +85,19 @@ class Player {
     exit_with(cause ? result : cause);
   }
 
-  // Forked routers share the parsed scenario and the clock with the player.
+  // Forked routers share the parsed scenario, the clock and the history queue with the player.
   Result<> fork_routers() {
+    constexpr size_t kMaxDirectWriterCount = 100;
+    if (layout_.list_local_networks().size() > kMaxDirectWriterCount) {
+      BIFROST_ASSIGN(history_queue_, create_history_queue());
+    }
     for (const NetworkLayout* network : layout_.list_local_networks()) {
       const pid_t pid = fork();
       if (pid < 0) return make_system_error("start", "a router");
       if (pid == 0) {
         prctl(PR_SET_NAME, "bifrost-router");
-        closefrom(STDERR_FILENO + 1);
-        exit_with(run_router(scenario_, layout_, clock_, network->asn));
+        close_descriptors_except(history_queue_.sender);
+        exit_with(run_router(scenario_, layout_, clock_, history_queue_, network->asn));
       }
       supervisor_.add_router(network->asn, pid);
     }
@@ -162,6 +177,7 @@ class Player {
   const Scenario& scenario_;
   const Layout& layout_;
   ScenarioClock clock_;
+  HistoryQueue history_queue_;
   HistoryWriter history_;
   Supervisor supervisor_;
   Playback playback_;

@@ -49,13 +49,13 @@ Duration compute_batch_interval(const Scenario& scenario, const Layout& layout, 
 class Router {
  public:
   Router(AsioLoop& loop, const Scenario& scenario, const Layout& layout, const ScenarioClock& clock,
-         Asn asn)
+         const HistoryQueue& history_queue, Asn asn)
       : loop_(loop),
         scenario_(scenario),
         layout_(layout),
         network_(layout.networks.at(asn)),
         clock_(clock),
-        history_(layout.paths.get_history_file(), clock),
+        history_(layout.paths.get_history_file(), clock, history_queue),
         rules_(asn, scenario.get_network(asn).max_rules,
                [this](const Json& fields) { history_.append("rule", fields); }),
         captures_(scenario, layout.paths, asn),
@@ -305,9 +305,9 @@ class Router {
 }  // namespace
 
 Result<> run_router(const Scenario& scenario, const Layout& layout, const ScenarioClock& clock,
-                    Asn asn) {
+                    const HistoryQueue& history_queue, Asn asn) {
   AsioLoop loop;
-  Router router(loop, scenario, layout, clock, asn);
+  Router router(loop, scenario, layout, clock, history_queue, asn);
   BIFROST_TRY(router.start());
   loop.run();
   return {};

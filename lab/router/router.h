@@ -9,6 +9,6 @@ namespace bifrost::lab {
 
 // Runs until the process is killed. Returns only if the router cannot listen.
 Result<> run_router(const Scenario& scenario, const Layout& layout, const ScenarioClock& clock,
-                    Asn asn);
+                    const HistoryQueue& history_queue, Asn asn);
 
 }  // namespace bifrost::lab
