@@ -29,12 +29,14 @@ int64_t to_nanoseconds(double milliseconds) {
 // applies to the processes that the calling thread starts. It is limited to large labs that listen
 // only on loopback addresses; a container may refuse it.
 void disable_address_randomization_if_dense(const Layout& layout) {
-  constexpr double kMinDaemonsPerCore = 100;
-  size_t daemon_count = 0;
-  for (const auto& [asn, network] : layout.networks) daemon_count += network.list_nodes().size();
-  if (layout.hosts.names.empty() && daemon_count >= kMinDaemonsPerCore * count_available_cores()) {
-    personality(ADDR_NO_RANDOMIZE);
-  }
+  if (is_dense_lab(layout)) personality(ADDR_NO_RANDOMIZE);
+}
+
+CpuAssignment assign_cpus_if_dense(const Layout& layout) {
+  // Fewer networks cannot be balanced statically.
+  constexpr size_t kMaxUnpinnedNetworkCount = 100;
+  if (layout.networks.size() <= kMaxUnpinnedNetworkCount || !is_dense_lab(layout)) return {};
+  return assign_cpus(layout.list_local_networks(), list_allowed_cpus());
 }
 
 Result<> run_file_operations(const std::function<void()>& operations) {
@@ -63,9 +65,13 @@ Result<Command> make_preload_prefix(const Path& control_file) {
 
 }  // namespace
 
+Supervisor::Supervisor(const Scenario& scenario, const Layout& layout)
+    : scenario_(scenario), layout_(layout), cpu_assignment_(assign_cpus_if_dense(layout)) {}
+
 void Supervisor::add_router(Asn asn, pid_t pid) {
   const std::lock_guard lock(mutex_);
   router_pids_[asn] = pid;
+  pin_process(pid, cpu_assignment_.routers[asn]);
   children_[pid] = {fmt::format("router:{}", asn.value), 0, layout_.paths.get_player_log()};
 }
 
@@ -130,6 +136,7 @@ Result<> Supervisor::start_daemon(Daemon& daemon) {
   BIFROST_ASSIGN(daemon.pid, spawn_process(daemon.command, log_file));
   children_[daemon.pid] = {format_target(daemon.id), 0, log_file};
   setpriority(PRIO_PROCESS, daemon.pid, getpriority(PRIO_PROCESS, 0) + kDaemonNiceIncrement);
+  pin_process(daemon.pid, cpu_assignment_.daemons[daemon.id]);
   // A real probe has its own machine, so one that a manager wakes must not preempt that manager.
   const sched_param parameters{};
   if (daemon.id.role == Role::kProbe) sched_setscheduler(daemon.pid, SCHED_BATCH, &parameters);

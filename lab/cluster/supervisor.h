@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "lab/cluster/cpu_assignment.h"
 #include "lab/cluster/processes.h"
 #include "lab/preload/control_block.h"
 
@@ -21,8 +22,7 @@ class Supervisor {
  public:
   using NetworkWaiter = std::function<Result<>(const NetworkLayout& network)>;
 
-  Supervisor(const Scenario& scenario, const Layout& layout)
-      : scenario_(scenario), layout_(layout) {}
+  Supervisor(const Scenario& scenario, const Layout& layout);
 
   void add_router(Asn asn, pid_t pid);
   // Starts only a few networks at a time. With thousands of concurrent TLS handshakes, all of them
@@ -70,6 +70,7 @@ class Supervisor {
   const Scenario& scenario_;
   const Layout& layout_;
   std::mutex mutex_;
+  CpuAssignment cpu_assignment_;
   std::map<NodeId, Daemon> daemons_;
   std::map<Asn, pid_t> router_pids_;
   std::map<pid_t, ProcessExit> children_;  // Those that are expected to keep running.
