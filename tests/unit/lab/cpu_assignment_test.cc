@@ -1,0 +1,45 @@
+#include "lab/cluster/cpu_assignment.h"
+
+#include <gtest/gtest.h>
+
+namespace bifrost::lab {
+namespace {
+
+// AS1 has `first_link_count` links, and the other 29 networks have two.
+CpuAssignment assign_example_cpus(int first_link_count, const CpuList& cpus) {
+  Layout layout;
+  for (uint32_t number = 1; number <= 30; ++number) {
+    NetworkLayout& network = layout.networks[Asn{number}];
+    network.asn = Asn{number};
+    network.is_local = true;
+    network.links.resize(number == 1 ? first_link_count : 2);
+    network.managers.emplace_back().id = {network.asn, Role::kManager, "0"};
+    network.probes["link"].id = {network.asn, Role::kProbe, "link"};
+  }
+  return assign_cpus(layout.list_local_networks(), cpus);
+}
+
+TEST(CpuAssignmentTest, ReservesCpuForHubManagerAndRouter) {
+  const CpuAssignment assignment = assign_example_cpus(30, {2, 4, 6});
+  EXPECT_EQ(assignment.routers.at(Asn{1}), CpuList{6});
+  for (const auto& [node, cpus] : assignment.daemons) {
+    EXPECT_EQ(cpus == CpuList{6}, node.asn == Asn{1} && node.role == Role::kManager);
+  }
+}
+
+TEST(CpuAssignmentTest, BalancesAllCpusWithoutHubs) {
+  const CpuAssignment assignment = assign_example_cpus(2, {2, 4, 6});
+  std::map<int, int> network_counts;
+  for (const auto& [asn, cpus] : assignment.routers) {
+    ++network_counts[cpus.at(0)];
+    EXPECT_EQ(assignment.daemons.at({asn, Role::kProbe, "link"}), cpus);
+  }
+  EXPECT_EQ(network_counts, (std::map<int, int>{{2, 10}, {4, 10}, {6, 10}}));
+}
+
+TEST(CpuAssignmentTest, AssignsNothingWithOneCpu) {
+  EXPECT_TRUE(assign_example_cpus(30, {0}).daemons.empty());
+}
+
+}  // namespace
+}  // namespace bifrost::lab
