@@ -8,6 +8,9 @@
 namespace bifrost {
 namespace {
 
+// An entry on an outbound link needs at least twice this part of the whole baseline.
+constexpr double kMinOwnBaselineFraction = 0.75;
+
 // A link's current rate says nothing about samples that are older than this.
 constexpr Duration kMaxCurrentSampleAge = 1s;
 // With fewer samples, a link may carry half of an entry's traffic and match almost none of them.
@@ -99,8 +102,8 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
       confirmed.link_fraction > 0.5 &&
       observation->rates->offered_pps() > 2 * baseline->pps + table_.victim.tolerated_pps &&
       !may_carry_other_flood(confirmed.key.link)) {
-    baseline->pps *= confirmed.link_fraction;
-    baseline->resolution_pps *= confirmed.link_fraction;
+    baseline->pps *= std::max(confirmed.link_fraction, kMinOwnBaselineFraction);
+    baseline->resolution_pps *= std::max(confirmed.link_fraction, kMinOwnBaselineFraction);
   }
   const auto measure = [&](bool uses_peak_rate) {
     return measure_excess(confirmed, *observation->rates, baseline, profile, uses_peak_rate);

@@ -248,6 +248,18 @@ TEST_F(BaselineTest, OutboundLinkThatDoublesIsNamedDespiteLegitimateTransit) {
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "d-edge"}));
 }
 
+TEST_F(BaselineTest, SteadyTrafficThatBypassesVictimProbesIsNotFlood) {
+  unprobed_ends_ = {"a-victim@a", "a-d@a"};
+  add_flow(kFromB, 20);
+  add_flow(kFromD, 300);
+  start_alliance();
+  open_incident();
+  for (int upload = 0; upload < 10; ++upload) {
+    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+  }
+  EXPECT_EQ(get_named_links(), Names{});
+}
+
 TEST_F(BaselineTest, VictimArchiveCorroboratesSingleMember) {
   unprobed_ends_ = {"a-b@a"};
   rate_disks_["a-victim@a"] = std::make_shared<MemoryFileSystem>();
