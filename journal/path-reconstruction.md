@@ -101,6 +101,8 @@ now encloses nothing; 0 of 10 timings fail.
 
 ### Members without transit
 
+This shortcut was removed again, because it limited an innocent link in seed 21380256.
+
 The 1.5 s of samples before a rate only exclude transit that has stopped. Where the arrivals, before any
 limit, are at most a tenth of the link's rate, there was none. The 0.5 s after the rate remain, because
 two probes close their slices at different times. Failing timings fell from 4 to 1 of 10 for 1125379,
@@ -202,7 +204,7 @@ member's rates must agree. A victim with only uploads has no delivered rate and 
 
 | Seeds | Observation |
 |---|---|
-| 21380256 (17 of 24 timings) | **An innocent limit, and a regression.** As a transit flood starts, the outbound rate is 309 pps, the rate balance shows no arrivals, and all 22 samples are legitimate. No timing failed before the changes from "A stalled probe's rate" onward, and 2 fail without the shorter span of "Members without transit" |
+| 21380256 (17 of 24 timings with that shortcut) | **An innocent limit, and a regression.** As a transit flood starts, the outbound rate is 309 pps, the rate balance shows no arrivals, and all 22 samples are legitimate. No timing failed before the changes from "A stalled probe's rate" onward, and 2 fail without the shorter span of "Members without transit" |
 | Focused 3216383 | A restarted manager cannot reach its enforcer, so it does not know an inbound limit that is in force. The rate balance is -330 pps and refutes a true outbound entry. That entry's own rule is still in force |
 | Focused 5360670 | Uploads have a time error of 38 s for 5 s after a probe's restart and show only a boundary. The entry is named about 1.5 s late |
 | Focused 6172908 | As 3216383, with limits that a cut-off enforcer installed and could not confirm. Assuming them in force would let uploads from behind a narrowed fallback name an innocent link |

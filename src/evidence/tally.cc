@@ -37,33 +37,6 @@ Duration get_backlog_duration(const SampleSet& samples) {
   return std::max(samples.error_before - kMaxLiveSampleError, Duration::zero());
 }
 
-// Returns the rate, before any limit, on the links into `asn` that have a probe. It is infinite if
-// one of them has a gap, or if an unprobed peer did not answer.
-double bound_arrival_pps(const RoundResult& round, Asn asn) {
-  const std::set<Asn>& unprobed_peers = round.get_members().at(asn).unprobed_peers;
-  for (const Asn peer : unprobed_peers) {
-    if (!round.get_members().contains(peer)) return std::numeric_limits<double>::infinity();
-  }
-  double arrival_pps = 0;
-  for (const LinkObservation* link : round.find_arrival_links(asn)) {
-    if (link->link.asn != asn && !unprobed_peers.contains(link->link.asn)) continue;
-    if (!link->rates || link->has_gap) return std::numeric_limits<double>::infinity();
-    arrival_pps += link->rates->offered_pps();
-  }
-  return arrival_pps;
-}
-
-// True if the rates alone show that nearly all of `outbound` entered at its member's unprobed edge.
-bool has_negligible_transit(const RoundResult& round, const LinkObservation& outbound) {
-  double arrival_pps = 0;
-  for (const Asn asn : round.find_unprobed_region(outbound.link.asn)) {
-    if (asn != outbound.link.asn && round.get_members().at(asn).has_unprobed_edge_links)
-      return false;
-    arrival_pps += bound_arrival_pps(round, asn);
-  }
-  return arrival_pps <= (1 - kMinExclusiveFraction) * outbound.rates->offered_pps();
-}
-
 }  // namespace
 
 std::span<const uint32_t> Tally::Round::get_attributed_samples(const EntryKey& key) const {
@@ -312,19 +285,17 @@ std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) c
   double entry_weight = 0;
   double link_weight = 0;
   double sample_count = 0;
-  bool has_transit = false;
   for (const Round& round : std::views::reverse(rounds_)) {
     const LinkObservation* link = round.result->find_link(key.link);
     if (link == nullptr || !link->rates) break;
     if (link->has_stalled_rate() && &round == &rounds_.back()) break;
-    has_transit = has_transit || !has_negligible_transit(*round.result, *link);
     const std::span<const uint32_t> samples = round.get_attributed_samples(key);
     min_link_pps = std::min(min_link_pps, link->rates->offered_pps());
     entry_weight += sum_weights(*round.result, samples);
     link_weight += sum_weights(*round.result, link->matched_samples);
     sample_count += samples.size();
     if (!window_start && round.newest_time + kEnclosedTimeAfter <= rounds_.back().newest_time) {
-      window_start = round.newest_time - (has_transit ? kEnclosedTimeBefore : 0s);
+      window_start = round.newest_time - kEnclosedTimeBefore;
     }
     // An uploader with a fixed budget samples a burst less densely than the traffic around it.
     const bool may_hold_burst =

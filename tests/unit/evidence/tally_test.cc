@@ -36,9 +36,7 @@ class TallyTest : public testing::Test {
     }
     wire::QueryAnswer answer;
     answer.set_has_unprobed_edge_links(true);
-    wire::DirectionResult& transit = add_edge_link(answer, "transit");
-    if (inbound_pps_) transit.mutable_rates()->set_offered_pps(*inbound_pps_);
-    add_matches(transit, second, make_range(0, transit_count));
+    add_matches(add_edge_link(answer, "transit"), second, make_range(0, transit_count));
     wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
     outbound.set_direction(wire::DIRECTION_OUT);
     outbound.mutable_rates()->set_offered_pps(samples.samples.size());
@@ -68,7 +66,6 @@ class TallyTest : public testing::Test {
   }
 
   Tally tally_;
-  std::optional<double> inbound_pps_;
   size_t rate_window_s_ = 2;
   double probe_expected_count_ = 0.01;
 };
@@ -121,15 +118,6 @@ TEST_F(TallyTest, RateThatSpansStallIsNotEnclosed) {
   EXPECT_FALSE(add_upload(3, 0).enclosed_rate);
   rate_window_s_ = 2;
   EXPECT_TRUE(add_upload(4, 0).enclosed_rate);
-}
-
-TEST_F(TallyTest, MemberWithoutTransitNeedsNoSamplesFromBeforeItsRate) {
-  for (const std::optional<double> inbound_pps : {std::optional<double>(), {5}, {50}}) {
-    tally_ = Tally();
-    inbound_pps_ = inbound_pps;
-    EXPECT_FALSE(add_upload(0, 0).enclosed_rate);
-    EXPECT_EQ(add_upload(1, 0).enclosed_rate.has_value(), inbound_pps == 5);
-  }
 }
 
 TEST_F(TallyTest, RepeatedPacketThatArrivesInAnotherRoundIsTransit) {
