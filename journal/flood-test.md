@@ -143,9 +143,29 @@ Two attempts were wrong. Applying the transit link's bound to naming too hid unp
 the victim's unexplained baseline fixed two schedules, but let other members' figures overrule the
 link's own history. The link is now compared as a whole when no flood is in transit on it.
 
+## Alerts in the flood's first half second
+
+The fault campaigns send every alert at least 3 s after the flood starts, so they missed this. Of 4,000
+scenarios without faults whose alert comes within 0.6 s, 35 limited an innocent link.
+
+| Cause | Fix |
+|---|---|
+| The peak has barely doubled. A second that was not significantly below half of it counted as a pulse, so noise moved the onset to the start of the history | A pulse must reach half of the peak |
+| My rule that one second of history is no baseline then cut the baseline to 5% of the peak | Removed; it had fixed no schedule by itself |
+| Steady traffic matched `observed_pps` by chance, before the flood showed | It waits 1 s for a rise |
+
+Together these left 3 of the 35; I did not measure them separately. Seed 422030 (a limit of 53 pps,
+against a bound of 16) and focused seed 4141121 (a missed deadline) failed again afterward, and are not
+diagnosed.
+
+One of the three came from comparing an outbound link as a whole, and is fixed: the entry's own rate
+must be 1.5 times the link's baseline. Two still limit an innocent outbound link although its own
+baseline is known. In one, legitimate traffic is 2 s older than a flood of identical packets and the
+victim's baseline is zero. In the other, the alert sets both `observed_pps` and `tolerated_pps`.
+
 ## What remains assumed
 
-An innocent limit is not impossible by construction. It needs one of these:
+An innocent limit is not impossible by construction. Besides those two cases, it needs one of these:
 
 - Legitimate traffic on a link doubles at or after the onset, and no other link loses it.
 - A link has no history, the victim's baseline is partial, and the link's legitimate rate exceeds 10%
