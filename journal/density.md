@@ -74,10 +74,45 @@ seed: 30.3, 29.4 and 14.8 s against 21.4, 9.9 and 7.1 s. Without root, raising a
 others. Probes then timed out and hedges grew fivefold or more. A proportional lab predicts CPU time, but not
 scheduling.
 
+## A history queue and CPU pinning: still a miss
+
+Two observations on a machine that was busy with other jobs:
+
+- In samples of `/proc/PID/wchan` during the burst, with pinning, 31% and 56% of the routers waited in
+  `ext4_buffered_write_iter`. All of them append to `history.jsonl` every second, as do the player's
+  threads. With a socket queue and one writer, that wait no longer appeared in the samples.
+- Without pinning, the managers of the two largest hubs ran for 0.2 to 0.5 s of 8.5 s and waited for
+  a core for 4.6 to 7.4 s. Hubs' managers and routers now have reserved CPUs. Every other network is
+  pinned to one CPU, and all run under `SCHED_BATCH`. I did not time these three separately.
+
+Two comparisons, each on an idle virtual machine with 32 cores, without root, alternating. Cells give
+the p99 to name the entries and, in parentheses, the violations.
+
+| Comparison | Build | Seed 1 | Seed 2 | Seed 3 | Busy cores, first 4 s of the burst |
+|---|---|---|---|---|---|
+| First | Queue | 25.3 s (1,045) | 31.1 s (1,092) | 19.7 s (728) | 24 to 29 |
+| First | Queue and pinning | 11.5 s (61) | 8.9 s (0) | 10.1 s (7) | 30 to 31 |
+| Second | Neither | 34.8 s (1,667) | 8.7 s (0) | 9.5 s (1) | 21 to 28 |
+| Second | Queue and pinning | 10.8 s (52) | 21.5 s (242) | 9.9 s (2) | 30 to 31 |
+
+In the 34.8 s run the virtual CPUs waited 485 s for their host, against at most 97 s in the others, so
+it is not comparable.
+
+Pinning uses the idle cores, and I kept it on the first comparison. The second shows no gain for the
+two changes together. The queue alone may well be a loss: blocked routers and pollers left their CPU
+time to the daemons. No comparison has both of those builds.
+
+Pinning has costs. In the second comparison, managers logged 348 to 676 unreachable neighbors, against
+30 and 66 in the comparable runs, and 82 to 116 takeovers against 20 and 25. Three of the six pinned runs
+had `stored` violations, against one of the six others. The start takes 37 to 46 s.
+
 ## Open
 
-- During the burst only 24 to 28 of the 32 cores are busy. Either the hubs' single threads or the
-  kernel's load balancing limit it. Pinning each network to a core would tell which.
-- Even the passing run logged 136 unreachable neighbors, although none had failed.
+- A takeover by a replica that only missed reports adds a driver's work during the burst. Its
+  timeout should grow with the measured queue delay.
+- A manager infers overload partly from its own late timers. With pinning, its CPU can be idle while a
+  neighbor's is saturated, which may explain the added false alarms. Reserved CPUs for hubs with the
+  other networks unpinned are untested.
+- libsodium, probably Ed25519, was about a sixth of the daemons' samples in one profile of the burst.
 - Forty networks with 600 probes on two cores handle 10 incidents but not 20. The traffic alone then
   takes 1.4 cores, and the p99 is 30 s, no better than the 28 s before these changes.
