@@ -72,7 +72,7 @@ TEST_F(EntryTableTest, DeficitBehindUnconfirmedLimitRefutesNothing) {
 
 TEST_F(EntryTableTest, LossDownstreamDoesNotHideOutboundEntry) {
   // The victim receives 40 of the entry's 400 pps, which is below the threshold of 100.
-  for (const uint32_t second : {0, 1, 2}) {
+  for (const uint32_t second : {0, 1, 2, 3}) {
     wire::QueryAnswer answer;
     answer.set_has_unprobed_edge_links(true);
     add_link(answer, kOutbound, 40, 400);
@@ -80,7 +80,8 @@ TEST_F(EntryTableTest, LossDownstreamDoesNotHideOutboundEntry) {
     const auto round = make_round(make_range(second * 40, 40), kRoundTime + second * 1s);
     round->add_answer(kOrigin, answer);
     record_round(round);
-    EXPECT_EQ(entries_.contains(kOutbound), second > 0);
+    // A rate needs samples from 1.5 s before it until 0.5 s after it.
+    EXPECT_EQ(entries_.contains(kOutbound), second == 3);
   }
 }
 
