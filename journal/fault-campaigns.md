@@ -182,3 +182,62 @@ pause, or of one that begins within 1 s of the step (focused seed 4312276).
 
 Three documented behaviors are not checked against histories: the accuracy of an entry's `share`, the
 5 s before a fallback, and the contents of `boundaries` and the path graph.
+
+## Release check
+
+A model that wrote none of the product checked `51f7190`. Each campaign ran once, in 122 core-hours in all.
+[promises.md](../docs/promises.md#results) has the counts and seeds: 1 of 100,000 new default schedules
+failed, none of 200 on running daemons, and the run on four machines had one violation.
+
+In that run the flood ended at 95 s, and at 97.0 s one entry's limit was renewed at 739 pps instead of 62.
+The link carried no legitimate traffic to the victim. The cause is not diagnosed.
+
+### Comparison with 0.1.0
+
+Both versions played the same scenarios in their own simulators. The counts are failed scenarios, with
+those that name or limit an innocent link in parentheses.
+
+| Scenarios | Count | 0.1.0 | `51f7190` | Fail only at `51f7190` |
+|---|---|---|---|---|
+| Written case by case, some with faults | 853 | 38 (22), and 1 unfinished | 28 (20) | 0 |
+| Random topologies without faults | 3,800 | 30 (2) | 26 (0) | 13 |
+| The same with early alerts, seen before the last fixes | 8,000 | 35 (30) | 18 (3) | 16 |
+| The same, new | 8,000 | 32 (31) | 18 (5) | 16 |
+
+Most failures of the first row test the flood test's documented limits on purpose. Of the 45 scenarios that
+fail only now, 31 lose a limit during the flood; 0.1.0 had such a gap in 6 of the 19,800. In those that
+were examined, the link is both a reentry and a small first entry. `failing-scenarios/` has eight examples.
+
+The early alerts found a fault that the campaigns had not: 35 of 4,000 alerts within 0.6 s of the flood's
+start limited an innocent link. It first looked like a regression, because 0.1.0 passed 30 of the 35. On
+all 4,000, 0.1.0 did the same in 23, mostly other ones: replaying only one version's failures is a biased
+comparison. [flood-test.md](flood-test.md) has the fix. A second generator found more in minutes than
+further seeds of the first did.
+
+### Running daemons
+
+These ran at `801aafc`, before the last fixes.
+
+- 17 of 17 scenarios passed: IPv6, false alerts, floods from 0 s and 1 s, alerts 70 s late, repeated
+  packets, an unprobed edge, a reentry, kills and pauses.
+- A lab of 0.1.0 was upgraded in random order, 36 daemons in 80 s, during incidents. No limit had a gap,
+  mixed versions limited new floods within 0.6 s, and all 34 earlier audit records and a closed incident
+  were kept. All 22 traces were answered, with coverage gaps as the only cause of `unreached`.
+
+### Changed checks
+
+The changes to the checker were accepted with the arguments above. These existing tests changed:
+
+| Change | Finding |
+|---|---|
+| `2bfce4f` deleted `FirstSecondOfFloodIsNotVictimBaseline` with its rule | The test fails now: if the victim's probe and an entry's probe both restart within a second of the flood's start, that entry is not limited within 3 s. The rule made innocent limits more likely, but no test replaces this one |
+| `2bfce4f` also deleted `SteadyTrafficThatBypassesVictimProbesIsNotFlood` | `f154da8` restored it |
+| `42c08bc` dropped the 1 s bound on answers after a detected site outage | It still holds and is restored. An undetected outage takes 1.3 to 2.5 s |
+| `3831c5b` replaced a reentry test's case without a reason | The earlier case still passed at `801aafc`, so no failure was hidden |
+| `FrozenMemberDelaysOnlyTheFirstRequest` now covers only traces | Documented: incidents wait for a connected relay, which has its own test |
+| `208bbe9` kills the victim's probes in the data plane tests | Sound: the assertions are unchanged, and widening has its own test |
+| `WaitsForTheEventLogToCatchUp` waits 0.4 s instead of 1 s | Sound: a longer wait now gives `busy`, and the test asserts that and the absence of a rule |
+| `8e44c11` expects an outbound entry 2 s later | Sound: the shorter wait limited an innocent link |
+
+No test names the API's `storage_error`, or the counters for upstream drops, slow rounds, stale drivers,
+link sample requests, failed hops and damaged or unwritten rates.
