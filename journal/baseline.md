@@ -54,3 +54,24 @@ on the baseline. No answer was wrong.
 Before upload coalescing, separate runs with seed 11 had medians of 676,000 samples/s (551,000 to
 684,000) and 3,850 for classic recursion, and that manager used 7.4 to 8.6% of a core. The new median
 throughput is 3% lower, within that range. The ratio rose only because classic recursion measured slower.
+
+## Comparison with 51f7190
+
+The same method with seed 8431, after the rewrite of baselines and rerouting. No run had a violation.
+
+| Measurement | `baseline`, runs 1 to 3 | 51f7190, runs 1 to 3 | Ratio of medians |
+|---|---|---|---|
+| Limited, p50 | 0.214, 0.233, 0.210 s | 0.152, 0.154, 0.158 s | 0.72 |
+| Limited, p99 | 0.260, 0.263, 0.295 s | 0.174, 0.174, 0.198 s | 0.66 |
+| Named, p50 | 0.178, 0.188, 0.180 s | 0.132, 0.131, 0.133 s | 0.73 |
+| Named, p99 | 0.241, 0.232, 0.248 s | 0.154, 0.152, 0.171 s | 0.64 |
+
+Each run of 51f7190 was followed by `bifrost-bench incident --labs 1 --fault-labs 1 --waves 2`, which has
+40 incidents per lab, so its p99 is the maximum. None had an innocent limit or missed an entry.
+
+| Measurement | Runs 1 to 3 |
+|---|---|
+| Limited, p50 | 0.145, 0.170, 0.153 s |
+| Limited, p99 | 0.189, 0.205, 0.209 s |
+| Limited with failing managers, p99 | 1.37, 0.68, 1.39 s |
+| Flood removed | 99.4% in each |
