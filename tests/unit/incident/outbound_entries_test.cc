@@ -36,30 +36,30 @@ TEST_F(IncidentTest, TransitOverUnobservedMemberLinkNamesNoOutboundLink) {
   expect_limits_throughout({}, 10s);
 }
 
-TEST_F(IncidentTest, FloodInTransitDoesNotRaiseBaselineBoundOfOutboundEntry) {
-  unprobed_ends_ = {"b-edge@b"};
-  add_flow(kFromD, 500);
-  start_alliance();
-  add_flow(kFromD2, 5000);
-  open_incident();
-  kill_probe("a-b@b");
-  start_probe("a-b@b");
-  run_for(15s);
+class OutboundBaselineBoundTest : public IncidentTest {
+ protected:
+  void restart_outbound_probe_during_incident() {
+    unprobed_ends_ = {"b-edge@b"};
+    add_flow(kFromD, 500);
+    start_alliance();
+    add_flow(kFromD2, 5000);
+    open_incident();
+    kill_probe("a-b@b");
+    start_probe("a-b@b");
+    run_for(15s);
+  }
+};
+
+TEST_F(OutboundBaselineBoundTest, FloodInTransitDoesNotRaiseBaselineBoundOfOutboundEntry) {
+  restart_outbound_probe_during_incident();
   add_flow(kFromC, 3000);
   add_flow(kFromB, 800);
   run_for(10s);
   expect_limits_throughout({"a-b", "c-edge", "d-edge2"}, 80s);
 }
 
-TEST_F(IncidentTest, FarEndBoundsBaselineOfOutboundEntryAfterManagersRestart) {
-  unprobed_ends_ = {"b-edge@b"};
-  add_flow(kFromD, 500);
-  start_alliance();
-  add_flow(kFromD2, 5000);
-  open_incident();
-  kill_probe("a-b@b");
-  start_probe("a-b@b");
-  run_for(15s);
+TEST_F(OutboundBaselineBoundTest, FarEndBoundsBaselineOfOutboundEntryAfterManagersRestart) {
+  restart_outbound_probe_during_incident();
   Flow& flood = add_flow(kFromB, 800);
   run_for(10s);
   kill_managers('a');

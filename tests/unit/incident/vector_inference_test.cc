@@ -36,26 +36,29 @@ TEST_F(IncidentTest, LeaseWithoutFloodDoesNotSupplyVector) {
   EXPECT_TRUE(get_view(1).is_vector_pending);
 }
 
-TEST_F(IncidentTest, UploadsSupplyVectorOfFloodThatBypassesVictimProbes) {
+class UploadedVectorTest : public IncidentTest {
+ protected:
+  void upload_flood_without_vector() {
+    start_alliance();
+    add_flow(kFromC, 3000);
+    open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
+    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+    run_for(3s);
+  }
+};
+
+TEST_F(UploadedVectorTest, UploadsSupplyVectorOfFloodThatBypassesVictimProbes) {
   unprobed_ends_ = {"a-victim@a", "a-b@a"};
   apply_vector(wire::VECTOR_TCP_ACK, add_flow(kFromD, 200).spec);
-  start_alliance();
-  add_flow(kFromC, 3000);
-  open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
-  ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
-  run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(upload_flood_without_vector());
   EXPECT_EQ(get_view().filter.vector, wire::VECTOR_TCP_SYN);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(IncidentTest, UploadsSupplyVectorAfterOtherMembersGaveBaseline) {
+TEST_F(UploadedVectorTest, UploadsSupplyVectorAfterOtherMembersGaveBaseline) {
   unprobed_ends_ = {"a-victim@a", "a-b@a"};
   apply_vector(wire::VECTOR_TCP_ACK, add_flow(kFromB, 200).spec);
-  start_alliance();
-  add_flow(kFromC, 3000);
-  open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
-  ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
-  run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(upload_flood_without_vector());
   EXPECT_EQ(get_view().filter.vector, wire::VECTOR_TCP_SYN);
 }
 
