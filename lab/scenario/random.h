@@ -38,6 +38,11 @@ class Random {
   const auto& draw_element(const Range& range) {
     return range[draw_index(range.size())];
   }
+  // Repeating a value in `choices` raises its probability.
+  template <typename Value>
+  Value draw_choice(std::initializer_list<Value> choices) {
+    return std::data(choices)[draw_index(choices.size())];
+  }
 
  private:
   uint64_t state_;

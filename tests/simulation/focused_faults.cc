@@ -67,11 +67,11 @@ class FocusedFaultGenerator {
 
 }  // namespace
 
-lab::Json draw_focused_faults(const lab::Scenario& scenario, lab::Random& random) {
+lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t fault_count,
+                              lab::Random& random) {
   FocusedFaultGenerator generator(scenario, random);
   lab::Json faults = lab::Json::array();
-  for (size_t count = 2 + random.draw_index(6); count > 0; --count)
-    faults.push_back(generator.draw_fault());
+  while (faults.size() < fault_count) faults.push_back(generator.draw_fault());
   return faults;
 }
 

@@ -17,7 +17,7 @@ struct Options {
   uint64_t seed_count = 1;
   uint64_t first_timing = 0;
   uint64_t timing_count = 1;
-  bool is_focused = false;
+  ScheduleFamily family = ScheduleFamily::kDefault;
   bool shrinks_faults = false;
   unsigned thread_count = std::thread::hardware_concurrency();
   std::filesystem::path scenario_file;
@@ -55,8 +55,7 @@ Result<> write_run(const std::filesystem::path& directory, const lab::Json& docu
 Result<lab::Json> build_document(const Options& options, const RunId& run) {
   lab::Json document;
   if (options.scenario_file.empty()) {
-    document = generate_schedule(
-        run.seed, options.is_focused ? ScheduleProfile::kFocused : ScheduleProfile::kDefault);
+    document = generate_schedule(run.seed, options.family);
   } else {
     BIFROST_TRY(lab::load_scenario(options.scenario_file));
     BIFROST_ASSIGN(const std::string text, read_file(options.scenario_file));
@@ -145,8 +144,19 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--timing-count", options.timing_count, "Number of timings per seed")
       ->capture_default_str();
-  app.add_flag("--focused", options.is_focused,
-               "Concentrate the faults on one incident's nodes and state changes");
+  using bifrost::simulation::ScheduleFamily;
+  const std::map<std::string, ScheduleFamily> families = {{"default", ScheduleFamily::kDefault},
+                                                          {"focused", ScheduleFamily::kFocused},
+                                                          {"early", ScheduleFamily::kEarly},
+                                                          {"varied", ScheduleFamily::kVaried}};
+  app.add_option_function<std::string>(
+         "--family", [&](const std::string& name) { options.family = families.at(name); },
+         "Family of generated schedules")
+      ->check(CLI::IsMember(families));
+  app.add_flag_callback(
+         "--focused", [&] { options.family = ScheduleFamily::kFocused; },
+         "Same as --family focused")
+      ->excludes("--family");
   app.add_flag("--shrink", options.shrinks_faults,
                "Remove the faults that a schedule's first violation does not need");
   app.add_option("--threads", options.thread_count, "Default: one per core")

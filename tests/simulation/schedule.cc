@@ -2,6 +2,7 @@
 #include "lab/scenario/variations.h"
 #include "tests/simulation/focused_faults.h"
 #include "tests/simulation/simulation.h"
+#include "tests/simulation/traffic_schedule.h"
 
 namespace bifrost::simulation {
 namespace {
@@ -29,16 +30,20 @@ lab::GeneratorOptions draw_options(uint64_t seed, Random& random) {
 
 }  // namespace
 
-lab::Json generate_schedule(uint64_t seed, ScheduleProfile profile) {
+lab::Json generate_schedule(uint64_t seed, ScheduleFamily family) {
+  if (family == ScheduleFamily::kEarly) return generate_early_schedule(seed);
+  if (family == ScheduleFamily::kVaried) return generate_varied_schedule(seed);
   Random random(Random{seed}());
   lab::Json scenario = lab::generate_scenario(draw_options(seed, random)).value();
-  if (profile == ScheduleProfile::kDefault) {
+  if (family == ScheduleFamily::kDefault) {
     lab::vary_scenario(scenario, random);
   } else {
     lab::vary_scenario(
         scenario, random,
         {.unprobed_links = 0.5, .close = 0.35, .reentry = 0.25, .moved_flood = 0.25});
-    scenario["faults"] = draw_focused_faults(lab::parse_scenario(scenario).value(), random);
+    const size_t fault_count = 2 + random.draw_index(6);
+    scenario["faults"] =
+        draw_focused_faults(lab::parse_scenario(scenario).value(), fault_count, random);
   }
   return scenario;
 }

@@ -6,13 +6,15 @@
 
 namespace bifrost::simulation {
 
-enum class ScheduleProfile {
+enum class ScheduleFamily {
   kDefault,
   kFocused,  // More detours, unprobed links and closes, with the faults of focused_faults.h.
+  kEarly,    // See traffic_schedule.h.
+  kVaried,   // See traffic_schedule.h.
 };
 
 // Returns a small scenario document whose topology, traffic and faults all follow from `seed`.
-lab::Json generate_schedule(uint64_t seed, ScheduleProfile profile = ScheduleProfile::kDefault);
+lab::Json generate_schedule(uint64_t seed, ScheduleFamily family = ScheduleFamily::kDefault);
 
 // Returns the events that the lab would write to history.jsonl, ordered by time.
 std::vector<lab::Json> run_simulation(const lab::Scenario& scenario);

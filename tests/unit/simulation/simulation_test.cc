@@ -39,7 +39,7 @@ TEST(SimulationTest, RandomStreamsAreIndependent) {
 TEST(SimulationTest, FocusedSchedulesThatLimitedInnocentLinksBreakNoPromise) {
   for (const uint64_t seed : {4308, 36472, 47291, 2060004}) {
     SCOPED_TRACE(seed);
-    expect_no_violation(generate_schedule(seed, ScheduleProfile::kFocused));
+    expect_no_violation(generate_schedule(seed, ScheduleFamily::kFocused));
   }
 }
 
