@@ -28,11 +28,24 @@ frames or merged in hardware, and UDP packets whose unfinished checksum is part 
 |---|---|
 | A gap for every partial checksum | Chance alone gives 30 a second at 2 Mpps (calculated), so the gap never ends. A router's own packets and a forger have the same effect. It also parses every packet twice |
 | Verify the whole checksum first | The documented snapshot length is 256 bytes, and offloaded single packets still fail |
-| Check only for an hour after an oversized packet (chosen) | An oversized packet cannot come from the wire, and already causes a gap and a log line. A correct setup pays one branch per batch |
+| Check only for an hour after an oversized packet (0.2.0) | An oversized packet cannot come from the wire, and already causes a gap and a log line. A correct setup pays one branch per batch |
 
-Short packets that are merged before a stream's first oversized one are still missed. Their pcap
-records are byte for byte those of single packets under checksum offload, so any rule that reports them
-also reports a correctly configured router. `af_packet` has the kernel's mark and is exact.
+That missed short packets that are merged before a stream's first oversized one, so a link with only small
+segments answered "not seen" with full coverage. A wrong "not seen" on an inbound link can turn transit
+into an entry. Each objection to the first option has its own remedy, and the probe now combines them:
+
+| Objection | Remedy |
+|---|---|
+| Parsing every packet twice | Test at most 50,000 frames a second. A quiet link is tested completely |
+| Chance | Require 7 among 1,024 frames: about 3e-19 per tested frame (calculated). The gap is extended back to the first |
+| One chance match in a flood of identical packets | Count distinct digest inputs |
+| The router's own packets | Ignore the TTLs 1, 64 and 255 |
+| A forger | None. It costs "unknown" instead of "not seen" on links that its packets cross, and matches still count. `detect_offloads = false` removes that |
+
+Rarer merges are still missed, as are answers given before the seventh packet: their pcap records equal
+those of single packets under checksum offload. An exact design would record a per-flow marker for each
+partial checksum and answer "unknown" for only that flow. It needs the test on every packet and a second
+lookup per sample, and was not built. `af_packet` has the kernel's mark and is exact.
 
 A probe that records a UDP packet before its checksum is finished has another digest than later hops.
 That needs a sender on the probe's own host. Leaving the checksum out of the digest would fix it, but

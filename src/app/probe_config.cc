@@ -66,6 +66,7 @@ FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes
     read_vlans(table, options);
   }
   options.mtu_bytes = table.get_integer("mtu_bytes", 576, 1 << 17, default_mtu_bytes);
+  options.detects_offloads = table.get_bool("detect_offloads", options.detects_offloads);
   return options;
 }
 
@@ -73,9 +74,10 @@ InputConfig read_input(const TomlTable& table, PacketRate link_rate) {
   InputConfig input;
   const bool is_live = table.get_choice("type", {"pcap_stream", "af_packet"}) == "af_packet";
   if (is_live) {
-    // The kernel marks merged packets, so their length need not reveal them.
+    // The kernel marks the packets that it merges, but not those that a tunnel's sender merged.
     AfPacketOptions live{read_frame_options(table, kMaxJumboPacketSize),
                          table.get_string("interface")};
+    live.frames.detects_offloads &= live.frames.tunnel.has_value();
     live.ring_bytes = table.get_integer("ring_bytes", 1 << 20, 1 << 30, live.ring_bytes);
     input.source = std::move(live);
   } else {

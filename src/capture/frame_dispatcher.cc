@@ -5,20 +5,16 @@
 #include <algorithm>
 #include <charconv>
 
-#include "capture/offload.h"
 #include "common/protocol_limits.h"
 #include "common/text.h"
+#include "packet/frame_format.h"
 
 namespace bifrost {
 namespace {
 
-constexpr size_t kMinIpHeaderSize = 20;
-constexpr Duration kOffloadCheckDuration = 1h;
-
 std::optional<uint16_t> find_vlan_id(const Frame& frame) {
   if (frame.stripped_vlan_id) return frame.stripped_vlan_id;
-  const uint16_t type = load_big_u16(&frame.bytes[12]);
-  if (type != 0x8100 && type != 0x88a8 && type != 0x9100) return std::nullopt;
+  if (!frame_format::is_vlan_tag(load_big_u16(&frame.bytes[12]))) return std::nullopt;
   return load_big_u16(&frame.bytes[14]) & 0x0fff;
 }
 
@@ -129,18 +125,22 @@ void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
 void FrameDispatcher::flush(TimePoint start, TimePoint end) {
   last_flush_start_ = start;
   const TimePoint loss_start = std::exchange(upstream_loss_start_, TimePoint::max());
-  start = std::min(start, std::max(loss_start, end - kBucketLifetime));
+  const auto extend_start = [&](TimePoint time) {
+    return std::min(start, std::max(time, end - kBucketLifetime));
+  };
   for (const Direction direction : kDirections) {
     if (!options_.has_direction(direction)) continue;
     deliver_batch(direction);
-    const uint64_t frame_count = std::exchange(channels_[direction].frame_count, 0);
-    const uint64_t lost_count = std::exchange(channels_[direction].lost_count, 0);
+    Channel& channel = channels_[direction];
+    const auto offloads = channel.offload_detector.finish_interval(last_flush_start_, end);
+    count_skipped_frames(SkipReason::kMerged, offloads.merged_count);
+    const uint64_t lost_count = std::exchange(channel.lost_count, 0) + offloads.merged_count;
+    const uint64_t frame_count = std::max(std::exchange(channel.frame_count, 0), lost_count);
     if (lost_count == 0) continue;
-    sink_.report_gap(direction, {wire::GAP_REASON_CAPTURE_DROPS, start, end,
+    sink_.report_gap(direction, {wire::GAP_REASON_CAPTURE_DROPS,
+                                 extend_start(std::min(loss_start, offloads.start)), end,
                                  double(lost_count) / double(frame_count)});
   }
-  if (std::exchange(has_oversized_packet_, false)) offload_check_end_ = end + kOffloadCheckDuration;
-  if (offload_check_end_ < end) offload_check_end_.reset();
 }
 
 void FrameDispatcher::report_gap(const CoverageGap& gap) {
@@ -178,26 +178,17 @@ void FrameDispatcher::parse_frames(Direction direction, std::span<const ByteSpan
   while (!frames.empty()) {
     const size_t count = std::min(frames.size(), batch.get_free_count());
     parse_packets(frames.first(count), link_type, batch);
-    if (offload_check_end_) [[unlikely]] {
-      channels_[direction].offloaded_count +=
-          count_offloaded_packets(frames.first(count), link_type);
+    if (options_.detects_offloads) {
+      channels_[direction].offload_detector.inspect_frames(frames.first(count), link_type,
+                                                           get_max_upper_layer_length());
     }
     frames = frames.subspan(count);
     if (batch.get_free_count() == 0) deliver_batch(direction);
   }
 }
 
-bool FrameDispatcher::is_oversized(size_t upper_layer_length) const {
-  return upper_layer_length + kMinIpHeaderSize > options_.mtu_bytes;
-}
-
-size_t FrameDispatcher::count_offloaded_packets(std::span<const ByteSpan> frames,
-                                                LinkType link_type) const {
-  return std::ranges::count_if(frames, [&](ByteSpan frame) {
-    const auto packet = parse_packet(frame, link_type);
-    return packet && !is_oversized(packet->input.get_upper_layer_length()) &&
-           may_differ_from_wire(*packet);
-  });
+size_t FrameDispatcher::get_max_upper_layer_length() const {
+  return options_.mtu_bytes - frame_format::kIpv4HeaderSize;
 }
 
 void FrameDispatcher::deliver_batch(Direction direction) {
@@ -206,13 +197,12 @@ void FrameDispatcher::deliver_batch(Direction direction) {
   channel.frame_count += batch.packet_count + batch.get_lost_count();
   if (batch.packet_count > 0) sink_.record_packets(direction, batch);
   // An oversized packet is recorded as well, in case it did cross the link in one piece.
-  uint32_t& merged_count = batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)];
-  merged_count += std::exchange(channel.offloaded_count, 0);
-  if (is_oversized(batch.max_upper_layer_length)) {
-    has_oversized_packet_ = true;
-    merged_count += std::ranges::count_if(batch.get_inputs(), [this](const DigestInput& input) {
-      return is_oversized(input.get_upper_layer_length());
-    });
+  const size_t max_length = get_max_upper_layer_length();
+  if (batch.max_upper_layer_length > max_length) {
+    for (Channel& any_channel : channels_) any_channel.offload_detector.record_oversized_packet();
+    batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)] += std::ranges::count_if(
+        batch.get_inputs(),
+        [&](const DigestInput& input) { return input.get_upper_layer_length() > max_length; });
   }
   channel.lost_count += batch.get_lost_count();
   for (size_t index = 0; index < kSkipReasonCount; ++index) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "capture/capture_input.h"
+#include "capture/offload_detector.h"
 #include "capture/sequence_tracker.h"
 #include "capture/tunnel.h"
 #include "common/metrics.h"
@@ -34,6 +35,8 @@ struct FrameOptions {
   std::optional<TunnelOptions> tunnel;            // The direction rule sees the inner frame.
   // A longer IP packet was merged by an offload from packets that have other digests.
   size_t mtu_bytes = 1500;
+  // Recognizes shorter merged packets by their partial checksums.
+  bool detects_offloads = true;
   // Other dispatchers get some of a tunnel's packets, so a missing sequence number is no loss.
   bool is_in_fanout_group = false;
 
@@ -69,13 +72,12 @@ class FrameDispatcher {
     PacketBatch batch;
     uint64_t frame_count = 0;  // These two count from the last flush().
     uint64_t lost_count = 0;
-    uint32_t offloaded_count = 0;  // Packets of `batch` within the MTU that may be merged.
+    OffloadDetector offload_detector;
   };
 
   std::optional<Direction> find_direction(const Frame& frame, FrameFlags flags) const;
   void parse_frames(Direction direction, std::span<const ByteSpan> frames, LinkType link_type);
-  bool is_oversized(size_t upper_layer_length) const;
-  size_t count_offloaded_packets(std::span<const ByteSpan> frames, LinkType link_type) const;
+  size_t get_max_upper_layer_length() const;
   void deliver_batch(Direction direction);
   // For frames whose direction is not known.
   void skip_frames(SkipReason reason, size_t count);
@@ -91,10 +93,6 @@ class FrameDispatcher {
   SequenceTracker sequences_;
   TimePoint last_flush_start_;
   TimePoint upstream_loss_start_ = TimePoint::max();
-  // An oversized packet shows that an offload is on. Until this time, shorter packets are checked
-  // too. Checking them always would slow a correctly configured input and give it false gaps.
-  std::optional<TimePoint> offload_check_end_;
-  bool has_oversized_packet_ = false;  // Since the last flush().
 };
 
 }  // namespace bifrost

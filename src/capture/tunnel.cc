@@ -3,6 +3,8 @@
 #include <bit>
 #include <boost/container_hash/hash.hpp>
 
+#include "packet/frame_format.h"
+
 namespace bifrost {
 namespace {
 
@@ -14,8 +16,6 @@ constexpr uint16_t kGreKeyFlag = 0x2000;
 constexpr uint16_t kGreSequenceFlag = 0x1000;
 constexpr uint16_t kGreRoutingAndVersionMask = 0x4c07;
 
-constexpr uint16_t kPayloadIpv4 = 0x0800;
-constexpr uint16_t kPayloadIpv6 = 0x86dd;
 constexpr uint16_t kPayloadEthernet = 0x6558;
 constexpr uint16_t kPayloadErspan = 0x88be;
 constexpr uint16_t kPayloadErspanType3 = 0x22eb;
@@ -83,7 +83,7 @@ PayloadResult parse_gre(ByteSpan bytes, TunnelType type) {
   if ((flags & kGreKeyFlag) != 0) {
     payload.id = load_big_u32(&bytes[(flags & kGreChecksumFlag) != 0 ? 8 : 4]);
   }
-  if (protocol == kPayloadIpv4 || protocol == kPayloadIpv6) {
+  if (protocol == frame_format::kEtherTypeIpv4 || protocol == frame_format::kEtherTypeIpv6) {
     payload.frame.link_type = LinkType::kRawIp;
   } else if (protocol != kPayloadEthernet) {
     return kUnsupported;

@@ -44,7 +44,9 @@ class PosixFileSystem final : public FileSystem {
       const uint64_t size = entry->file_size(size_error);
       if (!size_error) entries.push_back({entry->path().filename(), size});
     }
-    if (error) return make_directory_error("list", error);
+    if (error) {
+      return make_error(ErrorCode::kIo, "cannot list {}: {}", directory_.string(), error.message());
+    }
     return entries;
   }
 
@@ -87,11 +89,6 @@ class PosixFileSystem final : public FileSystem {
   Result<> sync_directory() override { return bifrost::sync_directory(directory_); }
 
  private:
-  tl::unexpected<Error> make_directory_error(std::string_view operation, std::error_code error) {
-    return make_error(ErrorCode::kIo, "cannot {} {}: {}", operation, directory_.string(),
-                      error.message());
-  }
-
   std::filesystem::path directory_;
 };
 

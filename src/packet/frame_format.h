@@ -28,6 +28,11 @@ inline constexpr size_t kEthernetHeaderSize = 14;
 inline constexpr size_t kIpv4HeaderSize = 20;
 inline constexpr size_t kIpv6HeaderSize = 40;
 
+constexpr bool is_vlan_tag(uint16_t ether_type) {
+  return ether_type == kEtherTypeVlan || ether_type == kEtherTypeServiceVlan ||
+         ether_type == kEtherTypeLegacyQinQ;
+}
+
 // Link headers behind which there may be an IP packet that the parser cannot read: MACsec, VN-Tag
 // and two obsolete QinQ tags.
 constexpr bool may_hide_ip_packet(uint16_t ether_type) {

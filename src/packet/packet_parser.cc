@@ -145,9 +145,7 @@ ParseStatus parse_pppoe(ByteSpan payload, DigestInput& input, HeaderInfo& info) 
       return parse_ipv4(payload, input, info);
     }
     if (type == kEtherTypeIpv6) return parse_ipv6(payload, input, info);
-    if (type != kEtherTypeVlan && type != kEtherTypeServiceVlan && type != kEtherTypeLegacyQinQ) {
-      break;
-    }
+    if (!is_vlan_tag(type)) break;
     if (payload.size() < 4) return SkipReason::kTruncated;
     type = load_big_u16(&payload[2]);
     payload = payload.subspan(4);

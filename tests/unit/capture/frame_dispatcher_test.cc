@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/capture/capture_builders.h"
 
 namespace bifrost {
@@ -158,6 +159,48 @@ TEST(FrameDispatcher, ReportsShortMergedPacketsWhileAnOffloadIsKnownToBeOn) {
       ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS, TimePoint(2s), TimePoint(3s), 0.5}));
   EXPECT_THAT(dispatcher.dispatch_interval({}, 1h), IsEmpty());
   EXPECT_THAT(dispatcher.dispatch_interval(frames), IsEmpty());
+}
+
+// Returns `count` distinct segments with partial checksums.
+std::vector<std::string> build_offloaded_segments(uint16_t first_size, int count, char ttl = 57) {
+  std::vector<std::string> frames;
+  frames.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    frames.emplace_back(build_offloaded_segment(first_size + index))[8] = ttl;
+  }
+  return frames;
+}
+
+TEST(FrameDispatcher, ReportsShortMergedPacketsFromTheFirstOneWithoutAnOversizedPacket) {
+  const CounterWatcher merged("probe_skipped_frames_total", {{"reason", "merged"}});
+  IntervalDispatcher dispatcher({}, LinkType::kRawIp);
+  dispatcher.dispatch_interval({});
+  EXPECT_THAT(dispatcher.dispatch_interval(build_offloaded_segments(100, 6)), IsEmpty());
+  dispatcher.dispatch_interval({});
+  EXPECT_THAT(
+      dispatcher.dispatch_interval(build_offloaded_segments(200, 1)),
+      ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS, TimePoint(1s), TimePoint(4s), 1}));
+  EXPECT_EQ(dispatcher.dispatch_interval(build_offloaded_segments(300, 1)).size(), 1);
+  EXPECT_EQ(merged.get_increase(), 8);
+  dispatcher.dispatch_interval({}, 10s);
+  EXPECT_THAT(dispatcher.dispatch_interval(build_offloaded_segments(400, 1)), IsEmpty());
+}
+
+TEST(FrameDispatcher, IgnoresPartialChecksumsOfLocalRepeatedAndIsolatedPackets) {
+  IntervalDispatcher dispatcher({}, LinkType::kRawIp);
+  EXPECT_THAT(dispatcher.dispatch_interval(build_offloaded_segments(100, 50, 64)), IsEmpty());
+  EXPECT_THAT(dispatcher.dispatch_interval(std::vector(50, build_offloaded_segments(100, 1)[0])),
+              IsEmpty());
+  std::vector frames(500, build_frame(make_syn(1), LinkType::kRawIp));
+  for (const std::string& frame : build_offloaded_segments(200, 50)) {
+    frames.back() = frame;
+    EXPECT_THAT(dispatcher.dispatch_interval(frames), IsEmpty());
+  }
+}
+
+TEST(FrameDispatcher, IgnoresPartialChecksumsIfOffloadDetectionIsOff) {
+  IntervalDispatcher dispatcher({.detects_offloads = false}, LinkType::kRawIp);
+  EXPECT_THAT(dispatcher.dispatch_interval(build_offloaded_segments(100, 50)), IsEmpty());
 }
 
 std::vector<std::string> build_erspan_frames(const std::vector<uint32_t>& sequence_numbers,

@@ -1,0 +1,81 @@
+#include "capture/offload_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "capture/offload.h"
+
+namespace bifrost {
+namespace {
+
+constexpr double kInspectedFramesPerSecond = 50'000;
+// Chance matches complete such a cluster less than once in 10^16 packets.
+constexpr size_t kClusterSize = 7;
+constexpr uint64_t kClusterFrameCount = 1024;
+constexpr Duration kActivationByCluster = 10s;
+constexpr Duration kActivationByOversizedPacket = 1h;
+
+// The capturing host's own packets have partial checksums under transmit checksum offload. Linux
+// sends with a TTL of 64, and BGP speakers with 1 or 255.
+bool is_locally_sent(const ParsedPacket& packet) {
+  return packet.ttl == 1 || packet.ttl == 64 || packet.ttl == 255;
+}
+
+}  // namespace
+
+void OffloadDetector::inspect_frames(std::span<const ByteSpan> frames, LinkType link_type,
+                                     size_t max_upper_layer_length) {
+  for (const ByteSpan frame : frames) {
+    if (!is_active_) {
+      if (frame_budget_ < 1) return;
+      --frame_budget_;
+    }
+    ++inspected_count_;
+    const auto packet = parse_packet(frame, link_type);
+    if (packet && packet->input.get_upper_layer_length() <= max_upper_layer_length &&
+        may_differ_from_wire(*packet)) {
+      add_partial_checksum(*packet);
+    }
+  }
+}
+
+void OffloadDetector::record_oversized_packet() {
+  activate_for(kActivationByOversizedPacket);
+}
+
+OffloadDetector::Findings OffloadDetector::finish_interval(TimePoint start, TimePoint end) {
+  const Duration elapsed = end - std::exchange(interval_end_, end);
+  frame_budget_ =
+      std::min(kMaxFrameBudget, frame_budget_ + kInspectedFramesPerSecond * to_seconds(elapsed));
+  for (Candidate& candidate : candidates_) candidate.start = std::min(candidate.start, start);
+  active_until_ = std::max(active_until_, end + std::exchange(pending_activation_, {}));
+  is_active_ = active_until_ > end;
+  return std::exchange(findings_, {});
+}
+
+void OffloadDetector::add_partial_checksum(const ParsedPacket& packet) {
+  if (is_active_) ++findings_.merged_count;
+  std::erase_if(candidates_, [&](const Candidate& candidate) {
+    return inspected_count_ - candidate.frame_number >= kClusterFrameCount;
+  });
+  // A flood of identical packets repeats one chance match.
+  if (is_locally_sent(packet) ||
+      std::ranges::count(candidates_, packet.input, &Candidate::input) > 0) {
+    return;
+  }
+  candidates_.push_back({packet.input, inspected_count_, TimePoint::max(), is_active_});
+  if (candidates_.size() < kClusterSize) return;
+  for (const Candidate& candidate : std::exchange(candidates_, {})) {
+    if (candidate.is_reported) continue;
+    ++findings_.merged_count;
+    findings_.start = std::min(findings_.start, candidate.start);
+  }
+  activate_for(kActivationByCluster);
+}
+
+void OffloadDetector::activate_for(Duration duration) {
+  is_active_ = true;
+  pending_activation_ = std::max(pending_activation_, duration);
+}
+
+}  // namespace bifrost
