@@ -1,9 +1,10 @@
 #include "dataplane/nftables_data_plane.h"
 
-#include <net/if.h>
 #include <nftables/libnftables.h>
 
 #include <set>
+
+#include "dataplane/routed_interface.h"
 
 namespace bifrost {
 namespace {
@@ -14,12 +15,9 @@ constexpr Duration kMaxGateDelay = 3s;
 constexpr size_t kMaxBatchSize = 256;
 constexpr Duration kRetryInterval = 500ms;
 
-// nftables accepts any interface name, so a misspelled one would give a rule that limits nothing.
 Result<> check_interface(const NftablesConfig& config, const LinkId& link) {
   const auto entry = config.interfaces.find(link);
-  if (entry == config.interfaces.end() || if_nametoindex(entry->second.c_str()) != 0) return {};
-  return make_error(ErrorCode::kNotFound, "interface {} of link {} does not exist", entry->second,
-                    link);
+  return entry == config.interfaces.end() ? Result<>() : check_routed_interface(entry->second);
 }
 
 }  // namespace

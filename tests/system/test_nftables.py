@@ -142,3 +142,14 @@ def test_outbound_limit_applies_to_the_output_interface(namespace, start_lab):
                 with contextlib.suppress(PermissionError):  # The result of a drop.
                     sender.sendto(b"", ("198.18.0.1", 9))
         assert (count_drops(namespace) > 0) == is_drop_expected
+
+
+def test_lease_is_pending_while_its_interface_is_a_bridge_port(namespace, start_lab):
+    namespace.run("ip link add name switch type bridge")
+    namespace.run("ip link set dev edge master switch")
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert()]))
+    manager = lab.get_manager(INGRESS_ASN)
+    replace_data_plane(lab.get_enforcer(INGRESS_ASN), SETTINGS)
+    wait_until(lambda: "edge is a bridge port" in str(list_leases(manager, state="pending")))
+    namespace.run("ip link set dev edge nomaster")
+    wait_for_leases(manager, state="active")

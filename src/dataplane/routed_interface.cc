@@ -1,0 +1,62 @@
+#include "dataplane/routed_interface.h"
+
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "common/files.h"
+
+namespace bifrost {
+namespace {
+
+// Returns the payload of the attribute `type`, which is empty if `attributes` has none.
+std::string_view find_attribute(std::string_view attributes, uint16_t type) {
+  for (rtattr header{}; attributes.size() >= sizeof(header);) {
+    std::memcpy(&header, attributes.data(), sizeof(header));
+    if (header.rta_len < sizeof(header)) break;
+    if ((header.rta_type & NLA_TYPE_MASK) == type) {
+      return attributes.substr(sizeof(header), header.rta_len - sizeof(header));
+    }
+    attributes.remove_prefix(std::min<size_t>(RTA_ALIGN(header.rta_len), attributes.size()));
+  }
+  return {};
+}
+
+// Returns the attributes of the kernel's reply to RTM_GETLINK.
+Result<std::string> query_link_attributes(const std::string& name) {
+  const int index = static_cast<int>(if_nametoindex(name.c_str()));
+  if (index == 0) return make_error(ErrorCode::kNotFound, "interface {} does not exist", name);
+  const struct {
+    nlmsghdr header;
+    ifinfomsg link;
+  } request{{sizeof(request), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = index}};
+  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (!netlink || send(netlink.get(), &request, sizeof(request), 0) < 0) {
+    return make_system_error("query the interface", name);
+  }
+  std::string reply(32 << 10, '\0');
+  // The kernel replies during send().
+  const ssize_t size = recv(netlink.get(), reply.data(), reply.size(), MSG_DONTWAIT);
+  nlmsghdr header{};
+  std::memcpy(&header, reply.data(), sizeof(header));
+  if (std::cmp_less(size, sizeof(request)) || header.nlmsg_type != RTM_NEWLINK) {
+    return make_error(ErrorCode::kIo, "the kernel did not describe interface {}", name);
+  }
+  return reply.substr(sizeof(request), size - sizeof(request));
+}
+
+}  // namespace
+
+Result<> check_routed_interface(const std::string& name) {
+  BIFROST_ASSIGN(const std::string attributes, query_link_attributes(name));
+  std::string_view kind =
+      find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_SLAVE_KIND);
+  kind = kind.substr(0, kind.find('\0'));
+  if (kind.empty() || kind == "vrf") return {};
+  return make_input_error("interface {0} is a {1} port; configure the {1} interface instead", name,
+                          kind);
+}
+
+}  // namespace bifrost
