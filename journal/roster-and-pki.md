@@ -52,6 +52,29 @@ rejected it, and dropped the connection when the old CA went. A rejected certifi
 checked again at each change of trust. The test renews all certificates and rotates the CA and the
 signing key during a flood, and finds no disconnection in any log.
 
+## Rollback after a lost disk
+
+The highest accepted version was only in the data directory. A host restored from a backup had an old roster
+and a matching record, so it trusted a revoked member again. It looks the same as a member that has not
+installed the new roster yet, so both are one problem.
+
+| Option | Result |
+|---|---|
+| Keep the version at replicas, probes and enforcers | Fails when they share the restored host, as in the deployment guide |
+| Stop when a peer reports a higher version | The report is unsigned, so one neighbor could stop a member |
+| Let rosters expire | Needs wall clocks and regular offline signing. A forgotten date stops the alliance |
+| Fetch and adopt a peer's signed roster | Removes the operator's review of new members and prefixes. Stolen alliance keys would grant authority at once |
+| **Fetch it, and apply only what it removes** | A peer can only reduce authority, and only with a quorum's signatures |
+
+A received roster does not raise the stored version. Otherwise stolen keys could sign the highest
+possible version, and a new trust file could not recover from it.
+
+Intersecting version 1 (old key) with version 3 (new key) leaves a member no key. A scripted rotation can
+announce version 3 before the 2 s poll has loaded version 2, so a manager reads changed files first.
+
+A manager does not wait for its peers before it serves. A revoked neighbor can therefore connect to a
+restored manager until the first honest peer does; its leases end when the revocation arrives.
+
 ## Packaging
 
 The deployment test replaces `systemctl` with a script that applies a unit's user and capabilities,

@@ -6,6 +6,7 @@
 #include "app/node_runtime.h"
 #include "manager/manager.h"
 #include "manager/manager_metrics.h"
+#include "roster/roster_exchange.h"
 #include "store/sqlite_storage.h"
 
 namespace bifrost {
@@ -40,6 +41,8 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   const auto update_peers = [&] { transport.apply_roster(*roster.get(), config.own_nodes); };
   roster.subscribe(update_peers);
   update_peers();
+  // Subscribes after `update_peers`, so a revoked member gets no announcement.
+  RosterExchange roster_exchange(loop, transport, *roster_loader);
 
   BIFROST_ASSIGN(const auto storage, open_sqlite_storage(data_directory / "events.sqlite"));
   Manager manager({loop, transport, roster, roster_loader->get_signer(), *storage}, config.links,

@@ -156,9 +156,10 @@ Result<FileChanges> install_roster(const path& directory, const path& roster_fil
                             directory / kSigningKeyFile};
   BIFROST_ASSIGN(const Membership membership, read_membership(config, member.asn));
   if (const auto installed =
-          read_verified_roster(directory / kRosterFile, directory / kTrustFile)) {
-    BIFROST_TRY(check_succession(*membership.roster, roster_file, installed->get_version(),
-                                 hash_roster(*installed)));
+          read_trust_file(directory / kTrustFile)
+              .and_then(std::bind_front(read_verified_roster, directory / kRosterFile))) {
+    BIFROST_TRY(check_succession(*membership.roster, roster_file, installed->roster.get_version(),
+                                 hash_roster(installed->roster)));
   }
   FileChanges changes;
   if (trust_file) {

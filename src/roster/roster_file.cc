@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/files.h"
 #include "roster/signature.h"
 
 namespace bifrost {
@@ -245,15 +246,19 @@ Result<Member> read_member_file(const std::filesystem::path& path) {
   return member;
 }
 
-Result<Roster> read_verified_roster(const std::filesystem::path& roster_file,
-                                    const std::filesystem::path& trust_file) {
-  BIFROST_ASSIGN(const AllianceTrust trust, read_trust_file(trust_file));
-  BIFROST_ASSIGN(SignedRoster signed_roster, read_roster_file(roster_file));
+Result<SignedRoster> parse_verified_roster(std::string_view text, const std::string& source,
+                                           const AllianceTrust& trust) {
+  BIFROST_ASSIGN(SignedRoster signed_roster, parse_toml(text, source).and_then(parse_roster));
   if (const auto verified = verify_roster(signed_roster, trust); !verified) {
-    return make_error(verified.error().code, "{}: {}", roster_file.native(),
-                      verified.error().message);
+    return make_error(verified.error().code, "{}: {}", source, verified.error().message);
   }
-  return std::move(signed_roster.roster);
+  return signed_roster;
+}
+
+Result<SignedRoster> read_verified_roster(const std::filesystem::path& path,
+                                          const AllianceTrust& trust) {
+  BIFROST_ASSIGN(const std::string text, read_file(path));
+  return parse_verified_roster(text, path, trust);
 }
 
 }  // namespace bifrost

@@ -15,6 +15,7 @@ namespace bifrost {
 struct AllianceTrust {
   int quorum = 1;  // Number of distinct `keys` that must sign a roster.
   std::vector<PublicKey> keys;
+  bool operator==(const AllianceTrust&) const = default;
 };
 
 struct RosterSignature {
@@ -52,7 +53,10 @@ Result<SignedRoster> read_roster_file(const std::filesystem::path& path);
 Result<AllianceTrust> read_trust_file(const std::filesystem::path& path);
 Result<Member> read_member_file(const std::filesystem::path& path);
 
-Result<Roster> read_verified_roster(const std::filesystem::path& roster_file,
-                                    const std::filesystem::path& trust_file);
+// `source` names the text in error messages.
+Result<SignedRoster> parse_verified_roster(std::string_view text, const std::string& source,
+                                           const AllianceTrust& trust);
+Result<SignedRoster> read_verified_roster(const std::filesystem::path& path,
+                                          const AllianceTrust& trust);
 
 }  // namespace bifrost

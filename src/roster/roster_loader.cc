@@ -7,13 +7,14 @@
 
 #include "common/files.h"
 #include "common/metrics.h"
-#include "roster/roster_file.h"
+#include "roster/revocations.h"
 
 namespace bifrost {
 namespace {
 
 constexpr Duration kPollInterval = 2s;
 constexpr const char* kVersionFile = "roster_version.toml";
+constexpr const char* kReceivedRosterFile = "received_roster.toml";
 
 // The result changes when one of the files is written or replaced.
 std::string compute_file_fingerprint(const RosterConfig& config) {
@@ -50,6 +51,25 @@ prometheus::Counter& get_failure_counter() {
   return get_counter("roster_reload_failures_total", "Roster reloads that were refused.");
 }
 
+prometheus::Counter& get_received_error_counter() {
+  return get_counter("received_roster_errors_total",
+                     "Rosters from peers that were invalid, or could not be stored or read back.");
+}
+
+void report_received_error(const Error& error) {
+  get_received_error_counter().Increment();
+  spdlog::warn("roster from a peer: {}", error.message);
+}
+
+void store_received_roster(const std::filesystem::path& path, const SignedRoster& roster,
+                           const AllianceTrust& trust) {
+  const Result<SignedRoster> stored = read_verified_roster(path, trust);
+  if (stored && stored->roster.get_version() >= roster.roster.get_version()) return;
+  if (const Result<> result = write_file_atomically(path, format_roster(roster)); !result) {
+    report_received_error(result.error());
+  }
+}
+
 }  // namespace
 
 RosterConfig read_roster_config(const TomlTable& root) {
@@ -58,7 +78,10 @@ RosterConfig read_roster_config(const TomlTable& root) {
 }
 
 Result<Membership> read_membership(const RosterConfig& config, Asn local_asn) {
-  BIFROST_ASSIGN(Roster roster, read_verified_roster(config.file, config.trust_file));
+  BIFROST_ASSIGN(const AllianceTrust trust, read_trust_file(config.trust_file));
+  BIFROST_ASSIGN(SignedRoster file, read_verified_roster(config.file, trust));
+  const auto signed_roster = std::make_shared<const SignedRoster>(std::move(file));
+  const Roster& roster = signed_roster->roster;
   const Member* member = roster.find_member(local_asn);
   if (member == nullptr) {
     return make_error(ErrorCode::kForbidden, "{}: roster version {} does not list {}",
@@ -67,7 +90,7 @@ Result<Membership> read_membership(const RosterConfig& config, Asn local_asn) {
   BIFROST_ASSIGN(const auto keys, read_private_keys(config.signing_key_file));
   for (const PrivateKey& key : keys) {
     if (std::ranges::count(member->signing_keys, key.public_key) > 0) {
-      return Membership{std::make_shared<const Roster>(std::move(roster)), key};
+      return Membership{{signed_roster, &roster}, key, signed_roster, trust};
     }
   }
   return make_error(ErrorCode::kForbidden,
@@ -97,6 +120,11 @@ Result<std::unique_ptr<RosterLoader>> RosterLoader::create(
   std::unique_ptr<RosterLoader> loader(
       new RosterLoader(loop, config, local_asn, data_directory, membership));
   loader->file_fingerprint_ = std::move(fingerprint);
+  auto received = read_verified_roster(data_directory / kReceivedRosterFile, membership.trust);
+  if (received || received.error().code != ErrorCode::kNotFound) {
+    loader->keep_if_newest(std::move(received));
+  }
+  loader->update_holder();
   loader->poll_files();
   return loader;
 }
@@ -107,9 +135,13 @@ RosterLoader::RosterLoader(EventLoop& loop, RosterConfig config, Asn local_asn,
       config_(std::move(config)),
       local_asn_(local_asn),
       data_directory_(std::move(data_directory)),
+      installed_(membership),
+      newest_(membership.signed_roster),
       holder_(membership.roster),
       signer_(local_asn, membership.signing_key) {
-  get_failure_counter();  // Exported from 0, so that the first failure is an increase.
+  // Exported from 0, so that the first failure is an increase.
+  get_failure_counter();
+  get_received_error_counter();
 }
 
 void RosterLoader::reload() {
@@ -119,25 +151,70 @@ void RosterLoader::reload() {
       [this, membership] { apply_membership(*membership); });
 }
 
+void RosterLoader::receive_roster(std::string text, const NodeId& sender,
+                                  std::function<void()> on_done) {
+  const auto roster = std::make_shared<Result<SignedRoster>>();
+  loop_.run_blocking(
+      [this, roster, sender, text = std::move(text), trust = installed_.trust] {
+        *roster = parse_verified_roster(text, to_string(sender), trust);
+        if (*roster) store_received_roster(data_directory_ / kReceivedRosterFile, **roster, trust);
+      },
+      [this, roster, trust = installed_.trust, on_done = std::move(on_done)] {
+        // A reload may have replaced the trust file meanwhile.
+        if (trust == installed_.trust) keep_if_newest(std::move(*roster));
+        // Without a roster that was installed just now, a key rotation would revoke every key.
+        if (!reload_changed_files()) update_holder();
+        on_done();
+      });
+}
+
 void RosterLoader::poll_files() {
-  if (std::string fingerprint = compute_file_fingerprint(config_);
-      fingerprint != file_fingerprint_) {
-    file_fingerprint_ = std::move(fingerprint);
-    reload();
-  }
+  reload_changed_files();
   poll_timer_ = loop_.schedule_coalesced(kPollInterval, [this] { poll_files(); });
 }
 
+bool RosterLoader::reload_changed_files() {
+  std::string fingerprint = compute_file_fingerprint(config_);
+  if (fingerprint == file_fingerprint_) return false;
+  file_fingerprint_ = std::move(fingerprint);
+  reload();
+  return true;
+}
+
 void RosterLoader::apply_membership(const Result<Membership>& membership) {
-  const uint64_t current_version = holder_.get()->get_version();
+  const uint64_t current_version = installed_.roster->get_version();
   if (!membership) {
     get_failure_counter().Increment();
     spdlog::error("roster reload failed, keeping version {}: {}", current_version,
                   membership.error().message);
-    return;
+  } else if (membership->roster->get_version() >= current_version) {
+    installed_ = *membership;
+    signer_ = Ed25519Signer(local_asn_, installed_.signing_key);
+    if (get_newest_version() <= installed_.roster->get_version() ||
+        !verify_roster(*newest_, installed_.trust)) {
+      newest_ = installed_.signed_roster;
+    }
   }
-  signer_ = Ed25519Signer(local_asn_, membership->signing_key);
-  if (membership->roster->get_version() > current_version) holder_.set(membership->roster);
+  update_holder();
+}
+
+void RosterLoader::keep_if_newest(Result<SignedRoster> roster) {
+  if (!roster) return report_received_error(roster.error());
+  if (roster->roster.get_version() > get_newest_version()) {
+    newest_ = std::make_shared<const SignedRoster>(std::move(*roster));
+  }
+}
+
+void RosterLoader::update_holder() {
+  const std::pair versions(installed_.roster->get_version(), get_newest_version());
+  if (std::exchange(applied_versions_, versions) == versions) return;
+  get_gauge("roster_newest_version", "Highest version of a valid roster, installed or from a peer.")
+      .Set(static_cast<double>(versions.second));
+  if (versions.first == versions.second) return holder_.set(installed_.roster);
+  spdlog::warn("roster version {} is installed; applying only the revocations of version {}",
+               versions.first, versions.second);
+  holder_.set(std::make_shared<const Roster>(apply_revocations(
+      *installed_.roster, newest_->roster, local_asn_, installed_.signing_key.public_key)));
 }
 
 }  // namespace bifrost

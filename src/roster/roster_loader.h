@@ -1,6 +1,7 @@
 // Keeps a manager's roster and signing key current. An old roster has valid signatures too, and
 // would readmit a revoked member, so the highest accepted version is stored in the data directory
-// and a lower one is refused, also after a restart.
+// and a lower one is refused, also after a restart. That directory can be lost or restored too, so
+// the revocations of a newer roster from a peer apply on top of the installed one.
 #pragma once
 
 #include <filesystem>
@@ -10,6 +11,7 @@
 #include "common/event_loop.h"
 #include "common/toml_reader.h"
 #include "roster/roster.h"
+#include "roster/roster_file.h"
 #include "roster/signature.h"
 
 namespace bifrost {
@@ -26,6 +28,8 @@ RosterConfig read_roster_config(const TomlTable& root);
 struct Membership {
   std::shared_ptr<const Roster> roster;
   PrivateKey signing_key;  // The first key of signing_key_file that the roster lists.
+  std::shared_ptr<const SignedRoster> signed_roster;  // Owns `roster`.
+  AllianceTrust trust;
 };
 
 // Reads the files and checks the roster's signatures, but not its version.
@@ -51,17 +55,32 @@ class RosterLoader {
   // For SIGHUP. Works on the blocking thread; a failure is logged and changes nothing.
   void reload();
 
+  // The installed roster, or a newer one from a peer. The holder notifies of each change.
+  const SignedRoster& get_newest_roster() const { return *newest_; }
+  uint64_t get_newest_version() const { return newest_->roster.get_version(); }
+
+  // Stores the roster file `text` and applies its revocations, if it has the quorum's signatures
+  // and is the newest. `on_done` runs after that, also for an invalid roster.
+  void receive_roster(std::string text, const NodeId& sender, std::function<void()> on_done);
+
  private:
   RosterLoader(EventLoop& loop, RosterConfig config, Asn local_asn,
                std::filesystem::path data_directory, const Membership& membership);
 
   void poll_files();
+  bool reload_changed_files();
   void apply_membership(const Result<Membership>& membership);
+  void keep_if_newest(Result<SignedRoster> roster);
+  void update_holder();
 
   EventLoop& loop_;
   const RosterConfig config_;
   const Asn local_asn_;
   const std::filesystem::path data_directory_;
+  Membership installed_;
+  std::shared_ptr<const SignedRoster> newest_;
+  // The versions of `installed_` and `newest_` from which the holder's roster was derived.
+  std::pair<uint64_t, uint64_t> applied_versions_;
   RosterHolder holder_;
   Ed25519Signer signer_;
   std::string file_fingerprint_;

@@ -1,0 +1,59 @@
+#include "roster/revocations.h"
+
+#include <algorithm>
+
+namespace bifrost {
+namespace {
+
+template <typename T, typename Projection = std::identity>
+std::vector<T> intersect_lists(std::vector<T> installed, const std::vector<T>& newer,
+                               Projection get_key = {}) {
+  std::erase_if(installed, [&](const T& value) {
+    return std::ranges::count(newer, std::invoke(get_key, value), get_key) == 0;
+  });
+  return installed;
+}
+
+// Two prefixes are nested or disjoint, so the intersection consists of the nested ones.
+std::vector<Prefix> intersect_prefixes(const Member& installed, const Member& newer) {
+  if (installed.prefixes == newer.prefixes) return installed.prefixes;
+  std::vector<Prefix> prefixes;
+  std::ranges::copy_if(installed.prefixes, std::back_inserter(prefixes),
+                       [&](const Prefix& prefix) { return newer.may_protect(prefix); });
+  std::ranges::copy_if(newer.prefixes, std::back_inserter(prefixes),
+                       [&](const Prefix& prefix) { return installed.may_protect(prefix); });
+  return prefixes;
+}
+
+Member intersect_members(Member member, const Member& newer) {
+  member.prefixes = intersect_prefixes(member, newer);
+  member.signing_keys = intersect_lists(member.signing_keys, newer.signing_keys);
+  member.ca_certificates = intersect_lists(member.ca_certificates, newer.ca_certificates);
+  auto managers = intersect_lists(member.managers, newer.managers, &ManagerAddress::name);
+  if (managers.empty()) {
+    member.ca_certificates.clear();  // Every member lists a manager, but none may connect.
+  } else {
+    member.managers = std::move(managers);
+  }
+  return member;
+}
+
+}  // namespace
+
+Roster apply_revocations(const Roster& installed, const Roster& newer, Asn local_asn,
+                         const PublicKey& local_key) {
+  std::vector<Member> members;
+  for (const Member& member : installed.get_members()) {
+    const Member* successor = newer.find_member(member.asn);
+    const bool is_local = member.asn == local_asn;
+    if (successor != nullptr &&
+        (!is_local || std::ranges::count(successor->signing_keys, local_key) > 0)) {
+      members.push_back(intersect_members(member, *successor));
+    } else if (is_local) {
+      members.push_back(member);
+    }
+  }
+  return {installed.get_version(), std::move(members)};
+}
+
+}  // namespace bifrost

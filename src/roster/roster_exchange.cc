@@ -1,0 +1,82 @@
+#include "roster/roster_exchange.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kRosterRequestInterval = 1s;
+// These bound the CPU time that a peer can use with false announcements and repeated requests.
+constexpr Duration kRosterRetryDelay = 30s;
+constexpr Duration kRosterResponseInterval = 10s;
+
+}  // namespace
+
+RosterExchange::RosterExchange(EventLoop& loop, Transport& transport, RosterLoader& loader)
+    : loop_(loop), transport_(transport), loader_(loader) {
+  transport.add_connection_handler(
+      std::bind_front(&RosterExchange::handle_connection_change, this));
+  transport.set_handler(wire::Envelope::kRosterSync,
+                        [this](const NodeId& sender, wire::Envelope& message) {
+                          handle_message(sender, *message.mutable_roster_sync());
+                        });
+  loader.get_holder().subscribe([this] {
+    for (auto& [node, peer] : peers_) announce_version(node, peer);
+    request_newer_roster();  // A new trust file may have lowered the newest version.
+  });
+}
+
+void RosterExchange::handle_connection_change(const NodeId& node, bool is_connected) {
+  peers_.erase(node);
+  if (is_connected && node.role == Role::kManager) announce_version(node, peers_[node]);
+}
+
+void RosterExchange::handle_message(const NodeId& sender, wire::RosterSync& message) {
+  Peer& peer = peers_[sender];
+  if (message.has_newest_version()) {
+    peer.announced_version = message.newest_version();
+    request_newer_roster();
+  } else if (message.has_request() && loop_.now() >= peer.next_response_time) {
+    peer.next_response_time = loop_.now() + kRosterResponseInterval;
+    wire::Envelope response;
+    response.mutable_roster_sync()->set_roster_file(format_roster(loader_.get_newest_roster()));
+    transport_.send(sender, response);
+  } else if (message.has_roster_file() && std::exchange(peer.has_pending_request, false)) {
+    const uint64_t previous_version = loader_.get_newest_version();
+    loader_.receive_roster(std::move(*message.mutable_roster_file()), sender, [=, this] {
+      if (loader_.get_newest_version() > previous_version) {
+        next_request_times_.erase(sender.asn);
+      }
+    });
+  }
+}
+
+void RosterExchange::announce_version(const NodeId& node, Peer& peer) {
+  peer.next_response_time = loop_.now();
+  wire::Envelope message;
+  message.mutable_roster_sync()->set_newest_version(loader_.get_newest_version());
+  transport_.send(node, message);
+}
+
+// Asks the member that has waited longest, so that one that lies cannot starve the others.
+void RosterExchange::request_newer_roster() {
+  if (request_timer_) return;
+  const NodeId* source = nullptr;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.announced_version > loader_.get_newest_version() &&
+        (source == nullptr || next_request_times_[node.asn] < next_request_times_[source->asn])) {
+      source = &node;
+    }
+  }
+  if (source == nullptr) return;
+  if (TimePoint& next_time = next_request_times_[source->asn]; next_time <= loop_.now()) {
+    next_time = loop_.now() + kRosterRetryDelay;
+    wire::Envelope request;
+    request.mutable_roster_sync()->set_request(true);
+    peers_[*source].has_pending_request = transport_.send(*source, request);
+  }
+  request_timer_ = loop_.schedule(kRosterRequestInterval, [this] {
+    request_timer_.reset();
+    request_newer_roster();
+  });
+}
+
+}  // namespace bifrost

@@ -1,0 +1,40 @@
+// A manager whose disk was wiped or restored, or whose operator is late, has a roster that still
+// lists revoked members. Connected managers therefore announce their newest roster version to each
+// other and fetch a higher one. The roster carries its own signatures, so no peer is trusted.
+#pragma once
+
+#include <map>
+
+#include "common/event_loop.h"
+#include "common/transport.h"
+#include "roster/roster_loader.h"
+
+namespace bifrost {
+
+class RosterExchange {
+ public:
+  // Construct before the loop runs. The exchange must live as long as `loop` runs.
+  RosterExchange(EventLoop& loop, Transport& transport, RosterLoader& loader);
+
+ private:
+  struct Peer {
+    uint64_t announced_version = 0;
+    bool has_pending_request = false;  // From this manager.
+    TimePoint next_response_time;
+  };
+
+  void handle_connection_change(const NodeId& node, bool is_connected);
+  void handle_message(const NodeId& sender, wire::RosterSync& message);
+  void announce_version(const NodeId& node, Peer& peer);
+  void request_newer_roster();
+
+  EventLoop& loop_;
+  Transport& transport_;
+  RosterLoader& loader_;
+  std::map<NodeId, Peer> peers_;  // The connected managers.
+  // For members whose last response was invalid or is missing. It outlasts their connections.
+  std::map<Asn, TimePoint> next_request_times_;
+  std::optional<Timer> request_timer_;
+};
+
+}  // namespace bifrost
