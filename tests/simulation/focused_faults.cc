@@ -67,9 +67,10 @@ class FocusedFaultGenerator {
 
 }  // namespace
 
-lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t fault_count,
+lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t min_count, size_t max_count,
                               lab::Random& random) {
   FocusedFaultGenerator generator(scenario, random);
+  const size_t fault_count = min_count + random.draw_index(max_count - min_count + 1);
   lab::Json faults = lab::Json::array();
   while (faults.size() < fault_count) faults.push_back(generator.draw_fault());
   return faults;

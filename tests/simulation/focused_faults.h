@@ -10,7 +10,7 @@ namespace bifrost::simulation {
 // Returns a `faults` array for `scenario`, which has at least one alert. All targets are on the
 // flood paths of one alert. Each fault begins or ends near the alert, the close, a flood's start or
 // end, or the beginning or end of another fault.
-lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t fault_count,
+lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t min_count, size_t max_count,
                               lab::Random& random);
 
 }  // namespace bifrost::simulation

@@ -41,9 +41,8 @@ lab::Json generate_schedule(uint64_t seed, ScheduleFamily family) {
     lab::vary_scenario(
         scenario, random,
         {.unprobed_links = 0.5, .close = 0.35, .reentry = 0.25, .moved_flood = 0.25});
-    const size_t fault_count = 2 + random.draw_index(6);
-    scenario["faults"] =
-        draw_focused_faults(lab::parse_scenario(scenario).value(), fault_count, random);
+    scenario["faults"] = draw_focused_faults(lab::parse_scenario(scenario).value(), /*min_count=*/2,
+                                             /*max_count=*/7, random);
   }
   return scenario;
 }

@@ -66,9 +66,8 @@ class TrafficScheduleGenerator {
     remove_unused_victim_links();
     if (random_.draw_chance(0.2)) add_policies();
     if (random_.draw_chance(1.0 / 3)) {
-      const size_t fault_count = 1 + random_.draw_index(3);
-      scenario_["faults"] =
-          draw_focused_faults(lab::parse_scenario(scenario_).value(), fault_count, random_);
+      scenario_["faults"] = draw_focused_faults(lab::parse_scenario(scenario_).value(),
+                                                /*min_count=*/1, /*max_count=*/3, random_);
     }
     return scenario_;
   }
