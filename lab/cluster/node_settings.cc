@@ -67,7 +67,10 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
       {{"name", network.enforcer.id.name}, {"address", to_string(network.enforcer.tls)}});
   for (const LinkSpec* link : network.links) {
     Json entry = {{"id", link->id}, {"kind", to_string(link->kind)}};
-    if (!link->is_edge()) entry["peer_asn"] = link->get_far_asn(network.asn).value;
+    if (!link->is_edge()) {
+      entry["peer_asn"] = link->get_far_asn(network.asn).value;
+      entry["circuit_id"] = link->id;
+    }
     if (network.probes.contains(link->id))
       entry["probe"] = to_string(network.probes.at(link->id).tls);
     config["links"].push_back(entry);

@@ -48,6 +48,12 @@ Link read_link(const TomlTable& table, Asn local_asn,
   if (link.is_edge() && table.contains("peer_asn")) {
     table.reject_value("peer_asn", "only a link with kind = \"member\" has a peer_asn");
   }
+  if (table.contains("circuit_id")) {
+    link.circuit_id = table.get_name("circuit_id");
+    if (link.is_edge()) {
+      table.reject_value("circuit_id", "only a link with kind = \"member\" has a circuit_id");
+    }
+  }
   if (link.peer_asn == local_asn)
     table.reject_value("peer_asn", "must differ from this member's asn");
   return link;
@@ -65,8 +71,12 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   const auto enforcer_names = read_own_nodes(root, "enforcers", Role::kEnforcer, config);
 
   std::set<LinkId> link_ids;
+  std::set<std::pair<Asn, std::string>> circuits;
   for (const TomlTable& table : root.get_tables("links")) {
     const Link& link = config.links.emplace_back(read_link(table, local_asn, enforcer_names));
+    if (!link.circuit_id.empty() && !circuits.emplace(link.peer_asn, link.circuit_id).second) {
+      table.reject_value("circuit_id", "another link with this peer_asn has the same circuit_id");
+    }
     if (!link_ids.insert(link.id).second) {
       table.reject_value("id", fmt::format("link {} is listed twice", link.id));
     }

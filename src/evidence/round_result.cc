@@ -35,6 +35,10 @@ RoundResult::RoundResult(Asn origin, WeightedSamples samples, Duration sampled_d
 void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
   MemberObservation member{.has_unprobed_edge_links = answer.has_unprobed_edge_links()};
   for (const uint32_t peer : answer.unprobed_peer_asns()) member.unprobed_peers.insert(Asn{peer});
+  for (const wire::ParallelLink& link : answer.parallel_links()) {
+    std::optional<LinkId>& probed_link = member.circuits[Asn{link.peer_asn()}][link.circuit_id()];
+    if (!link.probed_link().empty()) probed_link = LinkId{link.probed_link()};
+  }
   for (const wire::LinkResult& link : answer.links()) {
     for (const wire::DirectionResult& result : link.results()) {
       LinkObservation& observation = member.links.emplace_back(LinkObservation{
@@ -77,11 +81,22 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
   }
 }
 
+const MemberObservation* RoundResult::find_member(Asn asn) const {
+  const auto member = members_.find(asn);
+  return member == members_.end() ? nullptr : &member->second;
+}
+
+const Circuits* RoundResult::find_circuits(Asn asn, Asn peer) const {
+  const MemberObservation* member = find_member(asn);
+  return member != nullptr && member->circuits.contains(peer) ? &member->circuits.at(peer)
+                                                              : nullptr;
+}
+
 const LinkObservation* RoundResult::find_link(const DirectedLink& link) const {
-  const auto member = members_.find(link.asn);
-  if (member == members_.end()) return nullptr;
-  const auto found = std::ranges::find(member->second.links, link, &LinkObservation::link);
-  return found == member->second.links.end() ? nullptr : &*found;
+  const MemberObservation* member = find_member(link.asn);
+  if (member == nullptr) return nullptr;
+  const auto found = std::ranges::find(member->links, link, &LinkObservation::link);
+  return found == member->links.end() ? nullptr : &*found;
 }
 
 std::vector<const LinkObservation*> RoundResult::find_arrival_links(Asn asn) const {

@@ -52,10 +52,14 @@ struct LinkObservation {
   }
 };
 
+// A member's links to one peer, by circuit identifier. An unprobed link has no value.
+using Circuits = std::map<std::string, std::optional<LinkId>>;
+
 struct MemberObservation {
   std::vector<LinkObservation> links;
   bool has_unprobed_edge_links = false;
   std::set<Asn> unprobed_peers;
+  std::map<Asn, Circuits> circuits;
 };
 
 class RoundResult {
@@ -78,6 +82,10 @@ class RoundResult {
   bool is_repeated(uint32_t sample) const { return is_repeated_[first_equal_samples_[sample]]; }
   // The members that answered.
   const std::map<Asn, MemberObservation>& get_members() const { return members_; }
+  // Returns null if the member did not answer.
+  const MemberObservation* find_member(Asn asn) const;
+  // Returns null unless `asn` identified all of its links to `peer`.
+  const Circuits* find_circuits(Asn asn, Asn peer) const;
   // Returns null if the member reported nothing about `link`.
   const LinkObservation* find_link(const DirectedLink& link) const;
   // Returns the observations of the links into `asn`, from either end.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "evidence/false_match_bound.h"
+#include "evidence/link_ends.h"
 
 namespace bifrost {
 
@@ -58,22 +59,17 @@ void SampleGraph::add_crossing(const LinkObservation& match) {
   if (has_arrived && !node.is_contradicted) nodes_[peer].senders.insert(asn);
 }
 
-const MemberObservation* SampleGraph::find_member(Asn asn) const {
-  const auto member = round_.get_members().find(asn);
-  return member == round_.get_members().end() ? nullptr : &member->second;
-}
-
 bool SampleGraph::is_unknown(const LinkObservation& link) const {
   return std::ranges::binary_search(link.unknown_samples, sample_);
 }
 
 bool SampleGraph::has_unprobed_edge(Asn asn) const {
-  const MemberObservation* member = find_member(asn);
+  const MemberObservation* member = round_.find_member(asn);
   return member != nullptr && member->has_unprobed_edge_links;
 }
 
 bool SampleGraph::has_edge_gap(Asn asn, Direction direction) const {
-  const MemberObservation* member = find_member(asn);
+  const MemberObservation* member = round_.find_member(asn);
   return member == nullptr || std::ranges::any_of(member->links, [&](const LinkObservation& link) {
            return link.is_edge() && link.link.direction == direction && is_unknown(link);
          });
@@ -87,7 +83,7 @@ bool SampleGraph::has_peer_match(Asn asn, Direction direction, Asn peer) const {
 }
 
 bool SampleGraph::is_end_unobserved(Asn asn, Direction direction, Asn peer) const {
-  const MemberObservation* member = find_member(asn);
+  const MemberObservation* member = round_.find_member(asn);
   if (member == nullptr || member->unprobed_peers.contains(peer)) return true;
   const auto [peers, is_new] = unknown_peers_.try_emplace({asn, direction});
   if (is_new) {
@@ -98,6 +94,14 @@ bool SampleGraph::is_end_unobserved(Asn asn, Direction direction, Asn peer) cons
     }
   }
   return peers->second.contains(peer);
+}
+
+bool SampleGraph::may_cross_unobserved(Asn sender, Asn receiver) const {
+  const auto is_known = [this](const LinkObservation& link) { return !is_unknown(link); };
+  return is_end_unobserved(receiver, wire::DIRECTION_IN, sender) &&
+         is_end_unobserved(sender, wire::DIRECTION_OUT, receiver) &&
+         (round_.find_circuits(receiver, sender) == nullptr ||
+          !select_link_ends(round_, receiver, wire::DIRECTION_IN, sender, is_known));
 }
 
 bool SampleGraph::denies_crossing(Asn asn, Direction direction, Asn peer) const {
@@ -131,7 +135,7 @@ std::set<Asn> SampleGraph::find_downstream_members(Asn asn) const {
 std::set<Asn> SampleGraph::find_silent_members() const {
   std::set<Asn> members;
   const auto add_if_silent = [&](Asn asn) {
-    if (find_member(asn) == nullptr) members.insert(asn);
+    if (round_.find_member(asn) == nullptr) members.insert(asn);
   };
   std::ranges::for_each(nodes_ | std::views::keys, add_if_silent);
   std::ranges::for_each(uncertain_peers_ | std::views::keys, add_if_silent);
@@ -143,8 +147,7 @@ std::vector<Asn> SampleGraph::find_unobserved_upstream(Asn asn) const {
   std::set<Asn> visited{asn};
   const auto add_senders = [&](const std::set<Asn>& peers, Asn receiver) {
     for (const Asn peer : peers) {
-      if (is_end_unobserved(receiver, wire::DIRECTION_IN, peer) &&
-          is_end_unobserved(peer, wire::DIRECTION_OUT, receiver) && visited.insert(peer).second) {
+      if (may_cross_unobserved(peer, receiver) && visited.insert(peer).second) {
         members.push_back(peer);
       }
     }
@@ -156,7 +159,7 @@ std::vector<Asn> SampleGraph::find_unobserved_upstream(Asn asn) const {
       add_senders(peers->second, receiver);
     }
     // No answer says which silent members share a link.
-    if (find_member(receiver) == nullptr && !std::exchange(has_silent_member, true)) {
+    if (round_.find_member(receiver) == nullptr && !std::exchange(has_silent_member, true)) {
       add_senders(find_silent_members(), receiver);
     }
   }

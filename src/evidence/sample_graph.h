@@ -63,10 +63,10 @@ class SampleGraph {
   std::vector<Asn> find_unobserved_upstream(Asn asn) const;
 
  private:
-  const MemberObservation* find_member(Asn asn) const;
   bool is_unknown(const LinkObservation& link) const;
   bool has_peer_match(Asn asn, Direction direction, Asn peer) const;
   bool is_end_unobserved(Asn asn, Direction direction, Asn peer) const;
+  bool may_cross_unobserved(Asn sender, Asn receiver) const;
   bool denies_crossing(Asn asn, Direction direction, Asn peer) const;
   bool is_contradicted(Asn asn, const PathNode& node) const;
   void add_crossing(const LinkObservation& match);

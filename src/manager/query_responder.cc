@@ -74,6 +74,26 @@ void add_link_result(const Link& link, wire::LookupResponse response, wire::Quer
   *result.mutable_results() = std::move(*response.mutable_results());
 }
 
+// A partial list of the links to a peer would hide the others, so it is omitted.
+std::vector<wire::ParallelLink> list_parallel_links(const std::vector<Link>& links) {
+  std::map<Asn, std::vector<const Link*>> links_by_peer;
+  for (const Link& link : links) {
+    if (!link.is_edge()) links_by_peer[link.peer_asn].push_back(&link);
+  }
+  std::vector<wire::ParallelLink> messages;
+  for (const auto& [peer, peer_links] : links_by_peer) {
+    if (peer_links.size() == 1 || std::ranges::count(peer_links, "", &Link::circuit_id) > 0)
+      continue;
+    for (const Link* link : peer_links) {
+      wire::ParallelLink& message = messages.emplace_back();
+      message.set_peer_asn(peer.value);
+      message.set_circuit_id(link->circuit_id);
+      if (link->probe) message.set_probed_link(link->id.value);
+    }
+  }
+  return messages;
+}
+
 void add_unprobed_link(const Link& link, wire::QueryAnswer& answer) {
   if (link.is_edge()) {
     answer.set_has_unprobed_edge_links(true);
@@ -101,7 +121,10 @@ struct QueryResponder::PendingQuery {
 
 QueryResponder::QueryResponder(EventLoop& loop, ProbePool& probes,
                                EnforcementReporter report_enforcement)
-    : loop_(loop), probes_(probes), report_enforcement_(std::move(report_enforcement)) {
+    : loop_(loop),
+      probes_(probes),
+      report_enforcement_(std::move(report_enforcement)),
+      parallel_links_(list_parallel_links(probes.get_links())) {
   for (const Link& link : probes.get_links()) {
     if (link.probe) pruners_.try_emplace(link.id, loop, probes, link.id);
   }
@@ -119,6 +142,7 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
                                                   .progress_time = now});
   if (message.has_watch()) {
     query->idle_timeout = std::min(query->idle_timeout, kMaxIncidentIdleTimeout);
+    query->answer.mutable_parallel_links()->Add(parallel_links_.begin(), parallel_links_.end());
   }
   if (message.is_survey() && pruners_.size() > kMaxSurveyedProbeCount) return send_answer(*query);
   query->answer.set_is_scope_absent(message.is_survey());

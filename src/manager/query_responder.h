@@ -35,6 +35,7 @@ class QueryResponder {
   EventLoop& loop_;
   ProbePool& probes_;
   EnforcementReporter report_enforcement_;
+  std::vector<wire::ParallelLink> parallel_links_;
   std::map<LinkId, LookupPruner> pruners_;
 };
 

@@ -135,9 +135,14 @@ wire::Priority get_effective_priority(const wire::Request& request) {
 }
 
 Result<> validate_query_answer(const wire::QueryAnswer& answer, size_t sample_count) {
-  const int link_count = answer.links_size() + answer.unprobed_peer_asns_size();
+  const int link_count = std::max(answer.links_size() + answer.unprobed_peer_asns_size(),
+                                  answer.parallel_links_size());
   if (link_count > kMaxLinkCount) {
     return make_input_error("{} links exceed the limit of {}", link_count, kMaxLinkCount);
+  }
+  for (const wire::ParallelLink& link : answer.parallel_links()) {
+    BIFROST_TRY(validate_name(link.circuit_id()));
+    if (!link.probed_link().empty()) BIFROST_TRY(validate_name(link.probed_link()));
   }
   std::set<std::string_view> link_names;
   for (const wire::LinkResult& link : answer.links()) {

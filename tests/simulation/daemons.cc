@@ -14,7 +14,8 @@ std::vector<Link> list_links(const lab::Scenario& scenario, Asn asn) {
                      .kind = link.kind,
                      .peer_asn = link.is_edge() ? Asn{} : link.get_far_asn(asn),
                      .probe = end->has_probe ? std::optional(Endpoint{}) : std::nullopt,
-                     .enforcer_name = kEnforcerName});
+                     .enforcer_name = kEnforcerName,
+                     .circuit_id = link.is_edge() ? "" : link.id});
   }
   return links;
 }

@@ -39,6 +39,11 @@ TEST(ManagerConfigTest, RejectsInconsistentLinks) {
   EXPECT_THAT(get_error_message("[[links]]\nid = 'a-b'\nkind = 'customer'"),
               HasSubstr("listed twice"));
   EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'member'"), HasSubstr("peer_asn"));
+  EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'external'\ncircuit_id = 'east'"),
+              HasSubstr("has a circuit_id"));
+  const std::string circuit = "[[links]]\nkind = 'member'\npeer_asn = 7\ncircuit_id = 'east'\n";
+  EXPECT_THAT(get_error_message(circuit + "id = 'c'\n" + circuit + "id = 'd'"),
+              HasSubstr("the same circuit_id"));
   EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'external'\npeer_asn = 1"),
               HasSubstr("manager.toml:28"));
 }

@@ -32,6 +32,15 @@ inline wire::DirectionResult& add_edge_link(wire::QueryAnswer& answer, const std
   return *link.add_results();
 }
 
+inline wire::DirectionResult& add_member_link(wire::QueryAnswer& answer, const std::string& name,
+                                              Asn peer) {
+  wire::LinkResult& link = *answer.add_links();
+  link.set_link(name);
+  link.set_kind(wire::LINK_KIND_MEMBER);
+  link.set_peer_asn(peer.value);
+  return *link.add_results();
+}
+
 inline void add_matches(wire::DirectionResult& result, uint64_t bucket_id,
                         const std::vector<uint32_t>& indexes) {
   wire::BucketMatches& matches = *result.add_matches();

@@ -18,7 +18,14 @@ const NodeId kManager{kAsn, Role::kManager, "0"};
 const NodeId kProbe{kAsn, Role::kProbe, "edge"};
 const IpAddress kVictim = *parse_address("10.1.0.1");
 
-// One mock probe, and an unprobed member link.
+Link make_member_link(std::string id, uint32_t peer, std::string circuit_id) {
+  return {.id = {std::move(id)},
+          .kind = wire::LINK_KIND_MEMBER,
+          .peer_asn = {peer},
+          .circuit_id = std::move(circuit_id)};
+}
+
+// One mock probe, and unprobed member links.
 class QueryResponderTest : public testing::Test {
  protected:
   QueryResponderTest() {
@@ -84,7 +91,10 @@ class QueryResponderTest : public testing::Test {
                     network_.get_transport(kManager),
                     roster_,
                     {{.id = {"edge"}, .probe = Endpoint{}},
-                     {.id = {"peer"}, .kind = wire::LINK_KIND_MEMBER, .peer_asn = {2}}}};
+                     make_member_link("2a", 2, "east"),
+                     make_member_link("2b", 2, "west"),
+                     make_member_link("3a", 3, "east"),
+                     make_member_link("3b", 3, "")}};
   QueryResponder responder_{loop_, probes_, [](Asn, const Prefix& prefix) {
                               wire::EnforcementReport report;
                               report.set_free_rule_count(prefix.length);
@@ -102,8 +112,16 @@ class QueryResponderTest : public testing::Test {
 TEST_F(QueryResponderTest, UnprobedLinkIsDeclaredAndIsNoGap) {
   EXPECT_FALSE(causes_lookup(0s, "10.1.0.0/24"));
   EXPECT_EQ(get_unreached_reason(), "");
-  EXPECT_THAT(answers_.at(0).unprobed_peer_asns(), testing::ElementsAre(2));
+  EXPECT_THAT(answers_.at(0).unprobed_peer_asns(), testing::ElementsAre(2, 2, 3, 3));
   EXPECT_EQ(answers_.at(0).enforcement().free_rule_count(), 24);
+}
+
+TEST_F(QueryResponderTest, ParallelLinksAreListedOnlyIfAllHaveCircuitIds) {
+  EXPECT_FALSE(causes_lookup(0s, "10.1.0.0/24"));
+  const auto is_link_to_2 = testing::Property(&wire::ParallelLink::peer_asn, 2);
+  EXPECT_THAT(answers_.at(0).parallel_links(), testing::ElementsAre(is_link_to_2, is_link_to_2));
+  answers_.at(0).mutable_parallel_links(0)->set_circuit_id("two words");
+  EXPECT_FALSE(validate_query_answer(answers_.at(0), 1));
 }
 
 TEST_F(QueryResponderTest, DisconnectionEndsCallsAtOnce) {
