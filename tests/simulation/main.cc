@@ -7,6 +7,7 @@
 #include "common/files.h"
 #include "lab/report/report.h"
 #include "lab/scenario/generator.h"
+#include "tests/simulation/shrinker.h"
 #include "tests/simulation/simulation.h"
 
 namespace bifrost::simulation {
@@ -18,7 +19,7 @@ struct Options {
   uint64_t first_timing = 0;
   uint64_t timing_count = 1;
   ScheduleFamily family = ScheduleFamily::kDefault;
-  bool shrinks_faults = false;
+  bool shrinks_scenario = false;
   unsigned thread_count = std::thread::hardware_concurrency();
   std::filesystem::path scenario_file;
   std::filesystem::path output_directory;
@@ -75,25 +76,28 @@ Result<Violations> check_document(const lab::Json& document,
   return std::move(report.violations);
 }
 
-// Removes each fault without which `document` still violates the same promise.
-Result<> shrink_faults(lab::Json& document) {
+// Shrinks `document` to what its first violation needs.
+Result<> shrink_document(lab::Json& document) {
   BIFROST_ASSIGN(const Violations original, check_document(document));
   if (original.empty()) return {};
-  for (size_t index = document["faults"].size(); index-- > 0;) {
-    lab::Json candidate = document;
-    candidate["faults"].erase(index);
-    BIFROST_ASSIGN(const Violations remaining, check_document(candidate));
-    if (std::ranges::count(remaining, original[0].promise, &lab::Violation::promise) > 0)
-      document = std::move(candidate);
-  }
+  shrink_scenario(document, [&](const lab::Scenario& scenario) {
+    const Result<lab::Report> report = lab::check_history(scenario, run_simulation(scenario));
+    return report &&
+           std::ranges::any_of(report->violations, std::bind_front(is_same_violation, original[0]));
+  });
   return {};
 }
 
 Result<Violations> run_schedule(const Options& options, const RunId& run) {
   BIFROST_ASSIGN(lab::Json document, build_document(options, run));
-  if (options.shrinks_faults && document.contains("faults")) BIFROST_TRY(shrink_faults(document));
-  if (options.output_directory.empty()) return check_document(document);
-  return check_document(document, options.output_directory / format_run_id(run));
+  if (options.shrinks_scenario) BIFROST_TRY(shrink_document(document));
+  if (!options.output_directory.empty()) {
+    return check_document(document, options.output_directory / format_run_id(run));
+  }
+  BIFROST_ASSIGN(Violations violations, check_document(document));
+  if (options.shrinks_scenario && !violations.empty())
+    fmt::print("{}", lab::format_scenario(document));
+  return violations;
 }
 
 Result<> run_schedules(const Options& options) {
@@ -157,8 +161,9 @@ int main(int argc, char** argv) {
          "--focused", [&] { options.family = ScheduleFamily::kFocused; },
          "Same as --family focused")
       ->excludes("--family");
-  app.add_flag("--shrink", options.shrinks_faults,
-               "Remove the faults that a schedule's first violation does not need");
+  app.add_flag("--shrink", options.shrinks_scenario,
+               "Remove what a schedule's first violation does not need. Prints the scenario, or "
+               "writes it to --output-directory");
   app.add_option("--threads", options.thread_count, "Default: one per core")
       ->check(CLI::PositiveNumber);
   app.add_option("--scenario", options.scenario_file,
