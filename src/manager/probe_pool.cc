@@ -7,6 +7,9 @@
 namespace bifrost {
 namespace {
 
+// A probe that has answered none of its requests for this long is taken for frozen.
+constexpr Duration kSilenceTimeout = 1s;
+
 // The downcast is safe because a call accepts only its own response type.
 template <typename Response>
 auto make_response_handler(ProbeClient::Callback<Response> on_done) {
@@ -23,7 +26,7 @@ void ProbePool::set_response_handler(wire::Envelope::BodyCase type,
   transport_.set_handler(type, [this, get_response](const NodeId& sender, wire::Envelope& message) {
     const auto probe = probes_.find({sender.name});
     if (probe == probes_.end()) return;
-    probe->second.has_timed_out = false;
+    probe->second.record_response();
     Response& response = *(message.*get_response)();
     const auto call = calls_.find(response.request_id());
     if (call == calls_.end() || call->second.link != probe->first ||
@@ -78,12 +81,15 @@ PeerStatus ProbePool::get_clock_status(const LinkId& link) const {
 }
 
 // A frozen probe delays only the calls until the first timeout. Missed heartbeats alone also occur
-// on a healthy machine that is short of CPU.
+// on a healthy machine that is short of CPU, and they take several seconds to show.
 bool ProbePool::is_available(const LinkId& link) const {
   const auto probe = probes_.find(link);
   if (probe == probes_.end()) return false;
   const auto status = transport_.get_peer_status(get_node(link));
-  return status && (status->is_responsive || !probe->second.has_timed_out);
+  if (!status || !probe->second.has_timed_out) return status.has_value();
+  const TimePoint now = loop_.now();
+  return status->is_responsive &&
+         now - probe->second.first_request_time.value_or(now) < kSilenceTimeout;
 }
 
 template <typename Request>
@@ -96,6 +102,8 @@ void ProbePool::start_call(Request* (wire::Envelope::*get_request)(), Request re
   if (is_available(call.link) && transport_.send(get_node(call.link), message)) {
     static auto& call_count = get_counter("probe_calls_total", "Requests sent to own probes.");
     call_count.Increment();
+    std::optional<TimePoint>& first_request_time = probes_.at(call.link).first_request_time;
+    if (!first_request_time) first_request_time = loop_.now();
     call.timer = loop_.schedule(timeout, [this, id] { fail_call(id, ErrorCode::kTimeout); });
   } else {
     call.timer = loop_.schedule(0s, [this, id] { fail_call(id, ErrorCode::kUnavailable); });
@@ -157,6 +165,7 @@ void ProbePool::handle_status(const NodeId& sender, const wire::ProbeStatus& sta
   if (entry == probes_.end()) return;
   auto& [link, probe] = *entry;
   probe.status = status;
+  probe.first_request_time.reset();  // The response may have been dropped from a full send queue.
   if (status.has_sealed_through_ns()) {
     probe.sealed_through = get_clock_status(link).to_local_time(status.sealed_through_ns()) -
                            get_clock_status(link).clock_error;
@@ -170,7 +179,7 @@ void ProbePool::handle_connection_change(const NodeId& peer, bool is_connected) 
   if (peer != get_node(link) || !probes_.contains(link)) return;
   Probe& probe = probes_.at(link);
   probe.status.Clear();
-  probe.has_timed_out = false;
+  probe.record_response();
   if (is_connected) {
     send_setup(*std::ranges::find(links_, link, &Link::id));
     return;

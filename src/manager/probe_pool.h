@@ -48,7 +48,14 @@ class ProbePool final : public ProbeClient {
   struct Probe {
     wire::ProbeStatus status;
     std::optional<TimePoint> sealed_through;
-    bool has_timed_out = false;  // Since its latest response.
+    // These describe the time since the probe's latest response.
+    std::optional<TimePoint> first_request_time;
+    bool has_timed_out = false;
+
+    void record_response() {
+      first_request_time.reset();
+      has_timed_out = false;
+    }
   };
 
   using ResponseHandler =

@@ -150,6 +150,24 @@ TEST_F(QueryResponderTest, FrozenProbeDelaysOnlyTheFirstAnswer) {
   EXPECT_EQ(get_unreached_reason(), "probe_down");
 }
 
+TEST_F(QueryResponderTest, SilentProbeIsSkippedUntilItsNextStatus) {
+  network_.set_interceptor([](auto&&...) { return false; });
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(1100ms);
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(0s);
+  EXPECT_EQ(answers_.size(), 2);
+
+  network_.set_interceptor([](auto&&...) { return true; });
+  loop_.run_for(5s);
+  wire::Envelope status;
+  status.mutable_probe_status();
+  network_.get_transport(kProbe).send(kManager, status);
+  loop_.run_for(100ms);
+  add_bucket(kVictim, 0s);
+  EXPECT_TRUE(causes_lookup());
+}
+
 TEST_F(QueryResponderTest, SlowProbeIsAwaitedWhileItMakesProgress) {
   network_.disconnect(kManager, kProbe);
   network_.connect(kManager, kProbe, 900ms);
