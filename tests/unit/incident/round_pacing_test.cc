@@ -5,13 +5,14 @@
 
 #include "incident/incident_replica.h"
 #include "packet/packet_builder.h"
+#include "tests/support/mock_probe_client.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
 
 namespace bifrost {
 namespace {
 
-class RoundPacingTest : public testing::Test, public Requester, public ProbeClient {
+class RoundPacingTest : public testing::Test, public Requester, public MockProbeClient {
  protected:
   static constexpr uint32_t kMemberCount = 40;
 
@@ -30,6 +31,7 @@ class RoundPacingTest : public testing::Test, public Requester, public ProbeClie
       members.push_back(make_test_member(Asn{asn}, {}, {Asn{asn % kMemberCount + 1}}, 2));
     }
     roster_.emplace(make_test_roster(std::move(members)));
+    links = {{.id = {"victim"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}}};
   }
 
   IncidentDriver& start_driver() {
@@ -80,33 +82,18 @@ class RoundPacingTest : public testing::Test, public Requester, public ProbeClie
     for (const Asn asn : targets) on_query_(query, asn);
   }
 
-  const std::vector<Link>& get_links() const override { return links_; }
   void request_samples(const LinkId& /*link*/, wire::SampleRequest request, Duration /*timeout*/,
                        Callback<wire::SampleResponse> on_done) override {
     if (fails_polls_ && request.max_count() == 0) {
       return loop_.post([on_done] { on_done(make_error(ErrorCode::kUnavailable, "down")); });
     }
-    const std::vector<Sample> samples{{build_digest_input(PacketSpec{}), loop_.now()}};
-    wire::SampleResponse response;
-    *response.mutable_reference() = to_wire(TimeEstimate{loop_.now()});
-    *response.mutable_samples() = encode_sample_batch(samples, loop_.now(), 1s, 0s);
-    response.set_offered_count(1);
+    const wire::SampleResponse response =
+        make_sample_response({{build_digest_input(PacketSpec{}), loop_.now()}}, loop_.now());
     loop_.post([on_done, response] { on_done(response); });
   }
-  MOCK_METHOD(void, request_lookup,
-              (const LinkId&, wire::LookupRequest, Duration, Callback<wire::LookupResponse>),
-              (override));
-  MOCK_METHOD(void, request_evidence,
-              (const LinkId&, wire::EvidenceRequest, Duration, Callback<wire::EvidenceResponse>),
-              (override));
 
   SimulatedLoop loop_;
   std::optional<RosterHolder> roster_;
-  std::vector<Link> links_ = [] {
-    Link link{LinkId{"victim"}, wire::LINK_KIND_CUSTOMER};
-    link.probe.emplace();
-    return std::vector{link};
-  }();
   bool fails_polls_ = false;
   OfferedSampleQueue offered_samples_;
   std::function<void(SentQuery&, Asn)> on_query_;

@@ -5,6 +5,7 @@
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
+#include "tests/support/mock_probe_client.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/support/test_roster.h"
 #include "trace/validation.h"
@@ -13,7 +14,7 @@ namespace bifrost {
 namespace {
 
 // The probe of link "up" returns 4,000 samples, of which every second one has another destination.
-class LinkSamplerTest : public testing::Test, public ProbeClient {
+class LinkSamplerTest : public testing::Test, public MockProbeClient {
  protected:
   wire::Request make_sample_query(const std::vector<std::string>& links) const {
     wire::Request request;
@@ -43,19 +44,10 @@ class LinkSamplerTest : public testing::Test, public ProbeClient {
             {build_digest_input(PacketSpec{.source = address, .destination = address}),
              loop_.now()});
       }
-      response = wire::SampleResponse();
-      *response->mutable_reference() = to_wire(TimeEstimate{loop_.now()});
-      *response->mutable_samples() = encode_sample_batch(samples, loop_.now(), 1s, 0s);
+      response = make_sample_response(samples, loop_.now());
     }
     loop_.post([on_done, response] { on_done(response); });
   }
-  MOCK_METHOD(const std::vector<Link>&, get_links, (), (const, override));
-  MOCK_METHOD(void, request_lookup,
-              (const LinkId&, wire::LookupRequest, Duration, Callback<wire::LookupResponse>),
-              (override));
-  MOCK_METHOD(void, request_evidence,
-              (const LinkId&, wire::EvidenceRequest, Duration, Callback<wire::EvidenceResponse>),
-              (override));
 
   SimulatedLoop loop_;
   std::string destination_ = "198.18.0.1";
