@@ -9,7 +9,7 @@
 namespace bifrost {
 
 // Samples of links may come from other members.
-enum class SampleSource { kVictim, kLinks };
+enum class SampleSource { kVictim, kOffered, kLinks };
 
 struct EvidenceOutcome {
   bool has_changed = false;     // There is a new entry or rule, or a candidate that awaits samples.

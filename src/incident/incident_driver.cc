@@ -16,8 +16,6 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kSuspendedRetryDelay = 20ms;
 constexpr Duration kMinEvaluationInterval = from_seconds(3600 / kMaxEvaluationsPerHour);
 constexpr double kDefaultToleratedFraction = 0.005;
-// Further repeats of one packet add little evidence but match in every bucket of every link.
-constexpr size_t kMaxRepeatsPerRound = 32;
 constexpr uint64_t kMinDiscoveryRoundCount = 4;
 // These are sent again once the vector is known, and every lookup raises the required evidence.
 constexpr size_t kMaxPreviewSampleCount = 512;
@@ -62,10 +60,8 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   entries_.inherit_findings(findings, report_time, loop_.now());
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
   adopt_leases();
-  unreached_ = std::move(unreached);
+  rounds_.inherit_state(findings, std::move(unreached));
   victim_.delivered_pps = findings.delivered_pps();
-  round_count_ = findings.round_count();
-  used_sample_count_ = findings.used_sample_count();
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
@@ -81,10 +77,7 @@ void IncidentDriver::update_settings(IncidentSettings settings) {
 }
 
 void IncidentDriver::notify_samples_offered() {
-  if (!is_awaiting_reply_ &&
-      get_due_time(offered_stream_, needs_offered_samples()) <= loop_.now()) {
-    schedule_step(loop_.now());
-  }
+  if (get_due_time(offered_stream_) <= loop_.now()) resume_steps();
 }
 
 wire::IncidentFindings IncidentDriver::get_findings() const {
@@ -96,8 +89,8 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
       std::max(victim_.delivered_pps, entries_.get_flood_pps() + legitimate_pps));
   findings.set_delivered_pps(victim_.delivered_pps);
   findings.set_tolerated_pps(victim_.tolerated_pps);
-  findings.set_round_count(round_count_);
-  findings.set_used_sample_count(used_sample_count_);
+  findings.set_round_count(rounds_.get_round_count());
+  findings.set_used_sample_count(rounds_.get_sample_count());
   findings.set_unused_sample_count(offered_samples_.get_unused_count());
   return findings;
 }
@@ -108,63 +101,54 @@ void IncidentDriver::schedule_step(TimePoint time) {
   step_timer_ = loop_.schedule(std::max(time, now) - now, [this] { run_step(); });
 }
 
+void IncidentDriver::resume_steps() {
+  if (!is_awaiting_reply_) schedule_step(loop_.now());
+}
+
 void IncidentDriver::run_step() {
   const TimePoint now = loop_.now();
   if (callbacks_.is_suspended()) return schedule_step(now + kSuspendedRetryDelay);
   reconcile_limits();
 
-  const TimePoint own_round_time = get_own_round_time();
-  const TimePoint offered_round_time = offered_samples_.get_size() == 0
-                                           ? TimePoint::max()
-                                           : get_due_time(offered_stream_, needs_offered_samples());
-  const TimePoint link_round_time =
-      suspects_.select_sampled_links(environment_.local_asn, is_sole_protector_).empty()
-          ? TimePoint::max()
-          : get_due_time(link_stream_, true);
+  SampleStream& stream =
+      *std::ranges::min(streams_, {}, [&](const auto* each) { return get_due_time(*each); });
   const size_t entry_member_count = get_entry_members().size();
   const TimePoint status_round_time =
       entry_member_count == 0 ? TimePoint::max()
                               : last_round_time_ + get_status_interval(entry_member_count);
   const TimePoint round_time =
-      std::max({next_evaluation_time_, sampling_deadline_, pacer_.get_earliest_round_time(),
-                std::min({own_round_time, offered_round_time, link_round_time})});
+      std::max({next_evaluation_time_, sampling_deadline_,
+                rounds_.get_pacer().get_earliest_round_time(), get_due_time(stream)});
 
   is_awaiting_reply_ = true;
   if (now >= round_time) {
-    if (const std::optional<RoundOutcome> round = pacer_.take_incomplete_round()) {
-      return send_query(latest_stream_, {.members = round->late_members, .resumed_round = round},
-                        round->result);
-    }
-    if (link_round_time < std::min(own_round_time, offered_round_time))
-      return sample_hidden_links();
-    if (offered_round_time < own_round_time) return start_offered_round();
-    return advance_own_round();
+    if (!resume_round()) advance_stream(stream);
+    return;
   }
   if (now >= status_round_time) return start_status_round();
   if (now >= next_poll_time_) {
     next_poll_time_ = now + kPollInterval;
-    if (!is_measuring_) measure_victim(0);
+    if (!own_stream_.is_collecting) measure_victim(0);
   }
   schedule_step(std::min({round_time, status_round_time, next_poll_time_}));
 }
 
-TimePoint IncidentDriver::get_own_round_time() const {
-  if (unsent_measurement_) return TimePoint::min();
-  return is_measuring_ ? TimePoint::max() : get_due_time(own_stream_, is_urgent());
-}
-
-void IncidentDriver::advance_own_round() {
-  if (const auto measurement = std::exchange(unsent_measurement_, std::nullopt)) {
-    // A stalled probe's backlog is mostly unknown upstream, and its weights would hide the mix of
-    // the newer samples for a whole evidence window.
-    const bool is_backlog = measurement->samples.error_before > kEvidenceWindow;
-    if (std::exchange(has_sent_backlog_, is_backlog) && !is_backlog) own_stream_.tally = Tally();
-    return start_round(own_stream_, measurement->samples, measurement->sampled_duration);
+void IncidentDriver::advance_stream(SampleStream& stream) {
+  if (const auto batch = std::exchange(stream.unsent_batch, std::nullopt)) {
+    return start_round(stream, *batch);
   }
-  // A frozen probe delays the samples, so the other streams wait only this long for their turn.
-  sampling_deadline_ = loop_.now() + kPollInterval;
-  measure_victim(own_stream_.schedule.get_sample_count(is_urgent()));
-  schedule_step(sampling_deadline_);
+  switch (stream.source) {
+    case SampleSource::kVictim:
+      // A frozen probe delays the samples, so the other streams wait only this long for their turn.
+      sampling_deadline_ = loop_.now() + kPollInterval;
+      measure_victim(stream.schedule.get_sample_count(is_urgent()));
+      return schedule_step(sampling_deadline_);
+    case SampleSource::kOffered:
+      return start_offered_round();
+    case SampleSource::kLinks:
+      sample_hidden_links();
+      return schedule_step(loop_.now());
+  }
 }
 
 bool IncidentDriver::is_urgent() const {
@@ -175,7 +159,7 @@ bool IncidentDriver::is_urgent() const {
         return named.second.kind == EntryKind::kBoundary && named.second.is_flooding();
       });
   const bool may_have_unknown_leases =
-      round_count_ < kMinDiscoveryRoundCount && !unreached_.empty();
+      rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
   return entries_.get_entries().empty() || has_unexplained_boundary || may_have_unknown_leases ||
          delivered_rate_.get_lower_bound() > expected_pps || leases_.lacks_evidence() ||
          suspects_.awaits_exact_rates() || (!is_measurement_complete_ && suspects_.has_suspects());
@@ -186,9 +170,19 @@ bool IncidentDriver::needs_offered_samples() const {
          victim_.delivered_pps == 0 || suspects_.has_suspects();
 }
 
-TimePoint IncidentDriver::get_due_time(const SampleStream& stream, bool is_stream_urgent) const {
-  return stream.schedule.get_due_time(is_stream_urgent,
-                                      environment_.roster.get()->get_members().size());
+TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
+  if (stream.unsent_batch) return TimePoint::min();
+  if (stream.is_collecting) return TimePoint::max();
+  const auto get_time = [&](bool is_stream_urgent) {
+    return stream.schedule.get_due_time(is_stream_urgent, get_member_count());
+  };
+  if (stream.source == SampleSource::kVictim) return get_time(is_urgent());
+  if (stream.source == SampleSource::kOffered) {
+    return offered_samples_.get_size() == 0 ? TimePoint::max() : get_time(needs_offered_samples());
+  }
+  return suspects_.select_sampled_links(environment_.local_asn, is_sole_protector_).empty()
+             ? TimePoint::max()
+             : get_time(true);
 }
 
 std::set<Asn> IncidentDriver::get_entry_members() const {
@@ -209,7 +203,7 @@ void IncidentDriver::measure_victim(size_t sample_count) {
       request.limited_links.insert(key.link.id);
     }
   }
-  is_measuring_ = true;
+  own_stream_.is_collecting = true;
   monitor_.measure_traffic(std::move(request),
                            [this, sample_count](const Measurement& measurement) {
                              handle_measurement(measurement, sample_count > 0);
@@ -238,9 +232,9 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
     lowest_delivered_pps_ = std::min(lowest_delivered_pps_, delivered_rate_.pps);
   }
 
-  is_measuring_ = false;
+  own_stream_.is_collecting = false;
   sampling_deadline_ = TimePoint::min();
-  if (!is_awaiting_reply_) schedule_step(now);
+  resume_steps();
   if (!starts_round) return;
   if (settings_.is_vector_pending) {
     if (const auto vector = infer_vector_from_samples(profiler_, measurement, offered_samples_)) {
@@ -248,7 +242,11 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
       return callbacks_.on_vector(*vector);
     }
   }
-  unsent_measurement_ = measurement;
+  // A stalled probe's backlog is mostly unknown upstream, and its weights would hide the mix of the
+  // newer samples for a whole evidence window.
+  const bool is_backlog = measurement.samples.error_before > kEvidenceWindow;
+  if (std::exchange(has_sent_backlog_, is_backlog) && !is_backlog) own_stream_.tally = Tally();
+  own_stream_.unsent_batch = {measurement.samples, measurement.sampled_duration};
 }
 
 void IncidentDriver::update_profile() {
@@ -278,6 +276,7 @@ void IncidentDriver::sample_hidden_links() {
   static auto& counter = get_counter("incident_link_sample_requests_total",
                                      "Requests for samples of links whose flood is hidden.");
   counter.Increment();
+  link_stream_.is_collecting = true;
   request_link_samples(
       loop_, environment_.requester,
       {settings_.id, settings_.filter,
@@ -288,11 +287,13 @@ void IncidentDriver::sample_hidden_links() {
 
 void IncidentDriver::handle_link_samples(const WeightedSamples& samples) {
   link_sample_time_ = loop_.now();
+  link_stream_.is_collecting = false;
+  resume_steps();
   if (!samples.samples.empty() && !settings_.is_vector_pending) {
-    return start_round(link_stream_, samples, {});
+    link_stream_.unsent_batch = {samples};
+    return;
   }
   link_stream_.schedule.record_round(loop_.now());
-  schedule_step(loop_.now());
   if (const auto vector = infer_vector_from_unweighted_samples(profiler_, samples)) {
     callbacks_.on_vector(*vector);
   }
@@ -303,137 +304,151 @@ void IncidentDriver::start_offered_round() {
   if (offered_samples_.get_size() == 0) return schedule_step(loop_.now());
   if (settings_.is_vector_pending) {
     return start_round(offered_stream_,
-                       OfferedSampleQueue(offered_samples_).take_samples(kMaxPreviewSampleCount),
-                       {});
+                       {OfferedSampleQueue(offered_samples_).take_samples(kMaxPreviewSampleCount)});
   }
   const size_t sample_count = offered_stream_.schedule.get_sample_count(needs_offered_samples());
-  start_round(offered_stream_, offered_samples_.take_samples(sample_count), {});
+  start_round(offered_stream_, {offered_samples_.take_samples(sample_count)});
 }
 
-void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& samples,
-                                 Duration sampled_duration) {
-  static auto& round_counter = get_counter("incident_rounds_total", "Alliance-wide rounds.");
-  static auto& sample_counter = get_counter("incident_samples_total", "Samples sent in rounds.");
-  auto result = std::make_shared<RoundResult>(
-      environment_.local_asn, limit_repeats(samples, kMaxRepeatsPerRound), sampled_duration);
-  RoundRequest request{.is_alliance_wide = true};
-  for (const Member& member : environment_.roster.get()->get_members()) {
-    request.members.insert(request.members.end(), member.asn);
-  }
-  ++round_count_;
-  used_sample_count_ += result->get_sample_count();
-  round_counter.Increment();
-  sample_counter.Increment(result->get_sample_count());
-  latest_stream_ = &stream;
-  send_query(&stream, std::move(request), std::move(result));
+void IncidentDriver::start_round(SampleStream& stream, const SampleStream::Batch& batch) {
+  rounds_.start_round(
+      build_request(needs_priority(stream)), batch.samples, batch.sampled_duration,
+      std::bind_front(&IncidentDriver::handle_round_outcome, this, std::ref(stream)));
+  record_round_start(stream);
+}
+
+bool IncidentDriver::resume_round() {
+  SampleStream& stream = *latest_stream_;
+  const bool is_resumed = rounds_.resume_round(
+      build_request(needs_priority(stream)),
+      std::bind_front(&IncidentDriver::handle_round_outcome, this, std::ref(stream)));
+  if (is_resumed) record_round_start(stream);
+  return is_resumed;
 }
 
 void IncidentDriver::start_status_round() {
-  send_query(nullptr, {.members = get_entry_members()},
-             std::make_shared<RoundResult>(environment_.local_asn, WeightedSamples{}, 0s));
-}
-
-void IncidentDriver::send_query(SampleStream* stream, RoundRequest request,
-                                std::shared_ptr<RoundResult> result) {
-  request.incident_id = settings_.id;
-  request.filter = settings_.filter;
-  request.onset = victim_.profile.onset;
-  request.min_timeout = pacer_.get_min_timeout();
   // Renewals depend on status rounds, so overload must not shed them first.
-  if (stream == nullptr || (is_urgent() && stream->schedule.expects_progress())) {
-    request.priority = wire::PRIORITY_FIRST_ROUND;
-  }
-  for (const UnreachedMember& member : unreached_) {
-    // In a congested alliance, a member that timed out is more likely slow than dead.
-    if (member.failure &&
-        !(pacer_.is_congested() && member.failure->reason == wire::FAILURE_REASON_TIMEOUT)) {
-      request.silent_members.insert(member.asn);
-    }
-  }
+  RoundRequest request = build_request(true);
+  request.members = get_entry_members();
   last_round_time_ = loop_.now();
-  if (stream != nullptr) {
-    stream->schedule.record_round(last_round_time_);
-    next_evaluation_time_ = last_round_time_ + kMinEvaluationInterval;
-  }
-  run_query_round(loop_, environment_.requester, std::move(request), std::move(result),
-                  guard_.wrap_callback([this, stream](const RoundOutcome& outcome) {
-                    handle_outcome(stream, outcome);
-                  }));
+  rounds_.send_status_query(std::move(request),
+                            std::bind_front(&IncidentDriver::handle_status_outcome, this));
 }
 
-void IncidentDriver::handle_outcome(SampleStream* stream, const RoundOutcome& outcome) {
-  for (const auto& [asn, report] : outcome.reports) {
-    leases_.record_report(asn, report, outcome.query_time);
+RoundRequest IncidentDriver::build_request(bool has_priority) const {
+  return {.incident_id = settings_.id,
+          .priority = has_priority ? wire::PRIORITY_FIRST_ROUND : wire::PRIORITY_LATER_ROUND,
+          .filter = settings_.filter,
+          .onset = victim_.profile.onset};
+}
+
+bool IncidentDriver::needs_priority(const SampleStream& stream) const {
+  return is_urgent() && stream.schedule.expects_progress();
+}
+
+void IncidentDriver::record_round_start(SampleStream& stream) {
+  latest_stream_ = &stream;
+  last_round_time_ = loop_.now();
+  stream.schedule.record_round(last_round_time_);
+  next_evaluation_time_ = last_round_time_ + kMinEvaluationInterval;
+}
+
+void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome) {
+  record_reports(outcome);
+  leases_.set_min_order_timeout(rounds_.get_pacer().get_min_timeout());
+  // A second driver would add to the congestion that makes probes and members time out.
+  is_impaired_ = !rounds_.get_pacer().is_congested() &&
+                 ((has_probes_ && !has_victim_probe_) || !rounds_.has_reached_majority());
+  if (outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
+    stream.tally.add_round(outcome.result);
+    stream.has_new_evidence = true;
   }
-  adopt_leases();
-  entries_.record_rates(*outcome.result, outcome.start_time);
-  if (stream != nullptr) {
-    pacer_.record_outcome(outcome);
-    leases_.set_min_order_timeout(pacer_.get_min_timeout());
-    update_unreached(outcome);
-  }
-  if (stream != nullptr && outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
-    stream->tally.add_round(outcome.result);
-    stream->has_new_evidence = true;
-  }
-  if (stream != nullptr &&
-      profiler_.record_round(*outcome.result, outcome.start_time, loop_.now(), settings_)) {
+  if (profiler_.record_round(*outcome.result, outcome.start_time, loop_.now(), settings_)) {
     update_profile();
-    evaluate_evidence(own_stream_, outcome);
-    evaluate_evidence(offered_stream_, outcome);
-    evaluate_evidence(link_stream_, outcome);
-  } else if (stream != nullptr && !profiler_.get_profile().onset) {
-    stream->has_new_evidence = false;
-  } else if (stream == &offered_stream_ && !settings_.is_vector_pending) {
-    // The link of a flood that has ended reports its baseline only with a match, so the samples
-    // are sent again, now with the onset.
-    if (std::exchange(requeued_round_time_, outcome.start_time) != outcome.start_time) {
-      offered_samples_.add_samples(outcome.result->get_samples());
-    }
-    offered_stream_ = SampleStream();
-  } else if (stream != nullptr) {
-    own_stream_.schedule.reset_backoff();
+    for (SampleStream* each : streams_) evaluate_evidence(*each, outcome);
+  } else {
+    defer_evidence(stream, outcome);
   }
   update_profile();
-  if (stream == &own_stream_) update_suspects(outcome);
-  // The next measurement would reach the same result, but frozen probes delay it by seconds.
-  if (settings_.is_vector_pending && stream == &offered_stream_ && victim_.profile.onset &&
-      victim_.delivered_pps == 0) {
-    const auto vector = infer_vector_from_samples(profiler_, {}, offered_samples_);
-    if (vector) callbacks_.on_vector(*vector);
-  } else if (settings_.is_vector_pending && is_flood_hidden()) {
-    const auto vector = infer_vector_from_leases(outcome, settings_.filter.destination);
-    if (vector) callbacks_.on_vector(*vector);
-  }
-  reconcile_limits();
-  callbacks_.on_findings();
-  if (outcome.is_update) return;
-  if (stream != nullptr && round_count_ == 1 && outcome.query_time == outcome.start_time) {
+  if (stream.source == SampleSource::kVictim) update_suspects(outcome);
+  finish_outcome(outcome);
+  if (!outcome.is_update && rounds_.get_round_count() == 1 &&
+      outcome.query_time == outcome.start_time) {
     spdlog::info("incident {}: first round of {} samples: answers took {} ms and evaluation {} ms",
                  settings_.id, outcome.result->get_sample_count(),
                  to_milliseconds(outcome.end_time - outcome.start_time),
                  to_milliseconds(loop_.now() - outcome.end_time));
   }
-  schedule_step(loop_.now());
+}
+
+void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
+  record_reports(outcome);
+  // The recovered member may have an entry whose flood a limit hides from the victim.
+  if (!own_stream_.schedule.is_round_requested() && rounds_.shows_recovery(outcome) &&
+      recovery_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
+    own_stream_.schedule.request_round();
+  }
+  finish_outcome(outcome);
+}
+
+void IncidentDriver::record_reports(const RoundOutcome& outcome) {
+  for (const auto& [asn, report] : outcome.reports) {
+    leases_.record_report(asn, report, outcome.query_time);
+  }
+  adopt_leases();
+  entries_.record_rates(*outcome.result, outcome.start_time);
+}
+
+// For a round that showed no flood, or that lacks the baselines of the present onset.
+void IncidentDriver::defer_evidence(SampleStream& stream, const RoundOutcome& outcome) {
+  if (!profiler_.get_profile().onset) {
+    stream.has_new_evidence = false;
+  } else if (stream.source == SampleSource::kOffered && !settings_.is_vector_pending) {
+    // The link of a flood that has ended reports its baseline only with a match, so the samples
+    // are sent again, now with the onset.
+    if (std::exchange(requeued_round_time_, outcome.start_time) != outcome.start_time) {
+      offered_samples_.add_samples(outcome.result->get_samples());
+    }
+    stream = {SampleSource::kOffered};
+  } else {
+    own_stream_.schedule.reset_backoff();
+  }
+}
+
+void IncidentDriver::infer_vector_from_outcome(const RoundOutcome& outcome) {
+  std::optional<Vector> vector;
+  // The next measurement would reach the same result, but frozen probes delay it.
+  if (victim_.profile.onset && victim_.delivered_pps == 0) {
+    vector = infer_vector_from_samples(profiler_, {}, offered_samples_);
+  }
+  if (!vector && is_flood_hidden()) {
+    vector = infer_vector_from_leases(outcome, settings_.filter.destination);
+  }
+  if (vector) callbacks_.on_vector(*vector);
+}
+
+void IncidentDriver::finish_outcome(const RoundOutcome& outcome) {
+  if (settings_.is_vector_pending) infer_vector_from_outcome(outcome);
+  reconcile_limits();
+  callbacks_.on_findings();
+  if (!outcome.is_update) schedule_step(loop_.now());
 }
 
 void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome) {
   if (!std::exchange(stream.has_new_evidence, false) || settings_.is_vector_pending) return;
-  const EvidenceOutcome evidence = entries_.record_evidence(
-      stream.tally, *outcome.result, outcome.start_time,
-      &stream == &link_stream_ ? SampleSource::kLinks : SampleSource::kVictim);
+  const EvidenceOutcome evidence =
+      entries_.record_evidence(stream.tally, *outcome.result, outcome.start_time, stream.source);
   if (!evidence.has_changed) {
     if (outcome.is_update || entries_.get_entries().empty()) return;
-    const size_t member_count = environment_.roster.get()->get_members().size();
-    next_evaluation_time_ =
-        std::max(next_evaluation_time_, outcome.start_time + get_min_repeat_interval(member_count));
+    next_evaluation_time_ = std::max(
+        next_evaluation_time_, outcome.start_time + get_min_repeat_interval(get_member_count()));
     return;
   }
   if (std::ranges::count(entries_.get_entries() | std::views::values, EntryKind::kIngress,
                          &Entry::kind) > 0)
     profiler_.record_naming();
   stream.schedule.reset_backoff();
-  if (evidence.explains_flood && &stream != &link_stream_) {
+  if (evidence.explains_flood && stream.source != SampleSource::kLinks) {
     const TimePoint limit_time = loop_.now() + (outcome.last_answer_time - outcome.query_time) / 2;
     own_stream_.schedule.postpone_round(limit_time);
     offered_stream_.schedule.postpone_round(limit_time);
@@ -449,25 +464,12 @@ void IncidentDriver::update_suspects(const RoundOutcome& outcome) {
   const bool is_settled = outcome.start_time >= start_time_ + kSuspectSettleTime;
   if (suspects_.record_round(*outcome.result, is_measurement_complete_, is_settled) && is_settled &&
       take_reset_token()) {
-    for (SampleStream* stream : {&own_stream_, &offered_stream_, &link_stream_}) {
-      stream->schedule.reset_backoff();
-    }
+    for (SampleStream* stream : streams_) stream->schedule.reset_backoff();
   }
 }
 
 bool IncidentDriver::take_reset_token() {
   return reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now());
-}
-
-void IncidentDriver::update_unreached(const RoundOutcome& outcome) {
-  if (outcome.start_time < unreached_time_) return;
-  unreached_time_ = outcome.start_time;
-  unreached_ = outcome.unreached;
-  has_remote_answer_ = outcome.result->get_members().size() > 1;
-  const size_t silent_count = std::ranges::count(unreached_, false, &UnreachedMember::is_partial);
-  // A second driver would add to the congestion that makes probes and members time out.
-  is_impaired_ = !pacer_.is_congested() && ((has_probes_ && !has_victim_probe_) ||
-                                            silent_count >= outcome.result->get_members().size());
 }
 
 void IncidentDriver::adopt_leases() {

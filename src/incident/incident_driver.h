@@ -11,8 +11,8 @@
 #include "incident/incident_view.h"
 #include "incident/lease_controller.h"
 #include "incident/offered_sample_queue.h"
-#include "incident/round_pacer.h"
-#include "incident/round_schedule.h"
+#include "incident/round_sender.h"
+#include "incident/sample_stream.h"
 #include "incident/suspect_links.h"
 #include "incident/victim_monitor.h"
 #include "roster/roster.h"
@@ -54,32 +54,28 @@ class IncidentDriver {
 
   const IncidentSettings& get_settings() const { return settings_; }
   wire::IncidentFindings get_findings() const;
-  const std::vector<UnreachedMember>& get_unreached() const { return unreached_; }
+  const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_unreached(); }
   const FloodProfile* get_final_profile() const {
     return profiler_.is_final() ? &victim_.profile : nullptr;
   }
   // Absent until the first round. True if this replica reaches no probe or a minority of members.
   std::optional<bool> is_impaired() const { return is_impaired_; }
   // False if the member has probes, and neither they nor another member answered the last time.
-  bool has_contact() const { return !has_probes_ || has_victim_probe_ || has_remote_answer_; }
+  bool has_contact() const {
+    return !has_probes_ || has_victim_probe_ || rounds_.has_remote_answer();
+  }
   // The last time at which there was a flood or a lease.
   TimePoint get_last_activity_time() const { return last_activity_time_; }
 
  private:
-  // One source of samples.
-  struct SampleStream {
-    Tally tally;
-    RoundSchedule schedule;
-    bool has_new_evidence = false;
-  };
-
   void schedule_step(TimePoint time);
+  void resume_steps();
   void run_step();
-  TimePoint get_own_round_time() const;
-  void advance_own_round();
+  void advance_stream(SampleStream& stream);
   bool is_urgent() const;
   bool needs_offered_samples() const;
-  TimePoint get_due_time(const SampleStream& stream, bool is_stream_urgent) const;
+  TimePoint get_due_time(const SampleStream& stream) const;
+  size_t get_member_count() const { return environment_.roster.get()->get_members().size(); }
   std::set<Asn> get_entry_members() const;
 
   void measure_victim(size_t sample_count);
@@ -90,15 +86,22 @@ class IncidentDriver {
   void start_offered_round();
   void sample_hidden_links();
   void handle_link_samples(const WeightedSamples& samples);
-  void start_round(SampleStream& stream, const WeightedSamples& samples, Duration sampled_duration);
+  void start_round(SampleStream& stream, const SampleStream::Batch& batch);
+  bool resume_round();
   void start_status_round();
-  // In these two, `stream` is null for a status round.
-  void send_query(SampleStream* stream, RoundRequest request, std::shared_ptr<RoundResult> result);
-  void handle_outcome(SampleStream* stream, const RoundOutcome& outcome);
+  RoundRequest build_request(bool has_priority) const;
+  bool needs_priority(const SampleStream& stream) const;
+  void record_round_start(SampleStream& stream);
+
+  void handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome);
+  void handle_status_outcome(const RoundOutcome& outcome);
+  void record_reports(const RoundOutcome& outcome);
+  void defer_evidence(SampleStream& stream, const RoundOutcome& outcome);
+  void infer_vector_from_outcome(const RoundOutcome& outcome);
+  void finish_outcome(const RoundOutcome& outcome);
   void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);
   void update_suspects(const RoundOutcome& outcome);
   bool take_reset_token();
-  void update_unreached(const RoundOutcome& outcome);
   void adopt_leases();
   void reconcile_limits();
 
@@ -118,36 +121,32 @@ class IncidentDriver {
   bool has_victim_probe_ = false;
   bool is_measurement_complete_ = false;  // No traffic bypassed the latest own samples.
   bool is_sole_protector_ = false;
-  bool has_remote_answer_ = false;
   std::optional<FloodProfile> stored_profile_;
 
-  SampleStream own_stream_;
-  SampleStream offered_stream_;
-  SampleStream link_stream_{Tally(), RoundSchedule(kLinkRoundBackoffFactor)};
-  SampleStream* latest_stream_ = nullptr;
-  RoundPacer pacer_{loop_};
+  SampleStream own_stream_{SampleSource::kVictim};
+  SampleStream offered_stream_{SampleSource::kOffered};
+  SampleStream link_stream_{SampleSource::kLinks, RoundSchedule(kLinkRoundBackoffFactor)};
+  // Of streams that are due at the same time, the first one goes first.
+  const std::array<SampleStream*, 3> streams_{&own_stream_, &offered_stream_, &link_stream_};
+  SampleStream* latest_stream_ = &own_stream_;
+  RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
   EntryTable entries_;
   LeaseController leases_;
   SuspectLinks suspects_{victim_, entries_, leases_};
   TokenBucket reset_budget_;
+  TokenBucket recovery_budget_ = reset_budget_;
   const TimePoint start_time_ = loop_.now();
   TimePoint suspects_time_ = start_time_;  // Earlier rounds do not update `suspects_`.
   TimePoint link_sample_time_ = start_time_;
-  std::vector<UnreachedMember> unreached_;
   std::optional<bool> is_impaired_;
 
   TimePoint next_poll_time_;
   TimePoint next_evaluation_time_;
   TimePoint last_round_time_;
   TimePoint requeued_round_time_;
-  TimePoint unreached_time_;
   TimePoint last_activity_time_;
-  uint64_t round_count_ = 0;
-  uint64_t used_sample_count_ = 0;
   TimePoint sampling_deadline_ = TimePoint::min();
-  std::optional<Measurement> unsent_measurement_;
   bool has_sent_backlog_ = false;
-  bool is_measuring_ = false;
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
   CallbackGuard guard_;

@@ -20,7 +20,7 @@ constexpr int kMaxBackoffExponent = 16;
 }  // namespace
 
 TimePoint RoundSchedule::get_due_time(bool is_urgent, size_t member_count) const {
-  if (!last_round_time_) return TimePoint::min();
+  if (!last_round_time_ || is_round_requested_) return TimePoint::min();
   if (!is_urgent) return *last_round_time_ + std::clamp<Duration>(member_count * 100ms, 5s, 30s);
   const Duration interval =
       from_seconds(to_seconds(kMinUrgentInterval) * std::pow(backoff_factor_, backoff_exponent_));
@@ -40,6 +40,7 @@ bool RoundSchedule::expects_progress() const {
 
 void RoundSchedule::record_round(TimePoint start_time) {
   last_round_time_ = start_time;
+  is_round_requested_ = false;
   backoff_exponent_ = std::min(backoff_exponent_ + 1, kMaxBackoffExponent);
 }
 

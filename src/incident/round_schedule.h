@@ -29,6 +29,9 @@ class RoundSchedule {
   void record_round(TimePoint start_time);
   // Call when a round named an entry or the flood at the victim grew.
   void reset_backoff() { backoff_exponent_ = 0; }
+  // Makes one round due now.
+  void request_round() { is_round_requested_ = true; }
+  bool is_round_requested() const { return is_round_requested_; }
   // Call when named entries explain the flood. The next round then waits until the victim's
   // measured rate shows the effect of their limits, which are expected at `limit_time`.
   void postpone_round(TimePoint limit_time);
@@ -37,6 +40,7 @@ class RoundSchedule {
   std::optional<TimePoint> last_round_time_;
   double backoff_factor_ = kRoundBackoffFactor;
   int backoff_exponent_ = 0;
+  bool is_round_requested_ = false;
 };
 
 // The least time from a round that added nothing to the named entries to the next round of any

@@ -25,6 +25,13 @@ class HiddenEntryTest : public IncidentTest {
     run_for(90s);  // The probes no longer hold the samples from before the limit.
     ASSERT_EQ(get_limited_links(), Names{"b-c"});
   }
+
+  // The round after this one is due in 4 s.
+  void run_until_round_ends() {
+    const uint64_t round_count = get_view().findings.round_count();
+    while (get_view().findings.round_count() == round_count) run_for(10ms);
+    run_for(200ms);
+  }
 };
 
 TEST_F(HiddenEntryTest, FallbackMovesToEntryThatBecomesReachable) {
@@ -34,6 +41,47 @@ TEST_F(HiddenEntryTest, FallbackMovesToEntryThatBecomesReachable) {
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
   run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, StatusQueryDetectsRecoveredManager) {
+  place_fallback();
+  run_until_round_ends();
+  start_managers('c');
+  run_for(3500ms);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, StatusQueryDetectsRecoveredProbe) {
+  place_fallback();
+  kill_probe("c-edge@c");
+  start_managers('c');
+  run_for(30s);
+  run_until_round_ends();
+  const uint64_t round_count = get_view().findings.round_count();
+  run_for(3500ms);
+  EXPECT_EQ(get_view().findings.round_count(), round_count);
+  run_until_round_ends();
+  start_probe("c-edge@c");
+  run_for(3500ms);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, UnansweredLinkSampleRequestDoesNotDelayUploads) {
+  place_fallback();
+  size_t request_count = 0;
+  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    const bool is_dropped = sender.asn == get_asn('b') && message.has_sample_request();
+    request_count += is_dropped ? 1 : 0;
+    return !is_dropped;
+  });
+  const SampleSet samples = capture_delivered(5s);
+  start_managers('c');
+  for (int step = 0; step < 1000 && request_count == 0; ++step) run_for(10ms);
+  ASSERT_EQ(request_count, 1);
+  const uint64_t round_count = get_view().findings.round_count();
+  ASSERT_TRUE(get_service().add_samples(id_, samples));
+  run_for(200ms);
+  EXPECT_GT(get_view().findings.round_count(), round_count);
 }
 
 TEST_F(HiddenEntryTest, EntryIsFoundWhileVictimTakesNoSamples) {
