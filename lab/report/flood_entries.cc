@@ -7,6 +7,10 @@ namespace {
 
 // The flood test needs twice the baseline, and a margin for counting errors.
 constexpr double kBaselineFactor = 3;
+constexpr double kMinEntryShare = 0.01;
+// Below this rate, the evidence window holds too few of an entry's packets to confirm it.
+constexpr double kMinEntryPps = 5;
+constexpr double kRoundingErrorPps = 1e-6;
 
 // The part of the flow's rate that is addressed to the alert's destination.
 double get_matching_pps(const FlowSpec& flow, const AlertSpec& alert) {
@@ -104,6 +108,32 @@ std::map<LinkSide, double> compute_excess_rates(const Scenario& scenario, const 
   return rates;
 }
 
+bool is_observed(const Scenario& scenario, const AlertSpec& alert, const PathSpec& path) {
+  return alert.samples || std::ranges::any_of(path.hops, [&](const Hop& hop) {
+           return find_entry_side(scenario, hop).has_value();
+         });
+}
+
+// Returns by how much the observable traffic of the floods' vectors exceeds twice its legitimate
+// part, with a margin of 10% of that part.
+double compute_total_excess(const Scenario& scenario, const AlertSpec& alert, double time_s) {
+  const auto floods = list_flows(scenario, alert, /*is_attack=*/true, time_s);
+  double excess_pps = 0;
+  for (const bool is_attack : {true, false}) {
+    for (const FlowSpec* flow : list_flows(scenario, alert, is_attack, time_s)) {
+      const auto shares_vector = [&](const FlowSpec* flood) {
+        return does_flow_overlap(*flow, alert.destination, alert.vector.value_or(flood->vector));
+      };
+      if (std::ranges::none_of(floods, shares_vector)) continue;
+      for (const PathSpec& path : flow->paths) {
+        if (!is_observed(scenario, alert, path)) continue;
+        excess_pps += (is_attack ? 1 : -1.1) * get_matching_pps(*flow, alert) * path.share;
+      }
+    }
+  }
+  return excess_pps;
+}
+
 }  // namespace
 
 std::vector<const FlowSpec*> list_flows(const Scenario& scenario, const AlertSpec& alert,
@@ -158,6 +188,7 @@ std::vector<FloodEntry> list_flood_entries(const Scenario& scenario, const Alert
     }
   }
   const auto excess_rates = compute_excess_rates(scenario, alert, time_s);
+  const double total_excess_pps = compute_total_excess(scenario, alert, time_s);
   double legitimate_pps = 0;
   for (const FlowSpec* flow : list_flows(scenario, alert, /*is_attack=*/false, time_s)) {
     legitimate_pps += get_matching_pps(*flow, alert);
@@ -166,10 +197,12 @@ std::vector<FloodEntry> list_flood_entries(const Scenario& scenario, const Alert
   for (auto& [key, entry] : entries_by_link) {
     entry.share = entry.pps / total_pps;
     entry.needs_baseline = entry.pps <= kBaselineFactor * legitimate_pps;
-    if (entry.sides.empty()) entry.excess_pps = entry.pps;
-    for (const LinkSide& side : entry.sides) {
-      entry.excess_pps = std::max(entry.excess_pps, excess_rates.at(side));
-    }
+    double excess_pps = entry.sides.empty() ? entry.pps : 0;
+    for (const LinkSide& side : entry.sides)
+      excess_pps = std::max(excess_pps, excess_rates.at(side));
+    entry.is_minor = entry.share < kMinEntryShare || entry.pps < kMinEntryPps ||
+                     std::min(excess_pps, total_excess_pps) <=
+                         alert.request_body.value("tolerated_pps", 0.0) + kRoundingErrorPps;
     entries.push_back(std::move(entry));
   }
   return entries;

@@ -10,8 +10,7 @@ struct FloodEntry {
   std::string link;
   double pps = 0;
   double share = 0;
-  // By how much its rate exceeds three times the legitimate rate on the best of `sides`.
-  double excess_pps = 0;
+  bool is_minor = false;  // Too small for the evidence test or the flood test to require a name.
   // Without its probe's rate history, it could be all of the victim's legitimate traffic.
   bool needs_baseline = false;
   double start_s = kNever;  // Of the first flood on this link.

@@ -9,11 +9,7 @@
 namespace bifrost::lab {
 namespace {
 
-constexpr double kMinEntryShare = 0.01;
-// Below this rate, the evidence window holds too few of an entry's packets to confirm it.
-constexpr double kMinEntryPps = 5;
 constexpr double kPollIntervalSeconds = 1;
-constexpr double kRoundingErrorPps = 1e-6;
 // A restarted probe needs this long to start and to record a whole second on its disk.
 constexpr double kMinHistorySeconds = 3;
 
@@ -42,7 +38,7 @@ class EntryChecker {
     EntryReport result{entry_.asn, entry_.link, entry_.share, entry_.pps};
     measure_times(result);
     const bool is_handled = result.named_s && result.limited_s;
-    if (is_minor()) {
+    if (entry_.is_minor) {
       result.exemption = "minor";
     } else if (entry_.sides.empty() || entry_.is_ambiguous) {
       result.exemption = "unprobed";
@@ -56,11 +52,6 @@ class EntryChecker {
   }
 
  private:
-  bool is_minor() const {
-    return entry_.share < kMinEntryShare || entry_.pps < kMinEntryPps ||
-           entry_.excess_pps <= alert_.request_body.value("tolerated_pps", 0.0) + kRoundingErrorPps;
-  }
-
   EventList list_named_entries(const Json& incident) const {
     EventList entries(incident.at("ingress").begin(), incident.at("ingress").end());
     if (entry_.may_appear_as_reentry) {

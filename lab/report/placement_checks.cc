@@ -80,11 +80,37 @@ const char* describe_position(Position position) {
                                           : "does not enter";
 }
 
+// True if a flood reaches `rule` from an unlimited first entry that the flood test may spare.
+bool has_minor_first_entry(const GroundTruth& truth, const RuleInterval& rule) {
+  constexpr double kDecisionSeconds = 1;  // From the requester's decision to the installation.
+  const double decided_s = rule.begin_s - kDecisionSeconds;
+  const Scenario& scenario = truth.get_scenario();
+  for (const FlowSpec& flood : scenario.flows) {
+    if (!flood.is_attack || !does_flow_overlap(flood, rule.destination, rule.vector)) continue;
+    const auto is_limited = [&](const LinkSide& side) {
+      return covers_interval(truth.find_limited_times(side, flood, rule.destination), decided_s,
+                             rule.begin_s);
+    };
+    const double flooded_s = std::min(decided_s, std::nextafter(flood.stop_s, 0));
+    for (const AlertSpec& alert : scenario.alerts) {
+      for (const FloodEntry& entry : list_flood_entries(scenario, alert, flooded_s)) {
+        if (entry.is_minor && entry.floods.contains(&flood) &&
+            entry.downstream_sides.contains(rule.side) &&
+            std::ranges::none_of(entry.sides, is_limited)) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
 void check_rule_position(const GroundTruth& truth, const RuleInterval& rule, Report& report) {
   const Position position =
       find_position(truth, rule.side, rule.destination, rule.vector, rule.begin_s);
   const Json& policy = truth.get_scenario().get_network(rule.side.asn).policy;
-  if (position == Position::kEntry || (position == Position::kTransit && allows_fallback(policy))) {
+  if (position == Position::kEntry || (position == Position::kTransit && allows_fallback(policy)) ||
+      (position == Position::kReentry && has_minor_first_entry(truth, rule))) {
     return;
   }
   ++report.innocent_limit_count;

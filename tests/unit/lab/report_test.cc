@@ -76,6 +76,18 @@ class ReportTest : public testing::Test {
     return scenario_["faults"].back();
   }
 
+  Json& add_legitimate_flow(double pps, std::initializer_list<std::string> links) {
+    scenario_["flows"].push_back({{"destination", "198.18.0.1"}, {"pps", pps}});
+    scenario_["flows"].back()["paths"][0]["links"] = links;
+    return scenario_["flows"].back();
+  }
+
+  // Makes the flood leave the alliance on b-exit and reenter on a-edge.
+  void add_detour() {
+    scenario_["flows"][0]["paths"][0]["links"] = {"b-edge", "b-exit", "a-edge", "a-victim"};
+    events_.erase("trace");
+  }
+
   Json& get_traced_packet() { return events_["trace"]["body"]["packets"][0]; }
 
   // Makes the trace report a gap instead of the match on the entry link.
@@ -232,8 +244,7 @@ TEST_F(ReportTest, DetectsInnocentLimits) {
 }
 
 TEST_F(ReportTest, ReentryMayBeLimitedOnlyIfTheFirstEntryFailed) {
-  scenario_["flows"][0]["paths"][0]["links"] = {"b-edge", "b-exit", "a-edge", "a-victim"};
-  events_.erase("trace");
+  add_detour();
   add_rule("reentry", "install", 9).update({{"asn", 64512}, {"link", "a-edge"}});
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
   add_fault("pause", "manager:64513", 8.6, 10);
@@ -242,10 +253,22 @@ TEST_F(ReportTest, ReentryMayBeLimitedOnlyIfTheFirstEntryFailed) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
 }
 
+TEST_F(ReportTest, ReentryMayBeLimitedButNotNamedBehindAnUnlimitedMinorEntry) {
+  add_detour();
+  add_rule("reentry", "install", 14).update({{"asn", 64512}, {"link", "a-edge"}});
+  Json& legitimate_flow = add_legitimate_flow(22500, {"b-edge", "a-b", "a-victim"});
+  EXPECT_EQ(create_report().innocent_limit_count, 1);
+  events_.erase("rule");
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  events_["incident"]["body"]["ingress"][0].update({{"asn", 64512}, {"link", "a-edge"}});
+  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
+  legitimate_flow["pps"] = 22499;
+  EXPECT_EQ(create_report().innocent_limit_count, 1);
+}
+
 TEST_F(ReportTest, NamedReentryMustHaveBeenObscuredAtTheCloseOrTheEndOfItsFlood) {
   scenario_["flows"][0]["stop_s"] = kForever;
-  scenario_["flows"][0]["paths"][0]["links"] = {"b-edge", "b-exit", "a-edge", "a-victim"};
-  events_.erase("trace");
+  add_detour();
   add_fault("pause", "probe:b-exit@64513", 9, 10);
   Json& event = events_["late"] = Json(events_["incident"]);
   event["t_s"] = 100;
@@ -477,6 +500,22 @@ TEST_F(ReportTest, EntryIsMinorUpToExactlyThreeTimesItsLegitimateRate) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   scenario_["flows"][1]["pps"] = 22499.99;
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
+TEST_F(ReportTest, DeadlinesNeedAnObservableFloodThatDoublesItsVectorsRate) {
+  for (const char* key : {"rule", "incident", "trace"}) events_.erase(key);
+  Json& legitimate_flow = add_legitimate_flow(41000, {"a-edge", "a-victim"});
+  scenario_["alerts"][0].erase("vector");
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  legitimate_flow["vector"] = "udp";
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  legitimate_flow.erase("vector");
+  scenario_["links"].push_back(
+      Json::parse(R"({"id": "a-unprobed", "ends": [{"asn": 64512, "probe": false}]})"));
+  add_legitimate_flow(200, {"a-unprobed", "a-victim"})["attack"] = true;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  scenario_["links"][1]["ends"][0]["probe"] = false;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
 TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
