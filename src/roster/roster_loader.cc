@@ -160,25 +160,22 @@ void RosterLoader::receive_roster(std::string text, const NodeId& sender,
         if (*roster) store_received_roster(data_directory_ / kReceivedRosterFile, **roster, trust);
       },
       [this, roster, trust = installed_.trust, on_done = std::move(on_done)] {
+        const uint64_t previous_version = get_newest_version();
         // A reload may have replaced the trust file meanwhile.
         if (trust == installed_.trust) keep_if_newest(std::move(*roster));
         // Without a roster that was installed just now, a key rotation would revoke every key.
-        if (!reload_changed_files()) update_holder();
+        if (get_newest_version() > previous_version) reload();
         on_done();
       });
 }
 
 void RosterLoader::poll_files() {
-  reload_changed_files();
+  if (std::string fingerprint = compute_file_fingerprint(config_);
+      fingerprint != file_fingerprint_) {
+    file_fingerprint_ = std::move(fingerprint);
+    reload();
+  }
   poll_timer_ = loop_.schedule_coalesced(kPollInterval, [this] { poll_files(); });
-}
-
-bool RosterLoader::reload_changed_files() {
-  std::string fingerprint = compute_file_fingerprint(config_);
-  if (fingerprint == file_fingerprint_) return false;
-  file_fingerprint_ = std::move(fingerprint);
-  reload();
-  return true;
 }
 
 void RosterLoader::apply_membership(const Result<Membership>& membership) {

@@ -68,7 +68,6 @@ class RosterLoader {
                std::filesystem::path data_directory, const Membership& membership);
 
   void poll_files();
-  bool reload_changed_files();
   void apply_membership(const Result<Membership>& membership);
   void keep_if_newest(Result<SignedRoster> roster);
   void update_holder();

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "common/files.h"
-#include "common/metrics.h"
 #include "roster/roster_file.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/support/test_roster.h"
@@ -36,13 +36,11 @@ class RosterLoaderTest : public testing::Test {
   }
 
   void expect_refusal(uint64_t version, const std::string& expected_error) {
-    auto& failures =
-        get_counter("roster_reload_failures_total", "Roster reloads that were refused.");
-    const double initial_failure_count = failures.Value();
+    const CounterWatcher failures("roster_reload_failures_total");
     const auto initial_roster = loader_->get_holder().get();
     write_roster(version);
     EXPECT_EQ(loader_->get_holder().get(), initial_roster);
-    EXPECT_EQ(failures.Value(), initial_failure_count + 1);
+    EXPECT_EQ(failures.get_increase(), 1);
     const auto restarted = create_loader();
     ASSERT_FALSE(restarted.has_value());
     EXPECT_THAT(restarted.error().message, testing::HasSubstr(expected_error));
