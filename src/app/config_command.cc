@@ -88,7 +88,7 @@ Result<NodeConfig> check_file(const path& file, bool is_syntax_only) {
       "enforcer; a roster is checked by `bifrost roster verify`",
       file.native());
   if (root.contains("inputs")) node = read_probe_config(root).map(get_node);
-  if (root.contains("dataplane")) node = read_enforcer_config(file).map(get_node);
+  if (root.contains("dataplane")) node = read_enforcer_config(root).map(get_node);
   if (node && !is_syntax_only) BIFROST_TRY(check_credentials(*node));
   return node;
 }

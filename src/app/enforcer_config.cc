@@ -76,8 +76,7 @@ FlowSpecConfig read_flowspec_config(const TomlTable& table, Asn member_asn) {
 
 }  // namespace
 
-Result<EnforcerConfig> read_enforcer_config(const std::filesystem::path& path) {
-  BIFROST_ASSIGN(const TomlTable root, read_toml_file(path));
+Result<EnforcerConfig> read_enforcer_config(const TomlTable& root) {
   EnforcerConfig config{.node = read_node_config(root, Role::kEnforcer)};
   const TomlTable table = root.get_table("dataplane");
   const std::string type = table.get_choice("type", {"socket", "nftables", "flowspec"});

@@ -19,6 +19,6 @@ struct EnforcerConfig {
   size_t max_rules = 200;
 };
 
-Result<EnforcerConfig> read_enforcer_config(const std::filesystem::path& path);
+Result<EnforcerConfig> read_enforcer_config(const TomlTable& root);
 
 }  // namespace bifrost

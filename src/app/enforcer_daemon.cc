@@ -27,7 +27,8 @@ std::unique_ptr<DataPlane> create_data_plane(AsioLoop& loop, const FlowSpecConfi
 }  // namespace
 
 Result<> run_enforcer(const std::filesystem::path& config_path) {
-  BIFROST_ASSIGN(const EnforcerConfig config, read_enforcer_config(config_path));
+  BIFROST_ASSIGN(const EnforcerConfig config,
+                 read_toml_file(config_path).and_then(read_enforcer_config));
   BIFROST_ASSIGN(const auto runtime, NodeRuntime::create(config.node));
   AsioLoop& loop = runtime->get_loop();
   const std::unique_ptr<DataPlane> data_plane = std::visit(

@@ -4,6 +4,7 @@
 #include "app/daemon_commands.h"
 #include "app/manager_config.h"
 #include "app/node_runtime.h"
+#include "common/metrics.h"
 #include "manager/manager.h"
 #include "manager/manager_metrics.h"
 #include "roster/roster_exchange.h"
@@ -55,9 +56,12 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   ManagerMetrics metrics(manager);
 
   runtime->add_health_check([&] { return check_history(manager.get_log()); });
+  prometheus::Counter& reload_failures = get_counter(
+      "config_reload_failures_total", "Reloads of [api] and [policy] that were refused.");
   runtime->add_reload_handler([&] {
     roster_loader->reload();
     if (const Result<> result = reload_settings(config_path, manager, *api); !result) {
+      reload_failures.Increment();
       spdlog::error("keeping the previous [api] and [policy] settings: {}", result.error().message);
     }
   });

@@ -72,6 +72,9 @@ Result<> SflowListener::add_datagram(const Endpoint& sender, ByteSpan datagram) 
       count_sample(to_string(sample.input.error()));
     } else if (pending_samples_.size() == kMaxPendingSampleCount) {
       count_sample("overflow");
+      if (log_throttle_.admit_record(loop_.now())) {
+        spdlog::warn("dropping sFlow samples: {} are pending", kMaxPendingSampleCount);
+      }
     } else {
       count_sample("accepted");
       pending_samples_.push_back({*sample.input, loop_.now()});

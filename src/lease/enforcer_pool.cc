@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/metrics.h"
+#include "common/fault_counter.h"
 #include "common/protocol_limits.h"
 #include "lease/collect_results.h"
 
@@ -140,9 +140,10 @@ void EnforcerPool::send_command(const std::string& enforcer_name, wire::LeaseCom
   command.set_command_id(command_id);
   if (enforcer.unsent_request.commands().empty()) schedule_send(enforcer, 0s);
   *enforcer.unsent_request.add_commands() = std::move(command);
-  Timer timeout = loop_.schedule(kCommandTimeout, [&enforcer, command_id] {
-    get_counter("enforcer_command_timeouts_total", "Commands that an enforcer did not answer")
-        .Increment();
+  Timer timeout = loop_.schedule(kCommandTimeout, [this, &enforcer, command_id] {
+    static FaultCounter timeouts("enforcer_command_timeouts_total",
+                                 "Commands that an enforcer did not answer");
+    timeouts.record(loop_, "{} did not answer a command", enforcer.node);
     complete_command(
         enforcer, command_id,
         make_error(ErrorCode::kUnavailable, "enforcer {} did not answer", enforcer.node.name));

@@ -43,6 +43,10 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status) {
                                                                      : wire::LEASE_ACTION_REFUSED;
     const auto budget = refusal_budgets_.try_emplace(lease->requester, kRefusalBurst, clock_.now());
     if (!was_live && !budget.first->second.take_token(kRefusalsPerSecond, clock_.now())) {
+      if (log_throttle_.admit_record(clock_.now())) {
+        spdlog::warn("not auditing all refusals of {}: they exceed the rate limit",
+                     lease->requester);
+      }
       return count_lost_record("rate_limit");
     }
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/event_log.h"
+#include "common/log_throttle.h"
 #include "common/token_bucket.h"
 #include "lease/lease.h"
 
@@ -38,6 +39,7 @@ class LeaseAudit {
   std::map<std::string, Record> records_;
   std::set<std::pair<Version, std::string>> record_order_;
   std::map<Asn, TokenBucket> refusal_budgets_;
+  LogThrottle log_throttle_{1min};
 };
 
 }  // namespace bifrost

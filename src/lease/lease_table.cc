@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "lease/lease_annotation.h"
 
@@ -201,6 +202,8 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
     const Result<AnnotatedLease> annotated = parse_annotation(annotation, rule.match);
     if (!annotated) {
       spdlog::warn("cannot restore a lease from the data plane: {}", annotated.error().message);
+      get_counter("invalid_lease_annotations_total", "Leases that a restart could not restore")
+          .Increment();
       continue;
     }
     const Lease& lease = annotated->lease;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/fault_counter.h"
 #include "common/metrics.h"
 #include "common/text.h"
 #include "lease/collect_results.h"
@@ -92,7 +93,10 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
   const wire::Order& order = request.request->order();
   wire::Answer answer;
   if (const Result<> result = validate_order(order, local_asn_); !result) {
-    get_counter("invalid_orders_total", "Orders that were refused as a whole").Increment();
+    static FaultCounter invalid_orders("invalid_orders_total",
+                                       "Orders that were refused as a whole");
+    invalid_orders.record(loop_, "refused an order of {}: {}", request.origin,
+                          result.error().message);
     answer.set_refusal(result.error().message);
     return reply(std::move(answer));
   }

@@ -14,6 +14,10 @@ class MemoryEventLog final : public EventLog {
 
   void append(wire::Event event, AppendCallback on_done) override {
     loop_.post([this, event = std::move(event), on_done = std::move(on_done)]() mutable {
+      if (is_full) {
+        if (on_done) on_done(make_error(ErrorCode::kIo, "no space left on device"));
+        return;
+      }
       event.set_sequence(events.size() + 1);
       event.set_logical_time(event.sequence());
       event.set_unix_ms(to_milliseconds(loop_.wall_now().time_since_epoch()));
@@ -27,6 +31,7 @@ class MemoryEventLog final : public EventLog {
 
   std::vector<wire::Event> events;
   HistoryState state = HistoryState::kCurrent;
+  bool is_full = false;
 
  private:
   EventLoop& loop_;

@@ -22,6 +22,7 @@ class MemoryFileSystem final : public FileSystem {
   size_t free_bytes = SIZE_MAX;  // An append beyond it is partial and fails.
   bool fails_syncs = false;
   bool fails_reads = false;
+  bool fails_removals = false;
   size_t sync_count = 0;
 
   void lose_power() {
@@ -59,6 +60,7 @@ class MemoryFileSystem final : public FileSystem {
   }
 
   Result<> remove_file(const std::string& name) override {
+    if (fails_removals) return make_error(ErrorCode::kIo, "cannot remove {}", name);
     files.erase(name);
     return {};
   }

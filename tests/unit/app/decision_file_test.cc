@@ -1,14 +1,17 @@
 #include "app/decision_file.h"
 
 #include <gtest/gtest.h>
+#include <rapidcheck.h>
 
 #include "common/files.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/temporary_directory.h"
 
 namespace bifrost {
 namespace {
 
 TEST(DecisionFileTest, ReturnsTheLastWriteAndIgnoresAMissingOrCorruptFile) {
+  const CounterWatcher errors("decision_file_errors_total");
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "decisions";
   {
@@ -25,6 +28,26 @@ TEST(DecisionFileTest, ReturnsTheLastWriteAndIgnoresAMissingOrCorruptFile) {
   content.back() ^= 1;
   ASSERT_TRUE(write_file_atomically(path, content));
   EXPECT_EQ(DecisionFile(path).read_decisions().decisions_size(), 0);
+  EXPECT_EQ(errors.get_increase(), 1);
+}
+
+TEST(DecisionFileTest, RejectsEveryTruncationAndBitFlip) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "decisions";
+  EXPECT_TRUE(rc::check([&](const std::vector<uint64_t>& logical_times, size_t offset, uint8_t bit,
+                            bool is_truncated) {
+    wire::StoredDecisions stored;
+    for (const uint64_t time : logical_times) stored.add_decisions()->set_logical_time(time);
+    DecisionFile(path).write_decisions(stored);
+    RC_ASSERT(DecisionFile(path).read_decisions().SerializeAsString() ==
+              stored.SerializeAsString());
+    std::string content = read_file(path).value();
+    offset %= content.size();
+    content[offset] ^= static_cast<char>(1 << bit % 8);
+    if (is_truncated) content.resize(offset);
+    RC_ASSERT(write_file_atomically(path, content).has_value());
+    RC_ASSERT(DecisionFile(path).read_decisions().decisions().empty());
+  }));
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ data_directory = "data"
 tls = {ca_file = "ca.crt", certificate_file = "node.crt", key_file = "node.key"}
 [dataplane]
 )" + text));
-  return read_enforcer_config(path);
+  return read_toml_file(path).and_then(read_enforcer_config);
 }
 
 template <typename T>

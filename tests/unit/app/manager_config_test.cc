@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 // The base file has 24 lines and ends inside its only [[links]] entry.
 Result<ManagerConfig> parse_with_suffix(const std::string& suffix) {
-  const auto base = read_file("tests/fuzz/app/manager_config_corpus/manager.toml");
+  const auto base = read_file("tests/fuzz/app/daemon_config_corpus/manager.toml");
   return parse_toml(base.value() + suffix, "manager.toml").and_then(parse_manager_config);
 }
 

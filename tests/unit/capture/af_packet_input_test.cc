@@ -9,6 +9,7 @@
 #include <sys/ioctl.h>
 
 #include "capture/sockets.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/capture/capture_builders.h"
 
 namespace bifrost {
@@ -107,6 +108,7 @@ TEST_F(AfPacketInputTest, MirrorPortUsesTheStrippedVlanTagAndIgnoresSentFrames) 
 }
 
 TEST_F(AfPacketInputTest, ReportsKernelDropsAsAGapWithTheirFraction) {
+  const CounterWatcher kernel_drops("probe_kernel_drops_total");
   open_inputs({});
   send_packets("peer", make_syn(0), 20'000);
   drain_inputs();
@@ -114,6 +116,7 @@ TEST_F(AfPacketInputTest, ReportsKernelDropsAsAGapWithTheirFraction) {
   EXPECT_EQ(sink_.gaps[kIn][0].reason, wire::GAP_REASON_CAPTURE_DROPS);
   EXPECT_DOUBLE_EQ(sink_.gaps[kIn][0].lost_fraction, 1 - sink_.packets[kIn].size() / 20'000.0);
   wait_for_coverage();
+  EXPECT_GT(kernel_drops.get_increase(), 0);
 }
 
 TEST_F(AfPacketInputTest, FanoutDeliversEachPacketOnceAndUsesEveryRing) {

@@ -89,6 +89,7 @@ TEST(FrameDispatcher, TakesTheDirectionFromMacAddresses) {
 }
 
 TEST(FrameDispatcher, TakesTheDirectionFromTheVlan) {
+  const CounterWatcher undirected_frames("probe_undirected_frames_total");
   std::vector<std::string> frames = {build_frame(make_syn(0))};
   for (const uint16_t vlan_id : {10, 20, 30}) {
     PacketSpec spec = make_syn(vlan_id);
@@ -98,6 +99,7 @@ TEST(FrameDispatcher, TakesTheDirectionFromTheVlan) {
   const RecordingSink sink = dispatch_all({DirectionRule::kVlan, {}, {{{10}, {20}}}}, frames);
   EXPECT_THAT(sink.packets[wire::DIRECTION_IN], ElementsAre(build_digest_input(make_syn(10))));
   EXPECT_THAT(sink.packets[wire::DIRECTION_OUT], ElementsAre(build_digest_input(make_syn(20))));
+  EXPECT_EQ(undirected_frames.get_increase(), 2);
 }
 
 TEST(FrameDispatcher, ReportsTruncatedAndOversizedPacketsAsAGap) {
@@ -214,6 +216,7 @@ std::vector<std::string> build_erspan_frames(const std::vector<uint32_t>& sequen
 }
 
 TEST(FrameDispatcher, ReportsMissingTunnelSequenceNumbersAsAGap) {
+  const CounterWatcher upstream_drops("probe_upstream_drops_total");
   IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}}, LinkType::kEthernet);
   dispatcher.dispatch_interval({}, 10s);
   dispatcher.dispatch_interval({});
@@ -222,6 +225,7 @@ TEST(FrameDispatcher, ReportsMissingTunnelSequenceNumbersAsAGap) {
   EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({5})),
               ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS, TimePoint(10s),
                                       TimePoint(14s), 0.75}));
+  EXPECT_EQ(upstream_drops.get_increase(), 3);
 }
 
 TEST(FrameDispatcher, FollowsRestartedAndInterleavedSequenceCounters) {
@@ -234,6 +238,18 @@ TEST(FrameDispatcher, IgnoresSequenceNumbersInAFanoutGroup) {
   IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}, .is_in_fanout_group = true},
                                 LinkType::kEthernet);
   EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({1, 3, 5})), IsEmpty());
+}
+
+TEST(MacAddress, ParsesEachNotationAndRejectsEveryTruncation) {
+  EXPECT_TRUE(rc::check([](const MacAddress& address) {
+    for (const std::string& text :
+         {fmt::format("{:02x}", fmt::join(address, ":")),
+          fmt::format("{:02X}", fmt::join(address, "-")),
+          fmt::format("{:02x}", fmt::join(address, "")).insert(8, ".").insert(4, ".")}) {
+      RC_ASSERT(parse_mac_address(text).value() == address);
+      RC_ASSERT(!parse_mac_address(text.substr(0, *rc::gen::inRange<size_t>(0, text.size()))));
+    }
+  }));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "capture/backlog_tracker.h"
 #include "capture/sockets.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/unit/capture/capture_builders.h"
 
@@ -196,6 +197,7 @@ TEST(BacklogTracker, LongBlockIsAGapButAPromptBurstIsNot) {
 }
 
 TEST_F(PcapStreamInputTest, AcceptsOnlyListedSenders) {
+  const CounterWatcher refused_streams("probe_refused_streams_total");
   open_inputs({.senders = {*parse_prefix("127.0.0.2")}});
   const FileDescriptor refused = open_stream(build_pcap_file(1));
   char byte = 0;
@@ -205,6 +207,7 @@ TEST_F(PcapStreamInputTest, AcceptsOnlyListedSenders) {
   open_inputs({.senders = {*parse_prefix("127.0.0.1")}});
   const FileDescriptor accepted = open_stream(build_pcap_file(1));
   drain_until([&] { return is_covered(); });
+  EXPECT_EQ(refused_streams.get_increase(), 1);
 }
 
 }  // namespace

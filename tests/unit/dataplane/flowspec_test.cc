@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "dataplane/flowspec_data_plane.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/unit/dataplane/fake_peer.h"
 #include "tests/unit/dataplane/test_rules.h"
@@ -87,6 +88,7 @@ TEST_F(FlowSpecTest, AnnouncesEachRuleOncePerSession) {
   EXPECT_EQ(routers_[1].take_received_bytes(), encode_flow_withdrawal(rule.match.filter));
   loop_.run_for(1s);
   EXPECT_EQ(establish_session(routers_[0]), "");
+  EXPECT_EQ(get_gauge("bgp_session_established", "", {{"router", "router:0"}}).Value(), 1);
 }
 
 TEST_F(FlowSpecTest, FailsRuleOfFamilyThatNoRouterAccepts) {

@@ -88,6 +88,16 @@ TEST_F(StoreTest, ExpiresBucketsAndSegments) {
   EXPECT_LE(disk->files.size(), 4);
 }
 
+TEST_F(StoreTest, KeepsRecordingWhenAnExpiredSegmentCannotBeRemoved) {
+  const DegradedModeCounter failures("remove_failed");
+  disk->fails_removals = true;
+  const PacketGroup expired = record_packets(100);
+  rotate_buckets(120);
+  EXPECT_GT(failures.get_increase(), 0);
+  EXPECT_EQ(get_verdict(expired), "expired");
+  EXPECT_EQ(get_verdict(record_packets(100)), "seen");
+}
+
 TEST_F(StoreTest, SyncsOncePerSecondForBothDirectionsAtAnyRotationRate) {
   record_buckets(1);
   disk->sync_count = 0;

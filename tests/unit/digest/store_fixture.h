@@ -7,8 +7,8 @@
 #include <mutex>
 #include <set>
 
-#include "common/metrics.h"
 #include "digest/digest_store.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/memory_file_system.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/unit/digest/test_inputs.h"
@@ -195,16 +195,10 @@ class StoreDriver {
 class StoreTest : public testing::Test, public StoreDriver {};
 
 // Counts the reports of one degraded mode since its construction.
-class DegradedModeCounter {
+class DegradedModeCounter : public CounterWatcher {
  public:
   explicit DegradedModeCounter(const std::string& cause)
-      : counter_(get_counter("digest_degraded_total", "", {{"cause", cause}})),
-        initial_value_(counter_.Value()) {}
-  double get_increase() const { return counter_.Value() - initial_value_; }
-
- private:
-  prometheus::Counter& counter_;
-  double initial_value_;
+      : CounterWatcher("digest_degraded_total", {{"cause", cause}}) {}
 };
 
 }  // namespace bifrost

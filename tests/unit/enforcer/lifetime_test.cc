@@ -1,3 +1,4 @@
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -157,6 +158,8 @@ TEST_F(LifetimeTest, WithdrawalFreesCapacityForTheSameOrder) {
 }
 
 TEST_F(LifetimeTest, IsActiveOnlyWhileTheDataPlaneConfirms) {
+  const CounterWatcher outages("data_plane_failures_total", {{"kind", "outage"}});
+  const CounterWatcher refusals("data_plane_failures_total", {{"kind", "refused"}});
   router_.capacity = 0;
   start_member();
   const wire::LeaseStatus refused = place_order(make_order());
@@ -173,6 +176,8 @@ TEST_F(LifetimeTest, IsActiveOnlyWhileTheDataPlaneConfirms) {
   router_.set_available(true);
   loop_.run_for(kSettleTime);
   EXPECT_EQ(get_report().leases().at(0).state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(outages.get_increase(), 1);
+  EXPECT_EQ(refusals.get_increase(), 1);
 }
 
 TEST_F(LifetimeTest, AnswersPendingWhenTheDataPlaneIsSlow) {
@@ -186,6 +191,7 @@ TEST_F(LifetimeTest, AnswersPendingWhenTheDataPlaneIsSlow) {
 }
 
 TEST_F(LifetimeTest, ReinstallsLostRuleAndReportsDrops) {
+  const CounterWatcher lost_rules("data_plane_failures_total", {{"kind", "lost_rule"}});
   start_member();
   place_order(make_order());
   const Rule rule = get_only_rule();
@@ -195,6 +201,9 @@ TEST_F(LifetimeTest, ReinstallsLostRuleAndReportsDrops) {
   router_.get_rules().at(rule.match).dropped_packet_count = 42;
   loop_.run_for(6s);
   EXPECT_EQ(get_report().leases().at(0).dropped_packet_count(), 42);
+  EXPECT_EQ(lost_rules.get_increase(), 1);
+  EXPECT_EQ(get_gauge("enforcer_rules", "").Value(), 1);
+  EXPECT_EQ(get_gauge("enforcer_max_rules", "").Value(), 10);
 }
 
 TEST_F(LifetimeTest, DoesNotAcknowledgeWithdrawalWhileTheRuleMayRemain) {
@@ -246,6 +255,7 @@ TEST_F(LifetimeTest, RestartDoesNotRestoreWithdrawnLeaseOfSharedRule) {
 }
 
 TEST_F(LifetimeTest, RestartRemovesRuleWithoutValidAnnotation) {
+  const CounterWatcher invalid_annotations("invalid_lease_annotations_total");
   start_member();
   place_order(make_order());
   kill_enforcer();
@@ -253,9 +263,11 @@ TEST_F(LifetimeTest, RestartRemovesRuleWithoutValidAnnotation) {
   start_enforcer();
   EXPECT_EQ(count_rules(), 0);
   EXPECT_TRUE(get_service().list_leases().empty());
+  EXPECT_GT(invalid_annotations.get_increase(), 0);
 }
 
 TEST_F(LifetimeTest, CommandDelayedOnTheWayToTheEnforcerInstallsNothing) {
+  const CounterWatcher timeouts("enforcer_command_timeouts_total");
   start_member();
   wire::Envelope delayed;
   network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& message) {
@@ -269,6 +281,7 @@ TEST_F(LifetimeTest, CommandDelayedOnTheWayToTheEnforcerInstallsNothing) {
   network_.get_transport(replicas_[0].node).send(enforcer_node_, delayed);
   loop_.run_for(kSettleTime);
   EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(timeouts.get_increase(), 1);
 }
 
 TEST_F(LifetimeTest, IdleEnforcerSendsNoMessages) {

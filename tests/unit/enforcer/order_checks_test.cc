@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "evidence/false_match_bound.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -31,14 +32,18 @@ TEST_F(OrderChecksTest, InstallsIpv4AndIpv6LimitsWithEnoughEvidence) {
 }
 
 TEST_F(OrderChecksTest, RefusesForeignPrefixBeforeAskingTheProbe) {
+  const CounterWatcher refusals("ordered_limits_total",
+                                {{"state", "refused"}, {"refusal", "forbidden"}});
   start_member();
   EXPECT_EQ(place_order(make_order("198.18.4.1")).refusal(), wire::REFUSAL_FORBIDDEN);
   EXPECT_EQ(place_order(make_order("198.18.0.0/21")).refusal(), wire::REFUSAL_FORBIDDEN);
   EXPECT_EQ(probes_.evaluation_count, 0);
   EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(refusals.get_increase(), 2);
 }
 
 TEST_F(OrderChecksTest, RefusesOrderForAnotherTarget) {
+  const CounterWatcher invalid_orders("invalid_orders_total");
   start_member();
   wire::Order order = make_order();
   for (const uint32_t target : {0U, kOtherVictim.value}) {
@@ -46,6 +51,7 @@ TEST_F(OrderChecksTest, RefusesOrderForAnotherTarget) {
     EXPECT_TRUE(send_order(order).has_refusal());
   }
   EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(invalid_orders.get_increase(), 2);
 }
 
 TEST_F(OrderChecksTest, RefusesMalformedLimits) {
@@ -115,6 +121,9 @@ TEST_F(OrderChecksTest, RequiredMatchCountFollowsTheProbesTrialCount) {
 }
 
 TEST_F(OrderChecksTest, BoundsHourlyEvaluationsAcrossReplicasAndIncidentIds) {
+  const CounterWatcher busy_refusals("ordered_limits_total",
+                                     {{"state", "refused"}, {"refusal", "busy"}});
+  const CounterWatcher lost_records("lease_audit_records_lost_total", {{"cause", "rate_limit"}});
   start_member();
   const TimePoint end = loop_.now() + 1h;
   for (int attempt = 0; loop_.now() < end; ++attempt) {
@@ -129,6 +138,8 @@ TEST_F(OrderChecksTest, BoundsHourlyEvaluationsAcrossReplicasAndIncidentIds) {
 
   requester_ = kOtherVictim;
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_GT(busy_refusals.get_increase(), 0);
+  EXPECT_GT(lost_records.get_increase(), 0);
 }
 
 TEST_F(OrderChecksTest, RefusesAlteredForeignAndExpiredNonces) {

@@ -1,3 +1,4 @@
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -180,6 +181,16 @@ TEST_F(PolicyTest, OldEnforcerDiskDoesNotUndoALaterDecision) {
   stored_decisions_ = old_decisions;
   start_enforcer();
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(PolicyTest, FullDiskLosesTheAuditRecordAndFailsDecisionsButNotOrders) {
+  const CounterWatcher lost_records("lease_audit_records_lost_total", {{"cause", "storage"}});
+  start_member();
+  replicas_[0].log.is_full = true;
+  const wire::LeaseStatus lease = place_order(make_order());
+  EXPECT_EQ(lease.state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(revoke_lease(lease).error().code, ErrorCode::kIo);
+  EXPECT_EQ(lost_records.get_increase(), 1);
 }
 
 }  // namespace

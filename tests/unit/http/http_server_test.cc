@@ -12,6 +12,7 @@
 #include "roster/certificates.h"
 #include "roster/openssl.h"
 #include "rpc/asio_loop.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/temporary_directory.h"
 
 namespace bifrost {
@@ -136,6 +137,8 @@ TEST_F(HttpServerTest, RefusesMalformedAndOversizedHeaders) {
 }
 
 TEST_F(HttpServerTest, ReportsTimeoutOfEachPhase) {
+  const CounterWatcher request_timeouts("http_refusals_total", {{"code", "request_timeout"}});
+  const CounterWatcher handler_timeouts("http_refusals_total", {{"code", "unavailable"}});
   options_.header_timeout = options_.transfer_timeout = options_.handler_timeout = 1s;
   start_server();
   RawConnection in_headers = std::move(open_connection().send_text("GET / HTTP/1.1\r\n"));
@@ -146,6 +149,8 @@ TEST_F(HttpServerTest, ReportsTimeoutOfEachPhase) {
   EXPECT_THAT(in_headers.read_text(), StartsWith("HTTP/1.1 408"));
   EXPECT_THAT(in_body.read_text(), StartsWith("HTTP/1.1 408"));
   EXPECT_THAT(in_handler.read_text(), StartsWith("HTTP/1.1 503"));
+  EXPECT_EQ(request_timeouts.get_increase(), 2);
+  EXPECT_EQ(handler_timeouts.get_increase(), 1);
 }
 
 TEST_F(HttpServerTest, RefusesUploadsButNotSmallRequestsAtMemoryLimit) {

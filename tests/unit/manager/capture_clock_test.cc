@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
 
@@ -32,6 +33,7 @@ class CaptureClockTest : public testing::TestWithParam<Duration> {
 };
 
 TEST_P(CaptureClockTest, WindowCoversTimestampsFromBeforeAndAfterAStep) {
+  const CounterWatcher clock_steps("wall_clock_steps_total");
   const WallTime before_step = loop_.wall_now();
   loop_.step_wall_clock(GetParam());
   const WallTime after_step = loop_.wall_now();
@@ -41,6 +43,7 @@ TEST_P(CaptureClockTest, WindowCoversTimestampsFromBeforeAndAfterAStep) {
     loop_.run_for(20s);
   }
   EXPECT_EQ(clock_.read_clocks().get_age(loop_.wall_now())->window.before, kCaptureTimeError);
+  EXPECT_EQ(clock_steps.get_increase(), 1);
 }
 
 TEST_P(CaptureClockTest, PeersCorrectAClockThatWasWrongAtStartup) {

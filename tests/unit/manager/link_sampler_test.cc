@@ -5,6 +5,7 @@
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/mock_probe_client.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/support/test_roster.h"
@@ -108,12 +109,14 @@ TEST_F(LinkSamplerTest, PacketsOfSeveralLinksAreReturnedOnce) {
 }
 
 TEST_F(LinkSamplerTest, OneOriginCannotExhaustRateLimit) {
+  const CounterWatcher busy_requests("link_sample_requests_busy_total");
   int busy_count = 0;
   for (int index = 0; index < 100; ++index) {
     busy_count += request_answer(Asn{2}, {"down"}).has_busy_retry_after_ms() ? 1 : 0;
   }
   EXPECT_EQ(busy_count, 84);
   EXPECT_TRUE(request_answer(Asn{1}, {"up"}).has_query());
+  EXPECT_GT(busy_requests.get_increase(), 0);
 }
 
 TEST_F(LinkSamplerTest, RequestNeedsWatchOfOwnPrefixAndValidLinks) {

@@ -5,6 +5,7 @@
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
 #include "trace/unreached.h"
@@ -125,11 +126,15 @@ TEST_F(QueryResponderTest, ParallelLinksAreListedOnlyIfAllHaveCircuitIds) {
 }
 
 TEST_F(QueryResponderTest, DisconnectionEndsCallsAtOnce) {
+  const CounterWatcher probe_calls("probe_calls_total");
+  const CounterWatcher failed_calls("probe_calls_failed_total");
   start_query();
   loop_.run_for(1ms);
   network_.disconnect(kManager, kProbe);
   loop_.run_for(0s);
   EXPECT_EQ(get_unreached_reason(), "probe_down");
+  EXPECT_GT(probe_calls.get_increase(), 0);
+  EXPECT_GT(failed_calls.get_increase(), 0);
 }
 
 TEST_F(QueryResponderTest, BusyProbeGivesBusyGap) {
@@ -182,6 +187,7 @@ TEST_F(QueryResponderTest, SlowProbeIsAwaitedWhileItMakesProgress) {
 }
 
 TEST_F(QueryResponderTest, ManyQueriesShareFewSummaries) {
+  const CounterWatcher pruned_lookups("lookups_pruned_total");
   add_bucket(*parse_address("10.1.0.2"), 0s);
   for (int index = 0; index < 1000; ++index) {
     start_query();
@@ -191,6 +197,7 @@ TEST_F(QueryResponderTest, ManyQueriesShareFewSummaries) {
   EXPECT_EQ(answers_.size(), 1000);
   EXPECT_EQ(lookup_count_, 0);
   EXPECT_LE(summary_count_, 11);
+  EXPECT_GT(pruned_lookups.get_increase(), 0);
 }
 
 TEST_F(QueryResponderTest, SurveysCauseFourSummariesPerSecond) {

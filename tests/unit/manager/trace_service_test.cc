@@ -8,6 +8,7 @@
 #include "manager/outcome_builder.h"
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
 #include "tests/unit/capture/capture_builders.h"
@@ -149,6 +150,8 @@ TEST_F(TraceServiceTest, AnyTimeIgnoresTimestamps) {
 }
 
 TEST_F(TraceServiceTest, LargeUploadIsSplitAndMakesTheNextOneBusy) {
+  const CounterWatcher busy_traces("traces_busy_total");
+  const CounterWatcher traced_packets("traced_packets_total");
   for (int index = 0; index < 100'000; ++index) add_packet("10.1.0.1");
   start_trace();
   EXPECT_LE(requester_.calls.size(), 8);
@@ -159,6 +162,8 @@ TEST_F(TraceServiceTest, LargeUploadIsSplitAndMakesTheNextOneBusy) {
   EXPECT_EQ(results_.at(0)["complete"], true);
   start_trace();
   EXPECT_EQ(errors_.size(), 1);
+  EXPECT_EQ(busy_traces.get_increase(), 1);
+  EXPECT_EQ(traced_packets.get_increase(), 100'000);
 }
 
 TEST_F(TraceServiceTest, EmptyCaptureSucceedsAndMalformedOneFails) {

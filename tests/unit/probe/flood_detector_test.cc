@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
 namespace bifrost {
@@ -40,9 +41,11 @@ TEST_F(FloodDetectorTest, FindsFloodsSpreadOverASubnetOrAPrefix) {
 }
 
 TEST_F(FloodDetectorTest, NamesTheDominantHostOfASubnet) {
+  const CounterWatcher alert_counter("probe_flood_alerts_total");
   add_flow({make_spec("198.18.0.0"), 150, kOut, 256});
   add_flow({make_spec(kVictim), 950});
   EXPECT_THAT(collect_alerts(), ElementsAre("tcp_syn to 198.18.0.1/32"));
+  EXPECT_EQ(alert_counter.get_increase(), 1);
 }
 
 TEST_F(FloodDetectorTest, IgnoresBulkVectorsInboundTrafficAndForeignPrefixes) {

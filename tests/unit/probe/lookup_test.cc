@@ -1,4 +1,5 @@
 #include "common/protocol_limits.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
 namespace bifrost {
@@ -93,6 +94,7 @@ TEST_F(LookupTest, SearchesBucketsThatAreOnlyOnDisk) {
 }
 
 TEST_F(LookupTest, AnswersEveryRequestOrReportsBusy) {
+  const CounterWatcher refusals("probe_refused_requests_total", {{"reason", "busy"}});
   is_input_stalled_ = true;
   const wire::Envelope request = build_lookup(generate_packets(syn_flow_, 1));
   for (size_t i = 0; i < DigestSearcher::kMaxPendingSearchCount + 7; ++i) send_message(request);
@@ -102,6 +104,7 @@ TEST_F(LookupTest, AnswersEveryRequestOrReportsBusy) {
   EXPECT_EQ(std::ranges::count_if(
                 responses, [](const auto& message) { return message.lookup_response().is_busy(); }),
             7);
+  EXPECT_GT(refusals.get_increase(), 0);
 }
 
 TEST_F(LookupTest, RefusesMalformedSamples) {

@@ -2,6 +2,7 @@
 
 #include <rapidcheck/gtest.h>
 
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
 namespace bifrost {
@@ -53,11 +54,15 @@ TEST_F(RateArchiveTest, KeepsFifteenMinutes) {
 }
 
 TEST_F(RateArchiveTest, ContinuesAfterFullDisk) {
+  const CounterWatcher failed_writes("digest_degraded_total", {{"cause", "rate_write_failed"}});
+  const CounterWatcher damaged_files("digest_degraded_total", {{"cause", "damaged_rates"}});
   archive_disk_->free_bytes = 10;
   record_rate(50, 3s);
   archive_disk_->free_bytes = SIZE_MAX;
   record_rate(900, 2s);
   EXPECT_EQ(read_history(), (std::vector<double>{900, 900}));
+  EXPECT_GT(failed_writes.get_increase(), 0);
+  EXPECT_GT(damaged_files.get_increase(), 0);
 }
 
 RC_GTEST_FIXTURE_PROP(RateArchiveTest, SkipsCorruptFile, (size_t offset, uint8_t bit)) {

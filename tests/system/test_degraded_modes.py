@@ -1,0 +1,76 @@
+"""Failures that need a real process: each gives its error code, log line and metric."""
+
+import os
+import resource
+import signal
+import socket
+import time
+import tomllib
+from pathlib import Path
+
+from support.lab import wait_until
+from support.scenarios import VICTIM, VICTIM_ASN, make_chain
+
+ALERT = {"destination": VICTIM, "vector": "tcp_syn"}
+
+
+def wait_for_metric(node, series, condition):
+    wait_until(
+        lambda: condition(node.read_metrics().get(f"bifrost_{series}", -1)), description=series
+    )
+
+
+def test_manager_reports_and_recovers_from_resource_limits(start_lab):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    # With SIGXFSZ ignored, RLIMIT_FSIZE makes writes fail as a full disk does.
+    manager.command = ["env", "--ignore-signal=XFSZ", *manager.command]
+    manager.restart()
+    manager.wait_until_ready()
+
+    limits = resource.prlimit(manager.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(manager.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    response = manager.request("POST", "/v1/incidents", ALERT)
+    assert (response.status, response.body["error"]["code"]) == (500, "storage_error")
+    wait_for_metric(manager, "store_write_errors_total", lambda count: count > 0)
+    wait_for_metric(manager, 'api_responses_total{status="500"}', lambda count: count == 1)
+    resource.prlimit(manager.pid, resource.RLIMIT_FSIZE, limits)
+    assert manager.request("POST", "/v1/incidents", ALERT).status in (200, 201)
+    assert manager.get("/v1/audit")["records"][-1]["action"] == "incident_opened"
+
+    limits = resource.prlimit(manager.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(manager.pid, resource.RLIMIT_NOFILE, (0, limits[1]))
+    with socket.create_connection(manager.listen.rsplit(":", 1)):
+        wait_until(lambda: "cannot accept a connection" in manager.read_log())
+    resource.prlimit(manager.pid, resource.RLIMIT_NOFILE, limits)
+    wait_for_metric(manager, "tcp_accept_failures_total", lambda count: count > 0)
+
+
+def test_manager_reports_invalid_reloads_and_lost_nodes(start_lab):
+    lab = start_lab(make_chain())
+    manager = lab.get_manager(VICTIM_ASN)
+    metrics = manager.read_metrics()
+    assert metrics["bifrost_roster_version"] == metrics["bifrost_roster_newest_version"] == 1
+    assert metrics["bifrost_certificate_expiry_timestamp_seconds"] > time.time()
+    assert metrics["bifrost_rpc_sent_bytes_total"] > 0
+    wait_for_metric(manager, "history_current", lambda value: value == 1)
+    wait_for_metric(manager, 'probe_connected{link="a-b"}', lambda value: value == 1)
+    wait_for_metric(manager, 'probe_clock_offset_seconds{link="a-b"}', lambda value: abs(value) < 1)
+    probe = lab.get_probe(VICTIM_ASN, "a-b")
+    wait_for_metric(probe, "probe_coverage_ratio", lambda ratio: 0 < ratio <= 1)
+
+    config_file = Path(manager.config_file)
+    tls_settings = tomllib.loads(config_file.read_text())["tls"]
+    (config_file.parent / tls_settings["certificate_file"]).write_text("invalid")
+    config_file.write_text("unknown_setting = 1\n" + config_file.read_text())
+    os.kill(manager.pid, signal.SIGHUP)
+    wait_for_metric(manager, "tls_reload_failures_total", lambda count: count == 1)
+    wait_for_metric(manager, "config_reload_failures_total", lambda count: count == 1)
+    assert "keeping the old certificate" in manager.read_log()
+    assert "unknown_setting" in manager.read_log()
+
+    probe.kill()
+    lab.get_enforcer(VICTIM_ASN).kill()
+    wait_for_metric(manager, 'probe_connected{link="a-b"}', lambda value: value == 0)
+    wait_for_metric(manager, "rpc_unavailable_peers", lambda count: count == 2)
+    response = manager.request("DELETE", "/v1/leases")
+    assert (response.status, response.body["error"]["code"]) == (503, "unavailable")
