@@ -11,11 +11,6 @@ namespace {
 constexpr double kRisenLinkMargin = 1.5;
 constexpr Duration kMinRerouteDetectionTime = 1500ms;
 
-struct RateRange {
-  double estimate = 0;
-  double lower_bound = 0;
-};
-
 std::vector<size_t> sort_indexes(std::span<const double> values) {
   std::vector<size_t> indexes(values.size());
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -45,9 +40,7 @@ RateRange estimate_current_rate(const ConfirmedEntry& entry, const wire::RateRep
                                static_cast<double>(rates.observed_packet_count())};
   const RateRange reported = get_entry_rate(entry, link_rate);
   if (!entry.delivered_rate) return reported;
-  // On an outbound link, transit may have started or stopped since the samples were taken.
-  const bool is_inbound = entry.key.link.direction == wire::DIRECTION_IN;
-  if (rates.is_exact() && entry.is_exclusive() && is_inbound) return reported;
+  if (rates.is_exact() && entry.is_exclusive()) return reported;
 
   // The reported rate may include traffic that is not the entry's: transit, or traffic to other
   // hosts of the subnet. The delivered rate includes other entries if packets are identical.
@@ -96,8 +89,15 @@ double get_excess_threshold(const std::optional<LinkBaseline>& baseline,
 ExcessMeasurement measure_excess(const ConfirmedEntry& entry, const wire::RateReport& rates,
                                  const std::optional<LinkBaseline>& baseline,
                                  const FloodProfile& profile, bool uses_peak_rate) {
-  RateRange rate = uses_peak_rate ? estimate_peak_rate(entry, rates, profile)
-                                  : estimate_current_rate(entry, rates);
+  return test_rate(uses_peak_rate ? estimate_peak_rate(entry, rates, profile)
+                                  : estimate_current_rate(entry, rates),
+                   entry, rates, baseline, profile);
+}
+
+ExcessMeasurement test_rate(RateRange rate, const ConfirmedEntry& entry,
+                            const wire::RateReport& rates,
+                            const std::optional<LinkBaseline>& baseline,
+                            const FloodProfile& profile) {
   // A stalled probe stamps its backlog late, which inflates the delivered rate but not the mix.
   if (entry.delivered_rate && !entry.is_exclusive()) {
     rate.lower_bound = std::min(rate.lower_bound, entry.sample_fraction * profile.peak_pps);

@@ -53,6 +53,17 @@ ExcessMeasurement measure_excess(const ConfirmedEntry& entry, const wire::RateRe
                                  const std::optional<LinkBaseline>& baseline,
                                  const FloodProfile& profile, bool uses_peak_rate);
 
+struct RateRange {
+  double estimate = 0;
+  double lower_bound = 0;
+};
+
+// The same for an entry whose `rate` the caller has measured.
+ExcessMeasurement test_rate(RateRange rate, const ConfirmedEntry& entry,
+                            const wire::RateReport& rates,
+                            const std::optional<LinkBaseline>& baseline,
+                            const FloodProfile& profile);
+
 // Marks the entries with the smallest excess, up to a sum of `tolerated_pps`.
 std::vector<bool> select_minor_entries(std::span<const double> excess_pps, double tolerated_pps);
 

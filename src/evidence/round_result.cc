@@ -15,6 +15,21 @@ std::vector<uint32_t> decode_indexes(const wire::IndexSet& indexes, size_t sampl
   return decode_index_set(indexes, sample_count).value_or(std::vector<uint32_t>{});
 }
 
+std::vector<TimeInterval> decode_bucket_intervals(const wire::DirectionResult& result,
+                                                  TimePoint reference_time) {
+  std::vector<TimeInterval> intervals;
+  for (const wire::BucketMatches& bucket : result.matches()) {
+    if (bucket.start_age_ms() < bucket.end_age_ms() || !result.rates().has_series()) return {};
+    intervals.push_back(
+        {reference_time - 1ms * bucket.start_age_ms(), reference_time - 1ms * bucket.end_age_ms()});
+  }
+  return intervals;
+}
+
+Duration get_distance(const TimeInterval& interval, TimePoint time) {
+  return std::max(interval.start - time, time - interval.end);
+}
+
 }  // namespace
 
 RoundResult::RoundResult(Asn origin, WeightedSamples samples, Duration sampled_duration)
@@ -32,7 +47,8 @@ RoundResult::RoundResult(Asn origin, WeightedSamples samples, Duration sampled_d
   }
 }
 
-void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
+void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer,
+                             TimePoint reference_time) {
   MemberObservation member{.has_unprobed_edge_links = answer.has_unprobed_edge_links()};
   for (const uint32_t peer : answer.unprobed_peer_asns()) member.unprobed_peers.insert(Asn{peer});
   for (const wire::ParallelLink& link : answer.parallel_links()) {
@@ -46,11 +62,15 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
           .kind = link.kind(),
           .peer_asn = Asn{link.peer_asn()},
           .unknown_samples = decode_indexes(result.unknown(), get_sample_count()),
+          .bucket_intervals = decode_bucket_intervals(result, reference_time),
           .expected_false_matches = result.expected_false_matches(),
           .window_expected_false_matches = result.window_expected_false_matches(),
           .has_gap = !result.gaps().empty(),
       });
-      if (result.has_rates()) observation.rates = result.rates();
+      if (result.has_rates()) {
+        observation.rates = result.rates();
+        observation.rate_series = RateSeries(result.rates(), reference_time);
+      }
       decode_matches(result, kMaxTrialsPerAnswer / answer.links_size() / link.results_size(),
                      observation);
     }
@@ -62,13 +82,21 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
                                  LinkObservation& observation) {
   if (result.matches().empty()) return;
   max_trial_count = std::min(max_trial_count, kMaxTrialsPerSample * get_sample_count());
-  std::vector<uint8_t> is_matched(get_sample_count());
+  const std::vector<TimeInterval>& intervals = observation.bucket_intervals;
+  std::vector<int> nearest_buckets(get_sample_count(), -1);
   std::vector<int> last_bucket_indexes(get_sample_count(), -1);
   for (int bucket_index = 0; bucket_index < result.matches_size(); ++bucket_index) {
     const wire::BucketMatches& bucket = result.matches(bucket_index);
     for (const uint32_t sample : decode_indexes(bucket.samples(), get_sample_count())) {
-      if (std::exchange(is_matched[sample], 1) != 0)
+      if (const int previous = std::exchange(nearest_buckets[sample], bucket_index);
+          previous >= 0) {
         is_repeated_[first_equal_samples_[sample]] = true;
+        const TimePoint time = samples_.samples[sample].time;
+        if (!intervals.empty() &&
+            get_distance(intervals[previous], time) < get_distance(intervals[bucket_index], time)) {
+          nearest_buckets[sample] = previous;
+        }
+      }
       int& last_bucket_index = last_bucket_indexes[first_equal_samples_[sample]];
       if (std::exchange(last_bucket_index, bucket_index) != bucket_index &&
           observation.matched_trials.size() < max_trial_count) {
@@ -76,8 +104,10 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
       }
     }
   }
-  for (uint32_t sample = 0; sample < is_matched.size(); ++sample) {
-    if (is_matched[sample] != 0) observation.matched_samples.push_back(sample);
+  for (uint32_t sample = 0; sample < nearest_buckets.size(); ++sample) {
+    if (nearest_buckets[sample] < 0) continue;
+    observation.matched_samples.push_back(sample);
+    if (!intervals.empty()) observation.bucket_indexes.push_back(nearest_buckets[sample]);
   }
 }
 
@@ -109,21 +139,6 @@ std::vector<const LinkObservation*> RoundResult::find_arrival_links(Asn asn) con
     }
   }
   return links;
-}
-
-std::set<Asn> RoundResult::find_unprobed_region(Asn asn) const {
-  std::set<Asn> region{asn};
-  for (std::vector<Asn> stack{asn}; !stack.empty();) {
-    const Asn member = stack.back();
-    stack.pop_back();
-    for (const Asn peer : members_.at(member).unprobed_peers) {
-      if (members_.contains(peer) && members_.at(peer).unprobed_peers.contains(member) &&
-          region.insert(peer).second) {
-        stack.push_back(peer);
-      }
-    }
-  }
-  return region;
 }
 
 }  // namespace bifrost

@@ -8,6 +8,7 @@
 
 #include "common/enum_names.h"
 #include "common/identifiers.h"
+#include "evidence/rate_series.h"
 #include "evidence/sample_set.h"
 #include "proto/query.pb.h"
 
@@ -35,18 +36,17 @@ struct LinkObservation {
   std::vector<uint32_t> matched_samples;  // Sorted, like unknown_samples.
   std::vector<uint32_t> unknown_samples;
   std::vector<MatchedTrial> matched_trials;
+  std::vector<TimeInterval> bucket_intervals;  // Empty if the probe does not report them.
+  // For each matched sample, the index of the matching bucket that is nearest to its timestamp.
+  std::vector<uint32_t> bucket_indexes;
   double expected_false_matches = 0;         // Of this round's trials.
   double window_expected_false_matches = 0;  // Of every trial that the probe counted.
   bool has_gap = false;
   std::optional<wire::RateReport> rates;
+  RateSeries rate_series;
 
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
   bool is_inbound() const { return link.direction == wire::DIRECTION_IN; }
-  // A probe averages over 2 s, but after a stall over that whole stall.
-  bool has_stalled_rate() const {
-    constexpr double kMaxRateWindowSeconds = 2.5;
-    return rates && rates->observed_packet_count() > rates->offered_pps() * kMaxRateWindowSeconds;
-  }
   bool is_peer_link(Direction direction, Asn peer) const {
     return !is_edge() && link.direction == direction && peer_asn == peer;
   }
@@ -68,8 +68,8 @@ class RoundResult {
   // represent. It is zero if the weights are only relative.
   RoundResult(Asn origin, WeightedSamples samples, Duration sampled_duration);
 
-  // `answer` must have passed validate_query_answer().
-  void add_answer(Asn responder, const wire::QueryAnswer& answer);
+  // `answer` must have passed validate_query_answer(). `reference_time` is that of its query.
+  void add_answer(Asn responder, const wire::QueryAnswer& answer, TimePoint reference_time = {});
 
   Asn get_origin() const { return origin_; }
   const WeightedSamples& get_samples() const { return samples_; }
@@ -90,9 +90,6 @@ class RoundResult {
   const LinkObservation* find_link(const DirectedLink& link) const;
   // Returns the observations of the links into `asn`, from either end.
   std::vector<const LinkObservation*> find_arrival_links(Asn asn) const;
-  // Returns `asn`, which must have answered, and the answering members that are joined to it by
-  // links without a probe at either end.
-  std::set<Asn> find_unprobed_region(Asn asn) const;
 
  private:
   void decode_matches(const wire::DirectionResult& result, size_t max_trial_count,

@@ -1,7 +1,6 @@
 #include "evidence/tally.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <limits>
 #include <ranges>
 
 #include "common/protocol_limits.h"
@@ -11,12 +10,6 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxSampleCount = 16384;
-// A probe averages a link's rate over 2 s. Samples must reach this far before and after a round's
-// newest one. Transit that stopped earlier is then absent from the next round's rate.
-constexpr Duration kEnclosedTimeBefore = 1500ms;
-constexpr Duration kEnclosedTimeAfter = 500ms;
-// A short burst of transit has left the average of a link's rate after this time.
-constexpr Duration kMaxBurstEffectTime = 3s;
 // A larger time error means that the probe read a backlog, which took that long to arrive.
 constexpr Duration kMaxLiveSampleError = 500ms;
 constexpr size_t kMinRecentSampleCount = 32;
@@ -192,11 +185,12 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
   entry.sample_fraction = entry_weight / total_weight_;
   if (duration > Duration::zero()) entry.victim_pps = total_weight_ / to_seconds(duration);
   entry.link_fraction = entry_weight / std::max(link_weight, entry_weight);
-  if (key.link.direction == wire::DIRECTION_OUT) entry.enclosed_rate = estimate_enclosed_rate(key);
-  if (!entry.delivered_rate && entry.enclosed_rate && entry.enclosed_rate->pps > 0) {
+  if (key.link.direction == wire::DIRECTION_OUT)
+    entry.concurrent_rates = estimate_concurrent_rates(key);
+  if (!entry.delivered_rate && !entry.concurrent_rates.empty()) {
     // The older rounds may hold transit that has been limited since.
-    const double link_pps = rounds_.back().result->find_link(key.link)->rates->offered_pps();
-    entry.link_fraction = std::max(entry.link_fraction, entry.enclosed_rate->pps / link_pps);
+    entry.link_fraction =
+        std::max(entry.link_fraction, entry.concurrent_rates.back().link_fraction);
   }
   return entry;
 }
@@ -278,34 +272,14 @@ size_t Tally::count_observed_samples(const EntryKey& key,
   return sample_count;
 }
 
-std::optional<RateEstimate> Tally::estimate_enclosed_rate(const EntryKey& key) const {
-  std::optional<RateEstimate> best_rate;
-  std::optional<TimePoint> window_start;
-  double min_link_pps = std::numeric_limits<double>::infinity();
-  double entry_weight = 0;
-  double link_weight = 0;
-  double sample_count = 0;
-  for (const Round& round : std::views::reverse(rounds_)) {
-    const LinkObservation* link = round.result->find_link(key.link);
-    if (link == nullptr || !link->rates) break;
-    if (link->has_stalled_rate() && &round == &rounds_.back()) break;
-    const std::span<const uint32_t> samples = round.get_attributed_samples(key);
-    min_link_pps = std::min(min_link_pps, link->rates->offered_pps());
-    entry_weight += sum_weights(*round.result, samples);
-    link_weight += sum_weights(*round.result, link->matched_samples);
-    sample_count += samples.size();
-    if (!window_start && round.newest_time + kEnclosedTimeAfter <= rounds_.back().newest_time) {
-      window_start = round.newest_time - kEnclosedTimeBefore;
-    }
-    // An uploader with a fixed budget samples a burst less densely than the traffic around it.
-    const bool may_hold_burst =
-        entry_weight < link_weight / 2 &&
-        round.newest_time + kMaxBurstEffectTime > rounds_.back().newest_time;
-    if (window_start && round.oldest_time <= *window_start && entry_weight > 0 && !may_hold_burst) {
-      keep_higher_lower_bound(best_rate, {min_link_pps * entry_weight / link_weight, sample_count});
+std::vector<ConcurrentRate> Tally::estimate_concurrent_rates(const EntryKey& key) const {
+  ConcurrentRateEstimator estimator;
+  for (const Round& round : rounds_) {
+    if (const LinkObservation* link = round.result->find_link(key.link)) {
+      estimator.add_round(*round.result, *link, round.get_attributed_samples(key));
     }
   }
-  return best_rate;
+  return estimator.estimate_rates();
 }
 
 std::optional<RecentShare> Tally::measure_recent_share(const EntryKey& key) const {

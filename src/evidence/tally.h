@@ -9,6 +9,7 @@
 #include <memory>
 #include <span>
 
+#include "evidence/concurrent_rate.h"
 #include "evidence/false_match_bound.h"
 #include "evidence/path_reconstruction.h"
 #include "evidence/rate_estimate.h"
@@ -32,10 +33,8 @@ struct ConfirmedEntry {
   double link_fraction = 0;    // Of the weight of the samples that matched on the link.
   // The rate at which the victim received the entry's packets. Absent for relative weights.
   std::optional<RateEstimate> delivered_rate;
-  // For an outbound link: the entry's part of the link's rate, from samples
-  // that enclose the time over which that rate was measured. It includes no transit that started
-  // after the samples or stopped before them. Absent if the rounds do not enclose a rate.
-  std::optional<RateEstimate> enclosed_rate;
+  // For an outbound link: the result of Tally::estimate_concurrent_rates().
+  std::vector<ConcurrentRate> concurrent_rates;
 
   // Nearly all of the link's samples are the entry's, so the link's own rate describes the entry.
   bool is_exclusive() const { return link_fraction >= kMinExclusiveFraction; }
@@ -66,6 +65,10 @@ class Tally {
   // Sorted by key.
   std::vector<ConfirmedEntry> get_confirmed_entries() const;
 
+  // Estimates the rate of the packets of `key` on its link, before any limit, over ever longer
+  // intervals. The last has the highest lower bound.
+  std::vector<ConcurrentRate> estimate_concurrent_rates(const EntryKey& key) const;
+
   // Returns the links that the samples of `entries` confirm.
   std::vector<ConfirmedLink> get_confirmed_path(const std::set<EntryKey>& entries) const;
 
@@ -93,7 +96,6 @@ class Tally {
   void remove_transit_copies();
   void find_repeated_inputs();
   std::optional<ConfirmedEntry> confirm_entry(const EntryKey& key) const;
-  std::optional<RateEstimate> estimate_enclosed_rate(const EntryKey& key) const;
   // `input_hashes` has one element per sample that matched on `link`.
   std::optional<Confirmation> confirm_link(const DirectedLink& link,
                                            const std::vector<uint64_t>& input_hashes) const;

@@ -5,6 +5,7 @@
 #include "evidence/flood_test.h"
 #include "evidence/link_baselines.h"
 #include "incident/entry.h"
+#include "incident/outbound_excess.h"
 
 namespace bifrost {
 
@@ -26,12 +27,7 @@ struct Candidate {
   double max_baseline_pps = 0;
   // Without an onset: the length of the link's history, if it has no rise.
   uint32_t steady_s = 0;
-};
-
-enum class TransitResult {
-  kOwnTraffic,
-  kPossibleTransit,
-  kDeferred,  // Further samples may decide.
+  TransitResult transit = TransitResult::kOwnTraffic;
 };
 
 // Valid for one evaluation of a tally. The arguments must outlive it.
@@ -47,14 +43,10 @@ class CandidateEvaluator {
 
   // `round` started at `time` and supplies the rates.
   CandidateEvaluator(const TableState& table, const Tally& tally, const RoundResult& round,
-                     TimePoint time)
-      : table_(table), tally_(tally), round_(round), time_(time) {}
+                     TimePoint time);
 
   // `named_fraction` is the named ingress links' part of the tally's samples.
   Candidate measure_candidate(const ConfirmedEntry& confirmed, double named_fraction) const;
-  // An outbound link's rate includes its transit, and samples with relative weights have no rate of
-  // their own.
-  TransitResult check_transit(const Candidate& candidate) const;
   // Bounds the baseline of a named ingress by the far end of an outbound link, or else by the minor
   // entries.
   double infer_baseline_pps(const DirectedLink& link) const;
@@ -62,16 +54,16 @@ class CandidateEvaluator {
  private:
   std::optional<double> find_far_end_baseline_pps(const DirectedLink& link) const;
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
-  std::optional<ExcessMeasurement> measure_enclosed_excess(
-      const ConfirmedEntry& confirmed, const wire::RateReport& rates,
-      const std::optional<LinkBaseline>& baseline, const FloodProfile& profile) const;
+  void apply_peak_rate(const FloodTestInput& input, Candidate& candidate) const;
   double sum_crossing_baselines(const DirectedLink& link) const;
-  bool may_carry_other_flood(const DirectedLink& link) const;
 
   TableState table_;
   const Tally& tally_;
   const RoundResult& round_;
   TimePoint time_;
+  // The baselines of the inbound minor entries: their sum, and that without the largest member's.
+  double claimed_minor_pps_ = 0;
+  double corroborated_minor_pps_ = 0;
 };
 
 // Marks the candidates that must wait. Without an onset, no baseline protects legitimate links. So

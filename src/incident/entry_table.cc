@@ -166,7 +166,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
     }
   }
-  has_changed |= remove_possible_transit(candidates, evaluator, time);
+  has_changed |= remove_possible_transit(candidates, time);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return candidate.confirmed->key.kind == EntryKind::kAdjacent &&
            std::ranges::none_of(entries_, [&](const auto& named) {
@@ -201,10 +201,11 @@ bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const
                                  TimePoint time) {
   std::vector<double> excess_pps;
   double flood_pps = get_flood_pps();
-  for (const auto& [confirmed, measurement, flood_time, max_baseline_pps, steady_s] : candidates) {
+  for (const Candidate& candidate : candidates) {
+    const ExcessMeasurement& measurement = candidate.measurement;
     excess_pps.push_back(measurement.excess_pps);
     if (measurement.excess_pps > 0) {
-      flood_pps += measurement.offered_pps - get_baseline_pps(confirmed->key.link);
+      flood_pps += measurement.offered_pps - get_baseline_pps(candidate.confirmed->key.link);
     }
   }
   // Legitimate traffic that is missing on some links may have been rerouted to others.
@@ -313,11 +314,10 @@ bool EntryTable::apply_recent_samples(const Tally& tally, const RoundResult& rou
 }
 
 // Returns true if a candidate starts to wait for further samples.
-bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates,
-                                         const CandidateEvaluator& evaluator, TimePoint time) {
+bool EntryTable::remove_possible_transit(std::vector<Candidate>& candidates, TimePoint time) {
   bool has_deferred = false;
   std::erase_if(candidates, [&](const Candidate& candidate) {
-    const TransitResult result = evaluator.check_transit(candidate);
+    const TransitResult result = candidate.transit;
     has_deferred |=
         result == TransitResult::kDeferred && candidate.confirmed->key.kind == EntryKind::kIngress;
     return result != TransitResult::kOwnTraffic;

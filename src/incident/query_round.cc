@@ -123,7 +123,7 @@ class QueryRound {
     outcome_.end_time = loop_.now();
     outcome_.reports.clear();
     for (auto& [responder, answer] : std::exchange(answers_, {})) {
-      outcome_.result->add_answer(responder, answer);
+      outcome_.result->add_answer(responder, answer, outcome_.query_time);
       tracker_.add_answer(responder, answer, start_wall_time_);
       outcome_.reports[responder] = std::move(*answer.mutable_enforcement());
     }

@@ -37,8 +37,9 @@ bool passes_limit(const EntryMap& entries, const DirectedLink& link, const Recen
       share.delivered_rate->get_lower_bound() - threshold_pps - entry.granted_pps;
   // Copies of a repeated packet match here also if they came another way, so the member's own rates
   // must show that it forwards the excess.
-  return excess_pps > margin_pps && compute_unexplained_outflow_pps(
-                                        entries, round, link.asn, entry.rate_time) > excess_pps / 2;
+  return excess_pps > margin_pps &&
+         measure_rate_balance(entries, round, link.asn, get_recent_interval(entry.rate_time))
+                 .min_pps > excess_pps / 2;
 }
 
 }  // namespace bifrost

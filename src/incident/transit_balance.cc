@@ -1,54 +1,148 @@
 #include "incident/transit_balance.h"
 
+#include <limits>
+#include <numeric>
+
+#include "evidence/link_ends.h"
+
 namespace bifrost {
 namespace {
 
-// The outbound rates are averages, and include the packets from before a limit for this long.
-constexpr Duration kRateSettlingTime = 2250ms;
+// Of the rate that a limit would drop: a smaller deficit may be an error of measurement.
+constexpr double kMinDeficitFraction = 0.1;
 
-double get_passed_pps(const EntryMap& entries, const LinkObservation& link, TimePoint time) {
-  const auto named = entries.find(link.link);
-  const bool is_limited = named != entries.end() && named->second.limited_since &&
-                          *named->second.limited_since + kRateSettlingTime <= time;
-  return is_limited ? std::min(link.rates->offered_pps(), named->second.granted_pps)
-                    : link.rates->offered_pps();
-}
+class BalanceCalculator {
+ public:
+  BalanceCalculator(const EntryMap& entries, const RoundResult& round, const TimeInterval& interval)
+      : entries_(entries), round_(round), interval_(interval) {}
 
-}  // namespace
-
-double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
-                                       TimePoint time) {
-  const auto member = round.get_members().find(asn);
-  if (member == round.get_members().end()) return 0;
-  double outflow_pps = 0;
-  std::set<std::pair<Asn, bool>> measured_peers;  // With true for the direction toward `asn`.
-  const auto add_link = [&](const LinkObservation& link, bool is_arrival) {
-    outflow_pps += is_arrival ? -get_passed_pps(entries, link, time) : link.rates->offered_pps();
-  };
-  for (const LinkObservation& link : member->second.links) {
-    if (!link.rates) continue;
-    add_link(link, link.is_inbound());
-    if (!link.is_edge()) measured_peers.emplace(link.peer_asn, link.is_inbound());
+  RateBalance measure_balance(Asn asn) {
+    const std::set<Asn> region = find_region(asn);
+    for (const Asn member : region) {
+      add_member(member, region);
+      if (member != asn && round_.find_member(member)->has_unprobed_edge_links) {
+        unknown_directions_ = {wire::DIRECTION_IN, wire::DIRECTION_OUT};
+      }
+    }
+    return {.min_pps = balance_pps_ + sum_proven_drops(),
+            .max_pps = unknown_directions_.contains(wire::DIRECTION_OUT)
+                           ? std::numeric_limits<double>::infinity()
+                           : balance_pps_ + sum_plausible_drops(),
+            .has_unknown_arrivals = unknown_directions_.contains(wire::DIRECTION_IN)};
   }
-  for (const auto& [peer_asn, peer] : round.get_members()) {
-    for (const LinkObservation& link : peer.links) {
-      if (link.rates && !link.is_edge() && link.peer_asn == asn &&
-          !measured_peers.contains({peer_asn, !link.is_inbound()})) {
-        add_link(link, !link.is_inbound());
+
+  // A limit was in force if the other unconfirmed ones cannot explain the deficit.
+  double sum_proven_drops() const {
+    const double total_pps = std::accumulate(possible_drops_.begin(), possible_drops_.end(), 0.0);
+    double sum_pps = 0;
+    for (const double pps : possible_drops_) {
+      if (balance_pps_ + total_pps - pps < -kMinDeficitFraction * pps) sum_pps += pps;
+    }
+    return sum_pps;
+  }
+
+ private:
+  std::set<Asn> list_peers(Asn asn) const {
+    std::set<Asn> peers = round_.find_member(asn)->unprobed_peers;
+    for (const LinkObservation& link : round_.find_member(asn)->links) {
+      if (!link.is_edge()) peers.insert(link.peer_asn);
+    }
+    return peers;
+  }
+
+  std::optional<LinkEnds> select_measured_ends(Asn asn, Direction direction, Asn peer) const {
+    return select_link_ends(round_, asn, direction, peer, [this](const LinkObservation& link) {
+      return link.rate_series.measure_mean_rate(interval_).has_value();
+    });
+  }
+
+  // Returns `asn` and the answering members that links without a rate join to it.
+  std::set<Asn> find_region(Asn asn) const {
+    std::set<Asn> region{asn};
+    for (std::vector<Asn> stack{asn}; !stack.empty();) {
+      const Asn member = stack.back();
+      stack.pop_back();
+      for (const Asn peer : list_peers(member)) {
+        const bool is_measured = select_measured_ends(member, wire::DIRECTION_IN, peer) &&
+                                 select_measured_ends(member, wire::DIRECTION_OUT, peer);
+        if (!is_measured && round_.find_member(peer) != nullptr && region.insert(peer).second) {
+          stack.push_back(peer);
+        }
+      }
+    }
+    return region;
+  }
+
+  void add_member(Asn asn, const std::set<Asn>& region) {
+    for (const LinkObservation& link : round_.find_member(asn)->links) {
+      if (link.is_edge()) add_link(link, link.link.direction);
+    }
+    for (const Asn peer : list_peers(asn)) {
+      if (region.contains(peer)) continue;
+      for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
+        const std::optional<LinkEnds> ends = select_measured_ends(asn, direction, peer);
+        if (!ends) unknown_directions_.insert(direction);
+        for (const LinkObservation* end : ends.value_or(LinkEnds{})) add_link(*end, direction);
       }
     }
   }
-  return outflow_pps;
-}
 
-double compute_unobserved_inflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
-                                     TimePoint time) {
-  double inflow_pps = 0;
-  for (const Asn member : round.find_unprobed_region(asn)) {
-    if (member == asn || member == round.get_origin()) continue;
-    inflow_pps += std::max(0.0, -compute_unexplained_outflow_pps(entries, round, member, time));
+  // `direction` is relative to the region, so it differs from that of a far end.
+  void add_link(const LinkObservation& link, Direction direction) {
+    const std::optional<RateEstimate> rate = link.rate_series.measure_mean_rate(interval_);
+    if (!rate) {
+      unknown_directions_.insert(direction);
+    } else if (direction == wire::DIRECTION_OUT) {
+      balance_pps_ += rate->pps;
+    } else {
+      add_arrival(link.link, rate->pps);
+    }
   }
-  return inflow_pps;
+
+  // A probe counts packets before the limit at its end of the link.
+  void add_arrival(const DirectedLink& link, double pps) {
+    if (const auto named = entries_.find(link); named != entries_.end()) {
+      const Entry& entry = named->second;
+      if (entry.limited_since && *entry.limited_since <= interval_.start) {
+        pps = std::min(pps, entry.granted_pps);
+      } else if (entry.limited_since || entry.is_blocked) {
+        possible_drops_.push_back(
+            std::max(0.0, pps - std::max(entry.limit_pps, entry.granted_pps)));
+      }
+    }
+    balance_pps_ -= pps;
+  }
+
+  double sum_plausible_drops() const {
+    double sum_pps = 0;
+    for (const double pps : possible_drops_) {
+      if (balance_pps_ < -kMinDeficitFraction * pps) sum_pps += pps;
+    }
+    return sum_pps;
+  }
+
+  const EntryMap& entries_;
+  const RoundResult& round_;
+  TimeInterval interval_;
+  double balance_pps_ = 0;
+  std::vector<double> possible_drops_;  // By limits that were not confirmed for all of `interval_`.
+  std::set<Direction> unknown_directions_;
+};
+
+}  // namespace
+
+RateBalance measure_rate_balance(const EntryMap& entries, const RoundResult& round, Asn asn,
+                                 const TimeInterval& interval) {
+  if (round.find_member(asn) == nullptr) return {.has_unknown_arrivals = true};
+  BalanceCalculator calculator(entries, round, interval);
+  RateBalance balance = calculator.measure_balance(asn);
+  if (calculator.sum_proven_drops() == 0) return balance;
+  // A limit that was in force for only a part of the interval causes a deficit too.
+  for (const TimeInterval& adjacent : get_adjacent_intervals(interval)) {
+    balance.min_pps = std::min(
+        balance.min_pps, BalanceCalculator(entries, round, adjacent).measure_balance(asn).min_pps);
+  }
+  return balance;
 }
 
 }  // namespace bifrost

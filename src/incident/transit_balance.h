@@ -1,21 +1,28 @@
 // An outbound link stands in for a member's unprobed entry, but it also carries the member's
 // transit. Samples that another party chose, or that a limit further downstream filtered, may lack
-// that transit. The rates on the member's links still show it.
+// that transit. The packet counts on the member's links still show it.
 #pragma once
 
 #include "incident/entry.h"
 
 namespace bifrost {
 
-// Returns the rate that leaves `asn` on observed links, less the rate that arrives on them and
-// passes the limits of `entries`, in a round that started at `time`. A peer's probe counts only for
-// a link without a rate at the member's end.
-double compute_unexplained_outflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
-                                       TimePoint time);
+// The rate that leaves a member, less the rate that arrives on observed links and passes their
+// limits. The bounds differ by what may have been dropped or forwarded without a record.
+struct RateBalance {
+  double min_pps = 0;
+  double max_pps = 0;
+  // The balance may include traffic that did not enter on the member's unprobed edge links.
+  bool has_unknown_arrivals = false;
+};
 
-// Returns the rate that may reach `asn` over member links without a probe at either end: what the
-// members behind them receive and do not visibly forward. The origin's is taken as delivered.
-double compute_unobserved_inflow_pps(const EntryMap& entries, const RoundResult& round, Asn asn,
-                                     TimePoint time);
+// All rates are those of `interval`. Members that share an unobserved link are balanced together.
+RateBalance measure_rate_balance(const EntryMap& entries, const RoundResult& round, Asn asn,
+                                 const TimeInterval& interval);
+
+// Returns the newest interval that working probes cover in a round that started at `round_time`.
+inline TimeInterval get_recent_interval(TimePoint round_time) {
+  return {round_time - 1500ms, round_time - 500ms};
+}
 
 }  // namespace bifrost

@@ -164,13 +164,18 @@ wire::LookupResponse ProbeService::build_lookup_response(
     const std::optional<TimeEstimate>& onset) {
   wire::LookupResponse response;
   for (const DirectionSearchResult& result : search.directions) {
-    wire::DirectionResult message = encode_direction_result(search, result);
+    wire::DirectionResult message =
+        encode_direction_result(search, result, watched_filter.has_value());
     if (watched_filter) {
       *message.mutable_rates() = monitor_.report_rates(*watched_filter, result.direction, onset);
       if (result.has_identical_matches) start_fast_rotation(result.direction);
     }
     const bool has_traffic = message.rates().peak_pps() > 0 || message.rates().baseline_pps() > 0;
     if (message.matches().empty() && !message.has_unknown() && !has_traffic) continue;
+    if (watched_filter) {
+      *message.mutable_rates()->mutable_series() =
+          monitor_.report_series(*watched_filter, result.direction, search.reference.time);
+    }
     if (watched_filter && !search.samples.empty()) {
       message.set_window_expected_false_matches(searcher_.get_window_false_matches(
           search, result.direction, watched_filter->destination));

@@ -54,6 +54,7 @@ void RateTable::merge_slices(TimePoint before, Duration min_duration, size_t max
     first->end = slice.end;
     first->sample.merge(slice.sample);
     first->has_gap |= slice.has_gap;
+    first->has_stall |= slice.has_stall;
   }
   first->sample.compact(max_entry_count, nullptr, random_);
   slices_.erase(first + 1, last + 1);

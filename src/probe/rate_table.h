@@ -32,7 +32,8 @@ struct RateSlice {
   TimePoint start;
   TimePoint end;
   RateSample sample;
-  bool has_gap = false;  // A large part of the traffic may be missing.
+  bool has_gap = false;    // A large part of the traffic may be missing.
+  bool has_stall = false;  // Packets may be counted in a later slice than that of their arrival.
 
   RateMeasurement measure_rate(const TrafficFilter& filter) const {
     return {sample.count_packets(filter), end - start};

@@ -59,7 +59,8 @@ void encode_unknown_samples(const SearchResult& search, const DirectionSearchRes
 }  // namespace
 
 wire::DirectionResult encode_direction_result(const SearchResult& search,
-                                              const DirectionSearchResult& result) {
+                                              const DirectionSearchResult& result,
+                                              bool includes_bucket_times) {
   wire::DirectionResult message;
   message.set_direction(result.direction);
   double expected_false_matches = 0;
@@ -68,6 +69,9 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
     if (bucket.matched_indexes.empty()) continue;
     wire::BucketMatches& matches = *message.add_matches();
     matches.set_bucket_id(bucket.bucket.id);
+    if (includes_bucket_times) {
+      set_ages(bucket.bucket.start, bucket.bucket.end, search.reference.time, matches);
+    }
     *matches.mutable_samples() = encode_index_set(bucket.matched_indexes);
   }
   message.set_expected_false_matches(expected_false_matches);

@@ -7,7 +7,8 @@ namespace bifrost {
 
 // Sets everything but the fields that need a watch.
 wire::DirectionResult encode_direction_result(const SearchResult& search,
-                                              const DirectionSearchResult& result);
+                                              const DirectionSearchResult& result,
+                                              bool includes_bucket_times);
 
 // `search` is the result of a request with `is_summary`.
 wire::SummaryResponse encode_summary(const SearchResult& search, const DigestStore& store);

@@ -9,6 +9,9 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kMinSliceDuration = 100ms;
+// Beyond these, the probe or its input has stalled.
+constexpr Duration kMaxLiveSliceDuration = 2s;
+constexpr Duration kMaxInputLag = 300ms;
 constexpr Duration kExactWindow = 1900ms;
 // Mirrored traffic arrives in bursts, so a shorter count is noisy however many packets it has.
 constexpr Duration kMinExactWindow = 450ms;
@@ -56,13 +59,18 @@ void TrafficMonitor::close_slice() {
   const TimePoint now = loop_.now();
   if (now - slice_start_ < kMinSliceDuration) return;
   for (const Direction direction : kDirections) add_table_slice(direction, now);
-  slice_start_ = now;
+  const TimePoint slice_start = std::exchange(slice_start_, now);
   archive_.write_slices();
 
   collect_counts(
       std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0);
   for (auto& [filter, watch] : watches_) {
     for (WatchedTraffic& traffic : watch.directions) {
+      if (watch.counted_since <= slice_start) {
+        std::vector<ExactCount>& counts = traffic.series_counts;
+        if (counts.size() == kMaxSeriesSliceCount) counts.erase(counts.begin());
+        counts.push_back({slice_start, traffic.open_count.observed_count});
+      }
       std::vector<RateMeasurement>& slices = traffic.exact_slices;
       slices.push_back({std::exchange(traffic.open_count, {}), now - watch.counted_since});
       while (sum_measurements(std::span(slices).subspan(1)).duration >= kExactWindow) {
@@ -88,6 +96,9 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   slice.has_gap = lost_s > kMaxNegligibleLoss * duration_s;
 
   LinkTraffic& link = links_[direction];
+  const bool was_stalled = std::exchange(
+      link.is_stalled, now - recorders_.get_drained_through(direction) > kMaxInputLag);
+  slice.has_stall = was_stalled || link.is_stalled || now - slice_start_ > kMaxLiveSliceDuration;
   link.table.add_slice(std::move(slice), protected_prefixes_.get());
   archive_.add_slice(direction, link.table.get_recent_slices(1ns).back());
   link.packet_counter.Increment(double(packet_count));
@@ -169,6 +180,15 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
   }
   if (traffic.peak_rate.pps > 0) report_rise(filter, direction, report);
   return report;
+}
+
+wire::RateSeries TrafficMonitor::report_series(const TrafficFilter& filter, Direction direction,
+                                               TimePoint reference_time) const {
+  std::span<const ExactCount> exact_counts;
+  if (const auto watch = watches_.find(filter); watch != watches_.end()) {
+    exact_counts = watch->second.directions[direction].series_counts;
+  }
+  return encode_rate_series(get_rate_table(direction), filter, exact_counts, reference_time);
 }
 
 void TrafficMonitor::report_rise(const TrafficFilter& filter, Direction direction,

@@ -11,6 +11,7 @@
 #include "probe/rate_archive.h"
 #include "probe/rate_table.h"
 #include "probe/recorder_group.h"
+#include "probe/series_encoder.h"
 
 namespace bifrost {
 
@@ -33,6 +34,8 @@ class TrafficMonitor {
   // estimate and nothing is kept. `onset` is the start of the flood at the victim.
   wire::RateReport report_rates(const TrafficFilter& filter, Direction direction,
                                 const std::optional<TimeEstimate>& onset);
+  wire::RateSeries report_series(const TrafficFilter& filter, Direction direction,
+                                 TimePoint reference_time) const;
 
   const RateTable& get_rate_table(Direction direction) const { return links_[direction].table; }
   TimePoint get_table_end() const { return slice_start_; }
@@ -47,10 +50,12 @@ class TrafficMonitor {
     RateTable table;
     prometheus::Counter& packet_counter;
     PacketRate rate;
+    bool is_stalled = false;  // At the end of the last slice.
   };
   struct WatchedTraffic {
     TrafficCount open_count;
     std::vector<RateMeasurement> exact_slices;  // Oldest first.
+    std::vector<ExactCount> series_counts;      // Oldest first.
     std::optional<Baseline> baseline;
     std::optional<TimePoint> baseline_onset;  // The latest one requested.
     TimePoint baseline_end;                   // Of the time in which `baseline` was measured.

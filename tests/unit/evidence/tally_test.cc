@@ -27,23 +27,22 @@ class TallyTest : public testing::Test {
     return entries.empty() ? 0 : entries[0].confirmation.match_count;
   }
 
-  // Adds samples with relative weights. Returns the outbound link, which has 100 of its own.
-  ConfirmedEntry add_upload(uint32_t second, size_t transit_count, Duration offset = {}) {
-    constexpr size_t kOwnCount = 100;
+  // Adds all packets of the newest second as samples with relative weights. `packet_counts` are
+  // those of the outbound link, newest first. Returns that link, which has 100 pps of its own.
+  ConfirmedEntry add_upload(uint32_t second, const std::vector<int64_t>& packet_counts) {
     WeightedSamples samples;
-    for (const uint32_t number : make_range(second * 10'000, kOwnCount + transit_count)) {
-      samples.add_sample(make_sample(number, TimePoint(second * 1s + offset)), 1);
+    for (const uint32_t number : make_range(second * 10'000, packet_counts[0])) {
+      samples.add_sample(make_sample(number, TimePoint(second * 1s)), 1);
     }
     wire::QueryAnswer answer;
     answer.set_has_unprobed_edge_links(true);
-    add_matches(add_edge_link(answer, "transit"), second, make_range(0, transit_count));
+    add_matches(add_edge_link(answer, "transit"), second, make_range(0, packet_counts[0] - 100));
     wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
     outbound.set_direction(wire::DIRECTION_OUT);
-    outbound.mutable_rates()->set_offered_pps(samples.samples.size());
-    outbound.mutable_rates()->set_observed_packet_count(samples.samples.size() * rate_window_s_);
-    add_matches(outbound, second, make_range(0, samples.samples.size()));
+    for (const int64_t packet_count : packet_counts) add_rate_slice(outbound, packet_count);
+    add_dated_matches(outbound, 0, make_range(0, packet_counts[0]));
     const auto round = std::make_shared<RoundResult>(Asn{2}, std::move(samples), 0s);
-    round->add_answer(Asn{2}, answer);
+    round->add_answer(Asn{2}, answer, TimePoint(second * 1s));
     tally_.add_round(round);
     return tally_.get_confirmed_entries().at(0);
   }
@@ -66,7 +65,6 @@ class TallyTest : public testing::Test {
   }
 
   Tally tally_;
-  size_t rate_window_s_ = 2;
   double probe_expected_count_ = 0.01;
 };
 
@@ -92,32 +90,25 @@ TEST_F(TallyTest, OtherRequestersTrialsRaiseThreshold) {
   EXPECT_EQ(add_round(make_range(40, 60), {1}), 100);
 }
 
+TEST_F(TallyTest, LaterRoundSuppliesRateForEarlierSamples) {
+  EXPECT_TRUE(add_upload(0, {1000, 1000}).concurrent_rates.empty());
+  EXPECT_NEAR(add_upload(1, {1000, 1000, 1000}).concurrent_rates.at(0).pps, 100, 0.01);
+}
+
 TEST_F(TallyTest, OutboundFractionOfUploadsExcludesTransitThatHasStopped) {
-  EXPECT_FALSE(add_upload(0, 900).enclosed_rate);
-  add_upload(1, 0);
-  add_upload(3, 0);
-  const ConfirmedEntry entry = add_upload(4, 0);
-  EXPECT_EQ(entry.enclosed_rate.value_or(RateEstimate{}).pps, 100);
+  add_upload(0, {1000, 1000});
+  add_upload(1, {100, 1000, 1000});
+  const ConfirmedEntry entry = add_upload(2, {100, 100, 1000, 1000});
+  EXPECT_NEAR(entry.concurrent_rates.at(0).pps, 100, 0.01);
   EXPECT_EQ(entry.link_fraction, 1);
 }
 
-TEST_F(TallyTest, MinorityOfOutboundLinkNeedsRatesThatOutlastABurst) {
-  add_upload(0, 900);
-  add_upload(2, 900);
-  EXPECT_TRUE(add_upload(3, 900).enclosed_rate);
-  tally_ = Tally();
-  add_upload(0, 900, 400ms);
-  add_upload(2, 900);
-  EXPECT_FALSE(add_upload(3, 900).enclosed_rate);
-}
-
-TEST_F(TallyTest, RateThatSpansStallIsNotEnclosed) {
-  rate_window_s_ = 4;
-  add_upload(0, 0);
-  add_upload(2, 0);
-  EXPECT_FALSE(add_upload(3, 0).enclosed_rate);
-  rate_window_s_ = 2;
-  EXPECT_TRUE(add_upload(4, 0).enclosed_rate);
+TEST_F(TallyTest, RoundOutOfOrderDoesNotApplyItsRateToLaterSamples) {
+  add_upload(3, {100, 100, 1000, 1000});
+  add_upload(4, {100, 100, 100, 1000, 1000});
+  const ConfirmedEntry entry = add_upload(0, {1000, 1000});
+  ASSERT_FALSE(entry.concurrent_rates.empty());
+  EXPECT_NEAR(entry.concurrent_rates.back().pps, 100, 0.01);
 }
 
 TEST_F(TallyTest, RepeatedPacketThatArrivesInAnotherRoundIsTransit) {

@@ -48,4 +48,21 @@ inline void add_matches(wire::DirectionResult& result, uint64_t bucket_id,
   *matches.mutable_samples() = encode_index_set(indexes);
 }
 
+// The bucket lasted one second and ended `age_s` before the reference time.
+inline void add_dated_matches(wire::DirectionResult& result, int age_s,
+                              const std::vector<uint32_t>& indexes) {
+  add_matches(result, age_s, indexes);
+  result.mutable_matches()->rbegin()->set_start_age_ms(1000 * (age_s + 1));
+  result.mutable_matches()->rbegin()->set_end_age_ms(1000 * age_s);
+}
+
+// Extends the link's rate series into the past by one second.
+inline void add_rate_slice(wire::DirectionResult& result, int64_t packet_count) {
+  wire::RateSeries& series = *result.mutable_rates()->mutable_series();
+  series.add_durations_ms(1000);
+  series.add_packet_counts(packet_count);
+  series.set_observed_packet_count(series.observed_packet_count() +
+                                   std::max<int64_t>(packet_count, 0));
+}
+
 }  // namespace bifrost

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "incident/transit_balance.h"
 #include "tests/unit/evidence/test_rounds.h"
 
 namespace bifrost {
@@ -32,7 +31,7 @@ class EntryTableTest : public testing::Test {
     add_link(answer, kInbound, 800, inbound_pps);
     add_link(answer, kOutbound, 1000, 1000);
     auto round = make_round(make_range(0, 1000), kRoundTime);
-    round->add_answer(kOrigin, answer);
+    round->add_answer(kOrigin, answer, kRoundTime);
     return round;
   }
 
@@ -68,28 +67,6 @@ TEST_F(EntryTableTest, DeficitBehindUnconfirmedLimitRefutesNothing) {
   entries_.at(kInbound).is_blocked = true;
   record_round(round);
   EXPECT_TRUE(entries_.contains(kOutbound));
-}
-
-TEST_F(EntryTableTest, LossDownstreamDoesNotHideOutboundEntry) {
-  // The victim receives 40 of the entry's 400 pps, which is below the threshold of 100.
-  for (const uint32_t second : {0, 1, 2, 3}) {
-    wire::QueryAnswer answer;
-    answer.set_has_unprobed_edge_links(true);
-    add_link(answer, kOutbound, 40, 400);
-    answer.mutable_links(0)->mutable_results(0)->mutable_rates()->set_is_exact(true);
-    const auto round = make_round(make_range(second * 40, 40), kRoundTime + second * 1s);
-    round->add_answer(kOrigin, answer);
-    record_round(round);
-    // A rate needs samples from 1.5 s before it until 0.5 s after it.
-    EXPECT_EQ(entries_.contains(kOutbound), second == 3);
-  }
-}
-
-TEST_F(EntryTableTest, LimitEntersRateBalanceOnceAveragesReflectIt) {
-  entries_[kInbound] = {.granted_pps = 10, .limited_since = kRoundTime};
-  const auto round = make_transit_round(800);
-  EXPECT_EQ(compute_unexplained_outflow_pps(entries_, *round, kOrigin, kRoundTime + 2s), 200);
-  EXPECT_EQ(compute_unexplained_outflow_pps(entries_, *round, kOrigin, kRoundTime + 3s), 990);
 }
 
 TEST_F(EntryTableTest, LimitedOutboundIngressFloodsDespiteSmallSampleFraction) {

@@ -1,0 +1,117 @@
+#include "incident/outbound_excess.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/unit/evidence/test_rounds.h"
+
+namespace bifrost {
+namespace {
+
+// A member has unprobed edge links. All samples match only on its outbound link, whose baseline is
+// 100 pps, in a bucket that is 2 to 3 s old.
+class OutboundExcessTest : public testing::Test {
+ protected:
+  static constexpr Asn kMember{2};
+  static constexpr TimePoint kRoundTime{100s};
+  inline static const DirectedLink kTransit{kMember, {"transit"}, wire::DIRECTION_IN};
+
+  // `packet_counts` has one element per second, newest first.
+  wire::DirectionResult& add_link(const std::string& name, Direction direction,
+                                  const std::vector<int64_t>& packet_counts) {
+    wire::DirectionResult& result = add_edge_link(answer_, name);
+    result.set_direction(direction);
+    for (const int64_t packet_count : packet_counts) add_rate_slice(result, packet_count);
+    result.mutable_rates()->set_offered_pps(packet_counts[0]);
+    return result;
+  }
+
+  wire::DirectionResult& add_steady_link(const std::string& name, Direction direction,
+                                         int64_t pps) {
+    return add_link(name, direction, std::vector(5, pps));
+  }
+
+  void add_outbound_link(int64_t pps) {
+    add_dated_matches(add_steady_link("outbound", wire::DIRECTION_OUT, pps), 2, make_range(0, 50));
+  }
+
+  bool has_own_excess() {
+    answer_.set_has_unprobed_edge_links(true);
+    const auto round = std::make_shared<RoundResult>(
+        Asn{1}, make_round(make_range(0, 50), kRoundTime)->get_samples(), sampled_duration_);
+    round->add_answer(kMember, answer_, kRoundTime);
+    Tally tally;
+    tally.add_round(round);
+    const ConfirmedEntry entry = tally.get_confirmed_entries().at(0);
+    const auto rates = round->find_link(entry.key.link)->rates.value_or(wire::RateReport{});
+    const auto [measurement, transit] = measure_outbound_excess(
+        {entry, rates, LinkBaseline{100}, {.peak_pps = 5000}}, 0, entries_, *round, kRoundTime);
+    return measurement.excess_pps > 0 && transit == TransitResult::kOwnTraffic;
+  }
+
+  wire::QueryAnswer answer_;
+  EntryMap entries_;
+  Duration sampled_duration_{};
+};
+
+TEST_F(OutboundExcessTest, OneUploadShowsSteadyFlood) {
+  add_outbound_link(1000);
+  EXPECT_TRUE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, LossDownstreamDoesNotHideFlood) {
+  sampled_duration_ = 1s;
+  add_outbound_link(1000);
+  EXPECT_TRUE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, BalanceShowsTransitThatSamplesLack) {
+  add_outbound_link(1000);
+  add_steady_link("transit", wire::DIRECTION_IN, 900);
+  EXPECT_FALSE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, ArrivalWithoutRateConfirmsNothing) {
+  add_outbound_link(1000);
+  add_link("transit", wire::DIRECTION_IN, {0, 0, -1, 0, 0});
+  EXPECT_FALSE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, LimitCountsOnlyIfItPrecedesTheSamples) {
+  add_outbound_link(1000);
+  add_steady_link("transit", wire::DIRECTION_IN, 900);
+  entries_[kTransit] = {.granted_pps = 10, .limited_since = kRoundTime - 2500ms};
+  EXPECT_FALSE(has_own_excess());
+  entries_[kTransit].limited_since = kRoundTime - 3s;
+  EXPECT_TRUE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, UnconfirmedLimitCountsOnlyIfDeficitProvesIt) {
+  entries_[kTransit] = {.limit_pps = 10, .is_blocked = true};
+  for (const int64_t outbound_pps : {400, 1000}) {
+    answer_.Clear();
+    add_outbound_link(outbound_pps);
+    add_steady_link("transit", wire::DIRECTION_IN, 900);
+    EXPECT_EQ(has_own_excess(), outbound_pps == 400);
+  }
+}
+
+TEST_F(OutboundExcessTest, DeficitInPartOfIntervalProvesNoLimit) {
+  entries_[kTransit] = {.limit_pps = 10, .is_blocked = true};
+  wire::DirectionResult& outbound =
+      add_link("outbound", wire::DIRECTION_OUT, {110, 110, 3100, 3100, 3100});
+  add_dated_matches(outbound, 1, make_range(0, 10));
+  add_dated_matches(outbound, 3, make_range(10, 40));
+  add_steady_link("transit", wire::DIRECTION_IN, 3000);
+  EXPECT_FALSE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, OtherOutboundEntryUsesItsPartOfBalance) {
+  add_outbound_link(1000);
+  add_steady_link("transit", wire::DIRECTION_IN, 900);
+  add_steady_link("sibling", wire::DIRECTION_OUT, 2000);
+  entries_[{kMember, {"sibling"}, wire::DIRECTION_OUT}] = {};
+  EXPECT_FALSE(has_own_excess());
+}
+
+}  // namespace
+}  // namespace bifrost
