@@ -2,6 +2,7 @@
 // test does: an entry counts only with its excess, the offered rate beyond twice its baseline.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -24,7 +25,14 @@ struct FloodProfile {
   Duration onset_error{};  // How much earlier the flood may have begun, if no probe saw it begin.
   // Rounds that started earlier asked for the baselines of another onset.
   TimePoint onset_change_time = TimePoint::min();
-  bool has_uncorroborated_onset = false;  // Only one other member reported it.
+  // Without the word of one other member, nothing shows a flood since `onset`.
+  bool has_uncorroborated_onset = false;
+
+  // Each driver derives the remaining fields anew.
+  // When a flood began on a member's links, by its own reports. It applies to those links only.
+  std::map<Asn, TimePoint> member_onsets;
+  bool may_have_late_onset = false;  // `onset` was found anew, and is later than the stored one.
+  bool may_be_undated = false;  // Steady traffic may be a flood that is older than the histories.
 };
 
 // True if `profile` replaces `other`: it has a later revision, or only its baseline is complete.
@@ -35,6 +43,7 @@ struct LinkBaseline {
   double resolution_pps = 0;           // The rate that one sampled packet adds to `pps`.
   bool has_rise = false;               // The link's rate doubled before `pps` was measured.
   std::optional<double> pre_rise_pps;  // Absent if only coarse stored rates show that rise.
+  bool has_doubled = false;            // The link has carried twice `pps` since the true onset.
 };
 
 // Returns the rate beyond which a link's traffic is excess. A link without a reliable baseline may

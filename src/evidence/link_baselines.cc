@@ -4,6 +4,7 @@
 
 #include "evidence/link_histories.h"
 #include "evidence/link_map.h"
+#include "evidence/rate_total.h"
 
 namespace bifrost {
 
@@ -14,40 +15,53 @@ void LinkBaselines::record_round(const RoundResult& round, TimePoint start_time)
   if (onset_change_time_ != profile_.onset_change_time) remove_outdated_baselines();
   onset_change_time_ = profile_.onset_change_time;
   onset_ = profile_.onset;
-  for (const auto& [asn, member] : round.get_members()) {
-    for (const LinkObservation& link : member.links) {
-      if (!link.rates || !has_capacity_for(baselines_, link.link)) continue;
-      if (const auto baseline = read_baseline(*link.rates, profile_, start_time)) {
-        baselines_.try_emplace(link.link, *baseline);
-      }
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (!has_capacity_for(baselines_, link->link)) continue;
+    const auto member_onset = profile_.member_onsets.find(link->link.asn);
+    const std::optional<TimePoint> onset = member_onset != profile_.member_onsets.end()
+                                               ? std::optional(member_onset->second)
+                                               : std::nullopt;
+    const auto known = baselines_.find(link->link);
+    if (known != baselines_.end()) {
+      const std::optional<TimePoint>& previous = known->second.member_onset;
+      if (!onset || (previous && std::chrono::abs(*previous - *onset) <= kMaxRiseAgeError))
+        continue;
+      baselines_.erase(known);
+    }
+    if (const auto baseline = read_baseline(*link, profile_, start_time)) {
+      baselines_.emplace(link->link, KnownBaseline{*baseline, onset});
     }
   }
 }
 
 void LinkBaselines::remove_outdated_baselines() {
+  const bool is_later = onset_ && profile_.onset > onset_;
+  // A small steady baseline holds no flood, and the link's history may not reach an earlier onset.
   std::erase_if(baselines_, [&](const auto& element) {
-    const auto& [link, baseline] = element;
-    if (onset_ && profile_.onset > onset_) return true;
-    // One member alone must not turn the start of small legitimate traffic into flood.
-    return baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps ||
-           (baseline.has_rise && (!profile_.has_uncorroborated_onset || is_named_(link)));
+    const LinkBaseline& baseline = element.second.baseline;
+    return is_later || baseline.has_rise ||
+           baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps;
   });
 }
 
 std::optional<LinkBaseline> LinkBaselines::find_baseline(const DirectedLink& link) const {
-  const auto baseline = baselines_.find(link);
-  if (baseline == baselines_.end()) return std::nullopt;
+  const auto known = baselines_.find(link);
+  if (known == baselines_.end()) return std::nullopt;
   // On a link that is known to carry the flood, the rise is the flood.
-  return is_named_(link) ? remove_rise(baseline->second) : baseline->second;
+  return is_named_(link) ? remove_rise(known->second.baseline) : known->second.baseline;
 }
 
 double LinkBaselines::get_legitimate_pps(const DirectedLink& link) const {
   const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
-  return includes_dropped_flood(link) ? 0 : std::min(baseline.pps, profile_.baseline_pps);
+  if (includes_dropped_flood(link)) return 0;
+  const bool may_be_omitted = profile_.has_partial_baseline && baseline.has_doubled;
+  return may_be_omitted ? baseline.pps : std::min(baseline.pps, profile_.baseline_pps);
 }
 
 bool LinkBaselines::includes_dropped_flood(const DirectedLink& link) const {
   const LinkBaseline baseline = find_baseline(link).value_or(LinkBaseline{});
+  // A partial baseline is a lower bound, so it cannot show that a link's baseline is too high.
+  if (profile_.has_partial_baseline && (!is_named_(link) || baseline.has_doubled)) return false;
   // The victim's baseline may come from probes that its legitimate traffic does not cross.
   const bool has_flood_evidence = baseline.has_rise || is_named_(link);
   if ((profile_.baseline_pps == 0 || !has_flood_evidence) &&

@@ -15,11 +15,11 @@ class LinkBaselines {
   LinkBaselines(const FloodProfile& profile, LinkPredicate is_named)
       : profile_(profile), is_named_(std::move(is_named)) {}
 
-  void inherit_baseline(const DirectedLink& link, double pps) { baselines_[link] = {pps}; }
+  void inherit_baseline(const DirectedLink& link, double pps) { baselines_[link] = {{pps}}; }
   void record_round(const RoundResult& round, TimePoint start_time);
 
   std::optional<LinkBaseline> find_baseline(const DirectedLink& link) const;
-  // At most the victim's baseline. Zero if the link's probe has no history.
+  // At most the victim's complete baseline. Zero if the link's probe has no history.
   double get_legitimate_pps(const DirectedLink& link) const;
   // True if the link's baseline was measured in front of an earlier limit.
   bool includes_dropped_flood(const DirectedLink& link) const;
@@ -27,11 +27,16 @@ class LinkBaselines {
   double widen_partial_baseline(double baseline_pps) const;
 
  private:
+  struct KnownBaseline {
+    LinkBaseline baseline;
+    std::optional<TimePoint> member_onset;  // That `baseline` refers to, instead of the profile's.
+  };
+
   void remove_outdated_baselines();
 
   const FloodProfile& profile_;
   LinkPredicate is_named_;
-  std::map<DirectedLink, LinkBaseline> baselines_;
+  std::map<DirectedLink, KnownBaseline> baselines_;
   TimePoint onset_change_time_ = TimePoint::min();  // Of the onset that `baselines_` refer to.
   std::optional<TimePoint> onset_;
   double max_offered_pps_ = 0;  // Of all links' traffic, which the victim may not see.

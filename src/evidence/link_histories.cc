@@ -1,155 +1,24 @@
 #include "evidence/link_histories.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "evidence/onset.h"
 #include "evidence/rate_estimate.h"
+#include "evidence/rate_total.h"
 
 namespace bifrost {
 namespace {
 
-using RateGetter = std::function<double(const wire::RateReport&)>;
-
 // The part of the traffic that must be steady to show that there is no flood.
 constexpr double kMinSteadyFraction = 0.25;
-// Of a rise, in the reports of the victim or of members other than the largest.
-constexpr double kMinCorroboratedFraction = 0.2;
-
-std::vector<const LinkObservation*> find_reporting_links(const RoundResult& round) {
-  std::vector<const LinkObservation*> links;
-  for (const auto& [asn, member] : round.get_members()) {
-    for (const LinkObservation& link : member.links) {
-      if (link.rates) links.push_back(&link);
-    }
-  }
-  return links;
-}
-
-// Inbound edge links carry different packets. Any other link may carry those of unprobed entries.
-class RateTotal {
- public:
-  RateTotal() = default;
-  RateTotal(double edge_pps, double largest_pps) : edge_pps_(edge_pps), largest_pps_(largest_pps) {}
-
-  void add_rate(const LinkObservation& link, double pps) {
-    if (link.is_edge() && link.is_inbound()) edge_pps_ += pps;
-    largest_pps_ = std::max(largest_pps_, pps);
-  }
-  double get_edge_pps() const { return edge_pps_; }
-  double get_largest_pps() const { return largest_pps_; }
-  double get_pps() const { return std::max(edge_pps_, largest_pps_); }
-
- private:
-  double edge_pps_ = 0;
-  double largest_pps_ = 0;
-};
-
-RateTotal sum_rates(const RoundResult& round, const RateGetter& get_pps) {
-  RateTotal total;
-  for (const LinkObservation* link : find_reporting_links(round)) {
-    total.add_rate(*link, get_pps(*link->rates));
-  }
-  return total;
-}
-
-// Omits the largest contribution of a member other than the victim.
-RateTotal sum_corroborated_rates(const RoundResult& round, const RateGetter& get_pps) {
-  RateTotal total;
-  RateTotal omitted;
-  for (const auto& [asn, member] : round.get_members()) {
-    RateTotal part;
-    for (const LinkObservation& link : member.links) {
-      if (link.rates) part.add_rate(link, get_pps(*link.rates));
-    }
-    if (asn != round.get_origin()) {
-      const auto edge_pps = std::minmax({part.get_edge_pps(), omitted.get_edge_pps()});
-      const auto largest_pps = std::minmax({part.get_largest_pps(), omitted.get_largest_pps()});
-      part = {edge_pps.first, largest_pps.first};
-      omitted = {edge_pps.second, largest_pps.second};
-    }
-    total = {total.get_edge_pps() + part.get_edge_pps(),
-             std::max(total.get_largest_pps(), part.get_largest_pps())};
-  }
-  return total;
-}
 
 bool is_outbound_edge(const LinkObservation& link) {
   return link.is_edge() && !link.is_inbound();
 }
 
-bool has_rise(const wire::RateReport& rates) {
-  return rates.has_onset_age_ms() || rates.has_undated_rise();
-}
-
-bool has_baseline_rise(const wire::RateReport& rates) {
-  return has_rise(rates) && rates.baseline_pps() > 2 * rates.pre_onset_pps();
-}
-
-Duration get_own_onset_age(const wire::RateReport& rates) {
-  return 1ms *
-         (rates.has_onset_age_ms() ? rates.onset_age_ms() : rates.undated_rise().min_age_ms());
-}
-
-double get_peak_increase(const wire::RateReport& rates) {
-  return std::max(0.0, rates.peak_pps() - rates.pre_onset_pps());
-}
-
-std::optional<TrafficRise> combine_rises(const RoundResult& round, const RateGetter& get_added_pps,
-                                         double victim_peak_pps = 0) {
-  const RateTotal added = sum_rates(round, get_added_pps);
-  if (added.get_pps() == 0) return std::nullopt;
-  TrafficRise rise{.age = Duration::max(), .added_pps = added.get_pps()};
-  const RateTotal corroborated = sum_corroborated_rates(round, get_added_pps);
-  rise.corroborated_pps = corroborated.get_pps();
-  rise.is_corroborated = rise.corroborated_pps >= kMinCorroboratedFraction * rise.added_pps ||
-                         (victim_peak_pps > 0 && rise.corroborated_pps >= victim_peak_pps / 2);
-  const double min_added_pps = (rise.is_corroborated ? corroborated : added).get_largest_pps() / 2;
-  for (const LinkObservation* link : find_reporting_links(round)) {
-    if (get_added_pps(*link->rates) < min_added_pps) continue;
-    if (link->rates->has_onset_age_ms()) {
-      rise.max_age = rise.age = std::min(rise.age, get_own_onset_age(*link->rates));
-    } else {
-      const wire::RateReport::UndatedRise& undated = link->rates->undated_rise();
-      rise.age =
-          std::max<Duration>(rise.members.empty() ? 0s : rise.age, 1ms * undated.min_age_ms());
-      rise.max_age = std::max<Duration>(rise.max_age, 1ms * undated.max_age_ms());
-    }
-    rise.members.insert(link->link.asn);
-  }
-  const auto get_earlier_pps = [&](const wire::RateReport& rates) {
-    const bool has_history =
-        has_rise(rates) || std::chrono::seconds(rates.steady_s()) > rise.age + 2s;
-    return has_history ? rates.pre_onset_pps() : 0;
-  };
-  rise.earlier_pps = sum_rates(round, get_earlier_pps).get_edge_pps();
-  return rise;
-}
-
-}  // namespace
-
-std::optional<TrafficRise> find_peak_rise(const RoundResult& round, double victim_peak_pps) {
-  const auto get_added_pps = [](const wire::RateReport& rates) {
-    return rates.has_onset_age_ms() ? get_peak_increase(rates) : 0;
-  };
-  return combine_rises(round, get_added_pps, victim_peak_pps);
-}
-
-std::optional<TrafficRise> find_undated_rise(const RoundResult& round) {
-  return combine_rises(round, [](const wire::RateReport& rates) {
-    return rates.has_undated_rise() ? get_peak_increase(rates) : 0;
-  });
-}
-
-std::optional<TrafficRise> find_baseline_rise(const RoundResult& round, Duration onset_age) {
-  return combine_rises(round, [&](const wire::RateReport& rates) {
-    const bool is_earlier = has_baseline_rise(rates) && get_own_onset_age(rates) > onset_age;
-    return is_earlier ? rates.baseline_pps() - rates.pre_onset_pps() : 0;
-  });
-}
-
-std::optional<LinkBaseline> read_baseline(const wire::RateReport& rates,
-                                          const FloodProfile& profile, TimePoint start_time) {
+std::optional<LinkBaseline> read_reported_baseline(const wire::RateReport& rates,
+                                                   const FloodProfile& profile,
+                                                   TimePoint start_time) {
   if (!rates.has_baseline_pps()) return std::nullopt;
   LinkBaseline baseline{rates.baseline_pps(), rates.baseline_resolution_pps()};
   baseline.has_rise = has_baseline_rise(rates);
@@ -167,7 +36,56 @@ std::optional<LinkBaseline> read_baseline(const wire::RateReport& rates,
   if (!has_rise(rates) && std::chrono::seconds(rates.steady_s()) <= max_onset_age) {
     return std::nullopt;
   }
-  return get_own_onset_age(rates) <= max_onset_age ? remove_rise(baseline) : baseline;
+  return get_rise_age(rates) <= max_onset_age ? remove_rise(baseline) : baseline;
+}
+
+// Corrects `reported` for a link whose member has an own onset, with the age `onset_age`.
+std::optional<LinkBaseline> apply_member_onset(const wire::RateReport& rates,
+                                               const std::optional<LinkBaseline>& reported,
+                                               Duration onset_age, bool is_reported_valid) {
+  const Duration max_age = onset_age + kMaxRiseAgeError;
+  const double resolution_pps = reported ? reported->resolution_pps : 1;
+  if (has_rise(rates) && get_rise_age(rates) <= max_age) {
+    if (reported && is_reported_valid) return remove_rise(*reported);
+    if (!rates.has_onset_age_ms()) return std::nullopt;
+    return LinkBaseline{rates.pre_onset_pps(), resolution_pps};
+  }
+  const bool has_history = has_rise(rates) || std::chrono::seconds(rates.steady_s()) > onset_age;
+  if (!has_history) return std::nullopt;
+  if (reported && is_reported_valid) return reported;
+  return LinkBaseline{has_rise(rates) ? rates.offered_pps() : rates.pre_onset_pps(),
+                      resolution_pps};
+}
+
+}  // namespace
+
+bool has_rise(const wire::RateReport& rates) {
+  return rates.has_onset_age_ms() || rates.has_undated_rise();
+}
+
+bool has_baseline_rise(const wire::RateReport& rates) {
+  return has_rise(rates) && rates.baseline_pps() > 2 * rates.pre_onset_pps();
+}
+
+Duration get_rise_age(const wire::RateReport& rates) {
+  return 1ms *
+         (rates.has_onset_age_ms() ? rates.onset_age_ms() : rates.undated_rise().min_age_ms());
+}
+
+std::optional<LinkBaseline> read_baseline(const LinkObservation& link, const FloodProfile& profile,
+                                          TimePoint start_time) {
+  if (!link.rates) return std::nullopt;
+  std::optional<LinkBaseline> baseline = read_reported_baseline(*link.rates, profile, start_time);
+  if (const auto onset = profile.member_onsets.find(link.link.asn);
+      onset != profile.member_onsets.end()) {
+    // Another member may have invented an earlier onset, at which the link carried less.
+    const bool is_valid =
+        !profile.has_uncorroborated_onset || profile.onset >= onset->second - kMaxRiseAgeError;
+    baseline = apply_member_onset(*link.rates, baseline, start_time - onset->second, is_valid);
+  }
+  if (baseline && profile.onset && !profile.may_have_late_onset)
+    baseline->has_doubled = link.rates->peak_pps() > 2 * baseline->pps;
+  return baseline;
 }
 
 std::optional<LinkBaseline> remove_rise(const LinkBaseline& baseline) {
@@ -181,7 +99,7 @@ size_t get_steady_second_count(const RoundResult& round) {
   std::ranges::stable_sort(links, std::greater<>{},
                            [](const LinkObservation* link) { return link->rates->steady_s(); });
   const double min_pps = kMinSteadyFraction * get_total_offered_pps(round);
-  RateTotal steady;
+  RateTotal steady(round.get_origin());
   for (const LinkObservation* link : links) {
     steady.add_rate(*link, link->rates->offered_pps());
     if (steady.get_pps() > min_pps) return link->rates->steady_s();
@@ -221,41 +139,39 @@ double get_own_detour_pps(const RoundResult& round) {
   return exit_pps * duplicate_count / std::max<size_t>(exit_counts.size(), 1);
 }
 
-double get_total_peak_pps(const RoundResult& round) {
-  return sum_rates(round, &wire::RateReport::peak_pps).get_pps();
+double get_corroborated_peak_pps(const RoundResult& round) {
+  return sum_rates(round, &wire::RateReport::peak_pps).get_corroborated_pps();
+}
+
+double get_corroborated_increase_pps(const RoundResult& round) {
+  const auto get_increase_pps = [](const wire::RateReport& rates) {
+    return rates.has_baseline_pps() ? rates.peak_pps() - rates.baseline_pps() : 0;
+  };
+  return sum_rates(round, get_increase_pps).get_corroborated_pps();
 }
 
 double get_total_baseline_pps(const RoundResult& round, const FloodProfile& profile,
-                              TimePoint start_time, const LinkPredicate& is_named) {
-  RateTotal reported;
-  RateTotal confirmed;
+                              TimePoint start_time, const LinkPredicate& is_named,
+                              double max_member_pps) {
+  RateTotal total(round.get_origin());
   for (const LinkObservation* link : find_reporting_links(round)) {
     const wire::RateReport& rates = *link->rates;
-    const auto add_baseline = [&](RateTotal& total, double pps) {
-      if (pps <= 2 * kMaxUnseenBaselineFraction * profile.peak_pps || !is_named(link->link)) {
-        total.add_rate(*link, pps);
-      }
-    };
-    add_baseline(reported, read_baseline(rates, profile, start_time).value_or(LinkBaseline{}).pps);
+    LinkBaseline baseline = read_baseline(*link, profile, start_time).value_or(LinkBaseline{});
     // A transit link includes unprobed entries. Without a rise, its baseline may be the flood.
-    if (has_rise(rates)) {
-      add_baseline(confirmed, std::min(rates.baseline_pps(), rates.pre_onset_pps()));
+    if (!link->is_edge() || !link->is_inbound()) {
+      baseline.pps = has_rise(rates) ? std::min(rates.baseline_pps(), rates.pre_onset_pps()) : 0;
+    }
+    if (baseline.pps <= 2 * kMaxUnseenBaselineFraction * profile.peak_pps ||
+        !is_named(link->link) || (baseline.has_doubled && !baseline.has_rise)) {
+      total.add_rate(*link, baseline.pps);
     }
   }
-  return std::max(reported.get_edge_pps(), confirmed.get_largest_pps());
-}
-
-double sum_other_edge_rates(const RoundResult& round, Asn excluded_asn) {
-  RateTotal total;
-  for (const LinkObservation* link : find_reporting_links(round)) {
-    if (link->link.asn != excluded_asn) total.add_rate(*link, link->rates->offered_pps());
-  }
-  return total.get_edge_pps();
+  return total.get_pps(max_member_pps);
 }
 
 double get_missing_baseline_pps(const RoundResult& round, double victim_baseline_pps) {
-  RateTotal missing;
-  RateTotal present;
+  RateTotal missing(round.get_origin());
+  RateTotal present(round.get_origin());
   for (const LinkObservation* link : find_reporting_links(round)) {
     const double baseline_pps = link->rates->baseline_pps();
     const RateEstimate offered{link->rates->offered_pps(),

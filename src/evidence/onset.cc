@@ -14,8 +14,6 @@ using Rates = std::span<const double>;
 constexpr size_t kPlateauSeconds = 3;
 constexpr size_t kBaselineSeconds = 30;
 constexpr size_t kMaxPulseGapSeconds = 60;
-// Legitimate traffic may vary by this factor within kMaxRampSeconds.
-constexpr double kMaxBaselineVariation = 3;
 // Traffic below this fraction of the peak belongs to the flood only while it keeps rising.
 constexpr double kMinStageFraction = 0.05;
 
@@ -120,6 +118,8 @@ HistoryAnalysis analyze_history(std::span<const double> history_pps, double repo
 
   HistoryAnalysis analysis{.baseline_pps = get_baseline(rates),
                            .peak_pps = rates[peak_index],
+                           .initial_pps = get_plateau_rate(
+                               rates, rates.size() - std::min(rates.size(), kPlateauSeconds)),
                            .recorded_second_count = rates.size()};
   const std::optional<size_t> rise = find_rise(rates, peak_index);
   if (!rise) return analysis;
@@ -131,6 +131,8 @@ HistoryAnalysis analyze_history(std::span<const double> history_pps, double repo
   const size_t ramp_count = count_ramp_seconds(earlier_rates, peak_pps);
   analysis.last_baseline_index = history_indexes[*rise + ramp_count];
   analysis.baseline_pps = get_baseline(earlier_rates.subspan(ramp_count));
+  analysis.baseline_second_count = rates.size() - *rise - ramp_count;
+  analysis.has_idle_start = steady_count.has_value();
   analysis.has_short_baseline = steady_count && *steady_count < ramp_count + kPlateauSeconds;
   return analysis;
 }

@@ -13,10 +13,12 @@ namespace bifrost {
 
 // A history without a rise needs this length to show that its traffic is steady.
 inline constexpr size_t kMinSteadyLinkSeconds = 5;
-// A steady history of this length outweighs an onset that only one other member reports.
+// A steady history of this length outweighs an alert whose figure matches its rate.
 inline constexpr size_t kLongHistorySeconds = 60;
 // A ramp or an earlier stage of a flood lasts at most this long.
 inline constexpr size_t kMaxRampSeconds = 120;
+// Legitimate traffic may vary by this factor within kMaxRampSeconds.
+inline constexpr double kMaxBaselineVariation = 3;
 
 struct HistoryAnalysis {
   // Index of the newest second before the flood. Absent if the history shows no rise.
@@ -25,7 +27,10 @@ struct HistoryAnalysis {
   double peak_pps = 0;      // Within `max_peak_age`.
   // Traffic began less than 3 s before the onset, so an average over seconds underestimates it.
   bool has_short_baseline = false;
+  bool has_idle_start = false;  // The baseline's traffic began after an idle period.
+  double initial_pps = 0;       // At the start of the history.
   size_t recorded_second_count = 0;
+  size_t baseline_second_count = 0;  // Recorded before the onset.
 
   // Time from the onset to the end of the newest complete second.
   std::optional<Duration> get_onset_age() const {

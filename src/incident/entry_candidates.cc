@@ -162,9 +162,9 @@ std::vector<bool> find_undated_candidates(const std::vector<Candidate>& candidat
                                           const EntryMap& entries, const VictimState& victim) {
   std::vector<bool> is_undated(candidates.size());
   const FloodProfile& profile = victim.profile;
-  if (profile.onset || (profile.baseline_pps > 0 && !profile.has_partial_baseline)) {
-    return is_undated;
-  }
+  const bool is_dated =
+      profile.onset || (profile.baseline_pps > 0 && !profile.has_partial_baseline);
+  if (is_dated && !profile.has_uncorroborated_onset) return is_undated;
   double located_pps = 0;
   double steady_pps = 0;
   std::pair<double, uint32_t> largest;  // The rate and steady_s of the largest candidate.
@@ -183,9 +183,11 @@ std::vector<bool> find_undated_candidates(const std::vector<Candidate>& candidat
       victim.reported_pps > 0 &&
       steady_pps >= std::max(victim.profile.peak_pps / 2, victim.reported_pps / 4);
   for (size_t index = 0; index < candidates.size(); ++index) {
+    if (profile.member_onsets.contains(candidates[index].confirmed->key.link.asn)) continue;
     // A longer history than the largest entry's may reach back before the flood.
     const size_t max_steady_s = kMinSteadyLinkSeconds + (is_flood_steady ? largest.second : 0);
-    is_undated[index] = candidates[index].steady_s >= max_steady_s ||
+    is_undated[index] = (profile.has_uncorroborated_onset && !profile.may_be_undated) ||
+                        candidates[index].steady_s >= max_steady_s ||
                         (located_pps < victim.delivered_pps / 2 &&
                          candidates[index].confirmed->key.kind != EntryKind::kBoundary);
   }

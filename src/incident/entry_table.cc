@@ -8,7 +8,6 @@
 #include "common/protocol_limits.h"
 #include "evidence/link_histories.h"
 #include "evidence/link_map.h"
-#include "evidence/onset.h"
 #include "evidence/rule_narrowing.h"
 #include "incident/entry_kinds.h"
 #include "incident/rule_evasion.h"
@@ -217,8 +216,7 @@ bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& candidate = candidates[index];
     const auto& [link, kind] = candidate.confirmed->key;
-    if (!is_minor[index] && is_flood_rate(flood_pps) && !is_undated[index] &&
-        !contradicts_onset(link, round)) {
+    if (!is_minor[index] && is_flood_rate(flood_pps) && !is_undated[index]) {
       has_named |= name_entry(candidate);
     } else if (kind == EntryKind::kIngress && !entries_.contains(link) &&
                has_capacity_for(minor_entries_, link)) {
@@ -231,15 +229,6 @@ bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const
     update_shares();
   }
   return has_named;
-}
-
-// An invented onset that precedes a link's history would leave that link without a baseline.
-bool EntryTable::contradicts_onset(const DirectedLink& link, const RoundResult& round) const {
-  const LinkObservation* observation = round.find_link(link);
-  return victim_.profile.has_uncorroborated_onset && !baselines_.find_baseline(link) &&
-         observation != nullptr && observation->rates &&
-         observation->rates->steady_s() >= kLongHistorySeconds &&
-         !observation->rates->has_undated_rise();
 }
 
 bool EntryTable::name_entry(const Candidate& candidate) {
@@ -360,8 +349,9 @@ double EntryTable::get_threshold_pps(const DirectedLink& link) const {
     }
     return get_excess_threshold(std::nullopt, {.baseline_pps = bound_pps});
   }
-  return std::min(get_excess_threshold(baselines_.find_baseline(link), victim_.profile),
-                  get_excess_threshold(std::nullopt, victim_.profile));
+  return std::min(
+      get_excess_threshold(baselines_.find_baseline(link), victim_.profile),
+      std::max(get_excess_threshold(std::nullopt, victim_.profile), 2 * get_baseline_pps(link)));
 }
 
 bool EntryTable::is_flood_rate(double flood_pps) const {

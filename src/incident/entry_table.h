@@ -56,7 +56,6 @@ class EntryTable {
   double get_flood_pps(const DirectedLink& link, const Entry& entry) const;
   bool name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
                        TimePoint time);
-  bool contradicts_onset(const DirectedLink& link, const RoundResult& round) const;
   bool name_entry(const Candidate& candidate);
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
   bool apply_recent_samples(const Tally& tally, const RoundResult& round);

@@ -1,19 +1,26 @@
-// Derives an incident's FloodProfile from the victim's rate history.
+// Derives an incident's FloodProfile. The profiler chooses only the onset; every baseline is the
+// rate that probes recorded before it, and is read again when it moves.
 //
-// An alert may be false or may precede its flood, so the present traffic is the baseline until the
-// history shows a flood. If the victim's probes have no history from before the flood, the onset
-// comes from the other links' probes, and the baseline is the sum over the edge links.
+// The sources of an onset, from the strongest:
+//   1. The victim's own history.
+//   2. A corroborated rise in the links' histories.
+//   3. One other member's rise. It is evidence for that member's links only.
+// A flood is confirmed when the traffic has doubled since the onset, without the word of any single
+// other member. Until then the onset is provisional, because an alert may be false or may precede
+// its flood. Afterward it moves only to an earlier stage, or to a rise of twice its own size.
 //
-// A history that is short, or that limits have changed, may show only a later stage of the flood.
-// So every round checks the onset against the links' own histories, and may move it earlier.
+// Without any onset, steady traffic is a flood only if the alert's figure or the lack of all
+// history says so.
 #pragma once
 
 #include <optional>
 
 #include "evidence/flood_test.h"
 #include "evidence/link_histories.h"
+#include "evidence/link_rises.h"
+#include "evidence/onset.h"
 #include "incident/incident_settings.h"
-#include "incident/victim_monitor.h"
+#include "incident/victim_baseline.h"
 
 namespace bifrost {
 
@@ -35,43 +42,74 @@ class FloodProfiler {
   const FloodProfile& get_profile() const { return profile_; }
   // Returns the part of the baseline that the probes of `measurement` may see.
   double get_visible_baseline_pps(const Measurement& measurement) const;
-  bool needs_history() const { return state_ <= State::kNoOnset || must_find_onset_; }
-  bool shows_flood() const { return state_ >= State::kNoOnset && profile_.peak_pps > 0; }
+  bool needs_history() const { return is_provisional() || must_find_onset_; }
+  bool shows_flood() const;
+  // Steady traffic matches the alert's figure, but the flood may be too recent to show.
+  bool awaits_rise() const {
+    return !is_final_ && !profile_.onset && traffic_ == Traffic::kMatching;
+  }
   // The baseline and the peak only grow, until the next revision.
-  bool is_final() const { return state_ == State::kFinal; }
+  bool is_final() const { return is_final_ && !awaits_baselines_; }
 
  private:
-  enum class State { kSteady, kTooSmall, kNoOnset, kAwaitingBaselines, kFinal };
+  // The class of the victim's traffic while its history has no rise.
+  enum class Traffic { kLegitimate, kTooSmall, kMatching, kUndatedFlood };
   struct SteadyTraffic {
     double pps = 0;
     size_t second_count = 0;
   };
+  // The period before the onset in which the victim's own history shows no flood.
+  struct CoveredPeriod {
+    TimePoint start = TimePoint::max();
+    double pps = 0;
+    bool may_hide_stage = false;  // The history is partial.
+  };
+  struct TimedRound {
+    const RoundResult& result;
+    TimePoint start_time;
+    TimePoint now;
+  };
 
+  bool is_provisional() const { return !is_final_ || profile_.has_uncorroborated_onset; }
+  void set_victim_onset(const HistoryAnalysis& analysis, const Measurement& measurement,
+                        const IncidentSettings& settings);
   void find_adopted_onset(const Measurement& measurement);
-  void update_completeness(const Measurement& measurement);
-  void find_link_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
-  void replace_partial_onset(const RoundResult& round, TimePoint start_time, TimePoint now);
-  void revise_onset(const RoundResult& round, TimePoint start_time, TimePoint now,
-                    const IncidentSettings& settings);
-  bool is_flood_stage(const TrafficRise& rise, const RoundResult& round) const;
-  void set_link_onset(const TrafficRise& rise, TimePoint start_time, TimePoint now);
+  void compare_stored_onset(const IncidentSettings& settings);
+  void classify_traffic(const HistoryAnalysis& analysis, const IncidentSettings& settings);
+  bool shows_undated_flood(const TimedRound& round, const IncidentSettings& settings);
+
+  void find_link_onset(const TimedRound& round, const IncidentSettings& settings);
+  void find_earlier_stage(const TimedRound& round, const IncidentSettings& settings);
+  bool has_named_link(const RoundResult& round) const;
+  bool may_be_onset(const TrafficRise& rise, TimePoint start_time) const;
+  bool is_earlier_stage(const TrafficRise& rise, TimePoint start_time) const;
+  bool is_outside_baseline(const TrafficRise& rise) const;
+  void set_link_onset(const TrafficRise& rise, bool is_corroborated, const TimedRound& round);
+  void discard_baseline();
+  void update_baseline(const TimedRound& round);
+  void apply_victim_baseline();
+  void confirm_flood(const RoundResult& round);
 
   LinkPredicate is_named_;
-  State state_ = State::kNoOnset;
   FloodProfile profile_{.has_partial_baseline = true};
-  size_t recorded_second_count_ = 0;
-  SteadyTraffic steady_traffic_;            // The largest that was found legitimate.
-  std::optional<TimePoint> undated_since_;  // The first round of a final profile without an onset.
-  // The peak and the end of the partial history that gave the onset.
-  std::optional<std::pair<double, TimePoint>> partial_history_;
-  TimePoint first_round_time_ = TimePoint::max();
-  size_t link_onset_count_ = 0;
+  bool is_final_ = false;
   bool must_find_onset_ = false;  // Of an adopted profile.
-  // The baseline as measured or adopted, without the links' reports. Absent if there is none.
-  std::optional<double> own_baseline_pps_;
-  std::vector<SamplingPoint> history_points_;  // Where the onset was measured.
-  // The victim's probes recorded the time from here to the onset.
-  TimePoint history_start_time_ = TimePoint::max();
+
+  Traffic traffic_ = Traffic::kUndatedFlood;
+  SteadyTraffic steady_traffic_;  // The largest that was found legitimate.
+  CoveredPeriod covered_period_;
+  TimePoint undated_since_ = TimePoint::max();  // Steady traffic has looked like a flood since.
+
+  bool is_onset_corroborated_ = false;
+  double onset_rise_pps_ =
+      0;  // The size of the rise that gave the onset. Infinite if it is certain.
+  TimePoint max_onset_ = TimePoint::max();  // The flood was known by then.
+  size_t stage_count_ = 0;
+
+  VictimBaseline victim_baseline_;
+  bool awaits_baselines_ = false;  // No round has reported them since the onset moved.
+  double added_pps_ = 0;           // The largest corroborated rise since the onset.
+  double other_pps_ = 0;           // The traffic beside the rise that gave the onset.
 };
 
 }  // namespace bifrost

@@ -23,8 +23,9 @@ void apply_profile(const wire::IncidentEvent::Profile& profile, EventRank order,
   record.peak_pps = std::max(record.peak_pps, profile.peak_pps());
   if (record.profile) {
     const FloodProfile previous = decode_profile_rates(record.profile->value);
-    if (supersedes(previous, decode_profile_rates(profile))) return;
-    if (supersedes(decode_profile_rates(profile), previous)) {
+    const FloodProfile next = decode_profile_rates(profile);
+    if (supersedes(previous, next)) return;
+    if (supersedes(next, previous)) {
       record.profile.reset();
       record.baseline_pps = 0;
     }

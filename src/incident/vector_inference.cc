@@ -42,6 +42,7 @@ std::optional<Vector> infer_vector_from_unweighted_samples(const FloodProfiler& 
 std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
                                                 const Measurement& measurement,
                                                 const OfferedSampleQueue& offered_samples) {
+  if (profiler.awaits_rise()) return std::nullopt;
   const double baseline_pps = profiler.get_visible_baseline_pps(measurement);
   const bool is_flood_arriving = measurement.rate.pps > kMinInferenceExcessFactor * baseline_pps;
   if (profiler.shows_flood() && is_flood_arriving &&

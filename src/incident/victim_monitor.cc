@@ -170,7 +170,8 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
 }
 
 void VictimMonitor::finish_measurement(const Survey& survey) {
-  Measurement measurement{.is_available = !survey.responses.empty(), .rate = survey.rate};
+  Measurement measurement{
+      .is_available = !survey.responses.empty(), .rate = survey.rate, .time = loop_.now()};
   TimePoint end_time = sampled_through_;
   active_points_.clear();
   for (const auto& [point, response] : survey.responses) {

@@ -37,6 +37,7 @@ struct Measurement {
   // The current rate, then the rate of each complete second; negative where none was recorded.
   std::vector<double> history_pps;
   TimePoint history_end_time;  // End of the newest complete second.
+  TimePoint time;              // When the last probe answered.
 };
 
 class VictimMonitor {

@@ -23,6 +23,39 @@ constexpr uint64_t kSufficientPacketCount = 100;  // A standard error of 10%.
 // Just under whole seconds, because timer jitter must not add a slice to a window.
 constexpr std::array<Duration, 3> kBaselineWindows = {900ms, 2900ms, 9900ms};
 
+// Longer slices hide when their rate changed.
+constexpr Duration kMaxFineSliceDuration = 1500ms;
+
+struct RatePeriod {
+  TimePoint start;
+  TimePoint end;
+  double pps = 0;
+  bool has_gap = false;
+};
+
+// A long slice in which a flood began would look like a plateau between the baseline and the flood.
+// It is split into its neighbors' rates at the instant that preserves its packet count.
+std::vector<RatePeriod> split_rising_periods(std::span<const RatePeriod> periods) {
+  std::vector<RatePeriod> result;
+  for (size_t index = 0; index < periods.size(); ++index) {
+    const RatePeriod& period = periods[index];
+    result.push_back(period);
+    const Duration duration = period.end - period.start;
+    if (index == 0 || index + 1 == periods.size() || duration <= kMaxFineSliceDuration) continue;
+    const RatePeriod& before = periods[index - 1];
+    const RatePeriod& after = periods[index + 1];
+    if (before.has_gap || period.has_gap || after.has_gap || after.pps <= 2 * before.pps ||
+        period.pps <= before.pps || period.pps >= after.pps) {
+      continue;
+    }
+    const double fraction = (period.pps - before.pps) / (after.pps - before.pps);
+    const TimePoint rise_time = period.end - from_seconds(fraction * to_seconds(duration));
+    result.back() = {period.start, rise_time, before.pps};
+    result.push_back({rise_time, period.end, after.pps});
+  }
+  return result;
+}
+
 }  // namespace
 
 void RateTable::add_slice(RateSlice slice, const PrefixIndex* destinations) {
@@ -82,7 +115,8 @@ std::optional<Baseline> RateTable::find_baseline(const TrafficFilter& filter, Ti
   // A slice with a gap gives a lower bound on the rate, so it may raise a baseline but not lower
   // it.
   const std::optional<Baseline> complete = find_baseline(filter, end, false);
-  const std::optional<Baseline> partial = find_baseline(filter, end, true);
+  std::optional<Baseline> partial = find_baseline(filter, end, true);
+  if (partial) partial->duration = complete.value_or(Baseline{}).duration;
   return complete && complete->rate >= partial->rate ? complete : partial;
 }
 
@@ -102,22 +136,26 @@ std::optional<Baseline> RateTable::find_baseline(const TrafficFilter& filter, Ti
     rate = std::max(rate, total.get_rate());
   }
   if (total.duration == 0s) return std::nullopt;
-  return Baseline{rate, {resolution / to_seconds(total.duration)}};
+  return Baseline{rate, {resolution / to_seconds(total.duration)}, total.duration};
 }
 
 std::vector<float> RateTable::get_history(const TrafficFilter& filter, TimePoint end,
                                           Duration max_duration) const {
   if (slices_.empty() || end < slices_.front().start) return {};
   std::vector<float> history(std::min(end - slices_.front().start, max_duration) / 1s);
+  std::vector<RatePeriod> periods;
   for (const RateSlice& slice : get_recent_slices(slices_.back().end - end + max_duration)) {
-    const double pps = slice.measure_rate(filter).get_rate().pps;
-    const double min_age_s = std::max(to_seconds(end - slice.end), 0.0);
-    const double max_age_s = std::min(to_seconds(end - slice.start), double(history.size()));
+    periods.push_back(
+        {slice.start, slice.end, slice.measure_rate(filter).get_rate().pps, slice.has_gap});
+  }
+  for (const RatePeriod& period : split_rising_periods(periods)) {
+    const double min_age_s = std::max(to_seconds(end - period.end), 0.0);
+    const double max_age_s = std::min(to_seconds(end - period.start), double(history.size()));
     for (auto index = size_t(min_age_s); double(index) < max_age_s; ++index) {
       const double overlap_s =
           std::min(max_age_s, index + 1.0) - std::max(min_age_s, double(index));
-      const bool has_gap = slice.has_gap || history[index] < 0;
-      history[index] = has_gap ? -1 : history[index] + float(pps * overlap_s);
+      const bool has_gap = period.has_gap || history[index] < 0;
+      history[index] = has_gap ? -1 : history[index] + float(period.pps * overlap_s);
     }
   }
   return history;

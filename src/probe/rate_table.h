@@ -43,6 +43,7 @@ struct RateSlice {
 struct Baseline {
   PacketRate rate;
   PacketRate resolution;  // What one sampled packet adds to `rate`.
+  Duration duration{};    // The time without a gap behind `rate`.
 };
 
 class RateTable {

@@ -177,6 +177,7 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
   if (traffic.baseline) {
     report.set_baseline_pps(traffic.baseline->rate.pps);
     report.set_baseline_resolution_pps(traffic.baseline->resolution.pps);
+    report.set_baseline_duration_ms(to_milliseconds(traffic.baseline->duration));
   }
   if (traffic.peak_rate.pps > 0) report_rise(filter, direction, report);
   return report;

@@ -46,7 +46,7 @@ TEST_F(LinkBaselinesTest, StoredRatesGiveNoBaseline) {
   rates.set_baseline_pps(678);
   rates.set_pre_onset_pps(62);
   rates.mutable_undated_rise();
-  EXPECT_FALSE(remove_rise(read_baseline(rates, profile_, {}).value()));
+  EXPECT_FALSE(remove_rise(read_baseline({.rates = rates}, profile_, {}).value()));
 }
 
 TEST_F(LinkBaselinesTest, OnlyRoundWithNewOnsetReplacesBaseline) {
@@ -55,14 +55,6 @@ TEST_F(LinkBaselinesTest, OnlyRoundWithNewOnsetReplacesBaseline) {
   record_baseline(610, 4, TimePoint(1s));
   record_baseline(4, std::nullopt, TimePoint(2s));
   EXPECT_EQ(get_baseline_pps(), 4);
-}
-
-TEST_F(LinkBaselinesTest, UncorroboratedOnsetKeepsSmallBaseline) {
-  record_baseline(20, 0);
-  profile_.onset_change_time = TimePoint(2s);
-  profile_.has_uncorroborated_onset = true;
-  record_baseline(0, std::nullopt, TimePoint(2s));
-  EXPECT_EQ(get_baseline_pps(), 20);
 }
 
 }  // namespace

@@ -122,7 +122,8 @@ TEST_F(BaselineTest, InventedOnsetLimitsNoOtherMember) {
     }
   });
   open_incident();
-  expect_limits_throughout({}, 10s);
+  run_for(1s);
+  expect_limits_throughout({"c-edge"}, 10s);
 }
 
 TEST_F(BaselineTest, BaselineBecomesCompleteWhenMissingProbeSeesNothing) {
@@ -246,6 +247,20 @@ TEST_F(BaselineTest, OutboundLinkThatDoublesIsNamedDespiteLegitimateTransit) {
   open_incident();
   run_for(8s);
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "d-edge"}));
+}
+
+TEST_F(BaselineTest, FirstSecondOfFloodIsNotVictimBaseline) {
+  add_flow(kFromD, 50);
+  start_alliance();
+  restart_probe("a-victim@a");
+  run_for(650ms);
+  add_flow(kFromB, 1500);
+  add_flow(kFromC, 1500);
+  run_for(400ms);
+  restart_probe("c-edge@c");
+  open_incident();
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), (Names{"b-edge", "c-edge"}));
 }
 
 TEST_F(BaselineTest, SteadyTrafficThatBypassesVictimProbesIsNotFlood) {

@@ -28,7 +28,7 @@ TEST(FloodProfilerTest, PartialBaselineGrowsOnlyByUnnamedLinks) {
   profiler.record_history(measurement, {});
 
   wire::QueryAnswer answer;
-  for (const auto& [name, pps] : {std::pair("named", 1000), std::pair("minor", 50)}) {
+  for (const auto& [name, pps] : {std::pair("named", 1000), std::pair("minor", 30)}) {
     wire::LinkResult& link = *answer.add_links();
     link.set_link(name);
     link.set_kind(wire::LINK_KIND_EXTERNAL);
@@ -37,7 +37,7 @@ TEST(FloodProfilerTest, PartialBaselineGrowsOnlyByUnnamedLinks) {
   RoundResult round(Asn{1}, {}, {});
   round.add_answer(Asn{2}, answer);
   profiler.record_round(round, {}, {}, {});
-  EXPECT_EQ(profiler.get_profile().baseline_pps, 50);
+  EXPECT_EQ(profiler.get_profile().baseline_pps, 30);
   EXPECT_EQ(profiler.get_visible_baseline_pps(measurement), 3);
 }
 

@@ -197,8 +197,8 @@ TEST_F(IncidentTest, LimitsFloodThatIsOlderThanAllProbes) {
   Alert alert = make_alert();
   alert.observed_rate = PacketRate{3500};
   open_incident(alert);
-  expect_limits_throughout({}, 1s);
-  run_for(1s);
+  expect_limits_throughout({}, 3s);
+  run_for(2s);
   expect_limits_throughout({"c-edge"}, 130s);
 }
 

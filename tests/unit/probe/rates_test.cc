@@ -1,3 +1,4 @@
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
 namespace bifrost {
@@ -100,6 +101,7 @@ TEST_F(RatesTest, EstimatesAFloodSpreadOverMoreHostsThanTheTableHolds) {
 }
 
 TEST_F(RatesTest, EstimatesRatesWhenTheWatchTableIsFull) {
+  const CounterWatcher refused_watches("probe_refused_watches_total");
   add_flow({make_spec(kVictim), 100});
   TrafficFilter filter = make_filter("198.18.0.2");
   for (size_t port = 0; port < TrafficMonitor::kMaxWatchCount; ++port) {
@@ -111,6 +113,7 @@ TEST_F(RatesTest, EstimatesRatesWhenTheWatchTableIsFull) {
   const wire::RateReport report = watch_rates(make_filter(kVictim));
   EXPECT_FALSE(report.is_exact());
   EXPECT_NEAR(report.offered_pps(), 100, 5);
+  EXPECT_GT(refused_watches.get_increase(), 0);
 }
 
 }  // namespace
