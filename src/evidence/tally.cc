@@ -13,8 +13,6 @@ constexpr size_t kMaxSampleCount = 16384;
 // A larger time error means that the probe read a backlog, which took that long to arrive.
 constexpr Duration kMaxLiveSampleError = 500ms;
 constexpr size_t kMinRecentSampleCount = 32;
-// Fewer shared samples could be false matches.
-constexpr size_t kMinSharedSampleCount = 3;
 
 double sum_weights(const RoundResult& round, std::span<const uint32_t> samples) {
   double sum = 0;

@@ -17,6 +17,8 @@
 namespace bifrost {
 
 inline constexpr double kMinExclusiveFraction = 0.9;
+// Fewer samples with the same matches could be false matches.
+inline constexpr size_t kMinSharedSampleCount = 3;
 
 struct Confirmation {
   uint32_t match_count = 0;
@@ -54,6 +56,15 @@ struct ConfirmedLink {
 
 class Tally {
  public:
+  struct Round {
+    std::shared_ptr<const RoundResult> result;
+    std::map<EntryKey, Attribution> attributions;
+    TimePoint oldest_time;
+    TimePoint newest_time;
+
+    std::span<const uint32_t> get_attributed_samples(const EntryKey& key) const;
+  };
+
   explicit Tally(EvidenceTest test = {}) : test_(test) {}
 
   // `round` must have samples. Add it again after it received further answers. Removes the oldest
@@ -61,6 +72,8 @@ class Tally {
   void add_round(std::shared_ptr<const RoundResult> round);
 
   size_t get_sample_count() const;
+  // Oldest first.
+  const std::deque<Round>& get_rounds() const { return rounds_; }
 
   // Sorted by key.
   std::vector<ConfirmedEntry> get_confirmed_entries() const;
@@ -83,15 +96,6 @@ class Tally {
   std::optional<RecentShare> measure_recent_share(const EntryKey& key) const;
 
  private:
-  struct Round {
-    std::shared_ptr<const RoundResult> result;
-    std::map<EntryKey, Attribution> attributions;
-    TimePoint oldest_time;
-    TimePoint newest_time;
-
-    std::span<const uint32_t> get_attributed_samples(const EntryKey& key) const;
-  };
-
   void remove_old_rounds();
   void remove_transit_copies();
   void find_repeated_inputs();

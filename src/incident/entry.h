@@ -13,8 +13,19 @@ namespace bifrost {
 inline constexpr Duration kGracePeriod = 5s;
 inline constexpr Duration kLimitHoldTime = 60s;
 
+// limit_planner.h has the transitions.
+enum class LimitState {
+  kIdle,     // The link needs no limit.
+  kOrdered,  // It needs a limit that is not in force yet.
+  kBlocked,  // Its member has declined the limit, or has not confirmed it for the grace period.
+  kLimited,
+  // An outbound ingress that had no flood for the hold time. A new rise may be transit, so the link
+  // must pass the flood test again.
+  kRetired,
+};
+
 struct Entry {
-  EntryKind kind = EntryKind::kIngress;
+  EntryKind kind = EntryKind::kIngress;  // entry_kinds.h has the transitions.
   Asn upstream_asn;
   Confirmation confirmation;
   SampleSet evidence;
@@ -23,13 +34,17 @@ struct Entry {
   // The named links on which the link's samples first entered. For an ingress or a reentry, only
   // the samples that reentered count.
   std::set<DirectedLink> first_entries;
-  bool has_own_excess = false;  // Samples that did not reenter have shown a flood, which lasts.
+  // The last known rates of the links on which repeated packets left before they reentered here.
+  std::map<DirectedLink, double> exit_rates;
+  // When a link with reentering packets was last seen to be the first entry of a flood too.
+  std::optional<TimePoint> own_flood_time;
 
-  double link_pps = 0;       // Offered on the link.
-  double link_fraction = 1;  // The entry's part of `link_pps`.
+  double link_pps = 0;        // Offered on the link.
+  double link_error_pps = 0;  // The standard deviation of `link_pps`.
+  double link_fraction = 1;   // The entry's part of `link_pps`.
   double peak_pps = 0;  // The link's highest reported rate, also from before this driver started.
   TimePoint rate_time;
-  std::optional<TimePoint> rate_recovery_time;  // Of the first rate after a long time without one.
+  std::optional<TimePoint> rate_recovery_time;  // Of the first rate after a time without one.
   bool is_rate_unknown = false;  // The link's probe has a gap; `link_pps` is the last known rate.
   double share = 0;
   // For a link without history: the part of the victim's baseline that it may carry.
@@ -37,19 +52,23 @@ struct Entry {
   // Another bound on that baseline, which follows what other links report after the naming.
   std::optional<double> inferred_baseline_pps;
   std::optional<TimePoint> last_flood_time;
-  // An outbound ingress that had no flood for the hold time. A new rise may be transit, so the link
-  // must pass the flood test again.
-  bool needs_flood_test = false;
 
   // Maintained by the limit planner.
+  LimitState state = LimitState::kIdle;
+  TimePoint state_time;     // Of the last change of `state`.
+  bool has_excess = false;  // The link floods beyond what its first entries' limits pass.
+  TimePoint excess_change_time;
+  double demand_pps = 0;  // The excess for which `limit_pps` has a share of the tolerated rate.
   double limit_pps = 0;
-  double granted_pps = 0;   // The rate of the limit in force, which the member's policy may raise.
-  bool is_blocked = false;  // The entry needs a limit but cannot get one.
-  std::optional<TimePoint> unlimited_since;
-  std::optional<TimePoint> limited_since;
+  double granted_pps = 0;  // The rate of the limit in force, which the member's policy may raise.
 
   double get_offered_pps() const { return link_pps * link_fraction; }
   bool is_flooding() const { return last_flood_time >= rate_time; }
+  bool has_own_flood() const { return own_flood_time > rate_time - kLimitHoldTime; }
+  bool is_limited() const { return state == LimitState::kLimited; }
+  bool awaits_limit() const {
+    return state == LimitState::kOrdered || state == LimitState::kBlocked;
+  }
 };
 
 using EntryMap = std::map<DirectedLink, Entry>;

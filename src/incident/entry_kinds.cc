@@ -1,99 +1,149 @@
 #include "incident/entry_kinds.h"
 
 #include <algorithm>
+#include <limits>
+
+#include "evidence/link_map.h"
+#include "evidence/own_traffic.h"
+#include "incident/first_entries.h"
 
 namespace bifrost {
 namespace {
 
-// A reentry that was inherited or adopted has no known first entries, so any ingress may be one.
-std::set<DirectedLink> get_possible_first_entries(const EntryMap& entries,
-                                                  const DirectedLink& link) {
-  std::set<DirectedLink> links = entries.at(link).first_entries;
-  if (!links.empty()) return links;
-  for (const auto& [other_link, entry] : entries) {
-    if (entry.kind == EntryKind::kIngress && other_link != link) links.insert(other_link);
+// A probe averages a link's rate over 2 s.
+constexpr Duration kMaxRateLag = 2250ms;
+
+// Such a limit changes the mix of a link's own and reentering packets in the victim's samples.
+bool has_downstream_limit(const EntryMap& entries) {
+  return std::ranges::any_of(entries, [](const auto& named) {
+    const auto& [link, entry] = named;
+    return entry.is_limited() &&
+           (entry.kind != EntryKind::kIngress || !entry.first_entries.empty() ||
+            link.direction == wire::DIRECTION_OUT);
+  });
+}
+
+class KindUpdater {
+ public:
+  KindUpdater(const KindEvidence& evidence, EntryMap& entries)
+      : evidence_(evidence), entries_(entries) {}
+
+  void update_kinds() {
+    for (auto& [link, entry] : entries_) extend_detour(link, entry);
+    is_mix_distorted_ = !evidence_.precedes_limits && has_downstream_limit(entries_);
+    for (auto& [link, entry] : entries_) {
+      if (entry.kind <= EntryKind::kReentry) {
+        update_entry_kind(link, entry);
+      } else if (entry.kind == EntryKind::kBoundary && is_boundary_explained(link, entry)) {
+        entry.kind = EntryKind::kAdjacent;
+      }
+    }
   }
-  return links;
-}
 
-size_t count_own_samples(const EntryMap& entries, const Tally& tally, const DirectedLink& link) {
-  return tally.count_observed_samples({link, EntryKind::kIngress},
-                                      get_possible_first_entries(entries, link));
-}
-
-// A limit on the link may pass the reentering packets and drop those of the link's own flood.
-bool exceeds_first_entries(const EntryMap& entries, const Entry& entry) {
-  double passed_pps = 0;
-  for (const DirectedLink& link : entry.first_entries) {
-    const Entry& first_entry = entries.at(link);
-    passed_pps += first_entry.limited_since ? first_entry.granted_pps : first_entry.link_pps;
+ private:
+  size_t count_confirmed_samples(const EntryKey& key) const {
+    const auto found =
+        std::ranges::equal_range(evidence_.confirmed_entries, key, {}, &ConfirmedEntry::key);
+    return found.empty() ? 0 : found.front().samples.samples.size();
   }
-  return !entry.first_entries.empty() && entry.link_pps > 2 * passed_pps;
-}
 
-// The limits of the first entries pass this rate. By default a member grants at least 100 pps.
-double sum_granted_rates(const EntryMap& entries, const Entry& entry) {
-  double granted_pps = 0;
-  for (const DirectedLink& link : entry.first_entries) granted_pps += entries.at(link).granted_pps;
-  return granted_pps;
-}
+  void extend_detour(const DirectedLink& link, Entry& entry) const {
+    const size_t known_count = entry.first_entries.size() + entry.exit_rates.size();
+    for (const DirectedLink& first_entry : evidence_.tally.find_first_entries({link, entry.kind})) {
+      if (entries_.contains(first_entry)) entry.first_entries.insert(first_entry);
+    }
+    for (const DirectedLink& exit : find_exits_of_copies(evidence_.tally, link)) {
+      if (!has_capacity_for(entry.exit_rates, exit)) continue;
+      entry.exit_rates.try_emplace(exit, std::numeric_limits<double>::infinity());
+    }
+    // What seemed to be the link's own flood may have come by a way that was not known.
+    if (entry.first_entries.empty() ||
+        entry.first_entries.size() + entry.exit_rates.size() > known_count) {
+      entry.own_flood_time.reset();
+    }
+  }
+
+  Detour get_detour(const DirectedLink& link, const Entry& entry) const {
+    Detour detour{entry.first_entries};
+    for (const auto& [exit, pps] : entry.exit_rates) detour.exits.insert(exit);
+    if (!detour.first_entries.empty()) return detour;
+    // A reentry that was adopted has no known first entries, so any ingress may be one.
+    for (const auto& [other_link, other] : entries_) {
+      if (other.kind == EntryKind::kIngress && other_link != link) {
+        detour.first_entries.insert(other_link);
+      }
+    }
+    return detour;
+  }
+
+  void update_entry_kind(const DirectedLink& link, Entry& entry) const {
+    const size_t reentered_count = count_confirmed_samples({link, EntryKind::kReentry});
+    if (entry.kind == EntryKind::kIngress && reentered_count == 0 && entry.first_entries.empty()) {
+      return;
+    }
+    const Detour detour = get_detour(link, entry);
+    const UpstreamState upstream = get_upstream_state(entries_, entry);
+    const bool is_rate_settled = get_steady_duration(entry, upstream) >= kMaxRateLag;
+    if (shows_own_flood(link, entry, detour, is_rate_settled))
+      entry.own_flood_time = entry.rate_time;
+    const EntryKey ingress{link, EntryKind::kIngress};
+    if (entry.has_own_flood()) {
+      if (link.direction == wire::DIRECTION_IN && count_confirmed_samples(ingress) > 0) {
+        entry.kind = EntryKind::kIngress;
+      }
+    } else if (reentered_count > 0 && is_rate_settled &&
+               !(entry.has_excess && upstream.is_limited())) {
+      const size_t sample_count =
+          reentered_count + evidence_.tally.count_observed_samples(ingress, detour.first_entries);
+      if (reentered_count >= kMinExclusiveFraction * sample_count) entry.kind = EntryKind::kReentry;
+    }
+  }
+
+  // An own flood starts on significant evidence, and continues while any estimate shows it.
+  bool shows_own_flood(const DirectedLink& link, const Entry& entry, const Detour& detour,
+                       bool is_rate_settled) const {
+    const auto [delivered_rate, offered_rate] = measure_own_traffic(
+        evidence_.tally, link, is_mix_distorted_ ? entry.rule : std::nullopt, detour);
+    const auto is_flood = [&](const RateEstimate& rate) {
+      return (entry.has_own_flood() ? rate.pps : rate.get_lower_bound()) >
+             evidence_.get_flood_threshold_pps(link);
+    };
+    const bool uses_offered_rate = is_rate_settled && (entry.has_own_flood() || !is_mix_distorted_);
+    return is_flood(delivered_rate) || (uses_offered_rate && is_flood(offered_rate));
+  }
+
+  bool is_boundary_explained(const DirectedLink& link, const Entry& entry) const {
+    return !entry.first_entries.empty() &&
+           evidence_.round.get_members().contains(entry.upstream_asn) &&
+           count_confirmed_samples({link, entry.kind}) == 0 &&
+           // Samples from other links say nothing about this one.
+           (!entry.is_flooding() ||
+            !evidence_.tally.find_first_entries({link, entry.kind}).empty());
+  }
+
+  const KindEvidence& evidence_;
+  EntryMap& entries_;
+  bool is_mix_distorted_ = false;
+};
 
 }  // namespace
 
-bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedEntry& ingress) {
-  const Entry& entry = entries.at(ingress.key.link);
-  return entry.is_flooding() && entry.link_pps > 2 * sum_granted_rates(entries, entry) &&
-         count_own_samples(entries, tally, ingress.key.link) >=
-             kMinExclusiveFraction * ingress.samples.samples.size();
+void update_kinds_from_samples(const KindEvidence& evidence, EntryMap& entries) {
+  KindUpdater(evidence, entries).update_kinds();
 }
 
-void update_kinds_from_samples(
-    EntryMap& entries, const Tally& tally, const RoundResult& round,
-    const std::vector<ConfirmedEntry>& confirmed_entries,
-    const std::function<double(const DirectedLink&)>& get_flood_threshold_pps) {
-  const auto count_confirmed_samples = [&](const EntryKey& key) -> size_t {
-    const auto found = std::ranges::equal_range(confirmed_entries, key, {}, &ConfirmedEntry::key);
-    return found.empty() ? 0 : found.front().samples.samples.size();
-  };
+void update_kinds_from_rates(EntryMap& entries) {
   for (auto& [link, entry] : entries) {
-    for (const DirectedLink& first_entry : tally.find_first_entries({link, entry.kind})) {
-      if (entries.contains(first_entry)) entry.first_entries.insert(first_entry);
-    }
-    if (entry.kind == EntryKind::kIngress) {
-      const size_t count = count_confirmed_samples({link, EntryKind::kReentry});
-      entry.has_own_excess &= entry.is_flooding();
-      if (count == 0) continue;
-      const double own_count = count_own_samples(entries, tally, link);
-      if (count < kMinExclusiveFraction * (count + own_count)) continue;
-      const RateEstimate own_rate{entry.link_pps * own_count / (count + own_count), own_count};
-      entry.has_own_excess |= !entry.first_entries.empty() &&
-                              own_rate.get_lower_bound() > get_flood_threshold_pps(link);
-      if (!entry.has_own_excess && !exceeds_first_entries(entries, entry)) {
-        entry.kind = EntryKind::kReentry;
-      }
-    } else if (entry.kind == EntryKind::kBoundary && !entry.first_entries.empty() &&
-               round.get_members().contains(entry.upstream_asn) &&
-               count_confirmed_samples({link, entry.kind}) == 0 &&
-               // Samples from other links say nothing about this one.
-               (!entry.is_flooding() || !tally.find_first_entries({link, entry.kind}).empty())) {
-      entry.kind = EntryKind::kAdjacent;
+    if (entry.has_own_flood() && entry.has_excess) entry.own_flood_time = entry.rate_time;
+    const auto is_flooding = [&](const DirectedLink& first_entry) {
+      return entries.at(first_entry).last_flood_time >= entry.rate_time;
+    };
+    if (entry.kind == EntryKind::kIngress &&
+        std::ranges::any_of(entry.first_entries, is_flooding) &&
+        is_relieved(entry, get_upstream_state(entries, entry))) {
+      entry.kind = EntryKind::kReentry;
     }
   }
-}
-
-bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry, double threshold_pps) {
-  if (entry.kind != EntryKind::kIngress ||
-      (entry.is_flooding() &&
-       (entry.has_own_excess ||
-        entry.link_pps > threshold_pps + 1.25 * sum_granted_rates(entries, entry)))) {
-    return false;
-  }
-  return std::ranges::any_of(entry.first_entries, [&](const DirectedLink& link) {
-    const Entry& first_entry = entries.at(link);
-    return first_entry.kind == EntryKind::kIngress && first_entry.limited_since &&
-           first_entry.last_flood_time >= entry.rate_time &&
-           *first_entry.limited_since < entry.rate_time;
-  });
 }
 
 }  // namespace bifrost

@@ -1,6 +1,13 @@
 // Revises the kinds of named entries. While the link by which a packet first entered is unobserved,
-// its reentry looks like an ingress. Such samples therefore say nothing about a link's kind once
-// that first entry is known.
+// its reentry looks like an ingress, and a large flood that reenters can hide a small one that
+// enters on the same link.
+//
+//   Reentry to ingress:   the link's samples show a flood of its own.
+//   Ingress to reentry:   they have shown none for the hold time, and either nearly all of them
+//                         reentered or the first entries' limits have relieved the link.
+//   Boundary to adjacent: its samples have a first entry.
+//
+// A change of kind never ends a limit; only the link's own rates do.
 #pragma once
 
 #include <functional>
@@ -9,21 +16,20 @@
 
 namespace bifrost {
 
-// True if the samples of `ingress`, whose link is named as a reentry, were not seen at the link's
-// first entries although those were observed, and their limits do not explain the link's rate.
-bool has_own_flood(const EntryMap& entries, const Tally& tally, const ConfirmedEntry& ingress);
+struct KindEvidence {
+  const Tally& tally;
+  const RoundResult& round;
+  const std::vector<ConfirmedEntry>& confirmed_entries;  // Sorted by key.
+  bool precedes_limits = false;                          // The links' own probes took the samples.
+  // Returns the rate beyond which a link's own traffic is a flood.
+  std::function<double(const DirectedLink&)> get_flood_threshold_pps;
+};
 
-// Records each entry's first entries. Turns an ingress whose samples nearly all reentered into a
-// reentry, unless the others exceed `get_flood_threshold_pps`. Turns a boundary behind which an
-// entry was found into an adjacent link.
-void update_kinds_from_samples(
-    EntryMap& entries, const Tally& tally, const RoundResult& round,
-    const std::vector<ConfirmedEntry>& confirmed_entries,
-    const std::function<double(const DirectedLink&)>& get_flood_threshold_pps);
+// Also records each entry's first entries, exits and own flood. An outbound reentry keeps its kind,
+// because it must first pass the test for transit.
+void update_kinds_from_samples(const KindEvidence& evidence, EntryMap& entries);
 
-// True if `entry` is an ingress whose rate has fallen to `threshold_pps` plus what its first
-// entries' limits pass, while one of them still floods. Those limits leave too few samples to show
-// that the link is a reentry.
-bool is_relieved_by_first_entry(const EntryMap& entries, const Entry& entry, double threshold_pps);
+// Call after the entries' rates have changed.
+void update_kinds_from_rates(EntryMap& entries);
 
 }  // namespace bifrost

@@ -10,6 +10,7 @@
 #include "evidence/link_map.h"
 #include "evidence/rule_narrowing.h"
 #include "incident/entry_kinds.h"
+#include "incident/first_entries.h"
 #include "incident/rule_evasion.h"
 
 namespace bifrost {
@@ -101,43 +102,41 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     const bool was_rate_unknown = entry.is_rate_unknown;
     entry.is_rate_unknown = observation && observation->has_gap && !exceeds_limit(link, entry, pps);
     if (entry.is_rate_unknown) continue;
-    // A resumed probe's first rate predates its pause, so a promotion awaits the grace period.
-    if (was_rate_unknown && entry.kind == EntryKind::kReentry) entry.unlimited_since = time;
-    if (time > entry.rate_time + kEvidenceWindow) entry.rate_recovery_time = time;
+    // A resumed probe's first rate predates its pause.
+    if (was_rate_unknown || time > entry.rate_time + kEvidenceWindow)
+      entry.rate_recovery_time = time;
     entry.link_pps = pps;
+    entry.link_error_pps =
+        pps > 0 ? pps / std::sqrt(observation->rates->observed_packet_count() + 1.0) : 0;
+    record_exit_rates(round, entry);
     if (pps > 0) entry.peak_pps = std::max(entry.peak_pps, observation->rates->peak_pps());
     entry.rate_time = time;
-    const bool has_hold_ended =
-        entry.last_flood_time < time - kLimitHoldTime && !exceeds_limit(link, entry, pps);
-    entry.needs_flood_test = link.direction == wire::DIRECTION_OUT &&
-                             entry.kind == EntryKind::kIngress && !entry.limited_since &&
-                             (entry.needs_flood_test || has_hold_ended);
   }
   double flood_pps = get_flood_pps();
   for (const auto& [link, entry] : entries_) {
     // Behind its own limit, too few samples arrive to correct an outbound link's fraction.
-    if (link.direction == wire::DIRECTION_OUT && entry.limited_since) {
+    if (link.direction == wire::DIRECTION_OUT && entry.is_limited()) {
       flood_pps = std::max(flood_pps, entry.link_pps - get_baseline_pps(link));
     }
   }
   if (!is_flood_rate(flood_pps)) return;
   for (auto& [link, entry] : entries_) {
-    if (entry.rate_time == time && !entry.needs_flood_test &&
+    if (entry.rate_time == time && entry.state != LimitState::kRetired &&
         exceeds_limit(link, entry, entry.link_pps)) {
       entry.last_flood_time = std::max(entry.last_flood_time, std::optional(time));
     }
   }
-  for (auto& [link, entry] : entries_) {
-    if (is_relieved_by_first_entry(entries_, entry, get_threshold_pps(link))) {
-      entry.kind = EntryKind::kReentry;
-    }
-  }
+  update_kinds_from_rates(entries_);
   update_shares();
 }
 
 EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResult& round,
                                             TimePoint time, SampleSource source) {
   const std::vector<ConfirmedEntry> confirmed_entries = tally.get_confirmed_entries();
+  const KindEvidence kind_evidence{
+      tally, round, confirmed_entries, source == SampleSource::kLinks,
+      [this](const DirectedLink& link) { return get_threshold_pps(link) + victim_.tolerated_pps; }};
+  update_kinds_from_samples(kind_evidence, entries_);
   const double named_fraction = sum_named_fractions(confirmed_entries);
   const CandidateEvaluator evaluator(
       {victim_, baselines_, entries_, minor_entries_, first_naming_time_}, tally, round, time);
@@ -147,21 +146,22 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
     const auto& [link, kind] = confirmed.key;
     const auto named = entries_.find(link);
     const bool is_named =
-        named != entries_.end() && !(named->second.needs_flood_test && kind == EntryKind::kIngress);
+        named != entries_.end() &&
+        !(named->second.state == LimitState::kRetired && kind == EntryKind::kIngress);
     if (is_named && kind >= named->second.kind) {
       // The member that chose the samples must not widen the rule of another member's limit.
       const bool keeps_rule =
-          source == SampleSource::kLinks && named->second.limited_since && named->second.rule;
+          source == SampleSource::kLinks && named->second.is_limited() && named->second.rule;
       if (kind == named->second.kind && !keeps_rule)
         has_changed |= refresh_entry(named->second, confirmed);
       // The link's member tests only that the samples crossed the link, whatever their kind.
       if (link.direction == wire::DIRECTION_IN && kind == EntryKind::kReentry &&
-          named->second.unlimited_since && !named->second.evidence.samples.empty() &&
+          named->second.awaits_limit() && !named->second.evidence.samples.empty() &&
           confirmed.samples.get_newest_time() > named->second.evidence.get_newest_time()) {
         named->second.evidence = select_evidence(confirmed);
       }
     } else if (!is_named || named->second.kind != EntryKind::kReentry ||
-               has_own_flood(entries_, tally, confirmed)) {
+               named->second.has_own_flood()) {
       candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
     }
   }
@@ -169,14 +169,16 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return candidate.confirmed->key.kind == EntryKind::kAdjacent &&
            std::ranges::none_of(entries_, [&](const auto& named) {
-             return named.second.is_blocked && named.first.asn == candidate.confirmed->upstream_asn;
+             return named.second.kind == EntryKind::kIngress &&
+                    named.second.state == LimitState::kBlocked &&
+                    named.first.asn == candidate.confirmed->upstream_asn;
            });
   });
-  has_changed |= name_candidates(candidates, round, time);
+  if (name_candidates(candidates, round, time)) {
+    has_changed = true;
+    update_kinds_from_samples(kind_evidence, entries_);
+  }
   infer_missing_baselines(evaluator);
-  update_kinds_from_samples(
-      entries_, tally, round, confirmed_entries,
-      [this](const DirectedLink& link) { return get_threshold_pps(link) + victim_.tolerated_pps; });
   has_changed |= apply_recent_samples(tally, round);
   update_path(entries_, tally, path_);
   const double explained_fraction =
@@ -237,19 +239,16 @@ bool EntryTable::name_entry(const Candidate& candidate) {
   const auto [element, is_new] = entries_.try_emplace(link);
   Entry& entry = element->second;
   // What upstream limits let through does not change an entry's kind.
-  if (!is_new && !entry.needs_flood_test &&
-      (entry.kind <= kind || candidate.measurement.excess_pps <= 2 * victim_.tolerated_pps)) {
-    return false;
-  }
-  if (entry.kind == EntryKind::kReentry &&
-      entry.unlimited_since > candidate.flood_time - kGracePeriod) {
+  if (!is_new && entry.state != LimitState::kRetired &&
+      (entry.kind <= kind || (entry.kind > EntryKind::kReentry &&
+                              candidate.measurement.excess_pps <= 2 * victim_.tolerated_pps))) {
     return false;
   }
   minor_entries_.erase(link);
   // The first entries of a boundary are those of its transit, which does not reenter there.
   if (entry.kind > EntryKind::kReentry && kind <= EntryKind::kReentry) entry.first_entries.clear();
   entry.kind = kind;
-  entry.needs_flood_test = false;
+  if (entry.state == LimitState::kRetired) entry.state = LimitState::kIdle;
   spdlog::info("{}: {} link {} is an entry with an excess of {:.0f} pps and {} matches", filter_,
                link.asn, link.id, candidate.measurement.excess_pps,
                candidate.confirmed->confirmation.match_count);
@@ -259,6 +258,7 @@ bool EntryTable::name_entry(const Candidate& candidate) {
   entry.max_baseline_pps = candidate.max_baseline_pps;
   entry.rate_time = is_new ? candidate.flood_time : std::max(entry.rate_time, candidate.flood_time);
   entry.last_flood_time = std::max(entry.last_flood_time, std::optional(candidate.flood_time));
+  if (is_new) entry.excess_change_time = entry.rate_time;
   refresh_entry(entry, *candidate.confirmed);
   return true;
 }
@@ -276,7 +276,8 @@ bool EntryTable::refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) co
     entry.rule = narrow_rule(filter_, confirmed.samples, baseline_fraction);
     return true;
   }
-  if (entry.is_blocked || !evades_rule(entry, confirmed, get_threshold_pps(confirmed.key.link)))
+  if (entry.state == LimitState::kBlocked ||
+      !evades_rule(entry, confirmed, get_threshold_pps(confirmed.key.link)))
     return false;
   entry.rule = filter_;
   return true;

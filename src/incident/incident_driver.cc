@@ -153,14 +153,17 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
 
 bool IncidentDriver::is_urgent() const {
   const double expected_pps = victim_.profile.baseline_pps * 1.1 + victim_.tolerated_pps * 1.5;
-  // A limit further downstream hides a flood whose first entry is still to be found.
-  const bool has_unexplained_boundary =
-      std::ranges::any_of(entries_.get_entries(), [](const auto& named) {
-        return named.second.kind == EntryKind::kBoundary && named.second.is_flooding();
+  // A limit further downstream hides a flood whose first entry is still to be found, and the
+  // victim's baseline hides a small flood that enters on a reentry's link.
+  const bool has_unexplained_flood =
+      std::ranges::any_of(entries_.get_entries() | std::views::values, [](const Entry& entry) {
+        return (entry.kind == EntryKind::kBoundary && entry.is_flooding()) ||
+               (entry.kind == EntryKind::kReentry && entry.has_excess &&
+                entry.state == LimitState::kIdle);
       });
   const bool may_have_unknown_leases =
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
-  return entries_.get_entries().empty() || has_unexplained_boundary || may_have_unknown_leases ||
+  return entries_.get_entries().empty() || has_unexplained_flood || may_have_unknown_leases ||
          delivered_rate_.get_lower_bound() > expected_pps || leases_.lacks_evidence() ||
          suspects_.awaits_exact_rates() || (!is_measurement_complete_ && suspects_.has_suspects());
 }
@@ -188,7 +191,9 @@ TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
 std::set<Asn> IncidentDriver::get_entry_members() const {
   std::set<Asn> members;
   for (const auto& [link, entry] : entries_.get_entries()) {
-    if (entry.last_flood_time > loop_.now() - kLimitHoldTime) members.insert(link.asn);
+    if (entry.last_flood_time <= loop_.now() - kLimitHoldTime) continue;
+    members.insert(link.asn);
+    for (const auto& [exit, pps] : entry.exit_rates) members.insert(exit.asn);
   }
   for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
   return members;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "common/protocol_limits.h"
+#include "incident/first_entries.h"
 
 namespace bifrost {
 namespace {
@@ -18,14 +19,6 @@ wire::Placement get_placement(EntryKind kind) {
   return kind == EntryKind::kReentry ? wire::PLACEMENT_REENTRY : wire::PLACEMENT_FALLBACK;
 }
 
-// The state of the first entries whose packets cross a link further downstream.
-struct UpstreamState {
-  double allowed_pps = 0;  // The sum of their limits.
-  TimePoint last_limit_time;
-  bool has_unlimited_entry = false;
-  bool has_blocked_entry = false;
-};
-
 class LimitPlanner {
  public:
   LimitPlanner(EntryTable& table, const LeaseController& leases, TimePoint now)
@@ -33,14 +26,18 @@ class LimitPlanner {
 
   DesiredLimits plan_limits(double tolerated_pps) {
     std::vector<DirectedLink> links;
+    const auto plan_entry = [&](const DirectedLink& link, Entry& entry) {
+      const bool is_needed = needs_limit(link, entry);
+      update_state(link, entry, is_needed);
+      if (is_needed) links.push_back(link);
+    };
+    // The other kinds depend on the states of their first entries.
     for (auto& [link, entry] : table_.get_entries()) {
-      const TrackedLease* lease = leases_.find_best_lease(link);
-      update_start_time(entry.limited_since, lease != nullptr && lease->is_in_force(), now_);
-      entry.granted_pps = entry.limited_since ? lease->status->limit().rate_pps() : 0;
-      if (entry.kind == EntryKind::kIngress && plan_ingress(link, entry)) links.push_back(link);
+      if (entry.kind == EntryKind::kIngress) plan_entry(link, entry);
     }
     for (auto& [link, entry] : table_.get_entries()) {
-      if (entry.kind != EntryKind::kIngress && plan_downstream(link, entry)) links.push_back(link);
+      update_excess(link, entry);
+      if (entry.kind != EntryKind::kIngress) plan_entry(link, entry);
     }
     return assign_rates(links, tolerated_pps);
   }
@@ -63,75 +60,73 @@ class LimitPlanner {
                           : entry.last_flood_time > now_ - kUnobservedHoldTime;
   }
 
-  bool plan_ingress(const DirectedLink& link, Entry& entry) const {
-    const bool needs_limit = has_recent_flood(link, entry);
+  void update_state(const DirectedLink& link, Entry& entry, bool is_limit_needed) const {
     const TrackedLease* lease = leases_.find_best_lease(link);
-    update_start_time(entry.unlimited_since, needs_limit && !entry.limited_since, now_);
-    entry.is_blocked = entry.unlimited_since && ((lease != nullptr && lease->is_declined()) ||
-                                                 now_ - *entry.unlimited_since >= kGracePeriod);
-    return needs_limit;
+    const LimitState state = select_state(link, entry, lease, is_limit_needed);
+    if (std::exchange(entry.state, state) != state) entry.state_time = now_;
+    entry.granted_pps = entry.is_limited() ? lease->status->limit().rate_pps() : 0;
   }
 
-  bool plan_downstream(const DirectedLink& link, Entry& entry) const {
-    const UpstreamState upstream = get_upstream_state(entry);
+  LimitState select_state(const DirectedLink& link, const Entry& entry, const TrackedLease* lease,
+                          bool is_limit_needed) const {
+    using enum LimitState;
+    if (lease != nullptr && lease->is_in_force()) return kLimited;
+    if (!is_limit_needed) {
+      const bool has_hold_ended = entry.last_flood_time < entry.rate_time - kLimitHoldTime &&
+                                  entry.rate_time != TimePoint{};
+      return has_hold_ended && link.direction == wire::DIRECTION_OUT &&
+                     entry.kind == EntryKind::kIngress
+                 ? kRetired
+                 : kIdle;
+    }
+    const bool is_overdue = entry.state == kOrdered && now_ >= entry.state_time + kGracePeriod;
+    return entry.state == kBlocked || is_overdue || (lease != nullptr && lease->is_declined())
+               ? kBlocked
+               : kOrdered;
+  }
+
+  void update_excess(const DirectedLink& link, Entry& entry) const {
     // An outbound link that stands in for an unprobed reentry may also carry another flood in
     // transit. Behind its own limit, the samples no longer show the reentry's part.
     const double pps = link.direction == wire::DIRECTION_OUT && !has_lease(link)
                            ? entry.get_offered_pps()
                            : entry.link_pps;
+    const double remainder_pps =
+        bound_remainder_pps(entry, get_upstream_state(table_.get_entries(), entry));
     const bool has_excess =
-        entry.is_flooding() && pps > table_.get_threshold_pps(link) + 2 * upstream.allowed_pps;
-    // Time without a rate does not count: a resumed probe first reports its backlog.
-    update_start_time(entry.unlimited_since, has_excess && !entry.is_rate_unknown, entry.rate_time);
-    entry.is_blocked = false;
+        entry.is_flooding() && pps > table_.get_threshold_pps(link) + remainder_pps;
+    if (std::exchange(entry.has_excess, has_excess) != has_excess)
+      entry.excess_change_time = entry.rate_time;
+  }
+
+  bool needs_limit(const DirectedLink& link, const Entry& entry) const {
     if (!has_recent_flood(link, entry)) return false;
-    if (has_lease(link)) {
-      const bool is_limited_upstream = upstream.allowed_pps > 0 && !upstream.has_unlimited_entry &&
-                                       entry.kind != EntryKind::kBoundary;
-      return has_excess || !is_limited_upstream;
-    }
-    if (!entry.unlimited_since) return false;
-    const bool has_grace_ended =
-        entry.rate_time >=
-        std::max(*entry.unlimited_since, upstream.last_limit_time) + kGracePeriod;
+    if (entry.kind == EntryKind::kIngress) return true;
+    const UpstreamState upstream = get_upstream_state(table_.get_entries(), entry);
+    if (has_lease(link)) return !is_relieved(entry, upstream);
+    if (!entry.has_excess || entry.is_rate_unknown) return false;
+    const bool has_grace_ended = get_steady_duration(entry, upstream) >= kGracePeriod;
     if (entry.kind == EntryKind::kReentry) return upstream.has_blocked_entry || has_grace_ended;
     return has_grace_ended && link.direction == wire::DIRECTION_IN &&
            leases_.allows_fallback(link.asn) &&
            (entry.kind == EntryKind::kBoundary || upstream.has_blocked_entry);
   }
 
-  UpstreamState get_upstream_state(const Entry& entry) const {
-    UpstreamState state;
-    for (const DirectedLink& link : entry.first_entries) {
-      const Entry& first_entry = table_.get_entries().at(link);
-      if (first_entry.kind != EntryKind::kIngress) continue;
-      state.has_unlimited_entry |= first_entry.unlimited_since.has_value();
-      state.has_blocked_entry |= first_entry.is_blocked;
-      if (!first_entry.limited_since) continue;
-      // A member that overstates its limit must not keep other links from being limited.
-      state.allowed_pps += std::min(first_entry.granted_pps, 10 * first_entry.limit_pps);
-      state.last_limit_time = std::max(state.last_limit_time, *first_entry.limited_since);
-    }
-    return state;
-  }
-
-  static void update_start_time(std::optional<TimePoint>& start, bool is_true, TimePoint time) {
-    start = is_true ? std::optional(start.value_or(time)) : std::nullopt;
-  }
-
   DesiredLimits assign_rates(const std::vector<DirectedLink>& links, double tolerated_pps) {
-    std::vector<double> excess_pps;
+    std::vector<double> demands_pps;
     for (const DirectedLink& link : links) {
-      const Entry& entry = table_.get_entries().at(link);
-      const double link_excess_pps = entry.link_pps - table_.get_threshold_pps(link);
-      excess_pps.push_back(entry.is_flooding() ? std::max(0.0, link_excess_pps) : 0);
+      // Between pulses an entry keeps its rate, and therefore its share.
+      Entry& entry = table_.get_entries().at(link);
+      if (entry.is_flooding()) {
+        entry.demand_pps = std::max(0.0, entry.link_pps - table_.get_threshold_pps(link));
+      }
+      demands_pps.push_back(entry.demand_pps);
     }
-    const std::vector<double> shares = allocate_fair_shares(excess_pps, tolerated_pps);
+    const std::vector<double> shares = allocate_fair_shares(demands_pps, tolerated_pps);
     DesiredLimits limits;
     for (size_t index = 0; index < links.size(); ++index) {
       const DirectedLink& link = links[index];
       Entry& entry = table_.get_entries().at(link);
-      // Between pulses an entry keeps its rate.
       if (entry.is_flooding() || entry.limit_pps == 0) {
         entry.limit_pps =
             std::max(kMinLimitPps, std::round(table_.get_baseline_pps(link) + shares[index]));

@@ -2,7 +2,16 @@
 //
 // An ingress is limited while it floods and for 60 s longer, which covers pulses. A link further
 // downstream is limited only while the flood passes the first entry: a reentry as soon as the first
-// entry cannot be limited, and otherwise, like a fallback, after a grace period of 5 s.
+// entry cannot be limited, and otherwise, like a fallback, after a grace period of 5 s. Its limit
+// ends once its own probe's rates show that the first entries' limits have relieved it.
+//
+//   kIdle    -> kOrdered:  the link needs a limit.
+//   kOrdered -> kBlocked:  the member declines it, or the grace period passes.
+//   any      -> kLimited:  a lease is in force.
+//   kLimited -> kOrdered:  the lease ends, but is still needed.
+//   any      -> kIdle:     no lease is in force or needed.
+//   kIdle    -> kRetired:  an outbound ingress had no flood for the hold time.
+//   kRetired -> kIdle:     the entry table names it again.
 #pragma once
 
 #include "incident/entry_table.h"

@@ -28,7 +28,7 @@ bool evades_rule(const Entry& entry, const ConfirmedEntry& confirmed, double thr
 bool passes_limit(const EntryMap& entries, const DirectedLink& link, const RecentShare& share,
                   const RoundResult& round, double threshold_pps) {
   const Entry& entry = entries.at(link);
-  if (!entry.limited_since || share.oldest_time < *entry.limited_since + kGracePeriod ||
+  if (!entry.is_limited() || share.oldest_time < entry.state_time + kGracePeriod ||
       !share.delivered_rate) {
     return false;
   }

@@ -105,8 +105,11 @@ bool SuspectLinks::needs_samples(const DirectedLink& link) const {
   const auto named = entries_.get_entries().find(link);
   if (named == entries_.get_entries().end()) return true;
   const TrackedLease* lease = leases_.find_best_lease(link);
-  return named->second.kind != EntryKind::kIngress || !named->second.rule ||
-         named->second.needs_flood_test ||
+  const Entry& entry = named->second;
+  // Only samples can tell an own flood from what the first entries' limits pass.
+  const bool may_be_reentry = !entry.first_entries.empty() && !entry.has_excess;
+  return entry.kind != EntryKind::kIngress || may_be_reentry || !entry.rule ||
+         entry.state == LimitState::kRetired ||
          (lease != nullptr && !lease->is_held() && leases_.lacks_evidence());
 }
 

@@ -103,9 +103,9 @@ class BalanceCalculator {
   void add_arrival(const DirectedLink& link, double pps) {
     if (const auto named = entries_.find(link); named != entries_.end()) {
       const Entry& entry = named->second;
-      if (entry.limited_since && *entry.limited_since <= interval_.start) {
+      if (entry.is_limited() && entry.state_time <= interval_.start) {
         pps = std::min(pps, entry.granted_pps);
-      } else if (entry.limited_since || entry.is_blocked) {
+      } else if (entry.is_limited() || entry.state == LimitState::kBlocked) {
         possible_drops_.push_back(
             std::max(0.0, pps - std::max(entry.limit_pps, entry.granted_pps)));
       }

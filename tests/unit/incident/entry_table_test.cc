@@ -64,22 +64,29 @@ TEST_F(EntryTableTest, DeficitBehindUnconfirmedLimitRefutesNothing) {
   const auto round = make_transit_round(3000);
   record_round(round);
   EXPECT_FALSE(entries_.contains(kOutbound));
-  entries_.at(kInbound).is_blocked = true;
+  entries_.at(kInbound).state = LimitState::kBlocked;
   record_round(round);
   EXPECT_TRUE(entries_.contains(kOutbound));
 }
 
 TEST_F(EntryTableTest, LimitedOutboundIngressFloodsDespiteSmallSampleFraction) {
   victim_.delivered_pps = 50;
-  entries_[kOutbound] = {.link_fraction = 0.005, .limited_since = TimePoint{}};
+  entries_[kOutbound] = {.link_fraction = 0.005, .state = LimitState::kLimited};
   table_.record_rates(*make_transit_round(0), kRoundTime);
   EXPECT_TRUE(entries_.at(kOutbound).is_flooding());
 }
 
 TEST_F(EntryTableTest, FirstRateAfterProbeOutageDoesNotPromoteReentry) {
+  // The samples show only 40 pps of the link's own.
+  wire::QueryAnswer answer;
+  add_link(answer, kInbound, 40, 1000);
+  const auto round = make_round(make_range(0, 40), kRoundTime);
+  round->add_answer(kOrigin, answer);
   for (const bool is_rate_unknown : {true, false}) {
-    entries_[kInbound] = {.kind = EntryKind::kReentry, .is_rate_unknown = is_rate_unknown};
-    record_round(make_transit_round(1000));
+    entries_[kInbound] = {.kind = EntryKind::kReentry,
+                          .rate_time = kRoundTime - 1s,
+                          .is_rate_unknown = is_rate_unknown};
+    record_round(round);
     EXPECT_EQ(entries_.at(kInbound).kind == EntryKind::kReentry, is_rate_unknown);
   }
 }
@@ -120,7 +127,7 @@ TEST_F(EntryTableTest, OnlyFallbackLeaseLeavesBoundaryUnchanged) {
 }
 
 TEST_F(EntryTableTest, ReentrySamplesRenewEvidenceOfUnlimitedIngress) {
-  entries_[kInbound] = {.evidence = {{make_sample(0)}}, .unlimited_since = TimePoint{}};
+  entries_[kInbound] = {.evidence = {{make_sample(0)}}, .state = LimitState::kOrdered};
   wire::QueryAnswer detour;
   add_link(detour, kInbound, 800, 800);
   add_link(detour, kOutbound, 800, 800);

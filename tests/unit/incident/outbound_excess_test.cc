@@ -79,14 +79,15 @@ TEST_F(OutboundExcessTest, ArrivalWithoutRateConfirmsNothing) {
 TEST_F(OutboundExcessTest, LimitCountsOnlyIfItPrecedesTheSamples) {
   add_outbound_link(1000);
   add_steady_link("transit", wire::DIRECTION_IN, 900);
-  entries_[kTransit] = {.granted_pps = 10, .limited_since = kRoundTime - 2500ms};
+  entries_[kTransit] = {
+      .state = LimitState::kLimited, .state_time = kRoundTime - 2500ms, .granted_pps = 10};
   EXPECT_FALSE(has_own_excess());
-  entries_[kTransit].limited_since = kRoundTime - 3s;
+  entries_[kTransit].state_time = kRoundTime - 3s;
   EXPECT_TRUE(has_own_excess());
 }
 
 TEST_F(OutboundExcessTest, UnconfirmedLimitCountsOnlyIfDeficitProvesIt) {
-  entries_[kTransit] = {.limit_pps = 10, .is_blocked = true};
+  entries_[kTransit] = {.state = LimitState::kBlocked, .limit_pps = 10};
   for (const int64_t outbound_pps : {400, 1000}) {
     answer_.Clear();
     add_outbound_link(outbound_pps);
@@ -96,7 +97,7 @@ TEST_F(OutboundExcessTest, UnconfirmedLimitCountsOnlyIfDeficitProvesIt) {
 }
 
 TEST_F(OutboundExcessTest, DeficitInPartOfIntervalProvesNoLimit) {
-  entries_[kTransit] = {.limit_pps = 10, .is_blocked = true};
+  entries_[kTransit] = {.state = LimitState::kBlocked, .limit_pps = 10};
   wire::DirectionResult& outbound =
       add_link("outbound", wire::DIRECTION_OUT, {110, 110, 3100, 3100, 3100});
   add_dated_matches(outbound, 1, make_range(0, 10));

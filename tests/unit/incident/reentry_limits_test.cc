@@ -1,0 +1,83 @@
+// The limit of a link that carries reentering packets, with and without a flood of its own.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+using ReentryLimitTest = IncidentTest;
+
+TEST_F(ReentryLimitTest, OwnFloodBelowFirstEntryLimitStaysLimitedAcrossTakeover) {
+  add_flow(kFromC, 300);
+  start_alliance();
+  add_flow(kFromC, 900);
+  add_flow(kFromCViaD, 50);
+  add_flow(kFromD, 50);
+  open_incident();
+  run_for(1s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 80s);
+  kill_manager('a', 0);
+  expect_limits_throughout({"c-edge", "d-edge"}, 30s);
+  EXPECT_EQ(get_named_links(1), (Names{"c-edge", "d-edge"}));
+}
+
+TEST_F(ReentryLimitTest, LimitEndsOneHoldTimeAfterOwnFlood) {
+  min_rate_ = {100};
+  start_alliance();
+  add_flow(kFromCViaD, 1000);
+  Flow& own_flood = add_flow(kFromD, 500);
+  open_incident();
+  run_for(10s);
+  own_flood.pps = 0;
+  expect_limits_throughout({"c-edge", "d-edge"}, 55s);
+  run_for(20s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(ReentryLimitTest, OwnCopiesBeyondExitRateStayLimited) {
+  add_flow(kFromC, 300);
+  start_alliance();
+  add_flow(kFromC, 2000).has_identical_packets = true;
+  add_flow(kFromCViaD, 1000).has_identical_packets = true;
+  add_flow(kFromD, 100).has_identical_packets = true;
+  open_incident();
+  run_for(15s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 70s);
+}
+
+TEST_F(ReentryLimitTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {
+  add_flow(kFromB, 1000);
+  add_flow(kFromD, 30);
+  start_alliance();
+  add_flow(kFromCViaD, 6000);
+  add_flow(kFromD, 90);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
+}
+
+TEST_F(ReentryLimitTest, RemainderOfLimitThatDefaultPolicyRaisedIsNoExcess) {
+  min_rate_ = {100};
+  start_alliance();
+  add_flow(kFromCViaD, 500);
+  open_incident();
+  run_for(1s);
+  expect_limits_throughout({"c-edge"}, 20s);
+}
+
+TEST_F(ReentryLimitTest, IdleEntryKeepsItsShareOfToleratedRate) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  Flow& ending_flood = add_flow(kFromD, 2000);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{200};
+  open_incident(alert);
+  run_for(5s);
+  ending_flood.pps = 0;
+  run_for(30s);
+  double total_pps = 0;
+  for (const Rule& rule : get_rules()) total_pps += rule.rate.pps;
+  EXPECT_NEAR(total_pps, 200, 2);
+}
+
+}  // namespace
+}  // namespace bifrost
