@@ -51,6 +51,21 @@ TEST_F(IncidentTest, FrozenVictimProbeDoesNotDelayUploads) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, AcceptedRetryResumesRefusedIncident) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope&) {
+    return sender != NodeId{get_asn('a'), Role::kManager, "0"};
+  });
+  ASSERT_EQ(submit_alert(make_alert()).error().code, ErrorCode::kUnavailable);
+  network_.set_interceptor([](auto&&...) { return true; });
+  expect_limits_throughout({}, 10s);
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(IncidentTest, ResumedStandbyWaitsForReports) {
   start_alliance();
   add_flow(kFromC, 2000);

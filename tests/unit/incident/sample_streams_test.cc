@@ -1,0 +1,115 @@
+// When the driver sends the samples of each source, and which of them it tallies together.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class SampleStreamTest : public IncidentTest {
+ protected:
+  // Afterwards the victim samples only what arrives from member d, whose flood is limited.
+  void limit_flood_and_lose_probes() {
+    add_flow(kFromD2, 100);
+    start_alliance();
+    add_flow(kFromD, 2000);
+    open_incident();
+    run_for(5s);
+    ASSERT_EQ(get_limited_links(), Names{"d-edge"});
+    kill_probe("a-victim@a");
+    kill_probe("a-b@a");
+  }
+
+  void upload_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(100ms)));
+    }
+  }
+
+  void disable_link_samples() {
+    for (const char member : {'a', 'b', 'c', 'd'}) policies_[member].defaults.share_samples = false;
+  }
+
+  // Runs until the driver has asked its probes for samples.
+  void run_until_own_round() {
+    const auto has_sampled = std::make_shared<bool>();
+    network_.set_interceptor([has_sampled](const NodeId&, const NodeId&, wire::Envelope& message) {
+      *has_sampled |= message.sample_request().max_count() > 0;
+      return true;
+    });
+    while (!*has_sampled) upload_for(100ms);
+  }
+};
+
+TEST_F(SampleStreamTest, UploadsAreUrgentWhileTrafficBypassesVictimProbes) {
+  disable_link_samples();
+  limit_flood_and_lose_probes();
+  run_for(10s);
+  run_until_own_round();
+  run_for(4s);
+  add_flow(kFromC, 2000);
+  run_until_own_round();
+  upload_for(1500ms);
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
+}
+
+TEST_F(SampleStreamTest, SuspectKeepsOwnRoundsUrgentUntilVictimProbeReturns) {
+  offline_member_count_ = 96;  // Steady rounds are 10 s apart.
+  disable_link_samples();
+  limit_flood_and_lose_probes();
+  add_flow(kFromC, 2000);
+  run_for(40s);
+  const uint64_t round_count = get_view().findings.round_count();
+  run_for(20s);
+  EXPECT_GE(get_view().findings.round_count(), round_count + 4);
+}
+
+TEST_F(SampleStreamTest, BacklogOfResumedProbeDoesNotOutweighLaterSamples) {
+  unprobed_ends_ = {"c-edge@c"};
+  add_flow(kFromD, 100);
+  start_alliance();
+  add_flow(kFromC, 2000);
+  bool has_backlog = true;
+  network_.set_interceptor([&](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (!message.sample_response().samples().ages_ms().empty() &&
+        std::exchange(has_backlog, false)) {
+      message.mutable_sample_response()->mutable_samples()->set_window_before_ms(70'000);
+      message.mutable_sample_response()->set_offered_count(140'000);
+    }
+    return true;
+  });
+  open_incident();
+  run_for(2s);
+  EXPECT_EQ(get_named_links(), Names{"b-c"});
+}
+
+TEST_F(SampleStreamTest, UploadsSupplyVectorWhileMeasurementIsPending) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    return !message.has_sample_request();
+  });
+  run_for(2s);
+  get_service().add_flow_samples(capture_delivered(1s));
+  const Alert alert{.filter = {make_alert().filter.destination}, .infers_vector = true};
+  EXPECT_EQ(submit_alert(alert).value().incident.filter.vector, wire::VECTOR_TCP_SYN);
+}
+
+TEST_F(SampleStreamTest, LinkSampleRequestsBackOffSlowly) {
+  disable_link_samples();
+  limit_flood_and_lose_probes();
+  std::vector<TimePoint> request_times;
+  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (wire::Request request; sender.asn == get_asn('a') &&
+                               request.ParseFromString(message.delegation().request().payload()) &&
+                               !request.query().sampled_links().empty()) {
+      request_times.push_back(loop_.now());
+    }
+    return true;
+  });
+  add_flow(kFromC, 2000);
+  run_for(20s);
+  ASSERT_GE(request_times.size(), 10);
+  EXPECT_LT(request_times[9] - request_times[0], 4s);
+}
+
+}  // namespace
+}  // namespace bifrost
