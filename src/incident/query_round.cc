@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRoundTimeout = 3s;
 constexpr Duration kMinOverdueDelay = 1s;
+// Of one hop of the delegation tree.
+constexpr Duration kMaxHopRoundTrip = 500ms;
 // Answers that arrive after an evaluation are collected for this long.
 constexpr Duration kUpdateDelay = 500ms;
 
@@ -107,7 +109,9 @@ class QueryRound {
     if (awaited_members_.empty()) {
       schedule_outcome(elapsed / 2);
     } else if (awaited_members_.size() <= std::max<size_t>(2, member_count_ / 10)) {
-      schedule_outcome(std::max(min_overdue_delay_ - elapsed, elapsed / 4));
+      // A healthy member may be one hop beyond the latest responder.
+      const Duration hop_round_trip = std::min(elapsed, kMaxHopRoundTrip);
+      schedule_outcome(std::max({min_overdue_delay_ - elapsed, elapsed / 4, hop_round_trip}));
     } else if (awaited_members_.size() < member_count_ / 2) {
       schedule_outcome(std::max(min_overdue_delay_, elapsed));
     } else if (get_lifetime() > timeout_) {

@@ -5,6 +5,7 @@
 
 #include "incident/incident_replica.h"
 #include "packet/packet_builder.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/mock_probe_client.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
@@ -53,6 +54,17 @@ class RoundPacingTest : public testing::Test, public Requester, public MockProbe
         loop_.post_after(*latency, [&query, asn] { deliver_answer(query, asn); });
       }
     };
+  }
+
+  // Runs a round of members 1 to 3, and returns the count of unreached members in each outcome.
+  std::vector<size_t> run_small_round(Duration duration) {
+    const auto counts = std::make_shared<std::vector<size_t>>();
+    run_query_round(
+        loop_, *this, {.members = {Asn{1}, Asn{2}, Asn{3}}},
+        std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}, 0s),
+        [counts](const RoundOutcome& outcome) { counts->push_back(outcome.unreached.size()); });
+    loop_.run_for(duration);
+    return *counts;
   }
 
   static void deliver_answer(SentQuery& query, Asn asn) {
@@ -119,8 +131,10 @@ TEST_F(RoundPacingTest, SlowRoundIsResumedWithOnlyTheMissingMembers) {
 
 TEST_F(RoundPacingTest, SlowButCompleteRoundCausesNoDelay) {
   set_latencies([](uint32_t /*asn*/) { return 2s; });
+  const CounterWatcher slow_rounds("incident_slow_rounds_total");
   start_driver();
   loop_.run_for(6050ms);
+  EXPECT_EQ(slow_rounds.get_increase(), 3);
   EXPECT_EQ(queries_.size(), 4);
 }
 
@@ -198,13 +212,12 @@ TEST_F(RoundPacingTest, OrderTimeoutCanBeExtended) {
 
 TEST_F(RoundPacingTest, LateAnswerIsEvaluatedBeforeTimeout) {
   set_latencies([](uint32_t asn) { return asn == 1 ? 5000ms : asn == 2 ? 1200ms : 50ms; });
-  std::vector<size_t> unreached_counts;
-  run_query_round(
-      loop_, *this, {.members = {Asn{1}, Asn{2}, Asn{3}}},
-      std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}, 0s),
-      [&](const RoundOutcome& outcome) { unreached_counts.push_back(outcome.unreached.size()); });
-  loop_.run_for(2s);
-  EXPECT_THAT(unreached_counts, testing::ElementsAre(2, 1));
+  EXPECT_THAT(run_small_round(2s), testing::ElementsAre(2, 1));
+}
+
+TEST_F(RoundPacingTest, MemberOneHopBeyondLatestResponderIsAwaited) {
+  set_latencies([](uint32_t asn) { return asn * 400ms; });
+  EXPECT_THAT(run_small_round(2s), testing::ElementsAre(0));
 }
 
 // One processor takes 5 ms per answer in random order, so one round of each incident takes 20 s in
