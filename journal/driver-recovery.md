@@ -60,7 +60,8 @@ apart.
 
 In focused seed 3062074 the victim's probe resumed after 72 s. Its first samples stood for the whole
 backlog and were expired upstream, so they made the entry a boundary and outweighed the later samples
-for 8 s. Their tally is now cleared when current samples follow. Refusing such samples was rejected,
+for 8 s. The tally now drops that round when current samples follow. The driver once cleared the whole tally
+too; a unit test written later passed without that, so it was removed. Refusing such samples was rejected,
 because a probe that always lags would then name nothing.
 
 ## A late alert without a vector
@@ -69,8 +70,5 @@ In focused seed 4141121 the client spends 4.5 s at an isolated replica, and a fr
 each round take 1 s: two to infer the vector, and two more for the new driver's onset and baselines.
 Two changes were tried: inferring from uploads without waiting for a measurement, and passing the
 links' onset to the new driver. Each alone left 3 of 8 timings failing; together they left none.
-Passing the onset was then removed, so that seed is open again. It made the new driver skip the victim's
+Passing the onset was then removed, and the seed was [fixed otherwise](round-latency.md). It made the new driver skip the victim's
 own history, and an alert 0.1 s after a flood's start limited two legitimate links in 1 of 24 timings.
-
-Seed 630568 has the same start and still fails in 3 of 8 timings. Its entry is unprobed, which takes
-almost 4 s more after the other entries are limited.

@@ -247,10 +247,6 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
       return callbacks_.on_vector(*vector);
     }
   }
-  // A stalled probe's backlog is mostly unknown upstream, and its weights would hide the mix of the
-  // newer samples for a whole evidence window.
-  const bool is_backlog = measurement.samples.error_before > kEvidenceWindow;
-  if (std::exchange(has_sent_backlog_, is_backlog) && !is_backlog) own_stream_.tally = Tally();
   own_stream_.unsent_batch = {measurement.samples, measurement.sampled_duration};
 }
 

@@ -146,7 +146,6 @@ class IncidentDriver {
   TimePoint requeued_round_time_;
   TimePoint last_activity_time_;
   TimePoint sampling_deadline_ = TimePoint::min();
-  bool has_sent_backlog_ = false;
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
   CallbackGuard guard_;

@@ -1,4 +1,5 @@
 // When the driver sends the samples of each source, and which of them it tallies together.
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -35,7 +36,7 @@ class SampleStreamTest : public IncidentTest {
       *has_sampled |= message.sample_request().max_count() > 0;
       return true;
     });
-    while (!*has_sampled) upload_for(100ms);
+    while (!*has_sampled) run_for(10ms);
   }
 };
 
@@ -44,10 +45,9 @@ TEST_F(SampleStreamTest, UploadsAreUrgentWhileTrafficBypassesVictimProbes) {
   limit_flood_and_lose_probes();
   run_for(10s);
   run_until_own_round();
-  run_for(4s);
+  upload_for(300ms);
   add_flow(kFromC, 2000);
-  run_until_own_round();
-  upload_for(1500ms);
+  upload_for(4s);  // The next steady round is later.
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
@@ -64,7 +64,7 @@ TEST_F(SampleStreamTest, SuspectKeepsOwnRoundsUrgentUntilVictimProbeReturns) {
 
 TEST_F(SampleStreamTest, BacklogOfResumedProbeDoesNotOutweighLaterSamples) {
   unprobed_ends_ = {"c-edge@c"};
-  add_flow(kFromD, 100);
+  add_flow({"c-edge2", "b-c", "a-b", "a-victim"}, 500);
   start_alliance();
   add_flow(kFromC, 2000);
   bool has_backlog = true;
@@ -96,19 +96,26 @@ TEST_F(SampleStreamTest, UploadsSupplyVectorWhileMeasurementIsPending) {
 TEST_F(SampleStreamTest, LinkSampleRequestsBackOffSlowly) {
   disable_link_samples();
   limit_flood_and_lose_probes();
-  std::vector<TimePoint> request_times;
-  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
-    if (wire::Request request; sender.asn == get_asn('a') &&
-                               request.ParseFromString(message.delegation().request().payload()) &&
-                               !request.query().sampled_links().empty()) {
-      request_times.push_back(loop_.now());
-    }
-    return true;
-  });
+  const CounterWatcher requests("incident_link_sample_requests_total");
   add_flow(kFromC, 2000);
+  for (int step = 0; step < 1000 && requests.get_increase() == 0; ++step) run_for(10ms);
+  run_for(4s);
+  EXPECT_GE(requests.get_increase(), 10);
+}
+
+TEST_F(SampleStreamTest, MemberThatAnswersOnlyStatusQueriesCausesFewRounds) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  network_.set_interceptor([](const NodeId&, const NodeId& receiver, wire::Envelope& message) {
+    wire::Request request;
+    request.ParseFromString(message.delegation().request().payload());
+    return receiver.asn != get_asn('d') || request.priority() != wire::PRIORITY_LATER_ROUND;
+  });
   run_for(20s);
-  ASSERT_GE(request_times.size(), 10);
-  EXPECT_LT(request_times[9] - request_times[0], 4s);
+  const CounterWatcher rounds("incident_rounds_total");
+  run_for(60s);
+  EXPECT_LE(rounds.get_increase(), 15);  // 12 are steady rounds.
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A takeover loses the driver's evidence, so it must happen only when it helps.
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -58,11 +59,16 @@ TEST_F(IncidentTest, AcceptedRetryResumesRefusedIncident) {
   network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope&) {
     return sender != NodeId{get_asn('a'), Role::kManager, "0"};
   });
-  ASSERT_EQ(submit_alert(make_alert()).error().code, ErrorCode::kUnavailable);
-  network_.set_interceptor([](auto&&...) { return true; });
-  expect_limits_throughout({}, 10s);
+  const auto end_isolation = [&](const Result<IncidentChange>& result) {
+    EXPECT_FALSE(result);
+    network_.set_interceptor([](auto&&...) { return true; });
+    connect_replicas(true);
+  };
+  get_service().submit_alert(make_alert(), end_isolation);
+  run_for(2500ms);
   ASSERT_TRUE(submit_alert(make_alert()));
-  run_for(3s);
+  kill_manager('a', 1);  // A longer contact would end the suspension too.
+  run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
@@ -90,10 +96,12 @@ TEST_F(IncidentTest, DriverThatWasFrozenDuringRoundLimitsAtOnce) {
   });
   open_incident();
   run_for(500ms);
+  const CounterWatcher stale_drivers("incident_stale_drivers_total");
   get_manager_loop('a', 0).pause_for(90s);
   run_for(90s);
   ASSERT_THAT(get_limited_links(), testing::IsEmpty());
   run_for(2s);
+  EXPECT_EQ(stale_drivers.get_increase(), 1);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
