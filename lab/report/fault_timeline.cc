@@ -92,14 +92,6 @@ TimeSet FaultTimeline::get_all_managers_uptime(Asn asn) const {
   return times;
 }
 
-TimeSet FaultTimeline::get_all_nodes_uptime(Asn asn) const {
-  TimeSet times = make_time_set();
-  for (const auto& [node, effect_times] : node_faults_) {
-    if (node.asn == asn) times &= get_uptime(node);
-  }
-  return times;
-}
-
 TimeSet FaultTimeline::find_takeover_times(Asn asn) const {
   TimeSet times = make_time_set() - get_all_managers_uptime(asn);
   for (const auto& [outage_times, components] : get_outages()) {

@@ -31,7 +31,6 @@ class FaultTimeline {
   TimeSet get_router_uptime(Asn asn) const;
   TimeSet get_any_manager_uptime(Asn asn) const;
   TimeSet get_all_managers_uptime(Asn asn) const;
-  TimeSet get_all_nodes_uptime(Asn asn) const;
   // Returns the times at which the driver of an incident of `asn` may change to a replica with an
   // old view: one of its managers is down, or it reaches at most half of the networks.
   TimeSet find_takeover_times(Asn asn) const;

@@ -197,8 +197,16 @@ bool may_protect(const NetworkSpec& network, const Prefix& destination) {
                              [&](const Prefix& prefix) { return prefix.contains(destination); });
 }
 
+bool has_policy_value(const Json& policy, const char* key, bool value) {
+  return policy.value(key, !value) == value ||
+         std::ranges::any_of(
+             policy.value("requesters", std::vector<Json>()),
+             [&](const Json& requester) { return has_policy_value(requester, key, value); });
+}
+
 bool has_restrictive_policy(const NetworkSpec& network) {
-  return network.policy.size() > network.policy.count("allow_fallback");
+  return network.policy.size() >
+         network.policy.count("allow_fallback") + network.policy.count("share_samples");
 }
 
 bool does_flow_overlap(const FlowSpec& flow, const Prefix& destination, Vector vector) {

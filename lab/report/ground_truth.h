@@ -85,6 +85,8 @@ std::array<LinkSide, 2> list_link_sides(const Hop& hop);
 // Where packets that enter the alliance at `hop` can be limited: the first side that has a probe.
 std::optional<LinkSide> find_entry_side(const Scenario& scenario, const Hop& hop);
 bool may_protect(const NetworkSpec& network, const Prefix& destination);
+// True if `policy` sets `key` to `value`, for all requesters or for some.
+bool has_policy_value(const Json& policy, const char* key, bool value);
 // True if the network's policy may refuse, delay or loosen a limit.
 bool has_restrictive_policy(const NetworkSpec& network);
 // True if some packet of `flow` has that destination and vector.

@@ -46,6 +46,7 @@ class EntryChecker {
       result.exemption = "policy";
     } else {
       check_continuity();
+      check_hold();
       if (check_deadlines(result) && !is_handled) result.exemption = explain_miss();
     }
     return result;
@@ -100,6 +101,32 @@ class EntryChecker {
     return times + make_time_set(contact_s.value_or(kNever));
   }
 
+  // True if the victim may ask the entry's own probe for samples.
+  bool can_sample_entry() const {
+    const auto shares_destination = [&](const NetworkSpec& network) {
+      return network.asn != alert_.asn &&
+             std::ranges::any_of(network.prefixes, [&](const Prefix& prefix) {
+               return prefix.overlaps(alert_.destination);
+             });
+    };
+    return !has_policy_value(scenario_.get_network(entry_.asn).policy, "share_samples", false) &&
+           (entry_.asn == alert_.asn ||
+            std::ranges::none_of(scenario_.networks, shares_destination));
+  }
+
+  // Returns the times at which a limit further downstream leaves too few samples of the entry.
+  TimeSet find_hidden_times() const {
+    TimeSet times;
+    if (can_sample_entry()) return times;
+    for (const LinkSide& side : entry_.downstream_sides) {
+      const bool is_fallback =
+          side.direction == "in" && !side.link.empty() && !scenario_.get_link(side.link).is_edge();
+      if (is_fallback) continue;  // It must give way to a limit at the entry.
+      times += truth_.find_limited_times(side, **entry_.floods.begin(), alert_.destination);
+    }
+    return times;
+  }
+
   // Returns the times at which the victim can sample the entry's packets and ask its probes.
   TimeSet find_traceable_times() const {
     TimeSet times;
@@ -109,16 +136,11 @@ class EntryChecker {
       times &= faults_.get_uptime(probe) & faults_.find_route_times(alert_.asn, probe.asn);
     }
     for (const LinkSide& side : entry_.sides) {
-      const TimeSet restarts = faults_.get_fault_times(side.get_probe(), FaultEffect::kMemoryLost);
-      if (entry_.needs_baseline) times -= make_time_set(find_next_start(restarts, 0));
+      if (!entry_.needs_baseline) continue;
+      for (const FlowSpec* flood : entry_.floods)
+        times &= find_history_times(side.get_probe(), *flood);
     }
-    // A limit further downstream lets too few of the entry's packets through to confirm it.
-    for (const LinkSide& side : entry_.downstream_sides) {
-      const bool is_fallback =
-          side.direction == "in" && !side.link.empty() && !scenario_.get_link(side.link).is_edge();
-      if (is_fallback) continue;  // It must give way to a limit at the entry.
-      times -= truth_.find_limited_times(side, **entry_.floods.begin(), alert_.destination);
-    }
+    times -= find_hidden_times();
     for (const Asn asn : entry_.path_networks) times &= faults_.get_router_uptime(asn);
     return times & make_time_set(start_s_, stop_s_) & incident_.driven_times &
            find_recognizable_times();
@@ -176,6 +198,20 @@ class EntryChecker {
         add_violation(report_, "gap", "{} lost its limit by {} at {:.2f} s, during the flood",
                       name_, rule.is_removed ? "removal" : "expiry", rule.end_s);
       }
+    }
+  }
+
+  // A limit outlasts its flood, so that it covers the next pulse.
+  void check_hold() const {
+    if (!boost::icl::contains(limited_times_, stop_s_)) return;
+    const double end_s = limited_times_.find(stop_s_)->upper();
+    const bool is_removed = std::ranges::any_of(truth_.get_rules(), [&](const RuleInterval& rule) {
+      return rule.is_removed && rule.end_s == end_s && entry_.sides.contains(rule.side);
+    });
+    if (is_removed && end_s < std::min(incident_.end_s, stop_s_ + kHoldSeconds - kOrderSeconds) &&
+        !overlaps_interval(full_table_times_, start_s_, end_s)) {
+      add_violation(report_, "gap", "{} lost its limit at {:.2f} s, only {:.2f} s after the flood",
+                    name_, end_s, end_s - stop_s_);
     }
   }
 
@@ -257,13 +293,20 @@ class IncidentChecker {
     return incident;
   }
 
+  // Checks each entry that starts after the alert, or that grows until it is no longer minor.
   void check_later_entries(const OpenIncident& incident) const {
     for (const FlowSpec& flow : scenario_.flows) {
       if (flow.start_s <= incident.sent_s || !flow.destination.overlaps(alert_.destination))
         continue;
-      for (const FloodEntry& entry : list_flood_entries(scenario_, alert_, flow.start_s)) {
-        if (entry.start_s == flow.start_s)
-          EntryChecker(truth_, incident, entry, report_).check_entry();
+      std::set<std::string> minor_links;
+      for (const FloodEntry& entry :
+           list_flood_entries(scenario_, alert_, std::nextafter(flow.start_s, 0))) {
+        if (entry.is_minor) minor_links.insert(entry.link);
+      }
+      for (FloodEntry& entry : list_flood_entries(scenario_, alert_, flow.start_s)) {
+        if (entry.start_s != flow.start_s && !minor_links.contains(entry.link)) continue;
+        entry.start_s = flow.start_s;
+        EntryChecker(truth_, incident, entry, report_).check_entry();
       }
     }
   }

@@ -15,11 +15,6 @@ constexpr double kMaxFaultAgeSeconds =
 // What a link side is to a flood. A later value justifies more than an earlier one.
 enum class Position { kInnocent, kTransit, kReentry, kEntry };
 
-bool allows_fallback(const Json& policy) {
-  return policy.value("allow_fallback", false) ||
-         std::ranges::any_of(policy.value("requesters", std::vector<Json>()), allows_fallback);
-}
-
 // True if, shortly before `time_s`, something may have kept the packets from being followed through
 // `hops` or limited at the first one.
 bool may_be_obscured(const GroundTruth& truth, std::span<const Hop> hops, Asn victim,
@@ -28,12 +23,13 @@ bool may_be_obscured(const GroundTruth& truth, std::span<const Hop> hops, Asn vi
   const FaultTimeline& faults = truth.get_faults();
   TimeSet times = faults.get_all_managers_uptime(victim) - truth.find_full_table_times(hops[0].asn);
   for (const Hop& hop : hops) {
-    times &= faults.find_order_times(victim, hop.asn) & faults.get_all_nodes_uptime(hop.asn);
+    times &= faults.find_order_times(victim, hop.asn) & faults.get_all_managers_uptime(hop.asn);
     for (const LinkSide& side : list_link_sides(hop)) {
       if (!scenario.has_probe(side.asn, side.link)) return true;
+      times &= faults.get_uptime(side.get_probe());
     }
   }
-  return !scenario.get_network(hops[0].asn).policy.empty() ||
+  return has_restrictive_policy(scenario.get_network(hops[0].asn)) ||
          !covers_interval(times, time_s - kMaxFaultAgeSeconds, time_s);
 }
 
@@ -109,7 +105,8 @@ void check_rule_position(const GroundTruth& truth, const RuleInterval& rule, Rep
   const Position position =
       find_position(truth, rule.side, rule.destination, rule.vector, rule.begin_s);
   const Json& policy = truth.get_scenario().get_network(rule.side.asn).policy;
-  if (position == Position::kEntry || (position == Position::kTransit && allows_fallback(policy)) ||
+  if (position == Position::kEntry ||
+      (position == Position::kTransit && has_policy_value(policy, "allow_fallback", true)) ||
       (position == Position::kReentry && has_minor_first_entry(truth, rule))) {
     return;
   }

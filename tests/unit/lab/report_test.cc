@@ -76,7 +76,7 @@ class ReportTest : public testing::Test {
     return scenario_["faults"].back();
   }
 
-  Json& add_legitimate_flow(double pps, std::initializer_list<std::string> links) {
+  Json& add_flow(double pps, std::initializer_list<std::string> links) {
     scenario_["flows"].push_back({{"destination", "198.18.0.1"}, {"pps", pps}});
     scenario_["flows"].back()["paths"][0]["links"] = links;
     return scenario_["flows"].back();
@@ -256,7 +256,7 @@ TEST_F(ReportTest, ReentryMayBeLimitedOnlyIfTheFirstEntryFailed) {
 TEST_F(ReportTest, ReentryMayBeLimitedButNotNamedBehindAnUnlimitedMinorEntry) {
   add_detour();
   add_rule("reentry", "install", 14).update({{"asn", 64512}, {"link", "a-edge"}});
-  Json& legitimate_flow = add_legitimate_flow(22500, {"b-edge", "a-b", "a-victim"});
+  Json& legitimate_flow = add_flow(22500, {"b-edge", "a-b", "a-victim"});
   EXPECT_EQ(create_report().innocent_limit_count, 1);
   events_.erase("rule");
   EXPECT_THAT(list_broken_promises(), IsEmpty());
@@ -504,7 +504,7 @@ TEST_F(ReportTest, EntryIsMinorUpToExactlyThreeTimesItsLegitimateRate) {
 
 TEST_F(ReportTest, DeadlinesNeedAnObservableFloodThatDoublesItsVectorsRate) {
   for (const char* key : {"rule", "incident", "trace"}) events_.erase(key);
-  Json& legitimate_flow = add_legitimate_flow(41000, {"a-edge", "a-victim"});
+  Json& legitimate_flow = add_flow(41000, {"a-edge", "a-victim"});
   scenario_["alerts"][0].erase("vector");
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   legitimate_flow["vector"] = "udp";
@@ -512,9 +512,57 @@ TEST_F(ReportTest, DeadlinesNeedAnObservableFloodThatDoublesItsVectorsRate) {
   legitimate_flow.erase("vector");
   scenario_["links"].push_back(
       Json::parse(R"({"id": "a-unprobed", "ends": [{"asn": 64512, "probe": false}]})"));
-  add_legitimate_flow(200, {"a-unprobed", "a-victim"})["attack"] = true;
+  add_flow(200, {"a-unprobed", "a-victim"})["attack"] = true;
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
   scenario_["links"][1]["ends"][0]["probe"] = false;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, SmallEntryIsExemptOnlyAfterItsProbeLostItsDisk) {
+  for (const char* key : {"rule", "incident", "trace"}) events_.erase(key);
+  add_flow(15000, {"a-edge", "a-victim"});
+  Json& fault = add_fault("power_loss", "probe:b-edge@64513", 6, 7);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  fault["action"] = "wipe_disk";
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, EntryBehindALimitIsExemptOnlyIfItsProbeGivesNoSamples) {
+  add_detour();
+  events_.erase("incident");
+  events_["rule"].update({{"asn", 64512}, {"link", "a-edge"}});
+  add_fault("pause", "probe:b-edge@64513", 7, 9);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  scenario_["networks"][1]["policy"]["share_samples"] = false;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["networks"][1] = {{"asn", 64513}, {"prefixes", {"198.18.0.0/24"}}};
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, ProbeOffThePathDoesNotObscureAFirstEntry) {
+  add_detour();
+  scenario_["links"][0]["ends"][1]["probe"] = true;
+  add_rule("reentry", "install", 9).update({{"asn", 64512}, {"link", "a-edge"}});
+  Json& fault = add_fault("pause", "probe:a-b@64513", 7, 10);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
+  fault["target"] = "probe:b-exit@64513";
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, DetectsAMissedEntryThatWasMinorAtTheAlert) {
+  for (const char* key : {"rule", "incident", "trace"}) events_.erase(key);
+  scenario_["flows"].push_back(Json(scenario_["flows"][0]));
+  scenario_["flows"][0]["pps"] = 4;
+  scenario_["flows"][1]["start_s"] = 20;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
+TEST_F(ReportTest, DetectsALimitThatWouldMissTheNextPulse) {
+  scenario_["duration_s"] = 70;
+  scenario_["flows"][0]["stop_s"] = 20;
+  add_rule("removal", "remove", 64);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("gap"));
+  add_rule("removal", "remove", 65);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
