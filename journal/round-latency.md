@@ -16,7 +16,7 @@ vector spent another 2 s on the same probes.
 
 | Option | Verdict |
 |---|---|
-| A short timeout per driver after a full one | Existed for measurements. A new driver forgets it, and it does not cover rounds |
+| A short timeout per driver after a full one | Existed for measurements, and was removed. A new driver forgot it, and it did not cover rounds |
 | Pass the old driver's state to the new one | Tried for 0.2.0 and [removed](driver-recovery.md#a-late-alert-without-a-vector) |
 | Run several rounds at once | Multiplies the load when the cause is overload. Not built |
 | Skip a probe after any timeout | A request that arrives just before its deadline would disable a healthy probe. Not built |

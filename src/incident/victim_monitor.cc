@@ -9,10 +9,6 @@ namespace {
 
 constexpr Duration kMaxSampleAge = 3s;
 constexpr Duration kProbeTimeout = 1s;
-// A frozen probe misses its heartbeats only after several seconds. Until then it would delay every
-// survey, so for kShortTimeoutPeriod after a full timeout it gets a short one.
-constexpr Duration kShortProbeTimeout = 100ms;
-constexpr Duration kShortTimeoutPeriod = 3s;
 // Inbound samples are used if the outbound probes miss more than a fifth of the traffic.
 constexpr double kMinInboundRateRatio = 1.25;
 // Time from a member's inbound probe to its outbound probe.
@@ -134,18 +130,12 @@ void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points,
   const auto state = std::make_shared<std::pair<Survey, SurveyCallback>>(Survey{}, on_done);
   for (const SamplingPoint& point : points) {
     request.set_direction(point.second);
-    const bool is_short = loop_.now() < short_timeout_ends_[point.first];
-    auto on_response = [this, state, point, is_short,
-                        count = points.size()](Result<wire::SampleResponse> result) {
-      if (!result && result.error().code == ErrorCode::kTimeout && !is_short) {
-        short_timeout_ends_[point.first] = loop_.now() + kShortTimeoutPeriod;
-      }
+    auto on_response = [state, point, count = points.size()](Result<wire::SampleResponse> result) {
       auto& [survey, on_survey] = *state;
       survey.add_response(point, std::move(result));
       if (survey.responses.size() + survey.failure_count == count) on_survey(survey);
     };
-    probes_.request_samples(point.first, request, is_short ? kShortProbeTimeout : kProbeTimeout,
-                            guard_.wrap_callback(on_response));
+    probes_.request_samples(point.first, request, kProbeTimeout, guard_.wrap_callback(on_response));
   }
 }
 

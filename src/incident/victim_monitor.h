@@ -63,7 +63,6 @@ class VictimMonitor {
   TrafficFilter filter_;
   MeasurementRequest request_;
   Callback on_done_;
-  std::map<LinkId, TimePoint> short_timeout_ends_;
   TimePoint sampled_through_;
   std::vector<SamplingPoint> active_points_;
   CallbackGuard guard_;
