@@ -43,9 +43,7 @@ std::optional<uint16_t> find_majority_candidate(const WeightedSamples& samples, 
 Vector infer_vector(const WeightedSamples& samples, double baseline_fraction) {
   const double max_fraction =
       std::min(0.5, kMaxVectorMissFraction + kBaselineMargin * baseline_fraction);
-  for (const Vector vector :
-       {wire::VECTOR_TCP_SYN, wire::VECTOR_TCP_SYN_ACK, wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_RST,
-        wire::VECTOR_FRAGMENT, wire::VECTOR_DNS_RESPONSE, wire::VECTOR_UDP, wire::VECTOR_ICMP}) {
+  for (const Vector vector : kSpecificVectors) {
     const auto is_accepted = [&](const DigestInput& input) {
       return matches_vector(input, vector);
     };

@@ -32,7 +32,7 @@ std::map<int, Neighbors, std::greater<>> find_neighbors(const IncidentRecord& in
   std::map<int, Neighbors, std::greater<>> neighbors;
   for (const IncidentRecord* other : catalog.get_open_primaries()) {
     const TrafficFilter other_filter = other->get_filter();
-    if (other == &incident || !catalog.is_verified(*other) ||
+    if (other == &incident || !catalog.is_verified(*other) || &catalog.get_root(*other) != other ||
         other_filter.vector != filter.vector ||
         other->is_vector_pending() != incident.is_vector_pending() ||
         other_filter.destination.address.is_ipv6 != destination.address.is_ipv6) {
@@ -52,6 +52,8 @@ std::map<int, Neighbors, std::greater<>> find_neighbors(const IncidentRecord& in
 std::optional<TrafficFilter> find_aggregate(const IncidentRecord& incident,
                                             const IncidentCatalog& catalog, const Member& member,
                                             bool lacks_rule_capacity) {
+  // Siblings follow their parents: the aggregate of those gets siblings of its own.
+  if (&catalog.get_root(incident) != &incident) return std::nullopt;
   const TrafficFilter filter = incident.get_filter();
   const int subnet_length = filter.destination.address.is_ipv6 ? 48 : 24;
   int weight = get_weight(incident);

@@ -98,6 +98,8 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     groups_.reset();
   } else if (change.has_duplicate_of_id()) {
     record.duplicate_of_id = change.duplicate_of_id();
+  } else if (change.covers_all_vectors()) {
+    record.covers_all_vectors = true;
   } else if (change.has_profile()) {
     apply_profile(change.profile(), order, record);
   }
@@ -111,6 +113,11 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
   Alert alert{.filter = *filter, .infers_vector = opened.infers_vector(), .actor = event.actor()};
   if (opened.has_observed_pps()) alert.observed_rate = PacketRate{opened.observed_pps()};
   if (opened.has_tolerated_pps()) alert.tolerated_rate = PacketRate{opened.tolerated_pps()};
+  if (validate_name(opened.parent_id())) {
+    alert.parent_id = opened.parent_id();
+    get_record(alert.parent_id).sibling_ids.insert(record.id);
+  }
+  record.covers_all_vectors |= alert.infers_vector;
   keep_earliest(record.alert, order, std::move(alert));
   record.opened_at = from_unix_ms(event.unix_ms());
   record.opener_clock = event.incident().writer_clock();
@@ -162,7 +169,7 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
   // another replica may not list the id of a refused alert.
   std::ranges::stable_sort(records, {}, [&](const IncidentRecord* record) {
     return std::tuple(record->get_filter(), !is_verified(*record), record->is_refused,
-                      record->alert->order);
+                      !record->alert->value.parent_id.empty(), record->alert->order);
   });
 
   Groups& groups = groups_.emplace();
@@ -218,6 +225,62 @@ std::set<std::string> IncidentCatalog::get_merged_ids(const IncidentRecord& prim
   return found == merged_ids.end() ? std::set<std::string>{} : found->second;
 }
 
+const IncidentRecord& IncidentCatalog::get_root(const IncidentRecord& primary) const {
+  const IncidentRecord* parent = find_primary(primary.alert->value.parent_id);
+  const bool has_parent = parent != nullptr && !parent->closure && !primary.closure &&
+                          parent->alert->value.parent_id.empty();
+  return has_parent ? *parent : primary;
+}
+
+std::vector<const IncidentRecord*> IncidentCatalog::find_siblings(
+    const IncidentRecord& primary) const {
+  std::vector<const IncidentRecord*> siblings;
+  const auto add_siblings = [&](const IncidentRecord& parent) {
+    for (const std::string& id : parent.sibling_ids) {
+      const IncidentRecord& sibling = records_.at(id);
+      if (primary.closure ? primary.closed_merged_ids.contains(id) : !sibling.closure) {
+        siblings.push_back(&sibling);
+      }
+    }
+  };
+  add_siblings(primary);
+  for (const std::string& id : get_merged_ids(primary)) add_siblings(records_.at(id));
+  return siblings;
+}
+
+std::vector<const IncidentRecord*> IncidentCatalog::find_sibling_primaries(
+    const IncidentRecord& primary) const {
+  std::vector<const IncidentRecord*> primaries;
+  for (const IncidentRecord* sibling : find_siblings(primary)) {
+    const IncidentRecord* other = find_primary(sibling->id);
+    if (other != &primary && !other->closure && std::ranges::count(primaries, other) == 0) {
+      primaries.push_back(other);
+    }
+  }
+  return primaries;
+}
+
+std::set<std::string> IncidentCatalog::find_dependent_ids(const IncidentRecord& primary) const {
+  std::set<std::string> ids = get_merged_ids(primary);
+  for (const IncidentRecord* sibling : find_siblings(primary)) {
+    ids.insert(sibling->id);
+    // An independent incident for a shorter prefix protects other hosts too.
+    const IncidentRecord& other = *find_primary(sibling->id);
+    if (!primary.get_filter().destination.contains(other.get_filter().destination)) continue;
+    ids.insert(other.id);
+    ids.merge(get_merged_ids(other));
+  }
+  ids.erase(primary.id);
+  return ids;
+}
+
+bool IncidentCatalog::covers_all_vectors(const IncidentRecord& primary) const {
+  return primary.covers_all_vectors ||
+         std::ranges::any_of(get_merged_ids(primary), [&](const std::string& id) {
+           return records_.at(id).covers_all_vectors;
+         });
+}
+
 std::optional<FloodProfile> IncidentCatalog::find_profile(const IncidentRecord& primary) const {
   std::optional<FloodProfile> best;
   const auto consider_record = [&](const IncidentRecord& record) {
@@ -249,6 +312,8 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
              covers_flood(*closed, record);
     };
     if (std::ranges::any_of(closed_primaries, follows_opening)) return true;
+    const IncidentRecord* parent = find_primary(record.alert->value.parent_id);
+    if (parent != nullptr && parent->closure) return true;
     if (record.is_refused) return has_closed_duplicate(record);
     const auto original = records_.find(record.duplicate_of_id);
     return original != records_.end() && original->second.closure.has_value();
@@ -291,11 +356,13 @@ std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentReco
   };
   consider_record(primary);
   for (const std::string& id : get_merged_ids(primary)) consider_record(records_.at(id));
-  return latest ? std::optional(latest->value) : std::nullopt;
+  if (latest) return latest->value;
+  const IncidentRecord& root = get_root(primary);
+  return &root == &primary ? std::nullopt : get_tolerated_rate(root);
 }
 
 IncidentView IncidentCatalog::build_view(const IncidentRecord& primary) const {
-  const std::set<std::string> merged_ids = get_merged_ids(primary);
+  const std::set<std::string> merged_ids = find_dependent_ids(primary);
   IncidentView view{.id = primary.id,
                     .merged_ids = {merged_ids.begin(), merged_ids.end()},
                     .filter = primary.get_filter(),
@@ -314,6 +381,14 @@ IncidentView IncidentCatalog::build_view(const IncidentRecord& primary) const {
     if (profile.has_onset_unix_ms()) view.onset = from_unix_ms(profile.onset_unix_ms());
     view.baseline_rate = PacketRate{primary.baseline_pps};
     view.peak_rate = PacketRate{primary.peak_pps};
+  }
+  std::set<TrafficFilter> filters{view.filter};
+  for (const IncidentRecord* sibling : find_siblings(primary)) {
+    if (!filters.insert(sibling->get_filter()).second) continue;
+    view.filter = {view.filter.destination};
+    if (!primary.profile) continue;
+    view.baseline_rate->pps += sibling->baseline_pps;
+    view.peak_rate->pps += sibling->peak_pps;
   }
   return view;
 }

@@ -4,6 +4,9 @@
 // Every alert that a replica could not merge has a record. An open record that another open record
 // covers (same vector, enclosing destination) is merged into it. The records that are not merged
 // are the primary ones: only they are listed and driven.
+//
+// An incident whose alert named no vector gets a sibling record for each further vector that floods
+// its destination. A sibling is driven by itself, but shown and closed as a part of its parent.
 #pragma once
 
 #include <map>
@@ -51,6 +54,8 @@ struct IncidentRecord {
   bool is_refused = false;      // The opening alert was answered with an error.
   std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
   bool is_aggregate = false;
+  bool covers_all_vectors = false;  // It was opened for, or given to, an alert without a vector.
+  std::set<std::string> sibling_ids;
   bool is_local = false;  // Opened by this process.
   std::optional<Ordered<Vector>> inferred_vector;
   std::optional<Ordered<PacketRate>> tolerated_rate;
@@ -86,6 +91,17 @@ class IncidentCatalog {
   // Newest first.
   std::vector<const IncidentRecord*> get_closed_primaries(size_t max_count) const;
   std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
+  // Returns the open parent of `primary` if it is a sibling that has one, and otherwise `primary`.
+  const IncidentRecord& get_root(const IncidentRecord& primary) const;
+  // Returns the siblings of `primary` and of its merged records: those that are open, or that were
+  // closed with it. They may be merged into other incidents.
+  std::vector<const IncidentRecord*> find_siblings(const IncidentRecord& primary) const;
+  // Returns the distinct primaries that drive the siblings of `primary`. Empty if it is closed.
+  std::vector<const IncidentRecord*> find_sibling_primaries(const IncidentRecord& primary) const;
+  // Returns the ids of the merged records, the siblings and the siblings' duplicates.
+  std::set<std::string> find_dependent_ids(const IncidentRecord& primary) const;
+  // True if `primary` stands for an alert without a vector.
+  bool covers_all_vectors(const IncidentRecord& primary) const;
   // Returns the profile of `primary`, or that of a merged duplicate if it supersedes the former.
   std::optional<FloodProfile> find_profile(const IncidentRecord& primary) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
@@ -98,7 +114,7 @@ class IncidentCatalog {
   // closed incidents whose destination overlaps its own.
   std::vector<const IncidentRecord*> find_predecessors(const IncidentRecord& primary,
                                                        size_t max_closed_count) const;
-  // The operator's latest figure for `primary` or one of its duplicates.
+  // The operator's latest figure for `primary` or one of its duplicates, or else for its parent.
   std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& primary) const;
 
   // Fills the stored fields only.

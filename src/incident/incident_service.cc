@@ -54,7 +54,10 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
       roster_(roster),
       local_asn_(transport.get_local_node().asn),
       supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_,
-                  [this](wire::IncidentEvent change) { record_system_change(std::move(change)); }) {
+                  [this](wire::IncidentEvent change) { record_system_change(std::move(change)); }),
+      sibling_opener_(loop, probes, catalog_, supervisor_, [this](const Alert& alert) {
+        if (catalog_.get_open_primaries().size() < kMaxOpenIncidents) open_incident(alert, false);
+      }) {
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
     if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
@@ -80,20 +83,36 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
     return post_result(std::move(on_done), error);
   }
   const std::string id = covering != nullptr ? covering->id : open_incident(alert, false);
-  if (covering != nullptr && alert.tolerated_rate &&
-      covering->get_filter().destination == alert.filter.destination &&
-      alert.tolerated_rate != catalog_.get_tolerated_rate(*covering)) {
-    on_done = [this, id, alert, on_done = std::move(on_done)](Result<IncidentChange> result) {
-      if (!result) return post_result(on_done, std::move(result));
-      set_tolerated_rate(id, *alert.tolerated_rate, alert.actor, on_done);
-    };
-  }
+  if (covering != nullptr) on_done = chain_alert_changes(alert, *covering, std::move(on_done));
   store_opening(id);
   if (on_done) {
     pending_alerts_.push_back({id, covering == nullptr && catalog_.find_primary(id)->id == id,
                                covering == nullptr ? id : "", loop_.now(), std::move(on_done)});
   }
   schedule_update(0s);
+}
+
+IncidentService::ChangeCallback IncidentService::chain_alert_changes(const Alert& alert,
+                                                                     const IncidentRecord& covering,
+                                                                     ChangeCallback on_done) {
+  wire::IncidentEvent change;
+  change.set_incident_id(covering.id);
+  const auto chain_change = [&] {
+    on_done = [this, change, actor = alert.actor, on_done](Result<IncidentChange> result) {
+      if (!result) return post_result(on_done, std::move(result));
+      record_decision(change, actor, on_done);
+    };
+  };
+  if (alert.tolerated_rate && covering.get_filter().destination == alert.filter.destination &&
+      alert.tolerated_rate != catalog_.get_tolerated_rate(covering)) {
+    change.set_tolerated_pps(alert.tolerated_rate->pps);
+    chain_change();
+  }
+  if (alert.infers_vector && !catalog_.covers_all_vectors(covering)) {
+    change.set_covers_all_vectors(true);
+    chain_change();
+  }
+  return on_done;
 }
 
 Result<> IncidentService::validate_alert(const Alert& alert) const {
@@ -119,10 +138,11 @@ const IncidentRecord* IncidentService::find_covering_incident(const Alert& alert
   for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
     if (!catalog_.is_verified(*incident) || catalog_.has_only_refused_alerts(*incident)) continue;
     if (incident->covers(alert.filter, alert.infers_vector) ||
-        (alert.infers_vector &&
+        (alert.infers_vector && incident->alert->value.parent_id.empty() &&
          incident->get_filter().destination.contains(alert.filter.destination) &&
-         is_in_progress(*incident))) {
-      return incident;
+         (is_in_progress(*incident) ||
+          sibling_opener_.has_active_sibling(*incident, kLimitHoldTime)))) {
+      return &catalog_.get_root(*incident);
     }
   }
   return nullptr;
@@ -136,6 +156,7 @@ std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate
   *opened.mutable_filter() = to_wire(alert.filter);
   opened.set_infers_vector(alert.infers_vector);
   opened.set_is_aggregate(is_aggregate);
+  opened.set_parent_id(alert.parent_id);
   opened.set_latest_close_unix_ms(to_unix_ms(catalog_.get_latest_close_time()));
   if (alert.observed_rate) opened.set_observed_pps(alert.observed_rate->pps);
   if (alert.tolerated_rate) opened.set_tolerated_pps(alert.tolerated_rate->pps);
@@ -287,7 +308,7 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
 
 std::set<std::string> IncidentService::find_duplicate_ids(
     const IncidentRecord& incident, const wire::IncidentFindings& findings) const {
-  std::set<std::string> merged_ids = catalog_.get_merged_ids(incident);
+  std::set<std::string> merged_ids = catalog_.find_dependent_ids(incident);
   for (const wire::IncidentFindings::Lease& lease : findings.limits()) {
     // A lease may have been adopted from a duplicate that never reached this replica.
     const std::string& lease_incident_id = lease.status().incident_id();
@@ -319,16 +340,23 @@ void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
 
 Result<size_t> IncidentService::add_samples(const std::string& id, const SampleSet& samples) {
   BIFROST_ASSIGN(const IncidentRecord* incident, find_open_incident(id));
-  const SampleSet usable = select_usable_samples(samples, incident->get_filter(), loop_.now());
-  supervisor_.get_replica(incident->id).offer_samples(usable);
+  size_t usable_count = offer_samples(*incident, samples);
+  for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(*incident)) {
+    usable_count += offer_samples(*sibling, samples);
+  }
+  return std::min(usable_count, samples.samples.size());  // Vectors may overlap.
+}
+
+size_t IncidentService::offer_samples(const IncidentRecord& incident, const SampleSet& samples) {
+  const SampleSet usable = select_usable_samples(samples, incident.get_filter(), loop_.now());
+  supervisor_.get_replica(incident.id).offer_samples(usable);
   return usable.samples.size();
 }
 
 void IncidentService::add_flow_samples(const SampleSet& samples) {
   recent_flow_samples_.add_samples(samples);
   for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
-    supervisor_.get_replica(incident->id)
-        .offer_samples(select_usable_samples(samples, incident->get_filter(), loop_.now()));
+    offer_samples(*incident, samples);
   }
 }
 
@@ -339,6 +367,7 @@ Result<IncidentView> IncidentService::get_incident(const std::string& id) const 
 
 std::vector<IncidentView> IncidentService::list_incidents() const {
   std::vector<const IncidentRecord*> incidents = catalog_.get_open_primaries();
+  std::erase_if(incidents, [&](const auto* each) { return &catalog_.get_root(*each) != each; });
   std::ranges::stable_sort(incidents, std::greater<>{}, &IncidentRecord::opened_at);
   std::ranges::copy(catalog_.get_closed_primaries(kMaxListedClosedIncidents),
                     std::back_inserter(incidents));
@@ -349,7 +378,9 @@ std::vector<IncidentView> IncidentService::list_incidents() const {
 }
 
 Result<const IncidentRecord*> IncidentService::find_incident(const std::string& id) const {
-  if (const IncidentRecord* incident = catalog_.find_primary(id)) return incident;
+  if (const IncidentRecord* incident = catalog_.find_primary(id)) {
+    return &catalog_.get_root(*incident);
+  }
   return make_error(ErrorCode::kNotFound, "there is no incident {}", quote_text(id));
 }
 
@@ -363,7 +394,20 @@ IncidentView IncidentService::build_view(const IncidentRecord& incident,
                                          bool includes_history) const {
   IncidentView view = catalog_.build_view(incident);
   if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
+    wire::IncidentFindings final_findings = view.findings;
     replica->fill_view(view, includes_history);
+    // The replica's last report lacks the entries of the siblings.
+    if (incident.closure && !catalog_.find_siblings(incident).empty()) {
+      *final_findings.mutable_limits() = view.findings.limits();
+      view.findings = std::move(final_findings);
+    }
+  }
+  for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(incident)) {
+    if (const IncidentReplica* replica = supervisor_.find_replica(sibling->id)) {
+      IncidentView sibling_view = catalog_.build_view(*sibling);
+      replica->fill_view(sibling_view, includes_history);
+      view.add_sibling(sibling_view);
+    }
   }
   if (const auto rate = catalog_.get_tolerated_rate(incident)) {
     view.findings.set_tolerated_pps(rate->pps);
@@ -421,6 +465,7 @@ void IncidentService::update_incidents() {
   close_duplicates();
   if (!is_catching_up()) share_inferred_vectors();
   supervisor_.update_replicas();
+  sibling_opener_.update_watchers(is_catching_up());
   reply_to_alerts();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     review_incident(*incident);
@@ -445,6 +490,8 @@ void IncidentService::review_incident(const IncidentRecord& incident) {
   }
   if (driver->is_impaired() == false &&
       loop_.now() - driver->get_last_activity_time() > kIdleTimeout &&
+      &catalog_.get_root(incident) == &incident &&
+      !sibling_opener_.has_active_sibling(incident, kIdleTimeout) &&
       idle_ids_.insert(incident.id).second) {
     spdlog::info("incident {}: closing after {} s without a flood", incident.id,
                  to_seconds(kIdleTimeout));

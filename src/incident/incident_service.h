@@ -10,6 +10,7 @@
 #include "common/transport.h"
 #include "incident/incident_supervisor.h"
 #include "incident/incident_view.h"
+#include "incident/sibling_opener.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 #include "trace/requester.h"
@@ -30,7 +31,8 @@ class IncidentService {
   void submit_alert(const Alert& alert, ChangeCallback on_done);
 
   // Each of these fails with kNotFound for an unknown `id`.
-  // Idempotent. Closes the merged incidents too, and withdraws the limits at every member.
+  // Idempotent. Closes the merged incidents and siblings too, and withdraws the limits at every
+  // member.
   void close_incident(const std::string& id, const std::string& actor, ChangeCallback on_done);
   void set_tolerated_rate(const std::string& id, PacketRate rate, const std::string& actor,
                           ChangeCallback on_done);
@@ -72,6 +74,9 @@ class IncidentService {
                                            const wire::IncidentFindings& findings) const;
   std::string open_incident(const Alert& alert, bool is_aggregate);
   bool aggregate_incident(const IncidentRecord& incident, bool lacks_rule_capacity);
+  // Returns a callback that stores the changes of `alert` to `covering` and then runs `on_done`.
+  ChangeCallback chain_alert_changes(const Alert& alert, const IncidentRecord& covering,
+                                     ChangeCallback on_done);
   void store_opening(const std::string& id);
   void reply_to_alerts();
   void record_refusal(const std::string& id);
@@ -91,6 +96,7 @@ class IncidentService {
   void schedule_update(Duration delay);
   void update_incidents();
   void review_incident(const IncidentRecord& incident);
+  size_t offer_samples(const IncidentRecord& incident, const SampleSet& samples);
   IncidentView build_view(const IncidentRecord& incident, bool includes_history) const;
 
   EventLoop& loop_;
@@ -101,6 +107,7 @@ class IncidentService {
   const TimePoint start_time_ = loop_.now();
   IncidentCatalog catalog_;
   IncidentSupervisor supervisor_;
+  SiblingOpener sibling_opener_;
   std::map<std::string, UnstoredOpening> unstored_openings_;
   std::vector<PendingAlert> pending_alerts_;
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.

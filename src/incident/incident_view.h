@@ -18,7 +18,8 @@ struct Alert {
   bool infers_vector = false;  // The alert names no vector; `filter.vector` is VECTOR_ANY.
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
-  std::string actor;  // The token name or the component, for the audit log.
+  std::string actor;      // The token name or the component, for the audit log.
+  std::string parent_id;  // Set only by the service, to open a sibling of that incident.
 };
 
 struct RatePoint {
@@ -50,6 +51,8 @@ struct IncidentView {
   std::vector<RatePoint> rate_history;  // Oldest first. Empty in a list of incidents.
 
   bool is_open() const { return !closed_at; }
+  // Adds the findings, unreached members and rate history of another vector of the same flood.
+  void add_sibling(const IncidentView& sibling);
 };
 
 // The outcome of a durable change.
