@@ -54,4 +54,5 @@ using them up.
 | Focused 3630328 | **An innocent limit.** A resumed probe's samples were up to 9 s older than their times. The driver capped that error at 1 s, so they matched only their own link and looked like an unprobed entry | Such a batch is dropped |
 | Focused 5382799 | Three links on one path returned the same packets, which then counted as repeated, so a reentry was named as an ingress | Each input is kept only from the first link that returns it |
 | Focused 3150221, 43666 | With its own probe down, the victim sampled only a detour that leaves it | Its inbound member links are sampled too. Keeping rounds urgent for any suspect was dropped: rerouted legitimate traffic is a suspect too, and in a unit test an extra round during its move limited it |
+| 21251525, focused 5360670 | A round of 0.1 s, or a victim without samples, predicted too few matches to tell whether a suspect was hidden. It kept its earlier state, so a new one waited 5 s or for good | Such a suspect is sampled, since those samples could not name it either. This replaced the first row's rule and the memory of earlier rounds |
 | 619957, 648743 | A flood that bypassed the victim's working probes left its rate low, so rounds were 5 s apart when its probe returned | A suspect keeps rounds urgent while the victim's measurement is incomplete |

@@ -165,7 +165,7 @@ bool IncidentDriver::is_urgent() const {
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
   return entries_.get_entries().empty() || has_unexplained_flood || may_have_unknown_leases ||
          delivered_rate_.get_lower_bound() > expected_pps || leases_.lacks_evidence() ||
-         suspects_.awaits_exact_rates() || (!is_measurement_complete_ && suspects_.has_suspects());
+         suspects_.has_undecided_links() || (!is_measurement_complete_ && suspects_.has_suspects());
 }
 
 bool IncidentDriver::needs_offered_samples() const {
@@ -385,7 +385,7 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
 void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
   record_reports(outcome);
   // The recovered member may have an entry whose flood a limit hides from the victim.
-  if (!own_stream_.schedule.is_round_requested() && rounds_.shows_recovery(outcome) &&
+  if (!own_stream_.schedule.is_round_requested() && rounds_.has_recovered_members() &&
       recovery_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
     own_stream_.schedule.request_round();
   }

@@ -62,7 +62,10 @@ bool RoundSender::resume_round(RoundRequest request, OutcomeHandler on_outcome) 
 void RoundSender::send_status_query(RoundRequest request, OutcomeHandler on_outcome) {
   if (!pacer_.is_congested()) add_members_with_outage(request.members);
   send_query(std::move(request), std::make_shared<RoundResult>(local_asn_, WeightedSamples{}, 0s),
-             std::move(on_outcome));
+             [this, on_outcome = std::move(on_outcome)](const RoundOutcome& outcome) {
+               record_recoveries(outcome);
+               on_outcome(outcome);
+             });
 }
 
 void RoundSender::add_members_with_outage(std::set<Asn>& members) {
@@ -76,16 +79,18 @@ void RoundSender::add_members_with_outage(std::set<Asn>& members) {
   }
 }
 
-bool RoundSender::shows_recovery(const RoundOutcome& outcome) const {
-  if (outcome.start_time < latest_round_time_) return false;
-  return std::ranges::any_of(unreached_, [&](const UnreachedMember& previous) {
-    if (!outcome.reports.contains(previous.asn)) return false;
+void RoundSender::record_recoveries(const RoundOutcome& outcome) {
+  if (outcome.start_time < latest_round_time_) return;
+  for (const UnreachedMember& previous : unreached_) {
+    if (!outcome.reports.contains(previous.asn)) continue;
     const auto current = std::ranges::find(outcome.unreached, previous.asn, &UnreachedMember::asn);
     const std::set<LinkId> down_probes =
         current == outcome.unreached.end() ? std::set<LinkId>() : find_down_probes(*current);
-    return is_manager_down(previous) ||
-           !std::ranges::includes(down_probes, find_down_probes(previous));
-  });
+    if (is_manager_down(previous) ||
+        !std::ranges::includes(down_probes, find_down_probes(previous))) {
+      recovered_members_.insert(previous.asn);
+    }
+  }
 }
 
 bool RoundSender::has_reached_majority() const {
@@ -107,7 +112,7 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
   request.min_timeout = pacer_.get_min_timeout();
   for (const UnreachedMember& member : unreached_) {
     // In a congested alliance, a member that timed out is more likely slow than dead.
-    if (member.failure &&
+    if (member.failure && !recovered_members_.contains(member.asn) &&
         !(pacer_.is_congested() && member.failure->reason == wire::FAILURE_REASON_TIMEOUT)) {
       request.silent_members.insert(member.asn);
     }
@@ -121,6 +126,7 @@ void RoundSender::record_outcome(const RoundOutcome& outcome) {
   if (outcome.start_time < latest_round_time_) return;
   latest_round_time_ = outcome.start_time;
   unreached_ = outcome.unreached;
+  recovered_members_.clear();
   answer_count_ = outcome.result->get_members().size();
 }
 

@@ -29,8 +29,8 @@ class RoundSender {
   // Asks `request.members` for rates, leases and nonces. A few members whose manager or probe was
   // down in the latest round are asked too.
   void send_status_query(RoundRequest request, OutcomeHandler on_outcome);
-  // True if the `outcome` of a status query shows that such an outage has ended.
-  bool shows_recovery(const RoundOutcome& outcome) const;
+  // True if a status query has shown that such an outage has ended.
+  bool has_recovered_members() const { return !recovered_members_.empty(); }
 
   const RoundPacer& get_pacer() const { return pacer_; }
   uint64_t get_round_count() const { return round_count_; }
@@ -47,6 +47,7 @@ class RoundSender {
                         OutcomeHandler on_outcome);
   void send_query(RoundRequest request, std::shared_ptr<RoundResult> result,
                   OutcomeHandler on_outcome);
+  void record_recoveries(const RoundOutcome& outcome);
   void record_outcome(const RoundOutcome& outcome);
 
   EventLoop& loop_;
@@ -55,6 +56,7 @@ class RoundSender {
   Asn local_asn_;
   RoundPacer pacer_{loop_};
   std::vector<UnreachedMember> unreached_;
+  std::set<Asn> recovered_members_;
   size_t answer_count_ = 0;
   TimePoint latest_round_time_;
   size_t next_outage_index_ = 0;

@@ -13,12 +13,11 @@ constexpr double kMaxHiddenMatchFraction = 0.25;
 constexpr double kMinPredictedSampleCount = 12;
 // A limited link can hide a suspect only if it carries this much of the suspect's rate.
 constexpr double kMinHidingRateFraction = 0.2;
-constexpr Duration kReportedRateWindow = 2s;
 
 // Returns nullopt if the link's rate predicts too few samples to tell.
-std::optional<bool> is_hidden(const LinkObservation& link, const WeightedSamples& samples,
-                              Duration duration) {
-  const double packet_count = link.rates->offered_pps() * to_seconds(duration);
+std::optional<bool> is_hidden(const LinkObservation& link, const RoundResult& round) {
+  const WeightedSamples& samples = round.get_samples();
+  const double packet_count = link.rates->offered_pps() * to_seconds(round.get_sampled_duration());
   const double mean_weight =
       samples.weights.empty() ? 1 : samples.get_total_weight() / samples.weights.size();
   double matched_weight = 0;
@@ -30,23 +29,15 @@ std::optional<bool> is_hidden(const LinkObservation& link, const WeightedSamples
 
 }  // namespace
 
-bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
-                                bool accepts_estimates) {
-  awaits_exact_rates_ = false;
+bool SuspectLinks::record_round(const RoundResult& round, bool is_complete, bool is_settled) {
+  has_undecided_links_ = false;
   unsampled_own_links_.clear();
   const std::set<DirectedLink> previous_suspects = std::exchange(suspects_, {});
-  Duration duration = round.get_sampled_duration();
-  // The victim takes no samples at all if its last working probe is in front of a limit.
-  if (duration == Duration::zero() &&
-      std::ranges::any_of(leases_.get_leases() | std::views::values, &TrackedLease::is_in_force)) {
-    duration = kReportedRateWindow;
-  }
-  const std::map<DirectedLink, double> previous_rates = std::exchange(hidden_rates_, {});
+  hidden_rates_.clear();
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       if (asn == round.get_origin() && link.is_inbound() && !link.is_edge() && link.rates &&
-          has_excess(*link.rates) &&
-          is_hidden(link, round.get_samples(), duration).value_or(true)) {
+          has_excess(*link.rates) && is_hidden(link, round).value_or(true)) {
         unsampled_own_links_.push_back(link.link);
       }
       const bool may_be_entry = link.is_inbound() ? link.is_edge() : member.has_unprobed_edge_links;
@@ -54,13 +45,16 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete,
         continue;
       }
       suspects_.insert(link.link);
-      // Legitimate traffic that bypasses the victim's probes is not part of the victim's baseline.
-      if ((is_complete || link.rates->has_baseline_pps()) &&
-          is_hidden(link, round.get_samples(), duration)
-              .value_or(previous_rates.contains(link.link))) {
-        const bool is_reliable = accepts_estimates || link.rates->is_exact();
-        awaits_exact_rates_ |= !is_reliable;
-        if (is_reliable) hidden_rates_.emplace(link.link, link.rates->offered_pps());
+      // Legitimate traffic that bypasses the victim's probes is missing from a partial baseline.
+      const bool has_valid_threshold =
+          is_complete || link.rates->has_baseline_pps() || !victim_.profile.has_partial_baseline;
+      const std::optional<bool> is_link_hidden = is_hidden(link, round);
+      if (!has_valid_threshold || is_link_hidden == false) continue;
+      // Samples that are too few to tell are too few to name the link, so it needs its own.
+      if (is_settled || (link.rates->is_exact() && is_link_hidden.has_value())) {
+        hidden_rates_.emplace(link.link, link.rates->offered_pps());
+      } else {
+        has_undecided_links_ = true;
       }
     }
   }

@@ -19,12 +19,13 @@ class SuspectLinks {
       : victim_(victim), entries_(entries), leases_(leases) {}
 
   // Replaces the suspects. `round` has the victim's own samples, and `is_complete` is false if some
-  // traffic bypassed its probes. Returns true if a link was no suspect in the previous round.
-  bool record_round(const RoundResult& round, bool is_complete, bool accepts_estimates);
+  // traffic bypassed its probes. Until `is_settled`, a link counts as hidden only on an exact rate
+  // and enough samples. Returns true if a link was no suspect in the previous round.
+  bool record_round(const RoundResult& round, bool is_complete, bool is_settled);
 
   bool has_suspects() const;
-  // True if a link would be hidden, had its estimated rate been accepted.
-  bool awaits_exact_rates() const { return awaits_exact_rates_; }
+  // True if a link would count as hidden with `is_settled`.
+  bool has_undecided_links() const { return has_undecided_links_; }
 
   // Returns at most kMaxSampledLinkCount links whose samples show the hidden floods. Only the
   // destination's sole protector may sample another member's hidden link; otherwise the own or
@@ -40,7 +41,7 @@ class SuspectLinks {
   const LeaseController& leases_;
   std::set<DirectedLink> suspects_;
   std::map<DirectedLink, double> hidden_rates_;
-  bool awaits_exact_rates_ = false;
+  bool has_undecided_links_ = false;
   std::vector<DirectedLink> unsampled_own_links_;  // Inbound member links with a hidden flood.
 };
 

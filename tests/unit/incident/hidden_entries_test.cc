@@ -92,6 +92,20 @@ TEST_F(HiddenEntryTest, EntryIsFoundWhileVictimTakesNoSamples) {
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+TEST_F(HiddenEntryTest, SuspectIsSampledIfVictimHasTooFewSamples) {
+  prefixes_of_d_.clear();
+  start_alliance();
+  kill_managers('c');
+  add_flow(kFromC, 1000);
+  open_incident();
+  run_for(1s);
+  for (const char* end : {"a-victim@a", "a-edge@a", "a-edge2@a", "a-b@a", "a-d@a"}) kill_probe(end);
+  run_for(5s);
+  start_managers('c');
+  run_for(7s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 TEST_F(HiddenEntryTest, NewDriverFindsHiddenEntryInItsFirstRounds) {
   place_fallback();
   start_managers('c');

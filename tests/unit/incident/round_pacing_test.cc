@@ -220,6 +220,21 @@ TEST_F(RoundPacingTest, MemberOneHopBeyondLatestResponderIsAwaited) {
   EXPECT_THAT(run_small_round(2s), testing::ElementsAre(0));
 }
 
+TEST_F(RoundPacingTest, RecoveredMemberIsAwaitedAgain) {
+  RoundSender sender(loop_, *this, *roster_, Asn{1});
+  sender.inherit_state({}, {{Asn{2}, MemberFailure{.asn = Asn{2}}}});
+  set_latencies([](uint32_t asn) { return asn == 2 ? 500ms : 50ms; });
+  sender.send_status_query({.members = {Asn{1}}}, [](const RoundOutcome& /*outcome*/) {});
+  loop_.run_for(1s);
+  EXPECT_TRUE(sender.has_recovered_members());
+  std::vector<bool> is_final;
+  sender.start_round({}, {}, 0s,
+                     [&](const RoundOutcome& outcome) { is_final.push_back(outcome.is_final); });
+  loop_.run_for(1s);
+  EXPECT_THAT(is_final, testing::ElementsAre(true));
+  EXPECT_FALSE(sender.has_recovered_members());
+}
+
 // One processor takes 5 ms per answer in random order, so one round of each incident takes 20 s in
 // all. An incident ends with its first complete round.
 TEST_F(RoundPacingTest, OverloadedAllianceCompletesEveryIncident) {
