@@ -10,6 +10,9 @@ namespace {
 // The margin over a baseline's bound that must be significant, if stored rates show a rise too.
 constexpr double kRisenLinkMargin = 1.5;
 constexpr Duration kMinRerouteDetectionTime = 1500ms;
+// Every round tests every link, so a constant rate must practically never seem to have risen.
+constexpr double kMinRiseDeviations = 4.5;
+constexpr double kMinDoublingDeviations = 1.5;
 
 std::vector<size_t> sort_indexes(std::span<const double> values) {
   std::vector<size_t> indexes(values.size());
@@ -70,6 +73,20 @@ RateRange estimate_peak_rate(const ConfirmedEntry& entry, const wire::RateReport
   return rate;
 }
 
+// On a slow link, only a count over several seconds can show that the rate has doubled.
+bool has_sustained_excess(const ConfirmedEntry& entry, const wire::RateReport& rates,
+                          const LinkBaseline& baseline) {
+  if (entry.key.link.direction != wire::DIRECTION_IN || !entry.is_exclusive() ||
+      rates.sustained_duration_ms() == 0)
+    return false;
+  const double duration_s = to_seconds(1ms * rates.sustained_duration_ms());
+  const CountedRate rate{entry.link_fraction * rates.sustained_packet_count() / duration_s,
+                         1 / duration_s};
+  const CountedRate reference{baseline.pps, baseline.resolution_pps};
+  return count_excess_deviations(rate, 1, reference) >= kMinRiseDeviations &&
+         count_excess_deviations(rate, 2, reference) >= kMinDoublingDeviations;
+}
+
 }  // namespace
 
 bool supersedes(const FloodProfile& profile, const FloodProfile& other) {
@@ -108,7 +125,8 @@ ExcessMeasurement test_rate(RateRange rate, const ConfirmedEntry& entry,
       rate.estimate < profile.baseline_pps / 2) {
     return measurement;
   }
-  if (rate.lower_bound > get_excess_threshold(get_upper_bound(baseline), profile)) {
+  if (rate.lower_bound > get_excess_threshold(get_upper_bound(baseline), profile) ||
+      (baseline && has_sustained_excess(entry, rates, *baseline))) {
     measurement.excess_pps = std::max(0.0, rate.estimate - get_excess_threshold(baseline, profile));
   } else if (!baseline && rates.has_undated_rise() && entry.is_exclusive() &&
              entry.key.link.direction == wire::DIRECTION_IN &&

@@ -11,15 +11,35 @@ namespace {
 
 // The part of the traffic that must be steady to show that there is no flood.
 constexpr double kMinSteadyFraction = 0.25;
+// A history has the packet counts of whole seconds.
+constexpr double kHistoryResolutionPps = 1;
 
 bool is_outbound_edge(const LinkObservation& link) {
   return link.is_edge() && !link.is_inbound();
 }
 
+// Traffic that leaves the alliance at another member is counted again where it reenters.
+double subtract_exits(double total_pps, const RoundResult& round, const RateGetter& get_pps) {
+  double exit_pps = 0;
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (is_outbound_edge(*link) && link->link.asn != round.get_origin()) {
+      exit_pps += get_pps(*link->rates);
+    }
+  }
+  return std::max(total_pps - exit_pps, total_pps / 2);
+}
+
 std::optional<LinkBaseline> read_reported_baseline(const wire::RateReport& rates,
                                                    const FloodProfile& profile,
                                                    TimePoint start_time) {
-  if (!rates.has_baseline_pps()) return std::nullopt;
+  if (!rates.has_baseline_pps()) {
+    // A link whose stored rates reach back before the onset without a rise still has its baseline.
+    const bool is_unchanged =
+        profile.onset && start_time - 1ms * rates.stored_steady_age_ms() <
+                             *profile.onset - profile.onset_error - kMaxRiseAgeError;
+    return is_unchanged ? std::optional(LinkBaseline{rates.pre_onset_pps(), kHistoryResolutionPps})
+                        : std::nullopt;
+  }
   LinkBaseline baseline{rates.baseline_pps(), rates.baseline_resolution_pps()};
   baseline.has_rise = has_baseline_rise(rates);
   if (baseline.has_rise && rates.has_onset_age_ms()) baseline.pre_rise_pps = rates.pre_onset_pps();
@@ -44,7 +64,7 @@ std::optional<LinkBaseline> apply_member_onset(const wire::RateReport& rates,
                                                const std::optional<LinkBaseline>& reported,
                                                Duration onset_age, bool is_reported_valid) {
   const Duration max_age = onset_age + kMaxRiseAgeError;
-  const double resolution_pps = reported ? reported->resolution_pps : 1;
+  const double resolution_pps = reported ? reported->resolution_pps : kHistoryResolutionPps;
   if (has_rise(rates) && get_rise_age(rates) <= max_age) {
     if (reported && is_reported_valid) return remove_rise(*reported);
     if (!rates.has_onset_age_ms()) return std::nullopt;
@@ -77,7 +97,8 @@ std::optional<LinkBaseline> read_baseline(const LinkObservation& link, const Flo
   if (!link.rates) return std::nullopt;
   std::optional<LinkBaseline> baseline = read_reported_baseline(*link.rates, profile, start_time);
   if (const auto onset = profile.member_onsets.find(link.link.asn);
-      onset != profile.member_onsets.end()) {
+      onset != profile.member_onsets.end() &&
+      (profile.has_uncorroborated_onset || !profile.onset || onset->second < *profile.onset)) {
     // Another member may have invented an earlier onset, at which the link carried less.
     const bool is_valid =
         !profile.has_uncorroborated_onset || profile.onset >= onset->second - kMaxRiseAgeError;
@@ -112,14 +133,7 @@ double get_total_offered_pps(const RoundResult& round) {
 }
 
 double get_net_offered_pps(const RoundResult& round) {
-  double exit_pps = 0;
-  for (const LinkObservation* link : find_reporting_links(round)) {
-    if (is_outbound_edge(*link) && link->link.asn != round.get_origin()) {
-      exit_pps += link->rates->offered_pps();
-    }
-  }
-  const double total_pps = get_total_offered_pps(round);
-  return std::max(total_pps - exit_pps, total_pps / 2);
+  return subtract_exits(get_total_offered_pps(round), round, &wire::RateReport::offered_pps);
 }
 
 double get_own_detour_pps(const RoundResult& round) {
@@ -166,7 +180,9 @@ double get_total_baseline_pps(const RoundResult& round, const FloodProfile& prof
       total.add_rate(*link, baseline.pps);
     }
   }
-  return total.get_pps(max_member_pps);
+  const double net_pps =
+      subtract_exits(total.get_edge_pps(max_member_pps), round, &wire::RateReport::baseline_pps);
+  return std::max(net_pps, total.get_largest_pps(max_member_pps));
 }
 
 double get_missing_baseline_pps(const RoundResult& round, double victim_baseline_pps) {

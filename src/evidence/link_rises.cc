@@ -13,7 +13,7 @@ namespace {
 constexpr double kDatedFraction = 0.75;
 // A restart follows the rise by any time, so the first restarts are the closest to it.
 constexpr double kUndatedFraction = 0.25;
-// Fewer matches say nothing about a rise's part of the traffic.
+// Fewer matches do not measure a rise's part of the traffic.
 constexpr size_t kMinRiseSampleCount = 16;
 
 }  // namespace
@@ -104,6 +104,9 @@ TrafficRise LinkRises::combine_rises(const Rises& rises, Asn trusted_asn) const 
   };
   result.other_pps =
       std::max(result.total_pps, result.added_pps / get_sample_fraction(rises)) - result.added_pps;
+  if (!has_victim_peak_ && round_->get_sample_count() < kMinRiseSampleCount) {
+    result.other_pps = std::numeric_limits<double>::infinity();
+  }
   result.earlier_pps = sum_rates(*round_, get_earlier_pps).get_edge_pps(result.other_pps);
   return result;
 }
@@ -114,7 +117,8 @@ double LinkRises::get_sample_fraction(const Rises& rises) const {
     for (const uint32_t sample : rise.link->matched_samples) is_matched[sample] = true;
   }
   const size_t count = std::count(is_matched.begin(), is_matched.end(), true);
-  return count < kMinRiseSampleCount ? 1 : static_cast<double>(count) / is_matched.size();
+  return static_cast<double>(std::max(count, kMinRiseSampleCount)) /
+         std::max(is_matched.size(), kMinRiseSampleCount);
 }
 
 }  // namespace bifrost

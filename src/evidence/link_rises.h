@@ -18,8 +18,8 @@ struct TrafficRise {
   double added_pps = 0;
   double victim_added_pps = 0;  // The part that the victim's own links show.
   double total_pps = 0;         // The peak of all traffic toward the victim.
-  // The traffic beside the rise, by the peak or by the samples. It bounds each member's part of
-  // `earlier_pps`.
+  // The traffic beside the rise, by the victim's peak or samples; infinite without both. It bounds
+  // each member's part of `earlier_pps`.
   double other_pps = 0;
   double earlier_pps = 0;  // On the edge links whose history reaches back before the rise.
 };
@@ -49,7 +49,7 @@ class LinkRises {
   using Rises = std::vector<LinkRise>;
 
   LinkRises(const RoundResult& round, double victim_peak_pps)
-      : round_(&round), total_pps_(victim_peak_pps) {}
+      : round_(&round), has_victim_peak_(victim_peak_pps > 0), total_pps_(victim_peak_pps) {}
 
   void add_rise(const LinkObservation& link, double pps);
   // These count the reports of `trusted_asn` in full.
@@ -59,6 +59,7 @@ class LinkRises {
   double get_sample_fraction(const Rises& rises) const;
 
   const RoundResult* round_;
+  bool has_victim_peak_;
   double total_pps_;
   Rises rises_;
 };

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <vector>
 
+#include "evidence/rate_estimate.h"
+
 namespace bifrost {
 namespace {
 
@@ -14,6 +16,8 @@ using Rates = std::span<const double>;
 constexpr size_t kPlateauSeconds = 3;
 constexpr size_t kBaselineSeconds = 30;
 constexpr size_t kMaxPulseGapSeconds = 60;
+constexpr size_t kStepSeconds = 10;
+constexpr double kNoiseDeviations = 4;
 // Traffic below this fraction of the peak belongs to the flood only while it keeps rising.
 constexpr double kMinStageFraction = 0.05;
 
@@ -36,7 +40,18 @@ double get_baseline(Rates rates) {
 
 // True if `rate` exceeds `factor` times `reference` by more than counting noise.
 bool exceeds(double rate, double factor, double reference) {
-  return rate > factor * reference + 4 * std::sqrt(rate);
+  return rate > factor * reference + kNoiseDeviations * std::sqrt(rate);
+}
+
+// True if the mean rate doubled after the second `index`. Single seconds of slow traffic are too
+// noisy to show that.
+bool has_step(Rates rates, size_t index) {
+  const auto count_rate = [](Rates seconds) {
+    return CountedRate{get_mean(seconds), 1.0 / seconds.size()};
+  };
+  return count_excess_deviations(count_rate(rates.first(index).last(std::min(index, kStepSeconds))),
+                                 2, count_rate(get_first(rates.subspan(index), kStepSeconds))) >
+         kNoiseDeviations;
 }
 
 // Returns the index of the second before the oldest pulse that reaches half of the peak.
@@ -48,7 +63,8 @@ std::optional<size_t> find_rise(Rates rates, size_t peak_index) {
     // A second within counting noise of half the peak is neither a pulse nor evidence of a rise.
     if (rates[index] >= rates[peak_index] / 2) {
       last_high_index = index;
-    } else if (exceeds(rates[peak_index], 2, get_plateau_rate(rates, index))) {
+    } else if (exceeds(rates[peak_index], 2, get_plateau_rate(rates, index)) ||
+               (index == last_high_index + 1 && has_step(rates, index))) {
       rise = last_high_index + 1;
     }
   }

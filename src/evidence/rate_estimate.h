@@ -23,4 +23,19 @@ struct RateEstimate {
   }
 };
 
+// A mean rate, and the rate that one observed packet adds to it.
+struct CountedRate {
+  double pps = 0;
+  double resolution_pps = 0;
+};
+
+// Returns by how many standard deviations `rate` exceeds `factor` times `reference`, which is given
+// one more packet because it may have none. The square root of a count has a variance of 1/4.
+inline double count_excess_deviations(const CountedRate& rate, double factor,
+                                      const CountedRate& reference) {
+  const double threshold_pps = factor * (reference.pps + reference.resolution_pps);
+  return 2 * (std::sqrt(rate.pps) - std::sqrt(threshold_pps)) /
+         std::sqrt(rate.resolution_pps + factor * reference.resolution_pps);
+}
+
 }  // namespace bifrost

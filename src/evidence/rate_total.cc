@@ -12,7 +12,11 @@ void RateTotal::add_rate(const LinkObservation& link, double pps) {
 }
 
 double RateTotal::get_pps(double max_member_pps) const {
-  double pps = std::max(get_edge_pps(max_member_pps), victim_rates_.largest_pps);
+  return std::max(get_edge_pps(max_member_pps), get_largest_pps(max_member_pps));
+}
+
+double RateTotal::get_largest_pps(double max_member_pps) const {
+  double pps = victim_rates_.largest_pps;
   for (const auto& [asn, rates] : other_rates_) {
     pps = std::max(pps, std::min(rates.largest_pps, max_member_pps));
   }

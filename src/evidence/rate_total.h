@@ -21,6 +21,7 @@ class RateTotal {
   // Each member other than the victim counts with at most `max_member_pps`.
   double get_pps(double max_member_pps = std::numeric_limits<double>::infinity()) const;
   double get_edge_pps(double max_member_pps = std::numeric_limits<double>::infinity()) const;
+  double get_largest_pps(double max_member_pps) const;
   // Omits the largest contribution of a member other than the victim.
   double get_corroborated_pps() const;
 

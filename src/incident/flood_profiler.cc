@@ -1,5 +1,6 @@
 #include "incident/flood_profiler.h"
 
+#include <cmath>
 #include <limits>
 
 #include "evidence/rate_total.h"
@@ -297,6 +298,17 @@ void FloodProfiler::find_link_onset(const TimedRound& round, const IncidentSetti
                               settings);
     if (!rise) rise = find_corroborated_rise(rises);
   }
+  if (const auto& best = rise ? rise : member_rise;
+      best && !is_final_ && std::isinf(other_pps_) && !std::isinf(best->other_pps)) {
+    other_pps_ = best->other_pps;
+    discard_baseline();
+  }
+  choose_link_onset(rise, member_rise, round);
+}
+
+void FloodProfiler::choose_link_onset(const std::optional<TrafficRise>& rise,
+                                      const std::optional<TrafficRise>& member_rise,
+                                      const TimedRound& round) {
   if (!rise) {
     // An adopted profile needs no onset, and one member must not make it provisional again.
     if (member_rise && !profile_.onset && is_provisional()) {

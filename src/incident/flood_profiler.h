@@ -79,6 +79,8 @@ class FloodProfiler {
   bool shows_undated_flood(const TimedRound& round, const IncidentSettings& settings);
 
   void find_link_onset(const TimedRound& round, const IncidentSettings& settings);
+  void choose_link_onset(const std::optional<TrafficRise>& rise,
+                         const std::optional<TrafficRise>& member_rise, const TimedRound& round);
   void find_earlier_stage(const TimedRound& round, const IncidentSettings& settings);
   bool has_named_link(const RoundResult& round) const;
   bool may_be_onset(const TrafficRise& rise, TimePoint start_time) const;

@@ -13,6 +13,7 @@ constexpr Duration kMinSliceDuration = 100ms;
 constexpr Duration kMaxLiveSliceDuration = 2s;
 constexpr Duration kMaxInputLag = 300ms;
 constexpr Duration kExactWindow = 1900ms;
+constexpr Duration kSustainedWindow = 9900ms;
 // Mirrored traffic arrives in bursts, so a shorter count is noisy however many packets it has.
 constexpr Duration kMinExactWindow = 450ms;
 // Two onsets that are closer than this are estimates of the same one.
@@ -23,9 +24,13 @@ constexpr Duration kPeakCacheLifetime = 10s;
 constexpr PacketRate kMaxQuietRate{500};
 constexpr double kMaxNegligibleLoss = 0.1;
 
-RateMeasurement sum_measurements(std::span<const RateMeasurement> measurements) {
+// Sums the newest `measurements` that together span at least `window`.
+RateMeasurement sum_measurements(std::span<const RateMeasurement> measurements, Duration window) {
   RateMeasurement total;
-  for (const RateMeasurement& measurement : measurements) total += measurement;
+  for (auto next = measurements.rbegin(); next != measurements.rend() && total.duration < window;
+       ++next) {
+    total += *next;
+  }
   return total;
 }
 
@@ -73,7 +78,8 @@ void TrafficMonitor::close_slice() {
       }
       std::vector<RateMeasurement>& slices = traffic.exact_slices;
       slices.push_back({std::exchange(traffic.open_count, {}), now - watch.counted_since});
-      while (sum_measurements(std::span(slices).subspan(1)).duration >= kExactWindow) {
+      while (sum_measurements(std::span(slices).subspan(1), kSustainedWindow).duration >=
+             kSustainedWindow) {
         slices.erase(slices.begin());
       }
     }
@@ -156,7 +162,7 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
   WatchedTraffic& traffic = watch.directions[direction];
   const RateTable& table = get_rate_table(direction);
 
-  RateMeasurement offered = sum_measurements(traffic.exact_slices);
+  RateMeasurement offered = sum_measurements(traffic.exact_slices, kExactWindow);
   bool is_exact = offered.duration >= kExactWindow;
   if (!is_exact) {
     const RateMeasurement estimate =
@@ -173,6 +179,9 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
   report.set_observed_packet_count(offered.count.observed_count);
   report.set_is_exact(is_exact);
   report.set_mean_ttl(offered.count.ttl_sum / std::max(offered.count.packet_count, 1.0));
+  const RateMeasurement sustained = sum_measurements(traffic.exact_slices, kSustainedWindow);
+  report.set_sustained_packet_count(sustained.count.observed_count);
+  report.set_sustained_duration_ms(to_milliseconds(sustained.duration));
   report.set_peak_pps(traffic.peak_rate.pps);
   if (traffic.baseline) {
     report.set_baseline_pps(traffic.baseline->rate.pps);
@@ -215,6 +224,11 @@ void TrafficMonitor::report_rise(const TrafficFilter& filter, Direction directio
     wire::RateReport::UndatedRise& rise = *report.mutable_undated_rise();
     rise.set_min_age_ms(to_milliseconds(loop_.now() - start_time_));
     rise.set_max_age_ms(to_milliseconds(*age + archive_.get_downtime() + 2 * kMaxOnsetError));
+  } else {
+    report.set_pre_onset_pps(std::max(analysis.baseline_pps, extended.baseline_pps));
+    report.set_stored_steady_age_ms(to_milliseconds(loop_.now() - start_time_ +
+                                                    archive_.get_downtime() +
+                                                    std::chrono::seconds(earlier_history.size())));
   }
 }
 

@@ -18,6 +18,17 @@ double measure_exact_excess(double packet_count, const std::optional<LinkBaselin
   return measure_excess({.link_fraction = 1}, rates, baseline, profile, false).excess_pps;
 }
 
+// Both counts cover 10 s.
+double measure_sustained_excess(int packet_count, int baseline_packet_count) {
+  wire::RateReport rates;
+  rates.set_offered_pps(packet_count / 10.0);
+  rates.set_observed_packet_count(packet_count / 5);
+  rates.set_sustained_packet_count(packet_count);
+  rates.set_sustained_duration_ms(10'000);
+  const LinkBaseline baseline{baseline_packet_count / 10.0, 0.1};
+  return measure_excess({.link_fraction = 1}, rates, baseline, {}, false).excess_pps;
+}
+
 TEST(FloodTest, ExcessIsRateBeyondTwiceBaseline) {
   EXPECT_EQ(measure_exact_excess(2000, LinkBaseline{100, 0.1}), 800);
   EXPECT_EQ(measure_exact_excess(2000, LinkBaseline{600, 0.1}), 0);
@@ -86,6 +97,22 @@ TEST(FloodTest, SharesAreMaxMinFair) {
   EXPECT_THAT(allocate_fair_shares(std::vector<double>{900, 10, 500}, 100),
               ElementsAre(45, 10, 45));
   EXPECT_THAT(allocate_fair_shares(std::vector<double>{20, 10}, 100), ElementsAre(20, 10));
+}
+
+TEST(FloodTest, SustainedCountShowsExcessOnSlowLink) {
+  EXPECT_EQ(measure_exact_excess(20, LinkBaseline{3, 0.1}), 0);
+  EXPECT_EQ(measure_sustained_excess(100, 30), 4);
+}
+
+TEST(FloodTest, NoiseInSustainedCountIsNotExcess) {
+  std::mt19937 random(1);
+  for (const double pps : {0.3, 1.0, 2.0, 5.0, 20.0}) {
+    std::poisson_distribution<int> distribution(10 * pps);
+    for (int trial = 0; trial < 100'000; ++trial) {
+      const int baseline_packet_count = distribution(random);
+      ASSERT_EQ(measure_sustained_excess(distribution(random), baseline_packet_count), 0) << pps;
+    }
+  }
 }
 
 }  // namespace

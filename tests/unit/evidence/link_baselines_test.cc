@@ -57,5 +57,21 @@ TEST_F(LinkBaselinesTest, OnlyRoundWithNewOnsetReplacesBaseline) {
   EXPECT_EQ(get_baseline_pps(), 4);
 }
 
+TEST_F(LinkBaselinesTest, PartialVictimBaselineDoesNotVoidLinkBaseline) {
+  profile_.has_partial_baseline = true;
+  record_baseline(300, std::nullopt);
+  EXPECT_FALSE(baselines_.includes_dropped_flood(link_));
+}
+
+TEST_F(LinkBaselinesTest, MemberOnsetAppliesOnlyToItsOwnLinks) {
+  profile_.onset = TimePoint(-2s);
+  profile_.member_onsets[Asn{3}] = TimePoint(-10s);
+  record_baseline(600, 4);
+  EXPECT_EQ(get_baseline_pps(), 600);
+  profile_.member_onsets[link_.asn] = TimePoint(-10s);
+  record_baseline(600, 4);
+  EXPECT_EQ(get_baseline_pps(), 4);
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -73,7 +73,7 @@ TEST(OnsetTest, FindsStartOfSlowRamp) {
 
 TEST(OnsetTest, PoissonNoiseIsNotFlood) {
   std::mt19937 random(1);
-  for (const double pps : {0.1, 10.0, 100.0, 1e4}) {
+  for (const double pps : {0.1, 1.0, 3.0, 10.0, 100.0, 1e4}) {
     for (int trial = 0; trial < 200; ++trial) {
       std::vector<double> history(300);
       for (double& rate : history) rate = std::poisson_distribution<int>(pps)(random);
@@ -88,6 +88,11 @@ RC_GTEST_PROP(OnsetTest, OnsetIsRecordedSecond, (const std::vector<int8_t>& expo
   for (const int8_t exponent : exponents) history.push_back((1 << (exponent & 15)) - 2);
   const auto index = analyze_history(history).last_baseline_index;
   RC_ASSERT((!index || (*index > 0 && history.at(*index) >= 0)));
+}
+
+TEST(OnsetTest, SlowTrafficNeedsSeveralSecondsToShowRise) {
+  EXPECT_FALSE(analyze_phases({{1, 20}, {20, 4}}).last_baseline_index);
+  expect_onset(analyze_phases({{8, 20}, {20, 4}}), 8, 4);
 }
 
 }  // namespace

@@ -304,5 +304,74 @@ TEST_F(BaselineTest, SmallPartOfFloodDoesNotDateIt) {
   expect_limits_throughout({"c-edge", "d-edge"}, 10s);
 }
 
+TEST_F(BaselineTest, RateThatPassesAlertFigureIsNotUndatedFlood) {
+  add_flow(kFromD, 900);
+  Flow& flood = add_flow(kFromB, 900);
+  start_alliance();
+  Alert alert = make_alert();
+  alert.observed_rate = PacketRate{3000};
+  open_incident(alert);
+  flood.pps = 2000;
+  expect_limits_throughout({}, 8s);
+  flood.pps = 3900;
+  run_for(4s);
+  expect_limits_throughout({"b-edge"}, 5s);
+}
+
+TEST_F(BaselineTest, SteadyTrafficThatMatchesEarlyAlertAwaitsFlood) {
+  add_flow(kFromD, 2200);
+  start_alliance();
+  Alert alert = make_alert();
+  alert.observed_rate = PacketRate{3000};
+  open_incident(alert);
+  expect_limits_throughout({}, 1500ms);
+  add_flow(kFromB, 3000);
+  run_for(4s);
+  expect_limits_throughout({"b-edge"}, 5s);
+}
+
+TEST_F(BaselineTest, ReturningVictimProbeCompletesBaseline) {
+  unprobed_ends_ = {"a-edge@a"};
+  add_flow({"a-edge", "a-victim"}, 600);
+  start_alliance();
+  const NodeId probe{get_asn('a'), Role::kProbe, "a-victim"};
+  const auto connect_probe = [&](bool is_connected) {
+    for (const std::string name : {"0", "1"}) {
+      const NodeId manager{get_asn('a'), Role::kManager, name};
+      is_connected ? network_.connect(manager, probe) : network_.disconnect(manager, probe);
+    }
+  };
+  connect_probe(false);
+  add_flow(kFromB, 3000);
+  open_incident();
+  run_for(2s);
+  connect_probe(true);
+  expect_limits_throughout({"b-edge"}, 15s);
+  EXPECT_NEAR(get_view().baseline_rate.value().pps, 600, 60);
+}
+
+TEST_F(BaselineTest, StoredRatesWithoutRiseAreBaseline) {
+  unprobed_ends_ = {"a-edge@a"};
+  rate_disks_["a-victim@a"] = std::make_shared<MemoryFileSystem>();
+  add_flow({"a-edge", "a-victim"}, 600);
+  start_alliance();
+  kill_probe("a-victim@a");
+  add_flow(kFromB, 3000);
+  open_incident();
+  run_for(10s);
+  start_probe("a-victim@a");
+  expect_limits_throughout({"b-edge"}, 20s);
+}
+
+TEST_F(BaselineTest, LegitimateDetourCountsOnceInPartialBaseline) {
+  unprobed_ends_ = {"a-victim@a"};
+  add_flow(kFromCViaD, 800);
+  start_alliance();
+  add_flow(kFromB, 1200);
+  open_incident();
+  run_for(3s);
+  expect_limits_throughout({"b-edge"}, 5s);
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -22,6 +22,22 @@ class MisbehavingMemberTest : public IncidentTest {
     return rates;
   }
 
+  void restart_probes(const Names& ends) {
+    for (const std::string& end : ends) {
+      kill_probe(end);
+      start_probe(end);
+    }
+  }
+
+  // Member c reports a rise from 0 to `pps` at `onset`.
+  void invent_rise(TimePoint onset, double pps) {
+    edit_answers('c', [this, onset, pps](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+      wire::RateReport& rates = add_edge_link(answer, 0, pps);
+      rates.set_baseline_pps(pps);
+      rates.set_onset_age_ms(to_milliseconds(loop_.now() - onset));
+    });
+  }
+
   // Member c reports a hidden flood and returns `link_samples_` as its samples.
   void substitute_link_samples() {
     edit_answers('c', [this](wire::QueryAnswer& answer, size_t /*sample_count*/) {
@@ -147,6 +163,58 @@ TEST_F(MisbehavingMemberTest, OldLinkSamplesDoNotNameLinkByItsPeakRate) {
     link_samples_ = std::move(samples);
   }
   EXPECT_GT(substitution_count_, 0);
+}
+
+TEST_F(MisbehavingMemberTest, InventedOnsetDoesNotLimitLinkWithShortHistory) {
+  add_flow(kFromD2, 400);
+  start_alliance();
+  invent_rise(loop_.now() - 60s, 4000);
+  open_incident();
+  expect_limits_throughout({}, 10s);
+  add_flow(kFromB, 3000);
+  run_for(3s);
+  expect_limits_throughout({"b-edge"}, 10s);
+}
+
+TEST_F(MisbehavingMemberTest, InventedStageDoesNotLimitLinkThatDoubledEarlier) {
+  add_flow(kFromD, 100);
+  start_alliance();
+  invent_rise(loop_.now(), 3000);
+  add_flow(kFromD2, 500);
+  run_for(20s);
+  restart_probes({"a-victim@a", "a-d@a"});
+  run_for(10s);
+  add_flow(kFromB, 3000);
+  open_incident();
+  run_for(3s);
+  expect_limits_throughout({"b-edge"}, 10s);
+}
+
+TEST_F(MisbehavingMemberTest, InventedBaselineDoesNotPreventLimits) {
+  unprobed_ends_ = {"a-victim@a"};
+  add_flow(kFromD2, 400);
+  start_alliance();
+  edit_answers('c', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    add_edge_link(answer, 0, 1e6).set_baseline_pps(1e6);
+    add_edge_link(answer, 1, 1).set_baseline_pps(1e6);
+  });
+  add_flow(kFromB, 3000);
+  open_incident();
+  run_for(1s);
+  expect_limits_throughout({"b-edge"}, 80s);
+}
+
+TEST_F(MisbehavingMemberTest, InventedLateOnsetDoesNotPreventLimits) {
+  add_flow(kFromD2, 400);
+  start_alliance();
+  add_flow(kFromB, 3000);
+  run_for(5s);
+  restart_probes({"a-victim@a", "a-b@a"});
+  run_for(20s);
+  invent_rise(loop_.now(), 1e6);
+  open_incident();
+  run_for(3s);
+  expect_limits_throughout({"b-edge"}, 10s);
 }
 
 }  // namespace

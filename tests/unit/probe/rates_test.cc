@@ -116,5 +116,15 @@ TEST_F(RatesTest, EstimatesRatesWhenTheWatchTableIsFull) {
   EXPECT_GT(refused_watches.get_increase(), 0);
 }
 
+TEST_F(RatesTest, DatesARiseInsideALongSlice) {
+  add_flow({make_spec(kVictim), 10});
+  loop_.run_for(55s);
+  add_flow({make_spec(kVictim), 300});
+  loop_.run_for(200s);
+  const wire::RateReport report = watch_rates(make_filter(kVictim));
+  EXPECT_NEAR(report.onset_age_ms(), 200'000, 2000);
+  EXPECT_NEAR(report.pre_onset_pps(), 10, 5);
+}
+
 }  // namespace
 }  // namespace bifrost
