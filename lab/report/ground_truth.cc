@@ -138,7 +138,9 @@ TimeSet GroundTruth::find_limited_times(const LinkSide& side, const FlowSpec& fl
 }
 
 TimeSet GroundTruth::find_full_table_times(Asn asn) const {
-  const int max_rules = scenario_.get_network(asn).max_rules;
+  const NetworkSpec& network = scenario_.get_network(asn);
+  const int max_rules =
+      std::min(network.max_rules, network.policy.value("max_rules", network.max_rules));
   if (max_rules == 0) return make_time_set();
   TimeMap<int> rule_counts;
   for (const RuleInterval& rule : rules_) {
@@ -202,6 +204,14 @@ bool has_policy_value(const Json& policy, const char* key, bool value) {
          std::ranges::any_of(
              policy.value("requesters", std::vector<Json>()),
              [&](const Json& requester) { return has_policy_value(requester, key, value); });
+}
+
+bool may_refuse_limit(const NetworkSpec& network, const Prefix& destination) {
+  const Json& policy = network.policy;
+  const int min_length = destination.address.is_ipv6 ? policy.value("min_ipv6_prefix_length", 16)
+                                                     : policy.value("min_ipv4_prefix_length", 8);
+  return destination.length < min_length || policy.value("mode", "automatic") != "automatic" ||
+         policy.contains("protected_destinations") || policy.contains("requesters");
 }
 
 bool has_restrictive_policy(const NetworkSpec& network) {

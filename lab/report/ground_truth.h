@@ -58,7 +58,7 @@ class GroundTruth {
   // Returns the times at which a rule on `side` matched the packets of `flow` to `destination`.
   TimeSet find_limited_times(const LinkSide& side, const FlowSpec& flow,
                              const Prefix& destination) const;
-  // Returns the times at which the network's router held max_rules rules.
+  // Returns the times at which the network's router held its own or its policy's max_rules.
   TimeSet find_full_table_times(Asn asn) const;
   // The mean over the routers' counting intervals that lie within the given one, if there is any.
   std::optional<double> measure_delivered_pps(const FlowSpec& flow, double from_s,
@@ -87,6 +87,8 @@ std::optional<LinkSide> find_entry_side(const Scenario& scenario, const Hop& hop
 bool may_protect(const NetworkSpec& network, const Prefix& destination);
 // True if `policy` sets `key` to `value`, for all requesters or for some.
 bool has_policy_value(const Json& policy, const char* key, bool value);
+// True if the network's policy may refuse or delay a limit for which it has capacity.
+bool may_refuse_limit(const NetworkSpec& network, const Prefix& destination);
 // True if the network's policy may refuse, delay or loosen a limit.
 bool has_restrictive_policy(const NetworkSpec& network);
 // True if some packet of `flow` has that destination and vector.

@@ -42,8 +42,6 @@ class EntryChecker {
       result.exemption = "minor";
     } else if (entry_.sides.empty() || entry_.is_ambiguous) {
       result.exemption = "unprobed";
-    } else if (!is_handled && has_restrictive_policy(scenario_.get_network(entry_.asn))) {
-      result.exemption = "policy";
     } else {
       check_continuity();
       check_hold();
@@ -168,6 +166,7 @@ class EntryChecker {
         boost::icl::contains(unlimited_times, make_time_set(last_s, stop_s_))) {
       unlimited_s = last_s;
     }
+    if (may_refuse_) unlimited_s.reset();
     for (const auto& [verb, from_s] : {std::pair("named", unnamed_s), {"limited", unlimited_s}}) {
       if (!from_s) continue;
       add_violation(report_, "deadline", "{} was reachable from {:.2f} s, but not {} in time",
@@ -177,6 +176,7 @@ class EntryChecker {
   }
 
   const char* explain_miss() const {
+    if (may_refuse_) return "policy";
     if (stop_s_ - start_s_ < scenario_.name_deadline_s) return "short_flood";
     return overlaps_interval(full_table_times_, start_s_, stop_s_) ? "capacity" : "unreachable";
   }
@@ -227,6 +227,7 @@ class EntryChecker {
   const double stop_s_ = std::min(incident_.end_s, entry_.stop_s);
   const TimeSet order_times_ = faults_.find_order_times(alert_.asn, entry_.asn);
   const TimeSet full_table_times_ = truth_.find_full_table_times(entry_.asn);
+  const bool may_refuse_ = may_refuse_limit(scenario_.get_network(entry_.asn), alert_.destination);
   TimeSet limited_times_;
 };
 

@@ -20,12 +20,26 @@ std::vector<Link> list_links(const lab::Scenario& scenario, Asn asn) {
   return links;
 }
 
-// Of a scenario's policy settings, only allow_fallback is simulated.
+// Throws for a setting that is not simulated, because the checker would assume that it applies.
 Policy make_policy(const lab::Scenario& scenario, Asn asn) {
-  Policy policy;
-  policy.defaults.min_rate.pps /= scenario.rate_scale;
-  policy.defaults.allow_fallback = scenario.get_network(asn).policy.value("allow_fallback", false);
-  return policy;
+  RequesterPolicy policy{.min_rate = {RequesterPolicy().min_rate.pps / scenario.rate_scale}};
+  for (const auto& [key, value] : scenario.get_network(asn).policy.items()) {
+    if (key == "mode") {
+      if (value == "manual") policy.mode = wire::POLICY_MODE_MANUAL;
+      if (value == "dry_run") policy.mode = wire::POLICY_MODE_DRY_RUN;
+    } else if (key == "min_rate_pps") {
+      policy.min_rate.pps = value;
+    } else if (key == "max_rules") {
+      policy.max_rules = value;
+    } else if (key == "allow_fallback") {
+      policy.allow_fallback = value;
+    } else if (key == "share_samples") {
+      policy.share_samples = value;
+    } else {
+      throw std::invalid_argument(fmt::format("policy setting {} is not simulated", key));
+    }
+  }
+  return {.defaults = policy};
 }
 
 std::vector<Route> make_routes() {

@@ -88,7 +88,7 @@ Result<> shrink_document(lab::Json& document) {
   return {};
 }
 
-Result<Violations> run_schedule(const Options& options, const RunId& run) {
+Result<Violations> run_schedule(const Options& options, const RunId& run) try {
   BIFROST_ASSIGN(lab::Json document, build_document(options, run));
   if (options.shrinks_scenario) BIFROST_TRY(shrink_document(document));
   if (!options.output_directory.empty()) {
@@ -98,6 +98,8 @@ Result<Violations> run_schedule(const Options& options, const RunId& run) {
   if (options.shrinks_scenario && !violations.empty())
     fmt::print("{}", lab::format_scenario(document));
   return violations;
+} catch (const std::exception& error) {
+  return make_input_error("{}", error.what());
 }
 
 Result<> run_schedules(const Options& options) {

@@ -566,6 +566,19 @@ TEST_F(ReportTest, DetectsALimitThatWouldMissTheNextPulse) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
+TEST_F(ReportTest, RefusingPolicyExemptsTheLimitButNotTheName) {
+  events_.erase("rule");
+  Json& policy = scenario_["networks"][1]["policy"];
+  policy["min_rate_pps"] = 500;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  policy["max_rules"] = 0;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  policy = {{"mode", "dry_run"}};
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  events_.erase("incident");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
 TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
   events_["incident"]["t_s"] = 18.5;
   events_["rule"]["t_s"] = 17.9;
