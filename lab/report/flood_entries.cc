@@ -136,12 +136,32 @@ double compute_total_excess(const Scenario& scenario, const AlertSpec& alert, do
 
 }  // namespace
 
+bool resembles_baseline(const Scenario& scenario, const FlowSpec& flow) {
+  constexpr double kMinLevelSeconds = 2.5 - 1e-6;
+  std::map<double, double> step_rates_pps;  // By start time.
+  for (const FlowSpec& other : scenario.flows) {
+    if (!does_flow_overlap(other, flow.destination, flow.vector)) continue;
+    if (!other.is_attack && other.start_s <= flow.start_s) return false;
+    step_rates_pps[other.start_s] += other.pps;
+  }
+  if (step_rates_pps.size() < 2) return false;
+  const auto [first_s, first_pps] = *step_rates_pps.begin();
+  const auto [second_s, second_pps] = *std::next(step_rates_pps.begin());
+  const auto precedes_second_step = [&](const AlertSpec& alert) {
+    return alert.at_s < second_s && alert.destination.overlaps(flow.destination);
+  };
+  return flow.start_s == first_s && flow.stop_s > second_s &&
+         second_s - first_s >= kMinLevelSeconds && second_pps >= first_pps &&
+         std::ranges::none_of(scenario.alerts, precedes_second_step);
+}
+
 std::vector<const FlowSpec*> list_flows(const Scenario& scenario, const AlertSpec& alert,
                                         bool is_attack, double time_s) {
   std::vector<const FlowSpec*> flows;
   for (const FlowSpec& flow : scenario.flows) {
-    if (flow.is_attack == is_attack && flow.start_s <= time_s && flow.stop_s > time_s &&
-        does_flow_overlap(flow, alert.destination, alert.vector.value_or(wire::VECTOR_ANY))) {
+    if (flow.start_s <= time_s && flow.stop_s > time_s &&
+        does_flow_overlap(flow, alert.destination, alert.vector.value_or(wire::VECTOR_ANY)) &&
+        (flow.is_attack && !resembles_baseline(scenario, flow)) == is_attack) {
       flows.push_back(&flow);
     }
   }

@@ -29,7 +29,13 @@ struct FloodEntry {
   std::set<LinkSide> downstream_sides;
 };
 
-// Returns the flows that match `alert` and are running at `time_s`.
+// True if the attack `flow` gives the same observations as legitimate traffic that a flood follows:
+// it is the first traffic of its vector, and the rate stays level for 2.5 s and then doubles before
+// any alert.
+bool resembles_baseline(const Scenario& scenario, const FlowSpec& flow);
+
+// Returns the flows that match `alert` and are running at `time_s`. A flow that resembles a
+// baseline counts as legitimate.
 std::vector<const FlowSpec*> list_flows(const Scenario& scenario, const AlertSpec& alert,
                                         bool is_attack, double time_s);
 

@@ -139,7 +139,7 @@ double compute_max_rate(const Scenario& scenario, const RuleInterval& rule) {
   for (const FlowSpec& flow : scenario.flows) {
     if (!does_flow_overlap(flow, rule.destination, rule.vector)) continue;
     pps += kToleratedShare * flow.pps;
-    if (flow.is_attack) continue;
+    if (flow.is_attack && !resembles_baseline(scenario, flow)) continue;
     for (const PathSpec& path : flow.paths) {
       for (const Hop& hop : path.hops) {
         pps += std::ranges::count(list_link_sides(hop), rule.side) * path.share * flow.pps;

@@ -579,6 +579,25 @@ TEST_F(ReportTest, RefusingPolicyExemptsTheLimitButNotTheName) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
+TEST_F(ReportTest, OnlyALevelFirstStepThatDoublesBeforeTheAlertMayBeABaseline) {
+  scenario_["flows"].push_back(Json(scenario_["flows"][0]));
+  scenario_["flows"][1]["start_s"] = 7.5;
+  add_flow(10, {"a-edge", "a-victim"})["vector"] = "udp";
+  events_["rule"]["rate_pps"] = 45000;
+  events_.erase("incident");
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  const Json changes = {{"/flows/1/start_s", 7.4},
+                        {"/flows/1/pps", 44000},
+                        {"/flows/2/vector", "tcp_syn"},
+                        {"/alerts/0/at_s", 7.4}};
+  for (const auto& [pointer, value] : changes.items()) {
+    Json& field = scenario_[Json::json_pointer(pointer)];
+    const Json original = std::exchange(field, value);
+    EXPECT_THAT(list_broken_promises(), ElementsAre("deadline", "rate")) << pointer;
+    field = original;
+  }
+}
+
 TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
   events_["incident"]["t_s"] = 18.5;
   events_["rule"]["t_s"] = 17.9;
