@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 
+#include "packet/frame_format.h"
 #include "packet/traffic_filter.h"
 
 namespace bifrost {
@@ -50,9 +51,10 @@ size_t get_upper_layer_header_size(const PacketSpec& spec) {
 
 void write_link_header(const PacketSpec& spec, LinkType link_type, FieldWriter& writer) {
   static constexpr std::array<uint8_t, 12> kMacAddresses = {2, 0, 0, 0, 0, 2, 2, 0, 0, 0, 0, 1};
-  const uint16_t ip_type = spec.destination.is_ipv6 ? 0x86dd : 0x0800;
-  const uint16_t inner_type = spec.mpls_label ? 0x8847 : ip_type;
-  const uint16_t outer_type = spec.vlan_id ? 0x8100 : inner_type;
+  const uint16_t ip_type =
+      spec.destination.is_ipv6 ? frame_format::kEtherTypeIpv6 : frame_format::kEtherTypeIpv4;
+  const uint16_t inner_type = spec.mpls_label ? frame_format::kEtherTypeMpls : ip_type;
+  const uint16_t outer_type = spec.vlan_id ? frame_format::kEtherTypeVlan : inner_type;
   switch (link_type) {
     case LinkType::kRawIp:
       return;
