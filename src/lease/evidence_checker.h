@@ -20,8 +20,8 @@ class EvidenceChecker {
   EvidenceChecker(const Clock& clock, ProbeClient& probes) : clock_(clock), probes_(probes) {}
 
   // The member's `replica_count` managers share kMaxEvaluationsPerHour equally. For an outbound
-  // limit, only samples that every inbound probe answers with "not seen" count. `on_done` runs
-  // once, possibly during the call.
+  // limit, only samples that arrived on an unprobed link count. `on_done` runs once, possibly
+  // during the call.
   void check_evidence(const Lease& lease, const wire::SampleBatch& samples,
                       const TimeEstimate& reference, size_t replica_count, Callback on_done);
 

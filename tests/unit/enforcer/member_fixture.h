@@ -21,9 +21,9 @@ class ScriptedProbes final : public ProbeClient {
   explicit ScriptedProbes(EventLoop& loop) : loop_(loop) {}
 
   const std::vector<Link>& get_links() const override { return links; }
-  void request_lookup(const LinkId&, wire::LookupRequest, Duration,
+  void request_lookup(const LinkId& link, wire::LookupRequest, Duration,
                       Callback<wire::LookupResponse> on_done) override {
-    send_response(lookup_response, on_done);
+    send_response(lookup_responses[link.value], on_done);
   }
   void request_samples(const LinkId&, wire::SampleRequest, Duration,
                        Callback<wire::SampleResponse>) override {
@@ -42,7 +42,7 @@ class ScriptedProbes final : public ProbeClient {
   std::vector<Link> links = {{{"edge"}, wire::LINK_KIND_EXTERNAL, {}, Endpoint{}, "0"},
                              {{"customer"}, wire::LINK_KIND_CUSTOMER, {}, Endpoint{}, "0"},
                              {{"transit"}, wire::LINK_KIND_MEMBER, Asn{1}, Endpoint{}, "0"}};
-  wire::LookupResponse lookup_response;
+  std::map<std::string, wire::LookupResponse> lookup_responses;  // By link.
   double expected_false_matches = 0.01;
   bool is_down = false;
   int evaluation_count = 0;

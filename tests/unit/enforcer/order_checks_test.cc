@@ -95,7 +95,7 @@ TEST_F(OrderChecksTest, OutboundLimitCountsOnlySamplesNotSeenInbound) {
   probes_.links.push_back({{"unprobed"}, wire::LINK_KIND_CUSTOMER});
   start_member();
   // Samples 0 to 47 are seen and samples 48 to 87 are unknown, which leaves 12.
-  wire::DirectionResult& inbound = *probes_.lookup_response.add_results();
+  wire::DirectionResult& inbound = *probes_.lookup_responses["edge"].add_results();
   inbound.add_matches()->mutable_samples()->set_bitmap(std::string(6, '\xff'));
   inbound.mutable_unknown()->set_bitmap(std::string(6, '\0') + std::string(5, '\xff'));
   const wire::LeaseStatus refused = place_order(make_outbound_order());
@@ -108,6 +108,34 @@ TEST_F(OrderChecksTest, OutboundLimitCountsOnlySamplesNotSeenInbound) {
   probes_.is_down = false;
   EXPECT_EQ(place_order(make_outbound_order()).match_count(), 52);
   EXPECT_EQ(get_only_rule().match.direction, wire::DIRECTION_OUT);
+}
+
+TEST_F(OrderChecksTest, UnprobedMemberLinkDoesNotExcuseTransitFromProbedOne) {
+  probes_.links.push_back({{"unprobed"}, wire::LINK_KIND_CUSTOMER});
+  probes_.links.push_back({{"unprobed-peer"}, wire::LINK_KIND_MEMBER, kOtherVictim});
+  start_member();
+  const auto order_exit_limit = [&](const std::string& inbound_link,
+                                    const std::vector<std::string>& outbound_links,
+                                    double inbound_ttl = 51) {
+    probes_.lookup_responses.clear();
+    const auto add_matches = [&](const std::string& link, Direction direction) {
+      wire::DirectionResult& result = *probes_.lookup_responses[link].add_results();
+      result.set_direction(direction);
+      result.mutable_rates()->set_mean_ttl(direction == wire::DIRECTION_IN ? inbound_ttl : 50);
+      result.add_matches()->mutable_samples()->set_bitmap(std::string(12, '\xff'));
+    };
+    add_matches(inbound_link, wire::DIRECTION_IN);
+    for (const std::string& link : outbound_links) add_matches(link, wire::DIRECTION_OUT);
+    incident_id_ += "x";
+    wire::Order order = make_outbound_order();
+    get_limit(order).set_link("customer");
+    return place_order(order).refusal();
+  };
+  EXPECT_EQ(order_exit_limit("transit", {"customer"}), wire::REFUSAL_INSUFFICIENT_EVIDENCE);
+  EXPECT_EQ(order_exit_limit("transit", {"customer", "edge"}), wire::REFUSAL_NONE);
+  EXPECT_EQ(order_exit_limit("transit", {"customer"}, 0), wire::REFUSAL_INSUFFICIENT_EVIDENCE);
+  EXPECT_EQ(order_exit_limit("transit", {"customer"}, 47), wire::REFUSAL_NONE);
+  EXPECT_EQ(order_exit_limit("edge", {"customer"}), wire::REFUSAL_NONE);
 }
 
 TEST_F(OrderChecksTest, RequiredMatchCountFollowsTheProbesTrialCount) {
