@@ -2,13 +2,14 @@
 
 import os
 import resource
+import shutil
 import signal
 import socket
 import time
 import tomllib
 from pathlib import Path
 
-from support.lab import wait_until
+from support.lab import run_program, wait_until
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain
 
 ALERT = {"destination": VICTIM, "vector": "tcp_syn"}
@@ -74,3 +75,25 @@ def test_manager_reports_invalid_reloads_and_lost_nodes(start_lab):
     wait_for_metric(manager, "rpc_unavailable_peers", lambda count: count == 2)
     response = manager.request("DELETE", "/v1/leases")
     assert (response.status, response.body["error"]["code"]) == (503, "unavailable")
+
+
+def test_manager_with_old_roster_and_empty_disk_drops_revoked_member(start_lab):
+    lab = start_lab(make_chain(3))
+    manager = lab.get_manager(VICTIM_ASN + 1)
+    manager.kill()
+    config_file = Path(manager.config_file)
+    config_text = config_file.read_text()
+    shutil.rmtree(config_file.parent / tomllib.loads(config_text)["data_directory"])
+    state_directory = lab.directory / "state"
+    shutil.copy(state_directory / "roster.toml", state_directory / "old-roster.toml")
+    config_file.write_text(config_text.replace("roster.toml", "old-roster.toml"))
+    for command in f"roster remove {VICTIM_ASN + 2}", "roster sign --key alliance.key":
+        result = run_program("bifrost", *command.split(), cwd=state_directory)
+        assert result.returncode == 0, result.stderr
+
+    manager.restart()
+    wait_for_metric(manager, "roster_newest_version", lambda version: version == 2)
+    assert manager.get("/v1/status")["roster_version"] == 1
+    members = manager.get("/v1/members")["members"]
+    assert [member["asn"] for member in members] == [VICTIM_ASN, VICTIM_ASN + 1]
+    assert "applying only the revocations of version 2" in manager.read_log()
