@@ -10,6 +10,8 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxSampleCount = 16384;
+// Packets arrive in bursts, and the rate of a link with transit does not bound their effect.
+constexpr Duration kMinOutboundDuration = 1s;
 // A larger time error means that the probe read a backlog, which took that long to arrive.
 constexpr Duration kMaxLiveSampleError = 500ms;
 constexpr size_t kMinRecentSampleCount = 32;
@@ -144,6 +146,8 @@ std::vector<ConfirmedEntry> Tally::get_confirmed_entries() const {
 }
 
 std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
+  const bool is_outbound = key.link.direction == wire::DIRECTION_OUT;
+  const Duration min_duration = is_outbound ? kMinOutboundDuration : 0s;
   ConfirmedEntry entry{.key = key};
   std::vector<uint64_t> input_hashes;
   double entry_weight = 0;
@@ -172,10 +176,10 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
     }
     if (duration == Duration::zero()) continue;
     // The rounds from before the entry became active would dilute its rate.
-    keep_higher_lower_bound(
-        entry.delivered_rate,
-        {entry_weight / to_seconds(duration + get_backlog_duration(entry.samples)),
-         static_cast<double>(input_hashes.size())});
+    const Duration arrival_duration =
+        std::max(duration + get_backlog_duration(entry.samples), min_duration);
+    keep_higher_lower_bound(entry.delivered_rate, {entry_weight / to_seconds(arrival_duration),
+                                                   static_cast<double>(input_hashes.size())});
   }
   const auto confirmation = confirm_link(key.link, input_hashes);
   if (!confirmation) return std::nullopt;
@@ -183,8 +187,7 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
   entry.sample_fraction = entry_weight / total_weight_;
   if (duration > Duration::zero()) entry.victim_pps = total_weight_ / to_seconds(duration);
   entry.link_fraction = entry_weight / std::max(link_weight, entry_weight);
-  if (key.link.direction == wire::DIRECTION_OUT)
-    entry.concurrent_rates = estimate_concurrent_rates(key);
+  if (is_outbound) entry.concurrent_rates = estimate_concurrent_rates(key);
   if (!entry.delivered_rate && !entry.concurrent_rates.empty()) {
     // The older rounds may hold transit that has been limited since.
     entry.link_fraction =

@@ -43,6 +43,16 @@ CandidateEvaluator::CandidateEvaluator(const TableState& table, const Tally& tal
   corroborated_minor_pps_ = sum_without_largest(sums);
 }
 
+// Sums the baselines of the other entries whose samples cross `link`.
+double CandidateEvaluator::sum_transit_baselines(const DirectedLink& link) const {
+  double baseline_pps = 0;
+  // For a boundary, the tally considers all of the link's samples.
+  for (const DirectedLink& first_entry : tally_.find_first_entries({link, EntryKind::kBoundary})) {
+    baseline_pps += table_.baselines.get_legitimate_pps(first_entry);
+  }
+  return baseline_pps;
+}
+
 // Sums the baselines of the other minor entries, except those whose samples bypass `link`.
 double CandidateEvaluator::sum_crossing_baselines(const DirectedLink& link) const {
   const std::set<DirectedLink> first_entries =
@@ -76,10 +86,9 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
   if (!input.baseline)
     input.profile.baseline_pps = bound_unknown_baseline(confirmed, named_fraction);
 
-  const double transit_baseline_pps = is_outbound ? sum_crossing_baselines(link) : 0;
   if (is_outbound) {
     std::tie(candidate.measurement, candidate.transit) =
-        measure_outbound_excess(input, transit_baseline_pps, table_.entries, round_, time_);
+        measure_outbound_excess(input, sum_transit_baselines(link), table_.entries, round_, time_);
   } else {
     candidate.measurement = measure_excess(confirmed, rates, input.baseline, input.profile, false);
   }
@@ -91,9 +100,9 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
   if (confirmed.key.kind == EntryKind::kIngress) {
     // A larger bound could hide the flood, and so end its limit.
     const double own_pps = candidate.measurement.offered_pps;
-    const double transit_pps =
-        is_outbound ? std::min(own_pps / confirmed.link_fraction - own_pps, transit_baseline_pps)
-                    : std::max(0.0, rates.offered_pps() - own_pps);
+    const double transit_pps = is_outbound ? std::min(own_pps / confirmed.link_fraction - own_pps,
+                                                      sum_crossing_baselines(link))
+                                           : std::max(0.0, rates.offered_pps() - own_pps);
     candidate.max_baseline_pps =
         std::min(candidate.max_baseline_pps, input.profile.baseline_pps + transit_pps);
   }

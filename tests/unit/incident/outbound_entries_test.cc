@@ -36,6 +36,17 @@ TEST_F(IncidentTest, TransitOverUnobservedMemberLinkNamesNoOutboundLink) {
   expect_limits_throughout({}, 10s);
 }
 
+TEST_F(IncidentTest, LegitimateTransitOfNamedEntryCountsTowardDoublingOutboundLink) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_flow(kFromC, 500);
+  start_alliance();
+  add_flow(kFromC, 3000);
+  add_flow(kFromB, 950);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge"}));
+}
+
 class OutboundBaselineBoundTest : public IncidentTest {
  protected:
   void restart_outbound_probe_during_incident() {

@@ -64,6 +64,12 @@ TEST_F(OutboundExcessTest, LossDownstreamDoesNotHideFlood) {
   EXPECT_TRUE(has_own_excess());
 }
 
+TEST_F(OutboundExcessTest, BurstInShortRoundIsNoFlood) {
+  sampled_duration_ = 100ms;
+  add_outbound_link(100);
+  EXPECT_FALSE(has_own_excess());
+}
+
 TEST_F(OutboundExcessTest, BalanceShowsTransitThatSamplesLack) {
   add_outbound_link(1000);
   add_steady_link("transit", wire::DIRECTION_IN, 900);
