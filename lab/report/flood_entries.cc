@@ -90,11 +90,12 @@ void add_path(const Scenario& scenario, const AlertSpec& alert, const FlowSpec& 
 }
 
 // Flood that is only in transit through a side does not count.
-std::map<LinkSide, double> compute_excess_rates(const Scenario& scenario, const AlertSpec& alert,
+std::map<LinkSide, double> compute_excess_rates(const GroundTruth& truth, const AlertSpec& alert,
                                                 double time_s) {
+  const Scenario& scenario = truth.get_scenario();
   std::map<LinkSide, double> rates;
   for (const bool is_attack : {true, false}) {
-    for (const FlowSpec* flow : list_flows(scenario, alert, is_attack, time_s)) {
+    for (const FlowSpec* flow : list_flows(truth, alert, is_attack, time_s)) {
       for (const PathSpec& path : flow->paths) {
         const double pps = get_matching_pps(*flow, alert) * path.share;
         if (const auto side = find_entry_side(scenario, path.hops[0])) rates[*side] += pps;
@@ -108,25 +109,26 @@ std::map<LinkSide, double> compute_excess_rates(const Scenario& scenario, const 
   return rates;
 }
 
-bool is_observed(const Scenario& scenario, const AlertSpec& alert, const PathSpec& path) {
-  return alert.samples || std::ranges::any_of(path.hops, [&](const Hop& hop) {
-           return find_entry_side(scenario, hop).has_value();
-         });
+// Uploads do not count, because they give no rate from before the flood.
+bool is_observed(const Scenario& scenario, const PathSpec& path) {
+  return std::ranges::any_of(
+      path.hops, [&](const Hop& hop) { return find_entry_side(scenario, hop).has_value(); });
 }
 
 // Returns by how much the observable traffic of the floods' vectors exceeds twice its legitimate
 // part, with a margin of 10% of that part.
-double compute_total_excess(const Scenario& scenario, const AlertSpec& alert, double time_s) {
-  const auto floods = list_flows(scenario, alert, /*is_attack=*/true, time_s);
+double compute_total_excess(const GroundTruth& truth, const AlertSpec& alert, double time_s) {
+  const Scenario& scenario = truth.get_scenario();
+  const auto floods = list_flows(truth, alert, /*is_attack=*/true, time_s);
   double excess_pps = 0;
   for (const bool is_attack : {true, false}) {
-    for (const FlowSpec* flow : list_flows(scenario, alert, is_attack, time_s)) {
+    for (const FlowSpec* flow : list_flows(truth, alert, is_attack, time_s)) {
       const auto shares_vector = [&](const FlowSpec* flood) {
         return does_flow_overlap(*flow, alert.destination, alert.vector.value_or(flood->vector));
       };
       if (std::ranges::none_of(floods, shares_vector)) continue;
       for (const PathSpec& path : flow->paths) {
-        if (!is_observed(scenario, alert, path)) continue;
+        if (!is_observed(scenario, path)) continue;
         excess_pps += (is_attack ? 1 : -1.1) * get_matching_pps(*flow, alert) * path.share;
       }
     }
@@ -136,7 +138,8 @@ double compute_total_excess(const Scenario& scenario, const AlertSpec& alert, do
 
 }  // namespace
 
-bool resembles_baseline(const Scenario& scenario, const FlowSpec& flow) {
+bool resembles_baseline(const GroundTruth& truth, const FlowSpec& flow) {
+  const Scenario& scenario = truth.get_scenario();
   constexpr double kMinLevelSeconds = 2.5 - 1e-6;
   std::map<double, double> step_rates_pps;  // By start time.
   for (const FlowSpec& other : scenario.flows) {
@@ -148,20 +151,25 @@ bool resembles_baseline(const Scenario& scenario, const FlowSpec& flow) {
   const auto [first_s, first_pps] = *step_rates_pps.begin();
   const auto [second_s, second_pps] = *std::next(step_rates_pps.begin());
   const auto precedes_second_step = [&](const AlertSpec& alert) {
-    return alert.at_s < second_s && alert.destination.overlaps(flow.destination);
+    constexpr double kMaxReplySeconds = 1.1;  // The reply waits up to 1 s for a vector.
+    const Json* event = truth.find_acknowledgment("alert", alert);
+    return event != nullptr && alert.destination.overlaps(flow.destination) &&
+           event->at("request_s") < second_s &&
+           event->at("response_s") < second_s + kMaxReplySeconds;
   };
   return flow.start_s == first_s && flow.stop_s > second_s &&
          second_s - first_s >= kMinLevelSeconds && second_pps >= first_pps &&
          std::ranges::none_of(scenario.alerts, precedes_second_step);
 }
 
-std::vector<const FlowSpec*> list_flows(const Scenario& scenario, const AlertSpec& alert,
+std::vector<const FlowSpec*> list_flows(const GroundTruth& truth, const AlertSpec& alert,
                                         bool is_attack, double time_s) {
+  const Scenario& scenario = truth.get_scenario();
   std::vector<const FlowSpec*> flows;
   for (const FlowSpec& flow : scenario.flows) {
     if (flow.start_s <= time_s && flow.stop_s > time_s &&
         does_flow_overlap(flow, alert.destination, alert.vector.value_or(wire::VECTOR_ANY)) &&
-        (flow.is_attack && !resembles_baseline(scenario, flow)) == is_attack) {
+        (flow.is_attack && !resembles_baseline(truth, flow)) == is_attack) {
       flows.push_back(&flow);
     }
   }
@@ -196,21 +204,22 @@ bool has_ambiguous_reentry(const Scenario& scenario, const FlowSpec& flow) {
   return false;
 }
 
-std::vector<FloodEntry> list_flood_entries(const Scenario& scenario, const AlertSpec& alert,
+std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const AlertSpec& alert,
                                            double time_s) {
+  const Scenario& scenario = truth.get_scenario();
   std::map<std::pair<Asn, std::string>, FloodEntry> entries_by_link;
   double total_pps = 0;
-  for (const FlowSpec* flow : list_flows(scenario, alert, /*is_attack=*/true, time_s)) {
+  for (const FlowSpec* flow : list_flows(truth, alert, /*is_attack=*/true, time_s)) {
     total_pps += get_matching_pps(*flow, alert);
     for (const PathSpec& path : flow->paths) {
       add_path(scenario, alert, *flow, path,
                entries_by_link[{path.hops[0].asn, path.hops[0].inbound_link}]);
     }
   }
-  const auto excess_rates = compute_excess_rates(scenario, alert, time_s);
-  const double total_excess_pps = compute_total_excess(scenario, alert, time_s);
+  const auto excess_rates = compute_excess_rates(truth, alert, time_s);
+  const double total_excess_pps = compute_total_excess(truth, alert, time_s);
   double legitimate_pps = 0;
-  for (const FlowSpec* flow : list_flows(scenario, alert, /*is_attack=*/false, time_s)) {
+  for (const FlowSpec* flow : list_flows(truth, alert, /*is_attack=*/false, time_s)) {
     legitimate_pps += get_matching_pps(*flow, alert);
   }
   std::vector<FloodEntry> entries;

@@ -31,12 +31,12 @@ struct FloodEntry {
 
 // True if the attack `flow` gives the same observations as legitimate traffic that a flood follows:
 // it is the first traffic of its vector, and the rate stays level for 2.5 s and then doubles before
-// any alert.
-bool resembles_baseline(const Scenario& scenario, const FlowSpec& flow);
+// any alert is accepted.
+bool resembles_baseline(const GroundTruth& truth, const FlowSpec& flow);
 
 // Returns the flows that match `alert` and are running at `time_s`. A flow that resembles a
 // baseline counts as legitimate.
-std::vector<const FlowSpec*> list_flows(const Scenario& scenario, const AlertSpec& alert,
+std::vector<const FlowSpec*> list_flows(const GroundTruth& truth, const AlertSpec& alert,
                                         bool is_attack, double time_s);
 
 std::set<NodeId> list_path_probes(const Scenario& scenario, const FlowSpec& flow);
@@ -45,7 +45,7 @@ std::set<NodeId> list_path_probes(const Scenario& scenario, const FlowSpec& flow
 // they cross a network twice and the reentry link's mean TTL includes packets that enter there.
 bool has_ambiguous_reentry(const Scenario& scenario, const FlowSpec& flow);
 
-std::vector<FloodEntry> list_flood_entries(const Scenario& scenario, const AlertSpec& alert,
+std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const AlertSpec& alert,
                                            double time_s);
 
 }  // namespace bifrost::lab

@@ -246,7 +246,7 @@ class IncidentChecker {
     if (result_.status / 100 != 2) return result_;
     const OpenIncident incident = describe_incident();
     const std::map<Asn, int> hop_counts = scenario_.count_hops(alert_.asn);
-    for (const FloodEntry& entry : list_flood_entries(scenario_, alert_, result_.sent_s)) {
+    for (const FloodEntry& entry : list_flood_entries(truth_, alert_, result_.sent_s)) {
       result_.entries.push_back(EntryChecker(truth_, incident, entry, report_).check_entry());
       if (!result_.entries.back().exemption.empty()) continue;
       result_.propagation_delay_s = std::max(
@@ -301,10 +301,10 @@ class IncidentChecker {
         continue;
       std::set<std::string> minor_links;
       for (const FloodEntry& entry :
-           list_flood_entries(scenario_, alert_, std::nextafter(flow.start_s, 0))) {
+           list_flood_entries(truth_, alert_, std::nextafter(flow.start_s, 0))) {
         if (entry.is_minor) minor_links.insert(entry.link);
       }
-      for (FloodEntry& entry : list_flood_entries(scenario_, alert_, flow.start_s)) {
+      for (FloodEntry& entry : list_flood_entries(truth_, alert_, flow.start_s)) {
         if (entry.start_s != flow.start_s && !minor_links.contains(entry.link)) continue;
         entry.start_s = flow.start_s;
         EntryChecker(truth_, incident, entry, report_).check_entry();
@@ -338,9 +338,8 @@ class IncidentChecker {
   }
 
   void measure_rates(double stop_s) {
-    const auto floods = list_flows(scenario_, alert_, /*is_attack=*/true, result_.sent_s);
-    const auto legitimate_flows =
-        list_flows(scenario_, alert_, /*is_attack=*/false, result_.sent_s);
+    const auto floods = list_flows(truth_, alert_, /*is_attack=*/true, result_.sent_s);
+    const auto legitimate_flows = list_flows(truth_, alert_, /*is_attack=*/false, result_.sent_s);
     for (const FlowSpec* flood : floods) stop_s = std::min(stop_s, flood->stop_s);
     std::vector<const FlowSpec*> flows = floods;
     flows.insert(flows.end(), legitimate_flows.begin(), legitimate_flows.end());

@@ -89,7 +89,7 @@ bool has_minor_first_entry(const GroundTruth& truth, const RuleInterval& rule) {
     };
     const double flooded_s = std::min(decided_s, std::nextafter(flood.stop_s, 0));
     for (const AlertSpec& alert : scenario.alerts) {
-      for (const FloodEntry& entry : list_flood_entries(scenario, alert, flooded_s)) {
+      for (const FloodEntry& entry : list_flood_entries(truth, alert, flooded_s)) {
         if (entry.is_minor && entry.floods.contains(&flood) &&
             entry.downstream_sides.contains(rule.side) &&
             std::ranges::none_of(entry.sides, is_limited)) {
@@ -132,14 +132,15 @@ void check_rule_authority(const Scenario& scenario, const RuleInterval& rule, Re
 }
 
 // The baseline and the peak are estimates, so each counts twice.
-double compute_max_rate(const Scenario& scenario, const RuleInterval& rule) {
+double compute_max_rate(const GroundTruth& truth, const RuleInterval& rule) {
+  const Scenario& scenario = truth.get_scenario();
   constexpr double kToleratedShare = 0.005;
   constexpr double kCountingErrorPps = 10;
   double pps = 0;
   for (const FlowSpec& flow : scenario.flows) {
     if (!does_flow_overlap(flow, rule.destination, rule.vector)) continue;
     pps += kToleratedShare * flow.pps;
-    if (flow.is_attack && !resembles_baseline(scenario, flow)) continue;
+    if (flow.is_attack && !resembles_baseline(truth, flow)) continue;
     for (const PathSpec& path : flow.paths) {
       for (const Hop& hop : path.hops) {
         pps += std::ranges::count(list_link_sides(hop), rule.side) * path.share * flow.pps;
@@ -153,11 +154,12 @@ double compute_max_rate(const Scenario& scenario, const RuleInterval& rule) {
   return std::max(2 * pps + kCountingErrorPps, scenario.get_min_rate_pps());
 }
 
-void check_rule_rate(const Scenario& scenario, const RuleInterval& rule, Report& report) {
+void check_rule_rate(const GroundTruth& truth, const RuleInterval& rule, Report& report) {
+  const Scenario& scenario = truth.get_scenario();
   const auto [lowest, highest] = std::ranges::minmax(rule.updates, {}, &RuleUpdate::rate_pps);
   const double max_pps = has_restrictive_policy(scenario.get_network(rule.side.asn))
                              ? highest.rate_pps
-                             : compute_max_rate(scenario, rule);
+                             : compute_max_rate(truth, rule);
   for (const RuleUpdate& update : {lowest, highest}) {
     if (update.rate_pps >= 1 && update.rate_pps <= max_pps) continue;
     add_violation(report, "rate", "{} was limited to {} pps at {:.2f} s; expected 1 to {:.0f} pps",
@@ -210,7 +212,7 @@ void check_placement(const GroundTruth& truth, Report& report) {
   for (const RuleInterval& rule : truth.get_rules()) {
     check_rule_position(truth, rule, report);
     check_rule_authority(truth.get_scenario(), rule, report);
-    check_rule_rate(truth.get_scenario(), rule, report);
+    check_rule_rate(truth, rule, report);
   }
   for (const Json& event : truth.list_events("incident")) {
     for (const Json& ingress : event.at("body").at("ingress")) {

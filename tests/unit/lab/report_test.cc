@@ -586,16 +586,16 @@ TEST_F(ReportTest, OnlyALevelFirstStepThatDoublesBeforeTheAlertMayBeABaseline) {
   events_["rule"]["rate_pps"] = 45000;
   events_.erase("incident");
   EXPECT_THAT(list_broken_promises(), IsEmpty());
-  const Json changes = {{"/flows/1/start_s", 7.4},
-                        {"/flows/1/pps", 44000},
-                        {"/flows/2/vector", "tcp_syn"},
-                        {"/alerts/0/at_s", 7.4}};
+  const Json changes = {
+      {"/flows/1/start_s", 7.4}, {"/flows/1/pps", 44000}, {"/flows/2/vector", "tcp_syn"}};
   for (const auto& [pointer, value] : changes.items()) {
     Json& field = scenario_[Json::json_pointer(pointer)];
     const Json original = std::exchange(field, value);
     EXPECT_THAT(list_broken_promises(), ElementsAre("deadline", "rate")) << pointer;
     field = original;
   }
+  events_["alert"]["request_s"] = 7.4;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline", "rate"));
 }
 
 TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
