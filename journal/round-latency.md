@@ -60,4 +60,9 @@ them, like the victim's measurement.
 A round was evaluated without its last two members after 1 s. With round trips of 300 ms, a healthy
 member answered just after that, and the reentry of its flood was limited for 3.6 s. The evaluation now
 also waits for one more hop after the latest answer. That hop is estimated as the latest answer's own
-latency, up to 0.5 s, so nothing changes where answers take under 0.5 s.
+latency, up to 0.5 s.
+
+Focused seeds 1371625 and 1372051 lost the same race for another reason. A member waits 1 s for a probe
+that has just failed, so its answer always came one round trip after the driver's 1 s. Shortening the
+member's wait would turn slow probes into gaps under load. The driver now adds two hops to its own wait
+instead. That is the cost in a first round with a silent member: 0.3 s where answers take 0.15 s.

@@ -6,6 +6,7 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kRoundTimeout = 3s;
+// As long as a member waits for a probe that has just failed.
 constexpr Duration kMinOverdueDelay = 1s;
 // Of one hop of the delegation tree.
 constexpr Duration kMaxHopRoundTrip = 500ms;
@@ -109,9 +110,11 @@ class QueryRound {
     if (awaited_members_.empty()) {
       schedule_outcome(elapsed / 2);
     } else if (awaited_members_.size() <= std::max<size_t>(2, member_count_ / 10)) {
-      // A healthy member may be one hop beyond the latest responder.
+      // A healthy member may be one hop beyond the latest responder, and may await a failed probe.
       const Duration hop_round_trip = std::min(elapsed, kMaxHopRoundTrip);
-      schedule_outcome(std::max({min_overdue_delay_ - elapsed, elapsed / 4, hop_round_trip}));
+      const Duration overdue_delay =
+          std::max(min_overdue_delay_, kMinOverdueDelay + 2 * hop_round_trip);
+      schedule_outcome(std::max({overdue_delay - elapsed, elapsed / 4, hop_round_trip}));
     } else if (awaited_members_.size() < member_count_ / 2) {
       schedule_outcome(std::max(min_overdue_delay_, elapsed));
     } else if (get_lifetime() > timeout_) {

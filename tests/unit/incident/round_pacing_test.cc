@@ -216,7 +216,12 @@ TEST_F(RoundPacingTest, LateAnswerIsEvaluatedBeforeTimeout) {
 }
 
 TEST_F(RoundPacingTest, MemberOneHopBeyondLatestResponderIsAwaited) {
-  set_latencies([](uint32_t asn) { return asn * 400ms; });
+  set_latencies([](uint32_t asn) { return 800ms + asn * 450ms; });
+  EXPECT_THAT(run_small_round(3s), testing::ElementsAre(0));
+}
+
+TEST_F(RoundPacingTest, MemberThatAwaitsFailedProbeIsAwaited) {
+  set_latencies([](uint32_t asn) { return asn < 3 ? 100ms : 1150ms; });
   EXPECT_THAT(run_small_round(2s), testing::ElementsAre(0));
 }
 
