@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxSearchTimeout = 10s;
 constexpr Duration kMinPollInterval = 2ms;
 constexpr size_t kRepeatCheckSampleCount = 64;
+constexpr size_t kMinRepeatCount = 4;  // False matches put fewer samples into two buckets.
 
 size_t count_distinct_inputs(const SampleBatchView& samples, std::span<const uint32_t> indexes) {
   std::vector<std::string_view> inputs;
@@ -22,6 +23,24 @@ size_t count_distinct_inputs(const SampleBatchView& samples, std::span<const uin
 
 size_t get_match_count(const BucketResult& result) {
   return result.matched_indexes.size();
+}
+
+// Copies match in consecutive buckets, which finds them among many distinct packets. A flood that
+// has just started is in one bucket only.
+std::vector<uint32_t> select_possible_repeats(std::span<const BucketResult> buckets) {
+  std::vector<uint32_t> indexes;
+  for (size_t index = 1; index < buckets.size(); ++index) {
+    std::vector<uint32_t> shared_indexes;
+    std::ranges::set_intersection(buckets[index - 1].matched_indexes,
+                                  buckets[index].matched_indexes,
+                                  std::back_inserter(shared_indexes));
+    if (shared_indexes.size() > indexes.size()) indexes = std::move(shared_indexes);
+  }
+  if (indexes.size() < kMinRepeatCount) {
+    indexes = std::ranges::max_element(buckets, {}, get_match_count)->matched_indexes;
+  }
+  indexes.resize(std::min(indexes.size(), kRepeatCheckSampleCount));
+  return indexes;
 }
 
 }  // namespace
@@ -142,9 +161,7 @@ void DigestSearcher::count_trials(const SampleBatchView& samples, DirectionSearc
   if (result.buckets.empty()) return;
   // Repeats of one input in one bucket are one trial. Counting them as several is safe, but would
   // keep a flood of identical packets from being confirmed, so check the matches for repeats.
-  std::span<const uint32_t> matches =
-      std::ranges::max_element(result.buckets, {}, get_match_count)->matched_indexes;
-  matches = matches.first(std::min(matches.size(), kRepeatCheckSampleCount));
+  const std::vector<uint32_t> matches = select_possible_repeats(result.buckets);
   const size_t distinct_match_count = count_distinct_inputs(samples, matches);
   size_t max_trial_count = samples.size();
   if (distinct_match_count < matches.size()) {
