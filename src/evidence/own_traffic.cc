@@ -20,9 +20,16 @@ void raise_estimate(RateEstimate& best_rate, const RateEstimate& rate) {
   if (rate.get_lower_bound() > best_rate.get_lower_bound()) best_rate = rate;
 }
 
+std::span<const uint32_t> get_reentered_copies(const Tally::Round& round,
+                                               const DirectedLink& link) {
+  const auto attribution = round.attributions.find({link, EntryKind::kReentry});
+  if (attribution == round.attributions.end()) return {};
+  return attribution->second.repeated_samples;
+}
+
 // Returns the sorted samples for which `link` is the first entry although `detour` was observed.
 std::vector<uint32_t> select_own_samples(const Tally::Round& round, const DirectedLink& link,
-                                         const Detour& detour) {
+                                         const Detour& detour, bool includes_copies) {
   const auto attribution = round.attributions.find({link, EntryKind::kIngress});
   if (attribution == round.attributions.end()) return {};
   std::vector<uint32_t> samples = attribution->second.samples;
@@ -35,7 +42,8 @@ std::vector<uint32_t> select_own_samples(const Tally::Round& round, const Direct
         // Copies of a repeated packet match at every entry.
         return std::ranges::binary_search(upstream->unknown_samples, sample) ||
                (std::ranges::binary_search(upstream->matched_samples, sample) &&
-                !std::ranges::binary_search(attribution->second.repeated_samples, sample));
+                !(includes_copies &&
+                  std::ranges::binary_search(attribution->second.repeated_samples, sample)));
       });
     }
   }
@@ -52,11 +60,15 @@ OwnTraffic measure_own_traffic(const Tally& tally, const DirectedLink& link,
   SampleSum matching;
   double min_link_pps = std::numeric_limits<double>::infinity();
   Duration duration{};
+  bool includes_copies = true;
   for (const Tally::Round& round : std::views::reverse(tally.get_rounds())) {
     const LinkObservation* observation = round.result->find_link(link);
     if (observation == nullptr || !observation->rates) break;
     const WeightedSamples& samples = round.result->get_samples();
-    const std::vector<uint32_t> own_samples = select_own_samples(round, link, detour);
+    // Rates decide whether copies reentered, and a later round has the better ones.
+    includes_copies &= get_reentered_copies(round, link).empty();
+    const std::vector<uint32_t> own_samples =
+        select_own_samples(round, link, detour, includes_copies);
     for (const uint32_t sample : observation->matched_samples) {
       const bool is_own = std::ranges::binary_search(own_samples, sample);
       if (is_own) own.add_sample(samples.weights[sample]);
@@ -83,16 +95,15 @@ OwnTraffic measure_own_traffic(const Tally& tally, const DirectedLink& link,
 std::set<DirectedLink> find_exits_of_copies(const Tally& tally, const DirectedLink& link) {
   std::set<DirectedLink> exits;
   for (const Tally::Round& round : tally.get_rounds()) {
-    const auto attribution = round.attributions.find({link, EntryKind::kReentry});
-    if (attribution == round.attributions.end()) continue;
+    const std::span<const uint32_t> copies = get_reentered_copies(round, link);
+    if (copies.empty()) continue;
     const auto is_exit = [&](const LinkObservation& other) {
       const auto is_matched = [&](uint32_t sample) {
         return std::ranges::binary_search(other.matched_samples, sample);
       };
       return other.is_edge() && !other.is_inbound() && other.link != link &&
-             std::cmp_greater_equal(
-                 std::ranges::count_if(attribution->second.repeated_samples, is_matched),
-                 kMinSharedSampleCount);
+             std::cmp_greater_equal(std::ranges::count_if(copies, is_matched),
+                                    kMinSharedSampleCount);
     };
     for (const auto& [asn, member] : round.result->get_members()) {
       std::vector<DirectedLink> links;

@@ -193,6 +193,7 @@ class SamplePath {
     double min_reentry_pps = 0;
     for (size_t index = 0; exit_count > 0 && index + 1 < starts_.size(); ++index) {
       if (starts_[index].match->is_inbound()) {
+        if (is_repeated_ && precedes_exits(starts_[index].match)) continue;
         const double pps = get_offered_pps(starts_[index].match);
         // A larger entry may receive the exits' copies too, so another one needs half their rate.
         if (pps > max_reentry_pps) min_reentry_pps = max_reentry_pps / 4;
@@ -207,13 +208,25 @@ class SamplePath {
   double get_max_reentry_pps() const {
     if (!is_repeated_) return std::numeric_limits<double>::infinity();
     double exit_pps = 0;
+    for (const LinkObservation* exit : list_exits()) exit_pps += get_offered_pps(exit);
+    return 2 * exit_pps;
+  }
+
+  // Copies that reenter cannot have gained TTL since their exit.
+  bool precedes_exits(const LinkObservation* start) const {
+    return std::ranges::all_of(list_exits(), [&](const LinkObservation* exit) {
+      return get_mean_ttl(exit) > 0 && get_mean_ttl(start) > get_mean_ttl(exit) + 0.9;
+    });
+  }
+
+  Matches list_exits() const {
+    Matches exits;
     for (const LinkObservation* match : matches_) {
       const bool is_delivery = match->link.asn == graph_.get_origin() &&
                                graph_.get_nodes().at(match->link.asn).exit_count == 1;
-      if (match->is_edge() && !match->is_inbound() && !is_delivery)
-        exit_pps += get_offered_pps(match);
+      if (match->is_edge() && !match->is_inbound() && !is_delivery) exits.push_back(match);
     }
-    return 2 * exit_pps;
+    return exits;
   }
 
   // Returns `members` and the nodes from which the sample may have reached them.

@@ -1,6 +1,7 @@
 // What an incident knows about one named link.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <set>
 
@@ -24,6 +25,11 @@ enum class LimitState {
   kRetired,
 };
 
+struct ExitRate {
+  double pps = std::numeric_limits<double>::infinity();  // Until the first report.
+  double peak_pps = 0;
+};
+
 struct Entry {
   EntryKind kind = EntryKind::kIngress;  // entry_kinds.h has the transitions.
   Asn upstream_asn;
@@ -35,7 +41,7 @@ struct Entry {
   // the samples that reentered count.
   std::set<DirectedLink> first_entries;
   // The last known rates of the links on which repeated packets left before they reentered here.
-  std::map<DirectedLink, double> exit_rates;
+  std::map<DirectedLink, ExitRate> exit_rates;
   // When a link with reentering packets was last seen to be the first entry of a flood too.
   std::optional<TimePoint> own_flood_time;
 

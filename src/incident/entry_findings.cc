@@ -89,4 +89,9 @@ void update_path(const EntryMap& entries, const Tally& tally, FloodPath& path) {
   }
 }
 
+double get_peak_pps(const FloodPath& path, const DirectedLink& link) {
+  const auto path_link = path.find(link);
+  return path_link != path.end() ? path_link->second.offered_pps() : 0;
+}
+
 }  // namespace bifrost

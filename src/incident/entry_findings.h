@@ -21,5 +21,7 @@ Entry decode_entry(const EntryMessage& message, EntryKind kind, TimePoint report
 
 // Adds the links that the samples of `entries` confirm.
 void update_path(const EntryMap& entries, const Tally& tally, FloodPath& path);
+// Returns the highest rate that `link` has reported, or 0 if it is not on `path`.
+double get_peak_pps(const FloodPath& path, const DirectedLink& link);
 
 }  // namespace bifrost

@@ -1,7 +1,6 @@
 #include "incident/entry_kinds.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "evidence/link_map.h"
 #include "evidence/own_traffic.h"
@@ -53,8 +52,7 @@ class KindUpdater {
       if (entries_.contains(first_entry)) entry.first_entries.insert(first_entry);
     }
     for (const DirectedLink& exit : find_exits_of_copies(evidence_.tally, link)) {
-      if (!has_capacity_for(entry.exit_rates, exit)) continue;
-      entry.exit_rates.try_emplace(exit, std::numeric_limits<double>::infinity());
+      if (has_capacity_for(entry.exit_rates, exit)) entry.exit_rates.try_emplace(exit);
     }
     // What seemed to be the link's own flood may have come by a way that was not known.
     if (entry.first_entries.empty() ||
@@ -65,7 +63,7 @@ class KindUpdater {
 
   Detour get_detour(const DirectedLink& link, const Entry& entry) const {
     Detour detour{entry.first_entries};
-    for (const auto& [exit, pps] : entry.exit_rates) detour.exits.insert(exit);
+    for (const auto& [exit, rate] : entry.exit_rates) detour.exits.insert(exit);
     if (!detour.first_entries.empty()) return detour;
     // A reentry that was adopted has no known first entries, so any ingress may be one.
     for (const auto& [other_link, other] : entries_) {

@@ -21,8 +21,11 @@ constexpr size_t kMinExplainingSampleCount = 3000;
 constexpr double kMinExplainedFraction = 0.994;
 constexpr double kMaxRemainderFraction = 0.1;  // Of the link's highest rate.
 
-SampleSet select_evidence(const ConfirmedEntry& confirmed) {
-  SampleSet evidence{select_evenly(confirmed.samples.samples, kMaxEvidenceCount)};
+// The link's member counts only the samples that match the rule.
+SampleSet select_evidence(const ConfirmedEntry& confirmed, const TrafficFilter& rule) {
+  std::vector<Sample> samples = confirmed.samples.samples;
+  std::erase_if(samples, [&](const Sample& sample) { return !rule.matches(sample.input); });
+  SampleSet evidence{select_evenly(samples, kMaxEvidenceCount)};
   evidence.widen_errors(confirmed.samples);
   return evidence;
 }
@@ -84,10 +87,7 @@ void EntryTable::adopt_lease(const DirectedLink& link, const TrafficFilter& rule
 bool EntryTable::exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const {
   const double threshold_pps = get_threshold_pps(link);
   // A link behind an unobserved exit keeps carrying what the first entry's limit passes.
-  const auto path_link = path_.find(link);
-  const double peak_pps = path_link != path_.end()
-                              ? std::max(entry.peak_pps, path_link->second.offered_pps())
-                              : entry.peak_pps;
+  const double peak_pps = std::max(entry.peak_pps, get_peak_pps(path_, link));
   const bool is_remainder =
       pps < kMaxRemainderFraction * peak_pps && pps < threshold_pps + 2 * victim_.tolerated_pps;
   return !is_remainder && pps > std::max(entry.limit_pps, threshold_pps);
@@ -108,7 +108,7 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     entry.link_pps = pps;
     entry.link_error_pps =
         pps > 0 ? pps / std::sqrt(observation->rates->observed_packet_count() + 1.0) : 0;
-    record_exit_rates(round, entry);
+    record_exit_rates(round, path_, entry);
     if (pps > 0) entry.peak_pps = std::max(entry.peak_pps, observation->rates->peak_pps());
     entry.rate_time = time;
   }
@@ -158,7 +158,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       if (link.direction == wire::DIRECTION_IN && kind == EntryKind::kReentry &&
           named->second.awaits_limit() && !named->second.evidence.samples.empty() &&
           confirmed.samples.get_newest_time() > named->second.evidence.get_newest_time()) {
-        named->second.evidence = select_evidence(confirmed);
+        named->second.evidence = select_evidence(confirmed, named->second.rule.value_or(filter_));
       }
     } else if (!is_named || named->second.kind != EntryKind::kReentry ||
                named->second.has_own_flood()) {
@@ -269,18 +269,17 @@ bool EntryTable::refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) co
   if (confirmed.confirmation.match_count > entry.confirmation.match_count) {
     entry.confirmation = confirmed.confirmation;
   }
-  entry.evidence = select_evidence(confirmed);
+  const std::optional<TrafficFilter> previous_rule = entry.rule;
   if (!entry.rule) {
     const double baseline_fraction =
         get_baseline_pps(confirmed.key.link) / std::max(entry.link_pps, 1.0);
     entry.rule = narrow_rule(filter_, confirmed.samples, baseline_fraction);
-    return true;
+  } else if (entry.state != LimitState::kBlocked &&
+             evades_rule(entry, confirmed, get_threshold_pps(confirmed.key.link))) {
+    entry.rule = filter_;
   }
-  if (entry.state == LimitState::kBlocked ||
-      !evades_rule(entry, confirmed, get_threshold_pps(confirmed.key.link)))
-    return false;
-  entry.rule = filter_;
-  return true;
+  entry.evidence = select_evidence(confirmed, *entry.rule);
+  return entry.rule != previous_rule;
 }
 
 // Returns true if a rule was widened.

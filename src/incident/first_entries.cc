@@ -25,11 +25,12 @@ UpstreamState get_upstream_state(const EntryMap& entries, const Entry& entry) {
   return state;
 }
 
-void record_exit_rates(const RoundResult& round, Entry& entry) {
-  for (auto& [link, pps] : entry.exit_rates) {
+void record_exit_rates(const RoundResult& round, const FloodPath& path, Entry& entry) {
+  for (auto& [link, rate] : entry.exit_rates) {
     const LinkObservation* exit = round.find_link(link);
     if (!round.get_members().contains(link.asn) || (exit != nullptr && exit->has_gap)) continue;
-    pps = exit != nullptr && exit->rates ? exit->rates->offered_pps() : 0;
+    rate.pps = exit != nullptr && exit->rates ? exit->rates->offered_pps() : 0;
+    rate.peak_pps = get_peak_pps(path, link);
   }
 }
 
@@ -38,7 +39,11 @@ double bound_remainder_pps(const Entry& entry, const UpstreamState& upstream) {
   if (entry.exit_rates.empty()) return max_passed_pps;
   // The exits' probes count the same packets as the link's, in slightly different windows.
   double exit_pps = entry.link_error_pps;
-  for (const auto& [link, pps] : entry.exit_rates) exit_pps += pps;
+  for (const auto& [link, rate] : entry.exit_rates) {
+    // A link that never came near an exit's peak receives only a part of its traffic.
+    const double max_pps = 2 * entry.peak_pps;
+    exit_pps += rate.peak_pps > max_pps ? rate.pps * max_pps / rate.peak_pps : rate.pps;
+  }
   return std::min(exit_pps, max_passed_pps);
 }
 

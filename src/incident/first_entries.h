@@ -2,7 +2,7 @@
 // remainder, so that the link's rate shows whether it has a flood besides.
 #pragma once
 
-#include "incident/entry.h"
+#include "incident/entry_findings.h"
 
 namespace bifrost {
 
@@ -18,8 +18,8 @@ struct UpstreamState {
 
 UpstreamState get_upstream_state(const EntryMap& entries, const Entry& entry);
 
-// Updates `entry.exit_rates` with the rates that `round` knows.
-void record_exit_rates(const RoundResult& round, Entry& entry);
+// Updates `entry.exit_rates` with the rates that `round` knows, and with the peaks of `path`.
+void record_exit_rates(const RoundResult& round, const FloodPath& path, Entry& entry);
 
 // Returns the most that the limits in `upstream` can pass to the link of `entry`.
 double bound_remainder_pps(const Entry& entry, const UpstreamState& upstream);

@@ -193,7 +193,7 @@ std::set<Asn> IncidentDriver::get_entry_members() const {
   for (const auto& [link, entry] : entries_.get_entries()) {
     if (entry.last_flood_time <= loop_.now() - kLimitHoldTime) continue;
     members.insert(link.asn);
-    for (const auto& [exit, pps] : entry.exit_rates) members.insert(exit.asn);
+    for (const auto& [exit, rate] : entry.exit_rates) members.insert(exit.asn);
   }
   for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
   return members;

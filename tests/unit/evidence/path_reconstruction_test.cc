@@ -165,6 +165,14 @@ TEST_F(PathReconstructionTest, EntryOfCopiesIsNoReentryOfSmallerExit) {
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"c-edge@c"});
 }
 
+TEST_F(PathReconstructionTest, EntryOfCopiesIsNoReentryOfExitWithLowerTtl) {
+  unprobed_ends_ = {"a-edge@a"};
+  repeated_sample_count_ = 3;
+  add_path({"b-edge", "b-exit", "a-edge", "a-victim"});
+  add_path({"d-edge", "a-d", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), (Names{"b-edge@b", "d-edge@d"}));
+}
+
 TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {
   unprobed_ends_ = {"b-exit@b"};
   repeated_sample_count_ = 3;

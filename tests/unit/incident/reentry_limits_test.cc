@@ -44,6 +44,33 @@ TEST_F(ReentryLimitTest, OwnCopiesBeyondExitRateStayLimited) {
   expect_limits_throughout({"c-edge", "d-edge"}, 70s);
 }
 
+TEST_F(ReentryLimitTest, CopiesThatDoNotFollowExitRateAreLimited) {
+  unprobed_ends_ = {"a-edge@a"};
+  min_rate_ = {100};
+  start_alliance();
+  add_flow({"c-edge", "c-edge2", "a-edge", "a-victim"}, 3000).has_identical_packets = true;
+  add_flow(kFromD, 80).has_identical_packets = true;
+  // With a low TTL, d-edge is taken for the unprobed reentry.
+  edit_answers('d', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    for (wire::LinkResult& link : *answer.mutable_links()) {
+      for (auto& result : *link.mutable_results()) result.mutable_rates()->set_mean_ttl(1);
+    }
+  });
+  open_incident();
+  run_for(15s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 70s);
+}
+
+TEST_F(ReentryLimitTest, CopiesAmongManyLegitimatePacketsAreLimited) {
+  add_flow(kFromC, 450).spec.destination_port = 443;
+  start_alliance();
+  add_flow(kFromC, 3000).has_identical_packets = true;
+  open_incident();
+  run_for(6s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  EXPECT_TRUE(get_rules()[0].match.filter.destination_port);
+}
+
 TEST_F(ReentryLimitTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {
   add_flow(kFromB, 1000);
   add_flow(kFromD, 30);
