@@ -44,6 +44,9 @@ struct Entry {
   std::map<DirectedLink, ExitRate> exit_rates;
   // When a link with reentering packets was last seen to be the first entry of a flood too.
   std::optional<TimePoint> own_flood_time;
+  TimePoint naming_time;
+  // The latest possible end of the flood that the link had before packets began to reenter on it.
+  std::optional<TimePoint> earlier_flood_end_time;
 
   double link_pps = 0;        // Offered on the link.
   double link_error_pps = 0;  // The standard deviation of `link_pps`.
@@ -63,7 +66,8 @@ struct Entry {
   LimitState state = LimitState::kIdle;
   TimePoint state_time;     // Of the last change of `state`.
   bool has_excess = false;  // The link floods beyond what its first entries' limits pass.
-  TimePoint excess_change_time;
+  TimePoint excess_start_time;
+  std::optional<TimePoint> excess_end_time;
   double demand_pps = 0;  // The excess for which `limit_pps` has a share of the tolerated rate.
   double limit_pps = 0;
   double granted_pps = 0;  // The rate of the limit in force, which the member's policy may raise.

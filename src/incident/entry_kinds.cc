@@ -46,10 +46,35 @@ class KindUpdater {
     return found.empty() ? 0 : found.front().samples.samples.size();
   }
 
+  // Returns when packets of `first_link` began to reenter on the link of `entry`, or nullopt if the
+  // link may have been named for them.
+  std::optional<TimePoint> find_detour_start(const DirectedLink& first_link,
+                                             const Entry& entry) const {
+    const TimePoint naming_time = std::max(entry.naming_time, entries_.at(first_link).naming_time);
+    if (evidence_.round_time > naming_time + kGracePeriod) return evidence_.round_time;
+    const LinkObservation* first = evidence_.round.find_link(first_link);
+    if (first == nullptr || !first->rates || !first->rates->has_onset_age_ms()) return std::nullopt;
+    const TimePoint onset = evidence_.round_time - 1ms * first->rates->onset_age_ms();
+    return onset > entry.naming_time ? std::optional(onset) : std::nullopt;
+  }
+
+  void record_earlier_flood(const DirectedLink& first_link, Entry& entry) const {
+    const std::optional<TimePoint> start_time = find_detour_start(first_link, entry);
+    if (!start_time) return;
+    const bool was_flooding =
+        entry.has_excess &&
+        (!entry.excess_end_time || entry.excess_start_time + kGracePeriod < *start_time);
+    entry.earlier_flood_end_time = was_flooding ? start_time : entry.excess_end_time;
+  }
+
   void extend_detour(const DirectedLink& link, Entry& entry) const {
     const size_t known_count = entry.first_entries.size() + entry.exit_rates.size();
     for (const DirectedLink& first_entry : evidence_.tally.find_first_entries({link, entry.kind})) {
-      if (entries_.contains(first_entry)) entry.first_entries.insert(first_entry);
+      if (!entries_.contains(first_entry)) continue;
+      if (entry.first_entries.empty() && entry.kind <= EntryKind::kReentry) {
+        record_earlier_flood(first_entry, entry);
+      }
+      entry.first_entries.insert(first_entry);
     }
     for (const DirectedLink& exit : find_exits_of_copies(evidence_.tally, link)) {
       if (has_capacity_for(entry.exit_rates, exit)) entry.exit_rates.try_emplace(exit);
@@ -82,7 +107,10 @@ class KindUpdater {
     const Detour detour = get_detour(link, entry);
     const UpstreamState upstream = get_upstream_state(entries_, entry);
     const bool is_rate_settled = get_steady_duration(entry, upstream) >= kMaxRateLag;
-    if (shows_own_flood(link, entry, detour, is_rate_settled))
+    // A limit that favors some packets can at most make the first entries' remainder look like the
+    // link's own.
+    const bool uses_offered_rate = is_rate_settled && (!is_mix_distorted_ || upstream.is_limited());
+    if (shows_own_flood(link, entry, detour, uses_offered_rate))
       entry.own_flood_time = entry.rate_time;
     const EntryKey ingress{link, EntryKind::kIngress};
     if (entry.has_own_flood()) {
@@ -99,14 +127,13 @@ class KindUpdater {
 
   // An own flood starts on significant evidence, and continues while any estimate shows it.
   bool shows_own_flood(const DirectedLink& link, const Entry& entry, const Detour& detour,
-                       bool is_rate_settled) const {
+                       bool uses_offered_rate) const {
     const auto [delivered_rate, offered_rate] = measure_own_traffic(
         evidence_.tally, link, is_mix_distorted_ ? entry.rule : std::nullopt, detour);
     const auto is_flood = [&](const RateEstimate& rate) {
       return (entry.has_own_flood() ? rate.pps : rate.get_lower_bound()) >
              evidence_.get_flood_threshold_pps(link);
     };
-    const bool uses_offered_rate = is_rate_settled && (entry.has_own_flood() || !is_mix_distorted_);
     return is_flood(delivered_rate) || (uses_offered_rate && is_flood(offered_rate));
   }
 

@@ -19,6 +19,7 @@ namespace bifrost {
 struct KindEvidence {
   const Tally& tally;
   const RoundResult& round;
+  TimePoint round_time;
   const std::vector<ConfirmedEntry>& confirmed_entries;  // Sorted by key.
   bool precedes_limits = false;                          // The links' own probes took the samples.
   // Returns the rate beyond which a link's own traffic is a flood.

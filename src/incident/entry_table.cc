@@ -112,14 +112,7 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
     if (pps > 0) entry.peak_pps = std::max(entry.peak_pps, observation->rates->peak_pps());
     entry.rate_time = time;
   }
-  double flood_pps = get_flood_pps();
-  for (const auto& [link, entry] : entries_) {
-    // Behind its own limit, too few samples arrive to correct an outbound link's fraction.
-    if (link.direction == wire::DIRECTION_OUT && entry.is_limited()) {
-      flood_pps = std::max(flood_pps, entry.link_pps - get_baseline_pps(link));
-    }
-  }
-  if (!is_flood_rate(flood_pps)) return;
+  if (!is_flood_rate(std::max(get_flood_pps(), estimate_unlimited_flood_pps()))) return;
   for (auto& [link, entry] : entries_) {
     if (entry.rate_time == time && entry.state != LimitState::kRetired &&
         exceeds_limit(link, entry, entry.link_pps)) {
@@ -134,7 +127,11 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
                                             TimePoint time, SampleSource source) {
   const std::vector<ConfirmedEntry> confirmed_entries = tally.get_confirmed_entries();
   const KindEvidence kind_evidence{
-      tally, round, confirmed_entries, source == SampleSource::kLinks,
+      tally,
+      round,
+      time,
+      confirmed_entries,
+      source == SampleSource::kLinks,
       [this](const DirectedLink& link) { return get_threshold_pps(link) + victim_.tolerated_pps; }};
   update_kinds_from_samples(kind_evidence, entries_);
   const double named_fraction = sum_named_fractions(confirmed_entries);
@@ -258,7 +255,7 @@ bool EntryTable::name_entry(const Candidate& candidate) {
   entry.max_baseline_pps = candidate.max_baseline_pps;
   entry.rate_time = is_new ? candidate.flood_time : std::max(entry.rate_time, candidate.flood_time);
   entry.last_flood_time = std::max(entry.last_flood_time, std::optional(candidate.flood_time));
-  if (is_new) entry.excess_change_time = entry.rate_time;
+  if (is_new) entry.naming_time = entry.rate_time;
   refresh_entry(entry, *candidate.confirmed);
   return true;
 }
@@ -370,6 +367,16 @@ double EntryTable::get_flood_pps() const {
   // Reentries and adjacent links carry packets that another entry has counted, if it is known.
   return std::max({sums[EntryKind::kIngress] + sums[EntryKind::kBoundary],
                    sums[EntryKind::kReentry], sums[EntryKind::kAdjacent]});
+}
+
+// Returns what the victim would receive beyond its baseline if the limits ended. Unlike the
+// entries' sum, this includes unnamed floods and needs no samples from behind a limit.
+double EntryTable::estimate_unlimited_flood_pps() const {
+  double flood_pps = std::max(0.0, victim_.delivered_pps - victim_.profile.baseline_pps);
+  for (const auto& [link, entry] : entries_) {
+    if (entry.is_limited()) flood_pps += std::max(0.0, entry.link_pps - entry.limit_pps);
+  }
+  return flood_pps;
 }
 
 double EntryTable::get_corroborated_flood_pps() const {

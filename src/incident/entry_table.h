@@ -52,6 +52,7 @@ class EntryTable {
 
  private:
   bool exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const;
+  double estimate_unlimited_flood_pps() const;
   bool is_flood_rate(double flood_pps) const;
   double get_flood_pps(const DirectedLink& link, const Entry& entry) const;
   bool name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,

@@ -48,8 +48,10 @@ double bound_remainder_pps(const Entry& entry, const UpstreamState& upstream) {
 }
 
 Duration get_steady_duration(const Entry& entry, const UpstreamState& upstream) {
-  return entry.rate_time - std::max({entry.excess_change_time, upstream.last_limit_time,
-                                     entry.rate_recovery_time.value_or(TimePoint{})});
+  return entry.rate_time -
+         std::max({entry.naming_time, entry.excess_start_time,
+                   entry.excess_end_time.value_or(TimePoint{}), upstream.last_limit_time,
+                   entry.rate_recovery_time.value_or(TimePoint{})});
 }
 
 bool is_relieved(const Entry& entry, const UpstreamState& upstream) {

@@ -95,15 +95,18 @@ class LimitPlanner {
         bound_remainder_pps(entry, get_upstream_state(table_.get_entries(), entry));
     const bool has_excess =
         entry.is_flooding() && pps > table_.get_threshold_pps(link) + remainder_pps;
-    if (std::exchange(entry.has_excess, has_excess) != has_excess)
-      entry.excess_change_time = entry.rate_time;
+    if (has_excess && !entry.has_excess) entry.excess_start_time = entry.rate_time;
+    if (!has_excess && entry.has_excess) entry.excess_end_time = entry.rate_time;
+    entry.has_excess = has_excess;
   }
 
   bool needs_limit(const DirectedLink& link, const Entry& entry) const {
     if (!has_recent_flood(link, entry)) return false;
     if (entry.kind == EntryKind::kIngress) return true;
     const UpstreamState upstream = get_upstream_state(table_.get_entries(), entry);
-    if (has_lease(link)) return !is_relieved(entry, upstream);
+    if (has_lease(link)) {
+      return !is_relieved(entry, upstream) || entry.earlier_flood_end_time > now_ - kLimitHoldTime;
+    }
     if (!entry.has_excess || entry.is_rate_unknown) return false;
     const bool has_grace_ended = get_steady_duration(entry, upstream) >= kGracePeriod;
     if (entry.kind == EntryKind::kReentry) return upstream.has_blocked_entry || has_grace_ended;

@@ -76,6 +76,14 @@ TEST_F(EntryTableTest, LimitedOutboundIngressFloodsDespiteSmallSampleFraction) {
   EXPECT_TRUE(entries_.at(kOutbound).is_flooding());
 }
 
+TEST_F(EntryTableTest, UnnamedFloodCountsTowardRenewal) {
+  victim_.profile.baseline_pps = 900;
+  victim_.delivered_pps = 1500;
+  entries_[kInbound] = {.max_baseline_pps = 0, .state = LimitState::kLimited};
+  table_.record_rates(*make_transit_round(800), kRoundTime);
+  EXPECT_TRUE(entries_.at(kInbound).is_flooding());
+}
+
 TEST_F(EntryTableTest, FirstRateAfterProbeOutageDoesNotPromoteReentry) {
   // The samples show only 40 pps of the link's own.
   wire::QueryAnswer answer;

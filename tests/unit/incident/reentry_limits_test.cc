@@ -33,6 +33,32 @@ TEST_F(ReentryLimitTest, LimitEndsOneHoldTimeAfterOwnFlood) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(ReentryLimitTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
+  start_alliance();
+  Flow& own_flood = add_flow(kFromD, 1000);
+  open_incident();
+  run_for(15s);
+  own_flood.pps = 0;
+  add_flow(kFromCViaD, 1000);
+  run_for(10s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 45s);
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(ReentryLimitTest, LimitIsHeldAfterLimitedEntryStartsDetour) {
+  start_alliance();
+  Flow& own_flood = add_flow(kFromD, 2000);
+  Flow& moving_flood = add_flow(kFromC, 2000);
+  open_incident();
+  run_for(30s);
+  own_flood.pps = 0;
+  moving_flood.path = kFromCViaD;
+  expect_limits_throughout({"c-edge", "d-edge"}, 55s);
+  run_for(20s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(ReentryLimitTest, OwnCopiesBeyondExitRateStayLimited) {
   add_flow(kFromC, 300);
   start_alliance();
