@@ -15,7 +15,6 @@ namespace {
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kSuspendedRetryDelay = 20ms;
 constexpr Duration kMinEvaluationInterval = from_seconds(3600 / kMaxEvaluationsPerHour);
-constexpr double kDefaultToleratedFraction = 0.005;
 constexpr uint64_t kMinDiscoveryRoundCount = 4;
 // These are sent again once the vector is known, and every lookup raises the required evidence.
 constexpr size_t kMaxPreviewSampleCount = 512;
@@ -25,12 +24,6 @@ constexpr Duration kSuspectSettleTime = 2s;
 constexpr double kBackoffResetBurst = 3;
 constexpr double kBackoffResetsPerSecond = 1.0 / 30;
 constexpr Duration kMaxLinkSampleAge = 3s;
-
-bool has_outgrown(const FloodProfile& profile, const FloodProfile& stored) {
-  constexpr double kMinGrowthFactor = 1.25;
-  return supersedes(profile, stored) || profile.peak_pps > kMinGrowthFactor * stored.peak_pps ||
-         profile.baseline_pps > kMinGrowthFactor * stored.baseline_pps;
-}
 
 }  // namespace
 
@@ -61,18 +54,16 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
   adopt_leases();
   rounds_.inherit_state(findings, std::move(unreached));
-  victim_.delivered_pps = findings.delivered_pps();
+  tracker_.inherit_rate(findings.delivered_pps());
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
-  if (settings.id != settings_.id) stored_profile_.reset();
+  const bool has_new_id = settings.id != settings_.id;
   settings_ = std::move(settings);
-  victim_.reported_pps = settings_.observed_rate.value_or(PacketRate{}).pps;
   std::set<std::string> ids = settings_.merged_ids;
   ids.insert(settings_.id);
   leases_.set_merged_ids(std::move(ids));
-  if (settings_.profile) profiler_.adopt_profile(*settings_.profile);
-  if (!stored_profile_) stored_profile_ = settings_.profile;
+  tracker_.apply_settings(has_new_id);
   update_profile();
 }
 
@@ -152,7 +143,6 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
 }
 
 bool IncidentDriver::is_urgent() const {
-  const double expected_pps = victim_.profile.baseline_pps * 1.1 + victim_.tolerated_pps * 1.5;
   // A limit further downstream hides a flood whose first entry is still to be found, and the
   // victim's baseline hides a small flood that enters on a reentry's link.
   const bool has_unexplained_flood =
@@ -164,12 +154,13 @@ bool IncidentDriver::is_urgent() const {
   const bool may_have_unknown_leases =
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
   return entries_.get_entries().empty() || has_unexplained_flood || may_have_unknown_leases ||
-         delivered_rate_.get_lower_bound() > expected_pps || leases_.lacks_evidence() ||
-         suspects_.has_undecided_links() || (!is_measurement_complete_ && suspects_.has_suspects());
+         tracker_.receives_excess() || leases_.lacks_evidence() ||
+         suspects_.has_undecided_links() ||
+         (!tracker_.is_measurement_complete() && suspects_.has_suspects());
 }
 
 bool IncidentDriver::needs_offered_samples() const {
-  return entries_.get_entries().empty() || !is_measurement_complete_ ||
+  return entries_.get_entries().empty() || !tracker_.is_measurement_complete() ||
          victim_.delivered_pps == 0 || suspects_.has_suspects();
 }
 
@@ -218,23 +209,12 @@ void IncidentDriver::measure_victim(size_t sample_count) {
 void IncidentDriver::handle_measurement(const Measurement& measurement, bool starts_round) {
   const TimePoint now = loop_.now();
   next_poll_time_ = now + kPollInterval;
-  // A poll asks only the probes that had traffic, so its failure says nothing about the others.
-  has_victim_probe_ = measurement.is_available || (has_victim_probe_ && !starts_round);
-  if (starts_round) is_measurement_complete_ = measurement.is_complete;
-  delivered_rate_ = measurement.rate;
-  victim_.delivered_pps = delivered_rate_.pps;
-  if (starts_round) profiler_.record_history(measurement, settings_);
+  tracker_.record_measurement(measurement, !starts_round);
   update_profile();
-
-  const double flood_threshold_pps = 2 * victim_.profile.baseline_pps + victim_.tolerated_pps;
-  if (delivered_rate_.get_lower_bound() > flood_threshold_pps) last_activity_time_ = now;
-  if (delivered_rate_.get_lower_bound() > 1.25 * lowest_delivered_pps_ + victim_.tolerated_pps) {
-    // An overloaded alliance has erratic rates, and most members may then seem to be down.
-    if (is_impaired_ != true || take_reset_token()) own_stream_.schedule.reset_backoff();
-    lowest_delivered_pps_ = delivered_rate_.pps;
-  }
-  if (measurement.is_available) {
-    lowest_delivered_pps_ = std::min(lowest_delivered_pps_, delivered_rate_.pps);
+  if (tracker_.receives_flood()) last_activity_time_ = now;
+  // An overloaded alliance has erratic rates, and most members may then seem to be down.
+  if (tracker_.take_rate_rise() && (is_impaired_ != true || take_reset_token())) {
+    own_stream_.schedule.reset_backoff();
   }
 
   own_stream_.is_collecting = false;
@@ -251,26 +231,7 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
 }
 
 void IncidentDriver::update_profile() {
-  // The entries' own word is taken only if the victim's probes cannot see the flood.
-  const bool is_victim_measured = profiler_.get_profile().peak_pps > 0;
-  profiler_.record_rate(is_victim_measured ? entries_.get_corroborated_flood_pps()
-                                           : entries_.get_flood_pps());
-  profiler_.record_rate(victim_.delivered_pps);
-  const FloodProfile& profile = victim_.profile = profiler_.get_profile();
-  victim_.tolerated_pps = settings_.tolerated_rate ? settings_.tolerated_rate->pps
-                                                   : kDefaultToleratedFraction * profile.peak_pps;
-
-  const bool is_final = profiler_.is_final() && !settings_.is_vector_pending;
-  if (is_final && (!stored_profile_ || has_outgrown(profile, *stored_profile_))) {
-    stored_profile_ = profile;
-    callbacks_.on_profile(profile);
-  }
-}
-
-// Other members are believed about the vector only if the victim's own samples cannot show it.
-bool IncidentDriver::is_flood_hidden() const {
-  const double baseline_pps = victim_.profile.baseline_pps;
-  return profiler_.shows_flood() && (baseline_pps == 0 || victim_.delivered_pps < 3 * baseline_pps);
+  if (tracker_.update_profile()) callbacks_.on_profile(victim_.profile);
 }
 
 void IncidentDriver::sample_hidden_links() {
@@ -358,8 +319,9 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
   record_reports(outcome);
   leases_.set_min_order_timeout(rounds_.get_pacer().get_min_timeout());
   // A second driver would add to the congestion that makes probes and members time out.
-  is_impaired_ = !rounds_.get_pacer().is_congested() &&
-                 ((has_probes_ && !has_victim_probe_) || !rounds_.has_reached_majority());
+  is_impaired_ =
+      !rounds_.get_pacer().is_congested() &&
+      ((has_probes_ && !tracker_.has_reachable_probe()) || !rounds_.has_reached_majority());
   if (outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
     stream.tally.add_round(outcome.result);
     stream.has_new_evidence = true;
@@ -371,7 +333,12 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
     defer_evidence(stream, outcome);
   }
   update_profile();
-  if (stream.source == SampleSource::kVictim) update_suspects(outcome);
+  const bool has_recovery = rounds_.take_recovery();
+  if (stream.source == SampleSource::kVictim) {
+    update_suspects(outcome);
+  } else if (has_recovery) {
+    request_round_after_recovery();
+  }
   finish_outcome(outcome);
   if (!outcome.is_update && rounds_.get_round_count() == 1 &&
       outcome.query_time == outcome.start_time) {
@@ -384,12 +351,15 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
 
 void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
   record_reports(outcome);
-  // The recovered member may have an entry whose flood a limit hides from the victim.
-  if (!own_stream_.schedule.is_round_requested() && rounds_.has_recovered_members() &&
-      recovery_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
+  if (rounds_.take_recovery()) request_round_after_recovery();
+  finish_outcome(outcome);
+}
+
+// The member may have a hidden entry, and only a round of the victim's own samples finds suspects.
+void IncidentDriver::request_round_after_recovery() {
+  if (recovery_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
     own_stream_.schedule.request_round();
   }
-  finish_outcome(outcome);
 }
 
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
@@ -422,7 +392,8 @@ void IncidentDriver::infer_vector_from_outcome(const RoundOutcome& outcome) {
   if (victim_.profile.onset && victim_.delivered_pps == 0) {
     vector = infer_vector_from_samples(profiler_, {}, offered_samples_);
   }
-  if (!vector && is_flood_hidden()) {
+  // Other members are believed about the vector only if the victim's own samples cannot show it.
+  if (!vector && tracker_.is_flood_hidden()) {
     vector = infer_vector_from_leases(outcome, settings_.filter.destination);
   }
   if (vector) callbacks_.on_vector(*vector);
@@ -463,8 +434,8 @@ void IncidentDriver::update_suspects(const RoundOutcome& outcome) {
   is_sole_protector_ = environment_.roster.get()->is_sole_protector(environment_.local_asn,
                                                                     settings_.filter.destination);
   const bool is_settled = outcome.start_time >= start_time_ + kSuspectSettleTime;
-  if (suspects_.record_round(*outcome.result, is_measurement_complete_, is_settled) && is_settled &&
-      take_reset_token()) {
+  if (suspects_.record_round(*outcome.result, tracker_.is_measurement_complete(), is_settled) &&
+      is_settled && take_reset_token()) {
     for (SampleStream* stream : streams_) stream->schedule.reset_backoff();
   }
 }

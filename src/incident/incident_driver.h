@@ -7,14 +7,13 @@
 
 #include "common/token_bucket.h"
 #include "incident/entry_table.h"
-#include "incident/flood_profiler.h"
 #include "incident/incident_view.h"
 #include "incident/lease_controller.h"
 #include "incident/offered_sample_queue.h"
 #include "incident/round_sender.h"
 #include "incident/sample_stream.h"
 #include "incident/suspect_links.h"
-#include "incident/victim_monitor.h"
+#include "incident/victim_tracker.h"
 #include "roster/roster.h"
 
 namespace bifrost {
@@ -62,7 +61,7 @@ class IncidentDriver {
   std::optional<bool> is_impaired() const { return is_impaired_; }
   // False if the member has probes, and neither they nor another member answered the last time.
   bool has_contact() const {
-    return !has_probes_ || has_victim_probe_ || rounds_.has_remote_answer();
+    return !has_probes_ || tracker_.has_reachable_probe() || rounds_.has_remote_answer();
   }
   // The last time at which there was a flood or a lease.
   TimePoint get_last_activity_time() const { return last_activity_time_; }
@@ -81,7 +80,6 @@ class IncidentDriver {
   void measure_victim(size_t sample_count);
   void handle_measurement(const Measurement& measurement, bool starts_round);
   void update_profile();
-  bool is_flood_hidden() const;
 
   void start_offered_round();
   void sample_hidden_links();
@@ -101,6 +99,7 @@ class IncidentDriver {
   void finish_outcome(const RoundOutcome& outcome);
   void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);
   void update_suspects(const RoundOutcome& outcome);
+  void request_round_after_recovery();
   bool take_reset_token();
   void adopt_leases();
   void reconcile_limits();
@@ -112,16 +111,11 @@ class IncidentDriver {
   DriverCallbacks callbacks_;
 
   VictimMonitor monitor_;
-  FloodProfiler profiler_{
-      [this](const DirectedLink& link) { return entries_.get_entries().contains(link); }};
-  VictimState victim_;
-  RateEstimate delivered_rate_;
-  double lowest_delivered_pps_ = 0;  // Since the backoff was last reset.
+  VictimTracker tracker_{settings_, entries_};
+  FloodProfiler& profiler_ = tracker_.get_profiler();
+  const VictimState& victim_ = tracker_.get_state();
   bool has_probes_ = false;
-  bool has_victim_probe_ = false;
-  bool is_measurement_complete_ = false;  // No traffic bypassed the latest own samples.
   bool is_sole_protector_ = false;
-  std::optional<FloodProfile> stored_profile_;
 
   SampleStream own_stream_{SampleSource::kVictim};
   SampleStream offered_stream_{SampleSource::kOffered};

@@ -62,10 +62,7 @@ bool RoundSender::resume_round(RoundRequest request, OutcomeHandler on_outcome) 
 void RoundSender::send_status_query(RoundRequest request, OutcomeHandler on_outcome) {
   if (!pacer_.is_congested()) add_members_with_outage(request.members);
   send_query(std::move(request), std::make_shared<RoundResult>(local_asn_, WeightedSamples{}, 0s),
-             [this, on_outcome = std::move(on_outcome)](const RoundOutcome& outcome) {
-               record_recoveries(outcome);
-               on_outcome(outcome);
-             });
+             std::move(on_outcome));
 }
 
 void RoundSender::add_members_with_outage(std::set<Asn>& members) {
@@ -88,7 +85,7 @@ void RoundSender::record_recoveries(const RoundOutcome& outcome) {
         current == outcome.unreached.end() ? std::set<LinkId>() : find_down_probes(*current);
     if (is_manager_down(previous) ||
         !std::ranges::includes(down_probes, find_down_probes(previous))) {
-      recovered_members_.insert(previous.asn);
+      has_new_recovery_ |= recovered_members_.insert(previous.asn).second;
     }
   }
 }
@@ -117,8 +114,12 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
       request.silent_members.insert(member.asn);
     }
   }
-  run_query_round(loop_, requester_, std::move(request), std::move(result),
-                  guard_.wrap_callback(std::move(on_outcome)));
+  run_query_round(
+      loop_, requester_, std::move(request), std::move(result),
+      guard_.wrap_callback([this, on_outcome = std::move(on_outcome)](const RoundOutcome& outcome) {
+        record_recoveries(outcome);
+        on_outcome(outcome);
+      }));
 }
 
 void RoundSender::record_outcome(const RoundOutcome& outcome) {

@@ -29,8 +29,8 @@ class RoundSender {
   // Asks `request.members` for rates, leases and nonces. A few members whose manager or probe was
   // down in the latest round are asked too.
   void send_status_query(RoundRequest request, OutcomeHandler on_outcome);
-  // True if a status query has shown that such an outage has ended.
-  bool has_recovered_members() const { return !recovered_members_.empty(); }
+  // Returns true if an outcome since the previous call has shown the end of such an outage.
+  bool take_recovery() { return std::exchange(has_new_recovery_, false); }
 
   const RoundPacer& get_pacer() const { return pacer_; }
   uint64_t get_round_count() const { return round_count_; }
@@ -56,7 +56,8 @@ class RoundSender {
   Asn local_asn_;
   RoundPacer pacer_{loop_};
   std::vector<UnreachedMember> unreached_;
-  std::set<Asn> recovered_members_;
+  std::set<Asn> recovered_members_;  // Among `unreached_`.
+  bool has_new_recovery_ = false;
   size_t answer_count_ = 0;
   TimePoint latest_round_time_;
   size_t next_outage_index_ = 0;

@@ -231,13 +231,13 @@ TEST_F(RoundPacingTest, RecoveredMemberIsAwaitedAgain) {
   set_latencies([](uint32_t asn) { return asn == 2 ? 500ms : 50ms; });
   sender.send_status_query({.members = {Asn{1}}}, [](const RoundOutcome& /*outcome*/) {});
   loop_.run_for(1s);
-  EXPECT_TRUE(sender.has_recovered_members());
+  EXPECT_TRUE(sender.take_recovery());
   std::vector<bool> is_final;
   sender.start_round({}, {}, 0s,
                      [&](const RoundOutcome& outcome) { is_final.push_back(outcome.is_final); });
   loop_.run_for(1s);
   EXPECT_THAT(is_final, testing::ElementsAre(true));
-  EXPECT_FALSE(sender.has_recovered_members());
+  EXPECT_FALSE(sender.take_recovery());
 }
 
 // One processor takes 5 ms per answer in random order, so one round of each incident takes 20 s in
