@@ -55,9 +55,8 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
       local_asn_(transport.get_local_node().asn),
       supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_,
                   [this](wire::IncidentEvent change) { record_system_change(std::move(change)); }),
-      sibling_opener_(loop, probes, catalog_, supervisor_, [this](const Alert& alert) {
-        if (catalog_.get_open_primaries().size() < kMaxOpenIncidents) open_incident(alert, false);
-      }) {
+      sibling_opener_({loop, roster, requester, probes, local_asn_}, catalog_, supervisor_,
+                      std::bind_front(&IncidentService::open_sibling, this)) {
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
     if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
@@ -174,6 +173,12 @@ std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate
         select_usable_samples(recent_flow_samples_.get_samples(), alert.filter, loop_.now()));
   }
   return id;
+}
+
+void IncidentService::open_sibling(const Alert& alert, const SampleSet& samples) {
+  // While catching up, the parent may already be closed.
+  if (is_catching_up() || catalog_.get_open_primaries().size() >= kMaxOpenIncidents) return;
+  offer_samples(*catalog_.find_primary(open_incident(alert, false)), samples);
 }
 
 bool IncidentService::aggregate_incident(const IncidentRecord& incident, bool lacks_rule_capacity) {
@@ -348,6 +353,7 @@ Result<size_t> IncidentService::add_samples(const std::string& id, const SampleS
 }
 
 size_t IncidentService::offer_samples(const IncidentRecord& incident, const SampleSet& samples) {
+  sibling_opener_.check_samples(incident, samples);
   const SampleSet usable = select_usable_samples(samples, incident.get_filter(), loop_.now());
   supervisor_.get_replica(incident.id).offer_samples(usable);
   return usable.samples.size();
@@ -465,7 +471,7 @@ void IncidentService::update_incidents() {
   close_duplicates();
   if (!is_catching_up()) share_inferred_vectors();
   supervisor_.update_replicas();
-  sibling_opener_.update_watchers(is_catching_up());
+  sibling_opener_.update_watchers();
   reply_to_alerts();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     review_incident(*incident);

@@ -73,6 +73,7 @@ class IncidentService {
   std::set<std::string> find_duplicate_ids(const IncidentRecord& incident,
                                            const wire::IncidentFindings& findings) const;
   std::string open_incident(const Alert& alert, bool is_aggregate);
+  void open_sibling(const Alert& alert, const SampleSet& samples);
   bool aggregate_incident(const IncidentRecord& incident, bool lacks_rule_capacity);
   // Returns a callback that stores the changes of `alert` to `covering` and then runs `on_done`.
   ChangeCallback chain_alert_changes(const Alert& alert, const IncidentRecord& covering,

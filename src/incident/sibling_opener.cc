@@ -2,29 +2,32 @@
 
 namespace bifrost {
 
-void SiblingOpener::update_watchers(bool is_catching_up) {
-  is_catching_up_ = is_catching_up;
-  std::erase_if(watchers_,
-                [&](const auto& watcher) { return find_watched_driver(watcher.first) == nullptr; });
+void SiblingOpener::update_watchers() {
+  const auto needs_polling = [&](const std::string& id) {
+    return is_watched(id) && find_driver(id) != nullptr;
+  };
+  std::erase_if(offered_watchers_, [&](const auto& each) { return !is_watched(each.first); });
+  std::erase_if(probe_watchers_, [&](const auto& each) { return !needs_polling(each.first); });
   for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
-    const std::string& id = incident->id;
-    const IncidentDriver* driver = find_watched_driver(id);
-    if (driver == nullptr) continue;
-    const TrafficFilter filter = incident->get_filter();
-    VectorWatcher::Settings settings{
-        .covered_vectors = {filter.vector},
-        .tolerated_pps = supervisor_.find_replica(id)->get_reported_findings().tolerated_pps()};
-    if (const FloodProfile* profile = driver->get_final_profile()) settings.onset = profile->onset;
-    for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(*incident)) {
-      const TrafficFilter other = sibling->get_filter();
-      if (other.destination.contains(filter.destination)) {
-        settings.covered_vectors.insert(other.vector);
-      }
-    }
-    const auto on_flood = std::bind_front(&SiblingOpener::open_sibling, this, id);
-    watchers_.try_emplace(id, loop_, probes_, filter.destination, on_flood)
-        .first->second.update_settings(std::move(settings));
+    if (!needs_polling(incident->id)) continue;
+    const auto on_flood = [this, id = incident->id](Vector vector) {
+      open_sibling(id, vector, {});
+    };
+    const auto [watcher, is_new] =
+        probe_watchers_.try_emplace(incident->id, environment_.loop, environment_.probes,
+                                    incident->get_filter().destination, on_flood);
+    watcher->second.update_settings(build_settings(*incident));
   }
+}
+
+void SiblingOpener::check_samples(const IncidentRecord& incident, const SampleSet& samples) {
+  if (!is_watched(incident.id)) return;
+  const std::optional<FloodProfile> profile = catalog_.find_profile(incident);
+  if (profile && !profile->has_partial_baseline) return;
+  const auto [watcher, is_new] = offered_watchers_.try_emplace(
+      incident.id, environment_, incident.id, incident.get_filter().destination,
+      std::bind_front(&SiblingOpener::open_sibling, this, incident.id));
+  watcher->second.check_samples(samples, build_settings(incident));
 }
 
 bool SiblingOpener::has_active_sibling(const IncidentRecord& incident, Duration max_age) const {
@@ -39,22 +42,55 @@ bool SiblingOpener::has_active_sibling(const IncidentRecord& incident, Duration 
   });
 }
 
-const IncidentDriver* SiblingOpener::find_watched_driver(const std::string& id) const {
+bool SiblingOpener::is_watched(const std::string& id) const {
   const IncidentRecord& incident = *catalog_.find_primary(id);
-  const IncidentReplica* replica = supervisor_.find_replica(id);
   // A pending vector is VECTOR_ANY too.
-  const bool is_watched = replica != nullptr && incident.id == id && !incident.closure &&
-                          incident.get_filter().vector != wire::VECTOR_ANY &&
-                          incident.alert->value.parent_id.empty() &&
-                          catalog_.covers_all_vectors(incident);
-  return is_watched ? replica->get_driver() : nullptr;
+  return incident.id == id && !incident.closure &&
+         incident.get_filter().vector != wire::VECTOR_ANY &&
+         incident.alert->value.parent_id.empty() && catalog_.covers_all_vectors(incident) &&
+         catalog_.is_verified(incident) && !catalog_.has_only_refused_alerts(incident);
 }
 
-void SiblingOpener::open_sibling(const std::string& parent_id, Vector vector) {
-  if (is_catching_up_ || find_watched_driver(parent_id) == nullptr) return;
-  on_alert_({.filter = {catalog_.find_primary(parent_id)->get_filter().destination, vector},
-             .actor = kSystemActor,
-             .parent_id = parent_id});
+const IncidentDriver* SiblingOpener::find_driver(const std::string& id) const {
+  const IncidentReplica* replica = supervisor_.find_replica(id);
+  return replica == nullptr ? nullptr : replica->get_driver();
+}
+
+// Without an onset, the alert may have preceded every flood, so its time is returned.
+TimePoint SiblingOpener::find_onset(const IncidentRecord& incident) const {
+  const IncidentDriver* driver = find_driver(incident.id);
+  const FloodProfile* profile = driver == nullptr ? nullptr : driver->get_final_profile();
+  if (profile != nullptr && profile->onset) return *profile->onset;
+  const bool has_stored_onset = incident.profile && incident.profile->value.has_onset_unix_ms();
+  // The margin excludes the history's second that contains the alert.
+  const WallTime onset = has_stored_onset ? from_unix_ms(incident.profile->value.onset_unix_ms())
+                                          : incident.opened_at - 500ms;
+  const EventLoop& loop = environment_.loop;
+  return loop.now() - std::max<Duration>(loop.wall_now() - onset, 0s);
+}
+
+VectorWatcher::Settings SiblingOpener::build_settings(const IncidentRecord& incident) const {
+  const TrafficFilter filter = incident.get_filter();
+  VectorWatcher::Settings settings{.covered_vectors = {filter.vector},
+                                   .onset = find_onset(incident)};
+  if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
+    settings.tolerated_pps = replica->get_reported_findings().tolerated_pps();
+  }
+  for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(incident)) {
+    const TrafficFilter other = sibling->get_filter();
+    if (other.destination.contains(filter.destination)) {
+      settings.covered_vectors.insert(other.vector);
+    }
+  }
+  return settings;
+}
+
+void SiblingOpener::open_sibling(const std::string& parent_id, Vector vector,
+                                 const SampleSet& samples) {
+  const IncidentRecord& parent = *catalog_.find_primary(parent_id);
+  if (!is_watched(parent_id) || build_settings(parent).covered_vectors.contains(vector)) return;
+  const TrafficFilter filter{parent.get_filter().destination, vector};
+  on_alert_({.filter = filter, .actor = kSystemActor, .parent_id = parent_id}, samples);
 }
 
 }  // namespace bifrost

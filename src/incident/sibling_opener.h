@@ -1,43 +1,47 @@
-// Runs a VectorWatcher for each incident that this replica drives for an alert without a vector,
-// and requests a sibling incident for each vector that the watcher reports.
+// Runs the watchers of each incident that stands for an alert without a vector, and requests a
+// sibling incident for each vector that they report.
 #pragma once
 
 #include "incident/incident_supervisor.h"
+#include "incident/offered_vector_watcher.h"
 #include "incident/vector_watcher.h"
 
 namespace bifrost {
 
 class SiblingOpener {
  public:
-  // If the handler opens no incident, the alert is repeated while its flood lasts.
-  using AlertHandler = std::function<void(const Alert&)>;
+  // Gets the sibling's alert and first offered samples. If it opens no incident, the alert is
+  // repeated while its flood lasts.
+  using AlertHandler = std::function<void(const Alert&, const SampleSet&)>;
 
-  SiblingOpener(EventLoop& loop, ProbeClient& probes, const IncidentCatalog& catalog,
+  SiblingOpener(const DriverEnvironment& environment, const IncidentCatalog& catalog,
                 const IncidentSupervisor& supervisor, AlertHandler on_alert)
-      : loop_(loop),
-        probes_(probes),
+      : environment_(environment),
         catalog_(catalog),
         supervisor_(supervisor),
         on_alert_(std::move(on_alert)) {}
 
-  // Call after IncidentSupervisor::update_replicas(). No sibling is opened while `is_catching_up`,
-  // because its parent may have been closed.
-  void update_watchers(bool is_catching_up);
+  // Call after IncidentSupervisor::update_replicas(). Only the driver's replica polls the probes.
+  void update_watchers();
+  // Looks for further vectors in offered samples, unless the victim's probes see all its traffic.
+  void check_samples(const IncidentRecord& incident, const SampleSet& samples);
   // True if a sibling of `incident` has a limit, or an entry that flooded within `max_age`.
   bool has_active_sibling(const IncidentRecord& incident, Duration max_age) const;
 
  private:
-  // Returns null unless `id` is an open primary that needs a watcher on this replica.
-  const IncidentDriver* find_watched_driver(const std::string& id) const;
-  void open_sibling(const std::string& parent_id, Vector vector);
+  bool is_watched(const std::string& id) const;
+  const IncidentDriver* find_driver(const std::string& id) const;
+  TimePoint find_onset(const IncidentRecord& incident) const;
+  VectorWatcher::Settings build_settings(const IncidentRecord& incident) const;
+  void open_sibling(const std::string& parent_id, Vector vector, const SampleSet& samples);
 
-  EventLoop& loop_;
-  ProbeClient& probes_;
+  DriverEnvironment environment_;
   const IncidentCatalog& catalog_;
   const IncidentSupervisor& supervisor_;
   AlertHandler on_alert_;
-  bool is_catching_up_ = false;
-  std::map<std::string, VectorWatcher> watchers_;  // By incident id.
+  // Both by incident id.
+  std::map<std::string, VectorWatcher> probe_watchers_;
+  std::map<std::string, OfferedVectorWatcher> offered_watchers_;
 };
 
 }  // namespace bifrost

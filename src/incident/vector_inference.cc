@@ -49,6 +49,10 @@ std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
       measurement.samples.samples.size() >= kMinInferenceSampleCount) {
     return infer_from_own_samples(measurement, baseline_pps);
   }
+  // A flood that has just begun will show in the next own samples, while the offered ones are still
+  // mostly legitimate.
+  const bool has_doubled = profiler.get_profile().peak_pps > 2 * baseline_pps;
+  if (measurement.is_complete && baseline_pps > 0 && !has_doubled) return std::nullopt;
   // If no traffic crosses the victim's probes, only an onset at other members shows the flood.
   const bool has_flood = profiler.shows_flood() || profiler.get_profile().onset;
   if (baseline_pps == 0 || (has_flood && !is_flood_arriving)) {

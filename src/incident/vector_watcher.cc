@@ -11,15 +11,15 @@ constexpr size_t kWatchSampleCount = 512;
 constexpr size_t kEarlierPeakSeconds = 30;
 
 std::map<Vector, RateEstimate> estimate_uncovered_rates(const Measurement& measurement,
-                                                        const std::set<Vector>& covered_vectors) {
+                                                        const VectorWatcher::Settings& settings) {
   std::map<Vector, RateEstimate> rates;
   if (measurement.sampled_duration <= 0s) return rates;
   const WeightedSamples& samples = measurement.samples;
   for (size_t index = 0; index < samples.samples.size(); ++index) {
-    const auto matches_sample = std::bind_front(matches_vector, samples.samples[index].input);
-    if (std::ranges::any_of(covered_vectors, matches_sample)) continue;
-    const auto* vector = std::ranges::find_if(kSpecificVectors, matches_sample);
-    RateEstimate& rate = rates[vector == kSpecificVectors.end() ? wire::VECTOR_ANY : *vector];
+    const std::optional<Vector> vector =
+        settings.find_uncovered_vector(samples.samples[index].input);
+    if (!vector) continue;
+    RateEstimate& rate = rates[*vector];
     rate.pps += samples.weights[index] / to_seconds(measurement.sampled_duration);
     ++rate.packet_count;
   }
@@ -45,6 +45,19 @@ std::optional<double> find_peak_before(const Measurement& measurement, TimePoint
 
 }  // namespace
 
+std::optional<Vector> VectorWatcher::Settings::find_uncovered_vector(
+    const DigestInput& input) const {
+  const auto matches_input = [&](Vector vector) { return matches_vector(input, vector); };
+  if (std::ranges::any_of(covered_vectors, matches_input)) return std::nullopt;
+  const auto* vector = std::ranges::find_if(kSpecificVectors, matches_input);
+  return vector == kSpecificVectors.end() ? wire::VECTOR_ANY : *vector;
+}
+
+bool VectorWatcher::Settings::exceeds_baseline(const RateEstimate& rate,
+                                               double baseline_pps) const {
+  return rate.get_lower_bound() > 2 * baseline_pps + std::max(tolerated_pps, 1.0);
+}
+
 VectorWatcher::VectorWatcher(EventLoop& loop, ProbeClient& probes, const Prefix& destination,
                              FloodHandler on_flood)
     : loop_(loop), probes_(probes), destination_(destination), on_flood_(std::move(on_flood)) {
@@ -52,7 +65,7 @@ VectorWatcher::VectorWatcher(EventLoop& loop, ProbeClient& probes, const Prefix&
 }
 
 void VectorWatcher::update_settings(Settings settings) {
-  if (settings.onset != settings_.onset) earlier_peak_pps_.clear();
+  if (std::chrono::abs(settings.onset - settings_.onset) >= 500ms) earlier_peak_pps_.clear();
   settings_ = std::move(settings);
 }
 
@@ -63,16 +76,16 @@ void VectorWatcher::schedule_sampling() {
 void VectorWatcher::sample_traffic() {
   // A new monitor samples the last 3 s, which a small flood needs for a significant count.
   monitor_.emplace(loop_, probes_, TrafficFilter{destination_});
-  monitor_->measure_traffic(
-      {.max_sample_count = kWatchSampleCount}, [this](const Measurement& measurement) {
-        candidate_rates_ = estimate_uncovered_rates(measurement, settings_.covered_vectors);
-        timer_ = loop_.schedule(0s, [this] { check_next_candidate(); });
-      });
+  monitor_->measure_traffic({.max_sample_count = kWatchSampleCount},
+                            [this](const Measurement& measurement) {
+                              candidate_rates_ = estimate_uncovered_rates(measurement, settings_);
+                              timer_ = loop_.schedule(0s, [this] { check_next_candidate(); });
+                            });
 }
 
 void VectorWatcher::check_next_candidate() {
   std::erase_if(candidate_rates_, [&](const auto& candidate) {
-    return !exceeds_baseline(candidate.second, earlier_peak_pps_[candidate.first]);
+    return !settings_.exceeds_baseline(candidate.second, earlier_peak_pps_[candidate.first]);
   });
   if (candidate_rates_.empty()) return schedule_sampling();
   const auto largest = candidate_rates_.extract(std::ranges::max_element(
@@ -90,15 +103,11 @@ void VectorWatcher::check_next_candidate() {
   monitor_->measure_traffic({.max_sample_count = 1, .includes_history = true}, on_history);
 }
 
-bool VectorWatcher::exceeds_baseline(const RateEstimate& rate, double baseline_pps) const {
-  return rate.get_lower_bound() > 2 * baseline_pps + std::max(settings_.tolerated_pps, 1.0);
-}
-
 bool VectorWatcher::detect_flood(Vector vector, const RateEstimate& rate,
                                  const Measurement& measurement) {
   const HistoryAnalysis analysis = analyze_history(measurement.history_pps);
   const std::optional<Duration> onset_age = analysis.get_onset_age();
-  auto peak_pps = find_peak_before(measurement, settings_.onset.value_or(start_time_), 1);
+  auto peak_pps = find_peak_before(measurement, settings_.onset, 1);
   if (peak_pps) {
     earlier_peak_pps_[vector] = *peak_pps;
   } else if (onset_age) {
@@ -106,7 +115,7 @@ bool VectorWatcher::detect_flood(Vector vector, const RateEstimate& rate,
                                 kMinSteadyLinkSeconds);
   }
   return onset_age && peak_pps &&
-         exceeds_baseline(rate, std::max(*peak_pps, analysis.baseline_pps));
+         settings_.exceeds_baseline(rate, std::max(*peak_pps, analysis.baseline_pps));
 }
 
 }  // namespace bifrost

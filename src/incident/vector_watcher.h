@@ -19,8 +19,12 @@ class VectorWatcher {
  public:
   struct Settings {
     std::set<Vector> covered_vectors;  // Of the incident and its siblings.
-    std::optional<TimePoint> onset;    // If absent, the watcher's start time is used.
+    TimePoint onset;                   // Traffic from before it is legitimate.
     double tolerated_pps = 0;
+
+    // Returns the most specific vector of `input`, unless a covered vector matches it.
+    std::optional<Vector> find_uncovered_vector(const DigestInput& input) const;
+    bool exceeds_baseline(const RateEstimate& rate, double baseline_pps) const;
   };
   // Must not destroy the watcher during the call.
   using FloodHandler = std::function<void(Vector)>;
@@ -34,14 +38,12 @@ class VectorWatcher {
   void schedule_sampling();
   void sample_traffic();
   void check_next_candidate();
-  bool exceeds_baseline(const RateEstimate& rate, double baseline_pps) const;
   bool detect_flood(Vector vector, const RateEstimate& rate, const Measurement& measurement);
 
   EventLoop& loop_;
   ProbeClient& probes_;
   const Prefix destination_;
   FloodHandler on_flood_;
-  const TimePoint start_time_ = loop_.now();
   Settings settings_;
   std::optional<VictimMonitor> monitor_;
   std::map<Vector, RateEstimate> candidate_rates_;  // Of the latest samples; not checked yet.

@@ -134,6 +134,33 @@ TEST_F(SiblingTest, SiblingUnknownToClosingReplicaIsClosedAfterPartition) {
   EXPECT_TRUE(std::ranges::none_of(get_service().list_incidents(), &IncidentView::is_open));
 }
 
+TEST_F(SiblingTest, UploadAtStandbyFindsFloodAfterLegitimateVectorWasInferred) {
+  unprobed_ends_ = {"a-victim@a", "a-b@a", "a-d@a"};
+  add_vector_flow(wire::VECTOR_TCP_ACK, kFromD, 300);
+  start_alliance();
+  open_incident(make_vectorless_alert());
+  ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+  run_for(5s);
+  ASSERT_EQ(get_view().filter.vector, wire::VECTOR_TCP_ACK);
+  add_flow(kFromC, 2000);
+  ASSERT_TRUE(get_service(1).add_samples(id_, capture_delivered(2s)));
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(SiblingTest, LegitimateVectorInUploadsGetsNoSibling) {
+  unprobed_ends_ = {"a-victim@a", "a-b@a", "a-d@a"};
+  add_vector_flow(wire::VECTOR_TCP_ACK, kFromD, 30);
+  start_alliance();
+  add_flow(kFromC, 3000);
+  open_incident(make_vectorless_alert());
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+  }
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  EXPECT_EQ(get_view().filter.vector, wire::VECTOR_TCP_SYN);
+}
+
 TEST_F(SiblingTest, IdleParentStaysOpenUntilSiblingIsIdle) {
   limit_syn_flood().pps = 0;
   Flow& flood = limit_udp_flood();
