@@ -1,5 +1,5 @@
-// Finds the vector of an alert that names none. A wrong vector is permanent, so each source is used
-// only where it shows the flood rather than legitimate traffic.
+// Finds the first vector of an alert that names none. A wrong one delays the limits, so each source
+// is used only where it shows the flood rather than legitimate traffic.
 #pragma once
 
 #include <optional>
