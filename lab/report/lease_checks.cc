@@ -13,6 +13,13 @@ bool is_alert_attempt(const Json& close, const Json& attempt) {
   return attempt.at("path") == "/v1/incidents" && get_asn(attempt) == get_asn(close);
 }
 
+bool has_unprobed_exit(const Scenario& scenario, std::span<const Hop> hops) {
+  return std::ranges::any_of(hops, [&](const Hop& hop) {
+    return scenario.get_link(hop.outbound_link).is_edge() &&
+           !scenario.has_probe(hop.asn, hop.outbound_link);
+  });
+}
+
 class RuleChecker {
  public:
   RuleChecker(const GroundTruth& truth, const RuleInterval& rule, Report& report)
@@ -86,10 +93,14 @@ class RuleChecker {
         const auto has_rule = [&](const Hop& hop) {
           return hop.asn == rule_.side.asn && std::ranges::count(list_link_sides(hop), rule_.side);
         };
-        if (std::ranges::none_of(path.hops, has_rule)) continue;
+        const auto rule_hop = std::ranges::find_if(path.hops, has_rule);
+        if (rule_hop == path.hops.end()) continue;
+        // Nothing tells repeated packets that left unobserved from copies that enter here first.
+        const bool resembles_entry = flow.distinct_packet_count &&
+                                     has_unprobed_exit(scenario_, {path.hops.begin(), rule_hop});
         TimeSet path_times = make_time_set(flow.start_s, flow.stop_s);
         const auto entry = find_entry_side(scenario_, path.hops[0]);
-        if (entry && entry != rule_.side) {
+        if (entry && entry != rule_.side && !resembles_entry) {
           path_times -= truth_.find_limited_times(*entry, flow, rule_.destination);
         }
         times += path_times;

@@ -16,7 +16,7 @@ class ReportTest : public testing::Test {
   ReportTest() {
     add_request("alert", "alert", 8, {{"status", 201}, {"body", {{"copy_count", 2}}}});
     add_request("incident", "incident", 8.25, Json::parse(R"({"body": {
-      "destination": "198.18.0.1/32", "vector": "tcp_syn", "limits": [],
+      "destination": "198.18.0.1/32", "vector": "tcp_syn", "limits": [], "reentries": [],
       "ingress": [{"asn": 64513, "link": "b-edge", "direction": "in", "share": 1,
                    "match_count": 64, "false_match_bound": 1e-100}]}})"));
     add_request("trace", "trace", 30, Json::parse(R"({"trace": 0,
@@ -357,6 +357,18 @@ TEST_F(ReportTest, DetectsALimitThatOutlastsItsFlood) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
   add_fault("kill", "manager:64512/0", 50, 55);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, ReentryLimitMayStayOnlyForRepeatedPacketsWithAnUnprobedExit) {
+  add_detour();
+  scenario_["duration_s"] = 100;
+  add_rule("reentry", "install", 9).update({{"asn", 64512}, {"link", "a-edge"}});
+  scenario_["links"][3]["ends"][0]["probe"] = false;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
+  scenario_["flows"][0]["distinct_packet_count"] = 1;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["links"][3]["ends"][0]["probe"] = true;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
 }
 
 TEST_F(ReportTest, DetectsALimitThatStaysOrReturnsAfterAClose) {
