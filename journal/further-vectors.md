@@ -63,11 +63,23 @@ sibling.
 - In 1,165 `varied` and `early` seeds with an alert without a vector, no rule had a specific vector
   that was not an attack's.
 
+## Third step: a minimum size
+
+With `tolerated_pps` as the only threshold, siblings made a new kind of innocent limit. Legitimate
+traffic of any other vector was limited if it started during the incident and reached 0.5% of the peak,
+where one vector per incident had left it alone. No schedule had such traffic, so the 1,165 seeds above
+said nothing about it. A unit test with 150 pps of new UDP beside 2,000 pps of SYN shows it.
+
+Rates cannot tell that traffic from the 37 pps of seed 38, so one of the two errors has to remain. A
+further vector now needs a tenth of the incident's peak. The tenth is a judgment, not a measurement:
+a missed vector leaves under a tenth of the flood and an alert that names it ends that, whereas nobody
+asked for the innocent limit.
+
 ## Still missed
 
 - A vector that began before the incident's onset and was not inferred counts as legitimate.
-- Legitimate traffic of a new vector that starts during an incident passes the flood test, as it does
-  within one vector.
+- Legitimate traffic of a new vector that starts during an incident and reaches a tenth of its peak
+  passes the flood test.
 - A vector that bypasses the victim's probes and enters on an unprobed link is in no edge sum
   (`varied` 70034006).
 - A first flood that does not double the victim's whole traffic may leave the vector pending. So may

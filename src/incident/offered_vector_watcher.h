@@ -1,6 +1,6 @@
 // A further vector that bypasses the victim's probes shows only in uploaded or sFlow samples, which
 // give no rate. For each such vector, this watcher asks the members for the rates of their inbound
-// edge links. The vector floods if their sum exceeds the tolerated rate plus twice the sum from
+// edge links. The vector floods if their sum exceeds `min_excess_pps` plus twice the sum from
 // before the incident's onset.
 #pragma once
 

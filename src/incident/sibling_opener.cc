@@ -1,6 +1,13 @@
 #include "incident/sibling_opener.h"
 
 namespace bifrost {
+namespace {
+
+// No alert names a further vector, and by its rates a small one cannot be told from legitimate
+// traffic that starts during the incident. Its excess must reach this part of the incident's peak.
+constexpr double kMinPeakFraction = 0.1;
+
+}  // namespace
 
 void SiblingOpener::update_watchers() {
   const auto needs_polling = [&](const std::string& id) {
@@ -74,7 +81,11 @@ VectorWatcher::Settings SiblingOpener::build_settings(const IncidentRecord& inci
   VectorWatcher::Settings settings{.covered_vectors = {filter.vector},
                                    .onset = find_onset(incident)};
   if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
-    settings.tolerated_pps = replica->get_reported_findings().tolerated_pps();
+    settings.min_excess_pps = replica->get_reported_findings().tolerated_pps();
+  }
+  if (const std::optional<FloodProfile> profile = catalog_.find_profile(incident)) {
+    settings.min_excess_pps =
+        std::max(settings.min_excess_pps, kMinPeakFraction * profile->peak_pps);
   }
   for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(incident)) {
     const TrafficFilter other = sibling->get_filter();

@@ -55,7 +55,7 @@ std::optional<Vector> VectorWatcher::Settings::find_uncovered_vector(
 
 bool VectorWatcher::Settings::exceeds_baseline(const RateEstimate& rate,
                                                double baseline_pps) const {
-  return rate.get_lower_bound() > 2 * baseline_pps + std::max(tolerated_pps, 1.0);
+  return rate.get_lower_bound() > 2 * baseline_pps + std::max(min_excess_pps, 1.0);
 }
 
 VectorWatcher::VectorWatcher(EventLoop& loop, ProbeClient& probes, const Prefix& destination,

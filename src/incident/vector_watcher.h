@@ -2,7 +2,7 @@
 // vector. The watcher samples all traffic to the destination at the member's own probes, and
 // reports each further vector that floods it. It sends nothing to other members.
 //
-// A vector floods if its own history has an onset, and its rate exceeds the tolerated rate plus
+// A vector floods if its own history has an onset, and its rate exceeds `min_excess_pps` plus
 // twice its peak from before the incident's onset. Traffic that is older than the incident's flood,
 // or that recovers once that flood is limited, is therefore never reported.
 #pragma once
@@ -20,7 +20,7 @@ class VectorWatcher {
   struct Settings {
     std::set<Vector> covered_vectors;  // Of the incident and its siblings.
     TimePoint onset;                   // Traffic from before it is legitimate.
-    double tolerated_pps = 0;
+    double min_excess_pps = 0;
 
     // Returns the most specific vector of `input`, unless a covered vector matches it.
     std::optional<Vector> find_uncovered_vector(const DigestInput& input) const;

@@ -53,15 +53,19 @@ TEST_F(SiblingTest, LaterVectorIsShownAndClosedWithIncidentAtEveryReplica) {
   EXPECT_EQ(get_view().filter.vector, wire::VECTOR_ANY);
 }
 
-TEST_F(SiblingTest, SmallSimultaneousVectorIsLimitedBesideLegitimateTraffic) {
+TEST_F(SiblingTest, RuleOfFurtherVectorSparesLegitimateTrafficOnItsLink) {
   const Flow& legitimate = add_vector_flow(wire::VECTOR_TCP_ACK, kFromD, 300);
-  start_alliance();
-  add_flow(kFromC, 3000);
-  add_vector_flow(wire::VECTOR_ICMP, kFromD, 60);
-  open_incident(make_vectorless_alert());
+  limit_syn_flood();
+  add_vector_flow(wire::VECTOR_ICMP, kFromD, 300);
   run_for(4s);
   EXPECT_EQ(get_limited_links(), kBothEntries);
   EXPECT_EQ(legitimate.dropped_count, 0);
+}
+
+TEST_F(SiblingTest, SmallLegitimateVectorThatStartsDuringIncidentIsNotLimited) {
+  limit_syn_flood();
+  add_vector_flow(wire::VECTOR_UDP, kFromD, 150);
+  expect_limits_throughout({"c-edge"}, 10s);
 }
 
 TEST_F(SiblingTest, ReplacingVectorOnSameLinkGetsSecondRuleAndOneEntry) {
