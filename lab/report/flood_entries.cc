@@ -136,6 +136,21 @@ double compute_total_excess(const GroundTruth& truth, const AlertSpec& alert, do
   return excess_pps;
 }
 
+// Legitimate traffic that has stopped may have been rerouted to any entry.
+double sum_stopped_rates(const Scenario& scenario, const AlertSpec& alert,
+                         const FloodEntry& entry) {
+  double pps = 0;
+  for (const FlowSpec& flow : scenario.flows) {
+    const Vector vector = alert.vector.value_or((*entry.floods.begin())->vector);
+    const double deadline_s = std::max(alert.at_s, entry.start_s) + scenario.name_deadline_s;
+    if (!flow.is_attack && flow.stop_s < std::min(deadline_s, scenario.duration_s) &&
+        does_flow_overlap(flow, alert.destination, vector)) {
+      pps += get_matching_pps(flow, alert);
+    }
+  }
+  return pps;
+}
+
 }  // namespace
 
 bool resembles_baseline(const GroundTruth& truth, const FlowSpec& flow) {
@@ -229,9 +244,11 @@ std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const Alert
     double excess_pps = entry.sides.empty() ? entry.pps : 0;
     for (const LinkSide& side : entry.sides)
       excess_pps = std::max(excess_pps, excess_rates.at(side));
-    entry.is_minor = entry.share < kMinEntryShare || entry.pps < kMinEntryPps ||
-                     std::min(excess_pps, total_excess_pps) <=
-                         alert.request_body.value("tolerated_pps", 0.0) + kRoundingErrorPps;
+    excess_pps = std::min(excess_pps, total_excess_pps) -
+                 kBaselineFactor * sum_stopped_rates(scenario, alert, entry);
+    entry.is_minor =
+        entry.share < kMinEntryShare || entry.pps < kMinEntryPps ||
+        excess_pps <= alert.request_body.value("tolerated_pps", 0.0) + kRoundingErrorPps;
     entries.push_back(std::move(entry));
   }
   return entries;

@@ -151,10 +151,12 @@ int main(int argc, char** argv) {
   app.add_option("--timing-count", options.timing_count, "Number of timings per seed")
       ->capture_default_str();
   using bifrost::simulation::ScheduleFamily;
-  const std::map<std::string, ScheduleFamily> families = {{"default", ScheduleFamily::kDefault},
-                                                          {"focused", ScheduleFamily::kFocused},
-                                                          {"early", ScheduleFamily::kEarly},
-                                                          {"varied", ScheduleFamily::kVaried}};
+  const std::map<std::string, ScheduleFamily> families = {
+      {"default", ScheduleFamily::kDefault},
+      {"focused", ScheduleFamily::kFocused},
+      {"early", ScheduleFamily::kEarly},
+      {"varied", ScheduleFamily::kVaried},
+      {"irregular", ScheduleFamily::kIrregular}};
   app.add_option_function<std::string>(
          "--family", [&](const std::string& name) { options.family = families.at(name); },
          "Family of generated schedules")

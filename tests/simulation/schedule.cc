@@ -1,6 +1,7 @@
 #include "lab/scenario/generator.h"
 #include "lab/scenario/variations.h"
 #include "tests/simulation/focused_faults.h"
+#include "tests/simulation/irregularities.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/traffic_schedule.h"
 
@@ -34,6 +35,11 @@ lab::Json generate_schedule(uint64_t seed, ScheduleFamily family) {
   if (family == ScheduleFamily::kEarly) return generate_early_schedule(seed);
   if (family == ScheduleFamily::kVaried) return generate_varied_schedule(seed);
   Random random(Random{seed}());
+  if (family == ScheduleFamily::kIrregular) {
+    lab::Json scenario = generate_early_schedule(seed);
+    add_irregularities(scenario, random);
+    return scenario;
+  }
   lab::Json scenario = lab::generate_scenario(draw_options(seed, random)).value();
   if (family == ScheduleFamily::kDefault) {
     lab::vary_scenario(scenario, random);

@@ -8,9 +8,10 @@ namespace bifrost::simulation {
 
 enum class ScheduleFamily {
   kDefault,
-  kFocused,  // More detours, unprobed links and closes, with the faults of focused_faults.h.
-  kEarly,    // See traffic_schedule.h.
-  kVaried,   // See traffic_schedule.h.
+  kFocused,    // More detours, unprobed links and closes, with the faults of focused_faults.h.
+  kEarly,      // See traffic_schedule.h.
+  kVaried,     // See traffic_schedule.h.
+  kIrregular,  // Like kEarly, with the changes of irregularities.h.
 };
 
 // Returns a small scenario document whose topology, traffic and faults all follow from `seed`.

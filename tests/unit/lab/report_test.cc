@@ -610,6 +610,17 @@ TEST_F(ReportTest, OnlyALevelFirstStepThatDoublesBeforeTheAlertMayBeABaseline) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline", "rate"));
 }
 
+TEST_F(ReportTest, TrafficThatStopsBeforeTheDeadlineCountsAsAnyEntrysBaseline) {
+  for (const char* key : {"rule", "incident"}) events_.erase(key);
+  Json& flow = add_flow(15000, {"a-edge", "a-victim"});
+  flow["stop_s"] = 18;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  flow["stop_s"] = 7;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  flow["pps"] = 14999;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
 TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
   events_["incident"]["t_s"] = 18.5;
   events_["rule"]["t_s"] = 17.9;
