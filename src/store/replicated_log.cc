@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 // After a longer pause, another replica may have acknowledged events without this one.
 constexpr Duration kMaxPause = 900ms;
-// How long an append waits for a reachable replica's disk, and a catch-up for a silent replica.
+// How long an append waits for a connected replica's disk, and a catch-up for a silent replica.
 constexpr Duration kReplicaTimeout = 2s;
 constexpr uint64_t kBatchBeingRead = UINT64_MAX;
 
@@ -201,8 +201,8 @@ void ReplicatedLog::acknowledge_appends() {
       if (replica.positions &&
           replica.positions->get_sequence(local_log_.get_writer_id()) >= append.sequence) {
         ++copy_count;
-      } else if (is_reachable(peer) && loop_.now() < append.deadline) {
-        return;
+      } else if (transport_.get_peer_status(peer) && loop_.now() < append.deadline) {
+        return;  // A replica that misses heartbeats may only be short of CPU time.
       }
     }
     const AppendCallback on_done = append.on_done;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "rpc/frame.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/memory_event_storage.h"
 #include "tests/support/simulated_network.h"
 
@@ -67,6 +68,7 @@ TEST_F(ReplicatedLogTest, AcknowledgesAfterReachableReplicasStoredEvent) {
 }
 
 TEST_F(ReplicatedLogTest, IsPossiblyStaleUntilAnotherReplicaAnswers) {
+  const CounterWatcher timeouts("store_catch_up_timeouts_total");
   EXPECT_EQ(first_.log.get_state(), HistoryState::kCatchingUp);
   loop_.run_for(3s);
   EXPECT_EQ(first_.log.get_state(), HistoryState::kPossiblyStale);
@@ -75,6 +77,7 @@ TEST_F(ReplicatedLogTest, IsPossiblyStaleUntilAnotherReplicaAnswers) {
   disconnect();
   loop_.run_for(5s);
   EXPECT_EQ(first_.log.get_state(), HistoryState::kCurrent);
+  EXPECT_GT(timeouts.get_increase(), 0);
 }
 
 TEST_F(ReplicatedLogTest, EmptyReplicaIsNotCurrentBeforeItHasEveryEvent) {
@@ -133,6 +136,7 @@ TEST_F(ReplicatedLogTest, MergesEventsFromBothSidesOfPartition) {
 }
 
 TEST_F(ReplicatedLogTest, FailedWriteIsReportedAndDoesNotBlockLaterEvents) {
+  const CounterWatcher write_errors("store_write_errors_total");
   connect();
   first_.storage.is_full = true;
   first_.append("lost");
@@ -142,6 +146,7 @@ TEST_F(ReplicatedLogTest, FailedWriteIsReportedAndDoesNotBlockLaterEvents) {
   loop_.run_for(100ms);
   EXPECT_THAT(first_.copy_counts, ElementsAre(0, 2));
   EXPECT_THAT(second_.actors, ElementsAre("stored"));
+  EXPECT_EQ(write_errors.get_increase(), 1);
 }
 
 TEST_F(ReplicatedLogTest, ReplicaWithFullDiskIsNotCountedAndRecovers) {
@@ -190,6 +195,15 @@ TEST_F(ReplicatedLogTest, LongSearchIsCompleteAndDoesNotDelayAppend) {
   first_.append("new");
   loop_.run_for(100ms);
   EXPECT_EQ(event_count, 5000);
+}
+
+TEST_F(ReplicatedLogTest, WaitsForConnectedReplicaThatMissesHeartbeats) {
+  network_.connect(make_manager_id(0), make_manager_id(1), 1500ms);
+  loop_.run_for(5s);
+  network_.set_responsive(make_manager_id(0), make_manager_id(1), false);
+  first_.append("a");
+  loop_.run_for(2s);
+  EXPECT_THAT(first_.copy_counts, ElementsAre(2));
 }
 
 }  // namespace
