@@ -4,10 +4,10 @@
 #include <netinet/in.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 
 #include <cerrno>
 #include <chrono>
-#include <condition_variable>
 #include <csignal>
 #include <deque>
 #include <memory>
@@ -83,10 +83,7 @@ class NetworkEmulator {
     connection->unsent_byte_count += size;
     segments_.push_back({Clock::now() + connection->delay, connection,
                          std::string(static_cast<const char*>(bytes), size)});
-    const bool is_first = segments_.size() == 1;
-    start_sender();
-    lock.unlock();
-    if (is_first) segment_added_.notify_one();
+    schedule_sender(segments_.back().due_time);
     return static_cast<ssize_t>(size);
   }
 
@@ -129,13 +126,22 @@ class NetworkEmulator {
     const ConnectionPointer& connection = get_connection(descriptor);
     if (!connection->is_tls) return false;
     blocked_readers_.insert(connection);
-    start_sender();
-    segment_added_.notify_one();
+    schedule_sender(Clock::now() + kRetryInterval);
     return true;
   }
 
-  void start_sender() {
-    if (!has_sender_.exchange(true)) std::thread(&NetworkEmulator::run_sender, this).detach();
+  // With a condition variable, the thread would wake once more per segment, to set its timeout.
+  void schedule_sender(Clock::time_point time) {
+    if (time >= wakeup_time_) return;
+    wakeup_time_ = time;
+    if (!has_sender_.exchange(true)) {
+      timer_descriptor_ = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+      std::thread(&NetworkEmulator::run_sender, this).detach();
+    }
+    const std::chrono::nanoseconds uptime = time.time_since_epoch();
+    constexpr std::chrono::seconds kSecond(1);
+    const itimerspec expiry{.it_value = {uptime / kSecond, (uptime % kSecond).count()}};
+    timerfd_settime(timer_descriptor_, TFD_TIMER_ABSTIME, &expiry, nullptr);
   }
 
   // The daemon's edge-triggered epoll has already reported the held input. Setting SO_RCVLOWAT
@@ -168,8 +174,11 @@ class NetworkEmulator {
     sigfillset(&signals);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     std::set<ConnectionPointer> due_connections;
-    std::unique_lock lock(mutex_);
     while (true) {
+      uint64_t expiry_count = 0;
+      std::ignore = read(timer_descriptor_, &expiry_count, sizeof(expiry_count));
+      const std::lock_guard lock(mutex_);
+      wakeup_time_ = Clock::time_point::max();
       const Clock::time_point now = Clock::now();
       for (; !segments_.empty() && segments_.front().due_time <= now; segments_.pop_front()) {
         segments_.front().connection->due_output += segments_.front().bytes;
@@ -178,17 +187,16 @@ class NetworkEmulator {
       std::erase_if(due_connections, flush_output);
       if (control_block->inbound_partition_count == 0) wake_readers();
       if (!due_connections.empty() || !blocked_readers_.empty()) {
-        segment_added_.wait_for(lock, kRetryInterval);
+        schedule_sender(now + kRetryInterval);
       } else if (!segments_.empty()) {
-        segment_added_.wait_until(lock, segments_.front().due_time);
-      } else {
-        segment_added_.wait(lock);
+        schedule_sender(segments_.front().due_time);
       }
     }
   }
 
   std::mutex mutex_;
-  std::condition_variable segment_added_;
+  int timer_descriptor_ = -1;
+  Clock::time_point wakeup_time_ = Clock::time_point::max();
   std::unordered_map<int, ConnectionPointer> connections_;
   std::deque<Segment> segments_;
   std::set<ConnectionPointer> blocked_readers_;
