@@ -49,8 +49,7 @@ Result<> ProbeInputs::start_input(const InputConfig& config) {
     }
     const auto drain = [input] { input->drain(); };
     recorders_.add_drain_handler(drain);
-    descriptor_watches_.push_back(
-        loop_.watch_descriptor(input->get_descriptor(), Readiness::kReadable, drain));
+    descriptor_watches_.push_back(loop_.watch_descriptor(input->get_descriptor(), drain));
   }
   return {};
 }

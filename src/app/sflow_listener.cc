@@ -35,8 +35,7 @@ Result<> SflowListener::start_listening(const SflowConfig& config) {
   agents_ = config.agents;
   BIFROST_ASSIGN(socket_, bind_socket(config.listen, SOCK_DGRAM));
   BIFROST_TRY(set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, "SO_RCVBUF", kReceiveBufferBytes));
-  descriptor_watch_ =
-      loop_.watch_descriptor(socket_.get(), Readiness::kReadable, [this] { receive_datagrams(); });
+  descriptor_watch_ = loop_.watch_descriptor(socket_.get(), [this] { receive_datagrams(); });
   spdlog::info("receiving sFlow on {}", get_local_endpoint(socket_));
   return {};
 }

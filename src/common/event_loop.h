@@ -51,6 +51,10 @@ class EventLoop : public Clock {
   // Runs `work` (disk I/O) on one background thread, in call order, then `on_done` on the loop.
   virtual void run_blocking(std::function<void()> work, std::function<void()> on_done) = 0;
 
+  // By how much timers have recently been late, which shows a shortage of CPU time. A single pause
+  // of the process does not count, nor does the time that its own callbacks take.
+  virtual Duration get_scheduling_delay() const { return {}; }
+
   // Cryptographically secure in production; seeded in a simulation.
   virtual uint64_t generate_random() = 0;
 };

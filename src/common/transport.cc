@@ -54,6 +54,16 @@ wire::ReferenceTime to_wire(const TimeEstimate& estimate) {
   return message;
 }
 
+Duration compute_overload_allowance(Duration scheduling_delay) {
+  // Timers are this late on a machine with idle cores too.
+  constexpr Duration kUsualDelay = 10ms;
+  // A fair scheduler makes a busy process wait many times longer than one that only runs timers.
+  constexpr int kFactor = 64;
+  constexpr Duration kMaxAllowance = 4s;
+  return kFactor *
+         std::clamp<Duration>(scheduling_delay - kUsualDelay, 0s, kMaxAllowance / kFactor);
+}
+
 TimePoint PeerStatus::to_local_time(int64_t peer_time_ns) const {
   return TimePoint(saturate(Duration(peer_time_ns)) - saturate(clock_offset));
 }

@@ -22,6 +22,10 @@ struct TimeEstimate {
 
 wire::ReferenceTime to_wire(const TimeEstimate& estimate);
 
+// Returns the silence, at most 4 s, that a process whose timers are late by `scheduling_delay` may
+// show, and expect from others on its machine.
+Duration compute_overload_allowance(Duration scheduling_delay);
+
 // Measured on heartbeats. A peer counts as connected only after the first measurement.
 struct PeerStatus {
   bool is_responsive = true;  // False while a heartbeat reply is overdue.
@@ -29,6 +33,9 @@ struct PeerStatus {
   Duration clock_offset{};  // The peer's monotonic clock minus the local one.
   Duration clock_error{};
   Duration wall_clock_offset{};  // For display, and for dating uploaded captures.
+  // The silence that a shortage of CPU time at either end can explain; otherwise 0. Add it to each
+  // timeout that declares the peer failed, because a failover would add load.
+  Duration overload_allowance{};
 
   // Both saturate, so they are safe on any value that a peer sends.
   TimePoint to_local_time(int64_t peer_time_ns) const;

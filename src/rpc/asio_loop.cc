@@ -14,11 +14,19 @@
 #include <map>
 #include <optional>
 
+#include "common/recent_peak.h"
+
 namespace bifrost {
 namespace {
 
 namespace asio = boost::asio;
 using boost::system::error_code;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 // Most timers are timeouts that get cancelled. They share one Asio timer, which is set again only
 // for an earlier deadline, so scheduling and cancelling rarely cost a system call.
@@ -37,6 +45,8 @@ class TimerQueue {
     });
   }
 
+  Duration get_scheduling_delay() const { return delay_peak_.get_delay(SystemClock().now()); }
+
  private:
   using Key = std::pair<TimePoint, uint64_t>;
   using Callbacks = std::map<Key, std::function<void()>>;
@@ -50,8 +60,16 @@ class TimerQueue {
     });
   }
 
+  // A pause delays one wakeup, and a shortage of CPU time delays consecutive ones.
+  void record_wakeup(TimePoint now) {
+    const Duration cpu_time = get_thread_cpu_time();
+    const Duration delay = now - armed_deadline_ - (cpu_time - std::exchange(cpu_time_, cpu_time));
+    delay_peak_.add_sample(std::min(delay, std::exchange(previous_delay_, delay)), now);
+  }
+
   void run_due_callbacks() {
     const TimePoint now = SystemClock().now();
+    record_wakeup(now);
     while (!callbacks_->empty() && callbacks_->begin()->first.first <= now &&
            !timer_.get_executor().context().stopped()) {
       callbacks_->extract(callbacks_->begin()).mapped()();
@@ -63,19 +81,19 @@ class TimerQueue {
   asio::steady_timer::rebind_executor<asio::io_context::executor_type>::other timer_;
   TimePoint armed_deadline_ = TimePoint::max();
   uint64_t next_sequence_ = 0;
+  Duration cpu_time_ = get_thread_cpu_time();  // At the previous wakeup.
+  Duration previous_delay_{};
+  RecentPeak delay_peak_;
   std::shared_ptr<Callbacks> callbacks_ = std::make_shared<Callbacks>();
 };
 
 class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
  public:
-  DescriptorWatch(asio::io_context& context, int descriptor, Readiness readiness,
-                  std::function<void()> on_ready)
-      : descriptor_(context, descriptor), readiness_(readiness), on_ready_(std::move(on_ready)) {}
+  DescriptorWatch(asio::io_context& context, int descriptor, std::function<void()> on_ready)
+      : descriptor_(context, descriptor), on_ready_(std::move(on_ready)) {}
 
   void wait_until_ready() {
-    using asio::posix::descriptor_base;
-    descriptor_.async_wait(readiness_ == Readiness::kReadable ? descriptor_base::wait_read
-                                                              : descriptor_base::wait_write,
+    descriptor_.async_wait(asio::posix::descriptor_base::wait_read,
                            [self = shared_from_this()](error_code error) {
                              if (error || !self->descriptor_.is_open()) return;
                              self->on_ready_();
@@ -87,7 +105,6 @@ class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
 
  private:
   asio::posix::stream_descriptor descriptor_;
-  Readiness readiness_;
   std::function<void()> on_ready_;
 };
 
@@ -162,6 +179,10 @@ void AsioLoop::run_blocking(std::function<void()> work, std::function<void()> on
   });
 }
 
+Duration AsioLoop::get_scheduling_delay() const {
+  return state_->timers.get_scheduling_delay();
+}
+
 uint64_t AsioLoop::generate_random() {
   if (state_->random_value_count == 0) {
     randombytes_buf(state_->random_values.data(), sizeof(state_->random_values));
@@ -188,10 +209,9 @@ void AsioLoop::add_signal_handler(int signal_number, std::function<void()> handl
   state_->signal_watches.emplace_back(state_->context, signal_number, std::move(handler));
 }
 
-Timer AsioLoop::watch_descriptor(int descriptor, Readiness readiness,
-                                 std::function<void()> on_ready) {
-  const auto watch = std::make_shared<DescriptorWatch>(state_->context, descriptor, readiness,
-                                                       std::move(on_ready));
+Timer AsioLoop::watch_descriptor(int descriptor, std::function<void()> on_ready) {
+  const auto watch =
+      std::make_shared<DescriptorWatch>(state_->context, descriptor, std::move(on_ready));
   watch->wait_until_ready();
   return Timer([watch] { watch->cancel(); });
 }

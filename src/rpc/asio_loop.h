@@ -13,8 +13,6 @@ class io_context;
 
 namespace bifrost {
 
-enum class Readiness { kReadable, kWritable };
-
 class AsioLoop final : public EventLoop {
  public:
   AsioLoop();
@@ -26,6 +24,7 @@ class AsioLoop final : public EventLoop {
   Timer schedule_coalesced(Duration period, std::function<void()> callback) override;
   void post(std::function<void()> callback) override;
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
+  Duration get_scheduling_delay() const override;
   uint64_t generate_random() override;
 
   // Runs callbacks until stop(), then waits for the queued blocking work, so that the objects
@@ -36,10 +35,10 @@ class AsioLoop final : public EventLoop {
   // Runs `handler` on the loop at each delivery. A signal may have several handlers.
   void add_signal_handler(int signal_number, std::function<void()> handler);
 
-  // Calls `on_ready` once per loop iteration while `descriptor` is ready (level-triggered, and
+  // Calls `on_ready` once per loop iteration while `descriptor` is readable (level-triggered, and
   // possibly spuriously), until the result is destroyed. One watch per descriptor at a time; the
   // caller closes the descriptor after ending the watch.
-  Timer watch_descriptor(int descriptor, Readiness readiness, std::function<void()> on_ready);
+  Timer watch_descriptor(int descriptor, std::function<void()> on_ready);
 
   boost::asio::io_context& get_io_context();
 

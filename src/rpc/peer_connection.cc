@@ -70,6 +70,8 @@ void PeerConnection::send_heartbeat(bool expects_reply) {
   if (is_queue_full()) return;
   wire::Heartbeat heartbeat = peer_clock_.make_heartbeat(loop_.now(), loop_.wall_now());
   heartbeat.set_expects_reply(expects_reply);
+  sent_scheduling_delay_ = loop_.get_scheduling_delay();
+  heartbeat.set_scheduling_delay_ms(to_milliseconds(sent_scheduling_delay_));
   append_frame(FrameType::kHeartbeat, heartbeat, unsent_frames_);
   flush_frames();
 }
@@ -147,6 +149,9 @@ Result<> PeerConnection::process_heartbeat(std::string_view payload) {
     return make_input_error("malformed heartbeat");
   }
   BIFROST_ASSIGN(const bool is_round_trip, peer_clock_.add_heartbeat(heartbeat, loop_.now()));
+  if (heartbeat.has_scheduling_delay_ms()) {
+    peer_scheduling_delay_ = std::chrono::milliseconds(heartbeat.scheduling_delay_ms());
+  }
   if (heartbeat.expects_reply()) send_heartbeat(!peer_clock_.has_estimate());
   if (is_round_trip) {
     close_timer_.cancel();

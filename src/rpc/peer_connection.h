@@ -54,6 +54,9 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   // These are valid from the first round trip.
   const PeerIdentity& get_peer() const { return peer_; }
   const PeerClock& get_peer_clock() const { return peer_clock_; }
+  // From the latest heartbeat. Absent for a peer of version 0.2.0 or earlier.
+  std::optional<Duration> get_peer_scheduling_delay() const { return peer_scheduling_delay_; }
+  Duration get_sent_scheduling_delay() const { return sent_scheduling_delay_; }
 
  private:
   void schedule_close(Duration delay, std::string cause);
@@ -74,6 +77,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   PeerIdentity peer_;
   X509Pointer pending_certificate_;
   PeerClock peer_clock_;
+  std::optional<Duration> peer_scheduling_delay_;
+  Duration sent_scheduling_delay_{};
   std::string received_frames_;
   std::string unsent_frames_;
   bool is_flush_posted_ = false;

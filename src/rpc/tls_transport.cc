@@ -90,6 +90,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     PeerStatus status =
         peer->second.connection->get_peer_clock().get_estimate(now, loop_.wall_now());
     status.is_responsive = get_overdue_time(peer->second, now) <= Duration(0);
+    status.overload_allowance = get_overload_allowance(*peer->second.connection);
     return status;
   }
 
@@ -344,6 +345,11 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
                                                        : kDefaultHeartbeatInterval;
   }
 
+  Duration get_overload_allowance(const PeerConnection& connection) const {
+    return compute_overload_allowance(std::max(
+        loop_.get_scheduling_delay(), connection.get_peer_scheduling_delay().value_or(0s)));
+  }
+
   // A clock that stops while a tick is late. Measuring a peer's silence on it keeps a pause or
   // starvation of this process from counting against the peer.
   Duration get_run_time(TimePoint now) const {
@@ -355,7 +361,8 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   Duration get_overdue_time(const Peer& peer, TimePoint now) const {
     const Duration interval = get_heartbeat_interval(peer.connection->get_peer().node.role);
     const Duration round_trip = peer.connection->get_peer_clock().get_round_trip();
-    const Duration timeout = interval * 12 / 5 + std::min(round_trip, kMaxRoundTripAllowance);
+    const Duration timeout = interval * 12 / 5 + std::min(round_trip, kMaxRoundTripAllowance) +
+                             get_overload_allowance(*peer.connection);
     return get_run_time(now) - peer.last_round_trip_run_time - timeout;
   }
 
@@ -399,11 +406,22 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     return failed_connections;
   }
 
+  // Heartbeats to neighbors are most of an idle manager's work. Under overload they may use a third
+  // of the allowance that the previous one has announced.
+  int64_t get_heartbeat_period_ticks(const PeerConnection& connection) const {
+    const NodeId& node = connection.get_peer().node;
+    const bool is_extended =
+        node.asn != get_local_node().asn && connection.get_peer_scheduling_delay();
+    const Duration extension =
+        is_extended ? compute_overload_allowance(connection.get_sent_scheduling_delay()) / 3 : 0s;
+    return (get_heartbeat_interval(node.role) + extension) / tick_interval_;
+  }
+
   void send_heartbeats() {
     for (const auto& [node, peer] : peers_) {
-      const int64_t period_ticks = get_heartbeat_interval(node.role) / tick_interval_;
       if (peer.connection && is_dialed(node) &&
-          (tick_count_ + peer.heartbeat_phase) % period_ticks == 0) {
+          (tick_count_ + peer.heartbeat_phase) % get_heartbeat_period_ticks(*peer.connection) ==
+              0) {
         peer.connection->send_heartbeat(true);
       }
     }

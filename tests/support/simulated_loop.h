@@ -18,12 +18,15 @@ class SimulatedLoop final : public EventLoop {
   Timer schedule(Duration delay, std::function<void()> callback) override;
   void post(std::function<void()> callback) override { post_after(0s, std::move(callback)); }
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
+  Duration get_scheduling_delay() const override { return scheduling_delay_; }
   uint64_t generate_random() override { return random_(); }
 
   void post_after(Duration delay, std::function<void()> callback);
   // Runs every callback that becomes due within `duration`.
   void run_for(Duration duration);
   void step_wall_clock(Duration step) { wall_offset_ += step; }
+  // Timers still run on time.
+  void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
 
  private:
   using Key = std::pair<TimePoint, uint64_t>;
@@ -32,6 +35,7 @@ class SimulatedLoop final : public EventLoop {
 
   TimePoint now_{1h};
   Duration wall_offset_ = 1'800'000'000s;
+  Duration scheduling_delay_{};
   uint64_t next_sequence_ = 0;
   std::map<Key, std::function<void()>> queue_;
   std::mt19937_64 random_;

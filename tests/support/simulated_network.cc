@@ -63,6 +63,11 @@ void SimulatedNetwork::set_responsive(const NodeId& left, const NodeId& right, b
   get_node(left).connections.at(right)->is_responsive = is_responsive;
 }
 
+void SimulatedNetwork::set_overload_allowance(const NodeId& left, const NodeId& right,
+                                              Duration allowance) {
+  get_node(left).connections.at(right)->overload_allowance = allowance;
+}
+
 void SimulatedNetwork::disconnect(const NodeId& left, const NodeId& right) {
   if (get_node(left).connections.erase(right) == 0) return;
   get_node(right).connections.erase(left);

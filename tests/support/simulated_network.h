@@ -26,6 +26,8 @@ class SimulatedNetwork {
   void disconnect(const NodeId& left, const NodeId& right);
   // Sets PeerStatus::is_responsive at both ends of a connection.
   void set_responsive(const NodeId& left, const NodeId& right, bool is_responsive);
+  // Sets PeerStatus::overload_allowance at both ends of a connection.
+  void set_overload_allowance(const NodeId& left, const NodeId& right, Duration allowance);
   // Discards a disconnected node and its handlers, as when its process ends.
   void remove_node(const NodeId& node);
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }

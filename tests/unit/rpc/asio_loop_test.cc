@@ -53,7 +53,7 @@ TEST_F(AsioLoopTest, RunsBlockingWorkInOrderAndFinishesItBeforeReturning) {
 TEST_F(AsioLoopTest, DescriptorWatchIsLevelTriggered) {
   const FileDescriptor descriptor(eventfd(1, EFD_NONBLOCK));
   int call_count = 0;
-  Timer watch = loop_.watch_descriptor(descriptor.get(), Readiness::kReadable, [&] {
+  Timer watch = loop_.watch_descriptor(descriptor.get(), [&] {
     if (++call_count == 3) watch.cancel();
   });
   ASSERT_TRUE(run_until([&] { return call_count >= 3; }));
@@ -68,6 +68,13 @@ TEST_F(AsioLoopTest, DeliversEachSignal) {
     ASSERT_EQ(std::raise(SIGUSR1), 0);
     ASSERT_TRUE(run_until([&] { return call_count == expected_count; }));
   }
+}
+
+TEST_F(AsioLoopTest, OnlyConsecutiveLateWakeupsAreSchedulingDelay) {
+  run_late_timer(loop_);
+  EXPECT_EQ(loop_.get_scheduling_delay(), 0s);
+  run_late_timer(loop_);
+  EXPECT_GE(loop_.get_scheduling_delay(), kTimerDelay / 2);
 }
 
 }  // namespace

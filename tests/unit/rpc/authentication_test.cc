@@ -1,6 +1,7 @@
 #include "proto/connection.pb.h"
 #include "rpc/frame.h"
 #include "rpc/tls_session.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/rpc/transport_fixture.h"
 
 namespace bifrost {
@@ -57,11 +58,15 @@ class AuthenticationTest : public TransportFixture {
 };
 
 TEST_F(AuthenticationTest, ManagerRejectsProbeCertificateUsedAsManager) {
+  const CounterWatcher failed_handshakes("rpc_failed_handshakes_total");
+  const CounterWatcher rejected_certificates("rpc_rejected_certificates_total");
   TestNode& manager = start_node(kManagerB);
   manager.transport->set_peers({{kManagerA, kAnyPort}});
   const auto context = make_tls_context(issue_credentials(kProbeA, cas_[kAsnA]).node).value();
   EXPECT_EQ(run_raw_client(*context, manager, ""), kRejectedByPeer);
   expect_no_connection();
+  EXPECT_GT(failed_handshakes.get_increase(), 0);
+  EXPECT_GT(rejected_certificates.get_increase(), 0);
 }
 
 TEST_F(AuthenticationTest, EnforcerRejectsOwnProbeCertificate) {
@@ -146,6 +151,7 @@ TEST_F(AuthenticationTest, RejectsMemberThatIsNotNeighbor) {
 }
 
 TEST_F(AuthenticationTest, RevocationDropsOnlyThatMember) {
+  const CounterWatcher disconnections("rpc_disconnections_total");
   TestNode& revoked = start_node(kManagerA);
   TestNode& hub = start_node(kManagerB);
   TestNode& remaining = start_node(kManagerC);
@@ -159,6 +165,7 @@ TEST_F(AuthenticationTest, RevocationDropsOnlyThatMember) {
   EXPECT_FALSE(hub.is_connected(kManagerA));
   expect_dial_error(revoked, kRejectedByPeer);
   EXPECT_THAT(remaining.connection_changes, ElementsAre(true));
+  EXPECT_GT(disconnections.get_increase(), 0);
 }
 
 TEST_F(AuthenticationTest, RemovingCaDropsItsConnections) {

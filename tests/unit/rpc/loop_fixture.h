@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
 #include <vector>
 
 #include "rpc/tcp.h"
@@ -28,6 +29,15 @@ class LoopFixture : public testing::Test {
   void run_for(Duration duration) {
     std::ignore = run_until([] { return false; }, duration);
   }
+
+  // Runs one timer kTimerDelay late.
+  static void run_late_timer(AsioLoop& loop) {
+    const Timer timer = loop.schedule(0s, [&] { loop.stop(); });
+    std::this_thread::sleep_for(kTimerDelay);
+    loop.run();
+  }
+
+  static constexpr Duration kTimerDelay = 200ms;
 
   AsioLoop loop_;
   std::vector<AsioLoop*> running_loops_{&loop_};

@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "rpc/frame.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/rpc/transport_fixture.h"
 
 namespace bifrost {
@@ -39,9 +40,11 @@ TEST_F(TlsTransportTest, CoalescesMessagesOfOneIterationIntoOneWrite) {
 }
 
 TEST_F(TlsTransportTest, RefusesOversizedMessageAndUnknownPeer) {
+  const CounterWatcher refused_sends("rpc_refused_sends_total");
   ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
   EXPECT_FALSE(dialer_.transport->send(kManagerB, make_delegation(1, kMaxFramePayloadBytes)));
   EXPECT_FALSE(dialer_.transport->send(kManagerC, make_delegation(1)));
+  EXPECT_EQ(refused_sends.get_increase(), 1);
 }
 
 TEST_F(TlsTransportTest, BoundsQueueToFrozenPeerAndDeliversAcceptedMessages) {
@@ -56,6 +59,7 @@ TEST_F(TlsTransportTest, BoundsQueueToFrozenPeerAndDeliversAcceptedMessages) {
 }
 
 TEST_F(TlsTransportTest, DropsMessageThatSenderRoleMayNotSend) {
+  const CounterWatcher unauthorized("rpc_unauthorized_messages_total");
   ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
   const double initial_count = metrics_.unauthorized_messages.Value();
   wire::Envelope lookup;
@@ -65,6 +69,7 @@ TEST_F(TlsTransportTest, DropsMessageThatSenderRoleMayNotSend) {
   ASSERT_TRUE(run_until([&] { return !acceptor_.messages.empty(); }));
   EXPECT_TRUE(acceptor_.messages.front().has_delegation());
   EXPECT_EQ(metrics_.unauthorized_messages.Value(), initial_count + 1);
+  EXPECT_EQ(unauthorized.get_increase(), 1);
 }
 
 TEST_F(TlsTransportTest, MeasuresClockOffsetWithinItsErrorOverIpv6) {
@@ -180,6 +185,7 @@ TEST_F(TlsTransportTest, IdleConnectionsAreBoundedAndDoNotExcludePeer) {
 }
 
 TEST_F(TlsTransportTest, RefusesHandshakesOverTheRateLimitAndRecovers) {
+  const CounterWatcher refused_handshakes("rpc_refused_handshakes_total");
   const double initial_count = metrics_.refused_handshakes.Value();
   for (int round = 0; metrics_.refused_handshakes.Value() == initial_count; ++round) {
     ASSERT_LT(round, 30);
@@ -193,6 +199,7 @@ TEST_F(TlsTransportTest, RefusesHandshakesOverTheRateLimitAndRecovers) {
     run_for(50ms);
   }
   EXPECT_TRUE(connect_nodes(dialer_, acceptor_));
+  EXPECT_GT(refused_handshakes.get_increase(), 0);
 }
 
 TEST_F(TlsTransportTest, BoundsAllQueuesTogetherAndKeepsAReserveForEachPeer) {
@@ -217,6 +224,34 @@ TEST_F(TlsTransportTest, BoundsAllQueuesTogetherAndKeepsAReserveForEachPeer) {
   EXPECT_LT(accepted_mib, 400);  // Socket buffers hold some. The limits per peer sum to 512 MiB.
   ASSERT_TRUE(dialer_.transport->send(kManagerB, make_delegation(1)));
   EXPECT_TRUE(run_until([&] { return !acceptor_.messages.empty(); }));
+}
+
+TEST_F(TlsTransportTest, OverloadedReplicaStaysResponsiveForItsAllowance) {
+  TestNode& replica = start_node(NodeId{kAsnA, Role::kManager, "1"});
+  ASSERT_TRUE(connect_nodes(dialer_, replica));
+  run_late_timer(replica.loop);
+  run_late_timer(replica.loop);
+  ASSERT_TRUE(run_until([&] {
+    return dialer_.transport->get_peer_status(replica.get_id())->overload_allowance == 4s;
+  }));
+  std::erase(running_loops_, &replica.loop);
+  const auto is_unresponsive = [&] { return !dialer_.is_responsive(replica.get_id()); };
+  EXPECT_FALSE(run_until(is_unresponsive, 2s));
+  EXPECT_TRUE(run_until(is_unresponsive));
+}
+
+TEST_F(TlsTransportTest, OverloadedManagerSendsFewerHeartbeatsToNeighbor) {
+  ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
+  std::erase(running_loops_, &dialer_.loop);
+  const double initial_write_count = metrics_.writes.Value();
+  const TimePoint start_time = loop_.now();
+  while (loop_.now() - start_time < 3s) {
+    run_late_timer(dialer_.loop);
+    run_for(5ms);
+  }
+  EXPECT_LE(metrics_.writes.Value() - initial_write_count,
+            2 * ((loop_.now() - start_time) / 1500ms + 2));
+  EXPECT_TRUE(acceptor_.is_responsive(kManagerA));
 }
 
 }  // namespace
