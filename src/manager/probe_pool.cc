@@ -88,8 +88,8 @@ bool ProbePool::is_available(const LinkId& link) const {
   const auto status = transport_.get_peer_status(get_node(link));
   if (!status || !probe->second.has_timed_out) return status.has_value();
   const TimePoint now = loop_.now();
-  return status->is_responsive &&
-         now - probe->second.first_request_time.value_or(now) < kSilenceTimeout;
+  return status->is_responsive && now - probe->second.first_request_time.value_or(now) <
+                                      kSilenceTimeout + status->overload_allowance;
 }
 
 template <typename Request>
@@ -104,7 +104,8 @@ void ProbePool::start_call(Request* (wire::Envelope::*get_request)(), Request re
     call_count.Increment();
     std::optional<TimePoint>& first_request_time = probes_.at(call.link).first_request_time;
     if (!first_request_time) first_request_time = loop_.now();
-    call.timer = loop_.schedule(timeout, [this, id] { fail_call(id, ErrorCode::kTimeout); });
+    call.timer = loop_.schedule(timeout + get_clock_status(call.link).overload_allowance,
+                                [this, id] { fail_call(id, ErrorCode::kTimeout); });
   } else {
     call.timer = loop_.schedule(0s, [this, id] { fail_call(id, ErrorCode::kUnavailable); });
   }

@@ -140,8 +140,10 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
                                                   .deadline = now + remaining_time * 3 / 4,
                                                   .idle_timeout = remaining_time / 2,
                                                   .progress_time = now});
+  const Duration overload_allowance = compute_overload_allowance(loop_.get_scheduling_delay());
   if (message.has_watch()) {
-    query->idle_timeout = std::min(query->idle_timeout, kMaxIncidentIdleTimeout);
+    query->idle_timeout =
+        std::min(query->idle_timeout, kMaxIncidentIdleTimeout + overload_allowance);
     query->answer.mutable_parallel_links()->Add(parallel_links_.begin(), parallel_links_.end());
   }
   if (message.is_survey() && pruners_.size() > kMaxSurveyedProbeCount) return send_answer(*query);
@@ -157,7 +159,9 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
     value->max_summary_age = get_max_summary_age(message, pruners_.size());
     scope = std::make_shared<const QueryScope>(std::move(*value));
   }
-  const Duration interval = get_summary_interval(*request.request, pruners_.size());
+  // Under overload, more queries share each summary.
+  const Duration interval = std::max(get_summary_interval(*request.request, pruners_.size()),
+                                     std::min(overload_allowance / 2, query->idle_timeout / 4));
   for (const Link* link : std::vector(query->pending_links)) {
     const auto on_verdict = std::bind_front(&QueryResponder::handle_verdict, this, query, link);
     scope ? pruners_.at(link->id).check_query(scope, interval, on_verdict) : on_verdict(true);

@@ -45,8 +45,8 @@ struct DelegationContext {
   RetryBudget path_budget;
   // Random, so that a reply to an earlier process of this manager matches nothing.
   uint64_t next_delegation_id = loop.generate_random() >> 16;
-  std::map<uint64_t, DelegationTask*> tasks;  // By the identifier of each open delegation.
-  std::map<NodeId, TimePoint> reply_times;    // Of the latest reply sent to each connected manager.
+  std::map<uint64_t, DelegationTask*> tasks;   // By the identifier of each open delegation.
+  std::map<NodeId, TimePoint> progress_times;  // When each connected manager is due a reply.
 
   Asn get_local_asn() const { return transport.get_local_node().asn; }
 

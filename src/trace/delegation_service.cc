@@ -173,7 +173,7 @@ void DelegationService::handle_reply(const NodeId& sender, wire::DelegationReply
 
 void DelegationService::handle_disconnection(const NodeId& peer) {
   context_.neighbors.remove_peer(peer);
-  context_.reply_times.erase(peer);
+  context_.progress_times.erase(peer);
   // A copy, because each task removes the failed delegation and adds its replacements.
   for (const auto& [delegation_id, task] : std::map(context_.tasks)) {
     task->handle_disconnection(peer, delegation_id);

@@ -259,7 +259,8 @@ void DelegationTask::erase_branch(uint64_t delegation_id) {
 void DelegationTask::schedule_check() {
   if (branches_.empty() || branch_counts_.empty()) return;
   const TimePoint now = context_.loop.now();
-  const TimePoint due_time = get_next_multiple(now, kCheckInterval);
+  const TimePoint due_time =
+      get_next_multiple(now, context_.queue_delays.scale_interval(kCheckInterval));
   check_timer_ = context_.loop.schedule(due_time - now, [this, due_time] {
     const Duration delay = context_.loop.now() - due_time;
     context_.queue_delays.record_timer_delay(delay);

@@ -15,6 +15,12 @@ constexpr Duration kMaxHeartbeatQueueDelay = 500ms;
 
 }  // namespace
 
+Duration get_progress_interval(const wire::QueueReport& report) {
+  constexpr Duration kMaxProgressInterval = 1s;
+  const Duration delay = std::min<Duration>(1ms * report.queue_delay_ms(), RecentPeak::kMaxDelay);
+  return std::min(kProgressInterval + kQueueDelayFactor / 2 * delay, kMaxProgressInterval);
+}
+
 void NeighborMonitor::record_delegation(const NodeId& peer) {
   Peer& state = peers_[peer];
   state.last_delegation_time = clock_.now();
@@ -47,9 +53,12 @@ bool NeighborMonitor::is_late(const NodeId& peer) const {
   const Duration silence = get_silence(state);
   if (silence <= 2 * kProgressInterval) return false;
   const auto status = transport_.get_peer_status(peer);
-  const Duration allowance =
-      is_responsive(peer) ? kQueueDelayFactor * queue_delays_.get_delay(peer.asn) : 0s;
-  return !status || silence > 2 * kProgressInterval + status->round_trip + allowance;
+  if (!status) return true;
+  const Duration allowance = is_responsive(peer)
+                                 ? std::max(kQueueDelayFactor * queue_delays_.get_delay(peer.asn),
+                                            status->overload_allowance)
+                                 : 0s;
+  return silence > 2 * kProgressInterval + status->round_trip + allowance;
 }
 
 bool NeighborMonitor::is_down(const NodeId& peer, Duration max_silence) const {

@@ -19,6 +19,10 @@ namespace bifrost {
 // silence means that the relay itself is late and not a member behind it.
 inline constexpr Duration kProgressInterval = 100ms;
 
+// The interval once `report` has passed between the two managers, in either direction. The waiting
+// manager then tolerates twice as long a silence.
+Duration get_progress_interval(const wire::QueueReport& report);
+
 class NeighborMonitor {
  public:
   NeighborMonitor(const Clock& clock, const Transport& transport,

@@ -1,28 +1,10 @@
 #include "trace/queue_delay_monitor.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
-#include "trace/requester.h"
-
 namespace bifrost {
-namespace {
-
-constexpr Duration kPeakLifetime = 3s;
-
-}  // namespace
-
-Duration QueueDelayMonitor::Peak::get_delay(TimePoint now) const {
-  return now - time < kPeakLifetime ? delay : Duration::zero();
-}
-
-void QueueDelayMonitor::Peak::add_sample(Duration sample, TimePoint now) {
-  sample = std::clamp(sample, Duration::zero(), kMaxRequestTimeout);
-  // A sample near the peak renews it, or the peak would expire during a steady overload.
-  if (sample >= get_delay(now) || (now - time > kPeakLifetime / 3 && sample >= delay / 2)) {
-    *this = {sample, now};
-  }
-}
 
 wire::QueueReport QueueDelayMonitor::make_report() const {
   const TimePoint now = clock_.now();
@@ -43,6 +25,13 @@ void QueueDelayMonitor::record_report(Asn sender, const PeerStatus& status,
   last_delay_ =
       now - status.to_local_time(report.sent_ns()) - status.round_trip / 2 - status.clock_error;
   local_peak_.add_sample(std::min(last_delay_, other_sender_delay_), now);
+}
+
+Duration QueueDelayMonitor::scale_interval(Duration min_interval) const {
+  constexpr Duration kUnit = 50ms;
+  constexpr Duration kMaxInterval = 8 * kUnit;
+  const Duration delay = std::min(local_peak_.get_delay(clock_.now()), kMaxInterval);
+  return std::max(min_interval, kUnit * int64_t(std::bit_floor(uint64_t(delay / kUnit))));
 }
 
 Duration QueueDelayMonitor::get_delay(Asn neighbor) const {

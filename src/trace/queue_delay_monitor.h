@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "common/recent_peak.h"
 #include "common/transport.h"
 
 namespace bifrost {
@@ -22,19 +23,15 @@ class QueueDelayMonitor {
   // Returns the longest recent queue delay at this manager or at a manager of `neighbor`. No other
   // member can raise it alone.
   Duration get_delay(Asn neighbor) const;
+  // Returns the interval for periodic work whose usual one is `min_interval`. It grows with the
+  // local queue delay, so that an overloaded manager does more work in fewer wakeups and messages.
+  // The longer intervals divide each other and do not exceed that delay.
+  Duration scale_interval(Duration min_interval) const;
 
  private:
-  struct Peak {
-    Duration delay{};
-    TimePoint time;
-
-    Duration get_delay(TimePoint now) const;
-    void add_sample(Duration sample, TimePoint now);
-  };
-
   const Clock& clock_;
-  Peak local_peak_;
-  std::map<Asn, Peak> neighbor_peaks_;
+  RecentPeak local_peak_;
+  std::map<Asn, RecentPeak> neighbor_peaks_;
   Asn last_sender_;
   Duration last_delay_{};
   Duration other_sender_delay_{};  // Of the latest message that was not from `last_sender_`.

@@ -41,6 +41,7 @@ RelayedRequest::RelayedRequest(DelegationContext& context, NodeId sender,
     : context_(context),
       sender_(std::move(sender)),
       delegation_id_(delegation.delegation_id()),
+      first_reply_delay_(get_progress_interval(delegation.queue_report())),
       request_(std::move(request)),
       on_done_(std::move(on_done)),
       delegation_(make_delegation(std::move(*delegation.mutable_request()), request_.reference)),
@@ -59,7 +60,7 @@ RelayedRequest::RelayedRequest(DelegationContext& context, NodeId sender,
 }
 
 void RelayedRequest::start() {
-  schedule_reply(context_.loop.now() + kProgressInterval);
+  schedule_reply(context_.loop.now() + first_reply_delay_);
   std::vector<Asn> remote_targets;
   std::ranges::remove_copy(pending_, std::back_inserter(remote_targets), context_.get_local_asn());
   task_.start(remote_targets);
@@ -92,7 +93,8 @@ void RelayedRequest::add_failed_hop(Hop hop) {
 void RelayedRequest::schedule_aligned_reply() {
   const Duration alignment =
       request_.request->query().is_survey() ? kSurveyReplyAlignment : kReplyAlignment;
-  schedule_reply(get_next_multiple(context_.loop.now(), alignment));
+  schedule_reply(
+      get_next_multiple(context_.loop.now(), context_.queue_delays.scale_interval(alignment)));
 }
 
 void RelayedRequest::schedule_reply(TimePoint time) {
@@ -126,8 +128,8 @@ void RelayedRequest::handle_reply_timer() {
 // A reply to any of the sender's delegations shows progress. Empty replies to each of them would
 // grow with the backlog of an overloaded alliance.
 TimePoint RelayedRequest::get_progress_time() const {
-  const auto entry = context_.reply_times.find(sender_);
-  return entry == context_.reply_times.end() ? TimePoint::min() : entry->second + kProgressInterval;
+  const auto entry = context_.progress_times.find(sender_);
+  return entry == context_.progress_times.end() ? TimePoint::min() : entry->second;
 }
 
 void RelayedRequest::send_reply() {
@@ -140,7 +142,8 @@ void RelayedRequest::send_reply() {
     message.set_to_asn(hop.to.value);
   }
   if (context_.transport.send(sender_, reply_)) {
-    context_.reply_times[sender_] = context_.loop.now();
+    context_.progress_times[sender_] =
+        context_.loop.now() + get_progress_interval(reply.queue_report());
   } else {
     static FaultCounter lost("delegation_replies_lost_total", "Replies that could not be sent.");
     lost.record(context_.loop, "cannot reply to {}: disconnected, or send queue full", sender_);

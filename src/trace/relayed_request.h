@@ -36,6 +36,7 @@ class RelayedRequest {
   DelegationContext& context_;
   NodeId sender_;
   uint64_t delegation_id_;
+  Duration first_reply_delay_;
   VerifiedRequest request_;
   std::function<void()> on_done_;
   std::set<Asn> pending_;

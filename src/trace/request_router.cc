@@ -102,7 +102,7 @@ Result<> RequestRouter::handle_answer(size_t task_index, wire::Signed& answer) {
   context_.path_budget.record_operation();
   // The retry brought the answer, so the earlier path was at fault and not the alliance's load.
   if (target.charged_task_index == task_index) context_.path_budget.refund_token();
-  if (has_stalled_targets_ || in_flight_count_ == 0) schedule_update();
+  if (has_stalled_targets_ || is_overdue_ || in_flight_count_ == 0) schedule_update();
   return {};
 }
 
@@ -132,7 +132,7 @@ void RequestRouter::schedule_update() {
 void RequestRouter::update_routes() {
   const TimePoint now = context_.loop.now();
   update_time_ = TimePoint::max();
-  min_update_time_ = now + kMinUpdateInterval;
+  min_update_time_ = now + context_.queue_delays.scale_interval(kMinUpdateInterval);
   // An attempt in the last tenth of the timeout would rarely finish.
   if (request_.deadline - now > (request_.deadline - start_time_) / 10) {
     const RouteCosts costs = context_.compute_route_costs();
@@ -149,6 +149,13 @@ std::vector<Asn> RequestRouter::list_stalled_targets() const {
     if (needs_hedge(target) || !has_viable_attempt(target)) asns.push_back(asn);
   }
   return asns;
+}
+
+// admit_retry() would refuse the hedges of an overloaded origin, after it had computed their
+// routes.
+bool RequestRouter::needs_hedge(const Target& target) const {
+  return is_overdue_ && !target.is_hedged &&
+         context_.queue_delays.get_delay(request_.origin) <= kMaxRetryQueueDelay;
 }
 
 bool RequestRouter::has_viable_attempt(const Target& target) const {

@@ -66,7 +66,7 @@ class RequestRouter {
   void update_routes();
   std::vector<Asn> list_stalled_targets() const;
   bool has_viable_attempt(const Target& target) const;
-  bool needs_hedge(const Target& target) const { return is_overdue_ && !target.is_hedged; }
+  bool needs_hedge(const Target& target) const;
   bool awaits_statement(const HopPath& path, const RouteCosts& costs) const;
   bool is_probably_unroutable(const Target& target, const HopPath& best_path,
                               const RouteCosts& costs) const;

@@ -70,7 +70,8 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   }
 
   // Members that answer close together share one request, and so one copy on their common path.
-  // A slow member delays the others by at most the batch delay.
+  // A slow member delays the others by at most the batch delay, which overload extends by up to 1
+  // s.
   void handle_survey_answer(Asn responder, wire::Answer& answer) {
     if (answer.query().is_scope_absent() && answer.query().links().empty()) {
       if (on_answer_) on_answer_(responder, answer);
@@ -79,7 +80,8 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     candidates_.push_back(responder);
     if (candidates_.size() > 1) return;
     const Duration delay =
-        std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay, kMaxBatchDelay);
+        std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay,
+                   kMaxBatchDelay + compute_overload_allowance(loop_.get_scheduling_delay()) / 4);
     batch_timer_ = loop_.schedule(delay, [this] { send_samples(); });
   }
 
@@ -121,7 +123,9 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
 
 std::optional<wire::Query> make_survey(const wire::Query& query) {
   const auto samples = SampleBatchView::create(query.samples());
-  if (!samples || samples->size() < kMinSampleCount ||
+  // An incident's small rounds are surveyed too, because all surveys share one replica's summaries.
+  const size_t min_sample_count = query.has_watch() ? kMinSamplesPerSlot : kMinSampleCount;
+  if (!samples || samples->size() < min_sample_count ||
       samples->get_max_age() + samples->get_window_before() >= kBucketLifetime ||
       query.recursion() != wire::RECURSION_COMPLETE || !get_query_scope(query, {})) {
     return std::nullopt;

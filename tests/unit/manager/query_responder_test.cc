@@ -265,5 +265,14 @@ TEST_F(QueryResponderTest, WatchReachesProbeWithUnsampledTrafficInItsPrefix) {
   EXPECT_TRUE(causes_lookup(0s, "10.0.0.0/8"));
 }
 
+TEST_F(QueryResponderTest, OverloadedManagerWaitsLongerForProbe) {
+  network_.disconnect(kManager, kProbe);
+  network_.connect(kManager, kProbe, 1300ms);
+  loop_.set_scheduling_delay(100ms);
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(2s);
+  EXPECT_EQ(get_unreached_reason(), "");
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -26,5 +26,21 @@ TEST_P(CpuOverloadTest, SlowAllianceAnswersWithoutExtraMessages) {
 
 INSTANTIATE_TEST_SUITE_P(, CpuOverloadTest, testing::Values(25us, 50us, 100us));
 
+TEST(QueueDelayMonitorTest, IntervalsGrowWithQueueDelayUntilItExpires) {
+  SimulatedLoop loop;
+  QueueDelayMonitor monitor(loop);
+  monitor.record_timer_delay(49ms);
+  EXPECT_EQ(monitor.scale_interval(4ms), 4ms);
+  monitor.record_timer_delay(150ms);
+  EXPECT_EQ(monitor.scale_interval(4ms), 100ms);
+  EXPECT_EQ(get_progress_interval(monitor.make_report()), 700ms);
+  monitor.record_timer_delay(1h);
+  loop.run_for(2s);
+  EXPECT_EQ(monitor.scale_interval(4ms), 400ms);
+  EXPECT_EQ(get_progress_interval(monitor.make_report()), 1s);
+  loop.run_for(1s);
+  EXPECT_EQ(monitor.scale_interval(4ms), 4ms);
+}
+
 }  // namespace
 }  // namespace bifrost

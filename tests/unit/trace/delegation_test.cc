@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/trace/test_alliance.h"
 
 namespace bifrost {
@@ -14,6 +15,8 @@ const Edges kRing = {{1, 2}, {2, 4}, {1, 3}, {3, 5}, {5, 4}};
 const Edges kLine = {{1, 2}, {2, 3}, {3, 4}};
 
 TEST(DelegationTest, HealthyQueryCostsOneDelegationPerMember) {
+  const CounterWatcher sent_delegations("delegations_sent_total");
+  const CounterWatcher answer_checks("signature_checks_total", {{"message", "answer"}});
   for (const uint32_t member_count : {40, 1000}) {
     TestAlliance alliance(generate_edges(member_count, 7), 2);
     const RequestResult result = alliance.run_request();
@@ -21,6 +24,8 @@ TEST(DelegationTest, HealthyQueryCostsOneDelegationPerMember) {
     EXPECT_THAT(result.failures, IsEmpty());
     EXPECT_EQ(alliance.delegation_count, member_count - 1);
   }
+  EXPECT_GT(sent_delegations.get_increase(), 0);
+  EXPECT_GT(answer_checks.get_increase(), 0);
 }
 
 TEST(DelegationTest, RequestToOneMemberRunsOnlyThere) {
@@ -113,12 +118,19 @@ TEST(DelegationTest, MembersBehindDeadOnlyRelayAreListed) {
 }
 
 TEST(DelegationTest, OriginReroutesWhenRelayHasNoOtherPath) {
+  const CounterWatcher failed_hops("hops_failed_total");
+  const CounterWatcher retries("member_retries_total");
   TestAlliance alliance(kRing);
   alliance.network.disconnect(make_manager_id(2), make_manager_id(4));
   EXPECT_THAT(alliance.run_request().answered, ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_GT(failed_hops.get_increase(), 0);
+  EXPECT_GT(retries.get_increase(), 0);
 }
 
 TEST(DelegationTest, ReplicaReplacesManagerThatFailsAtAnyMoment) {
+  const CounterWatcher failed_delegations("delegations_failed_total");
+  const CounterWatcher hedges("delegations_hedged_total");
+  const CounterWatcher lost_replies("delegation_replies_lost_total");
   for (const auto fault : {&TestAlliance::kill_manager, &TestAlliance::freeze_manager}) {
     for (int step = 0; step < 32; ++step) {
       TestAlliance alliance(kLine, 2);
@@ -130,6 +142,9 @@ TEST(DelegationTest, ReplicaReplacesManagerThatFailsAtAnyMoment) {
       EXPECT_TRUE(result->completion_delay);
     }
   }
+  EXPECT_GT(failed_delegations.get_increase(), 0);
+  EXPECT_GT(hedges.get_increase(), 0);
+  EXPECT_GT(lost_replies.get_increase(), 0);
 }
 
 TEST(DelegationTest, FrozenMemberDelaysOnlyTheFirstTrace) {
@@ -189,6 +204,7 @@ TEST(DelegationTest, BusyRelayIsBypassedForIncidentsButNotForTraces) {
 }
 
 TEST(DelegationTest, OverloadGivesAnswerOrBusyAndSparesOtherOrigins) {
+  const CounterWatcher busy_requests("requests_busy_total");
   for (const DelegationLimits& limits : {DelegationLimits{.admission = {2048, 2048}},
                                          DelegationLimits{.max_relayed_bytes = 100'000}}) {
     TestAlliance alliance(kLine, 1, limits);
@@ -207,6 +223,7 @@ TEST(DelegationTest, OverloadGivesAnswerOrBusyAndSparesOtherOrigins) {
     EXPECT_THAT(other->answered, ElementsAre(2));
     EXPECT_LT(other->completion_delay, 30ms);
   }
+  EXPECT_GT(busy_requests.get_increase(), 0);
 }
 
 TEST(DelegationTest, MemberOfNewerRosterIsListed) {

@@ -5,6 +5,7 @@
 
 #include "common/protocol_limits.h"
 #include "packet/traffic_filter.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/trace/test_alliance.h"
 #include "trace/validation.h"
 
@@ -165,6 +166,7 @@ bool is_refused(TestAlliance& alliance, const wire::Request& request, Asn signer
 }
 
 TEST(MisbehaviorTest, RelayRefusesUnauthorizedRequests) {
+  const CounterWatcher rejected_delegations("delegations_rejected_total");
   TestAlliance alliance({{1, 2}, {2, 3}});
   wire::Request foreign_watch = make_query();
   *foreign_watch.mutable_query()->mutable_watch()->mutable_filter() =
@@ -179,6 +181,7 @@ TEST(MisbehaviorTest, RelayRefusesUnauthorizedRequests) {
   EXPECT_TRUE(is_refused(alliance, oversized));
   EXPECT_THAT(alliance.execution_counts, IsEmpty());
   EXPECT_FALSE(is_refused(alliance, make_query()));
+  EXPECT_EQ(rejected_delegations.get_increase(), 5);
 }
 
 TEST(MisbehaviorTest, OriginSendsNoQueryForForeignPrefix) {
@@ -189,6 +192,8 @@ TEST(MisbehaviorTest, OriginSendsNoQueryForForeignPrefix) {
 }
 
 TEST(MisbehaviorTest, MalformedSignedAnswerIsListed) {
+  const CounterWatcher invalid_answers("answers_invalid_total");
+  const CounterWatcher unreached_members("members_unreached_total");
   using Result = wire::DirectionResult;
   const std::vector<std::function<void(wire::LinkResult&, Result&)>> defects = {
       [](wire::LinkResult& link, Result&) { link.set_link("a\"b"); },
@@ -211,6 +216,8 @@ TEST(MisbehaviorTest, MalformedSignedAnswerIsListed) {
     };
     EXPECT_THAT(alliance.run_request().failures, ElementsAre(Pair(2, "invalid_answer")));
   }
+  EXPECT_GT(invalid_answers.get_increase(), 0);
+  EXPECT_GT(unreached_members.get_increase(), 0);
 }
 
 TEST(MisbehaviorTest, UnprobedLinksCountTowardTheLinkLimit) {

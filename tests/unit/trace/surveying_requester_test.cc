@@ -8,6 +8,7 @@
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
+#include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/support/test_roster.h"
 #include "trace/destination_index.h"
@@ -48,6 +49,13 @@ TEST(SurveyTest, FloodAcrossShortPrefixNeedsOneSample) {
   wire::Query query = make_large_query(256, [&](int limit) { return draw_count++ % limit; });
   *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("10.0.0.0/15")});
   EXPECT_EQ(make_survey(query).value().samples().ages_ms_size(), 1);
+}
+
+TEST(SurveyTest, SmallBatchIsSurveyedOnlyForIncident) {
+  wire::Query query = make_large_query(20, [](int) { return 0; });
+  EXPECT_FALSE(make_survey(query));
+  *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("10.0.0.0/15")});
+  EXPECT_TRUE(make_survey(query));
 }
 
 class SurveyingRequesterTest : public testing::Test, private Requester {
@@ -102,6 +110,8 @@ TEST_F(SurveyingRequesterTest, SmallAllianceOrBatchSkipsTheSurvey) {
 }
 
 TEST_F(SurveyingRequesterTest, AccountsForEveryMemberAcrossBothPhases) {
+  const CounterWatcher surveys("surveys_total");
+  const CounterWatcher survey_candidates("survey_candidates_total");
   send_query(kMinSurveyMemberCount, 1000);
   EXPECT_EQ(calls_.at(0).request.query().samples().ages_ms_size(), 1);
   deliver_answer(0, 1, true);
@@ -120,6 +130,8 @@ TEST_F(SurveyingRequesterTest, AccountsForEveryMemberAcrossBothPhases) {
   calls_.at(2).on_done({{.asn = {4}}});
   EXPECT_THAT(answered_, ElementsAre(1, 2));
   EXPECT_THAT(failed_, ElementsAre(3, 4, 5));
+  EXPECT_EQ(surveys.get_increase(), 1);
+  EXPECT_EQ(survey_candidates.get_increase(), 3);
 }
 
 }  // namespace
