@@ -55,8 +55,16 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
   }
 }
 
+bool IncidentReplica::has_recent_report() const {
+  return loop_.now() - report_time_ < kReportTimeout + replicas_.get_overload_allowance();
+}
+
+bool IncidentReplica::is_driven_remotely(const TrafficFilter& filter) const {
+  return has_healthy_remote_driver() && from_wire(report_.filter()) == filter;
+}
+
 bool IncidentReplica::has_healthy_remote_driver() const {
-  return !driver_ && !report_.is_impaired() && loop_.now() - report_time_ < kReportTimeout &&
+  return !driver_ && !report_.is_impaired() && has_recent_report() &&
          replicas_.is_responsive(driver_name_);
 }
 
@@ -72,14 +80,15 @@ bool IncidentReplica::is_takeover_due() {
       });
   const bool awaits_first_report = driver_name_.empty() && replicas_.has_responsive_replica();
   driverless_since_ = driverless_since_.value_or(loop_.now());
-  return loop_.now() >= *driverless_since_ + predecessor_count * kTakeoverStagger +
-                            (awaits_first_report ? kFirstReportTimeout : 0s);
+  return loop_.now() >=
+         *driverless_since_ + predecessor_count * kTakeoverStagger +
+             (awaits_first_report ? kFirstReportTimeout + replicas_.get_overload_allowance() : 0s);
 }
 
 // A driver that was frozen for kReportTimeout has been replaced, and its rounds in flight, rates
 // and timers are out of date.
 void IncidentReplica::discard_stale_driver() {
-  if (!driver_ || loop_.now() - report_time_ < kReportTimeout) return;
+  if (!driver_ || has_recent_report()) return;
   static FaultCounter counter("incident_stale_drivers_total",
                               "Drivers that stepped down after their process was frozen.");
   counter.record(loop_, "incident {}: stepping down after {:.1f} s without a report", id_,
@@ -144,9 +153,12 @@ void IncidentReplica::send_report() {
   wire::IncidentSync& message = *envelope.mutable_incident_sync();
   message.set_incident_id(id_);
   *message.mutable_report() = build_driver_report(*driver_, report_.is_impaired());
+  *message.mutable_report()->mutable_filter() = to_wire(driver_->get_settings().filter);
   // An isolated replica resumes soon after it meets the others, but a catch-up may last minutes.
   if (!callbacks_.is_suspended() || !replicas_.has_responsive_replica()) active_time_ = loop_.now();
-  if (loop_.now() - active_time_ > kReportTimeout) message.mutable_report()->set_is_impaired(true);
+  if (loop_.now() - active_time_ > kReportTimeout + replicas_.get_overload_allowance()) {
+    message.mutable_report()->set_is_impaired(true);
+  }
   for (const std::string& name : replicas_.get_other_names())
     replicas_.send_message(name, envelope);
   store_report(replicas_.get_local_name(), std::move(*message.mutable_report()));

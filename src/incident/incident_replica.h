@@ -39,10 +39,14 @@ class IncidentReplica {
   const wire::IncidentFindings& get_reported_findings() const { return report_.findings(); }
   // Includes the rounds from before the vector was inferred.
   bool has_completed_round() const { return has_completed_round_; }
+  bool has_known_driver() const { return !driver_name_.empty(); }
+  // True if a healthy replica reports that it drives this incident with `filter`.
+  bool is_driven_remotely(const TrafficFilter& filter) const;
   TimePoint get_report_time() const { return report_time_; }
   void fill_view(IncidentView& view, bool includes_history) const;
 
  private:
+  bool has_recent_report() const;
   bool has_healthy_remote_driver() const;
   bool is_takeover_due();
   void discard_stale_driver();

@@ -56,11 +56,11 @@ IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Tra
 }
 
 void IncidentSupervisor::update_replicas() {
-  transfer_merged_drivers();
-  remove_unused_replicas();
   const bool is_catching_up = log_.get_state() == HistoryState::kCatchingUp;
   if (is_catching_up || !replica_set_.has_responsive_replica()) last_isolation_time_ = loop_.now();
   if (loop_.now() - last_isolation_time_ > kReplicaSettleTime) suspended_ids_.clear();
+  transfer_merged_drivers();
+  remove_unused_replicas();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     IncidentReplica& replica = get_replica(incident->id);
     if (replica.has_completed_round() && is_isolated(incident->id)) {
@@ -73,18 +73,24 @@ void IncidentSupervisor::update_replicas() {
 }
 
 // An alert that waited at a frozen replica may outrank the duplicate that has done all the work.
+// So may one that start_driving() left without a driver.
 void IncidentSupervisor::transfer_merged_drivers() {
   for (auto next = replicas_.begin(); next != replicas_.end();) {
     const auto merged = next++;
     const IncidentDriver* driver = merged->second->get_driver();
     const IncidentRecord* primary = catalog_.find_primary(merged->first);
-    if (driver == nullptr || !merged->second->has_completed_round() || primary == nullptr ||
-        primary->id == merged->first || primary->closure ||
-        primary->get_filter() != driver->get_settings().filter) {
+    if (driver == nullptr || primary == nullptr || primary->id == merged->first ||
+        primary->closure || primary->get_filter() != driver->get_settings().filter) {
       continue;
     }
+    const IncidentReplica* current = find_replica(primary->id);
+    const bool is_ahead = merged->second->has_completed_round() &&
+                          (current == nullptr || !current->has_completed_round());
+    // Right after an isolation, the report of the primary's driver may not have arrived.
+    const bool lacks_driver = loop_.now() - last_isolation_time_ > kReplicaSettleTime &&
+                              (current == nullptr || !current->has_known_driver());
+    if (!is_ahead && !lacks_driver) continue;
     std::unique_ptr<IncidentReplica>& replica = replicas_[primary->id];
-    if (replica && replica->has_completed_round()) continue;
     replica = std::move(merged->second);
     replicas_.erase(merged);
     replica->change_incident(primary->id, build_callbacks(primary->id));
@@ -105,8 +111,15 @@ void IncidentSupervisor::remove_unused_replicas() {
   });
 }
 
+// A sender repeats its alert here when another replica acknowledges slowly. A second first round
+// would double the incident's load just when the alliance is slow.
 void IncidentSupervisor::start_driving(const IncidentRecord& incident) {
-  get_replica(incident.id).update_role(build_settings(incident), true);
+  const bool is_duplicate = std::ranges::any_of(replicas_, [&](const auto& element) {
+    const auto& [id, replica] = element;
+    return catalog_.find_primary(id) == nullptr &&
+           replica->is_driven_remotely(incident.get_filter());
+  });
+  get_replica(incident.id).update_role(build_settings(incident), !is_duplicate);
 }
 
 void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event) {

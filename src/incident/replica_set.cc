@@ -40,6 +40,15 @@ bool ReplicaSet::has_responsive_replica() const {
                              [&](const std::string& name) { return is_responsive(name); });
 }
 
+Duration ReplicaSet::get_overload_allowance() const {
+  Duration allowance{};
+  for (const std::string& name : get_other_names()) {
+    const auto status = transport_.get_peer_status(get_node(name));
+    if (status) allowance = std::max(allowance, status->overload_allowance);
+  }
+  return allowance;
+}
+
 bool ReplicaSet::precedes_local(const std::string& name, const std::string& incident_id) const {
   return compute_rank_hash(name, incident_id) > compute_rank_hash(get_local_name(), incident_id);
 }

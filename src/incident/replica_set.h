@@ -18,6 +18,8 @@ class ReplicaSet {
   std::vector<std::string> get_other_names() const;
   bool is_responsive(const std::string& name) const;
   bool has_responsive_replica() const;
+  // The largest PeerStatus::overload_allowance of the connected replicas.
+  Duration get_overload_allowance() const;
 
   // Rendezvous hashing: true if `name` ranks before the local replica for `incident_id`.
   bool precedes_local(const std::string& name, const std::string& incident_id) const;

@@ -51,6 +51,12 @@ void RoundPacer::record_outcome(const RoundOutcome& outcome) {
   earliest_round_time_ = loop_.now() + Duration(1 + loop_.generate_random() % max_delay.count());
 }
 
+// In a burst, the next rounds of the fastest incidents would delay the first rounds of the others.
+TimePoint RoundPacer::get_earliest_round_time() const {
+  return std::max(earliest_round_time_,
+                  latest_query_time_ + compute_overload_allowance(loop_.get_scheduling_delay()));
+}
+
 std::optional<RoundOutcome> RoundPacer::take_incomplete_round() {
   std::optional<RoundOutcome> round = std::exchange(incomplete_round_, std::nullopt);
   const bool is_useful = round && round->result->get_sample_count() > 0 &&

@@ -17,7 +17,7 @@ class RoundPacer {
 
   bool is_congested() const { return min_timeout_ > Duration::zero(); }
   Duration get_min_timeout() const { return min_timeout_; }
-  TimePoint get_earliest_round_time() const { return earliest_round_time_; }
+  TimePoint get_earliest_round_time() const;
   // Returns the round that should be resumed instead of starting a new one, at most once.
   std::optional<RoundOutcome> take_incomplete_round();
 

@@ -262,5 +262,15 @@ TEST_F(RoundPacingTest, OverloadedAllianceCompletesEveryIncident) {
   EXPECT_LT(to_seconds(loop_.now() - start_time), 45);
 }
 
+TEST_F(RoundPacingTest, LateTimersSpaceTheRounds) {
+  RoundPacer pacer(loop_);
+  loop_.set_scheduling_delay(500ms);
+  EXPECT_LT(pacer.get_earliest_round_time(), loop_.now());
+  pacer.record_outcome({.start_time = loop_.now(), .query_time = loop_.now(), .is_final = true});
+  EXPECT_EQ(pacer.get_earliest_round_time(), loop_.now() + 4s);
+  loop_.set_scheduling_delay(5ms);
+  EXPECT_EQ(pacer.get_earliest_round_time(), loop_.now());
+}
+
 }  // namespace
 }  // namespace bifrost

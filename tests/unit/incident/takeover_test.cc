@@ -105,5 +105,47 @@ TEST_F(IncidentTest, DriverThatWasFrozenDuringRoundLimitsAtOnce) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, OverloadedDriverKeepsItsRole) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(5s);
+  network_.set_overload_allowance({get_asn('a'), Role::kManager, "0"},
+                                  {get_asn('a'), Role::kManager, "1"}, 4s);
+  const CounterWatcher takeovers("incident_takeovers_total");
+  const CounterWatcher stale_drivers("incident_stale_drivers_total");
+  get_manager_loop('a', 0).pause_for(6s);
+  run_for(10s);
+  EXPECT_EQ(takeovers.get_increase(), 0);
+  EXPECT_EQ(stale_drivers.get_increase(), 0);
+}
+
+// The parameter is the index of the replica that gets the alert first. Either record may rank
+// first.
+class RepeatedAlertTest : public IncidentTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RepeatedAlertTest, SlowReplicationCausesNoSecondFirstRound) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  run_for(3s);
+  const TimePoint replication_time = loop_.now() + 200ms;
+  // Member d's silence keeps the first round open until after the merge.
+  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    return sender.asn != get_asn('d') &&
+           (!message.has_replica_sync() || loop_.now() > replication_time);
+  });
+  const CounterWatcher rounds("incident_rounds_total");
+  get_service(GetParam()).submit_alert(make_alert(), nullptr);
+  run_for(100ms);
+  get_service(1 - GetParam()).submit_alert(make_alert(), nullptr);
+  run_for(500ms);
+  EXPECT_EQ(get_service().list_incidents().at(0).merged_ids.size(), 1);
+  EXPECT_EQ(rounds.get_increase(), 1);
+  run_for(600ms);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, RepeatedAlertTest, testing::Values(0, 1));
+
 }  // namespace
 }  // namespace bifrost
