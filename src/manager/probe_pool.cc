@@ -92,6 +92,29 @@ bool ProbePool::is_available(const LinkId& link) const {
                                       kSilenceTimeout + status->overload_allowance;
 }
 
+// Includes this manager.
+size_t ProbePool::count_connected_replicas() const {
+  const auto roster = roster_.get();
+  const Member* member = roster->find_member(transport_.get_local_node().asn);
+  if (member == nullptr) return 1;
+  return 1 + std::ranges::count_if(member->managers, [&](const ManagerAddress& manager) {
+           return transport_.get_peer_status({member->asn, Role::kManager, manager.name})
+               .has_value();
+         });
+}
+
+bool ProbePool::admit_call(const Call& call) {
+  if (call.charged_byte_count == 0 ||
+      probes_.at(call.link).lookup_budget.try_spend(call.charged_byte_count,
+                                                    count_connected_replicas(), loop_.now())) {
+    return true;
+  }
+  static FaultCounter refusals("lookups_over_budget_total",
+                               "Lookups that exceeded a probe's bandwidth budget.");
+  refusals.record(loop_, "incidents exceed the lookup budget of link {}", call.link);
+  return false;
+}
+
 template <typename Request>
 void ProbePool::start_call(Request* (wire::Envelope::*get_request)(), Request request,
                            Duration timeout, Call call) {
@@ -99,7 +122,10 @@ void ProbePool::start_call(Request* (wire::Envelope::*get_request)(), Request re
   request.set_request_id(id);
   wire::Envelope message;
   *(message.*get_request)() = std::move(request);
-  if (is_available(call.link) && transport_.send(get_node(call.link), message)) {
+  const bool is_probe_available = is_available(call.link);
+  if (is_probe_available && !admit_call(call)) {
+    call.timer = loop_.schedule(0s, [this, id] { fail_call(id, ErrorCode::kBusy); });
+  } else if (is_probe_available && transport_.send(get_node(call.link), message)) {
     static auto& call_count = get_counter("probe_calls_total", "Requests sent to own probes.");
     call_count.Increment();
     std::optional<TimePoint>& first_request_time = probes_.at(call.link).first_request_time;
@@ -114,8 +140,11 @@ void ProbePool::start_call(Request* (wire::Envelope::*get_request)(), Request re
 
 void ProbePool::request_lookup(const LinkId& link, wire::LookupRequest request, Duration timeout,
                                Callback<wire::LookupResponse> on_done) {
-  start_call(&wire::Envelope::mutable_lookup_request, std::move(request), timeout,
-             {link, wire::Envelope::kLookupResponse, make_response_handler(std::move(on_done))});
+  Call call{link, wire::Envelope::kLookupResponse, make_response_handler(std::move(on_done))};
+  if (request.has_watch() && !request.samples().ages_ms().empty()) {
+    call.charged_byte_count = request.ByteSizeLong();
+  }
+  start_call(&wire::Envelope::mutable_lookup_request, std::move(request), timeout, std::move(call));
 }
 
 void ProbePool::request_samples(const LinkId& link, wire::SampleRequest request, Duration timeout,

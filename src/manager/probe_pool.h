@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/event_loop.h"
+#include "manager/lookup_budget.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 
@@ -48,6 +49,7 @@ class ProbePool final : public ProbeClient {
   struct Probe {
     wire::ProbeStatus status;
     std::optional<TimePoint> sealed_through;
+    LookupBudget lookup_budget;
     // These describe the time since the probe's latest response.
     std::optional<TimePoint> first_request_time;
     bool has_timed_out = false;
@@ -66,6 +68,7 @@ class ProbePool final : public ProbeClient {
     wire::Envelope::BodyCase response_type;
     ResponseHandler on_done;
     Timer timer;
+    size_t charged_byte_count = 0;  // Against the probe's LookupBudget.
   };
 
   NodeId get_node(const LinkId& link) const;
@@ -76,6 +79,8 @@ class ProbePool final : public ProbeClient {
   template <typename Request>
   void start_call(Request* (wire::Envelope::*get_request)(), Request request, Duration timeout,
                   Call call);
+  size_t count_connected_replicas() const;
+  bool admit_call(const Call& call);
   void fail_call(uint64_t id, ErrorCode code);
   void handle_status(const NodeId& sender, const wire::ProbeStatus& status);
   void handle_connection_change(const NodeId& peer, bool is_connected);

@@ -274,5 +274,34 @@ TEST_F(QueryResponderTest, OverloadedManagerWaitsLongerForProbe) {
   EXPECT_EQ(get_unreached_reason(), "");
 }
 
+TEST_F(QueryResponderTest, IncidentSamplesToOneProbeStayWithinBudget) {
+  wire::LookupRequest request;
+  request.mutable_samples()->mutable_ages_ms()->Resize(1'000'000, 1);
+  const auto count_served_lookups = [&] {
+    int served_count = 0;
+    for (int index = 0; index < 10; ++index) {
+      probes_.request_lookup({"edge"}, request, 1s,
+                             [&](const Result<wire::LookupResponse>& response) {
+                               EXPECT_TRUE(response || response.error().code == ErrorCode::kBusy);
+                               served_count += response ? 1 : 0;
+                             });
+    }
+    loop_.run_for(3s);
+    return served_count;
+  };
+  const CounterWatcher refusals("lookups_over_budget_total");
+  EXPECT_EQ(count_served_lookups(), 10);  // A trace has no watch.
+  request.mutable_watch();
+  EXPECT_EQ(count_served_lookups(), 5);
+  EXPECT_EQ(count_served_lookups(), 0);
+  EXPECT_EQ(refusals.get_increase(), 15);
+
+  roster_.set(make_test_roster({make_test_member(kAsn, {"10.0.0.0/8"}, {}, 2)}));
+  network_.connect(kManager, {kAsn, Role::kManager, "1"});
+  EXPECT_EQ(count_served_lookups(), 2);
+  request.clear_samples();
+  EXPECT_EQ(count_served_lookups(), 10);  // Renewals depend on these.
+}
+
 }  // namespace
 }  // namespace bifrost
