@@ -136,6 +136,27 @@ double compute_total_excess(const GroundTruth& truth, const AlertSpec& alert, do
   return excess_pps;
 }
 
+// True if `alert` names no vector, and that of `flood` is too small beside another flood's to be
+// told from legitimate traffic that starts during an incident.
+bool has_minor_vector(const GroundTruth& truth, const AlertSpec& alert, const FlowSpec& flood,
+                      double time_s) {
+  constexpr double kMinPeakFraction = 0.125;  // A tenth, and a margin for counting errors.
+  if (alert.vector) return false;
+  const auto sum_rates = [&](bool is_attack, Vector vector) {
+    double pps = 0;
+    for (const FlowSpec* flow : list_flows(truth, alert, is_attack, time_s)) {
+      if (flow->vector == vector) pps += get_matching_pps(*flow, alert);
+    }
+    return pps;
+  };
+  const double excess_pps = sum_rates(true, flood.vector) - sum_rates(false, flood.vector);
+  return std::ranges::any_of(
+      list_flows(truth, alert, /*is_attack=*/true, time_s), [&](const FlowSpec* other) {
+        const double peak_pps = sum_rates(true, other->vector) + sum_rates(false, other->vector);
+        return other->vector != flood.vector && excess_pps <= kMinPeakFraction * peak_pps;
+      });
+}
+
 // Legitimate traffic that has stopped may have been rerouted to any entry.
 double sum_stopped_rates(const Scenario& scenario, const AlertSpec& alert,
                          const FloodEntry& entry) {
@@ -226,6 +247,7 @@ std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const Alert
   double total_pps = 0;
   for (const FlowSpec* flow : list_flows(truth, alert, /*is_attack=*/true, time_s)) {
     total_pps += get_matching_pps(*flow, alert);
+    if (has_minor_vector(truth, alert, *flow, time_s)) continue;
     for (const PathSpec& path : flow->paths) {
       add_path(scenario, alert, *flow, path,
                entries_by_link[{path.hops[0].asn, path.hops[0].inbound_link}]);

@@ -58,6 +58,19 @@ void vary_legitimate_rate(Json& scenario, Random& random) {
                {"pps", flow["pps"].get<double>() * random.draw_choice({0.2, 0.5})}});
 }
 
+// The flow starts during the incident, and is too small to count as a further vector.
+void add_late_legitimate_vector(Json& scenario, Random& random) {
+  const Json& flood = scenario["flows"][0];
+  if (flood["vector"] == "any") return;
+  const double incident_s =
+      std::max(flood.value("start_s", 0.0), scenario["alerts"][0].value("at_s", 0.0));
+  append_copy(scenario["flows"], scenario["flows"][1],
+              {{"vector", flood["vector"] == "icmp" ? "udp" : "icmp"},
+               {"pps", flood["pps"].get<double>() * random.draw_choice({0.02, 0.05})},
+               {"start_s", incident_s + random.draw_time(2, 3)},
+               {"stop_s", nullptr}});
+}
+
 void vary_flood_packets(Json& scenario, Random& random) {
   Json& flood = scenario["flows"][0];
   if (flood["vector"] != "udp" && flood["vector"] != "tcp_syn") {
@@ -107,6 +120,7 @@ void add_irregularities(Json& scenario, Random& random) {
   if (random.draw_chance(0.2)) distort_observed_rate(scenario, random);
   if (random.draw_chance(0.4)) add_neighbor_host(scenario, random);
   if (random.draw_chance(0.5)) vary_legitimate_rate(scenario, random);
+  if (random.draw_chance(0.2)) add_late_legitimate_vector(scenario, random);
 }
 
 }  // namespace bifrost::simulation

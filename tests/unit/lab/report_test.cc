@@ -621,6 +621,15 @@ TEST_F(ReportTest, TrafficThatStopsBeforeTheDeadlineCountsAsAnyEntrysBaseline) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
+TEST_F(ReportTest, FurtherVectorIsDueAboveAnEighthOfThePeak) {
+  scenario_["alerts"][0].erase("vector");
+  Json& flow = add_flow(5625, {"a-edge", "a-victim"});
+  flow.update({{"attack", true}, {"vector", "udp"}, {"start_s", 12}});
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  flow["pps"] = 5626;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
 TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
   events_["incident"]["t_s"] = 18.5;
   events_["rule"]["t_s"] = 17.9;
