@@ -74,6 +74,20 @@ class SamplePath {
     return entries;
   }
 
+  // One packet has a second start or departure only after it has left the alliance.
+  bool has_several_paths() const {
+    int start_count = 0;
+    bool has_branch = false;
+    for (const auto& [asn, node] : graph_.get_nodes()) {
+      if (node.may_be_noise() && node.matches[0]->is_edge()) continue;
+      if (!is_repeated_ && node.exit_count > (asn == graph_.get_origin() ? 1 : 0)) return false;
+      start_count += node.entry_count + (gaps_.missing_arrival_counts.contains(asn) ? 1 : 0);
+      has_branch |= node.get_departure_count() > 1 ||
+                    std::ranges::count(node.matches, false, &LinkObservation::is_inbound) > 1;
+    }
+    return has_branch || start_count > 1;
+  }
+
  private:
   void add_inbound_start(const LinkObservation* match) {
     const std::map<Asn, PathNode>& nodes = graph_.get_nodes();
@@ -92,11 +106,8 @@ class SamplePath {
     const Matches departures =
         select_unexplained_departures(graph_.get_nodes().at(asn), missing_arrival_count);
     if (departures.empty()) return;
-    // Another copy of a repeated packet may lie in this probe's searched buckets and just outside
-    // those of the probe by which it came in. The sampled copy's path is whole, so it takes two
-    // starts.
-    const bool may_miss_copy = is_repeated_ && count_possible_starts() > 1;
-    if (may_miss_copy && repeats_.receives_repeats(asn)) return;
+    // A copy may lie in this probe's searched buckets and just outside those of an upstream one.
+    const bool may_miss_copy = is_repeated_ && has_several_paths();
     const std::optional<Asn> other_source = find_other_source(asn, may_miss_copy);
     for (const LinkObservation* match : departures) {
       if (other_source) {
@@ -105,12 +116,6 @@ class SamplePath {
         starts_.push_back({match});
       }
     }
-  }
-
-  size_t count_possible_starts() const {
-    size_t count = gaps_.missing_arrival_counts.size();
-    for (const auto& [asn, node] : graph_.get_nodes()) count += node.entry_count;
-    return count;
   }
 
   // If only some departures lack an arrival, the packet crossed the member twice. An exit is then
@@ -319,7 +324,7 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
 
 }  // namespace
 
-std::map<EntryKey, Attribution> attribute_samples(const RoundResult& round) {
+RoundPaths attribute_samples(const RoundResult& round) {
   const RepeatIndex repeats(round);
   const UncertainPeers uncertain_peers = find_uncertain_peers(round);
   const std::vector<size_t> groups = group_samples(round, repeats);
@@ -338,11 +343,15 @@ std::map<EntryKey, Attribution> attribute_samples(const RoundResult& round) {
     }
   }
   std::map<EntryKey, Attribution> attributions;
+  std::vector<bool> has_several_paths(groups.size());
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
     const SampleGraph graph(round, uncertain_peers, sample, *matches[sample]);
-    for (const auto& [key, upstream_asn] :
-         SamplePath(graph, *matches[sample], repeats, sample).find_entries()) {
+    SamplePath path(graph, *matches[sample], repeats, sample);
+    if (path.has_several_paths()) {
+      for (const uint32_t index : samples) has_several_paths[index] = true;
+    }
+    for (const auto& [key, upstream_asn] : path.find_entries()) {
       Attribution& attribution = attributions[key];
       if (samples.size() > attribution.samples.size()) attribution.upstream_asn = upstream_asn;
       attribution.samples.insert(attribution.samples.end(), samples.begin(), samples.end());
@@ -351,8 +360,11 @@ std::map<EntryKey, Attribution> attribute_samples(const RoundResult& round) {
       }
     }
   }
-  for (auto& [key, attribution] : attributions) std::ranges::sort(attribution.samples);
-  return attributions;
+  for (auto& [key, attribution] : attributions) {
+    std::ranges::sort(attribution.samples);
+    std::ranges::sort(attribution.repeated_samples);
+  }
+  return {std::move(attributions), std::move(has_several_paths)};
 }
 
 }  // namespace bifrost

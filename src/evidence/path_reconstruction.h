@@ -31,7 +31,13 @@ struct Attribution {
   Asn upstream_asn;                        // The member behind a boundary or an adjacent link.
 };
 
-// A sample has several first entries if identical packets entered on several links.
-std::map<EntryKey, Attribution> attribute_samples(const RoundResult& round);
+struct RoundPaths {
+  // A sample has several first entries if identical packets entered on several links.
+  std::map<EntryKey, Attribution> attributions;
+  // By sample: its matches are those of copies that took different paths.
+  std::vector<bool> has_several_paths;
+};
+
+RoundPaths attribute_samples(const RoundResult& round);
 
 }  // namespace bifrost

@@ -1,6 +1,7 @@
 #include "evidence/tally.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <numeric>
 #include <ranges>
 
 #include "common/protocol_limits.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kMaxSampleCount = 16384;
 // Packets arrive in bursts, and the rate of a link with transit does not bound their effect.
 constexpr Duration kMinOutboundDuration = 1s;
+constexpr double kMinOwnCopyFraction = 0.75;
 // A larger time error means that the probe read a backlog, which took that long to arrive.
 constexpr Duration kMaxLiveSampleError = 500ms;
 constexpr size_t kMinRecentSampleCount = 32;
@@ -26,6 +28,16 @@ void keep_higher_lower_bound(std::optional<RateEstimate>& best_rate, const RateE
   if (!best_rate || rate.get_lower_bound() > best_rate->get_lower_bound()) best_rate = rate;
 }
 
+// Marks the samples of `entries`.
+std::vector<uint8_t> select_samples(const Tally::Round& round, const std::set<EntryKey>& entries) {
+  std::vector<uint8_t> is_selected(round.result->get_sample_count());
+  for (const auto& [key, attribution] : round.attributions) {
+    if (!entries.contains(key)) continue;
+    for (const uint32_t sample : attribution.samples) is_selected[sample] = 1;
+  }
+  return is_selected;
+}
+
 Duration get_backlog_duration(const SampleSet& samples) {
   return std::max(samples.error_before - kMaxLiveSampleError, Duration::zero());
 }
@@ -38,16 +50,25 @@ std::span<const uint32_t> Tally::Round::get_attributed_samples(const EntryKey& k
   return attribution->second.samples;
 }
 
+void Tally::Round::update_attributions() {
+  RoundPaths paths = attribute_samples(*result);
+  attributions = std::move(paths.attributions);
+  has_several_paths = std::move(paths.has_several_paths);
+  outbound_samples.clear();
+  for (const auto& [key, attribution] : attributions) {
+    if (key.link.direction == wire::DIRECTION_OUT) outbound_samples[key] = attribution.samples;
+  }
+}
+
 void Tally::add_round(std::shared_ptr<const RoundResult> round) {
-  auto attributions = attribute_samples(*round);
   if (const auto known = std::ranges::find(rounds_, round, &Round::result);
       known != rounds_.end()) {
-    known->attributions = std::move(attributions);
+    known->update_attributions();
     return remove_transit_copies();
   }
   const WeightedSamples& samples = round->get_samples();
-  rounds_.push_back({std::move(round), std::move(attributions), samples.get_oldest_time(),
-                     samples.get_newest_time()});
+  rounds_.push_back({std::move(round), {}, samples.get_oldest_time(), samples.get_newest_time()});
+  rounds_.back().update_attributions();
   remove_old_rounds();
   remove_transit_copies();
   find_repeated_inputs();
@@ -89,8 +110,30 @@ void Tally::remove_old_rounds() {
   }
 }
 
+// At most about half of the copies in transit lack their inbound match. Returns the number of the
+// newest rounds in which clearly more of the link's copies lack one.
+size_t Tally::count_rounds_with_own_copies(const DirectedLink& link) const {
+  size_t own_count = 0;
+  size_t link_count = 0;
+  size_t accepted_count = 0;
+  for (size_t round_count = 1; round_count <= rounds_.size(); ++round_count) {
+    const Round& round = rounds_[rounds_.size() - round_count];
+    const LinkObservation* observation = round.result->find_link(link);
+    if (observation == nullptr) continue;
+    const auto is_copy = [&](uint32_t sample) { return round.has_several_paths[sample]; };
+    link_count += std::ranges::count_if(observation->matched_samples, is_copy);
+    for (auto own = round.outbound_samples.lower_bound({link});
+         own != round.outbound_samples.end() && own->first.link == link; ++own) {
+      own_count += std::ranges::count_if(own->second, is_copy);
+    }
+    if (own_count > kMinOwnCopyFraction * link_count + 2) accepted_count = round_count;
+  }
+  return accepted_count;
+}
+
 // A copy of a repeated packet may lie inside an outbound probe's searched buckets and just outside
-// the inbound probe's. Its input then arrives at the member for other samples.
+// the inbound probe's. Its input then arrives at the member for other samples, or other copies on
+// its link do.
 void Tally::remove_transit_copies() {
   std::map<Asn, boost::unordered_flat_set<uint64_t>> arrived_hashes;
   const auto get_arrived_hashes = [&](Asn asn) -> const auto& {
@@ -106,17 +149,21 @@ void Tally::remove_transit_copies() {
     }
     return hashes->second;
   };
-  for (Round& round : rounds_) {
-    for (auto& [key, attribution] : round.attributions) {
-      if (key.link.direction == wire::DIRECTION_IN || attribution.repeated_samples.empty())
-        continue;
-      const auto& hashes = get_arrived_hashes(key.link.asn);
-      std::vector<bool> is_transit(round.result->get_sample_count());
-      for (const uint32_t sample : attribution.repeated_samples) {
-        is_transit[sample] = hashes.contains(round.result->get_input_hashes()[sample]);
-      }
-      std::erase_if(attribution.samples, [&](uint32_t sample) { return is_transit[sample]; });
+  std::map<DirectedLink, size_t> accepted_counts;
+  for (size_t newer_count = 0; Round & round : std::views::reverse(rounds_)) {
+    for (const auto& [key, samples] : round.outbound_samples) {
+      const auto [accepted_count, is_new] = accepted_counts.try_emplace(key.link);
+      if (is_new) accepted_count->second = count_rounds_with_own_copies(key.link);
+      const bool accepts_copies = newer_count < accepted_count->second;
+      Attribution& attribution = round.attributions.at(key);
+      attribution.samples = samples;
+      std::erase_if(attribution.samples, [&, asn = key.link.asn](uint32_t sample) {
+        return (round.has_several_paths[sample] && !accepts_copies) ||
+               (std::ranges::binary_search(attribution.repeated_samples, sample) &&
+                get_arrived_hashes(asn).contains(round.result->get_input_hashes()[sample]));
+      });
     }
+    ++newer_count;
   }
 }
 
@@ -196,6 +243,16 @@ std::optional<ConfirmedEntry> Tally::confirm_entry(const EntryKey& key) const {
   return entry;
 }
 
+double Tally::measure_sample_fraction(const std::set<EntryKey>& entries) const {
+  double weight = 0;
+  for (const Round& round : rounds_) {
+    const std::vector<uint8_t> is_selected = select_samples(round, entries);
+    weight = std::inner_product(is_selected.begin(), is_selected.end(),
+                                round.result->get_samples().weights.begin(), weight);
+  }
+  return weight > 0 ? weight / total_weight_ : 0;
+}
+
 std::vector<ConfirmedLink> Tally::get_confirmed_path(const std::set<EntryKey>& entries) const {
   struct Candidate {
     const LinkObservation* observation = nullptr;
@@ -203,11 +260,7 @@ std::vector<ConfirmedLink> Tally::get_confirmed_path(const std::set<EntryKey>& e
   };
   std::map<DirectedLink, Candidate> candidates;
   for (const Round& round : rounds_) {
-    std::vector<uint8_t> is_selected(round.result->get_sample_count());
-    for (const auto& [key, attribution] : round.attributions) {
-      if (!entries.contains(key)) continue;
-      for (const uint32_t sample : attribution.samples) is_selected[sample] = 1;
-    }
+    const std::vector<uint8_t> is_selected = select_samples(round, entries);
     for (const auto& [asn, member] : round.result->get_members()) {
       for (const LinkObservation& link : member.links) {
         if (link.matched_samples.empty()) continue;

@@ -61,7 +61,11 @@ class Tally {
     std::map<EntryKey, Attribution> attributions;
     TimePoint oldest_time;
     TimePoint newest_time;
+    std::vector<bool> has_several_paths;
+    // The samples of the outbound links, before remove_transit_copies().
+    std::map<EntryKey, std::vector<uint32_t>> outbound_samples;
 
+    void update_attributions();
     std::span<const uint32_t> get_attributed_samples(const EntryKey& key) const;
   };
 
@@ -82,6 +86,9 @@ class Tally {
   // intervals. The last has the highest lower bound.
   std::vector<ConcurrentRate> estimate_concurrent_rates(const EntryKey& key) const;
 
+  // Of the weight of all samples. One whose copies took several of `entries` counts once.
+  double measure_sample_fraction(const std::set<EntryKey>& entries) const;
+
   // Returns the links that the samples of `entries` confirm.
   std::vector<ConfirmedLink> get_confirmed_path(const std::set<EntryKey>& entries) const;
 
@@ -98,6 +105,7 @@ class Tally {
  private:
   void remove_old_rounds();
   void remove_transit_copies();
+  size_t count_rounds_with_own_copies(const DirectedLink& link) const;
   void find_repeated_inputs();
   std::optional<ConfirmedEntry> confirm_entry(const EntryKey& key) const;
   // `input_hashes` has one element per sample that matched on `link`.

@@ -134,7 +134,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       source == SampleSource::kLinks,
       [this](const DirectedLink& link) { return get_threshold_pps(link) + victim_.tolerated_pps; }};
   update_kinds_from_samples(kind_evidence, entries_);
-  const double named_fraction = sum_named_fractions(confirmed_entries);
+  const double named_fraction = measure_named_fraction(tally);
   const CandidateEvaluator evaluator(
       {victim_, baselines_, entries_, minor_entries_, first_naming_time_}, tally, round, time);
   std::vector<Candidate> candidates;
@@ -179,20 +179,16 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
   has_changed |= apply_recent_samples(tally, round);
   update_path(entries_, tally, path_);
   const double explained_fraction =
-      sum_named_fractions(confirmed_entries) +
+      measure_named_fraction(tally) +
       victim_.profile.baseline_pps / std::max(victim_.profile.peak_pps, 1.0);
   return {has_changed, tally.get_sample_count() >= kMinExplainingSampleCount &&
                            explained_fraction >= kMinExplainedFraction};
 }
 
-double EntryTable::sum_named_fractions(const std::vector<ConfirmedEntry>& confirmed_entries) const {
-  double fraction = 0;
-  for (const ConfirmedEntry& confirmed : confirmed_entries) {
-    if (confirmed.key.kind == EntryKind::kIngress && entries_.contains(confirmed.key.link)) {
-      fraction += confirmed.sample_fraction;
-    }
-  }
-  return fraction;
+double EntryTable::measure_named_fraction(const Tally& tally) const {
+  std::set<EntryKey> keys;
+  for (const auto& [link, entry] : entries_) keys.insert(keys.end(), {link, EntryKind::kIngress});
+  return tally.measure_sample_fraction(keys);
 }
 
 bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,

@@ -61,7 +61,7 @@ class EntryTable {
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
   bool apply_recent_samples(const Tally& tally, const RoundResult& round);
   bool remove_possible_transit(std::vector<Candidate>& candidates, TimePoint time);
-  double sum_named_fractions(const std::vector<ConfirmedEntry>& confirmed_entries) const;
+  double measure_named_fraction(const Tally& tally) const;
   void infer_missing_baselines(const CandidateEvaluator& evaluator);
   void update_shares();
 

@@ -34,7 +34,7 @@ class ParallelLinksTest : public testing::Test {
     const auto round = make_round(make_range(0, 20));
     round->add_answer(Asn{1}, answer);
     round->add_answer(Asn{2}, peer_answer);
-    return attribute_samples(*round).begin()->first.kind;
+    return attribute_samples(*round).attributions.begin()->first.kind;
   }
 };
 

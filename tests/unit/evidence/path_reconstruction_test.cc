@@ -36,7 +36,7 @@ class PathReconstructionTest : public testing::Test {
       round->add_answer(get_asn(member), build_answer(member));
     }
     Names names;
-    for (const auto& [key, attribution] : attribute_samples(*round)) {
+    for (const auto& [key, attribution] : attribute_samples(*round).attributions) {
       if (key.kind != kind) continue;
       EXPECT_EQ(attribution.samples, make_range(0, kSampleCount));
       names.insert(key.link.id.value + '@' + static_cast<char>('a' + key.link.asn.value - 1));

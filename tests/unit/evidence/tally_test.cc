@@ -60,6 +60,23 @@ class TallyTest : public testing::Test {
     tally_.add_round(round);
   }
 
+  // All 100 samples leave a member with unprobed edge links on one link. Copies of 40 leave on the
+  // outbound link, and `arrival_count` of those have an inbound match.
+  void add_copies(size_t arrival_count) {
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(true);
+    add_matches(add_edge_link(answer, "transit"), 1, make_range(0, arrival_count));
+    for (const auto& [name, count] : {std::pair("outbound", 40U), {"other", 100U}}) {
+      wire::DirectionResult& result = add_member_link(answer, name, Asn{2});
+      result.set_direction(wire::DIRECTION_OUT);
+      add_matches(result, 1, make_range(0, count));
+    }
+    const auto round =
+        std::make_shared<RoundResult>(Asn{2}, make_round(make_range(0, 100))->get_samples(), 1s);
+    round->add_answer(Asn{1}, answer);
+    tally_.add_round(round);
+  }
+
   size_t count_outbound_samples() const {
     return tally_.count_observed_samples({{Asn{1}, {"outbound"}, wire::DIRECTION_OUT}}, {});
   }
@@ -119,6 +136,24 @@ TEST_F(TallyTest, RepeatedPacketThatArrivesInAnotherRoundIsTransit) {
   EXPECT_EQ(count_outbound_samples(), 5);
 }
 
+TEST_F(TallyTest, CopiesWithoutInboundMatchAreTransitIfManyOthersHaveOne) {
+  add_copies(20);
+  EXPECT_EQ(count_outbound_samples(), 0);
+  tally_ = Tally();
+  add_copies(0);
+  EXPECT_EQ(count_outbound_samples(), 40);
+}
+
+TEST_F(TallyTest, SampleWithCopiesAtTwoEntriesCountsOnceInTheirFraction) {
+  wire::QueryAnswer answer;
+  for (const char* name : {"a", "b"})
+    add_matches(add_edge_link(answer, name), 1, make_range(0, 50));
+  const auto round = make_round(make_range(0, 100));
+  round->add_answer(Asn{2}, answer);
+  tally_.add_round(round);
+  EXPECT_EQ(tally_.measure_sample_fraction({{{Asn{2}, {"a"}}}, {{Asn{2}, {"b"}}}}), 0.5);
+}
+
 TEST_F(TallyTest, BacklogOlderThanEvidenceWindowLeavesWithNextRound) {
   add_round(make_range(0, 20), {1});
   WeightedSamples backlog = make_round(make_range(100, 100), TimePoint(1s))->get_samples();
@@ -159,7 +194,7 @@ double measure_attribution_time(const wire::QueryAnswer& answer, size_t sample_c
   const auto round = make_round(make_range(0, sample_count));
   round->add_answer(Asn{2}, answer);
   const std::clock_t start = std::clock();
-  EXPECT_FALSE(attribute_samples(*round).empty());
+  EXPECT_FALSE(attribute_samples(*round).attributions.empty());
   return double(std::clock() - start) / CLOCKS_PER_SEC;
 }
 

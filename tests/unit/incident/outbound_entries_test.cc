@@ -47,6 +47,19 @@ TEST_F(IncidentTest, LegitimateTransitOfNamedEntryCountsTowardDoublingOutboundLi
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge"}));
 }
 
+TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopies) {
+  unprobed_ends_ = {"b-edge@b"};
+  start_alliance();
+  for (const Path& path : {kFromB, kFromC, kFromD}) {
+    Flow& flow = add_flow(path, 1000);
+    flow.has_identical_packets = true;
+    flow.spec.tcp_sequence = path == kFromC ? 1 : 2;
+  }
+  open_incident();
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge", "d-edge"}));
+}
+
 class OutboundBaselineBoundTest : public IncidentTest {
  protected:
   void restart_outbound_probe_during_incident() {
