@@ -18,17 +18,6 @@ bool is_outbound_edge(const LinkObservation& link) {
   return link.is_edge() && !link.is_inbound();
 }
 
-// Traffic that leaves the alliance at another member is counted again where it reenters.
-double subtract_exits(double total_pps, const RoundResult& round, const RateGetter& get_pps) {
-  double exit_pps = 0;
-  for (const LinkObservation* link : find_reporting_links(round)) {
-    if (is_outbound_edge(*link) && link->link.asn != round.get_origin()) {
-      exit_pps += get_pps(*link->rates);
-    }
-  }
-  return std::max(total_pps - exit_pps, total_pps / 2);
-}
-
 std::optional<LinkBaseline> read_reported_baseline(const wire::RateReport& rates,
                                                    const FloodProfile& profile,
                                                    TimePoint start_time) {
@@ -133,7 +122,14 @@ double get_total_offered_pps(const RoundResult& round) {
 }
 
 double get_net_offered_pps(const RoundResult& round) {
-  return subtract_exits(get_total_offered_pps(round), round, &wire::RateReport::offered_pps);
+  double exit_pps = 0;
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (is_outbound_edge(*link) && link->link.asn != round.get_origin()) {
+      exit_pps += link->rates->offered_pps();
+    }
+  }
+  const double total_pps = get_total_offered_pps(round);
+  return std::max(total_pps - exit_pps, total_pps / 2);
 }
 
 double get_own_detour_pps(const RoundResult& round) {
@@ -180,9 +176,10 @@ double get_total_baseline_pps(const RoundResult& round, const FloodProfile& prof
       total.add_rate(*link, baseline.pps);
     }
   }
-  const double net_pps =
-      subtract_exits(total.get_edge_pps(max_member_pps), round, &wire::RateReport::baseline_pps);
-  return std::max(net_pps, total.get_largest_pps(max_member_pps));
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (is_outbound_edge(*link)) total.subtract_exit(link->link.asn, link->rates->baseline_pps());
+  }
+  return total.get_pps(max_member_pps);
 }
 
 double get_missing_baseline_pps(const RoundResult& round, double victim_baseline_pps) {

@@ -108,9 +108,12 @@ size_t count_ramp_seconds(Rates rates, double peak_pps) {
     ++index;
   }
   const size_t max_index = std::min(index + kPlateauSeconds, std::max<size_t>(rates.size(), 3) - 2);
-  while (index < max_index && index + 1 < rates.size() &&
-         exceeds(rates[index], 1.1, get_plateau_rate(rates, index + 1))) {
-    ++index;
+  for (; index < max_index && index + 1 < rates.size(); ++index) {
+    // A ramp's first seconds either rise or form a short step that doubles the rate.
+    const double earlier_rate = get_plateau_rate(rates, max_index);
+    const bool is_step = rates[index] > std::max(2 * earlier_rate, kMinStageFraction * peak_pps) &&
+                         exceeds(rates[index], 1, earlier_rate);
+    if (!is_step && !exceeds(rates[index], 1.1, get_plateau_rate(rates, index + 1))) break;
   }
   return index;
 }

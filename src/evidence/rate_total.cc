@@ -11,12 +11,13 @@ void RateTotal::add_rate(const LinkObservation& link, double pps) {
   rates.largest_pps = std::max(rates.largest_pps, pps);
 }
 
-double RateTotal::get_pps(double max_member_pps) const {
-  return std::max(get_edge_pps(max_member_pps), get_largest_pps(max_member_pps));
+void RateTotal::subtract_exit(Asn asn, double pps) {
+  const auto rates = other_rates_.find(asn);
+  if (rates != other_rates_.end()) rates->second.edge_pps -= std::min(pps, rates->second.edge_pps);
 }
 
-double RateTotal::get_largest_pps(double max_member_pps) const {
-  double pps = victim_rates_.largest_pps;
+double RateTotal::get_pps(double max_member_pps) const {
+  double pps = std::max(get_edge_pps(max_member_pps), victim_rates_.largest_pps);
   for (const auto& [asn, rates] : other_rates_) {
     pps = std::max(pps, std::min(rates.largest_pps, max_member_pps));
   }

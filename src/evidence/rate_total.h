@@ -17,11 +17,13 @@ class RateTotal {
   explicit RateTotal(Asn victim_asn) : victim_asn_(victim_asn) {}
 
   void add_rate(const LinkObservation& link, double pps);
+  // Traffic that leaves the alliance at another member counts again where it reenters. A member's
+  // exits cancel only its own edge links' rates, which must have been added.
+  void subtract_exit(Asn asn, double pps);
 
   // Each member other than the victim counts with at most `max_member_pps`.
   double get_pps(double max_member_pps = std::numeric_limits<double>::infinity()) const;
   double get_edge_pps(double max_member_pps = std::numeric_limits<double>::infinity()) const;
-  double get_largest_pps(double max_member_pps) const;
   // Omits the largest contribution of a member other than the victim.
   double get_corroborated_pps() const;
 

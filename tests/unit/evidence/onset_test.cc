@@ -95,5 +95,10 @@ TEST(OnsetTest, SlowTrafficNeedsSeveralSecondsToShowRise) {
   expect_onset(analyze_phases({{8, 20}, {20, 4}}), 8, 4);
 }
 
+TEST(OnsetTest, ShortFirstStepBelongsToRamp) {
+  expect_onset(analyze_phases({{3, 2500}, {2, 1800}, {2, 1000}, {20, 315}}), 7, 315);
+  expect_onset(analyze_phases({{3, 2500}, {2, 1800}, {9, 1000}, {20, 315}}), 5, 1000);
+}
+
 }  // namespace
 }  // namespace bifrost
