@@ -4,6 +4,7 @@
 #include <set>
 
 #include "app/policy_config.h"
+#include "common/text.h"
 
 namespace bifrost {
 namespace {
@@ -49,7 +50,7 @@ Link read_link(const TomlTable& table, Asn local_asn,
     table.reject_value("peer_asn", "only a link with kind = \"member\" has a peer_asn");
   }
   if (table.contains("circuit_id")) {
-    link.circuit_id = table.get_name("circuit_id");
+    link.circuit_id = normalize_text(table.get_name("circuit_id"));
     if (link.is_edge()) {
       table.reject_value("circuit_id", "only a link with kind = \"member\" has a circuit_id");
     }

@@ -41,8 +41,9 @@ TEST(ManagerConfigTest, RejectsInconsistentLinks) {
   EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'member'"), HasSubstr("peer_asn"));
   EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'external'\ncircuit_id = 'east'"),
               HasSubstr("has a circuit_id"));
-  const std::string circuit = "[[links]]\nkind = 'member'\npeer_asn = 7\ncircuit_id = 'east'\n";
-  EXPECT_THAT(get_error_message(circuit + "id = 'c'\n" + circuit + "id = 'd'"),
+  const std::string circuit = "[[links]]\nkind = 'member'\npeer_asn = 7\n";
+  EXPECT_THAT(get_error_message(circuit + "id = 'c'\ncircuit_id = 'east'\n" + circuit +
+                                "id = 'd'\ncircuit_id = 'EAST'"),
               HasSubstr("the same circuit_id"));
   EXPECT_THAT(get_error_message("[[links]]\nid = 'c'\nkind = 'external'\npeer_asn = 1"),
               HasSubstr("manager.toml:28"));
