@@ -13,8 +13,8 @@ namespace bifrost {
 struct PathGaps {
   // For each member with a joined segment: the nodes that may have forwarded the packet to it.
   std::map<Asn, std::set<Asn>> forwarders;
-  // The departures that neither a match nor an unobserved member link explains.
-  std::map<Asn, int> missing_arrival_counts;
+  // The members with a departure that neither a match nor an unobserved member link explains.
+  std::set<Asn> possible_starts;
   // The members at which the packet may have been dropped or have left the alliance unobserved.
   std::set<Asn> possible_ends;
 };

@@ -55,7 +55,7 @@ class SamplePath {
     for (const LinkObservation* match : matches_) {
       if (match->is_inbound()) add_inbound_start(match);
     }
-    for (const auto& [asn, count] : gaps_.missing_arrival_counts) add_outbound_starts(asn, count);
+    for (const Asn asn : gaps_.possible_starts) add_outbound_starts(asn);
     if (starts_.size() > 1) {
       mark_reentries();
       remove_explained_boundaries();
@@ -81,7 +81,7 @@ class SamplePath {
     for (const auto& [asn, node] : graph_.get_nodes()) {
       if (node.may_be_noise() && node.matches[0]->is_edge()) continue;
       if (!is_repeated_ && node.exit_count > (asn == graph_.get_origin() ? 1 : 0)) return false;
-      start_count += node.entry_count + (gaps_.missing_arrival_counts.contains(asn) ? 1 : 0);
+      start_count += node.entry_count + (gaps_.possible_starts.contains(asn) ? 1 : 0);
       has_branch |= node.get_departure_count() > 1 ||
                     std::ranges::count(node.matches, false, &LinkObservation::is_inbound) > 1;
     }
@@ -97,14 +97,13 @@ class SamplePath {
     }
     const auto peer = nodes.find(match->peer_asn);
     if (peer == nodes.end() ||
-        (peer->second.matches.empty() && gaps_.missing_arrival_counts.contains(peer->first))) {
+        (peer->second.matches.empty() && gaps_.possible_starts.contains(peer->first))) {
       starts_.push_back({match, EntryKind::kBoundary, match->peer_asn});
     }
   }
 
-  void add_outbound_starts(Asn asn, int missing_arrival_count) {
-    const Matches departures =
-        select_unexplained_departures(graph_.get_nodes().at(asn), missing_arrival_count);
+  void add_outbound_starts(Asn asn) {
+    const Matches departures = select_unexplained_departures(asn);
     if (departures.empty()) return;
     // A copy may lie in this probe's searched buckets and just outside those of an upstream one.
     const bool may_miss_copy = is_repeated_ && has_several_paths();
@@ -120,12 +119,16 @@ class SamplePath {
 
   // If only some departures lack an arrival, the packet crossed the member twice. An exit is then
   // known to lack one only if its TTL shows that it precedes the member's other matches.
-  static Matches select_unexplained_departures(const PathNode& node, int missing_arrival_count) {
-    if (node.matches.empty() || missing_arrival_count >= node.get_departure_count()) {
-      return node.matches;
-    }
+  Matches select_unexplained_departures(Asn asn) const {
+    const PathNode& node = graph_.get_nodes().at(asn);
+    if (node.matches.empty() || node.get_arrival_count() == 0) return node.matches;
     const LinkObservation* first = std::ranges::max(node.matches, {}, estimate_entry_ttl);
-    const bool is_first_known = std::ranges::all_of(node.matches, [&](const auto* match) {
+    const bool is_first_known = std::ranges::all_of(matches_, [&](const auto* match) {
+      if (match->link.asn != asn) {
+        // A packet that was sent to the member has a higher TTL than at any later departure.
+        return !match->is_peer_link(wire::DIRECTION_OUT, asn) ||
+               (get_mean_ttl(match) > 0 && get_mean_ttl(match) < estimate_entry_ttl(first));
+      }
       // A delivery link carries the other entries' samples too.
       const bool is_smaller_exit = match->is_edge() && !match->is_inbound() &&
                                    match->matched_samples.size() < first->matched_samples.size();

@@ -173,6 +173,15 @@ TEST_F(PathReconstructionTest, EntryOfCopiesIsNoReentryOfExitWithLowerTtl) {
   EXPECT_EQ(find_entries(EntryKind::kIngress), (Names{"b-edge@b", "d-edge@d"}));
 }
 
+TEST_F(PathReconstructionTest, UnprobedEntryMayReturnAndLeaveOnUnobservedLink) {
+  unprobed_ends_ = {"a-b@a", "a-b@b", "b-c@b", "b-edge@b", "c-edge@c"};
+  add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-exit@b"});
+  ttls_.clear();
+  add_path({"c-edge", "b-c", "b-exit", "b-edge", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-c@c"});
+}
+
 TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {
   unprobed_ends_ = {"b-exit@b"};
   repeated_sample_count_ = 3;
