@@ -48,7 +48,7 @@ earlier campaigns still failed. Three changes followed:
 
 | Cause | Change | Seeds that pass since |
 |---|---|---|
-| The second vector bypassed the victim's probes and showed only in uploads | `OfferedVectorWatcher` asks the members for that vector's edge rates | `varied` 70051239, 70086788 |
+| The second vector bypassed the victim's probes and showed only in uploads | `AllianceVectorWatcher` asks the members for that vector's edge rates | `varied` 70051239, 70086788 |
 | The alert preceded the flood, and the vector was inferred from uploads that were still mostly legitimate | With a complete own measurement, uploads count only once the traffic has doubled | `early` 70064779, 70064989, 70080058, 70083522 |
 | An incident with a legitimate vector has no onset, and the watcher's start, my first reference, was after the flood's | The alert's time is the reference | `varied` 70049962 |
 
@@ -75,12 +75,22 @@ further vector now needs a tenth of the incident's peak. The tenth is a judgment
 a missed vector leaves under a tenth of the flood and an alert that names it ends that, whereas nobody
 asked for the innocent limit.
 
+## Fourth step: vectors that the victim cannot judge
+
+| Cause | Change | Seeds that pass since, at 4 timings |
+|---|---|---|
+| The vector entered on an unprobed link, so it was in no edge sum | The total is the edge sum or the largest link, as for the first vector | `varied` 70034006, 70121063 |
+| The victim's probe had restarted, and had no history from before the vector | Such a vector goes to the members too. Steady legitimate traffic then costs one query without samples every 3 s | `varied` 70034462 |
+
+Two changes for a first flood that barely doubles the victim's whole traffic were dropped. Pooling the
+samples of several rounds left `early` 70115487 (69 pps beside 60) failing in 8 of 8 timings. Letting
+the watcher choose the first vector was not built: under a false alert, any legitimate vector that
+doubles would be limited.
+
 ## Still missed
 
 - A vector that began before the incident's onset and was not inferred counts as legitimate.
 - Legitimate traffic of a new vector that starts during an incident and reaches a tenth of its peak
   passes the flood test.
-- A vector that bypasses the victim's probes and enters on an unprobed link is in no edge sum
-  (`varied` 70034006).
 - A first flood that does not double the victim's whole traffic may leave the vector pending. So may
   a lone flood of under 10 pps (`varied` 291).

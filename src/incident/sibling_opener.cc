@@ -13,16 +13,16 @@ void SiblingOpener::update_watchers() {
   const auto needs_polling = [&](const std::string& id) {
     return is_watched(id) && find_driver(id) != nullptr;
   };
-  std::erase_if(offered_watchers_, [&](const auto& each) { return !is_watched(each.first); });
+  std::erase_if(alliance_watchers_, [&](const auto& each) { return !is_watched(each.first); });
   std::erase_if(probe_watchers_, [&](const auto& each) { return !needs_polling(each.first); });
   for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
     if (!needs_polling(incident->id)) continue;
     const auto on_flood = [this, id = incident->id](Vector vector) {
       open_sibling(id, vector, {});
     };
-    const auto [watcher, is_new] =
-        probe_watchers_.try_emplace(incident->id, environment_.loop, environment_.probes,
-                                    incident->get_filter().destination, on_flood);
+    const auto [watcher, is_new] = probe_watchers_.try_emplace(
+        incident->id, environment_.loop, environment_.probes, incident->get_filter().destination,
+        on_flood, std::bind_front(&SiblingOpener::check_undated_vector, this, incident->id));
     watcher->second.update_settings(build_settings(*incident));
   }
 }
@@ -31,10 +31,20 @@ void SiblingOpener::check_samples(const IncidentRecord& incident, const SampleSe
   if (!is_watched(incident.id)) return;
   const std::optional<FloodProfile> profile = catalog_.find_profile(incident);
   if (profile && !profile->has_partial_baseline) return;
-  const auto [watcher, is_new] = offered_watchers_.try_emplace(
+  get_alliance_watcher(incident).check_samples(samples, build_settings(incident));
+}
+
+void SiblingOpener::check_undated_vector(const std::string& id, Vector vector) {
+  if (!is_watched(id)) return;
+  const IncidentRecord& incident = *catalog_.find_primary(id);
+  get_alliance_watcher(incident).check_vector(vector, {}, build_settings(incident));
+}
+
+AllianceVectorWatcher& SiblingOpener::get_alliance_watcher(const IncidentRecord& incident) {
+  const auto [watcher, is_new] = alliance_watchers_.try_emplace(
       incident.id, environment_, incident.id, incident.get_filter().destination,
       std::bind_front(&SiblingOpener::open_sibling, this, incident.id));
-  watcher->second.check_samples(samples, build_settings(incident));
+  return watcher->second;
 }
 
 bool SiblingOpener::has_active_sibling(const IncidentRecord& incident, Duration max_age) const {

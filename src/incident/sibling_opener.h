@@ -2,8 +2,8 @@
 // sibling incident for each vector that they report.
 #pragma once
 
+#include "incident/alliance_vector_watcher.h"
 #include "incident/incident_supervisor.h"
-#include "incident/offered_vector_watcher.h"
 #include "incident/vector_watcher.h"
 
 namespace bifrost {
@@ -29,6 +29,8 @@ class SiblingOpener {
   bool has_active_sibling(const IncidentRecord& incident, Duration max_age) const;
 
  private:
+  AllianceVectorWatcher& get_alliance_watcher(const IncidentRecord& incident);
+  void check_undated_vector(const std::string& id, Vector vector);
   bool is_watched(const std::string& id) const;
   const IncidentDriver* find_driver(const std::string& id) const;
   TimePoint find_onset(const IncidentRecord& incident) const;
@@ -41,7 +43,7 @@ class SiblingOpener {
   AlertHandler on_alert_;
   // Both by incident id.
   std::map<std::string, VectorWatcher> probe_watchers_;
-  std::map<std::string, OfferedVectorWatcher> offered_watchers_;
+  std::map<std::string, AllianceVectorWatcher> alliance_watchers_;
 };
 
 }  // namespace bifrost

@@ -59,8 +59,12 @@ bool VectorWatcher::Settings::exceeds_baseline(const RateEstimate& rate,
 }
 
 VectorWatcher::VectorWatcher(EventLoop& loop, ProbeClient& probes, const Prefix& destination,
-                             FloodHandler on_flood)
-    : loop_(loop), probes_(probes), destination_(destination), on_flood_(std::move(on_flood)) {
+                             VectorHandler on_flood, VectorHandler on_undated)
+    : loop_(loop),
+      probes_(probes),
+      destination_(destination),
+      on_flood_(std::move(on_flood)),
+      on_undated_(std::move(on_undated)) {
   schedule_sampling();
 }
 
@@ -92,8 +96,10 @@ void VectorWatcher::check_next_candidate() {
       candidate_rates_, {}, [](const auto& candidate) { return candidate.second.pps; }));
   const auto on_history = [this, vector = largest.key(),
                            rate = largest.mapped()](const Measurement& measurement) {
-    if (!settings_.covered_vectors.contains(vector) && detect_flood(vector, rate, measurement)) {
-      settings_.covered_vectors.insert(vector);
+    const std::optional<bool> is_flood = detect_flood(vector, rate, measurement);
+    if (!is_flood) {
+      on_undated_(vector);
+    } else if (*is_flood && settings_.covered_vectors.insert(vector).second) {
       candidate_rates_.clear();  // `vector` may cover their samples too.
       on_flood_(vector);
     }
@@ -103,8 +109,8 @@ void VectorWatcher::check_next_candidate() {
   monitor_->measure_traffic({.max_sample_count = 1, .includes_history = true}, on_history);
 }
 
-bool VectorWatcher::detect_flood(Vector vector, const RateEstimate& rate,
-                                 const Measurement& measurement) {
+std::optional<bool> VectorWatcher::detect_flood(Vector vector, const RateEstimate& rate,
+                                                const Measurement& measurement) {
   const HistoryAnalysis analysis = analyze_history(measurement.history_pps);
   const std::optional<Duration> onset_age = analysis.get_onset_age();
   auto peak_pps = find_peak_before(measurement, settings_.onset, 1);
@@ -114,8 +120,8 @@ bool VectorWatcher::detect_flood(Vector vector, const RateEstimate& rate,
     peak_pps = find_peak_before(measurement, measurement.history_end_time - *onset_age,
                                 kMinSteadyLinkSeconds);
   }
-  return onset_age && peak_pps &&
-         settings_.exceeds_baseline(rate, std::max(*peak_pps, analysis.baseline_pps));
+  if (!peak_pps) return std::nullopt;
+  return onset_age && settings_.exceeds_baseline(rate, std::max(*peak_pps, analysis.baseline_pps));
 }
 
 }  // namespace bifrost

@@ -27,10 +27,11 @@ class VectorWatcher {
     bool exceeds_baseline(const RateEstimate& rate, double baseline_pps) const;
   };
   // Must not destroy the watcher during the call.
-  using FloodHandler = std::function<void(Vector)>;
+  using VectorHandler = std::function<void(Vector)>;
 
+  // `on_undated` gets each large vector whose history at the probes is too short to tell.
   VectorWatcher(EventLoop& loop, ProbeClient& probes, const Prefix& destination,
-                FloodHandler on_flood);
+                VectorHandler on_flood, VectorHandler on_undated);
 
   void update_settings(Settings settings);
 
@@ -38,12 +39,15 @@ class VectorWatcher {
   void schedule_sampling();
   void sample_traffic();
   void check_next_candidate();
-  bool detect_flood(Vector vector, const RateEstimate& rate, const Measurement& measurement);
+  // Returns nullopt if the history is too short.
+  std::optional<bool> detect_flood(Vector vector, const RateEstimate& rate,
+                                   const Measurement& measurement);
 
   EventLoop& loop_;
   ProbeClient& probes_;
   const Prefix destination_;
-  FloodHandler on_flood_;
+  VectorHandler on_flood_;
+  VectorHandler on_undated_;
   Settings settings_;
   std::optional<VictimMonitor> monitor_;
   std::map<Vector, RateEstimate> candidate_rates_;  // Of the latest samples; not checked yet.

@@ -138,6 +138,38 @@ TEST_F(SiblingTest, SiblingUnknownToClosingReplicaIsClosedAfterPartition) {
   EXPECT_TRUE(std::ranges::none_of(get_service().list_incidents(), &IncidentView::is_open));
 }
 
+TEST_F(SiblingTest, MembersDateVectorThatPrecedesRestartOfVictimProbe) {
+  add_vector_flow(wire::VECTOR_TCP_ACK, kFromB, 500);
+  limit_syn_flood();
+  kill_probe("a-victim@a");
+  start_probe("a-victim@a");
+  limit_udp_flood();
+  expect_limits_throughout(kBothEntries, 10s);
+}
+
+TEST_F(SiblingTest, UploadsFindVectorOfUnprobedEntry) {
+  unprobed_ends_ = {"a-victim@a", "a-d@a", "d-edge@d"};
+  limit_syn_flood();
+  add_vector_flow(wire::VECTOR_UDP, kFromD, 1000);
+  for (int upload = 0; upload < 8; ++upload) {
+    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+  }
+  EXPECT_EQ(get_limited_links(), (Names{"a-d", "c-edge"}));
+}
+
+TEST_F(SiblingTest, SimultaneousVectorsShareRuleThatAllowsLinkBaseline) {
+  add_vector_flow(wire::VECTOR_TCP_ACK, kFromD, 50);
+  start_alliance();
+  add_flow(kFromC, 2000);
+  add_vector_flow(wire::VECTOR_UDP, kFromD, 400);
+  open_incident(make_vectorless_alert());
+  run_for(3s);
+  ASSERT_EQ(get_limited_links(), kBothEntries);
+  const Rule rule = get_rules().back();
+  EXPECT_EQ(rule.match.filter.vector, wire::VECTOR_ANY);
+  EXPECT_NEAR(rule.rate.pps, 55, 20);
+}
+
 TEST_F(SiblingTest, UploadAtStandbyFindsFloodAfterLegitimateVectorWasInferred) {
   unprobed_ends_ = {"a-victim@a", "a-b@a", "a-d@a"};
   add_vector_flow(wire::VECTOR_TCP_ACK, kFromD, 300);

@@ -1,7 +1,7 @@
-// A further vector that bypasses the victim's probes shows only in uploaded or sFlow samples, which
-// give no rate. For each such vector, this watcher asks the members for the rates of their inbound
-// edge links. The vector floods if their sum exceeds `min_excess_pps` plus twice the sum from
-// before the incident's onset.
+// The victim's probes cannot judge a further vector that bypasses them or that is older than their
+// history. For such a vector, this watcher asks the members for the rates of their links. The
+// vector floods if their total exceeds `min_excess_pps` plus twice the total from before the
+// incident's onset.
 #pragma once
 
 #include "incident/incident_driver.h"
@@ -9,19 +9,23 @@
 
 namespace bifrost {
 
-class OfferedVectorWatcher {
+class AllianceVectorWatcher {
  public:
   // Gets the samples that caused the query. Must not destroy the watcher during the call.
   using FloodHandler = std::function<void(Vector, const SampleSet&)>;
 
-  OfferedVectorWatcher(const DriverEnvironment& environment, std::string incident_id,
-                       const Prefix& destination, FloodHandler on_flood)
+  AllianceVectorWatcher(const DriverEnvironment& environment, std::string incident_id,
+                        const Prefix& destination, FloodHandler on_flood)
       : environment_(environment),
         incident_id_(std::move(incident_id)),
         destination_(destination),
         on_flood_(std::move(on_flood)) {}
 
+  // Checks each uncovered vector of uploaded or sFlow samples.
   void check_samples(const SampleSet& samples, const VectorWatcher::Settings& settings);
+  // `samples` may be empty.
+  void check_vector(Vector vector, const SampleSet& samples,
+                    const VectorWatcher::Settings& settings);
 
  private:
   struct QuerySchedule {
