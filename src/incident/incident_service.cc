@@ -60,7 +60,7 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
     if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
-    known_replicas_.insert(peer);
+    duplicates_.add_replica(peer);
     schedule_update(0s);
   });
 }
@@ -71,7 +71,8 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
     return post_result(std::move(on_done), tl::unexpected(validity.error()));
   }
   // While catching up, the covering incident may already be closed, so the alert needs a record.
-  const IncidentRecord* covering = is_catching_up() ? nullptr : find_covering_incident(alert);
+  const IncidentRecord* covering =
+      is_catching_up() ? nullptr : duplicates_.find_covering_incident(alert);
   if (pending_alerts_.size() >= kMaxPendingAlerts ||
       (covering == nullptr && catalog_.get_open_primaries().size() >= kMaxOpenIncidents)) {
     static auto& counter = get_counter("incident_busy_alerts_total", "Alerts refused as busy.");
@@ -123,28 +124,6 @@ Result<> IncidentService::validate_alert(const Alert& alert) const {
                       alert.filter.destination);
   }
   return {};
-}
-
-bool IncidentService::is_in_progress(const IncidentRecord& incident) const {
-  const IncidentReplica* replica = supervisor_.find_replica(incident.id);
-  return loop_.wall_now() - incident.opened_at < kLimitHoldTime ||
-         (replica != nullptr && !replica->get_reported_findings().limits().empty());
-}
-
-const IncidentRecord* IncidentService::find_covering_incident(const Alert& alert) const {
-  // An alert without a vector most likely repeats a flood that is being handled. An incident whose
-  // flood is over says nothing about the vector of a new one.
-  for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
-    if (!catalog_.is_verified(*incident) || catalog_.has_only_refused_alerts(*incident)) continue;
-    if (incident->covers(alert.filter, alert.infers_vector) ||
-        (alert.infers_vector && incident->alert->value.parent_id.empty() &&
-         incident->get_filter().destination.contains(alert.filter.destination) &&
-         (is_in_progress(*incident) ||
-          sibling_opener_.has_active_sibling(*incident, kLimitHoldTime)))) {
-      return &catalog_.get_root(*incident);
-    }
-  }
-  return nullptr;
 }
 
 std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate) {
@@ -262,40 +241,14 @@ void IncidentService::record_duplicate(const std::string& id, const std::string&
   record_system_change(std::move(change));
 }
 
-// A sender that gets no answer repeats its alert at another replica, where the incident may be
-// closed before the first record arrives. That close applies to the first record too.
-void IncidentService::close_duplicates() {
-  ReplicaClocks clocks(transport_.get_local_node().name, loop_, start_time_);
-  for (const NodeId& replica : known_replicas_) {
-    if (const auto status = transport_.get_peer_status(replica)) {
-      clocks.add_replica(replica.name, *status);
-    }
-  }
-  for (const IncidentRecord* incident : catalog_.find_duplicates_of_closed(clocks)) {
+void IncidentService::resolve_duplicates() {
+  for (const IncidentRecord* incident : duplicates_.find_duplicates_of_closed()) {
     record_system_change(make_close(incident->id, catalog_.get_merged_ids(*incident),
                                     build_view(*incident, false).findings));
   }
-}
-
-// Alerts without a vector for one destination report the same flood. Once one incident limits it,
-// the others cannot infer its vector, so they would never merge with that incident.
-void IncidentService::share_inferred_vectors() {
-  const std::vector<const IncidentRecord*> incidents = catalog_.get_open_primaries();
-  for (const IncidentRecord* incident : incidents) {
-    if (!incident->is_vector_pending()) continue;
-    const auto source = std::ranges::find_if(incidents, [&](const IncidentRecord* other) {
-      return other->inferred_vector && other->alert->value.filter == incident->get_filter() &&
-             catalog_.is_verified(*other) && is_in_progress(*other);
-    });
-    if (source == incidents.end()) continue;
-    wire::IncidentEvent change;
-    change.set_inferred_vector((*source)->inferred_vector->value);
-    std::set<std::string> ids = catalog_.get_merged_ids(*incident);
-    ids.insert(incident->id);
-    for (const std::string& id : ids) {
-      change.set_incident_id(id);
-      record_system_change(change);
-    }
+  if (is_catching_up()) return;
+  for (wire::IncidentEvent& change : duplicates_.find_shared_vectors()) {
+    record_system_change(std::move(change));
   }
 }
 
@@ -307,29 +260,9 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
     return post_result(std::move(on_done), IncidentChange{build_view(**incident, false)});
   }
   const wire::IncidentFindings findings = build_view(**incident, false).findings;
-  record_decision(make_close((*incident)->id, find_duplicate_ids(**incident, findings), findings),
-                  actor, std::move(on_done));
-}
-
-std::set<std::string> IncidentService::find_duplicate_ids(
-    const IncidentRecord& incident, const wire::IncidentFindings& findings) const {
-  std::set<std::string> merged_ids = catalog_.find_dependent_ids(incident);
-  for (const wire::IncidentFindings::Lease& lease : findings.limits()) {
-    // A lease may have been adopted from a duplicate that never reached this replica.
-    const std::string& lease_incident_id = lease.status().incident_id();
-    if (!lease_incident_id.empty() && catalog_.find_primary(lease_incident_id) == nullptr) {
-      merged_ids.insert(lease_incident_id);
-    }
-  }
-  // A duplicate cannot infer its vector, and so cannot merge, while the limits hide the flood.
-  for (const IncidentRecord* other : catalog_.get_open_primaries()) {
-    if (other != &incident && other->is_vector_pending() &&
-        other->get_filter().destination == incident.get_filter().destination) {
-      merged_ids.insert(other->id);
-      merged_ids.merge(catalog_.get_merged_ids(*other));
-    }
-  }
-  return merged_ids;
+  record_decision(
+      make_close((*incident)->id, duplicates_.find_duplicate_ids(**incident, findings), findings),
+      actor, std::move(on_done));
 }
 
 void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
@@ -468,8 +401,7 @@ void IncidentService::update_incidents() {
   static auto& open_gauge = get_gauge("incidents_open", "Open incidents.");
   update_time_.reset();
   if (log_.get_state() == HistoryState::kCurrent) catalog_.mark_history_verified();
-  close_duplicates();
-  if (!is_catching_up()) share_inferred_vectors();
+  resolve_duplicates();
   supervisor_.update_replicas();
   sibling_opener_.update_watchers();
   reply_to_alerts();

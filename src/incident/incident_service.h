@@ -8,6 +8,7 @@
 #include "common/event_log.h"
 #include "common/event_loop.h"
 #include "common/transport.h"
+#include "incident/duplicate_finder.h"
 #include "incident/incident_supervisor.h"
 #include "incident/incident_view.h"
 #include "incident/sibling_opener.h"
@@ -66,12 +67,8 @@ class IncidentService {
 
   bool is_catching_up() const { return log_.get_state() == HistoryState::kCatchingUp; }
   Result<> validate_alert(const Alert& alert) const;
-  bool is_in_progress(const IncidentRecord& incident) const;
-  const IncidentRecord* find_covering_incident(const Alert& alert) const;
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
   Result<const IncidentRecord*> find_open_incident(const std::string& id) const;
-  std::set<std::string> find_duplicate_ids(const IncidentRecord& incident,
-                                           const wire::IncidentFindings& findings) const;
   std::string open_incident(const Alert& alert, bool is_aggregate);
   void open_sibling(const Alert& alert, const SampleSet& samples);
   bool aggregate_incident(const IncidentRecord& incident, bool lacks_rule_capacity);
@@ -82,8 +79,7 @@ class IncidentService {
   void reply_to_alerts();
   void record_refusal(const std::string& id);
   void record_duplicate(const std::string& id, const std::string& original_id);
-  void close_duplicates();
-  void share_inferred_vectors();
+  void resolve_duplicates();
 
   void append_with_clock(wire::Event event, EventLog::AppendCallback on_done);
   // Takes effect at once; the log receives it in the background.
@@ -105,14 +101,13 @@ class IncidentService {
   EventLog& log_;
   const RosterHolder& roster_;
   Asn local_asn_;
-  const TimePoint start_time_ = loop_.now();
   IncidentCatalog catalog_;
   IncidentSupervisor supervisor_;
   SiblingOpener sibling_opener_;
+  DuplicateFinder duplicates_{loop_, transport_, catalog_, supervisor_, sibling_opener_};
   std::map<std::string, UnstoredOpening> unstored_openings_;
   std::vector<PendingAlert> pending_alerts_;
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.
-  std::set<NodeId> known_replicas_;
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;
   Timer update_timer_;
