@@ -27,7 +27,7 @@ struct EntryKey {
 
 struct Attribution {
   std::vector<uint32_t> samples;           // Sorted.
-  std::vector<uint32_t> repeated_samples;  // Those of `samples` that may have copies.
+  std::vector<uint32_t> repeated_samples;  // Those of `samples` that may have copies. Sorted.
   Asn upstream_asn;                        // The member behind a boundary or an adjacent link.
 };
 

@@ -42,11 +42,11 @@ struct Entry {
   std::set<DirectedLink> first_entries;
   // The last known rates of the links on which repeated packets left before they reentered here.
   std::map<DirectedLink, ExitRate> exit_rates;
-  // When a link with reentering packets was last seen to be the first entry of a flood too.
-  std::optional<TimePoint> own_flood_time;
+  // Samples have shown that a link with reentering packets is the first entry of a flood too.
+  bool has_own_flood = false;
+  // The last time at which such a link may have had a flood that its first entries do not explain.
+  std::optional<TimePoint> hold_start_time;
   TimePoint naming_time;
-  // The latest possible end of the flood that the link had before packets began to reenter on it.
-  std::optional<TimePoint> earlier_flood_end_time;
 
   double link_pps = 0;        // Offered on the link.
   double link_error_pps = 0;  // The standard deviation of `link_pps`.
@@ -74,7 +74,7 @@ struct Entry {
 
   double get_offered_pps() const { return link_pps * link_fraction; }
   bool is_flooding() const { return last_flood_time >= rate_time; }
-  bool has_own_flood() const { return own_flood_time > rate_time - kLimitHoldTime; }
+  bool is_in_hold_time() const { return hold_start_time > rate_time - kLimitHoldTime; }
   bool is_limited() const { return state == LimitState::kLimited; }
   bool awaits_limit() const {
     return state == LimitState::kOrdered || state == LimitState::kBlocked;

@@ -49,7 +49,8 @@ EntryMessage encode_entry(const DirectedLink& link, const Entry& entry, TimePoin
        entry.first_entries | std::views::take(kMaxSharedFirstEntryCount)) {
     set_link(first, *message.add_first_entries());
   }
-  message.set_has_own_flood(entry.has_own_flood());
+  message.set_has_own_flood(entry.has_own_flood);
+  if (entry.hold_start_time) message.set_hold_age_ms(get_age_ms(*entry.hold_start_time));
   if (entry.max_baseline_pps) message.set_max_baseline_pps(*entry.max_baseline_pps);
   if (entry.last_flood_time) {
     message.set_flood_age_ms(get_age_ms(*entry.last_flood_time));
@@ -67,7 +68,8 @@ Entry decode_entry(const EntryMessage& message, EntryKind kind, TimePoint report
               .share = message.share()};
   for (const auto& first : message.first_entries())
     entry.first_entries.insert(get_directed_link(first));
-  if (message.has_own_flood()) entry.own_flood_time = report_time;
+  entry.has_own_flood = message.has_own_flood();
+  if (message.has_hold_age_ms()) entry.hold_start_time = report_time - 1ms * message.hold_age_ms();
   if (message.has_max_baseline_pps()) entry.max_baseline_pps = message.max_baseline_pps();
   inherit_flood_time(message, report_time, now, entry);
   return entry;

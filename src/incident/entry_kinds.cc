@@ -64,7 +64,8 @@ class KindUpdater {
     const bool was_flooding =
         entry.has_excess &&
         (!entry.excess_end_time || entry.excess_start_time + kGracePeriod < *start_time);
-    entry.earlier_flood_end_time = was_flooding ? start_time : entry.excess_end_time;
+    entry.hold_start_time =
+        std::max(entry.hold_start_time, was_flooding ? start_time : entry.excess_end_time);
   }
 
   void extend_detour(const DirectedLink& link, Entry& entry) const {
@@ -82,7 +83,7 @@ class KindUpdater {
     // What seemed to be the link's own flood may have come by a way that was not known.
     if (entry.first_entries.empty() ||
         entry.first_entries.size() + entry.exit_rates.size() > known_count) {
-      entry.own_flood_time.reset();
+      entry.has_own_flood = false;
     }
   }
 
@@ -107,13 +108,16 @@ class KindUpdater {
     const Detour detour = get_detour(link, entry);
     const UpstreamState upstream = get_upstream_state(entries_, entry);
     const bool is_rate_settled = get_steady_duration(entry, upstream) >= kMaxRateLag;
+    const auto [delivered_rate, offered_rate] = measure_own_traffic(
+        evidence_.tally, link, is_mix_distorted_ ? entry.rule : std::nullopt, detour);
+    record_own_rate(link, delivered_rate, entry);
     // A limit that favors some packets can at most make the first entries' remainder look like the
     // link's own.
-    const bool uses_offered_rate = is_rate_settled && (!is_mix_distorted_ || upstream.is_limited());
-    if (shows_own_flood(link, entry, detour, uses_offered_rate))
-      entry.own_flood_time = entry.rate_time;
+    if (is_rate_settled && (!is_mix_distorted_ || upstream.is_limited())) {
+      record_own_rate(link, offered_rate, entry);
+    }
     const EntryKey ingress{link, EntryKind::kIngress};
-    if (entry.has_own_flood()) {
+    if (entry.has_own_flood) {
       if (link.direction == wire::DIRECTION_IN && count_confirmed_samples(ingress) > 0) {
         entry.kind = EntryKind::kIngress;
       }
@@ -125,16 +129,17 @@ class KindUpdater {
     }
   }
 
-  // An own flood starts on significant evidence, and continues while any estimate shows it.
-  bool shows_own_flood(const DirectedLink& link, const Entry& entry, const Detour& detour,
-                       bool uses_offered_rate) const {
-    const auto [delivered_rate, offered_rate] = measure_own_traffic(
-        evidence_.tally, link, is_mix_distorted_ ? entry.rule : std::nullopt, detour);
-    const auto is_flood = [&](const RateEstimate& rate) {
-      return (entry.has_own_flood() ? rate.pps : rate.get_lower_bound()) >
-             evidence_.get_flood_threshold_pps(link);
-    };
-    return is_flood(delivered_rate) || (uses_offered_rate && is_flood(offered_rate));
+  // An own flood starts on significant evidence, and continues on much less.
+  void record_own_rate(const DirectedLink& link, const RateEstimate& rate, Entry& entry) const {
+    const double threshold_pps = evidence_.get_threshold_pps(link);
+    const bool is_significant = rate.get_lower_bound() > threshold_pps + evidence_.tolerated_pps;
+    entry.has_own_flood |= is_significant;
+    // The samples may be those of a first entry that was unobserved and is about to be named.
+    if (entry.first_entries.empty()) return;
+    if (is_significant ||
+        (entry.is_in_hold_time() && rate.pps > threshold_pps + evidence_.tolerated_pps / 2)) {
+      entry.hold_start_time = entry.rate_time;
+    }
   }
 
   bool is_boundary_explained(const DirectedLink& link, const Entry& entry) const {
@@ -159,13 +164,19 @@ void update_kinds_from_samples(const KindEvidence& evidence, EntryMap& entries) 
 
 void update_kinds_from_rates(EntryMap& entries) {
   for (auto& [link, entry] : entries) {
-    if (entry.has_own_flood() && entry.has_excess) entry.own_flood_time = entry.rate_time;
+    if (entry.kind > EntryKind::kReentry) continue;
+    entry.has_own_flood &= entry.is_in_hold_time();
+    const UpstreamState upstream = get_upstream_state(entries, entry);
+    const bool has_outlasted_limits =
+        upstream.is_limited() && get_steady_duration(entry, upstream) >= kGracePeriod;
+    if (entry.has_excess && (entry.has_own_flood || has_outlasted_limits)) {
+      entry.hold_start_time = entry.rate_time;
+    }
     const auto is_flooding = [&](const DirectedLink& first_entry) {
       return entries.at(first_entry).last_flood_time >= entry.rate_time;
     };
     if (entry.kind == EntryKind::kIngress &&
-        std::ranges::any_of(entry.first_entries, is_flooding) &&
-        is_relieved(entry, get_upstream_state(entries, entry))) {
+        std::ranges::any_of(entry.first_entries, is_flooding) && is_relieved(entry, upstream)) {
       entry.kind = EntryKind::kReentry;
     }
   }

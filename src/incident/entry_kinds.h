@@ -3,7 +3,7 @@
 // enters on the same link.
 //
 //   Reentry to ingress:   the link's samples show a flood of its own.
-//   Ingress to reentry:   they have shown none for the hold time, and either nearly all of them
+//   Ingress to reentry:   its hold time is over or they showed none, and either nearly all of them
 //                         reentered or the first entries' limits have relieved the link.
 //   Boundary to adjacent: its samples have a first entry.
 //
@@ -22,15 +22,16 @@ struct KindEvidence {
   TimePoint round_time;
   const std::vector<ConfirmedEntry>& confirmed_entries;  // Sorted by key.
   bool precedes_limits = false;                          // The links' own probes took the samples.
-  // Returns the rate beyond which a link's own traffic is a flood.
-  std::function<double(const DirectedLink&)> get_flood_threshold_pps;
+  // Returns the rate beyond which a link's traffic is excess.
+  std::function<double(const DirectedLink&)> get_threshold_pps;
+  double tolerated_pps = 0;
 };
 
 // Also records each entry's first entries, exits and own flood. An outbound reentry keeps its kind,
 // because it must first pass the test for transit.
 void update_kinds_from_samples(const KindEvidence& evidence, EntryMap& entries);
 
-// Call after the entries' rates have changed.
+// Call after `has_excess` was updated from the entries' rates.
 void update_kinds_from_rates(EntryMap& entries);
 
 }  // namespace bifrost

@@ -88,29 +88,41 @@ bool EntryTable::exceeds_limit(const DirectedLink& link, const Entry& entry, dou
   const double threshold_pps = get_threshold_pps(link);
   // A link behind an unobserved exit keeps carrying what the first entry's limit passes.
   const double peak_pps = std::max(entry.peak_pps, get_peak_pps(path_, link));
-  const bool is_remainder =
-      pps < kMaxRemainderFraction * peak_pps && pps < threshold_pps + 2 * victim_.tolerated_pps;
+  const bool is_remainder = !(entry.is_in_hold_time() && link.direction == wire::DIRECTION_IN) &&
+                            pps < kMaxRemainderFraction * peak_pps &&
+                            pps < threshold_pps + 2 * victim_.tolerated_pps;
   return !is_remainder && pps > std::max(entry.limit_pps, threshold_pps);
+}
+
+void EntryTable::record_link_rate(const DirectedLink& link, const LinkObservation* observation,
+                                  TimePoint time) {
+  Entry& entry = entries_.at(link);
+  const wire::RateReport& rates = observation && observation->rates
+                                      ? *observation->rates
+                                      : wire::RateReport::default_instance();
+  const double pps = rates.offered_pps();
+  const bool follows_outage = entry.is_rate_unknown || time > entry.rate_time + kEvidenceWindow;
+  entry.is_rate_unknown = observation && observation->has_gap && !exceeds_limit(link, entry, pps);
+  if (entry.is_rate_unknown) return;
+  if (follows_outage) {
+    entry.rate_recovery_time = time;
+    // Nothing shows that the flood ended before the outage did. A round follows that within 5 s.
+    if (entry.is_limited() && entry.is_flooding()) {
+      entry.last_flood_time = std::max(*entry.last_flood_time, time - kGracePeriod);
+    }
+  }
+  entry.link_pps = pps;
+  entry.link_error_pps = pps / std::sqrt(rates.observed_packet_count() + 1.0);
+  if (pps > 0) entry.peak_pps = std::max(entry.peak_pps, rates.peak_pps());
+  entry.rate_time = time;
 }
 
 void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
   baselines_.record_round(round, time);
   for (auto& [link, entry] : entries_) {
     if (!round.get_members().contains(link.asn) || time <= entry.rate_time) continue;
-    const LinkObservation* observation = round.find_link(link);
-    const double pps = observation && observation->rates ? observation->rates->offered_pps() : 0;
-    const bool was_rate_unknown = entry.is_rate_unknown;
-    entry.is_rate_unknown = observation && observation->has_gap && !exceeds_limit(link, entry, pps);
-    if (entry.is_rate_unknown) continue;
-    // A resumed probe's first rate predates its pause.
-    if (was_rate_unknown || time > entry.rate_time + kEvidenceWindow)
-      entry.rate_recovery_time = time;
-    entry.link_pps = pps;
-    entry.link_error_pps =
-        pps > 0 ? pps / std::sqrt(observation->rates->observed_packet_count() + 1.0) : 0;
+    record_link_rate(link, round.find_link(link), time);
     record_exit_rates(round, path_, entry);
-    if (pps > 0) entry.peak_pps = std::max(entry.peak_pps, observation->rates->peak_pps());
-    entry.rate_time = time;
   }
   if (!is_flood_rate(std::max(get_flood_pps(), estimate_unlimited_flood_pps()))) return;
   for (auto& [link, entry] : entries_) {
@@ -119,7 +131,6 @@ void EntryTable::record_rates(const RoundResult& round, TimePoint time) {
       entry.last_flood_time = std::max(entry.last_flood_time, std::optional(time));
     }
   }
-  update_kinds_from_rates(entries_);
   update_shares();
 }
 
@@ -132,7 +143,8 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       time,
       confirmed_entries,
       source == SampleSource::kLinks,
-      [this](const DirectedLink& link) { return get_threshold_pps(link) + victim_.tolerated_pps; }};
+      [this](const DirectedLink& link) { return get_threshold_pps(link); },
+      victim_.tolerated_pps};
   update_kinds_from_samples(kind_evidence, entries_);
   const double named_fraction = measure_named_fraction(tally);
   const CandidateEvaluator evaluator(
@@ -158,7 +170,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
         named->second.evidence = select_evidence(confirmed, named->second.rule.value_or(filter_));
       }
     } else if (!is_named || named->second.kind != EntryKind::kReentry ||
-               named->second.has_own_flood()) {
+               named->second.has_own_flood) {
       candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
     }
   }

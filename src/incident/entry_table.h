@@ -51,6 +51,8 @@ class EntryTable {
   void add_entries(wire::IncidentFindings& findings, TimePoint now) const;
 
  private:
+  void record_link_rate(const DirectedLink& link, const LinkObservation* observation,
+                        TimePoint time);
   bool exceeds_limit(const DirectedLink& link, const Entry& entry, double pps) const;
   double estimate_unlimited_flood_pps() const;
   bool is_flood_rate(double flood_pps) const;

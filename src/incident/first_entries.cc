@@ -60,7 +60,7 @@ bool is_relieved(const Entry& entry, const UpstreamState& upstream) {
   if (entry.kind > EntryKind::kReentry) {
     return entry.kind == EntryKind::kAdjacent && upstream.is_limited();
   }
-  return !entry.has_own_flood() && get_steady_duration(entry, upstream) >= kEvidenceWindow;
+  return !entry.has_own_flood && get_steady_duration(entry, upstream) >= kEvidenceWindow;
 }
 
 }  // namespace bifrost

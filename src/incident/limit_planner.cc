@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "common/protocol_limits.h"
+#include "incident/entry_kinds.h"
 #include "incident/first_entries.h"
 
 namespace bifrost {
@@ -25,19 +26,21 @@ class LimitPlanner {
       : table_(table), leases_(leases), now_(now) {}
 
   DesiredLimits plan_limits(double tolerated_pps) {
-    std::vector<DirectedLink> links;
-    const auto plan_entry = [&](const DirectedLink& link, Entry& entry) {
-      const bool is_needed = needs_limit(link, entry);
-      update_state(link, entry, is_needed);
-      if (is_needed) links.push_back(link);
-    };
-    // The other kinds depend on the states of their first entries.
-    for (auto& [link, entry] : table_.get_entries()) {
-      if (entry.kind == EntryKind::kIngress) plan_entry(link, entry);
-    }
-    for (auto& [link, entry] : table_.get_entries()) {
+    EntryMap& entries = table_.get_entries();
+    for (auto& [link, entry] : entries) {
+      record_drops(link, entry);
       update_excess(link, entry);
-      if (entry.kind != EntryKind::kIngress) plan_entry(link, entry);
+    }
+    update_kinds_from_rates(entries);
+    std::vector<DirectedLink> links;
+    // The other kinds depend on the states of their first entries.
+    for (const bool is_ingress : {true, false}) {
+      for (auto& [link, entry] : entries) {
+        if ((entry.kind == EntryKind::kIngress) != is_ingress) continue;
+        const bool is_needed = needs_limit(link, entry);
+        update_state(link, entry, is_needed);
+        if (is_needed) links.push_back(link);
+      }
     }
     return assign_rates(links, tolerated_pps);
   }
@@ -50,14 +53,16 @@ class LimitPlanner {
 
   bool has_recent_flood(const DirectedLink& link, const Entry& entry) const {
     if (!has_lease(link)) return entry.last_flood_time > now_ - kEvidenceWindow;
-    if (entry.last_flood_time > now_ - kLimitHoldTime) return true;
-    // A probe that has just started reports a rate of 0, so the first rates after an outage do not
-    // show that the flood has ended.
-    const bool is_recovering = entry.rate_recovery_time > entry.rate_time - kGracePeriod;
-    if (!entry.is_rate_unknown && !is_recovering) return false;
-    const std::optional<TimePoint> last_drop_time = leases_.find_best_lease(link)->last_drop_time;
-    return last_drop_time ? last_drop_time > now_ - kLimitHoldTime
-                          : entry.last_flood_time > now_ - kUnobservedHoldTime;
+    const bool is_unobserved =
+        entry.is_rate_unknown && !leases_.find_best_lease(link)->last_drop_time;
+    return entry.last_flood_time > now_ - (is_unobserved ? kUnobservedHoldTime : kLimitHoldTime);
+  }
+
+  // The rule's drop counter stands in for a probe that is down.
+  void record_drops(const DirectedLink& link, Entry& entry) const {
+    if (!entry.is_rate_unknown || !has_lease(link)) return;
+    entry.last_flood_time =
+        std::max(entry.last_flood_time, leases_.find_best_lease(link)->last_drop_time);
   }
 
   void update_state(const DirectedLink& link, Entry& entry, bool is_limit_needed) const {
@@ -105,7 +110,7 @@ class LimitPlanner {
     if (entry.kind == EntryKind::kIngress) return true;
     const UpstreamState upstream = get_upstream_state(table_.get_entries(), entry);
     if (has_lease(link)) {
-      return !is_relieved(entry, upstream) || entry.earlier_flood_end_time > now_ - kLimitHoldTime;
+      return !is_relieved(entry, upstream) || entry.is_in_hold_time();
     }
     if (!entry.has_excess || entry.is_rate_unknown) return false;
     const bool has_grace_ended = get_steady_duration(entry, upstream) >= kGracePeriod;

@@ -1,12 +1,12 @@
-// The limit of a link that carries reentering packets, with and without a flood of its own.
+// When a limit starts and ends, above all on a link that also carries reentering packets.
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
 namespace {
 
-using ReentryLimitTest = IncidentTest;
+using LimitLifeCycleTest = IncidentTest;
 
-TEST_F(ReentryLimitTest, OwnFloodBelowFirstEntryLimitStaysLimitedAcrossTakeover) {
+TEST_F(LimitLifeCycleTest, OwnFloodBelowFirstEntryLimitStaysLimitedAcrossTakeover) {
   add_flow(kFromC, 300);
   start_alliance();
   add_flow(kFromC, 900);
@@ -20,7 +20,7 @@ TEST_F(ReentryLimitTest, OwnFloodBelowFirstEntryLimitStaysLimitedAcrossTakeover)
   EXPECT_EQ(get_named_links(1), (Names{"c-edge", "d-edge"}));
 }
 
-TEST_F(ReentryLimitTest, LimitEndsOneHoldTimeAfterOwnFlood) {
+TEST_F(LimitLifeCycleTest, LimitEndsOneHoldTimeAfterOwnFlood) {
   min_rate_ = {100};
   start_alliance();
   add_flow(kFromCViaD, 1000);
@@ -33,7 +33,7 @@ TEST_F(ReentryLimitTest, LimitEndsOneHoldTimeAfterOwnFlood) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(ReentryLimitTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
+TEST_F(LimitLifeCycleTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
   start_alliance();
   Flow& own_flood = add_flow(kFromD, 1000);
   open_incident();
@@ -41,12 +41,13 @@ TEST_F(ReentryLimitTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
   own_flood.pps = 0;
   add_flow(kFromCViaD, 1000);
   run_for(10s);
+  kill_manager('a', 0);
   expect_limits_throughout({"c-edge", "d-edge"}, 45s);
   run_for(15s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(ReentryLimitTest, LimitIsHeldAfterLimitedEntryStartsDetour) {
+TEST_F(LimitLifeCycleTest, LimitIsHeldAfterLimitedEntryStartsDetour) {
   start_alliance();
   Flow& own_flood = add_flow(kFromD, 2000);
   Flow& moving_flood = add_flow(kFromC, 2000);
@@ -59,7 +60,18 @@ TEST_F(ReentryLimitTest, LimitIsHeldAfterLimitedEntryStartsDetour) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(ReentryLimitTest, OwnCopiesBeyondExitRateStayLimited) {
+TEST_F(LimitLifeCycleTest, OwnFloodNearToleratedRateKeepsItsLimit) {
+  start_alliance();
+  add_flow(kFromCViaD, 1500);
+  add_flow(kFromD, 65);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{50};
+  open_incident(alert);
+  run_for(20s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 130s);
+}
+
+TEST_F(LimitLifeCycleTest, OwnCopiesBeyondExitRateStayLimited) {
   add_flow(kFromC, 300);
   start_alliance();
   add_flow(kFromC, 2000).has_identical_packets = true;
@@ -70,7 +82,7 @@ TEST_F(ReentryLimitTest, OwnCopiesBeyondExitRateStayLimited) {
   expect_limits_throughout({"c-edge", "d-edge"}, 70s);
 }
 
-TEST_F(ReentryLimitTest, CopiesThatDoNotFollowExitRateAreLimited) {
+TEST_F(LimitLifeCycleTest, CopiesThatDoNotFollowExitRateAreLimited) {
   unprobed_ends_ = {"a-edge@a"};
   min_rate_ = {100};
   start_alliance();
@@ -87,7 +99,7 @@ TEST_F(ReentryLimitTest, CopiesThatDoNotFollowExitRateAreLimited) {
   expect_limits_throughout({"c-edge", "d-edge"}, 70s);
 }
 
-TEST_F(ReentryLimitTest, CopiesAmongManyLegitimatePacketsAreLimited) {
+TEST_F(LimitLifeCycleTest, CopiesAmongManyLegitimatePacketsAreLimited) {
   add_flow(kFromC, 450).spec.destination_port = 443;
   start_alliance();
   add_flow(kFromC, 3000).has_identical_packets = true;
@@ -97,7 +109,7 @@ TEST_F(ReentryLimitTest, CopiesAmongManyLegitimatePacketsAreLimited) {
   EXPECT_TRUE(get_rules()[0].match.filter.destination_port);
 }
 
-TEST_F(ReentryLimitTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {
+TEST_F(LimitLifeCycleTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {
   add_flow(kFromB, 1000);
   add_flow(kFromD, 30);
   start_alliance();
@@ -108,7 +120,7 @@ TEST_F(ReentryLimitTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
-TEST_F(ReentryLimitTest, RemainderOfLimitThatDefaultPolicyRaisedIsNoExcess) {
+TEST_F(LimitLifeCycleTest, RemainderOfLimitThatDefaultPolicyRaisedIsNoExcess) {
   min_rate_ = {100};
   start_alliance();
   add_flow(kFromCViaD, 500);
@@ -117,7 +129,21 @@ TEST_F(ReentryLimitTest, RemainderOfLimitThatDefaultPolicyRaisedIsNoExcess) {
   expect_limits_throughout({"c-edge"}, 20s);
 }
 
-TEST_F(ReentryLimitTest, IdleEntryKeepsItsShareOfToleratedRate) {
+TEST_F(LimitLifeCycleTest, HoldTimeStartsWhenProbeOutageEnds) {
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 1000);
+  open_incident();
+  run_for(5s);
+  kill_probe("d-edge@d");
+  run_for(45s);
+  flood.pps = 0;
+  start_probe("d-edge@d");
+  expect_limits_throughout({"d-edge"}, 50s);
+  run_for(25s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
+TEST_F(LimitLifeCycleTest, IdleEntryKeepsItsShareOfToleratedRate) {
   start_alliance();
   add_flow(kFromC, 2000);
   Flow& ending_flood = add_flow(kFromD, 2000);
