@@ -92,6 +92,17 @@ OwnTraffic measure_own_traffic(const Tally& tally, const DirectedLink& link,
   return traffic;
 }
 
+bool has_own_excess(const Tally& tally, const DirectedLink& link, double threshold_pps) {
+  const auto is_excess = [&](const RateEstimate& rate) {
+    return rate.get_lower_bound() > threshold_pps;
+  };
+  const OwnTraffic traffic = measure_own_traffic(tally, link, std::nullopt, {});
+  return is_excess(traffic.delivered_rate) ||
+         (is_excess(traffic.offered_rate) &&
+          std::ranges::any_of(tally.estimate_concurrent_rates({link, EntryKind::kIngress}),
+                              is_excess));
+}
+
 std::set<DirectedLink> find_exits_of_copies(const Tally& tally, const DirectedLink& link) {
   std::set<DirectedLink> exits;
   for (const Tally::Round& round : tally.get_rounds()) {

@@ -27,6 +27,10 @@ struct OwnTraffic {
 OwnTraffic measure_own_traffic(const Tally& tally, const DirectedLink& link,
                                const std::optional<TrafficFilter>& rule, const Detour& detour);
 
+// True if the traffic that first entered on `link` significantly exceeds `threshold_pps`, by an
+// estimate that holds while the link's rate changes.
+bool has_own_excess(const Tally& tally, const DirectedLink& link, double threshold_pps);
+
 // Returns the edge links on which repeated packets left the alliance before they reentered on
 // `link`.
 std::set<DirectedLink> find_exits_of_copies(const Tally& tally, const DirectedLink& link);

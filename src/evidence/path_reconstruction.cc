@@ -200,8 +200,8 @@ class SamplePath {
     const double max_reentry_pps = get_max_reentry_pps();
     double min_reentry_pps = 0;
     for (size_t index = 0; exit_count > 0 && index + 1 < starts_.size(); ++index) {
+      if (is_repeated_ && precedes_exits(starts_[index].match)) continue;
       if (starts_[index].match->is_inbound()) {
-        if (is_repeated_ && precedes_exits(starts_[index].match)) continue;
         const double pps = get_offered_pps(starts_[index].match);
         // A larger entry may receive the exits' copies too, so another one needs half their rate.
         if (pps > max_reentry_pps) min_reentry_pps = max_reentry_pps / 4;
@@ -223,7 +223,7 @@ class SamplePath {
   // Copies that reenter cannot have gained TTL since their exit.
   bool precedes_exits(const LinkObservation* start) const {
     return std::ranges::all_of(list_exits(), [&](const LinkObservation* exit) {
-      return get_mean_ttl(exit) > 0 && get_mean_ttl(start) > get_mean_ttl(exit) + 0.9;
+      return get_mean_ttl(exit) > 0 && estimate_entry_ttl(start) > get_mean_ttl(exit) + 0.85;
     });
   }
 

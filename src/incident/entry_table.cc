@@ -174,6 +174,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
       candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
     }
   }
+  defer_possible_reentries(candidates, tally, time);
   has_changed |= remove_possible_transit(candidates, time);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return candidate.confirmed->key.kind == EntryKind::kAdjacent &&
@@ -305,6 +306,30 @@ bool EntryTable::apply_recent_samples(const Tally& tally, const RoundResult& rou
     }
   }
   return has_widened;
+}
+
+// A reentering flood starts and is limited faster than a tally's mix follows, so the link's other
+// samples can be credited with its rate. Another tally may hold only those samples.
+void EntryTable::defer_possible_reentries(std::vector<Candidate>& candidates, const Tally& tally,
+                                          TimePoint time) {
+  std::erase_if(reentry_times_,
+                [&](const auto& reentry) { return reentry.second < time - kEvidenceWindow; });
+  for (const Candidate& candidate : candidates) {
+    const auto& [link, kind] = candidate.confirmed->key;
+    if (kind == EntryKind::kReentry && link.direction == wire::DIRECTION_IN &&
+        has_capacity_for(reentry_times_, link)) {
+      reentry_times_[link] = time;
+    }
+  }
+  for (Candidate& candidate : candidates) {
+    const auto& [link, kind] = candidate.confirmed->key;
+    const ExcessMeasurement& measurement = candidate.measurement;
+    if (kind == EntryKind::kIngress && reentry_times_.contains(link) &&
+        measurement.excess_pps > 0 && candidate.flood_time == time &&
+        !has_own_excess(tally, link, measurement.offered_pps - measurement.excess_pps)) {
+      candidate.transit = TransitResult::kDeferred;
+    }
+  }
 }
 
 // Returns true if a candidate starts to wait for further samples.

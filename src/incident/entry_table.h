@@ -62,6 +62,8 @@ class EntryTable {
   bool name_entry(const Candidate& candidate);
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
   bool apply_recent_samples(const Tally& tally, const RoundResult& round);
+  void defer_possible_reentries(std::vector<Candidate>& candidates, const Tally& tally,
+                                TimePoint time);
   bool remove_possible_transit(std::vector<Candidate>& candidates, TimePoint time);
   double measure_named_fraction(const Tally& tally) const;
   void infer_missing_baselines(const CandidateEvaluator& evaluator);
@@ -71,6 +73,7 @@ class EntryTable {
   const VictimState& victim_;
   EntryMap entries_;
   EntryMap minor_entries_;
+  std::map<DirectedLink, TimePoint> reentry_times_;  // Of unnamed links' last reentered samples.
   FloodPath path_;
   LinkBaselines baselines_{victim_.profile,
                            [this](const DirectedLink& link) { return entries_.contains(link); }};

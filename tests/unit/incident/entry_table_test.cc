@@ -76,6 +76,25 @@ TEST_F(EntryTableTest, LimitedOutboundIngressFloodsDespiteSmallSampleFraction) {
   EXPECT_TRUE(entries_.at(kOutbound).is_flooding());
 }
 
+TEST_F(EntryTableTest, RateOfReenteringFloodIsNotCreditedToOtherSamples) {
+  const auto record_samples = [&](size_t reentered_count, double link_pps) {
+    wire::QueryAnswer answer;
+    add_link(answer, kInbound, 50 + reentered_count, link_pps);
+    answer.mutable_links(0)->mutable_results(0)->mutable_rates()->set_is_exact(true);
+    wire::QueryAnswer detour;
+    add_link(detour, kInbound, reentered_count, 1000);
+    add_link(detour, kOutbound, reentered_count, 1000);
+    const auto round = make_round(make_range(0, 50 + reentered_count), kRoundTime);
+    round->add_answer(kOrigin, answer);
+    round->add_answer(Asn{2}, detour);
+    tally_ = Tally();
+    record_round(round);
+  };
+  record_samples(30, 80);
+  record_samples(0, 1000);
+  EXPECT_FALSE(entries_.contains(kInbound));
+}
+
 TEST_F(EntryTableTest, UnnamedFloodCountsTowardRenewal) {
   victim_.profile.baseline_pps = 900;
   victim_.delivered_pps = 1500;
