@@ -206,7 +206,8 @@ those that name or limit an innocent link in parentheses.
 
 Most failures of the first row test the flood test's documented limits on purpose. Of the 45 scenarios that
 fail only now, 31 lose a limit during the flood; 0.1.0 had such a gap in 6 of the 19,800. In those that
-were examined, the link is both a reentry and a small first entry. `failing-scenarios/` has eight examples.
+were examined, the link is both a reentry and a small first entry. Eight examples are now regression tests in
+`tests/unit/simulation/scenarios/`.
 
 The early alerts found a fault that the campaigns had not: 35 of 4,000 alerts within 0.6 s of the flood's
 start limited an innocent link. It first looked like a regression, because 0.1.0 passed 30 of the 35. On

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "lab/report/report.h"
+#include "lab/scenario/json_reader.h"
 #include "tests/simulation/world.h"
 
 namespace bifrost::simulation {
@@ -40,6 +41,32 @@ TEST(SimulationTest, FocusedSchedulesThatLimitedInnocentLinksBreakNoPromise) {
   for (const uint64_t seed : {4308, 36472, 47291, 2060004}) {
     SCOPED_TRACE(seed);
     expect_no_violation(generate_schedule(seed, ScheduleFamily::kFocused));
+  }
+}
+
+// Each of these scenarios broke a promise in 0.2.0 without any fault.
+TEST(SimulationTest, ScenarioFilesBreakNoPromise) {
+  for (const auto& file : std::filesystem::directory_iterator("tests/unit/simulation/scenarios")) {
+    SCOPED_TRACE(file.path());
+    lab::Json document = lab::load_json(file.path()).value();
+    document["seed"] = 1;
+    expect_no_violation(document);
+  }
+}
+
+// The docs, the journal and the regression tests identify scenarios by their seeds.
+TEST(SimulationTest, SeedsKeepTheirScenarios) {
+  using enum ScheduleFamily;
+  const std::map<ScheduleFamily, size_t> expected_value_counts = {
+      {kDefault, 13162}, {kFocused, 13300}, {kEarly, 6437}, {kVaried, 8260}, {kIrregular, 6933}};
+  for (const auto& [family, expected_count] : expected_value_counts) {
+    size_t value_count = 0;
+    for (uint64_t seed = 1; seed <= 50; ++seed) {
+      const lab::Json document = generate_schedule(seed, family);
+      EXPECT_TRUE(lab::parse_scenario(document)) << "seed " << seed;
+      value_count += nlohmann::json(document).flatten().size();
+    }
+    EXPECT_EQ(value_count, expected_count);
   }
 }
 
