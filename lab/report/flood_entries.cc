@@ -157,16 +157,23 @@ bool has_minor_vector(const GroundTruth& truth, const AlertSpec& alert, const Fl
       });
 }
 
-// Legitimate traffic that has stopped may have been rerouted to any entry.
-double sum_stopped_rates(const Scenario& scenario, const AlertSpec& alert,
-                         const FloodEntry& entry) {
+// Legitimate traffic that stops between the baseline's interval and the deadline may have been
+// rerouted to `entry`. What still enters there at `time_s` is counted as its legitimate rate
+// instead.
+double sum_stopped_rates(const Scenario& scenario, const AlertSpec& alert, const FloodEntry& entry,
+                         double time_s) {
+  constexpr double kBaselineSeconds = 12;  // 10 s that end up to 2 s before the flood's start.
+  const Vector vector = alert.vector.value_or((*entry.floods.begin())->vector);
+  const double deadline_s = std::min(time_s + scenario.name_deadline_s, scenario.duration_s);
   double pps = 0;
   for (const FlowSpec& flow : scenario.flows) {
-    const Vector vector = alert.vector.value_or((*entry.floods.begin())->vector);
-    const double deadline_s = std::max(alert.at_s, entry.start_s) + scenario.name_deadline_s;
-    if (!flow.is_attack && flow.stop_s < std::min(deadline_s, scenario.duration_s) &&
-        does_flow_overlap(flow, alert.destination, vector)) {
-      pps += get_matching_pps(flow, alert);
+    if (flow.is_attack || flow.stop_s <= entry.start_s - kBaselineSeconds ||
+        flow.stop_s >= deadline_s || !does_flow_overlap(flow, alert.destination, vector)) {
+      continue;
+    }
+    for (const PathSpec& path : flow.paths) {
+      if (flow.stop_s > time_s && path.hops[0].inbound_link == entry.link) continue;
+      pps += get_matching_pps(flow, alert) * path.share;
     }
   }
   return pps;
@@ -177,11 +184,12 @@ double sum_stopped_rates(const Scenario& scenario, const AlertSpec& alert,
 bool resembles_baseline(const GroundTruth& truth, const FlowSpec& flow) {
   const Scenario& scenario = truth.get_scenario();
   constexpr double kMinLevelSeconds = 2.5 - 1e-6;
+  double baseline_pps = 0;
   std::map<double, double> step_rates_pps;  // By start time.
   for (const FlowSpec& other : scenario.flows) {
     if (!does_flow_overlap(other, flow.destination, flow.vector)) continue;
-    if (!other.is_attack && other.start_s <= flow.start_s) return false;
-    step_rates_pps[other.start_s] += other.pps;
+    const bool is_baseline = !other.is_attack && other.start_s <= flow.start_s;
+    (is_baseline ? baseline_pps : step_rates_pps[other.start_s]) += other.pps;
   }
   if (step_rates_pps.size() < 2) return false;
   const auto [first_s, first_pps] = *step_rates_pps.begin();
@@ -193,9 +201,10 @@ bool resembles_baseline(const GroundTruth& truth, const FlowSpec& flow) {
            event->at("request_s") < second_s &&
            event->at("response_s") < second_s + kMaxReplySeconds;
   };
-  return flow.start_s == first_s && flow.stop_s > second_s &&
-         second_s - first_s >= kMinLevelSeconds && second_pps >= first_pps &&
-         std::ranges::none_of(scenario.alerts, precedes_second_step);
+  if (flow.start_s != first_s || flow.stop_s <= second_s || second_s - first_s < kMinLevelSeconds)
+    return false;
+  if (baseline_pps > 0) return first_pps < baseline_pps;
+  return second_pps >= first_pps && std::ranges::none_of(scenario.alerts, precedes_second_step);
 }
 
 std::vector<const FlowSpec*> list_flows(const GroundTruth& truth, const AlertSpec& alert,
@@ -267,7 +276,7 @@ std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const Alert
     for (const LinkSide& side : entry.sides)
       excess_pps = std::max(excess_pps, excess_rates.at(side));
     excess_pps = std::min(excess_pps, total_excess_pps) -
-                 kBaselineFactor * sum_stopped_rates(scenario, alert, entry);
+                 kBaselineFactor * sum_stopped_rates(scenario, alert, entry, time_s);
     entry.is_minor =
         entry.share < kMinEntryShare || entry.pps < kMinEntryPps ||
         excess_pps <= alert.request_body.value("tolerated_pps", 0.0) + kRoundingErrorPps;

@@ -30,8 +30,9 @@ struct FloodEntry {
 };
 
 // True if the attack `flow` gives the same observations as legitimate traffic that a flood follows:
-// it is the first traffic of its vector, and the rate stays level for 2.5 s and then doubles before
-// any alert is accepted.
+// it is the first step of a flood, and stays level for 2.5 s. Either it does not double the
+// legitimate rate of its vector, or there is none and the rate doubles before any alert is
+// accepted.
 bool resembles_baseline(const GroundTruth& truth, const FlowSpec& flow);
 
 // Returns the flows that match `alert` and are running at `time_s`. A flow that resembles a

@@ -524,7 +524,7 @@ TEST_F(ReportTest, DeadlinesNeedAnObservableFloodThatDoublesItsVectorsRate) {
   legitimate_flow.erase("vector");
   scenario_["links"].push_back(
       Json::parse(R"({"id": "a-unprobed", "ends": [{"asn": 64512, "probe": false}]})"));
-  add_flow(200, {"a-unprobed", "a-victim"})["attack"] = true;
+  add_flow(200, {"a-unprobed", "a-victim"}).update({{"attack", true}, {"start_s", 5}});
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
   scenario_["links"][1]["ends"][0]["probe"] = false;
   EXPECT_THAT(list_broken_promises(), IsEmpty());
@@ -619,6 +619,9 @@ TEST_F(ReportTest, TrafficThatStopsBeforeTheDeadlineCountsAsAnyEntrysBaseline) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   flow["pps"] = 14999;
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  flow["pps"] = 15000;
+  scenario_["flows"][0]["start_s"] = 19;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
 TEST_F(ReportTest, FurtherVectorIsDueAboveAnEighthOfThePeak) {
@@ -628,6 +631,15 @@ TEST_F(ReportTest, FurtherVectorIsDueAboveAnEighthOfThePeak) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   flow["pps"] = 5626;
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
+TEST_F(ReportTest, FirstStepThatDoesNotDoubleTheRateMayBeABaseline) {
+  add_flow(200000, {"b-edge", "a-b", "a-victim"}).update({{"attack", true}, {"start_s", 8.2}});
+  events_["rule"]["rate_pps"] = 45000;
+  Json& legitimate_flow = add_flow(45001, {"a-edge", "a-victim"});
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  legitimate_flow["pps"] = 45000;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
 }
 
 TEST_F(ReportTest, RuleDatesANameOnlyWithinOnePollInterval) {
