@@ -242,3 +242,92 @@ The changes to the checker were accepted with the arguments above. These existin
 
 No test names the API's `storage_error`, or the counters for upstream drops, slow rounds, stale drivers,
 link sample requests, failed hops and damaged or unwritten rates.
+
+## After 0.2.0: varied traffic
+
+### New families
+
+The default family varies the faults and keeps the traffic nearly constant. Three new families vary the
+traffic; [promises.md](../docs/promises.md#fault-campaigns) describes them. These are their first runs,
+on a loaded machine with 32 virtual cores, before the changes to the checker that they prompted:
+
+| Family | Product | Failed | CPU seconds per schedule | What no earlier family had shown |
+|---|---|---|---|---|
+| `default` | 0.2.0 | 0 of 16,000 | 0.27 | |
+| `early` | 0.2.0 | 70 of 8,000 | 0.05 | No vector is inferred beside heavy legitimate traffic. One repeated packet beside legitimate traffic is named but not limited |
+| `varied` | 0.2.0 | 89 of 2,500 | 0.34 | 48 of the 69 missed deadlines had a second vector under an alert without one. A ramp's first step becomes the baseline |
+| `irregular` | After the first fixes, when `early` failed 5 of 8,000 | 27 of 3,000 | Not measured | 13 innocent limits at a victim with one probed and one unprobed link |
+
+The last row repeats the release check's lesson. `early` had just stopped showing innocent limits, and
+one more property of the topology brought them back in 0.4% of the schedules. A clean family says little
+about what it does not generate. None has background traffic, the detector, aggregated host alerts,
+overlapping prefixes, or floods that start inside a member.
+
+Two mistakes of mine:
+
+- Passing the fault count as a parameter reordered two random draws and changed the focused scenarios.
+  `SeedsKeepTheirScenarios` now detects that.
+- `varied` drew policies that the simulation ignored, while the checker waived the deadlines for them. The
+  simulation now applies them, and refuses a setting that it lacks.
+
+### Shrinking
+
+`--shrink` removed only faults, and most of these failures have none. It now removes one part at a time
+while the violation stays the same apart from its numbers. Two or three paths usually remain; twelve
+schedules took 94 CPU seconds.
+
+The first version turned 3 of those 12 into floods that are too small for the flood test, which miss the
+same deadline by design. A removal is now refused if it leaves an alert's flood small beside the legitimate
+traffic or `observed_pps`. A shrunk scenario can still have another cause than its original, so a fix must
+pass both.
+
+Profiles of `early` and `varied` were as flat as the earlier one: `malloc` led with 4%, and the largest
+function of the simulation itself had 1%. Nothing was changed for speed.
+
+### Stricter checks
+
+| Before | Now |
+|---|---|
+| An entry behind a limit had no deadline | It has one if its member gives link samples |
+| A small entry was exempt after any restart of its probe | Only if no disk from before the flood is left |
+| A fault of any node in a network on the path obscured a first entry | A probe off the path does not |
+| A limit could be withdrawn as soon as its flood ended | It must stay 45 s, the 60 s hold less the time for an order |
+| An entry that was minor at the alert was never checked | Its deadlines start when it grows |
+| Any policy waived both deadlines | Only one that can refuse waives the limit, and none waives the name |
+
+The first five together failed 8 more of 1,200 `varied` schedules and 4 more of the focused seeds that
+had failed before. The first three alone failed none of 2,000 other focused seeds. The hold check found the
+most: links that are both entry and reentry lost their limit 2 s after a pulse, and time in which a link
+could not be observed counted as time without a flood, in about 1 of 2,400 default schedules.
+
+Faults of a manager or enforcer on the path still obscure a first entry, even if another replica is up.
+
+### New exemptions
+
+Each has a unit test on both sides of its boundary. The second review was by another model.
+
+| Seed | Exemption | Argument |
+|---|---|---|
+| `early` 2 | A reentry may be limited, but not named, while its first entry is minor and unlimited | The flood test forbids a limit at the first entry, and then the documented behavior is a limit at the reentry |
+| `early` 70027481 | No deadline while the flood that probes can see is at most 1.1 times the legitimate rate | The flood test requires the total to double. Uploads give no earlier rate |
+| `varied` 70032609 | A first step counts as legitimate if it follows no traffic, stays level for 2.5 s and doubles before any alert is accepted | Legitimate traffic that a flood follows gives the same observations |
+| `varied` 70139464 | So does a level first step that does not double the legitimate rate | It is no onset, so it is baseline by definition |
+| `varied` 70103593 | A reentry's limit may stay if its packets repeat and their exit is unprobed | The answers equal those of two entries, where the limit must stay |
+| `irregular` 30 | Legitimate traffic that stops around the onset counts toward each entry's baseline | It may have been rerouted there |
+| `varied` 38 | Under an alert without a vector, none is due below an eighth of another's rate | Legitimate traffic that starts during the incident has the same rates. The threshold is a [judgment](further-vectors.md), and `irregular` checks its other side |
+| A written scenario | No limit is due for a prefix that the default policy refuses | It must still be named |
+
+A margin for counting errors at small entries was refused again (`varied` 70033982): 20 pps over a baseline
+of 6 can be told from an innocent link within 10 s.
+
+### The 28 written scenarios that failed in both versions
+
+| Count | Scenario | Verdict |
+|---|---|---|
+| 14 | Legitimate traffic starts on another link, from 3 s before the flood to 10 s after its start | Undecidable: a flood in stages has the same rates |
+| 2 | A false alert about traffic that began 19 s earlier | Undecidable: a flood has the same rates |
+| 4 | A false alert whose `observed_pps` equals a steady rate with under 60 s of history | Undecidable: so does a flood that is older than the probes |
+| 4 | The flood does not double the victim's rate | By design, and now exempt |
+| 2 | `observed_pps` is 9,000 times the real rate | By design: the reported flood has not arrived |
+| 1 | An alert for 0.0.0.0/0 | The default policy refuses it, and it is now exempt |
+| 1 | The flood changes its vector under an alert without one | A real fault; see [further-vectors.md](further-vectors.md) |
