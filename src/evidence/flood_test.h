@@ -33,6 +33,10 @@ struct FloodProfile {
   std::map<Asn, TimePoint> member_onsets;
   bool may_have_late_onset = false;  // `onset` was found anew, and is later than the stored one.
   bool may_be_undated = false;  // Steady traffic may be a flood that is older than the histories.
+  // Samples may include traffic that never crossed the probes which measured the baseline.
+  bool has_bypass_samples = false;
+
+  bool may_omit_traffic() const { return has_partial_baseline || has_bypass_samples; }
 };
 
 // True if `profile` replaces `other`: it has a later revision, or only its baseline is complete.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "evidence/onset.h"
-#include "evidence/rate_estimate.h"
 #include "evidence/rate_total.h"
 
 namespace bifrost {
@@ -108,10 +107,11 @@ size_t get_steady_second_count(const RoundResult& round) {
   std::vector<const LinkObservation*> links = find_reporting_links(round);
   std::ranges::stable_sort(links, std::greater<>{},
                            [](const LinkObservation* link) { return link->rates->steady_s(); });
-  const double min_pps = kMinSteadyFraction * get_total_offered_pps(round);
+  const double min_pps =
+      kMinSteadyFraction * sum_rates(round, &wire::RateReport::peak_pps).get_pps();
   RateTotal steady(round.get_origin());
   for (const LinkObservation* link : links) {
-    steady.add_rate(*link, link->rates->offered_pps());
+    steady.add_rate(*link, link->rates->peak_pps());
     if (steady.get_pps() > min_pps) return link->rates->steady_s();
   }
   return 0;
@@ -180,22 +180,6 @@ double get_total_baseline_pps(const RoundResult& round, const FloodProfile& prof
     if (is_outbound_edge(*link)) total.subtract_exit(link->link.asn, link->rates->baseline_pps());
   }
   return total.get_pps(max_member_pps);
-}
-
-double get_missing_baseline_pps(const RoundResult& round, double victim_baseline_pps) {
-  RateTotal missing(round.get_origin());
-  RateTotal present(round.get_origin());
-  for (const LinkObservation* link : find_reporting_links(round)) {
-    const double baseline_pps = link->rates->baseline_pps();
-    const RateEstimate offered{link->rates->offered_pps(),
-                               static_cast<double>(link->rates->observed_packet_count())};
-    const bool has_fallen = !link->has_gap && offered.get_upper_bound() < baseline_pps;
-    if (has_fallen) missing.add_rate(*link, baseline_pps - offered.pps);
-    present.add_rate(*link, has_fallen ? offered.pps : baseline_pps);
-  }
-  // A member cannot claim to miss the part of the victim's baseline that the others carry.
-  return std::max(0.0,
-                  std::min(missing.get_edge_pps(), victim_baseline_pps - present.get_edge_pps()));
 }
 
 }  // namespace bifrost

@@ -48,7 +48,4 @@ double get_total_baseline_pps(const RoundResult& round, const FloodProfile& prof
 // Returns the rate that the victim's probes count twice, because it leaves its network on a detour.
 double get_own_detour_pps(const RoundResult& round);
 
-// Returns how far the inbound edge links have fallen below their baselines, beyond counting noise.
-double get_missing_baseline_pps(const RoundResult& round, double victim_baseline_pps);
-
 }  // namespace bifrost

@@ -20,6 +20,7 @@ constexpr size_t kStepSeconds = 10;
 constexpr double kNoiseDeviations = 4;
 // Traffic below this fraction of the peak belongs to the flood only while it keeps rising.
 constexpr double kMinStageFraction = 0.05;
+constexpr double kMinEstablishedStageFraction = 0.2;
 
 Rates get_first(Rates rates, size_t count) {
   return rates.first(std::min(count, rates.size()));
@@ -94,6 +95,16 @@ std::optional<size_t> count_steady_seconds(Rates rates, double peak_pps) {
   return precedes_step || !is_ramp ? std::optional(idle_index - 1) : std::nullopt;
 }
 
+// True if the traffic at `index` is too small for a stage, given how long it has been level.
+bool is_below_stage(Rates rates, size_t index, double peak_pps) {
+  const double rate = get_plateau_rate(rates, index);
+  const Rates earlier_rates = get_first(rates.subspan(index), kEstablishedSeconds);
+  const bool is_established =
+      earlier_rates.size() == kEstablishedSeconds && !exceeds(rate, 1.1, earlier_rates.back());
+  return is_established ? rate < kMinEstablishedStageFraction * peak_pps
+                        : rate <= kMinStageFraction * peak_pps;
+}
+
 // Returns the count of the newest seconds that are above the lowest plateau of `rates`.
 size_t count_ramp_seconds(Rates rates, double peak_pps) {
   double lowest_rate = get_plateau_rate(rates, 0);
@@ -104,7 +115,7 @@ size_t count_ramp_seconds(Rates rates, double peak_pps) {
   while (exceeds(get_plateau_rate(rates, index), kMaxBaselineVariation, lowest_rate)) {
     const bool is_rising =
         index + 1 < rates.size() && exceeds(rates[index], 1, get_plateau_rate(rates, index + 1));
-    if (!is_rising && get_plateau_rate(rates, index) <= kMinStageFraction * peak_pps) return index;
+    if (!is_rising && is_below_stage(rates, index, peak_pps)) return index;
     ++index;
   }
   const size_t max_index = std::min(index + kPlateauSeconds, std::max<size_t>(rates.size(), 3) - 2);

@@ -17,6 +17,8 @@ inline constexpr size_t kMinSteadyLinkSeconds = 5;
 inline constexpr size_t kLongHistorySeconds = 60;
 // A ramp or an earlier stage of a flood lasts at most this long.
 inline constexpr size_t kMaxRampSeconds = 120;
+// Traffic that was level for this long is a stage only with a fifth of the peak.
+inline constexpr size_t kEstablishedSeconds = 5;
 // Legitimate traffic may vary by this factor within kMaxRampSeconds.
 inline constexpr double kMaxBaselineVariation = 3;
 

@@ -44,6 +44,8 @@ void EntryTable::inherit_findings(const wire::IncidentFindings& findings, TimePo
       entries[get_directed_link(message)] = decode_entry(message, kind, report_time, now);
       if (message.has_baseline_pps() && &entries == &entries_) {
         baselines_.inherit_baseline(get_directed_link(message), message.baseline_pps());
+      } else if (message.has_baseline_pps() && message.direction() == wire::DIRECTION_IN) {
+        baselines_.inherit_minor_entry(get_directed_link(message), message.baseline_pps());
       }
     }
   };
@@ -184,7 +186,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
                     named.first.asn == candidate.confirmed->upstream_asn;
            });
   });
-  if (name_candidates(candidates, round, time)) {
+  if (name_candidates(candidates, time)) {
     has_changed = true;
     update_kinds_from_samples(kind_evidence, entries_);
   }
@@ -204,8 +206,7 @@ double EntryTable::measure_named_fraction(const Tally& tally) const {
   return tally.measure_sample_fraction(keys);
 }
 
-bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
-                                 TimePoint time) {
+bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, TimePoint time) {
   std::vector<double> excess_pps;
   double flood_pps = get_flood_pps();
   for (const Candidate& candidate : candidates) {
@@ -216,7 +217,7 @@ bool EntryTable::name_candidates(const std::vector<Candidate>& candidates, const
     }
   }
   // Legitimate traffic that is missing on some links may have been rerouted to others.
-  const double rerouted_pps = get_missing_baseline_pps(round, victim_.profile.baseline_pps);
+  const double rerouted_pps = baselines_.get_missing_pps();
   const std::vector<bool> is_minor =
       select_minor_entries(excess_pps, victim_.tolerated_pps + 2 * rerouted_pps);
   const std::vector<bool> is_undated = find_undated_candidates(candidates, entries_, victim_);

@@ -57,8 +57,7 @@ class EntryTable {
   double estimate_unlimited_flood_pps() const;
   bool is_flood_rate(double flood_pps) const;
   double get_flood_pps(const DirectedLink& link, const Entry& entry) const;
-  bool name_candidates(const std::vector<Candidate>& candidates, const RoundResult& round,
-                       TimePoint time);
+  bool name_candidates(const std::vector<Candidate>& candidates, TimePoint time);
   bool name_entry(const Candidate& candidate);
   bool refresh_entry(Entry& entry, const ConfirmedEntry& confirmed) const;
   bool apply_recent_samples(const Tally& tally, const RoundResult& round);

@@ -105,6 +105,7 @@ void FloodProfiler::adopt_profile(const FloodProfile& stored) {
   if (is_final_ && !supersedes(stored, profile_)) return;
   FloodProfile previous = std::exchange(profile_, stored);
   profile_.member_onsets = std::move(previous.member_onsets);
+  profile_.has_bypass_samples = has_bypass_samples_;
   if (stored.onset) {
     is_onset_corroborated_ = !stored.has_uncorroborated_onset;
   } else {
@@ -139,6 +140,7 @@ void FloodProfiler::record_naming() {
 
 void FloodProfiler::record_history(const Measurement& measurement,
                                    const IncidentSettings& settings) {
+  has_bypass_samples_ |= measurement.includes_bypass;
   victim_baseline_.record_points(measurement);
   apply_victim_baseline();
   if (must_find_onset_) find_adopted_onset(measurement);
@@ -245,6 +247,7 @@ void FloodProfiler::classify_traffic(const HistoryAnalysis& analysis,
 bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time, TimePoint now,
                                  const IncidentSettings& settings) {
   const TimedRound timed_round{round, start_time, now};
+  profile_.has_bypass_samples = has_bypass_samples_;
   // A rise after the flood was known is a later stage.
   if (!is_provisional()) max_onset_ = std::min(max_onset_, start_time);
   if (!profile_.onset || onset_rise_pps_ < kCertainRisePps) find_link_onset(timed_round, settings);
@@ -265,7 +268,9 @@ bool FloodProfiler::shows_undated_flood(const TimedRound& round, const IncidentS
   // A partial measurement says nothing about the traffic that bypasses the victim's probes.
   const bool is_possible = traffic_ >= Traffic::kMatching || !victim_baseline_.sees_all_traffic();
   const size_t second_count = get_steady_second_count(round.result);
-  if (!is_possible || is_legitimate(second_count, get_total_offered_pps(round.result), settings)) {
+  if (!is_possible ||
+      is_legitimate(second_count, sum_rates(round.result, &wire::RateReport::peak_pps).get_pps(),
+                    settings)) {
     undated_since_ = TimePoint::max();
     return false;
   }
@@ -377,8 +382,10 @@ bool FloodProfiler::is_earlier_stage(const TrafficRise& rise, TimePoint start_ti
   const TimePoint onset = start_time - rise.age;
   if (*profile_.onset - onset > std::chrono::seconds(kMaxRampSeconds)) return false;
   if (onset < covered_period_.start) return is_flood_stage(rise);
+  const bool is_recent = *profile_.onset - onset < std::chrono::seconds(kEstablishedSeconds);
   // The victim's own history decides about the period that it covers, by the same criterion.
   return covered_period_.may_hide_stage && is_substantial(rise) &&
+         (is_recent || rise.added_pps >= kMinRiseFraction * rise.total_pps) &&
          rise.earlier_pps + rise.added_pps > kMaxBaselineVariation * rise.earlier_pps;
 }
 

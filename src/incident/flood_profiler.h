@@ -109,6 +109,7 @@ class FloodProfiler {
   size_t stage_count_ = 0;
 
   VictimBaseline victim_baseline_;
+  bool has_bypass_samples_ = false;
   bool awaits_baselines_ = false;  // No round has reported them since the onset moved.
   double added_pps_ = 0;           // The largest corroborated rise since the onset.
   double other_pps_ = 0;           // The traffic beside the rise that gave the onset.

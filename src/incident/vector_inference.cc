@@ -9,6 +9,22 @@ constexpr size_t kMinInferenceSampleCount = 16;
 // Suffices if all samples have one vector; probes that are down may hide the rest of the flood.
 constexpr double kMinInferenceExcessFactor = 1.5;
 
+// Legitimate traffic and a part of a mixed flood may together be most of the samples.
+bool has_vector_doubled(Vector vector, const Measurement& measurement, double baseline_pps) {
+  const WeightedSamples& samples = measurement.samples;
+  double packet_count = 0;
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    if (matches_vector(samples.samples[index].input, vector))
+      packet_count += samples.weights[index];
+  }
+  // The other vectors' baselines hold no flood if `vector` is right, even before a probe sees a
+  // rise.
+  const auto& rates = measurement.vector_baseline_pps;
+  const double other_pps = rates[wire::VECTOR_ANY] - rates[vector];
+  return packet_count / to_seconds(measurement.sampled_duration) >
+         2 * std::min(rates[vector], baseline_pps - other_pps);
+}
+
 std::optional<Vector> infer_from_own_samples(const Measurement& measurement, double baseline_pps) {
   const WeightedSamples& samples = measurement.samples;
   // Samples that reach back before the onset may be mostly legitimate. The next ones are newer.
@@ -16,7 +32,8 @@ std::optional<Vector> infer_from_own_samples(const Measurement& measurement, dou
       samples.get_total_weight() / to_seconds(measurement.sampled_duration),
       static_cast<double>(samples.samples.size())};
   if (sampled_rate.get_lower_bound() > 2 * baseline_pps) {
-    return infer_vector(samples, baseline_pps / sampled_rate.pps);
+    const Vector vector = infer_vector(samples, baseline_pps / sampled_rate.pps);
+    return has_vector_doubled(vector, measurement, baseline_pps) ? vector : wire::VECTOR_ANY;
   }
   const Vector common_vector = infer_vector(samples, 0);
   if (common_vector != wire::VECTOR_ANY &&

@@ -17,7 +17,8 @@ constexpr Duration kMaxForwardingDelay = 50ms;
 bool is_valid(const wire::SampleResponse& response) {
   const auto is_finite = [](double value) { return std::isfinite(value); };
   return SampleBatchView::create(response.samples()) && is_finite(response.rates().offered_pps()) &&
-         std::ranges::all_of(response.history_pps(), is_finite);
+         std::ranges::all_of(response.history_pps(), is_finite) &&
+         std::ranges::all_of(response.vector_baseline_pps(), is_finite);
 }
 
 TimePoint get_reference_time(const wire::SampleResponse& response) {
@@ -164,11 +165,14 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
       .is_available = !survey.responses.empty(), .rate = survey.rate, .time = loop_.now()};
   TimePoint end_time = sampled_through_;
   active_points_.clear();
+  if (request_.includes_history) vector_baseline_pps_ = {};
   for (const auto& [point, response] : survey.responses) {
     if (request_.max_sample_count > 0) end_time = std::max(end_time, get_reference_time(response));
     if (!has_traffic(response)) continue;
     active_points_.push_back(point);
     if (request_.includes_history) add_history(response, measurement);
+    std::ranges::transform(vector_baseline_pps_, response.vector_baseline_pps(),
+                           vector_baseline_pps_.begin(), std::plus{});
     if (response.samples().ages_ms().empty()) continue;
     const double fraction = get_packet_count(response) / survey.packet_count;
     add_samples(response, std::ceil(fraction * request_.max_sample_count), measurement.samples);
@@ -180,7 +184,13 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
     add_history(survey.responses.begin()->second, measurement);
   }
   measurement.active_points = active_points_;
+  measurement.vector_baseline_pps = vector_baseline_pps_;
   measurement.is_complete = is_complete(survey);
+  measurement.includes_bypass = !active_points_.empty() &&
+                                active_points_[0].second == wire::DIRECTION_IN &&
+                                std::ranges::any_of(probes_.get_links(), [](const Link& link) {
+                                  return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe;
+                                });
   measurement.sampled_duration = end_time - std::exchange(sampled_through_, end_time);
   std::exchange(on_done_, nullptr)(measurement);
 }

@@ -3,6 +3,7 @@
 // working probe, the inbound direction of all links stands in for it.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -30,6 +31,8 @@ using SamplingPoint = std::pair<LinkId, Direction>;
 struct Measurement {
   bool is_available = false;  // At least one probe answered.
   bool is_complete = false;   // No traffic to the victim bypassed the probes that answered.
+  // The samples may include traffic that leaves on an unprobed customer link.
+  bool includes_bypass = false;
   std::vector<SamplingPoint> active_points;  // Those with traffic, sorted.
   RateEstimate rate;
   WeightedSamples samples;  // Not part of any earlier measurement.
@@ -37,7 +40,8 @@ struct Measurement {
   // The current rate, then the rate of each complete second; negative where none was recorded.
   std::vector<double> history_pps;
   TimePoint history_end_time;  // End of the newest complete second.
-  TimePoint time;              // When the last probe answered.
+  std::array<double, wire::Vector_ARRAYSIZE> vector_baseline_pps{};  // From the latest history.
+  TimePoint time;  // When the last probe answered.
 };
 
 class VictimMonitor {
@@ -65,6 +69,7 @@ class VictimMonitor {
   Callback on_done_;
   TimePoint sampled_through_;
   std::vector<SamplingPoint> active_points_;
+  std::array<double, wire::Vector_ARRAYSIZE> vector_baseline_pps_{};
   CallbackGuard guard_;
 };
 

@@ -43,6 +43,16 @@ double get_covered_fraction(std::vector<CoverageGap> gaps, TimePoint start, Time
   return to_seconds(covered + (end - position)) / to_seconds(end - start);
 }
 
+void add_vector_baselines(const RateTable& table, TrafficFilter filter, TimePoint now,
+                          wire::SampleResponse& response) {
+  const TimePoint end = now - 1ms * response.rates().onset_age_ms() - kMaxPathDelay;
+  for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
+    filter.vector = static_cast<Vector>(vector);
+    response.add_vector_baseline_pps(
+        table.find_baseline(filter, end).value_or(Baseline{}).rate.pps);
+  }
+}
+
 }  // namespace
 
 ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& store,
@@ -228,6 +238,8 @@ Result<> ProbeService::handle_sample_request(const NodeId& manager,
       const std::vector<float> history = table.get_history(filter, end);
       response.mutable_history_pps()->Assign(history.begin(), history.end());
       response.set_history_age_ms(to_milliseconds(drawn.reference_time - end));
+      if (filter.vector == wire::VECTOR_ANY)
+        add_vector_baselines(table, filter, loop_.now(), response);
     }
     transport_.send(manager, message);
   });

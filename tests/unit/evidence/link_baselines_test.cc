@@ -63,6 +63,13 @@ TEST_F(LinkBaselinesTest, PartialVictimBaselineDoesNotVoidLinkBaseline) {
   EXPECT_FALSE(baselines_.includes_dropped_flood(link_));
 }
 
+TEST_F(LinkBaselinesTest, TrafficThatBypassesVictimProbeKeepsItsBaseline) {
+  record_baseline(300, std::nullopt);
+  EXPECT_TRUE(baselines_.includes_dropped_flood(link_));
+  profile_.has_bypass_samples = true;
+  EXPECT_FALSE(baselines_.includes_dropped_flood(link_));
+}
+
 TEST_F(LinkBaselinesTest, MemberOnsetAppliesOnlyToItsOwnLinks) {
   profile_.onset = TimePoint(-2s);
   profile_.member_onsets[Asn{3}] = TimePoint(-10s);
@@ -71,6 +78,19 @@ TEST_F(LinkBaselinesTest, MemberOnsetAppliesOnlyToItsOwnLinks) {
   profile_.member_onsets[link_.asn] = TimePoint(-10s);
   record_baseline(600, 4);
   EXPECT_EQ(get_baseline_pps(), 4);
+}
+
+TEST_F(LinkBaselinesTest, BaselineOfOmittedLinkIsMissing) {
+  profile_.baseline_pps = 300;
+  baselines_.inherit_minor_entry(link_, 180);
+  WeightedSamples samples;
+  samples.add_sample({}, 1);
+  RoundResult round(Asn{1}, samples, {});
+  baselines_.record_round(round, {});
+  EXPECT_EQ(baselines_.get_missing_pps(), 0);
+  round.add_answer(link_.asn, {});
+  baselines_.record_round(round, {});
+  EXPECT_EQ(baselines_.get_missing_pps(), 180);
 }
 
 }  // namespace

@@ -100,5 +100,10 @@ TEST(OnsetTest, ShortFirstStepBelongsToRamp) {
   expect_onset(analyze_phases({{3, 2500}, {2, 1800}, {9, 1000}, {20, 315}}), 5, 1000);
 }
 
+TEST(OnsetTest, SmallEstablishedStepIsBaseline) {
+  expect_onset(analyze_phases({{3, 6500}, {30, 500}, {20, 100}}), 3, 500);
+  expect_onset(analyze_phases({{3, 6500}, {4, 500}, {20, 100}}), 7, 100);
+}
+
 }  // namespace
 }  // namespace bifrost

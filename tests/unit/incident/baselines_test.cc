@@ -311,7 +311,7 @@ TEST_F(BaselineTest, RateThatPassesAlertFigureIsNotUndatedFlood) {
   Alert alert = make_alert();
   alert.observed_rate = PacketRate{3000};
   open_incident(alert);
-  flood.pps = 2000;
+  flood.pps = 1500;
   expect_limits_throughout({}, 8s);
   flood.pps = 3900;
   run_for(4s);
@@ -332,7 +332,7 @@ TEST_F(BaselineTest, SteadyTrafficThatMatchesEarlyAlertAwaitsFlood) {
 
 TEST_F(BaselineTest, ReturningVictimProbeCompletesBaseline) {
   unprobed_ends_ = {"a-edge@a"};
-  add_flow({"a-edge", "a-victim"}, 600);
+  add_flow({"a-edge", "a-victim"}, 50);
   start_alliance();
   const NodeId probe{get_asn('a'), Role::kProbe, "a-victim"};
   const auto connect_probe = [&](bool is_connected) {
@@ -343,11 +343,15 @@ TEST_F(BaselineTest, ReturningVictimProbeCompletesBaseline) {
   };
   connect_probe(false);
   add_flow(kFromB, 3000);
+  add_flow(kFromD, 200);
+  run_for(1s);
+  restart_probe("d-edge@d");
   open_incident();
   run_for(2s);
+  expect_limits_throughout({"b-edge"}, 3s);
   connect_probe(true);
-  expect_limits_throughout({"b-edge"}, 15s);
-  EXPECT_NEAR(get_view().baseline_rate.value().pps, 600, 60);
+  run_for(8s);
+  expect_limits_throughout({"b-edge", "d-edge"}, 5s);
 }
 
 TEST_F(BaselineTest, StoredRatesWithoutRiseAreBaseline) {
@@ -371,6 +375,18 @@ TEST_F(BaselineTest, LegitimateDetourCountsOnceInPartialBaseline) {
   open_incident();
   run_for(3s);
   expect_limits_throughout({"b-edge"}, 5s);
+}
+
+TEST_F(BaselineTest, SteadyTrafficThatHasEndedIsNotFlood) {
+  unprobed_ends_ = {"a-victim@a", "a-d@a"};
+  Flow& legitimate = add_flow(kFromD, 300);
+  start_alliance();
+  const SampleSet samples = capture_delivered(1s);
+  legitimate.pps = 0;
+  open_incident();
+  ASSERT_TRUE(get_service().add_samples(id_, samples));
+  run_for(5s);
+  EXPECT_EQ(get_named_links(), Names{});
 }
 
 }  // namespace

@@ -179,7 +179,7 @@ TEST_F(MisbehavingMemberTest, InventedOnsetDoesNotLimitLinkWithShortHistory) {
 TEST_F(MisbehavingMemberTest, InventedStageDoesNotLimitLinkThatDoubledEarlier) {
   add_flow(kFromD, 100);
   start_alliance();
-  invent_rise(loop_.now(), 3000);
+  invent_rise(loop_.now(), 1100);
   add_flow(kFromD2, 500);
   run_for(20s);
   restart_probes({"a-victim@a", "a-d@a"});

@@ -36,6 +36,18 @@ TEST_F(IncidentTest, LeaseWithoutFloodDoesNotSupplyVector) {
   EXPECT_TRUE(get_view(1).is_vector_pending);
 }
 
+TEST_F(IncidentTest, MajorityVectorThatHasNotDoubledIsNotInferred) {
+  apply_vector(wire::VECTOR_UDP, add_flow(kFromD, 2000).spec);
+  start_alliance();
+  for (const Vector vector : {wire::VECTOR_UDP, wire::VECTOR_TCP_SYN, wire::VECTOR_TCP_ACK}) {
+    apply_vector(vector, add_flow(kFromC, 1000).spec);
+  }
+  open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
+  run_for(2s);
+  EXPECT_EQ(get_view().filter.vector, wire::VECTOR_ANY);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 class UploadedVectorTest : public IncidentTest {
  protected:
   void upload_flood_without_vector() {
