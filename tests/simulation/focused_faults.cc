@@ -76,4 +76,26 @@ lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t min_count, s
   return faults;
 }
 
+lab::Json draw_early_probe_faults(const lab::Scenario& scenario, lab::Random& random) {
+  std::vector<NodeId> probes;
+  const auto add_probe = [&](Asn asn, const std::string& link) {
+    if (scenario.has_probe(asn, link)) probes.push_back({asn, Role::kProbe, link});
+  };
+  for (const lab::FlowSpec& flow : scenario.flows) {
+    for (const lab::PathSpec& path : flow.paths) {
+      add_probe(path.hops.front().asn, path.hops.front().inbound_link);
+      add_probe(path.hops.back().asn, path.hops.back().outbound_link);
+    }
+  }
+  lab::Json faults = lab::Json::array();
+  for (size_t count = probes.empty() ? 0 : 1 + random.draw_index(3); count > 0; --count) {
+    const double at_s = random.draw_time(0, scenario.alerts[0].at_s + 1);
+    faults.push_back({{"at_s", at_s},
+                      {"until_s", at_s + random.draw_choice({0.2, 1.0, 3.0})},
+                      {"action", random.draw_choice({"kill", "pause", "power_loss", "wipe_disk"})},
+                      {"target", lab::format_target(random.draw_element(probes))}});
+  }
+  return faults;
+}
+
 }  // namespace bifrost::simulation

@@ -13,4 +13,8 @@ namespace bifrost::simulation {
 lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t min_count, size_t max_count,
                               lab::Random& random);
 
+// Returns 1 to 3 short faults that interrupt the rate histories on which the first alert depends.
+// Each begins up to 1 s after that alert, at a probe on the first or last link of some flow.
+lab::Json draw_early_probe_faults(const lab::Scenario& scenario, lab::Random& random);
+
 }  // namespace bifrost::simulation

@@ -152,11 +152,9 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   using bifrost::simulation::ScheduleFamily;
   const std::map<std::string, ScheduleFamily> families = {
-      {"default", ScheduleFamily::kDefault},
-      {"focused", ScheduleFamily::kFocused},
-      {"early", ScheduleFamily::kEarly},
-      {"varied", ScheduleFamily::kVaried},
-      {"irregular", ScheduleFamily::kIrregular}};
+      {"default", ScheduleFamily::kDefault},     {"focused", ScheduleFamily::kFocused},
+      {"early", ScheduleFamily::kEarly},         {"varied", ScheduleFamily::kVaried},
+      {"irregular", ScheduleFamily::kIrregular}, {"restart", ScheduleFamily::kRestart}};
   app.add_option_function<std::string>(
          "--family", [&](const std::string& name) { options.family = families.at(name); },
          "Family of generated schedules")

@@ -35,6 +35,11 @@ lab::Json generate_schedule(uint64_t seed, ScheduleFamily family) {
   if (family == ScheduleFamily::kEarly) return generate_early_schedule(seed);
   if (family == ScheduleFamily::kVaried) return generate_varied_schedule(seed);
   Random random(Random{seed}());
+  if (family == ScheduleFamily::kRestart) {
+    lab::Json scenario = generate_early_schedule(seed);
+    scenario["faults"] = draw_early_probe_faults(lab::parse_scenario(scenario).value(), random);
+    return scenario;
+  }
   if (family == ScheduleFamily::kIrregular) {
     lab::Json scenario = generate_early_schedule(seed);
     add_irregularities(scenario, random);

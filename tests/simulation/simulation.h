@@ -12,6 +12,7 @@ enum class ScheduleFamily {
   kEarly,      // See traffic_schedule.h.
   kVaried,     // See traffic_schedule.h.
   kIrregular,  // Like kEarly, with the changes of irregularities.h.
+  kRestart,    // Like kEarly, with the probe faults of focused_faults.h.
 };
 
 // Returns a small scenario document whose topology, traffic and faults all follow from `seed`.

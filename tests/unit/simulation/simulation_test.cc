@@ -58,7 +58,8 @@ TEST(SimulationTest, ScenarioFilesBreakNoPromise) {
 TEST(SimulationTest, SeedsKeepTheirScenarios) {
   using enum ScheduleFamily;
   const std::map<ScheduleFamily, size_t> expected_value_counts = {
-      {kDefault, 13162}, {kFocused, 13300}, {kEarly, 6437}, {kVaried, 8260}, {kIrregular, 6933}};
+      {kDefault, 13162}, {kFocused, 13300},  {kEarly, 6437},
+      {kVaried, 8260},   {kIrregular, 6933}, {kRestart, 6865}};
   for (const auto& [family, expected_count] : expected_value_counts) {
     size_t value_count = 0;
     for (uint64_t seed = 1; seed <= 50; ++seed) {
