@@ -96,7 +96,8 @@ bool has_own_excess(const Tally& tally, const DirectedLink& link, double thresho
   const auto is_excess = [&](const RateEstimate& rate) {
     return rate.get_lower_bound() > threshold_pps;
   };
-  const OwnTraffic traffic = measure_own_traffic(tally, link, std::nullopt, {});
+  const OwnTraffic traffic = measure_own_traffic(
+      tally, link, std::nullopt, {tally.find_first_entries({link, EntryKind::kReentry})});
   return is_excess(traffic.delivered_rate) ||
          (is_excess(traffic.offered_rate) &&
           std::ranges::any_of(tally.estimate_concurrent_rates({link, EntryKind::kIngress}),

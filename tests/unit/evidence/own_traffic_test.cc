@@ -66,10 +66,12 @@ TEST_F(OwnTrafficTest, ReenteredCopiesOverruleEarlierRounds) {
   has_copies_ = true;
   add_link(kFirstEntry, make_range(0, 100), 1000);
   add_round();
+  EXPECT_TRUE(has_own_excess(tally_, kLink, 10));
   add_link(kFirstEntry, make_range(0, 100), 1000);
   add_link(kExit, make_range(0, 100), 1000);
   add_round();
   EXPECT_EQ(measure_traffic().offered_rate.pps, 0);
+  EXPECT_FALSE(has_own_excess(tally_, kLink, 10));
   EXPECT_EQ(find_exits_of_copies(tally_, kLink), std::set{kExit});
 }
 
