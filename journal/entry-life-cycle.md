@@ -47,6 +47,7 @@ its change; rows that were built together are attributed from their logs.
 | Varied 70120413 | An own flood near `tolerated_pps` fell under the rule for small remainders | That rule does not apply in the hold time |
 | Focused 70109130 | A takeover lost the hold time | The driver's report carries it |
 | Early 70132604, 70134939; varied 70137229 | A reentry's legitimate samples were multiplied by a rate that held the reentering flood | Its own traffic must pass the flood test by itself |
+| Varied 70067263 | One repeated flood made every sample on the delivery link a possible copy, so a new detour of distinct packets was judged by unsettled rates | Rates decide only if one of the sample's entries carries copies |
 
 Two faults were found by reading. A first entry's limit counted with at most ten times the requested
 rate, so under the default policy's 100 pps its remainder got the reentry limited. And an entry between
@@ -68,6 +69,6 @@ pulses kept its rate but gave up its share, so the last one still flooding recei
 
 | Seeds | Observation |
 |---|---|
-| Varied 70067263 | One repeated flood makes every sample on the delivery link a possible copy. A detour of distinct packets that starts in that round is judged by rates, and its reentry is limited |
+| Varied 70032327 | A narrowed rule at the first entry misses a second vector of 9 pps, and the reentry is limited instead |
 | Varied 70121727 | Copies of 1,000 packets are not recognized in a pulse of 2 s, so an entry gets a false first entry. Its limit ends 17 s after its flood |
 | Varied 70104432, 70120080 | An own flood of 7 or 11 pps, just above its threshold, is limited as a reentry but not named as an ingress within 10 s |

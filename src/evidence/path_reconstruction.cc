@@ -197,10 +197,15 @@ class SamplePath {
     });
     if (awaits_ttl()) return starts_.clear();
     std::ranges::stable_sort(starts_, {}, &PathStart::get_upstream_rank);
-    const double max_reentry_pps = get_max_reentry_pps();
+    // Copies of another flood that join the path further downstream do not affect its starts.
+    const bool has_copies = std::ranges::any_of(starts_, [&](const PathStart& start) {
+      return repeats_.carries_repeats(start.match->link);
+    });
+    const double max_reentry_pps =
+        has_copies ? get_max_reentry_pps() : std::numeric_limits<double>::infinity();
     double min_reentry_pps = 0;
     for (size_t index = 0; exit_count > 0 && index + 1 < starts_.size(); ++index) {
-      if (is_repeated_ && precedes_exits(starts_[index].match)) continue;
+      if (has_copies && precedes_exits(starts_[index].match)) continue;
       if (starts_[index].match->is_inbound()) {
         const double pps = get_offered_pps(starts_[index].match);
         // A larger entry may receive the exits' copies too, so another one needs half their rate.
@@ -214,7 +219,6 @@ class SamplePath {
 
   // Copies match at every entry, so only rates show that an exit cannot feed one of them.
   double get_max_reentry_pps() const {
-    if (!is_repeated_) return std::numeric_limits<double>::infinity();
     double exit_pps = 0;
     for (const LinkObservation* exit : list_exits()) exit_pps += get_offered_pps(exit);
     return 2 * exit_pps;

@@ -182,6 +182,27 @@ TEST_F(PathReconstructionTest, UnprobedEntryMayReturnAndLeaveOnUnobservedLink) {
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-c@c"});
 }
 
+TEST_F(PathReconstructionTest, CopiesOfAnotherFloodDoNotHideReentry) {
+  wire::QueryAnswer origin;
+  wire::QueryAnswer detour;
+  add_matches(add_edge_link(detour, "first"), 1, make_range(0, 20));
+  wire::DirectionResult& exit = add_edge_link(detour, "exit");
+  exit.set_direction(wire::DIRECTION_OUT);
+  add_matches(exit, 1, make_range(0, 20));
+  wire::DirectionResult& reentry = add_edge_link(origin, "reentry");
+  reentry.mutable_rates()->set_offered_pps(800);  // The exit's rate does not show the flood yet.
+  add_matches(reentry, 1, make_range(0, 20));
+  wire::DirectionResult& delivery = add_edge_link(origin, "delivery");
+  delivery.set_direction(wire::DIRECTION_OUT);
+  add_matches(delivery, 1, make_range(0, 30));
+  add_matches(delivery, 2, make_range(20, 10));
+  const auto round = make_round(make_range(0, 30));
+  round->add_answer(Asn{1}, origin);
+  round->add_answer(Asn{2}, detour);
+  const auto [attributions, has_several_paths] = attribute_samples(*round);
+  EXPECT_TRUE(attributions.contains({{Asn{1}, {"reentry"}}, EntryKind::kReentry}));
+}
+
 TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {
   unprobed_ends_ = {"b-exit@b"};
   repeated_sample_count_ = 3;
