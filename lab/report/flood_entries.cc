@@ -81,10 +81,9 @@ void add_path(const Scenario& scenario, const AlertSpec& alert, const FlowSpec& 
     entry.path_networks.insert(hop.asn);
     for (const LinkSide& side : list_link_sides(hop)) {
       if (!entry.sides.contains(side)) entry.downstream_sides.insert(side);
-    }
-    if (hop.asn != alert.asn) continue;
-    for (const LinkSide& side : list_link_sides(hop)) {
-      if (scenario.has_probe(side.asn, side.link)) entry.victim_probes.insert(side.get_probe());
+      if (!scenario.has_probe(side.asn, side.link)) continue;
+      entry.path_probes.insert(side.get_probe());
+      if (hop.asn == alert.asn) entry.victim_probes.insert(side.get_probe());
     }
   }
 }

@@ -25,6 +25,7 @@ struct FloodEntry {
   bool is_ambiguous = false;
   bool may_appear_as_reentry = false;  // See has_ambiguous_reentry().
   std::set<NodeId> victim_probes;      // Those that can sample its packets.
+  std::set<NodeId> path_probes;
   std::set<Asn> path_networks;
   std::set<LinkSide> downstream_sides;
 };

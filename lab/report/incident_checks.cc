@@ -87,13 +87,13 @@ class EntryChecker {
   }
 
   // Returns the times at which the flood can be told from steady legitimate traffic under a false
-  // alert. That takes the alert's observed_pps or some probe's rate from before the flood.
+  // alert. That takes the alert's observed_pps or an earlier rate from a probe on the entry's
+  // paths.
   TimeSet find_recognizable_times() const {
     if (alert_.request_body.contains("observed_pps")) return make_time_set();
     TimeSet times;
     for (const FlowSpec* flood : entry_.floods) {
-      for (const NodeId& probe : list_path_probes(scenario_, *flood))
-        times += find_history_times(probe, *flood);
+      for (const NodeId& probe : entry_.path_probes) times += find_history_times(probe, *flood);
     }
     const auto contact_s = find_window(times & incident_.driven_times, kRecoverySeconds);
     return times + make_time_set(contact_s.value_or(kNever));
