@@ -61,6 +61,8 @@ RateRange estimate_current_rate(const ConfirmedEntry& entry, const wire::RateRep
 
 RateRange estimate_peak_rate(const ConfirmedEntry& entry, const wire::RateReport& rates,
                              const FloodProfile& profile) {
+  // The link's history reaches back before the onset without a rise, so its peak was legitimate.
+  if (rates.has_baseline_pps() && rates.steady_s() > 0 && !rates.has_undated_rise()) return {};
   RateRange rate = get_entry_rate(entry, {rates.peak_pps(), rates.peak_pps()});
   const auto apply_bound = [&](double max_pps) {
     rate = {std::min(rate.estimate, max_pps), std::min(rate.lower_bound, max_pps)};

@@ -80,8 +80,9 @@ void LinkBaselines::remove_outdated_baselines() {
   // A small steady baseline holds no flood, and the link's history may not reach an earlier onset.
   std::erase_if(baselines_, [&](const auto& element) {
     const LinkBaseline& baseline = element.second.baseline;
-    return is_later || baseline.has_rise ||
-           baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps;
+    // Before a later onset, a named link carried its own flood.
+    if (is_later) return !is_named_(element.first);
+    return baseline.has_rise || baseline.pps > kMaxUnseenBaselineFraction * profile_.peak_pps;
   });
 }
 

@@ -58,7 +58,7 @@ std::optional<LinkBaseline> apply_member_onset(const wire::RateReport& rates,
     if (!rates.has_onset_age_ms()) return std::nullopt;
     return LinkBaseline{rates.pre_onset_pps(), resolution_pps};
   }
-  const bool has_history = has_rise(rates) || std::chrono::seconds(rates.steady_s()) > onset_age;
+  const bool has_history = has_rise(rates) || std::chrono::seconds(rates.steady_s()) > max_age;
   if (!has_history) return std::nullopt;
   if (reported && is_reported_valid) return reported;
   return LinkBaseline{has_rise(rates) ? rates.offered_pps() : rates.pre_onset_pps(),

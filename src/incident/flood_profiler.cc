@@ -125,8 +125,8 @@ void FloodProfiler::adopt_profile(const FloodProfile& stored) {
 }
 
 double FloodProfiler::get_visible_baseline_pps(const Measurement& measurement) const {
-  return victim_baseline_.covers_points(measurement) ? *victim_baseline_.get_pps()
-                                                     : profile_.baseline_pps;
+  return victim_baseline_.covers_points(measurement.active_points) ? *victim_baseline_.get_pps()
+                                                                   : profile_.baseline_pps;
 }
 
 bool FloodProfiler::shows_flood() const {
@@ -143,8 +143,7 @@ void FloodProfiler::record_history(const Measurement& measurement,
   has_bypass_samples_ |= measurement.includes_bypass;
   victim_baseline_.record_points(measurement);
   apply_victim_baseline();
-  if (must_find_onset_) find_adopted_onset(measurement);
-  compare_stored_onset(settings);
+  if (must_find_onset_) find_adopted_onset(measurement, settings);
   if (!is_provisional()) return;
   const HistoryAnalysis analysis =
       analyze_history(measurement.history_pps, settings.observed_rate.value_or(PacketRate{}).pps);
@@ -203,21 +202,25 @@ void FloodProfiler::set_victim_onset(const HistoryAnalysis& analysis,
 }
 
 // Without an onset, probes report the baselines that they keep for as long as they are watched.
-void FloodProfiler::find_adopted_onset(const Measurement& measurement) {
+void FloodProfiler::find_adopted_onset(const Measurement& measurement,
+                                       const IncidentSettings& settings) {
   const HistoryAnalysis analysis =
       analyze_history(measurement.history_pps, profile_.peak_pps, Duration::max());
   must_find_onset_ = analysis.recorded_second_count == 0;
-  if (const auto age = analysis.get_onset_age(); age && analysis.peak_pps > profile_.peak_pps / 2) {
-    profile_.onset = measurement.history_end_time - *age;
-    is_onset_corroborated_ = true;
-  }
+  const std::optional<Duration> age = analysis.get_onset_age();
+  if (!age || analysis.peak_pps <= profile_.peak_pps / 2) return;
+  const TimePoint onset = measurement.history_end_time - *age;
+  if (follows_stored_onset(onset, settings)) return;
+  profile_.onset = onset;
+  is_onset_corroborated_ = true;
 }
 
 // An onset that is found anew may be a later stage, or the expiry of the limits.
-void FloodProfiler::compare_stored_onset(const IncidentSettings& settings) {
-  profile_.may_have_late_onset = !is_provisional() && settings.stored_onset && settings.profile &&
-                                 profile_.revision <= settings.profile->revision &&
-                                 profile_.onset > *settings.stored_onset + kMinBaselineDuration;
+bool FloodProfiler::follows_stored_onset(std::optional<TimePoint> onset,
+                                         const IncidentSettings& settings) const {
+  return !is_provisional() && settings.stored_onset && settings.profile &&
+         profile_.revision <= settings.profile->revision &&
+         onset > *settings.stored_onset + kMinBaselineDuration;
 }
 
 void FloodProfiler::classify_traffic(const HistoryAnalysis& analysis,
@@ -254,7 +257,7 @@ bool FloodProfiler::record_round(const RoundResult& round, TimePoint start_time,
   if (profile_.onset && start_time >= profile_.onset_change_time) {
     find_earlier_stage(timed_round, settings);
   }
-  compare_stored_onset(settings);
+  profile_.may_have_late_onset = follows_stored_onset(profile_.onset, settings);
   if (start_time < profile_.onset_change_time) return false;
   update_baseline(timed_round);
   if (profile_.onset && is_provisional()) confirm_flood(round);
@@ -321,7 +324,11 @@ void FloodProfiler::choose_link_onset(const std::optional<TrafficRise>& rise,
       set_link_onset(*member_rise, false, round);
     }
   } else if (!profile_.onset) {
-    if (is_provisional()) discard_baseline();
+    if (is_provisional()) {
+      discard_baseline();
+    } else {
+      profile_.member_onsets.clear();
+    }
     set_link_onset(*rise, true, round);
   } else if (const Duration delay = round.start_time - rise->age - *profile_.onset;
              std::chrono::abs(delay) < kMinBaselineDuration) {
@@ -443,7 +450,7 @@ void FloodProfiler::apply_victim_baseline() {
 }
 
 void FloodProfiler::confirm_flood(const RoundResult& round) {
-  double peak_pps = victim_baseline_.is_complete() ? profile_.peak_pps : 0;
+  double peak_pps = victim_baseline_.is_comparable() ? profile_.peak_pps : 0;
   if (is_onset_corroborated_) {
     peak_pps = std::max({profile_.peak_pps, get_corroborated_peak_pps(round),
                          profile_.baseline_pps + get_corroborated_increase_pps(round)});

@@ -73,8 +73,8 @@ class FloodProfiler {
   bool is_provisional() const { return !is_final_ || profile_.has_uncorroborated_onset; }
   void set_victim_onset(const HistoryAnalysis& analysis, const Measurement& measurement,
                         const IncidentSettings& settings);
-  void find_adopted_onset(const Measurement& measurement);
-  void compare_stored_onset(const IncidentSettings& settings);
+  void find_adopted_onset(const Measurement& measurement, const IncidentSettings& settings);
+  bool follows_stored_onset(std::optional<TimePoint> onset, const IncidentSettings& settings) const;
   void classify_traffic(const HistoryAnalysis& analysis, const IncidentSettings& settings);
   bool shows_undated_flood(const TimedRound& round, const IncidentSettings& settings);
 

@@ -35,13 +35,12 @@ void VictimBaseline::record_points(const Measurement& measurement) {
   are_points_complete_ = measurement.is_complete;
   if (are_points_complete_ && rate_ && !rate_->points.empty() &&
       rate_->points[0].second == points_[0].second) {
-    rate_->is_complete = covers_points(measurement);
+    rate_->is_complete = covers_points(points_);
   }
 }
 
-bool VictimBaseline::covers_points(const Measurement& measurement) const {
-  return rate_ && !measurement.active_points.empty() &&
-         std::ranges::includes(rate_->points, measurement.active_points);
+bool VictimBaseline::covers_points(std::span<const SamplingPoint> points) const {
+  return rate_ && !points.empty() && std::ranges::includes(rate_->points, points);
 }
 
 void VictimBaseline::record_round(const RoundResult& round, const FloodProfile& profile,

@@ -24,9 +24,11 @@ class VictimBaseline {
 
   std::optional<double> get_pps() const { return rate_ ? std::optional(rate_->pps) : std::nullopt; }
   bool is_complete() const { return rate_ && rate_->is_complete; }
+  // True if the rate includes all traffic that the victim's probes see now.
+  bool is_comparable() const { return is_complete() || covers_points(points_); }
   bool sees_all_traffic() const { return are_points_complete_; }
-  // True if the rate was measured at every probe that has traffic in `measurement`.
-  bool covers_points(const Measurement& measurement) const;
+  // True if the rate was measured at each of `points`, which are sorted.
+  bool covers_points(std::span<const SamplingPoint> points) const;
 
  private:
   struct Rate {

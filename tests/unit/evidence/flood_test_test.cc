@@ -115,5 +115,13 @@ TEST(FloodTest, NoiseInSustainedCountIsNotExcess) {
   }
 }
 
+TEST(FloodTest, PeakWithoutRiseIsNotEarlierFlood) {
+  wire::RateReport rates;
+  rates.set_peak_pps(450);
+  rates.set_baseline_pps(40);
+  rates.set_steady_s(20);
+  EXPECT_EQ(measure_excess({.link_fraction = 1}, rates, LinkBaseline{40}, {}, true).excess_pps, 0);
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -93,5 +93,25 @@ TEST_F(LinkBaselinesTest, BaselineOfOmittedLinkIsMissing) {
   EXPECT_EQ(baselines_.get_missing_pps(), 180);
 }
 
+TEST_F(LinkBaselinesTest, HistoryThatStartsAtMemberOnsetIsNotBaseline) {
+  profile_.member_onsets[link_.asn] = TimePoint(-4500ms);
+  wire::RateReport rates;
+  rates.set_pre_onset_pps(1000);
+  for (const uint32_t steady_s : {5, 8}) {
+    rates.set_steady_s(steady_s);
+    EXPECT_EQ(read_baseline({.link = link_, .rates = rates}, profile_, {}).has_value(),
+              steady_s == 8);
+  }
+}
+
+TEST_F(LinkBaselinesTest, LaterOnsetDoesNotRaiseBaselineOfNamedLink) {
+  profile_.onset = TimePoint(-20s);
+  record_baseline(4, std::nullopt);
+  is_named_ = true;
+  profile_.onset = profile_.onset_change_time = TimePoint(2s);
+  record_baseline(150, std::nullopt, TimePoint(2s));
+  EXPECT_EQ(get_baseline_pps(), 4);
+}
+
 }  // namespace
 }  // namespace bifrost

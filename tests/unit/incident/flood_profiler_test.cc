@@ -41,5 +41,16 @@ TEST(FloodProfilerTest, PartialBaselineGrowsOnlyByUnnamedLinks) {
   EXPECT_EQ(profiler.get_visible_baseline_pps(measurement), 3);
 }
 
+TEST(FloodProfilerTest, RiseAfterStoredOnsetDoesNotDateAdoptedProfile) {
+  for (const Duration stored_age : {1s, 70s}) {
+    const IncidentSettings settings{.profile = FloodProfile{.baseline_pps = 3, .peak_pps = 400},
+                                    .stored_onset = TimePoint(-stored_age)};
+    FloodProfiler profiler([](const DirectedLink&) { return false; });
+    profiler.adopt_profile(*settings.profile);
+    profiler.record_history({.history_pps = {400, 400, 3, 3, 3, 3}}, settings);
+    EXPECT_EQ(profiler.get_profile().onset.has_value(), stored_age == 1s);
+  }
+}
+
 }  // namespace
 }  // namespace bifrost
