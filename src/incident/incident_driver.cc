@@ -394,7 +394,7 @@ void IncidentDriver::infer_vector_from_outcome(const RoundOutcome& outcome) {
   }
   // Other members are believed about the vector only if the victim's own samples cannot show it.
   if (!vector && tracker_.is_flood_hidden()) {
-    vector = infer_vector_from_leases(outcome, settings_.filter.destination);
+    vector = infer_vector_from_leases(outcome, settings_);
   }
   if (vector) callbacks_.on_vector(*vector);
 }

@@ -79,9 +79,8 @@ TimePoint SiblingOpener::find_onset(const IncidentRecord& incident) const {
   const FloodProfile* profile = driver == nullptr ? nullptr : driver->get_final_profile();
   if (profile != nullptr && profile->onset) return *profile->onset;
   const bool has_stored_onset = incident.profile && incident.profile->value.has_onset_unix_ms();
-  // The margin excludes the history's second that contains the alert.
-  const WallTime onset = has_stored_onset ? from_unix_ms(incident.profile->value.onset_unix_ms())
-                                          : incident.opened_at - 500ms;
+  const WallTime onset =
+      has_stored_onset ? from_unix_ms(incident.profile->value.onset_unix_ms()) : incident.opened_at;
   const EventLoop& loop = environment_.loop;
   return loop.now() - std::max<Duration>(loop.wall_now() - onset, 0s);
 }

@@ -30,8 +30,7 @@ std::map<Vector, RateEstimate> estimate_uncovered_rates(const Measurement& measu
 // if fewer than `min_second_count` were recorded.
 std::optional<double> find_peak_before(const Measurement& measurement, TimePoint end_time,
                                        size_t min_second_count) {
-  const auto age =
-      std::chrono::round<std::chrono::seconds>(measurement.history_end_time - end_time);
+  const auto age = std::chrono::ceil<std::chrono::seconds>(measurement.history_end_time - end_time);
   double peak_pps = 0;
   size_t second_count = 0;
   for (size_t index = 1 + std::max<int64_t>(age.count(), 0);
