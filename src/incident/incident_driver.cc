@@ -155,7 +155,7 @@ bool IncidentDriver::is_urgent() const {
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
   return entries_.get_entries().empty() || has_unexplained_flood || may_have_unknown_leases ||
          tracker_.receives_excess() || leases_.lacks_evidence() ||
-         suspects_.has_undecided_links() ||
+         suspects_.has_undecided_links() || !suspects_.find_return_links().empty() ||
          (!tracker_.is_measurement_complete() && suspects_.has_suspects());
 }
 
@@ -455,6 +455,11 @@ void IncidentDriver::reconcile_limits() {
   if (callbacks_.is_suspended()) return;
   leases_.expire_leases();
   DesiredLimits limits = plan_limits(entries_, leases_, victim_.tolerated_pps, loop_.now());
+  for (const DirectedLink& link : suspects_.find_return_links()) {
+    if (const auto limit = limits.find(link); limit != limits.end()) {
+      limit->second.rate_pps = std::max(limit->second.rate_pps, kMinUnsampledLimitPps);
+    }
+  }
   if (!limits.empty()) last_activity_time_ = loop_.now();
   if (callbacks_.may_lack_close()) {
     for (auto& [link, limit] : limits) limit.rule.reset();

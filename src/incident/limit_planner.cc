@@ -12,8 +12,6 @@ namespace {
 // Applies when neither the link's probe nor the rule's drop counter shows whether the flood lasts.
 constexpr Duration kUnobservedHoldTime = 10min;
 constexpr double kMinLimitPps = 1;
-// While its probe is down, a limit behind a first entry passes enough for the victim to sample.
-constexpr double kMinUnsampledLimitPps = 10;
 
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;

@@ -19,6 +19,9 @@
 
 namespace bifrost {
 
+// A limit passes this rate while only the victim's samples can show the first entry in front of it.
+inline constexpr double kMinUnsampledLimitPps = 10;
+
 // The result refers to the evidence in `table`.
 DesiredLimits plan_limits(EntryTable& table, const LeaseController& leases, double tolerated_pps,
                           TimePoint now);

@@ -9,6 +9,7 @@ namespace {
 
 // A link is hidden if it matched less than this fraction of the samples that its rate predicts.
 constexpr double kMaxHiddenMatchFraction = 0.25;
+constexpr double kMaxHiddenOutboundFraction = 0.75;
 // With fewer predicted samples, chance explains the lack of matches.
 constexpr double kMinPredictedSampleCount = 12;
 // A limited link can hide a suspect only if it carries this much of the suspect's rate.
@@ -24,7 +25,12 @@ std::optional<bool> is_hidden(const LinkObservation& link, const RoundResult& ro
   for (const uint32_t sample : link.matched_samples) matched_weight += samples.weights[sample];
   for (const uint32_t sample : link.unknown_samples) matched_weight += samples.weights[sample];
   if (packet_count < kMinPredictedSampleCount * mean_weight) return std::nullopt;
-  return matched_weight < kMaxHiddenMatchFraction * packet_count;
+  // Only samples measure an outbound link's own traffic, so a smaller loss can hide its excess.
+  const RateEstimate matched{matched_weight, static_cast<double>(link.matched_samples.size() +
+                                                                 link.unknown_samples.size())};
+  return matched_weight < kMaxHiddenMatchFraction * packet_count ||
+         (!link.is_inbound() &&
+          matched.get_upper_bound() < kMaxHiddenOutboundFraction * packet_count);
 }
 
 }  // namespace
@@ -34,6 +40,7 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete, bool
   unsampled_own_links_.clear();
   const std::set<DirectedLink> previous_suspects = std::exchange(suspects_, {});
   hidden_rates_.clear();
+  hidden_exits_.clear();
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       if (asn == round.get_origin() && link.is_inbound() && !link.is_edge() && link.rates &&
@@ -53,6 +60,8 @@ bool SuspectLinks::record_round(const RoundResult& round, bool is_complete, bool
       // Samples that are too few to tell are too few to name the link, so it needs its own.
       if (is_settled || (link.rates->is_exact() && is_link_hidden.has_value())) {
         hidden_rates_.emplace(link.link, link.rates->offered_pps());
+        if (link.is_edge() && !link.is_inbound() && asn != round.get_origin())
+          hidden_exits_.push_back(link.link);
       } else {
         has_undecided_links_ = true;
       }
@@ -87,6 +96,20 @@ std::vector<DirectedLink> SuspectLinks::select_sampled_links(Asn local_asn,
     }
   }
   links.resize(std::min<size_t>(links.size(), kMaxSampledLinkCount));
+  return links;
+}
+
+std::vector<DirectedLink> SuspectLinks::find_return_links() const {
+  std::vector<DirectedLink> links;
+  for (const DirectedLink& exit : hidden_exits_) {
+    if (!needs_samples(exit)) continue;
+    for (const auto& [link, entry] : entries_.get_entries()) {
+      if (link.asn == exit.asn && link.direction == wire::DIRECTION_IN && entry.is_limited() &&
+          entry.link_pps > kMinHidingRateFraction * hidden_rates_.at(exit)) {
+        links.push_back(link);
+      }
+    }
+  }
   return links;
 }
 

@@ -32,6 +32,10 @@ class SuspectLinks {
   // limited links that may carry its flood replace it.
   std::vector<DirectedLink> select_sampled_links(Asn local_asn, bool is_sole_protector) const;
 
+  // Returns the limited links on which the packets of a hidden exit may return to its member. Those
+  // that the limit drops seem to have entered there, so only delivered ones show their first entry.
+  std::vector<DirectedLink> find_return_links() const;
+
  private:
   bool needs_samples(const DirectedLink& link) const;
   bool has_excess(const wire::RateReport& rates) const;
@@ -41,6 +45,7 @@ class SuspectLinks {
   const LeaseController& leases_;
   std::set<DirectedLink> suspects_;
   std::map<DirectedLink, double> hidden_rates_;
+  std::vector<DirectedLink> hidden_exits_;
   bool has_undecided_links_ = false;
   std::vector<DirectedLink> unsampled_own_links_;  // Inbound member links with a hidden flood.
 };

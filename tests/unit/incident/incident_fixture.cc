@@ -69,6 +69,7 @@ void IncidentTest::start_alliance() {
 std::vector<Link> IncidentTest::build_links(char member) const {
   std::vector<Link> links = {{LinkId{member + std::string("-edge")}},
                              {LinkId{member + std::string("-edge2")}}};
+  if (member == 'd' && has_third_edge_at_d_) links.push_back({LinkId{"d-edge3"}});
   if (member == 'a') links.push_back({LinkId{"a-victim"}, wire::LINK_KIND_CUSTOMER});
   for (const std::string_view name : kMemberLinks) {
     if (name.front() != member && name.back() != member) continue;

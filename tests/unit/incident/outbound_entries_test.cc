@@ -60,6 +60,21 @@ TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopie
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge", "d-edge"}));
 }
 
+TEST_F(IncidentTest, UnprobedEntryIsFoundIfItsPacketsReturnOnLimitedLinkOfItsMember) {
+  has_third_edge_at_d_ = true;
+  unprobed_ends_ = {"d-edge3@d"};
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 1000);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{0};
+  open_incident(alert);
+  run_for(5s);
+  ASSERT_EQ(get_limited_links(), Names{"d-edge"});
+  flood.path = {"d-edge3", "d-edge2", "d-edge", "a-d", "a-victim"};
+  run_for(10s);
+  EXPECT_TRUE(get_limited_links().contains("d-edge2"));
+}
+
 class OutboundBaselineBoundTest : public IncidentTest {
  protected:
   void restart_outbound_probe_during_incident() {
