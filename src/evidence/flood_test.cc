@@ -75,15 +75,18 @@ RateRange estimate_peak_rate(const ConfirmedEntry& entry, const wire::RateReport
   return rate;
 }
 
-// On a slow link, only a count over several seconds can show that the rate has doubled.
-bool has_sustained_excess(const ConfirmedEntry& entry, const wire::RateReport& rates,
-                          const LinkBaseline& baseline) {
+std::optional<CountedRate> measure_long_rate(const ConfirmedEntry& entry,
+                                             const wire::RateReport& rates) {
   if (entry.key.link.direction != wire::DIRECTION_IN || !entry.is_exclusive() ||
       rates.sustained_duration_ms() == 0)
-    return false;
+    return std::nullopt;
   const double duration_s = to_seconds(1ms * rates.sustained_duration_ms());
-  const CountedRate rate{entry.link_fraction * rates.sustained_packet_count() / duration_s,
-                         1 / duration_s};
+  return CountedRate{entry.link_fraction * rates.sustained_packet_count() / duration_s,
+                     1 / duration_s};
+}
+
+// On a slow link, only a count over several seconds can show that the rate has doubled.
+bool has_sustained_excess(const CountedRate& rate, const LinkBaseline& baseline) {
   const CountedRate reference{baseline.pps, baseline.resolution_pps};
   return count_excess_deviations(rate, 1, reference) >= kMinRiseDeviations &&
          count_excess_deviations(rate, 2, reference) >= kMinDoublingDeviations;
@@ -108,9 +111,10 @@ double get_excess_threshold(const std::optional<LinkBaseline>& baseline,
 ExcessMeasurement measure_excess(const ConfirmedEntry& entry, const wire::RateReport& rates,
                                  const std::optional<LinkBaseline>& baseline,
                                  const FloodProfile& profile, bool uses_peak_rate) {
-  return test_rate(uses_peak_rate ? estimate_peak_rate(entry, rates, profile)
-                                  : estimate_current_rate(entry, rates),
-                   entry, rates, baseline, profile);
+  RateRange rate = uses_peak_rate ? estimate_peak_rate(entry, rates, profile)
+                                  : estimate_current_rate(entry, rates);
+  rate.long_rate = measure_long_rate(entry, rates);
+  return test_rate(rate, entry, rates, baseline, profile);
 }
 
 ExcessMeasurement test_rate(RateRange rate, const ConfirmedEntry& entry,
@@ -128,7 +132,7 @@ ExcessMeasurement test_rate(RateRange rate, const ConfirmedEntry& entry,
     return measurement;
   }
   if (rate.lower_bound > get_excess_threshold(get_upper_bound(baseline), profile) ||
-      (baseline && has_sustained_excess(entry, rates, *baseline))) {
+      (baseline && rate.long_rate && has_sustained_excess(*rate.long_rate, *baseline))) {
     measurement.excess_pps = std::max(0.0, rate.estimate - get_excess_threshold(baseline, profile));
   } else if (!baseline && rates.has_undated_rise() && entry.is_exclusive() &&
              entry.key.link.direction == wire::DIRECTION_IN &&

@@ -69,6 +69,7 @@ ExcessMeasurement measure_excess(const ConfirmedEntry& entry, const wire::RateRe
 struct RateRange {
   double estimate = 0;
   double lower_bound = 0;
+  std::optional<CountedRate> long_rate;  // Counted over several seconds.
 };
 
 // The same for an entry whose `rate` the caller has measured.

@@ -10,6 +10,16 @@ namespace {
 // Legitimate transit counts toward a link's rate up to this part of the link's baseline.
 constexpr double kMaxTransitFraction = 0.5;
 
+// A rate is noisy if one packet adds more than this, as it does to an exact count over 3 s.
+constexpr double kMaxLongResolutionPps = 1.0 / 3;
+
+RateRange to_rate_range(const RateEstimate& rate) {
+  RateRange range{rate.pps, rate.get_lower_bound()};
+  if (rate.pps < kMaxLongResolutionPps * rate.packet_count)
+    range.long_rate = {rate.pps, rate.pps / rate.packet_count};
+  return range;
+}
+
 struct OutboundTest {
   const FloodTestInput& input;
   double transit_baseline_pps;
@@ -17,7 +27,7 @@ struct OutboundTest {
   const RoundResult& round;
 
   // The baseline includes legitimate transit, so the own rate needs that much less to double it.
-  ExcessMeasurement test_own_rate(const RateRange& rate, double link_fraction) const {
+  ExcessMeasurement test_own_rate(RateRange rate, double link_fraction) const {
     std::optional<LinkBaseline> baseline = input.baseline;
     if (baseline && baseline->pps > 0) {
       const double transit_pps =
@@ -35,8 +45,9 @@ struct OutboundTest {
     const RateEstimate link_rate{input.rates.offered_pps(),
                                  static_cast<double>(input.rates.observed_packet_count())};
     const double max_pps = link_rate.packet_count > 0 ? link_rate.get_upper_bound() : rate.pps;
-    return test_own_rate({std::min(rate.pps, max_pps), std::min(rate.get_lower_bound(), max_pps)},
-                         input.entry.link_fraction);
+    RateRange range = to_rate_range(rate);
+    if (max_pps < rate.pps) range = {max_pps, std::min(range.lower_bound, max_pps)};
+    return test_own_rate(range, input.entry.link_fraction);
   }
 
   // Missing matches for a small part of a large transit would be enough for an excess.
@@ -90,7 +101,7 @@ std::pair<ExcessMeasurement, TransitResult> measure_outbound_excess(const FloodT
   }
   for (const ConcurrentRate& rate : std::views::reverse(entry.concurrent_rates)) {
     const ExcessMeasurement measurement =
-        test.test_own_rate({rate.pps, rate.get_lower_bound()}, rate.link_fraction);
+        test.test_own_rate(to_rate_range(rate), rate.link_fraction);
     if (measurement.excess_pps > 0 && test.is_confirmed(measurement, rate.interval)) {
       return {measurement, kOwnTraffic};
     }

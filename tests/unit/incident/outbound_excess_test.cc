@@ -44,11 +44,12 @@ class OutboundExcessTest : public testing::Test {
     const ConfirmedEntry entry = tally.get_confirmed_entries().at(0);
     const auto rates = round->find_link(entry.key.link)->rates.value_or(wire::RateReport{});
     const auto [measurement, transit] = measure_outbound_excess(
-        {entry, rates, LinkBaseline{100}, {.peak_pps = 5000}}, 0, entries_, *round, kRoundTime);
+        {entry, rates, baseline_, {.peak_pps = 5000}}, 0, entries_, *round, kRoundTime);
     return measurement.excess_pps > 0 && transit == TransitResult::kOwnTraffic;
   }
 
   wire::QueryAnswer answer_;
+  LinkBaseline baseline_{100};
   EntryMap entries_;
   Duration sampled_duration_{};
 };
@@ -67,6 +68,15 @@ TEST_F(OutboundExcessTest, LossDownstreamDoesNotHideFlood) {
 TEST_F(OutboundExcessTest, BurstInShortRoundIsNoFlood) {
   sampled_duration_ = 100ms;
   add_outbound_link(100);
+  EXPECT_FALSE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, LongCountShowsFloodOnSlowLink) {
+  sampled_duration_ = 10s;
+  add_outbound_link(5);
+  baseline_ = {1.2, 0.1};
+  EXPECT_TRUE(has_own_excess());
+  baseline_ = {2.4, 0.1};
   EXPECT_FALSE(has_own_excess());
 }
 
