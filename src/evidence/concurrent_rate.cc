@@ -54,13 +54,17 @@ std::vector<ConcurrentRate> ConcurrentRateEstimator::estimate_rates() const {
   for (const auto& [end, bucket] : buckets_) {
     const std::optional<RateEstimate> link_rate = find_link_rate(bucket.interval);
     if (!link_rate) continue;
+    // A rate also rests on about 1 s around its bucket, and several rounds may share a bucket.
+    const Duration new_duration = std::min(end, sum.interval.start) - bucket.interval.start;
+    const double new_fraction =
+        to_seconds(new_duration) / to_seconds(bucket.interval.get_duration() + 1s);
+    link_packet_count +=
+        link_rate->packet_count * (represented_s == 0 ? 1 : std::max(new_fraction, 0.0));
     sum = {{std::min(sum.interval.start, bucket.interval.start), std::max(sum.interval.end, end)},
            sum.link_weight + bucket.link_weight,
            sum.entry_weight + bucket.entry_weight,
            sum.entry_count + bucket.entry_count};
     represented_s += bucket.link_weight / std::max(link_rate->pps, kMinLinkPps);
-    // The rates of neighboring buckets rest on the same packets.
-    link_packet_count = std::max(link_packet_count, link_rate->packet_count);
     if (sum.entry_count < kMinEntrySampleCount) continue;
     const double fraction = sum.entry_weight / sum.link_weight;
     const double relative_variance =

@@ -47,6 +47,10 @@ TEST_F(ConcurrentRateTest, OneRoundMeasuresSteadyTraffic) {
   EXPECT_NEAR(estimate_rate({{1000}, {1000, 20, 80}, {1000}}).pps, 200, 0.01);
 }
 
+TEST_F(ConcurrentRateTest, ErrorOfLinkCountShrinksWithInterval) {
+  EXPECT_GT(estimate_rate(std::vector<Second>(11, {50, 50, 0})).get_lower_bound(), 41);
+}
+
 TEST_F(ConcurrentRateTest, SamplingDensityMayVary) {
   EXPECT_NEAR(estimate_rate({{1000}, {1000, 10, 90}, {1000}, {100, 100, 0}, {100}}).pps, 100, 0.01);
 }
