@@ -65,6 +65,8 @@ a true entry of 37 pps, which lost its limit. The next entry now needs half the 
 
 ## Outbound links from samples without a rate
 
+[outbound-rates.md](outbound-rates.md) describes the design that replaced these rules after 0.2.0.
+
 An outbound link's rate times its own samples' fraction is wrong whenever transit starts after the
 samples or stops before them. Uploads were therefore barred from naming one, and an unprobed entry was
 never found while the victim's probe was down (122334, 123367, 144127).
@@ -200,7 +202,7 @@ at the requester and pass it at the router. The rule is now widened when the ent
 arriving. Samples alone would also widen it for copies that came through another entry, so the
 member's rates must agree. A victim with only uploads has no delivered rate and does not detect this.
 
-## Still failing
+## Still failing in 0.2.0
 
 | Seeds | Observation |
 |---|---|
