@@ -61,7 +61,7 @@ time, without the CPU time of the series. In 5,000 such scenarios both versions 
 ## Wrong guesses
 
 - Four innocent outbound limits after early alerts looked like errors of attribution. The own rates were
-  right to within 12%. A partial victim baseline near zero had overruled the links' correct baselines.
+  right to within 3%. A partial victim baseline near zero had overruled the links' correct baselines.
 - I credited an unconfirmed limit whenever the balance was negative. A limit that starts inside the
   interval makes it negative too, and the credit then confirms transit. The deficit must now also hold
   just before and after the interval.
