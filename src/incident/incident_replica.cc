@@ -80,9 +80,13 @@ bool IncidentReplica::is_takeover_due() {
       });
   const bool awaits_first_report = driver_name_.empty() && replicas_.has_responsive_replica();
   driverless_since_ = driverless_since_.value_or(loop_.now());
-  return loop_.now() >=
-         *driverless_since_ + predecessor_count * kTakeoverStagger +
-             (awaits_first_report ? kFirstReportTimeout + replicas_.get_overload_allowance() : 0s);
+  // Under overload a first report is late, and a driver is impaired until its answers arrive.
+  const Duration allowance =
+      awaits_first_report || (report_.is_impaired() && replicas_.is_responsive(driver_name_))
+          ? replicas_.get_overload_allowance()
+          : 0s;
+  return loop_.now() >= *driverless_since_ + predecessor_count * kTakeoverStagger +
+                            (awaits_first_report ? kFirstReportTimeout : 0s) + allowance;
 }
 
 // A driver that was frozen for kReportTimeout has been replaced, and its rounds in flight, rates
@@ -102,7 +106,10 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
     static auto& counter =
         get_counter("incident_takeovers_total", "Incidents taken over from another replica.");
     counter.Increment();
-    spdlog::warn("incident {}: taking over from replica {}", id_, driver_name_);
+    spdlog::warn("incident {}: taking over from replica {}, which {}", id_, driver_name_,
+                 report_.is_impaired()                   ? "is impaired"
+                 : replicas_.is_responsive(driver_name_) ? "sends no reports"
+                                                         : "is unresponsive");
   }
   if (report_.has_profile()) {
     settings.profile = decode_profile_rates(report_.profile());

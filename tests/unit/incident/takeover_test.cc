@@ -120,6 +120,25 @@ TEST_F(IncidentTest, OverloadedDriverKeepsItsRole) {
   EXPECT_EQ(stale_drivers.get_increase(), 0);
 }
 
+TEST_F(IncidentTest, OverloadDelaysTakeoverFromImpairedDriver) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(5s);
+  network_.set_overload_allowance({get_asn('a'), Role::kManager, "0"},
+                                  {get_asn('a'), Role::kManager, "1"}, 4s);
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (sender.name == "0" && message.incident_sync().has_report()) {
+      message.mutable_incident_sync()->mutable_report()->set_is_impaired(true);
+    }
+    return true;
+  });
+  run_for(3500ms);
+  EXPECT_EQ(get_view(1).driver_name, "0");
+  run_for(2s);
+  EXPECT_EQ(get_view(1).driver_name, "1");
+}
+
 // The parameter is the index of the replica that gets the alert first. Either record may rank
 // first.
 class RepeatedAlertTest : public IncidentTest, public testing::WithParamInterface<int> {};
