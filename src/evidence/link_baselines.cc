@@ -24,22 +24,27 @@ void LinkBaselines::record_round(const RoundResult& round, TimePoint start_time)
   onset_ = profile_.onset;
   record_edge_rates(round);
   for (const LinkObservation* link : find_reporting_links(round)) {
-    if (!has_capacity_for(baselines_, link->link)) continue;
-    const auto member_onset = profile_.member_onsets.find(link->link.asn);
-    const std::optional<TimePoint> onset = member_onset != profile_.member_onsets.end()
-                                               ? std::optional(member_onset->second)
-                                               : std::nullopt;
-    const auto known = baselines_.find(link->link);
-    if (known != baselines_.end()) {
-      const std::optional<TimePoint>& previous = known->second.member_onset;
-      if (!onset || (previous && std::chrono::abs(*previous - *onset) <= kMaxRiseAgeError))
-        continue;
-      baselines_.erase(known);
-    }
-    if (const auto baseline = read_baseline(*link, profile_, start_time)) {
-      baselines_.emplace(link->link, KnownBaseline{*baseline, onset});
-    }
+    if (has_capacity_for(baselines_, link->link)) record_link(*link, start_time);
   }
+}
+
+void LinkBaselines::record_link(const LinkObservation& link, TimePoint start_time) {
+  const std::optional<TimePoint> onset = find_member_onset(link.link.asn, profile_);
+  const auto known = baselines_.find(link.link);
+  if (known != baselines_.end()) {
+    const std::optional<TimePoint>& previous = known->second.member_onset;
+    if (!onset || (previous && std::chrono::abs(*previous - *onset) <= kMaxRiseAgeError)) return;
+  }
+  const std::optional<LinkBaseline> baseline = read_baseline(link, profile_, start_time);
+  if (!baseline) {
+    baselines_.erase(link.link);
+    return;
+  }
+  // Before its latest rise, a named link may have carried its own flood.
+  const bool may_include_flood = known != baselines_.end()
+                                     ? baseline->pps > known->second.baseline.pps
+                                     : has_rise(*link.rates) && !link.rates->has_baseline_pps();
+  if (!may_include_flood || !is_named_(link.link)) baselines_[link.link] = {*baseline, onset};
 }
 
 void LinkBaselines::record_edge_rates(const RoundResult& round) {

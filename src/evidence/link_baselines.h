@@ -41,6 +41,7 @@ class LinkBaselines {
     double present_pps = 0;  // The part that the link still carries.
   };
 
+  void record_link(const LinkObservation& link, TimePoint start_time);
   void record_edge_rates(const RoundResult& round);
   void remove_outdated_baselines();
 

@@ -55,7 +55,7 @@ std::optional<LinkBaseline> apply_member_onset(const wire::RateReport& rates,
   const double resolution_pps = reported ? reported->resolution_pps : kHistoryResolutionPps;
   if (has_rise(rates) && get_rise_age(rates) <= max_age) {
     if (reported && is_reported_valid) return remove_rise(*reported);
-    if (!rates.has_onset_age_ms()) return std::nullopt;
+    if (!rates.has_onset_age_ms() || rates.is_pre_onset_mixed()) return std::nullopt;
     return LinkBaseline{rates.pre_onset_pps(), resolution_pps};
   }
   const bool has_history = has_rise(rates) || std::chrono::seconds(rates.steady_s()) > max_age;
@@ -80,19 +80,25 @@ Duration get_rise_age(const wire::RateReport& rates) {
          (rates.has_onset_age_ms() ? rates.onset_age_ms() : rates.undated_rise().min_age_ms());
 }
 
+std::optional<TimePoint> find_member_onset(Asn asn, const FloodProfile& profile) {
+  const auto onset = profile.member_onsets.find(asn);
+  if (onset == profile.member_onsets.end()) return std::nullopt;
+  const bool is_superseded =
+      profile.onset && !profile.has_uncorroborated_onset && *profile.onset <= onset->second;
+  return is_superseded ? std::nullopt : std::optional(onset->second);
+}
+
 std::optional<LinkBaseline> read_baseline(const LinkObservation& link, const FloodProfile& profile,
                                           TimePoint start_time) {
   if (!link.rates) return std::nullopt;
   std::optional<LinkBaseline> baseline = read_reported_baseline(*link.rates, profile, start_time);
-  if (const auto onset = profile.member_onsets.find(link.link.asn);
-      onset != profile.member_onsets.end() &&
-      (profile.has_uncorroborated_onset || !profile.onset || onset->second < *profile.onset)) {
+  if (const std::optional<TimePoint> onset = find_member_onset(link.link.asn, profile)) {
     // Another member may have invented an earlier onset, at which the link carried less.
     const bool is_valid =
-        !profile.has_uncorroborated_onset || profile.onset >= onset->second - kMaxRiseAgeError;
-    baseline = apply_member_onset(*link.rates, baseline, start_time - onset->second, is_valid);
+        !profile.has_uncorroborated_onset || profile.onset >= *onset - kMaxRiseAgeError;
+    baseline = apply_member_onset(*link.rates, baseline, start_time - *onset, is_valid);
   }
-  if (baseline && profile.onset && !profile.may_have_late_onset)
+  if (baseline && link.rates->has_baseline_pps() && profile.onset && !profile.may_have_late_onset)
     baseline->has_doubled = link.rates->peak_pps() > 2 * baseline->pps;
   return baseline;
 }
@@ -103,16 +109,23 @@ std::optional<LinkBaseline> remove_rise(const LinkBaseline& baseline) {
   return LinkBaseline{*baseline.pre_rise_pps, baseline.resolution_pps};
 }
 
+size_t get_steady_second_count(const wire::RateReport& rates) {
+  const size_t stored_count =
+      std::min<size_t>(rates.stored_steady_age_ms() / 1000, kMinSteadyLinkSeconds);
+  return std::max<size_t>(rates.steady_s(), stored_count);
+}
+
 size_t get_steady_second_count(const RoundResult& round) {
   std::vector<const LinkObservation*> links = find_reporting_links(round);
-  std::ranges::stable_sort(links, std::greater<>{},
-                           [](const LinkObservation* link) { return link->rates->steady_s(); });
+  std::ranges::stable_sort(links, std::greater<>{}, [](const LinkObservation* link) {
+    return get_steady_second_count(*link->rates);
+  });
   const double min_pps =
       kMinSteadyFraction * sum_rates(round, &wire::RateReport::peak_pps).get_pps();
   RateTotal steady(round.get_origin());
   for (const LinkObservation* link : links) {
     steady.add_rate(*link, link->rates->peak_pps());
-    if (steady.get_pps() > min_pps) return link->rates->steady_s();
+    if (steady.get_pps() > min_pps) return get_steady_second_count(*link->rates);
   }
   return 0;
 }

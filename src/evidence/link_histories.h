@@ -21,6 +21,9 @@ bool has_baseline_rise(const wire::RateReport& rates);
 // For an undated rise, returns the age of the probe's restart.
 Duration get_rise_age(const wire::RateReport& rates);
 
+// Returns the onset that applies to the links of `asn` instead of the profile's.
+std::optional<TimePoint> find_member_onset(Asn asn, const FloodProfile& profile);
+
 // Returns the baseline of `link`, from a round that started at `start_time`. It is absent if the
 // link's history does not reach back before every possible onset.
 std::optional<LinkBaseline> read_baseline(const LinkObservation& link, const FloodProfile& profile,
@@ -29,6 +32,9 @@ std::optional<LinkBaseline> read_baseline(const LinkObservation& link, const Flo
 // Returns the baseline from before the rise that `baseline` contains, if any.
 std::optional<LinkBaseline> remove_rise(const LinkBaseline& baseline);
 
+// Returns the length of a history without a rise. Stored rates have no exact times, so they count
+// up to kMinSteadyLinkSeconds.
+size_t get_steady_second_count(const wire::RateReport& rates);
 // Returns the length of the history without a rise that a substantial part of the traffic has.
 size_t get_steady_second_count(const RoundResult& round);
 

@@ -4,6 +4,7 @@
 
 #include "evidence/link_ends.h"
 #include "evidence/onset.h"
+#include "evidence/rise_evidence.h"
 
 namespace bifrost {
 namespace {
@@ -77,7 +78,7 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
   const LinkObservation* observation = round_.find_link(link);
   if (observation == nullptr || !observation->rates) return candidate;
   const wire::RateReport& rates = *observation->rates;
-  candidate.steady_s = rates.steady_s();
+  candidate.steady_s = get_steady_second_count(rates);
   FloodTestInput input{confirmed, rates, table_.baselines.find_baseline(link),
                        table_.victim.profile};
   const bool is_baseline_void =
@@ -113,7 +114,21 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
     // The link's other traffic may also have gone elsewhere, so only what arrived counts.
     candidate.measurement.excess_pps = 0;
   }
+  if (!input.baseline && candidate.measurement.excess_pps > 0 &&
+      may_be_unmeasured_baseline(confirmed, candidate.measurement.offered_pps)) {
+    candidate.measurement.excess_pps = 0;
+  }
   return candidate;
+}
+
+bool CandidateEvaluator::may_be_unmeasured_baseline(const ConfirmedEntry& confirmed,
+                                                    double pps) const {
+  const VictimState& victim = table_.victim;
+  if (!victim.profile.onset || !victim.profile.may_omit_traffic()) return false;
+  const double dated_pps = get_dated_flood_pps(round_, time_ - *victim.profile.onset);
+  const bool is_main_traffic = pps > std::max(dated_pps, victim.profile.peak_pps / 2);
+  return !is_main_traffic && victim.reported_pps < dated_pps + pps / 2 &&
+         !has_rise_on_path(confirmed, pps, round_, table_.baselines);
 }
 
 void CandidateEvaluator::apply_peak_rate(const FloodTestInput& input, Candidate& candidate) const {

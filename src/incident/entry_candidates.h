@@ -54,6 +54,7 @@ class CandidateEvaluator {
  private:
   std::optional<double> find_far_end_baseline_pps(const DirectedLink& link) const;
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
+  bool may_be_unmeasured_baseline(const ConfirmedEntry& confirmed, double pps) const;
   void apply_peak_rate(const FloodTestInput& input, Candidate& candidate) const;
   double sum_transit_baselines(const DirectedLink& link) const;
   double sum_crossing_baselines(const DirectedLink& link) const;

@@ -295,7 +295,10 @@ void FloodProfiler::find_link_onset(const TimedRound& round, const IncidentSetti
   std::optional<TrafficRise> member_rise;
   if (!profile_.onset || is_provisional()) {
     const LinkRises rises = LinkRises::find_peak_rises(round.result, profile_.peak_pps, true);
-    for (const auto& [asn, member] : round.result.get_members()) profile_.member_onsets.erase(asn);
+    for (const auto& [asn, member] : round.result.get_members()) {
+      if (std::ranges::none_of(member.links, is_named_, &LinkObservation::link))
+        profile_.member_onsets.erase(asn);
+    }
     const auto is_valid = [&](const TrafficRise& candidate) {
       return is_flood_stage(candidate) && may_be_onset(candidate, round.start_time);
     };

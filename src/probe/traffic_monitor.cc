@@ -208,6 +208,7 @@ void TrafficMonitor::report_rise(const TrafficFilter& filter, Direction directio
                     std::back_inserter(history));
   const HistoryAnalysis analysis = analyze_history(history);
   report.set_pre_onset_pps(analysis.baseline_pps);
+  report.set_is_pre_onset_mixed(analysis.baseline_second_count == 1);
   if (const auto age = analysis.get_onset_age()) {
     return report.set_onset_age_ms(to_milliseconds(loop_.now() - slice_start_ + *age));
   }

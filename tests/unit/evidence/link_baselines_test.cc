@@ -113,5 +113,13 @@ TEST_F(LinkBaselinesTest, LaterOnsetDoesNotRaiseBaselineOfNamedLink) {
   EXPECT_EQ(get_baseline_pps(), 4);
 }
 
+TEST_F(LinkBaselinesTest, MemberOnsetDoesNotRaiseBaselineOfNamedLink) {
+  record_baseline(4, std::nullopt);
+  is_named_ = true;
+  profile_.member_onsets[link_.asn] = TimePoint(-10s);
+  record_baseline(1000, 429);
+  EXPECT_EQ(get_baseline_pps(), 4);
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -12,6 +12,12 @@ class BaselineTest : public IncidentTest {
     start_probe(end);
   }
 
+  void open_incident_with_rate(double observed_pps) {
+    Alert alert = make_alert();
+    alert.observed_rate = PacketRate{observed_pps};
+    open_incident(alert);
+  }
+
   void expect_rates_below(double max_pps) {
     for (const Rule& rule : get_rules()) EXPECT_LT(rule.rate.pps, max_pps) << rule.match.link.value;
   }
@@ -308,9 +314,7 @@ TEST_F(BaselineTest, RateThatPassesAlertFigureIsNotUndatedFlood) {
   add_flow(kFromD, 900);
   Flow& flood = add_flow(kFromB, 900);
   start_alliance();
-  Alert alert = make_alert();
-  alert.observed_rate = PacketRate{3000};
-  open_incident(alert);
+  open_incident_with_rate(3000);
   flood.pps = 1500;
   expect_limits_throughout({}, 8s);
   flood.pps = 3900;
@@ -321,9 +325,7 @@ TEST_F(BaselineTest, RateThatPassesAlertFigureIsNotUndatedFlood) {
 TEST_F(BaselineTest, SteadyTrafficThatMatchesEarlyAlertAwaitsFlood) {
   add_flow(kFromD, 2200);
   start_alliance();
-  Alert alert = make_alert();
-  alert.observed_rate = PacketRate{3000};
-  open_incident(alert);
+  open_incident_with_rate(3000);
   expect_limits_throughout({}, 1500ms);
   add_flow(kFromB, 3000);
   run_for(4s);
@@ -387,6 +389,27 @@ TEST_F(BaselineTest, SteadyTrafficThatHasEndedIsNotFlood) {
   ASSERT_TRUE(get_service().add_samples(id_, samples));
   run_for(5s);
   EXPECT_EQ(get_named_links(), Names{});
+}
+
+TEST_F(BaselineTest, StoredSteadyRatesRefuteFalseAlert) {
+  rate_disks_["a-edge@a"] = std::make_shared<MemoryFileSystem>();
+  add_flow({"a-edge", "a-victim"}, 1000);
+  start_alliance();
+  for (const std::string end : {"a-edge@a", "a-victim@a"}) restart_probe(end);
+  open_incident();
+  expect_limits_throughout({}, 10s);
+}
+
+TEST_F(BaselineTest, LinkWithoutHistoryNeedsRiseOnItsPath) {
+  add_flow({"a-edge", "a-victim"}, 900);
+  start_alliance();
+  add_flow(kFromB, 3000);
+  add_flow(kFromD, 900);
+  run_for(2s);
+  for (const std::string end : {"a-edge@a", "a-victim@a", "d-edge@d"}) restart_probe(end);
+  open_incident();
+  run_for(2s);
+  expect_limits_throughout({"b-edge", "d-edge"}, 10s);
 }
 
 }  // namespace
