@@ -9,17 +9,19 @@ namespace {
 using lab::Json;
 using JsonPointer = Json::json_pointer;
 
-// Counts the alerts whose floods are small beside the legitimate traffic or observed_pps. They are
-// nearly false alerts, so their violations have other causes.
-size_t count_weak_alerts(const lab::Scenario& scenario) {
-  return std::ranges::count_if(scenario.alerts, [&](const lab::AlertSpec& alert) {
-    double excess_pps = -0.1 * alert.request_body.value("observed_pps", 0.0);
+// Sums the flood rates that the alerts lack beside the legitimate traffic and observed_pps. An
+// alert with a deficit is nearly a false one, so its violations have other causes.
+double compute_flood_deficit(const lab::Scenario& scenario) {
+  double sum_pps = 0;
+  for (const lab::AlertSpec& alert : scenario.alerts) {
+    double deficit_pps = std::max(20.0, 0.1 * alert.request_body.value("observed_pps", 0.0));
     for (const lab::FlowSpec& flow : scenario.flows) {
       if (!flow.destination.overlaps(alert.destination)) continue;
-      excess_pps += flow.is_attack ? flow.pps : -1.5 * flow.pps;
+      deficit_pps += flow.is_attack ? -flow.pps : 1.5 * flow.pps;
     }
-    return excess_pps <= 0;
-  });
+    sum_pps += std::max(0.0, deficit_pps);
+  }
+  return sum_pps;
 }
 
 class ScenarioShrinker {
@@ -77,7 +79,7 @@ class ScenarioShrinker {
   bool try_candidate(Json candidate) {
     const Result<lab::Scenario> scenario = lab::parse_scenario(candidate);
     if (!scenario ||
-        count_weak_alerts(*scenario) > count_weak_alerts(*lab::parse_scenario(document_)) ||
+        compute_flood_deficit(*scenario) > compute_flood_deficit(*lab::parse_scenario(document_)) ||
         !is_failing_(*scenario)) {
       return false;
     }
