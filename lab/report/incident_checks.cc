@@ -93,7 +93,11 @@ class EntryChecker {
     if (alert_.request_body.contains("observed_pps")) return make_time_set();
     TimeSet times;
     for (const FlowSpec* flood : entry_.floods) {
-      for (const NodeId& probe : entry_.path_probes) times += find_history_times(probe, *flood);
+      // An entry that carries most of the flood is due once any entry shows that there is one.
+      const bool is_dominant = entry_.share > 0.5;
+      for (const NodeId& probe :
+           is_dominant ? list_path_probes(scenario_, *flood) : entry_.path_probes)
+        times += find_history_times(probe, *flood);
     }
     const auto contact_s = find_window(times & incident_.driven_times, kRecoverySeconds);
     return times + make_time_set(contact_s.value_or(kNever));

@@ -479,14 +479,19 @@ TEST_F(ReportTest, DeadlinesNeedOneDiskFromBeforeTheFloodOrAnObservedRate) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
-TEST_F(ReportTest, AnotherEntrysHistoryDoesNotShowThatAnEntryFloods) {
-  for (const char* key : {"incident", "trace"}) events_.erase(key);
-  scenario_["flows"][0]["paths"].push_back({{"share", 0.005}, {"links", {"a-edge", "a-victim"}}});
+TEST_F(ReportTest, AnotherEntrysHistoryCountsOnlyForADominantEntry) {
+  events_.erase("trace");
+  for (Json* side : {&events_["rule"], &events_["incident"]["body"]["ingress"][0]}) {
+    side->update({{"asn", 64512}, {"link", "a-edge"}});
+  }
+  scenario_["flows"][0]["paths"].push_back({{"links", {"a-edge", "a-victim"}}});
   for (const char* probe : {"probe:b-edge@64513", "probe:a-victim@64512", "probe:a-b@64512"}) {
     EXPECT_THAT(list_broken_promises(), ElementsAre("deadline")) << probe;
     add_fault("wipe_disk", probe, 6, 7);
   }
   EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["flows"][0]["paths"][1]["share"] = 0.99;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
 TEST_F(ReportTest, DiskLossesAfterTheFirstContactExcuseNoDeadline) {
