@@ -163,27 +163,10 @@ must be 1.5 times the link's baseline. Two still limit an innocent outbound link
 baseline is known. In one, legitimate traffic is 2 s older than a flood of identical packets and the
 victim's baseline is zero. In the other, the alert sets both `observed_pps` and `tolerated_pps`.
 
-## What remains assumed
+## What came next
 
-An innocent limit is not impossible by construction. Besides those two cases, it needs one of these:
-
-- Legitimate traffic on a link doubles at or after the onset, and no other link loses it.
-- A link has no history, the victim's baseline is partial, and the link's legitimate rate exceeds 10%
-  of the peak.
-- The alert is false, and no probe on the path of most of the traffic has 5 s of history.
-
-A probe that lost its disk may report the flood as its baseline to a driver whose onset is late. I first
-left that, because discarding such baselines would discard those of large legitimate links too. It is
-enough that a partial baseline never grows by a large link that is already named; that fixed five
-schedules.
-
-The schedules that still fail here all limit too little. In focused seeds 4081627, 6132139 and 6390624,
-a part of a first stage stays in the baseline. I guessed that the 20% threshold was the cause, but
-lowering it to 5% for rises on named links fixed none of them, so I kept it.
-Focused seed 3570550 (timing 10) is the cost of another guard: only one
-member reports the earlier onset, so a baseline of 49 pps, under 5% of the peak, keeps its flood. In
-5042136, a detour leaves the victim's network while its own probe is paused. That exit cannot be told
-from the delivery, so the peak counts it twice and an entry without history stays under 10% of it.
+These rules had grown into special cases that caused each other's failures.
+[onset-model.md](onset-model.md) replaces them, and lists what remains assumed.
 
 ## Floods that do not double the rate
 

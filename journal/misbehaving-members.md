@@ -21,12 +21,24 @@ which a member with a quarter of the flood was the only second witness.
 One guess was not confirmed. I expected old link samples to name a legitimate link by the peak rate of an
 earlier burst. The test passed without a change.
 
-## Not fixed
+## One member's word applies to its own links
 
-These need a victim whose own history is missing, partial or shorter than the claimed onset's age. Refusing
-every single witness would close them, but after several disk losses one honest probe may be the only one
-that saw the flood begin.
+Two holes remained while the victim's history was short or partial: a huge baseline prevented all limits,
+and a false onset removed the baseline of a link with under 60 s of history.
 
-- A huge baseline raises the victim's partial baseline, so that no link is limited anywhere. Reproduced.
-- A false onset can still remove the baseline of a link with under 60 s of history, or of one whose
-  legitimate traffic doubled after that onset. From the code; not reproduced.
+| Option | Result |
+|---|---|
+| Refuse every single witness | Rejected. After several disk losses, one honest probe may be the only one that saw the flood begin |
+| The ingress member refuses an order unless its own link's history shows a rise | Not built. It must accept when it has no history, and a link that doubled earlier does show a rise, so both holes stay |
+| A single witness dates the flood for its own links only; a member's baseline counts up to the traffic that has not risen | **Chosen.** See [onset-model.md](onset-model.md) |
+
+The price is that an honest single witness no longer unlocks other members' small entries. I expected many
+missed deadlines from that, and the regression seeds showed one (focused 3070342), which the victim's
+stored rates now corroborate. Most floods cross a second member or a probe of the victim.
+
+A false alert is also checked less well under a partial baseline. If one honest member carries most of the
+legitimate traffic past the victim's probes, its baseline is capped, so a rise that doubles only the visible
+traffic counts as a flood. The victim cannot tell that member from one that lies.
+
+[docs/security.md](../docs/security.md) lists what a member can still do. Its last two rows come from reading
+the code and have no test.
