@@ -18,6 +18,19 @@ NonceKey generate_nonce_key(EventLoop& loop) {
   return key;
 }
 
+void translate_request_times(wire::EnforcerRequest& request, const PeerStatus& sender) {
+  for (wire::Decision& decision : *request.mutable_decisions()) {
+    if (!decision.has_operator_close()) continue;
+    *decision.mutable_operator_close() =
+        translate_time(decision.operator_close(), sender, TimeBound::kLower);
+  }
+  for (wire::LeaseCommand& command : *request.mutable_commands()) {
+    if (!command.grant().has_latest_alert()) continue;
+    *command.mutable_grant()->mutable_latest_alert() =
+        translate_time(command.grant().latest_alert(), sender, TimeBound::kUpper);
+  }
+}
+
 }  // namespace
 
 EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlane& data_plane,
@@ -34,6 +47,9 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
   get_gauge("enforcer_max_rules", "The enforcer's rule capacity").Set(max_rules);
   transport_.set_handler(wire::Envelope::kEnforcerRequest,
                          [this](const NodeId& sender, wire::Envelope& message) {
+                           const auto peer = transport_.get_peer_status(sender);
+                           if (!peer) return;
+                           translate_request_times(*message.mutable_enforcer_request(), *peer);
                            handle_request(sender, message.enforcer_request());
                          });
   transport_.add_connection_handler([this](const NodeId& peer, bool is_connected) {
@@ -60,7 +76,8 @@ void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerR
   const TimePoint now = loop_.now();
   table_.expire_leases(now);
   if (table_.apply_decisions(request.decisions(), now) && store_decisions_) {
-    const auto decisions = table_.get_decisions().list_decisions(now);
+    auto decisions = table_.get_decisions().list_decisions(now);
+    for (wire::Decision& decision : decisions) decision.clear_operator_close();
     wire::StoredDecisions stored;
     stored.mutable_decisions()->Assign(decisions.begin(), decisions.end());
     stored.set_unix_ms(to_milliseconds(loop_.wall_now().time_since_epoch()));
@@ -108,7 +125,8 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
                              .lifetime = std::chrono::milliseconds(grant.lifetime_ms()),
                              .has_evidence = grant.has_evidence(),
                              .mode = grant.mode(),
-                             .max_requester_rules = grant.max_requester_rules()};
+                             .max_requester_rules = grant.max_requester_rules(),
+                             .latest_alert = from_wire(grant.latest_alert())};
   const bool is_new = table_.find_lease(lease->id) == nullptr;
   if (auto final_status = table_.grant_lease(validated, now)) return {std::move(*final_status)};
   if (is_new) spdlog::info("granted {}", *lease);

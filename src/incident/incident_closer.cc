@@ -14,9 +14,12 @@ constexpr Duration kMaxCloseRetryDelay = 2s;
 
 }  // namespace
 
-void IncidentCloser::withdraw_leases(const std::string& incident_id) {
+void IncidentCloser::withdraw_leases(const std::string& incident_id,
+                                     const std::optional<TimedFilter>& operator_close) {
   const TimePoint now = loop_.now();
-  queue_.emplace(now, Withdrawal{incident_id, {}, now + kMaxRuleLifetime, kMinCloseRetryDelay});
+  queue_.emplace(
+      now,
+      Withdrawal{incident_id, {}, now + kMaxRuleLifetime, kMinCloseRetryDelay, operator_close});
   timer_ = loop_.schedule(0s, [this] { send_due_orders(); });
 }
 
@@ -36,6 +39,12 @@ void IncidentCloser::send_order(const Withdrawal& withdrawal) {
   request.set_incident_id(withdrawal.incident_id);
   request.mutable_order()->set_incident_id(withdrawal.incident_id);
   request.mutable_order()->set_close_incident(true);
+  const TimePoint now = loop_.now();
+  if (const auto& close = withdrawal.operator_close) {
+    wire::AgedFilter& message = *request.mutable_order()->mutable_operator_close();
+    *message.mutable_filter() = to_wire(close->filter);
+    message.set_age_ms(std::chrono::ceil<std::chrono::milliseconds>(now - close->time).count());
+  }
 
   const auto retry = std::make_shared<Withdrawal>(withdrawal);
   retry->targets.clear();
@@ -54,9 +63,8 @@ void IncidentCloser::send_order(const Withdrawal& withdrawal) {
     send_due_orders();
   };
   ++in_flight_count_;
-  requester_.send_request(std::move(request),
-                          {.targets = withdrawal.targets, .reference = {loop_.now()}}, on_answer,
-                          on_done);
+  requester_.send_request(std::move(request), {.targets = withdrawal.targets, .reference = {now}},
+                          on_answer, on_done);
 }
 
 void IncidentCloser::schedule_retry(Withdrawal withdrawal) {

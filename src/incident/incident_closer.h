@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/event_loop.h"
+#include "lease/timed_filter.h"
 #include "trace/requester.h"
 
 namespace bifrost {
@@ -20,7 +21,8 @@ class IncidentCloser {
       : loop_(loop), requester_(requester), on_withdrawn_(std::move(on_withdrawn)) {}
 
   // Incidents are handled in the order of the calls, a few at a time.
-  void withdraw_leases(const std::string& incident_id);
+  void withdraw_leases(const std::string& incident_id,
+                       const std::optional<TimedFilter>& operator_close);
 
  private:
   struct Withdrawal {
@@ -28,6 +30,7 @@ class IncidentCloser {
     std::vector<Asn> targets;  // Empty: every member.
     TimePoint deadline;
     Duration retry_delay;
+    std::optional<TimedFilter> operator_close;
   };
 
   void send_due_orders();

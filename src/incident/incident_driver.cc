@@ -63,6 +63,7 @@ void IncidentDriver::update_settings(IncidentSettings settings) {
   std::set<std::string> ids = settings_.merged_ids;
   ids.insert(settings_.id);
   leases_.set_merged_ids(std::move(ids));
+  leases_.set_latest_alert_time(settings_.latest_alert_time);
   tracker_.apply_settings(has_new_id);
   update_profile();
 }

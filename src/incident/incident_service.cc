@@ -83,6 +83,7 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
     return post_result(std::move(on_done), error);
   }
   const std::string id = covering != nullptr ? covering->id : open_incident(alert, false);
+  supervisor_.record_alert(*catalog_.find_primary(id));
   if (covering != nullptr) on_done = chain_alert_changes(alert, *covering, std::move(on_done));
   store_opening(id);
   if (on_done) {
@@ -260,9 +261,14 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
     return post_result(std::move(on_done), IncidentChange{build_view(**incident, false)});
   }
   const wire::IncidentFindings findings = build_view(**incident, false).findings;
+  const std::string& closed_id = (*incident)->id;
+  if (actor != kSystemActor) pending_close_times_.emplace(closed_id, loop_.now());
   record_decision(
-      make_close((*incident)->id, duplicates_.find_duplicate_ids(**incident, findings), findings),
-      actor, std::move(on_done));
+      make_close(closed_id, duplicates_.find_duplicate_ids(**incident, findings), findings), actor,
+      [this, closed_id, on_done = std::move(on_done)](Result<IncidentChange> result) {
+        pending_close_times_.erase(closed_id);
+        if (on_done) on_done(std::move(result));
+      });
 }
 
 void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
@@ -386,7 +392,10 @@ void IncidentService::post_result(ChangeCallback on_done, Result<IncidentChange>
 void IncidentService::handle_event(const wire::Event& event) {
   if (!event.has_incident()) return;
   catalog_.apply_event(event);
-  if (event.incident().has_closed()) supervisor_.withdraw_limits(event);
+  if (event.incident().has_closed()) {
+    const auto pending = pending_close_times_.extract(event.incident().incident_id());
+    supervisor_.withdraw_limits(event, pending ? std::optional(pending.mapped()) : std::nullopt);
+  }
   schedule_update(0s);
 }
 

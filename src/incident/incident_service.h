@@ -107,6 +107,7 @@ class IncidentService {
   DuplicateFinder duplicates_{loop_, transport_, catalog_, supervisor_, sibling_opener_};
   std::map<std::string, UnstoredOpening> unstored_openings_;
   std::vector<PendingAlert> pending_alerts_;
+  std::map<std::string, TimePoint> pending_close_times_;  // Operators' closes being stored, by id.
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;

@@ -28,6 +28,8 @@ struct IncidentSettings {
   std::optional<FloodProfile> profile;
   std::optional<TimePoint> stored_onset;     // Valid only if a probe's history agrees with it.
   std::vector<EarlierFlood> earlier_floods;  // Empty if there is a profile.
+  // An upper bound. Absent while another replica responds, because that one sends its closes.
+  std::optional<TimePoint> latest_alert_time;
 };
 
 }  // namespace bifrost

@@ -59,6 +59,7 @@ void IncidentSupervisor::update_replicas() {
   const bool is_catching_up = log_.get_state() == HistoryState::kCatchingUp;
   if (is_catching_up || !replica_set_.has_responsive_replica()) last_isolation_time_ = loop_.now();
   if (loop_.now() - last_isolation_time_ > kReplicaSettleTime) suspended_ids_.clear();
+  if (replica_set_.has_responsive_replica()) reset_alert_times();
   transfer_merged_drivers();
   remove_unused_replicas();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
@@ -122,7 +123,38 @@ void IncidentSupervisor::start_driving(const IncidentRecord& incident) {
   get_replica(incident.id).update_role(build_settings(incident), !is_duplicate);
 }
 
-void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event) {
+void IncidentSupervisor::record_alert(const IncidentRecord& incident) {
+  if (alert_times_.size() >= kMaxReplicaCount) reset_alert_times();
+  alert_times_[incident.id] = loop_.now();
+  for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(incident)) {
+    alert_times_[sibling->id] = loop_.now();
+  }
+}
+
+void IncidentSupervisor::reset_alert_times() {
+  alert_times_.clear();
+  default_alert_time_ = loop_.now();
+}
+
+std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
+    const IncidentRecord& incident) const {
+  if (replica_set_.get_other_names().empty() || replica_set_.has_responsive_replica()) {
+    return std::nullopt;
+  }
+  TimePoint latest_time = default_alert_time_;
+  for (const IncidentRecord* record : {&incident, &catalog_.get_root(incident)}) {
+    std::set<std::string> ids = catalog_.get_merged_ids(*record);
+    ids.insert(record->id);
+    for (const std::string& id : ids) {
+      const auto entry = alert_times_.find(id);
+      if (entry != alert_times_.end()) latest_time = std::max(latest_time, entry->second);
+    }
+  }
+  return latest_time;
+}
+
+void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
+                                         std::optional<TimePoint> operator_close_time) {
   const std::string& id = closing_event.incident().incident_id();
   const auto& merged_ids = closing_event.incident().closed().merged_incident_ids();
   const auto replica = replicas_.find(id);
@@ -141,7 +173,17 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event) {
   std::vector<std::string> ids{id};
   ids.insert(ids.end(), merged_ids.begin(), merged_ids.end());
   std::ranges::stable_partition(ids, [&](const auto& each) { return leased_ids.contains(each); });
-  for (const std::string& closed_id : ids) closer_.withdraw_leases(closed_id);
+  std::map<std::string, std::optional<TimedFilter>> operator_closes;
+  const IncidentRecord* primary = catalog_.find_primary(id);
+  if (operator_close_time && primary != nullptr && !primary->is_vector_pending()) {
+    operator_closes[id] = {primary->get_filter(), *operator_close_time};
+    for (const IncidentRecord* sibling : catalog_.find_siblings(*primary)) {
+      operator_closes[sibling->id] = {sibling->get_filter(), *operator_close_time};
+    }
+  }
+  for (const std::string& closed_id : ids) {
+    closer_.withdraw_leases(closed_id, operator_closes[closed_id]);
+  }
 }
 
 bool IncidentSupervisor::is_isolated(const std::string& id) const {
@@ -175,6 +217,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
   settings.profile = catalog_.find_profile(incident);
   settings.stored_onset = get_stored_onset(incident, loop_);
   if (!settings.profile) settings.earlier_floods = find_earlier_floods(incident);
+  settings.latest_alert_time = find_latest_alert_time(incident);
   return settings;
 }
 

@@ -24,7 +24,11 @@ class IncidentSupervisor {
   void update_replicas();
   // Starts to drive an incident that this replica has just opened.
   void start_driving(const IncidentRecord& incident);
-  void withdraw_limits(const wire::Event& closing_event);
+  // Call for every alert, also a repeated one, with the open incident that it was given to.
+  void record_alert(const IncidentRecord& incident);
+  // `operator_close_time` is present if this process accepted the close from an operator.
+  void withdraw_limits(const wire::Event& closing_event,
+                       std::optional<TimePoint> operator_close_time);
 
   // True if there are other replicas, but none responds and nor does any node to the driver of
   // `id`.
@@ -39,6 +43,8 @@ class IncidentSupervisor {
  private:
   IncidentSettings build_settings(const IncidentRecord& incident) const;
   std::vector<EarlierFlood> find_earlier_floods(const IncidentRecord& incident) const;
+  std::optional<TimePoint> find_latest_alert_time(const IncidentRecord& incident) const;
+  void reset_alert_times();
   DriverCallbacks build_callbacks(const std::string& id);
   void handle_message(const NodeId& sender, wire::IncidentSync& message);
   void transfer_merged_drivers();
@@ -55,6 +61,9 @@ class IncidentSupervisor {
   std::set<std::string> suspended_ids_;
   TimePoint last_isolation_time_;
   TimePoint reconnection_deadline_;
+  std::map<std::string, TimePoint> alert_times_;  // By incident id.
+  // Bounds the alerts that `alert_times_` lacks, such as those that another replica accepted.
+  TimePoint default_alert_time_ = loop_.now();
   std::map<std::string, std::unique_ptr<IncidentReplica>> replicas_;
 };
 

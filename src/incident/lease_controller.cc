@@ -25,6 +25,8 @@ constexpr Duration kCloseArrivalDelay = 3s;
 // A changed rate is sent before the next renewal only if it differs by this factor.
 constexpr double kMinRateChangeFactor = 1.3;
 constexpr Duration kMinRateChangeInterval = 2s;
+// Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
+constexpr int kAlertAgeDriftDivisor = 500;
 constexpr size_t kInitialEvidenceCount = 64;
 constexpr size_t kMaxLeasesPerMember = 1024;
 
@@ -83,6 +85,16 @@ LeaseController::LeaseController(EventLoop& loop, Requester& requester, std::str
       incident_id_(std::move(incident_id)),
       filter_(filter),
       on_change_(std::move(on_change)) {}
+
+void LeaseController::set_latest_alert_time(std::optional<TimePoint> time) {
+  if (std::exchange(latest_alert_time_, time) >= time) return;
+  // A new alert must not wait for the backoff of the orders that a close has rejected.
+  for (auto& [key, lease] : leases_) {
+    if (lease.status && lease.status->state() == wire::LEASE_STATE_WITHDRAWN) {
+      lease.failure_count = 0;
+    }
+  }
+}
 
 bool LeaseController::is_own_id(const std::string& incident_id) const {
   return incident_id == incident_id_ || merged_ids_.contains(incident_id);
@@ -257,6 +269,12 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_incident_id(incident_id);
   order.set_target_asn(asn.value);
   order.set_nonce(members_[asn].nonce);
+  if (latest_alert_time_) {
+    const Duration age = now - *latest_alert_time_;
+    *order.mutable_latest_alert()->mutable_filter() = to_wire(filter_);
+    order.mutable_latest_alert()->set_age_ms(
+        std::min<int64_t>(to_milliseconds(age - age / kAlertAgeDriftDivisor), UINT32_MAX));
+  }
   for (const LeaseKey& key : plan.limits) {
     *order.add_limits() = build_limit_order(key, desired.at(key.link), now);
   }

@@ -61,6 +61,9 @@ class LeaseController {
   // their incident is a duplicate that this replica has not heard of.
   void set_merged_ids(std::set<std::string> merged_ids) { merged_ids_ = std::move(merged_ids); }
 
+  // With a `time`, members reject new leases if an operator has closed a duplicate since then.
+  void set_latest_alert_time(std::optional<TimePoint> time);
+
   // Extends the timeout of later orders, for an alliance that answers slowly.
   void set_min_order_timeout(Duration timeout) { min_order_timeout_ = timeout; }
 
@@ -120,6 +123,7 @@ class LeaseController {
   TrafficFilter filter_;
   std::set<std::string> merged_ids_;
   Duration min_order_timeout_{};
+  std::optional<TimePoint> latest_alert_time_;
   std::function<void()> on_change_;
   std::map<Asn, MemberState> members_;
   std::map<LeaseKey, TrackedLease> leases_;

@@ -33,8 +33,10 @@ bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subj
 bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) {
   const wire::LeaseAction action = decision.action();
   if (action == wire::LEASE_ACTION_INCIDENT_CLOSED) {
+    std::optional<TimedFilter> operator_close = from_wire(decision.operator_close());
+    if (operator_close) operator_close->time = std::min(operator_close->time, now);
     return add_closed_incident(
-        {Asn{decision.lease().requester_asn()}, decision.lease().incident_id()});
+        {Asn{decision.lease().requester_asn()}, decision.lease().incident_id()}, operator_close);
   }
   if (action != wire::LEASE_ACTION_APPROVED && action != wire::LEASE_ACTION_REVOKED &&
       action != wire::LEASE_ACTION_REVOKED_ALL) {
@@ -52,8 +54,15 @@ bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) 
   return true;
 }
 
-bool DecisionTable::add_closed_incident(const Incident& incident) {
-  if (!validate_name(incident.second) || !closed_incidents_.insert(incident).second) return false;
+bool DecisionTable::add_closed_incident(const Incident& incident,
+                                        const std::optional<TimedFilter>& operator_close) {
+  if (!validate_name(incident.second)) return false;
+  if (const auto [entry, is_new] = closed_incidents_.emplace(incident, operator_close); !is_new) {
+    // The first time is kept, so that a replayed order cannot move a close past a new alert.
+    if (entry->second || !operator_close) return false;
+    entry->second = operator_close;
+    return true;
+  }
   closing_order_.push_back(incident);
   if (closing_order_.size() > kMaxClosedIncidentCount) {
     closed_incidents_.erase(closing_order_.front());
@@ -80,6 +89,18 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
   return needs_approval ? LeaseVerdict::kNeedsApproval : LeaseVerdict::kUndecided;
 }
 
+bool DecisionTable::has_close_after(Asn requester, const TimedFilter& alert) const {
+  for (auto entry = closed_incidents_.lower_bound({requester, ""});
+       entry != closed_incidents_.end() && entry->first.first == requester; ++entry) {
+    const std::optional<TimedFilter>& close = entry->second;
+    if (close && close->time > alert.time && close->filter.vector == alert.filter.vector &&
+        contains_filter(close->filter, alert.filter)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {
   std::vector<wire::Decision> decisions;
   for (const auto& [key, scope] : operator_decisions_) {
@@ -94,6 +115,9 @@ std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {
     decision.set_action(wire::LEASE_ACTION_INCIDENT_CLOSED);
     decision.mutable_lease()->set_requester_asn(requester.value);
     decision.mutable_lease()->set_incident_id(incident_id);
+    if (const auto& operator_close = closed_incidents_.at({requester, incident_id})) {
+      *decision.mutable_operator_close() = to_wire(*operator_close);
+    }
   }
   return decisions;
 }

@@ -13,10 +13,10 @@
 
 #include <deque>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "lease/lease.h"
+#include "lease/timed_filter.h"
 #include "proto/enforcer.pb.h"
 
 namespace bifrost {
@@ -34,6 +34,8 @@ class DecisionTable {
   // Ignores a decision that is malformed or already present, and then returns false.
   bool add_decision(const wire::Decision& decision, TimePoint now);
   LeaseVerdict get_verdict(const Lease& lease, TimePoint now) const;
+  // True if an operator of `requester` closed an incident that covers `alert`, after `alert.time`.
+  bool has_close_after(Asn requester, const TimedFilter& alert) const;
   std::vector<wire::Decision> list_decisions(TimePoint now) const;
 
  private:
@@ -50,10 +52,11 @@ class DecisionTable {
   };
   using Incident = std::pair<Asn, std::string>;
 
-  bool add_closed_incident(const Incident& incident);
+  bool add_closed_incident(const Incident& incident,
+                           const std::optional<TimedFilter>& operator_close);
 
   std::map<Key, Scope, std::greater<>> operator_decisions_;
-  std::set<Incident> closed_incidents_;
+  std::map<Incident, std::optional<TimedFilter>> closed_incidents_;  // With the operator's close.
   std::deque<Incident> closing_order_;
 };
 

@@ -56,6 +56,13 @@ std::optional<wire::LeaseStatus> LeaseTable::check_new_lease(const LeaseGrant& g
   if (grant.nonce_time <= get_tombstone_time(lease)) {
     return make_refusal(lease, wire::REFUSAL_STALE_NONCE, "the nonce predates a withdrawal");
   }
+  if (grant.latest_alert && decisions_.has_close_after(lease.requester, *grant.latest_alert)) {
+    static auto& counter = get_counter("closed_duplicate_leases_total",
+                                       "New leases rejected because a close followed their alert");
+    counter.Increment();
+    return to_wire(lease, wire::LEASE_STATE_WITHDRAWN,
+                   "a duplicate of the incident was closed after its latest alert");
+  }
   if (!grant.has_evidence) {
     return make_refusal(lease, wire::REFUSAL_INSUFFICIENT_EVIDENCE, "a new lease needs samples");
   }

@@ -27,6 +27,7 @@ struct LeaseGrant {
   bool has_evidence = false;
   wire::PolicyMode mode = wire::POLICY_MODE_AUTOMATIC;
   size_t max_requester_rules = SIZE_MAX;
+  std::optional<TimedFilter> latest_alert;  // Present if the requester may lack a close.
 };
 
 struct LeaseChange {

@@ -38,6 +38,8 @@ Result<> validate_order(const wire::Order& order, Asn local_asn) {
   if (order.nonce().size() > kMaxNonceSize) {
     return make_input_error("the nonce exceeds {} bytes", kMaxNonceSize);
   }
+  if (order.has_operator_close()) BIFROST_TRY(from_wire(order.operator_close().filter()));
+  if (order.has_latest_alert()) BIFROST_TRY(from_wire(order.latest_alert().filter()));
   for (const std::string& lease_id : order.withdrawn_lease_ids()) {
     BIFROST_TRY(validate_name(lease_id));
   }
@@ -162,6 +164,10 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   wire::LeaseCommand command;
   command.mutable_grant()->set_nonce(order.nonce());
   command.mutable_grant()->set_lifetime_ms(limit.lifetime_ms());
+  if (order.has_latest_alert()) {
+    *command.mutable_grant()->mutable_latest_alert() =
+        translate_time(order.latest_alert(), request.reference, TimeBound::kUpper);
+  }
   if (limit.evidence().ages_ms().empty() || enforcers_->find_live_lease(lease->id)) {
     return grant_lease(*lease, std::move(command), on_done);
   }
@@ -247,6 +253,10 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   decision.set_action(wire::LEASE_ACTION_INCIDENT_CLOSED);
   decision.mutable_lease()->set_requester_asn(request.origin.value);
   decision.mutable_lease()->set_incident_id(incident_id);
+  if (const wire::Order& order = request.request->order(); order.has_operator_close()) {
+    *decision.mutable_operator_close() =
+        translate_time(order.operator_close(), request.reference, TimeBound::kLower);
+  }
   // The order goes to every member, so only those that host a lease write to their disks.
   if (enforcers_->add_decision(decision) && !leases.empty()) {
     event_log_.append(make_event(decision.action(), leases, to_string(request.origin)), nullptr);

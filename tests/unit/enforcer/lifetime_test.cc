@@ -103,6 +103,62 @@ TEST_F(LifetimeTest, CloseWithoutKnownLeaseNeedsConfirmationByEnforcer) {
   EXPECT_TRUE(stored_decisions_.decisions().empty());
 }
 
+class OperatorCloseTest : public MemberFixture {
+ protected:
+  static wire::AgedFilter make_aged_filter(Duration age,
+                                           std::string_view destination = "198.18.0.0/24",
+                                           Vector vector = wire::VECTOR_TCP_SYN) {
+    wire::AgedFilter message;
+    *message.mutable_filter() = to_wire(TrafficFilter{*parse_prefix(destination), vector});
+    message.set_age_ms(to_milliseconds(age));
+    return message;
+  }
+
+  wire::Answer send_close(const wire::AgedFilter& operator_close) {
+    wire::Order order = make_close();
+    *order.mutable_operator_close() = operator_close;
+    return send_order(order);
+  }
+
+  wire::LeaseState order_new_lease(const wire::AgedFilter& latest_alert) {
+    wire::Order order = make_order();
+    order.set_incident_id(std::to_string(loop_.generate_random()));
+    *order.mutable_latest_alert() = latest_alert;
+    return place_order(order).state();
+  }
+};
+
+TEST_F(OperatorCloseTest, RejectsOnlyEarlierCoveredAlertOfSameRequester) {
+  start_member();
+  send_close(make_aged_filter(5s));
+  replica_index_ = 1;
+  EXPECT_EQ(order_new_lease(make_aged_filter(6s)), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(order_new_lease(make_aged_filter(6s, "198.18.0.1")), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(order_new_lease(make_aged_filter(4s)), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(order_new_lease(make_aged_filter(6s, "198.18.0.0/23")), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(order_new_lease(make_aged_filter(6s, "198.18.0.1", wire::VECTOR_ANY)),
+            wire::LEASE_STATE_ACTIVE);
+  requester_ = kOtherVictim;
+  EXPECT_EQ(order_new_lease(make_aged_filter(6s)), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(OperatorCloseTest, KeepsFirstTimeAcrossReplayAndEnforcerRestart) {
+  start_member();
+  send_order(make_close());
+  send_close(make_aged_filter(5s));
+  send_close(make_aged_filter(0s));
+  kill_enforcer();
+  start_enforcer();
+  EXPECT_EQ(order_new_lease(make_aged_filter(6s)), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(order_new_lease(make_aged_filter(4s)), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(OperatorCloseTest, RefusesInvalidFilter) {
+  start_member();
+  EXPECT_TRUE(send_close({}).has_refusal());
+}
+
 TEST_F(LifetimeTest, DoesNotReportLeaseOfClosedIncident) {
   start_member();
   place_order(make_order());

@@ -123,6 +123,43 @@ TEST_F(ClosingTest, IsolatedDuplicateOrdersNothingBeforeReplicasReconnect) {
   expect_limits_throughout({}, 5s);
 }
 
+TEST_F(ClosingTest, DuplicateOrdersNothingUntilNewAlertIfClosingReplicaIsDown) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  get_manager_loop('a', 1).set_wall_clock_offset(60s);
+  open_incident();
+  run_for(1s);
+  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  run_for(5s);
+  ASSERT_TRUE(close_incident());
+  run_for(200ms);
+  kill_manager('a', 0);
+  expect_limits_throughout({}, 30s);
+
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, duplicate_id);
+  run_for(500ms);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(ClosingTest, DelayedCloseOrderDoesNotRejectLaterAlert) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  open_incident();
+  run_for(1s);
+  kill_managers('d');
+  ASSERT_TRUE(close_incident());
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  run_for(2s);
+  start_managers('d');
+  run_for(8s);
+  kill_manager('a', 0);
+  add_flow(kFromD, 2000);
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+}
+
 TEST_F(ClosingTest, CloseDoesNotApplyToLaterAlertAcrossPartition) {
   start_alliance();
   add_flow(kFromC, 2000);
