@@ -105,6 +105,28 @@ Seed 446432 is not fixed. The only copy of a close was wiped while a duplicate w
 Members could keep each close's filter and time, but then one member's wrong clock or lie would suppress a
 real alert. The checker exempts this case.
 
+## A close that only the members know
+
+In focused seed 70010701 a replica left a partition with a duplicate, while the only copy of the close was
+at a paused replica. The 2 s deferral elapsed, and the duplicate ordered the withdrawn rule again. The missing
+invariant: no new lease for an incident whose latest alert precedes an operator's close that covers it.
+
+| Option | Verdict |
+|---|---|
+| Defer new leases until a replica responds | A dead replica would block every incident |
+| Defer only unacknowledged incidents | A replica cannot know whether its answer arrived |
+| Members report the filter and age of each lease that a close ended | A retried close order can arrive after a new alert and would block it. A lease's filter does not show whether the closed incident covers the duplicate |
+| The close order carries the incident's filter and the close's age, a limit order the age of the latest alert, and the enforcer compares them | Chosen. Both managers of the member reach the same result, and no report can be stale |
+
+The objection under seed 446432 does not apply: no wall clock is read, and a member rejects only its own
+leases, which it can do anyway. The alert's time is not the opening's, because a new alert merges into the
+open duplicate and must be limited. It is also never earlier than the last contact with a replica, which
+may have accepted an alert without logging an event.
+
+The seed failed in 4 of 12 timings before the change, in none after it, and in 4 again with only the
+enforcer's comparison disabled. The 2 s deferral stays, for members of release 0.2.0, which ignore the new
+fields. Not covered: with three replicas, two that reach each other but not the closing one.
+
 ## A renewal that came too late
 
 In focused seed 3230641 a paused replica read the driver's report over 20 s late, took over, and scheduled
