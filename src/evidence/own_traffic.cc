@@ -53,14 +53,14 @@ std::vector<uint32_t> select_own_samples(const Tally::Round& round, const Direct
 }  // namespace
 
 OwnTraffic measure_own_traffic(const Tally& tally, const DirectedLink& link,
-                               const std::optional<TrafficFilter>& rule, const Detour& detour) {
+                               const std::optional<TrafficFilter>& rule, const Detour& detour,
+                               bool includes_copies) {
   OwnTraffic traffic;
   SampleSum own;
   SampleSum matching_own;
   SampleSum matching;
   double min_link_pps = std::numeric_limits<double>::infinity();
   Duration duration{};
-  bool includes_copies = true;
   for (const Tally::Round& round : std::views::reverse(tally.get_rounds())) {
     const LinkObservation* observation = round.result->find_link(link);
     if (observation == nullptr || !observation->rates) break;

@@ -24,8 +24,10 @@ struct OwnTraffic {
 // Each estimate comes from as many of the newest rounds as give the highest lower bound. For
 // samples from behind a limit with `rule`, the offered rate omits those that the limit did not
 // apply to.
+// Rates decide whether repeated packets reentered, so omit those while the rates are changing.
 OwnTraffic measure_own_traffic(const Tally& tally, const DirectedLink& link,
-                               const std::optional<TrafficFilter>& rule, const Detour& detour);
+                               const std::optional<TrafficFilter>& rule, const Detour& detour,
+                               bool includes_copies = true);
 
 // True if the traffic that first entered on `link` significantly exceeds `threshold_pps`, by an
 // estimate that holds while the link's rate changes.

@@ -108,8 +108,9 @@ class KindUpdater {
     const Detour detour = get_detour(link, entry);
     const UpstreamState upstream = get_upstream_state(entries_, entry);
     const bool is_rate_settled = get_steady_duration(entry, upstream) >= kMaxRateLag;
-    const auto [delivered_rate, offered_rate] = measure_own_traffic(
-        evidence_.tally, link, is_mix_distorted_ ? entry.rule : std::nullopt, detour);
+    const auto [delivered_rate, offered_rate] =
+        measure_own_traffic(evidence_.tally, link, is_mix_distorted_ ? entry.rule : std::nullopt,
+                            detour, is_rate_settled);
     record_own_rate(link, delivered_rate, entry);
     // A limit that favors some packets can at most make the first entries' remainder look like the
     // link's own.
@@ -118,7 +119,9 @@ class KindUpdater {
     }
     const EntryKey ingress{link, EntryKind::kIngress};
     if (entry.has_own_flood) {
-      if (link.direction == wire::DIRECTION_IN && count_confirmed_samples(ingress) > 0) {
+      if (entry.kind == EntryKind::kReentry && link.direction == wire::DIRECTION_IN &&
+          count_confirmed_samples(ingress) > 0 &&
+          has_own_excess(evidence_.tally, link, evidence_.get_threshold_pps(link))) {
         entry.kind = EntryKind::kIngress;
       }
     } else if (reentered_count > 0 && is_rate_settled &&
@@ -172,11 +175,7 @@ void update_kinds_from_rates(EntryMap& entries) {
     if (entry.has_excess && (entry.has_own_flood || has_outlasted_limits)) {
       entry.hold_start_time = entry.rate_time;
     }
-    const auto is_flooding = [&](const DirectedLink& first_entry) {
-      return entries.at(first_entry).last_flood_time >= entry.rate_time;
-    };
-    if (entry.kind == EntryKind::kIngress &&
-        std::ranges::any_of(entry.first_entries, is_flooding) && is_relieved(entry, upstream)) {
+    if (entry.kind == EntryKind::kIngress && is_relieved(entry, upstream)) {
       entry.kind = EntryKind::kReentry;
     }
   }

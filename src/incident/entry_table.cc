@@ -79,7 +79,11 @@ void EntryTable::adopt_lease(const DirectedLink& link, const TrafficFilter& rule
     entry.kind = kind;
     entry.first_entries.clear();
   }
-  if (!entry.last_flood_time) entry.last_flood_time = now;
+  // Another driver has renewed the lease while this one was cut off from the link's rates.
+  const bool has_missed_renewals =
+      (entry.state == LimitState::kIdle || entry.state == LimitState::kRetired) &&
+      now > entry.rate_time + kEvidenceWindow;
+  if (!entry.last_flood_time || has_missed_renewals) entry.last_flood_time = now;
   if (rule.destination == filter_.destination && (!entry.rule || rule < *entry.rule)) {
     entry.rule = rule;
     entry.limit_pps = status.limit().rate_pps();
@@ -172,7 +176,7 @@ EvidenceOutcome EntryTable::record_evidence(const Tally& tally, const RoundResul
         named->second.evidence = select_evidence(confirmed, named->second.rule.value_or(filter_));
       }
     } else if (!is_named || named->second.kind != EntryKind::kReentry ||
-               named->second.has_own_flood) {
+               (named->second.has_own_flood && link.direction == wire::DIRECTION_OUT)) {
       candidates.push_back(evaluator.measure_candidate(confirmed, named_fraction));
     }
   }

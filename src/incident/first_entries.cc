@@ -14,6 +14,7 @@ UpstreamState get_upstream_state(const EntryMap& entries, const Entry& entry) {
   for (const DirectedLink& link : entry.first_entries) {
     const Entry& first_entry = entries.at(link);
     if (first_entry.kind != EntryKind::kIngress) continue;
+    state.has_flooding_entry |= first_entry.last_flood_time >= entry.rate_time;
     state.has_unlimited_entry |= first_entry.awaits_limit();
     state.has_blocked_entry |= first_entry.state == LimitState::kBlocked;
     if (!first_entry.is_limited()) continue;
@@ -60,7 +61,8 @@ bool is_relieved(const Entry& entry, const UpstreamState& upstream) {
   if (entry.kind > EntryKind::kReentry) {
     return entry.kind == EntryKind::kAdjacent && upstream.is_limited();
   }
-  return !entry.has_own_flood && get_steady_duration(entry, upstream) >= kEvidenceWindow;
+  return upstream.has_flooding_entry && !entry.has_own_flood &&
+         get_steady_duration(entry, upstream) >= kEvidenceWindow;
 }
 
 }  // namespace bifrost

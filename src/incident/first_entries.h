@@ -11,6 +11,7 @@ struct UpstreamState {
   double granted_pps = 0;  // The sum of their limits.
   TimePoint last_limit_time;
   bool has_unlimited_entry = false;
+  bool has_flooding_entry = false;
   bool has_blocked_entry = false;
 
   bool is_limited() const { return granted_pps > 0 && !has_unlimited_entry; }
@@ -28,8 +29,8 @@ double bound_remainder_pps(const Entry& entry, const UpstreamState& upstream);
 // no new limit in `upstream`.
 Duration get_steady_duration(const Entry& entry, const UpstreamState& upstream);
 
-// True if the link's rates show that the limits in `upstream` have removed its excess, and its
-// samples show no flood of its own.
+// True if the link has no excess although a first entry still floods, and its samples show no flood
+// of its own.
 bool is_relieved(const Entry& entry, const UpstreamState& upstream);
 
 }  // namespace bifrost

@@ -56,11 +56,14 @@ class LimitPlanner {
     return entry.last_flood_time > now_ - (is_unobserved ? kUnobservedHoldTime : kLimitHoldTime);
   }
 
-  // The rule's drop counter stands in for a probe that is down.
+  // The rule's drop counter stands in for a probe that is down. A limit also drops bursts of
+  // legitimate traffic, so a short gap does not make an idle link count as flooding.
   void record_drops(const DirectedLink& link, Entry& entry) const {
     if (!entry.is_rate_unknown || !has_lease(link)) return;
-    entry.last_flood_time =
-        std::max(entry.last_flood_time, leases_.find_best_lease(link)->last_drop_time);
+    const std::optional<TimePoint> drop_time = leases_.find_best_lease(link)->last_drop_time;
+    if (entry.is_flooding() || drop_time > entry.rate_time + kEvidenceWindow) {
+      entry.last_flood_time = std::max(entry.last_flood_time, drop_time);
+    }
   }
 
   void update_state(const DirectedLink& link, Entry& entry, bool is_limit_needed) const {

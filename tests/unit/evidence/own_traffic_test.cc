@@ -60,6 +60,9 @@ TEST_F(OwnTrafficTest, CopiesWithoutExitAreOwnTraffic) {
   add_link(kFirstEntry, make_range(0, 60), 600);
   add_round();
   EXPECT_DOUBLE_EQ(measure_traffic().offered_rate.pps, 1000);
+  const OwnTraffic distinct =
+      measure_own_traffic(tally_, kLink, std::nullopt, {{kFirstEntry}}, /*includes_copies=*/false);
+  EXPECT_DOUBLE_EQ(distinct.offered_rate.pps, 400);
 }
 
 TEST_F(OwnTrafficTest, ReenteredCopiesOverruleEarlierRounds) {

@@ -95,6 +95,14 @@ TEST_F(EntryTableTest, RateOfReenteringFloodIsNotCreditedToOtherSamples) {
   EXPECT_FALSE(entries_.contains(kInbound));
 }
 
+TEST_F(EntryTableTest, LeaseOfAnotherDriverRestartsHoldTimeAfterIsolation) {
+  for (const Duration rate_age : {2s, 70s}) {
+    entries_[kInbound] = {.rate_time = kRoundTime - rate_age, .last_flood_time = kRoundTime - 70s};
+    table_.adopt_lease(kInbound, {}, {}, kRoundTime);
+    EXPECT_EQ(entries_.at(kInbound).last_flood_time == kRoundTime, rate_age == 70s);
+  }
+}
+
 TEST_F(EntryTableTest, UnnamedFloodCountsTowardRenewal) {
   victim_.profile.baseline_pps = 900;
   victim_.delivered_pps = 1500;
@@ -114,7 +122,9 @@ TEST_F(EntryTableTest, FirstRateAfterProbeOutageDoesNotPromoteReentry) {
                           .rate_time = kRoundTime - 1s,
                           .is_rate_unknown = is_rate_unknown};
     record_round(round);
-    EXPECT_EQ(entries_.at(kInbound).kind == EntryKind::kReentry, is_rate_unknown);
+    EXPECT_EQ(entries_.at(kInbound).has_own_flood, !is_rate_unknown);
+    // A promotion also needs the link's rate at the samples' times.
+    EXPECT_EQ(entries_.at(kInbound).kind, EntryKind::kReentry);
   }
 }
 

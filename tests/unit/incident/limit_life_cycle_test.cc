@@ -71,6 +71,35 @@ TEST_F(LimitLifeCycleTest, OwnFloodNearToleratedRateKeepsItsLimit) {
   expect_limits_throughout({"c-edge", "d-edge"}, 130s);
 }
 
+TEST_F(LimitLifeCycleTest, EndOfWholeFloodDoesNotRelieveReentry) {
+  policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  start_alliance();
+  Flow& unlimited_flood = add_flow(kFromCViaD, 1000);
+  Flow& limited_flood = add_flow({"b-edge", "b-edge2", "d-edge", "a-d", "a-victim"}, 1000);
+  open_incident();
+  run_for(15s);
+  unlimited_flood.pps = limited_flood.pps = 0;
+  expect_limits_throughout({"b-edge", "d-edge"}, 50s);
+}
+
+TEST_F(LimitLifeCycleTest, DropsDuringShortGapsDoNotProlongLimit) {
+  add_flow(kFromD, 100);
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 1000);
+  open_incident();
+  run_for(5s);
+  flood.pps = 50;
+  size_t answer_count = 0;
+  edit_answers('d', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    if (++answer_count % 3 != 0) return;
+    for (wire::LinkResult& link : *answer.mutable_links()) {
+      for (auto& result : *link.mutable_results()) result.add_gaps();
+    }
+  });
+  run_for(80s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(LimitLifeCycleTest, OwnCopiesBeyondExitRateStayLimited) {
   add_flow(kFromC, 300);
   start_alliance();
