@@ -71,6 +71,18 @@ time, without the CPU time of the series. In 5,000 such scenarios both versions 
   baseline. What that rule approximated is that legitimate transit is in the baseline, so it belongs in
   the rate too.
 
+## Innocent limits of the first version
+
+Fresh seeds found four (early 70174355, 80676447 and 80726384, varied 80779869) that my generated scenarios had
+not. All had one repeated packet in transit, and each needed both guards to fail. I inferred the causes from
+the estimates and the topologies, and did not print the balances.
+
+| Guard | Fault | Fix |
+|---|---|---|
+| Dating | A repeated packet matches in every bucket, and I took the one nearest to its timestamp. With clock skew, the newest buckets then held only legitimate samples | A round with repeated packets counts as one bucket |
+| Balance | A deficit was taken as proof of a limit, but the packets had left on an unprobed exit | An unconfirmed limit counts only at the victim's member, and a later confirmed one never |
+| Balance | Over a bucket of 100 ms, it was mostly the misalignment of two probes' slices | It must also hold before and after the interval |
+
 ## Parallel links
 
 Answers listed unprobed links by peer. Two links that were each probed at a different end therefore

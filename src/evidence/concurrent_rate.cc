@@ -7,6 +7,8 @@ namespace {
 
 // The best of many intervals is chosen, which would favor chance clusters of fewer samples.
 constexpr size_t kMinEntrySampleCount = 8;
+// Fewer samples that match in two buckets may be false matches.
+constexpr int kMinUndatedSampleCount = 3;
 // A link that matched a sample was not idle, even if its sampled count says so.
 constexpr double kMinLinkPps = 0.1;
 
@@ -17,6 +19,14 @@ double get_equivalent_count(double success_count, double fraction) {
 }
 
 }  // namespace
+
+void ConcurrentRateEstimator::BucketSamples::add_samples(const BucketSamples& other) {
+  interval = {std::min(interval.start, other.interval.start),
+              std::max(interval.end, other.interval.end)};
+  link_weight += other.link_weight;
+  entry_weight += other.entry_weight;
+  entry_count += other.entry_count;
+}
 
 void ConcurrentRateEstimator::add_round(const RoundResult& round, const LinkObservation& link,
                                         std::span<const uint32_t> entry_samples) {
@@ -32,9 +42,13 @@ void ConcurrentRateEstimator::add_round(const RoundResult& round, const LinkObse
     bucket.entry_weight += weight;
     ++bucket.entry_count;
   }
-  for (const BucketSamples& bucket : buckets) {
-    if (bucket.link_weight > 0) buckets_.emplace(bucket.interval.end, bucket);
+  std::erase_if(buckets, [](const BucketSamples& bucket) { return bucket.link_weight == 0; });
+  // No bucket dates a packet that matches in several, so only the whole round has the right mix.
+  const auto is_repeated = [&](uint32_t sample) { return round.is_repeated(sample); };
+  if (std::ranges::count_if(link.matched_samples, is_repeated) >= kMinUndatedSampleCount) {
+    for (; buckets.size() > 1; buckets.pop_back()) buckets.front().add_samples(buckets.back());
   }
+  for (const BucketSamples& bucket : buckets) buckets_.emplace(bucket.interval.end, bucket);
 }
 
 // A round's newest samples need a later round's series, and a restart empties the probe's.
@@ -60,10 +74,7 @@ std::vector<ConcurrentRate> ConcurrentRateEstimator::estimate_rates() const {
         to_seconds(new_duration) / to_seconds(bucket.interval.get_duration() + 1s);
     link_packet_count +=
         link_rate->packet_count * (represented_s == 0 ? 1 : std::max(new_fraction, 0.0));
-    sum = {{std::min(sum.interval.start, bucket.interval.start), std::max(sum.interval.end, end)},
-           sum.link_weight + bucket.link_weight,
-           sum.entry_weight + bucket.entry_weight,
-           sum.entry_count + bucket.entry_count};
+    sum.add_samples(bucket);
     represented_s += bucket.link_weight / std::max(link_rate->pps, kMinLinkPps);
     if (sum.entry_count < kMinEntrySampleCount) continue;
     const double fraction = sum.entry_weight / sum.link_weight;

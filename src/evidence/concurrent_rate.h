@@ -35,6 +35,8 @@ class ConcurrentRateEstimator {
     double link_weight = 0;
     double entry_weight = 0;
     size_t entry_count = 0;
+
+    void add_samples(const BucketSamples& other);
   };
 
   std::optional<RateEstimate> find_link_rate(const TimeInterval& interval) const;

@@ -57,7 +57,15 @@ struct OutboundTest {
                pps / 2;
   }
 
+  // Probes close their slices at different times, so a step or a burst distorts one interval's
+  // balance.
   bool is_confirmed(const ExcessMeasurement& measurement, const TimeInterval& interval) const {
+    const auto [before, after] = get_adjacent_intervals(interval);
+    return is_in_balance(measurement, interval) && is_in_balance(measurement, before) &&
+           is_in_balance(measurement, after);
+  }
+
+  bool is_in_balance(const ExcessMeasurement& measurement, const TimeInterval& interval) const {
     const auto& [link, kind] = input.entry.key;
     const RateBalance balance = measure_rate_balance(entries, round, link.asn, interval);
     if (balance.has_unknown_arrivals && kind != EntryKind::kBoundary) return false;

@@ -24,21 +24,11 @@ class BalanceCalculator {
         unknown_directions_ = {wire::DIRECTION_IN, wire::DIRECTION_OUT};
       }
     }
-    return {.min_pps = balance_pps_ + sum_proven_drops(),
+    return {.min_pps = balance_pps_ + (asn == round_.get_origin() ? sum_likely_drops() : 0),
             .max_pps = unknown_directions_.contains(wire::DIRECTION_OUT)
                            ? std::numeric_limits<double>::infinity()
                            : balance_pps_ + sum_plausible_drops(),
             .has_unknown_arrivals = unknown_directions_.contains(wire::DIRECTION_IN)};
-  }
-
-  // A limit was in force if the other unconfirmed ones cannot explain the deficit.
-  double sum_proven_drops() const {
-    const double total_pps = std::accumulate(possible_drops_.begin(), possible_drops_.end(), 0.0);
-    double sum_pps = 0;
-    for (const double pps : possible_drops_) {
-      if (balance_pps_ + total_pps - pps < -kMinDeficitFraction * pps) sum_pps += pps;
-    }
-    return sum_pps;
   }
 
  private:
@@ -108,9 +98,21 @@ class BalanceCalculator {
       } else if (entry.is_limited() || entry.state == LimitState::kBlocked) {
         possible_drops_.push_back(
             std::max(0.0, pps - std::max(entry.limit_pps, entry.granted_pps)));
+        if (!entry.is_limited()) unconfirmed_drops_.push_back(possible_drops_.back());
       }
     }
     balance_pps_ -= pps;
+  }
+
+  // An unconfirmed limit counts if the other limits cannot explain the deficit. An unprobed exit
+  // could, so this applies only to the origin, behind which no limit removes transit from samples.
+  double sum_likely_drops() const {
+    const double total_pps = std::accumulate(possible_drops_.begin(), possible_drops_.end(), 0.0);
+    double sum_pps = 0;
+    for (const double pps : unconfirmed_drops_) {
+      if (balance_pps_ + total_pps - pps < -kMinDeficitFraction * pps) sum_pps += pps;
+    }
+    return sum_pps;
   }
 
   double sum_plausible_drops() const {
@@ -126,6 +128,7 @@ class BalanceCalculator {
   TimeInterval interval_;
   double balance_pps_ = 0;
   std::vector<double> possible_drops_;  // By limits that were not confirmed for all of `interval_`.
+  std::vector<double> unconfirmed_drops_;  // Those of them that are still not confirmed.
   std::set<Direction> unknown_directions_;
 };
 
@@ -134,15 +137,7 @@ class BalanceCalculator {
 RateBalance measure_rate_balance(const EntryMap& entries, const RoundResult& round, Asn asn,
                                  const TimeInterval& interval) {
   if (round.find_member(asn) == nullptr) return {.has_unknown_arrivals = true};
-  BalanceCalculator calculator(entries, round, interval);
-  RateBalance balance = calculator.measure_balance(asn);
-  if (calculator.sum_proven_drops() == 0) return balance;
-  // A limit that was in force for only a part of the interval causes a deficit too.
-  for (const TimeInterval& adjacent : get_adjacent_intervals(interval)) {
-    balance.min_pps = std::min(
-        balance.min_pps, BalanceCalculator(entries, round, adjacent).measure_balance(asn).min_pps);
-  }
-  return balance;
+  return BalanceCalculator(entries, round, interval).measure_balance(asn);
 }
 
 }  // namespace bifrost

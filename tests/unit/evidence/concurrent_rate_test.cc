@@ -71,6 +71,19 @@ TEST_F(ConcurrentRateTest, SamplesFromBeforeFloodDoNotDiluteIt) {
   EXPECT_NEAR(estimate_rate({{900}, {900, 50, 0}, {900}, {50, 50, 0}, {50}}).pps, 900, 0.01);
 }
 
+TEST_F(ConcurrentRateTest, RepeatedTransitCountsAlthoughNoBucketDatesIt) {
+  wire::QueryAnswer answer;
+  wire::DirectionResult& result = add_edge_link(answer, "link");
+  for (int age_s = 0; age_s < 5; ++age_s) add_rate_slice(result, 1000);
+  add_dated_matches(result, 1, make_range(0, 100));
+  add_dated_matches(result, 3, make_range(10, 90));
+  const auto round = make_round(make_range(0, 100));
+  round->add_answer(Asn{1}, answer, TimePoint(100s));
+  ConcurrentRateEstimator estimator;
+  estimator.add_round(*round, round->get_members().at(Asn{1}).links.at(0), make_range(0, 10));
+  EXPECT_NEAR(estimator.estimate_rates().at(0).pps, 100, 0.01);
+}
+
 TEST_F(ConcurrentRateTest, LowerBoundHoldsUnderChangingTransit) {
   constexpr double kOwnPps = 30;
   std::mt19937_64 random(1);

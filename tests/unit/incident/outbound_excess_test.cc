@@ -37,7 +37,7 @@ class OutboundExcessTest : public testing::Test {
   bool has_own_excess() {
     answer_.set_has_unprobed_edge_links(true);
     const auto round = std::make_shared<RoundResult>(
-        Asn{1}, make_round(make_range(0, 50), kRoundTime)->get_samples(), sampled_duration_);
+        origin_, make_round(make_range(0, 50), kRoundTime)->get_samples(), sampled_duration_);
     round->add_answer(kMember, answer_, kRoundTime);
     Tally tally;
     tally.add_round(round);
@@ -49,6 +49,7 @@ class OutboundExcessTest : public testing::Test {
   }
 
   wire::QueryAnswer answer_;
+  Asn origin_ = kMember;
   LinkBaseline baseline_{100};
   EntryMap entries_;
   Duration sampled_duration_{};
@@ -98,7 +99,7 @@ TEST_F(OutboundExcessTest, LimitCountsOnlyIfItPrecedesTheSamples) {
   entries_[kTransit] = {
       .state = LimitState::kLimited, .state_time = kRoundTime - 2500ms, .granted_pps = 10};
   EXPECT_FALSE(has_own_excess());
-  entries_[kTransit].state_time = kRoundTime - 3s;
+  entries_[kTransit].state_time = kRoundTime - 3500ms;
   EXPECT_TRUE(has_own_excess());
 }
 
@@ -110,6 +111,20 @@ TEST_F(OutboundExcessTest, UnconfirmedLimitCountsOnlyIfDeficitProvesIt) {
     add_steady_link("transit", wire::DIRECTION_IN, 900);
     EXPECT_EQ(has_own_excess(), outbound_pps == 400);
   }
+}
+
+TEST_F(OutboundExcessTest, DeficitAtOtherMemberMayBeUnprobedExit) {
+  origin_ = Asn{1};
+  entries_[kTransit].state = LimitState::kBlocked;
+  add_outbound_link(400);
+  add_steady_link("transit", wire::DIRECTION_IN, 900);
+  EXPECT_FALSE(has_own_excess());
+}
+
+TEST_F(OutboundExcessTest, BalanceOfOneIntervalConfirmsNothing) {
+  add_outbound_link(1000);
+  add_link("transit", wire::DIRECTION_IN, {900, 1500, 300, 900, 900});
+  EXPECT_FALSE(has_own_excess());
 }
 
 TEST_F(OutboundExcessTest, DeficitInPartOfIntervalProvesNoLimit) {
