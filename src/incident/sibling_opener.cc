@@ -90,7 +90,10 @@ VectorWatcher::Settings SiblingOpener::build_settings(const IncidentRecord& inci
   VectorWatcher::Settings settings{.covered_vectors = {filter.vector},
                                    .onset = find_onset(incident)};
   if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
-    settings.min_excess_pps = replica->get_reported_findings().tolerated_pps();
+    // The stored peak omits a flood that only one other member measures.
+    const wire::IncidentFindings& findings = replica->get_reported_findings();
+    settings.min_excess_pps =
+        std::max(findings.tolerated_pps(), kMinPeakFraction * findings.offered_pps());
   }
   if (const std::optional<FloodProfile> profile = catalog_.find_profile(incident)) {
     settings.min_excess_pps =
