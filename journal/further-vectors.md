@@ -82,7 +82,7 @@ asked for the innocent limit.
 | The vector entered on an unprobed link, so it was in no edge sum | The total is the edge sum or the largest link, as for the first vector | `varied` 70034006, 70121063 |
 | The victim's probe had restarted, and had no history from before the vector | Such a vector goes to the members too. Steady legitimate traffic then costs one query without samples every 3 s | `varied` 70034462 |
 | Two vectors began together. Rounding put the second that contains the onset into the second vector's earlier peak | Only seconds that ended before the onset count, which also replaced a margin before the alert's time | `varied` 70138539 |
-| Every replica lost the inferred vector. The incident then took its sibling's, and measured its own leases' links with that | A lease with the incident's own identifier restores the vector | `varied` 70137858 |
+| A new driver lacked the inferred vector, after a loss of all disks or a pause. It then inferred another one, and measured its own leases' links with that | A lease with the incident's own identifier restores the vector | `varied` 70137858, 70159964 |
 
 Two changes for a first flood that barely doubles the victim's whole traffic were dropped. Pooling the
 samples of several rounds left `early` 70115487 (69 pps beside 60) failing in 8 of 8 timings. Letting

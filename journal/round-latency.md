@@ -52,6 +52,9 @@ A member that answers status queries but no rounds would cause a round after eac
 rounds have a token bucket. The seed already passed with the first change, so only unit tests show
 this one's effect: the entry is named within 3.5 s of the recovery, and is not without it.
 
+In seed 80175292 that one round did not suffice, and the backoff had grown to 4 s during the outage. A
+recovery now restarts it too, unless the alliance is congested.
+
 The request for link samples also blocked all rounds until its answer, for up to 2 s. It now runs beside
 them, like the victim's measurement.
 
@@ -66,3 +69,6 @@ Focused seeds 1371625 and 1372051 lost the same race for another reason. A membe
 that has just failed, so its answer always came one round trip after the driver's 1 s. Shortening the
 member's wait would turn slow probes into gaps under load. The driver now adds two hops to its own wait
 instead. That is the cost in a first round with a silent member: 0.3 s where answers take 0.15 s.
+That estimate first came from the victim's own answer too, which crosses no hop. That explains
+seed 80805077 with one of its faults. With two it still fails: a paused probe's late response restarts
+the member's wait for a second, dead probe, so the answer takes over 2 s.

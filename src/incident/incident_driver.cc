@@ -100,6 +100,7 @@ void IncidentDriver::resume_steps() {
 void IncidentDriver::run_step() {
   const TimePoint now = loop_.now();
   if (callbacks_.is_suspended()) return schedule_step(now + kSuspendedRetryDelay);
+  if (settings_.is_vector_pending && restore_vector()) return schedule_step(now + kPollInterval);
   reconcile_limits();
 
   SampleStream& stream =
@@ -360,6 +361,7 @@ void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
 void IncidentDriver::request_round_after_recovery() {
   if (recovery_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
     own_stream_.schedule.request_round();
+    if (!rounds_.get_pacer().is_congested()) own_stream_.schedule.reset_backoff();
   }
 }
 
@@ -387,6 +389,14 @@ void IncidentDriver::defer_evidence(SampleStream& stream, const RoundOutcome& ou
   }
 }
 
+// The incident's own leases have its vector, also if the event with it is lost or has not arrived.
+bool IncidentDriver::restore_vector() {
+  const auto keys = leases_.get_leases() | std::views::keys;
+  const auto key = std::ranges::find(keys, settings_.id, &LeaseKey::incident_id);
+  if (key != keys.end()) callbacks_.on_vector((*key).rule.vector);
+  return key != keys.end();
+}
+
 void IncidentDriver::infer_vector_from_outcome(const RoundOutcome& outcome) {
   std::optional<Vector> vector;
   // The next measurement would reach the same result, but frozen probes delay it.
@@ -395,13 +405,13 @@ void IncidentDriver::infer_vector_from_outcome(const RoundOutcome& outcome) {
   }
   // Other members are believed about the vector only if the victim's own samples cannot show it.
   if (!vector && tracker_.is_flood_hidden()) {
-    vector = infer_vector_from_leases(outcome, settings_);
+    vector = infer_vector_from_leases(outcome, settings_.filter.destination);
   }
   if (vector) callbacks_.on_vector(*vector);
 }
 
 void IncidentDriver::finish_outcome(const RoundOutcome& outcome) {
-  if (settings_.is_vector_pending) infer_vector_from_outcome(outcome);
+  if (settings_.is_vector_pending && !restore_vector()) infer_vector_from_outcome(outcome);
   reconcile_limits();
   callbacks_.on_findings();
   if (!outcome.is_update) schedule_step(loop_.now());

@@ -95,6 +95,7 @@ class IncidentDriver {
   void handle_status_outcome(const RoundOutcome& outcome);
   void record_reports(const RoundOutcome& outcome);
   void defer_evidence(SampleStream& stream, const RoundOutcome& outcome);
+  bool restore_vector();
   void infer_vector_from_outcome(const RoundOutcome& outcome);
   void finish_outcome(const RoundOutcome& outcome);
   void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);

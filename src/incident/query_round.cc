@@ -53,6 +53,7 @@ class QueryRound {
 
   void handle_answer(Asn responder, wire::QueryAnswer answer) {
     pending_members_.erase(responder);
+    has_remote_answer_ |= responder != outcome_.result->get_origin();
     answers_.emplace_back(responder, std::move(answer));
     outcome_.last_answer_time = loop_.now();
     count_response(get_elapsed_time() > usual_timeout_ / 2);
@@ -111,7 +112,8 @@ class QueryRound {
       schedule_outcome(elapsed / 2);
     } else if (awaited_members_.size() <= std::max<size_t>(2, member_count_ / 10)) {
       // A healthy member may be one hop beyond the latest responder, and may await a failed probe.
-      const Duration hop_round_trip = std::min(elapsed, kMaxHopRoundTrip);
+      const Duration hop_round_trip =
+          has_remote_answer_ ? std::min(elapsed, kMaxHopRoundTrip) : kMaxHopRoundTrip;
       const Duration overdue_delay =
           std::max(min_overdue_delay_, kMinOverdueDelay + 2 * hop_round_trip);
       schedule_outcome(std::max({overdue_delay - elapsed, elapsed / 4, hop_round_trip}));
@@ -149,6 +151,7 @@ class QueryRound {
   std::set<Asn> pending_members_;
   std::set<Asn> awaited_members_;
   std::set<Asn> unroutable_members_;
+  bool has_remote_answer_ = false;
   size_t response_count_ = 0;
   size_t late_response_count_ = 0;
   WallTime start_wall_time_;

@@ -79,21 +79,17 @@ std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
 }
 
 std::optional<Vector> infer_vector_from_leases(const RoundOutcome& outcome,
-                                               const IncidentSettings& settings) {
+                                               const Prefix& destination) {
   std::map<Vector, double> dropped_pps;
   for (const auto& [asn, report] : outcome.reports) {
     for (const wire::LeaseStatus& lease : report.leases()) {
       const wire::Limit& limit = lease.limit();
       const auto rule = from_wire(limit.filter());
-      if (lease.state() > wire::LEASE_STATE_ANNOUNCED || !rule ||
-          !rule->destination.overlaps(settings.filter.destination)) {
-        continue;
-      }
-      if (lease.incident_id() == settings.id) return rule->vector;
       const LinkObservation* link =
           outcome.result->find_link({asn, LinkId{limit.link()}, limit.direction()});
-      if (link != nullptr && link->rates && limit.rate_pps() >= 0 &&
-          link->rates->offered_pps() > 2 * limit.rate_pps()) {
+      if (lease.state() <= wire::LEASE_STATE_ANNOUNCED && rule &&
+          rule->destination.overlaps(destination) && link != nullptr && link->rates &&
+          limit.rate_pps() >= 0 && link->rates->offered_pps() > 2 * limit.rate_pps()) {
         dropped_pps[rule->vector] += link->rates->offered_pps() - limit.rate_pps();
       }
     }

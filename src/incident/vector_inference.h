@@ -22,9 +22,8 @@ std::optional<Vector> infer_vector_from_samples(const FloodProfiler& profiler,
                                                 const OfferedSampleQueue& offered_samples);
 
 // The limits of a duplicate or lost incident hide the flood from the victim. Returns the vector of
-// the reported leases that overlap the destination and drop the most traffic. The incident's own
-// leases come first: they have the vector that it inferred before that event was lost.
+// the reported leases that overlap `destination` and drop the most traffic.
 std::optional<Vector> infer_vector_from_leases(const RoundOutcome& outcome,
-                                               const IncidentSettings& settings);
+                                               const Prefix& destination);
 
 }  // namespace bifrost

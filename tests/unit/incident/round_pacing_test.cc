@@ -198,6 +198,25 @@ TEST_F(RoundPacingTest, DriverThatStaysSuspendedReportsItselfImpaired) {
   EXPECT_TRUE(is_impaired);
 }
 
+TEST_F(RoundPacingTest, InheritedLeaseRestoresVectorWithoutRound) {
+  const TrafficFilter rule{parse_prefix("198.18.0.1").value(), wire::VECTOR_UDP};
+  std::optional<Vector> vector;
+  IncidentDriver driver({loop_, *roster_, *this, *this, Asn{1}},
+                        {.id = "test", .filter = {rule.destination}, .is_vector_pending = true},
+                        offered_samples_,
+                        {[] { return false; }, [&](Vector value) { vector = value; }});
+  wire::IncidentFindings findings;
+  wire::LeaseStatus& lease = *findings.add_limits()->mutable_status();
+  lease.set_incident_id("test");
+  lease.mutable_limit()->set_link("edge");
+  *lease.mutable_limit()->mutable_filter() = to_wire(rule);
+  driver.inherit_findings(findings, {}, loop_.now());
+  set_latencies([](uint32_t /*asn*/) { return std::nullopt; });
+  loop_.run_for(10ms);
+  EXPECT_EQ(vector, wire::VECTOR_UDP);
+  EXPECT_THAT(queries_, testing::IsEmpty());
+}
+
 TEST_F(RoundPacingTest, OrderTimeoutCanBeExtended) {
   set_latencies([](uint32_t /*asn*/) { return 3s; });
   const TrafficFilter filter{parse_prefix("198.18.0.1").value()};
@@ -218,6 +237,11 @@ TEST_F(RoundPacingTest, LateAnswerIsEvaluatedBeforeTimeout) {
 TEST_F(RoundPacingTest, MemberOneHopBeyondLatestResponderIsAwaited) {
   set_latencies([](uint32_t asn) { return 800ms + asn * 450ms; });
   EXPECT_THAT(run_small_round(3s), testing::ElementsAre(0));
+}
+
+TEST_F(RoundPacingTest, OwnAnswerDoesNotMeasureHop) {
+  set_latencies([](uint32_t asn) { return asn == 1 ? 2ms : 1150ms; });
+  EXPECT_THAT(run_small_round(2s), testing::ElementsAre(0));
 }
 
 TEST_F(RoundPacingTest, MemberThatAwaitsFailedProbeIsAwaited) {

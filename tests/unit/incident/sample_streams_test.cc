@@ -103,6 +103,21 @@ TEST_F(SampleStreamTest, LinkSampleRequestsBackOffSlowly) {
   EXPECT_GE(requests.get_increase(), 10);
 }
 
+TEST_F(SampleStreamTest, RecoveryRestartsBackoffWhileFloodArrives) {
+  start_alliance();
+  kill_managers('c');
+  kill_managers('d');
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(30s);
+  run_until_own_round();
+  run_for(500ms);
+  start_managers('d');
+  const CounterWatcher rounds("incident_rounds_total");
+  run_for(3s);
+  EXPECT_GE(rounds.get_increase(), 4);
+}
+
 TEST_F(SampleStreamTest, MemberThatAnswersOnlyStatusQueriesCausesFewRounds) {
   start_alliance();
   add_flow(kFromC, 2000);

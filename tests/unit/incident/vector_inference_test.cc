@@ -1,6 +1,4 @@
 // Alerts without a vector whose flood does not reach the victim's probes.
-#include "incident/vector_inference.h"
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -21,18 +19,6 @@ TEST_F(IncidentTest, LeasesOfLostIncidentSupplyVector) {
   EXPECT_EQ(get_view().filter.vector, wire::VECTOR_TCP_SYN);
   expect_limits_throughout({"c-edge"}, 70s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
-}
-
-TEST(VectorInferenceTest, OwnLeaseRestoresVectorWithoutFlood) {
-  const IncidentSettings settings{.id = "own", .filter = {parse_prefix("198.18.0.1").value()}};
-  RoundOutcome outcome{.result = std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}, 0s)};
-  wire::LeaseStatus& lease = *outcome.reports[Asn{2}].add_leases();
-  *lease.mutable_limit()->mutable_filter() =
-      to_wire(TrafficFilter{settings.filter.destination, wire::VECTOR_UDP});
-  lease.set_incident_id("sibling");
-  EXPECT_EQ(infer_vector_from_leases(outcome, settings), std::nullopt);
-  lease.set_incident_id("own");
-  EXPECT_EQ(infer_vector_from_leases(outcome, settings), wire::VECTOR_UDP);
 }
 
 TEST_F(IncidentTest, LeaseWithoutFloodDoesNotSupplyVector) {
