@@ -2,6 +2,7 @@
 
 #include <rapidcheck/gtest.h>
 
+#include "common/files.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
@@ -38,6 +39,19 @@ TEST_F(RateArchiveTest, KeepsSeveralProcessesAcrossPowerLoss) {
   record_rate(900, 2s);
   archive_disk_->lose_power();
   EXPECT_EQ(read_history(), (std::vector<double>{900, 900, 50, 50, 50}));
+}
+
+// rates-0.2.0/ must never be regenerated. A probe of release 0.2.0 wrote it on a link with 500 pps.
+TEST_F(RateArchiveTest, OpensFilesOfRelease020) {
+  constexpr int64_t kRestartUnixMs = 1'799'402'920'000;
+  loop_.step_wall_clock(from_unix_ms(kRestartUnixMs) - loop_.wall_now());
+  for (const auto& entry : std::filesystem::directory_iterator("tests/unit/probe/rates-0.2.0")) {
+    archive_disk_->files[entry.path().filename()].content = read_file(entry.path()).value();
+  }
+  const RateArchive archive(loop_, archive_disk_);
+  const std::vector<double> history = archive.get_earlier_history(make_filter("198.18.0.1"), kIn);
+  EXPECT_EQ(history.size(), 5);
+  for (const double pps : history) EXPECT_NEAR(pps, 500, 10);
 }
 
 TEST_F(RateArchiveTest, IgnoresRatesBeforeLongDowntime) {
