@@ -48,6 +48,8 @@ exemptions for unconfirmed limits, unprobed member links and victims without sam
 | A member that is crossed twice | Focused 6183814 names only a boundary | 0 of 8 timings fail |
 | A limit at the return passes 10 pps | Seed 1464185 fails in 8 of 8 timings | 0 of 8 |
 | A slow link's long count, sampling at a loss of 25%, and the count's whole interval | Early 70095672 is late | 0 of 8 timings of its shrunk form, only with the third added |
+| An inbound rise that an exit may feed needs a concurrent rate | Varied 80659020, shrunk, limits a reentry in 3 of 8 timings | 0 of 8 |
+| An estimated TTL makes no outbound link a reentry | Seeds 80428697 and focused 70164096, shrunk, fail in 5 of 16 timings | 0 of 16 |
 
 A delivered rate over at least 1 s, and counting the legitimate transit of named entries, have only unit
 tests.

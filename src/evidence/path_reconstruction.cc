@@ -41,6 +41,13 @@ struct PathStart {
   }
 };
 
+// Only TTLs make a start that leads to an exit a reentry. An estimated mean rests on few packets,
+// and an outbound link can wait for an exact one.
+bool is_ordered_by_estimate(const PathStart& start) {
+  return start.kind == EntryKind::kReentry && start.leads_to_exit && !start.match->is_inbound() &&
+         get_offered_pps(start.match) > 0 && !start.match->rates->is_exact();
+}
+
 class SamplePath {
  public:
   SamplePath(const SampleGraph& graph, const Matches& matches, const RepeatIndex& repeats,
@@ -58,6 +65,7 @@ class SamplePath {
     for (const Asn asn : gaps_.possible_starts) add_outbound_starts(asn);
     if (starts_.size() > 1) {
       mark_reentries();
+      std::erase_if(starts_, is_ordered_by_estimate);
       remove_explained_boundaries();
     }
     SampleEntries entries;

@@ -4,11 +4,15 @@
 
 #include "evidence/link_ends.h"
 #include "evidence/onset.h"
+#include "evidence/rate_total.h"
 #include "evidence/rise_evidence.h"
 
 namespace bifrost {
 namespace {
 
+// An exit that feeds a link may report this little of its rise, because its rate lags.
+constexpr double kMinExitFraction = 0.25;
+constexpr Duration kMaxUnsampledRiseAge = 4s;
 // A link's current rate says nothing about samples that are older than this.
 constexpr Duration kMaxCurrentSampleAge = 1s;
 // With fewer samples, a link may carry half of an entry's traffic and match almost none of them.
@@ -42,6 +46,11 @@ CandidateEvaluator::CandidateEvaluator(const TableState& table, const Tally& tal
     claimed_minor_pps_ += pps;
   }
   corroborated_minor_pps_ = sum_without_largest(sums);
+  for (const LinkObservation* link : find_reporting_links(round)) {
+    if (link->is_edge() && !link->is_inbound() && link->link.asn != round.get_origin()) {
+      exit_pps_ += link->rates->offered_pps();
+    }
+  }
 }
 
 // Sums the baselines of the other entries whose samples cross `link`.
@@ -118,7 +127,23 @@ Candidate CandidateEvaluator::measure_candidate(const ConfirmedEntry& confirmed,
       may_be_unmeasured_baseline(confirmed, candidate.measurement.offered_pps)) {
     candidate.measurement.excess_pps = 0;
   }
+  if (!is_outbound && may_be_unsampled_reentry(candidate, rates))
+    candidate.transit = TransitResult::kDeferred;
   return candidate;
+}
+
+// Samples without a rate may all precede the link's rise, and then do not show where it comes from.
+bool CandidateEvaluator::may_be_unsampled_reentry(const Candidate& candidate,
+                                                  const wire::RateReport& rates) const {
+  const ConfirmedEntry& confirmed = *candidate.confirmed;
+  const auto [offered_pps, excess_pps] = candidate.measurement;
+  if (confirmed.delivered_rate || confirmed.key.kind != EntryKind::kIngress || excess_pps == 0 ||
+      exit_pps_ < kMinExitFraction * excess_pps || !rates.has_onset_age_ms() ||
+      1ms * rates.onset_age_ms() > kMaxUnsampledRiseAge) {
+    return false;
+  }
+  const std::vector<ConcurrentRate> own_rates = tally_.estimate_concurrent_rates(confirmed.key);
+  return own_rates.empty() || own_rates.back().get_lower_bound() <= offered_pps - excess_pps;
 }
 
 bool CandidateEvaluator::may_be_unmeasured_baseline(const ConfirmedEntry& confirmed,

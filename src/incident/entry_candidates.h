@@ -55,6 +55,7 @@ class CandidateEvaluator {
   std::optional<double> find_far_end_baseline_pps(const DirectedLink& link) const;
   double bound_unknown_baseline(const ConfirmedEntry& confirmed, double named_fraction) const;
   bool may_be_unmeasured_baseline(const ConfirmedEntry& confirmed, double pps) const;
+  bool may_be_unsampled_reentry(const Candidate& candidate, const wire::RateReport& rates) const;
   void apply_peak_rate(const FloodTestInput& input, Candidate& candidate) const;
   double sum_transit_baselines(const DirectedLink& link) const;
   double sum_crossing_baselines(const DirectedLink& link) const;
@@ -66,6 +67,7 @@ class CandidateEvaluator {
   // The baselines of the inbound minor entries: their sum, and that without the largest member's.
   double claimed_minor_pps_ = 0;
   double corroborated_minor_pps_ = 0;
+  double exit_pps_ = 0;  // Leaves the alliance at members other than the origin.
 };
 
 // Marks the candidates that must wait. Without an onset, no baseline protects legitimate links. So

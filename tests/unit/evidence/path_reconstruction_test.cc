@@ -203,6 +203,14 @@ TEST_F(PathReconstructionTest, CopiesOfAnotherFloodDoNotHideReentry) {
   EXPECT_TRUE(attributions.contains({{Asn{1}, {"reentry"}}, EntryKind::kReentry}));
 }
 
+TEST_F(PathReconstructionTest, EstimatedTtlMakesNoOutboundLinkAReentry) {
+  unprobed_ends_ = {"b-edge@b"};
+  link_rates_ = {{"b-exit", 100}};
+  add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
+  ttls_[{'c', "c-edge", wire::DIRECTION_IN}] = 64;
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+}
+
 TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {
   unprobed_ends_ = {"b-exit@b"};
   repeated_sample_count_ = 3;

@@ -128,6 +128,22 @@ TEST_F(EntryTableTest, FirstRateAfterProbeOutageDoesNotPromoteReentry) {
   }
 }
 
+TEST_F(EntryTableTest, UndatedUploadDoesNotNameRiseThatExitMayFeed) {
+  for (const double exit_pps : {1000, 0}) {
+    wire::QueryAnswer answer;
+    add_link(answer, kInbound, 50, 1000);
+    answer.mutable_links(0)->mutable_results(0)->mutable_rates()->set_onset_age_ms(1000);
+    wire::QueryAnswer detour;
+    add_link(detour, kOutbound, 0, exit_pps);
+    const auto round = std::make_shared<RoundResult>(
+        kOrigin, make_round(make_range(0, 50), kRoundTime)->get_samples(), 0s);
+    round->add_answer(kOrigin, answer, kRoundTime);
+    round->add_answer(Asn{2}, detour, kRoundTime);
+    record_round(round);
+    EXPECT_EQ(entries_.contains(kInbound), exit_pps == 0);
+  }
+}
+
 TEST_F(EntryTableTest, TakeoverKeepsBaselineBound) {
   entries_[kOutbound] = {.max_baseline_pps = 20};
   wire::IncidentFindings findings;
