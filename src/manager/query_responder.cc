@@ -140,7 +140,9 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
                                                   .deadline = now + remaining_time * 3 / 4,
                                                   .idle_timeout = remaining_time / 2,
                                                   .progress_time = now});
-  const Duration overload_allowance = compute_overload_allowance(loop_.get_scheduling_delay());
+  // A trace's origin keeps fewer batches in flight when latency rises, so a wait costs throughput.
+  const Duration overload_allowance =
+      message.has_watch() ? compute_overload_allowance(loop_.get_scheduling_delay()) : 0s;
   if (message.has_watch()) {
     query->idle_timeout =
         std::min(query->idle_timeout, kMaxIncidentIdleTimeout + overload_allowance);
@@ -159,7 +161,7 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
     value->max_summary_age = get_max_summary_age(message, pruners_.size());
     scope = std::make_shared<const QueryScope>(std::move(*value));
   }
-  // Under overload, more queries share each summary.
+  // Under overload, more incidents share each summary.
   const Duration interval = std::max(get_summary_interval(*request.request, pruners_.size()),
                                      std::min(overload_allowance / 2, query->idle_timeout / 4));
   for (const Link* link : std::vector(query->pending_links)) {

@@ -77,11 +77,13 @@ void RelayedRequest::add_outcome(MemberOutcome outcome) {
     pending_.erase(outcome.error().asn);
     *reply_.mutable_delegation_reply()->add_failures() = to_wire(outcome.error());
   }
-  // The origin of a trace has no use for answers before the last one.
+  // A trace has no result before its last answer, but its origin can verify the others meanwhile.
   if (pending_.empty()) {
     schedule_reply(context_.loop.now());
   } else if (request_.priority != wire::PRIORITY_TRACE) {
     schedule_aligned_reply();
+  } else {
+    schedule_reply(context_.loop.now() + kProgressInterval);
   }
 }
 

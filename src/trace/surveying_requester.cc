@@ -79,9 +79,11 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     }
     candidates_.push_back(responder);
     if (candidates_.size() > 1) return;
+    const Duration allowance = request_.query().has_watch()
+                                   ? compute_overload_allowance(loop_.get_scheduling_delay())
+                                   : 0s;
     const Duration delay =
-        std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay,
-                   kMaxBatchDelay + compute_overload_allowance(loop_.get_scheduling_delay()) / 4);
+        std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay, kMaxBatchDelay + allowance / 4);
     batch_timer_ = loop_.schedule(delay, [this] { send_samples(); });
   }
 

@@ -265,6 +265,17 @@ TEST_F(QueryResponderTest, WatchReachesProbeWithUnsampledTrafficInItsPrefix) {
   EXPECT_TRUE(causes_lookup(0s, "10.0.0.0/8"));
 }
 
+TEST_F(QueryResponderTest, OverloadSpacesSummariesOfIncidentsButNotOfTraces) {
+  loop_.set_scheduling_delay(100ms);
+  for (const char* watched_prefix : {"", "", "10.1.0.1"}) {
+    start_query(0s, watched_prefix);
+    loop_.run_for(120ms);
+  }
+  EXPECT_EQ(summary_count_, 2);
+  loop_.run_for(300ms);
+  EXPECT_EQ(summary_count_, 3);
+}
+
 TEST_F(QueryResponderTest, OverloadedManagerWaitsLongerForProbe) {
   network_.disconnect(kManager, kProbe);
   network_.connect(kManager, kProbe, 1300ms);
