@@ -52,6 +52,7 @@ its change; rows that were built together are attributed from their logs.
 | Default 70181615, 80303534 | My regression. Uploads after a clock step caused short gaps, in which dropped legitimate packets restarted the hold time | Drops count for an idle link only after 10 s without a rate |
 | Varied 70159207, 70160031, 80457305 | The whole flood ended, which was read as relief by the first entries' limits | A first entry must still flood |
 | Varied 80581416, 80254771, 80978170 | Rates that lagged behind a limit or a flood's start or end showed an own flood | Copies count once rates have settled. A promotion needs the same evidence as a naming |
+| Varied 70067722 | In a flood's first second, a reentry of copies was named as an ingress, because the probes' averages cover different parts of the flood | Rates do not refute a reentry within 2 s of its rise. A link that is also an entry of those copies may be limited a few seconds later |
 
 Two faults were found by reading. A first entry's limit counted with at most ten times the requested
 rate, so under the default policy's 100 pps its remainder got the reentry limited. And an entry between
@@ -74,11 +75,11 @@ pulses kept its rate but gave up its share, so the last one still flooding recei
 | Seeds | Observation |
 |---|---|
 | Varied 70032327 | A narrowed rule at the first entry misses a second vector of 9 pps, and the reentry is limited instead |
-| Varied 80678227; early 80503023 | Copies take two detours. A link's remainder includes both exits, which hides its small own flood |
+| Varied 80678227; early 70096150, 80503023 | Copies take two detours. A link's remainder includes both exits, which hides its small own flood |
 | Varied 80682353 | The victim's link has no probe, and its own limited entry is not sampled, so a flood that evades the narrowed rule goes unnoticed |
-| Varied 70067722 | In a flood's first second, a reentry of copies reports twice its exit's rate and is named as an ingress. Its limit stays for over 75 s |
 | Varied 70201266 | Three unprobed links on one detour reverse the order of its entry and reentry |
 | Varied 80901612 | A link with copies of its own and two detours loses its limit 16 s after its flood. Its shrunk scenario passes; the whole one is not traced |
+| Early 81376598; varied 81028745, 81178780, 81378737 | A limit is late or ends within the hold time. Not traced |
 | Varied 80476583 | A pulse begins and ends while its member is unreachable, and does not restart the hold time |
 | Varied 70121727 | Copies of 1,000 packets are not recognized in a pulse of 2 s, so an entry gets a false first entry. Its limit ends 17 s after its flood |
 | Varied 70104432, 70120080 | An own flood of 7 or 11 pps, just above its threshold, is limited as a reentry but not named as an ingress within 10 s |

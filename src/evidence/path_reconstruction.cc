@@ -23,6 +23,11 @@ double get_offered_pps(const LinkObservation* link) {
   return link->rates ? link->rates->offered_pps() : 0;
 }
 
+// The rates of a flood that is younger than the probes' averages cannot be compared between links.
+bool is_rising(const LinkObservation* link) {
+  return link->rates && link->rates->has_onset_age_ms() && 1ms * link->rates->onset_age_ms() < 2s;
+}
+
 // Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for an
 // entry at least one router earlier, but an observed entry wins a tie.
 double estimate_entry_ttl(const LinkObservation* link) {
@@ -214,7 +219,7 @@ class SamplePath {
     double min_reentry_pps = 0;
     for (size_t index = 0; exit_count > 0 && index + 1 < starts_.size(); ++index) {
       if (has_copies && precedes_exits(starts_[index].match)) continue;
-      if (starts_[index].match->is_inbound()) {
+      if (starts_[index].match->is_inbound() && !is_rising(starts_[index].match)) {
         const double pps = get_offered_pps(starts_[index].match);
         // A larger entry may receive the exits' copies too, so another one needs half their rate.
         if (pps > max_reentry_pps) min_reentry_pps = max_reentry_pps / 4;

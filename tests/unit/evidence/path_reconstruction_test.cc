@@ -49,6 +49,7 @@ class PathReconstructionTest : public testing::Test {
   std::map<std::tuple<char, std::string, Direction>, double> ttls_;
   std::map<std::string, double> link_rates_;
   size_t repeated_sample_count_ = 0;  // These match in a second bucket.
+  std::optional<uint32_t> onset_age_ms_;
 
  private:
   static constexpr size_t kSampleCount = 20;
@@ -80,6 +81,7 @@ class PathReconstructionTest : public testing::Test {
       result.set_direction(direction);
       result.mutable_rates()->set_mean_ttl(ttl);
       if (link_rates_.contains(name)) result.mutable_rates()->set_offered_pps(link_rates_.at(name));
+      if (onset_age_ms_) result.mutable_rates()->set_onset_age_ms(*onset_age_ms_);
       add_matches(result, 1, make_range(0, kSampleCount));
       add_matches(result, 2, make_range(0, repeated_sample_count_));
     }
@@ -208,6 +210,16 @@ TEST_F(PathReconstructionTest, EstimatedTtlMakesNoOutboundLinkAReentry) {
   link_rates_ = {{"b-exit", 100}};
   add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
   ttls_[{'c', "c-edge", wire::DIRECTION_IN}] = 64;
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+}
+
+TEST_F(PathReconstructionTest, RatesOfNewFloodDoNotRefuteReentryOfCopies) {
+  repeated_sample_count_ = 3;
+  link_rates_ = {{"b-exit", 300}, {"d-edge", 800}};
+  add_path({"b-edge", "b-exit", "d-edge", "a-d", "a-victim"});
+  onset_age_ms_ = 1000;
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"d-edge@d"});
+  onset_age_ms_ = 3000;
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
 }
 
