@@ -346,3 +346,16 @@ of 6 can be told from an innocent link within 10 s.
 | 2 | `observed_pps` is 9,000 times the real rate | By design: the reported flood has not arrived |
 | 1 | An alert for 0.0.0.0/0 | The default policy refuses it, and it is now exempt |
 | 1 | The flood changes its vector under an alert without one | A real fault; see [further-vectors.md](further-vectors.md) |
+
+### Innocent limits that remained
+
+A campaign at `6fd231f` named or limited an innocent link in 2 of 29,600 `early`, 29 of 33,600 `irregular`
+and 17 of 17,000 `restart` schedules. 29 of those 48 seeds still did at `bd11dd6`. Thirteen were examined:
+
+| Seeds | Scenario |
+|---|---|
+| `irregular` 81152799 | A small legitimate flow of a new vector starts under an alert without one, and the victim's probes miss the flood |
+| `irregular` 81675870, 81779670 | Steady legitimate traffic is close to `observed_pps`, and the flood is mixed or mostly unprobed |
+| `irregular` 81254998 | A link is named at its own baseline, at a victim with an unprobed second link |
+| `irregular` 81401093 | Repeated packets are in transit over an outbound link |
+| `restart` 81475794, 81050660 | Neither the link's probe nor the victim's has a history. 14 of the 16 `restart` seeds have a disk loss |
