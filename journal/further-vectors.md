@@ -84,6 +84,14 @@ asked for the innocent limit.
 | Two vectors began together. Rounding put the second that contains the onset into the second vector's earlier peak | Only seconds that ended before the onset count, which also replaced a margin before the alert's time | `varied` 70138539 |
 | A new driver lacked the inferred vector, after a loss of all disks or a pause. It then inferred another one, and measured its own leases' links with that | A lease with the incident's own identifier restores the vector | `varied` 70137858, 70159964 |
 
+The `irregular` schedules then found three innocent limits:
+
+| Cause | Change | Seeds |
+|---|---|---|
+| The stored peak omits a flood that only one other member measures, so its tenth was too small | The offered rate counts too | 70147379, 70151379 |
+| Uploads were checked before the incident had measured any rate | They wait for a named entry or the fourth round | 70188882 |
+| A mixed flood gave the legitimate vector a majority. That vector was steady and matched `observed_pps`, so it passed as an undated flood | The inference records that the flood had an onset, which rules that out | 70188787 |
+
 Two changes for a first flood that barely doubles the victim's whole traffic were dropped. Pooling the
 samples of several rounds left `early` 70115487 (69 pps beside 60) failing in 8 of 8 timings. Letting
 the watcher choose the first vector was not built: under a false alert, any legitimate vector that

@@ -35,6 +35,7 @@ constexpr double kCertainRisePps = std::numeric_limits<double>::infinity();
 bool is_legitimate(size_t steady_seconds, double pps, const IncidentSettings& settings) {
   const double observed_pps = settings.observed_rate.value_or(PacketRate{}).pps;
   const bool matches_alert =
+      !settings.is_flood_dated &&
       std::max(pps, observed_pps) <= kMaxMatchingRateRatio * std::min(pps, observed_pps);
   if (pps == 0) return false;
   if (!matches_alert) return steady_seconds >= kMinSteadyLinkSeconds;

@@ -92,6 +92,7 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     keep_latest(record.tolerated_rate, order, PacketRate{change.tolerated_pps()});
   } else if (change.has_inferred_vector() && wire::Vector_IsValid(change.inferred_vector())) {
     keep_earliest(record.inferred_vector, order, change.inferred_vector());
+    record.is_flood_dated |= change.is_flood_dated();
     groups_.reset();
   } else if (change.is_refused()) {
     record.is_refused = true;

@@ -51,6 +51,7 @@ struct IncidentRecord {
   wire::WriterClock opener_clock;
   // The opener knew of no later close. Absent in the events of release 0.1.0.
   std::optional<WallTime> latest_close_time;
+  bool is_flood_dated = false;  // The vector was inferred from traffic with an onset.
   bool is_refused = false;      // The opening alert was answered with an error.
   std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
   bool is_aggregate = false;

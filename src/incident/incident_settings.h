@@ -24,6 +24,9 @@ struct IncidentSettings {
   std::set<std::string> merged_ids;
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
+  // The flood had an onset before its vector was inferred, so steady traffic of that vector is not
+  // the flood, even at `observed_rate`.
+  bool is_flood_dated = false;
   // A stored profile has no onset, because the wall clock may have been stepped since.
   std::optional<FloodProfile> profile;
   std::optional<TimePoint> stored_onset;     // Valid only if a probe's history agrees with it.

@@ -213,7 +213,8 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
                             .is_vector_pending = incident.is_vector_pending(),
                             .merged_ids = catalog_.get_merged_ids(incident),
                             .observed_rate = incident.alert->value.observed_rate,
-                            .tolerated_rate = catalog_.get_tolerated_rate(incident)};
+                            .tolerated_rate = catalog_.get_tolerated_rate(incident),
+                            .is_flood_dated = incident.is_flood_dated};
   settings.profile = catalog_.find_profile(incident);
   settings.stored_onset = get_stored_onset(incident, loop_);
   if (!settings.profile) settings.earlier_floods = find_earlier_floods(incident);
@@ -252,6 +253,9 @@ DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
   };
   callbacks.on_vector = [this, change](Vector vector) mutable {
     change.set_inferred_vector(vector);
+    const IncidentDriver* driver = get_replica(change.incident_id()).get_driver();
+    const FloodProfile* profile = driver == nullptr ? nullptr : driver->get_final_profile();
+    change.set_is_flood_dated(profile != nullptr && profile->onset);
     on_change_(change);
   };
   callbacks.on_profile = [this, change](const FloodProfile& profile) mutable {

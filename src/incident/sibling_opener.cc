@@ -6,6 +6,8 @@ namespace {
 // No alert names a further vector, and by its rates a small one cannot be told from legitimate
 // traffic that starts during the incident. Its excess must reach this part of the incident's peak.
 constexpr double kMinPeakFraction = 0.1;
+// Without the victim's probes, the onset, the baselines and the entries' rates take a round each.
+constexpr uint64_t kPeakMeasurementRoundCount = 4;
 
 }  // namespace
 
@@ -31,6 +33,10 @@ void SiblingOpener::check_samples(const IncidentRecord& incident, const SampleSe
   if (!is_watched(incident.id)) return;
   const std::optional<FloodProfile> profile = catalog_.find_profile(incident);
   if (profile && !profile->has_partial_baseline) return;
+  const IncidentReplica* replica = supervisor_.find_replica(incident.id);
+  if (replica == nullptr) return;
+  const wire::IncidentFindings& findings = replica->get_reported_findings();
+  if (findings.ingress().empty() && findings.round_count() < kPeakMeasurementRoundCount) return;
   get_alliance_watcher(incident).check_samples(samples, build_settings(incident));
 }
 

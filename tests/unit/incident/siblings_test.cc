@@ -170,6 +170,18 @@ TEST_F(SiblingTest, SimultaneousVectorsShareRuleThatAllowsLinkBaseline) {
   EXPECT_NEAR(rule.rate.pps, 55, 20);
 }
 
+TEST_F(SiblingTest, AlertRateDoesNotMakeWronglyInferredVectorAFlood) {
+  const Flow& legitimate = add_vector_flow(wire::VECTOR_DNS_RESPONSE, kFromD, 900);
+  start_alliance();
+  add_vector_flow(wire::VECTOR_DNS_RESPONSE, kFromC, 300);
+  add_flow(kFromC, 850);
+  Alert alert = make_vectorless_alert();
+  alert.observed_rate = PacketRate{1150};
+  open_incident(alert);
+  run_for(10s);
+  EXPECT_EQ(legitimate.dropped_count, 0);
+}
+
 TEST_F(SiblingTest, UploadAtStandbyFindsFloodAfterLegitimateVectorWasInferred) {
   unprobed_ends_ = {"a-victim@a", "a-b@a", "a-d@a"};
   add_vector_flow(wire::VECTOR_TCP_ACK, kFromD, 300);
