@@ -1,11 +1,13 @@
 # 1,000 networks on one machine
 
+The [last section](#removing-the-work-that-overload-creates) meets the target.
+
 ## Problem
 
 `generate --networks 1000 --probes 5000 --incidents 100` starts 9,000 processes. It should keep every
 deadline on 32 cores. With version 0.1.0, 22 cores were busy before the first alert.
 
-## Result: a miss
+## First attempt: a miss
 
 One idle virtual machine with 32 AMD EPYC cores; seeds 1, 2 and 3; old and new alternating.
 
@@ -106,13 +108,66 @@ Pinning has costs. In the second comparison, managers logged 348 to 676 unreacha
 30 and 66 in the comparable runs, and 82 to 116 takeovers against 20 and 25. Three of the six pinned runs
 had `stored` violations, against one of the six others. The start takes 37 to 46 s.
 
-## Open
+## Removing the work that overload creates
 
-- A takeover by a replica that only missed reports adds a driver's work during the burst. Its
-  timeout should grow with the measured queue delay.
-- A manager infers overload partly from its own late timers. With pinning, its CPU can be idle while a
-  neighbor's is saturated, which may explain the added false alarms. Reserved CPUs for hubs with the
-  other networks unpinned are untested.
-- libsodium, probably Ed25519, was about a sixth of the daemons' samples in one profile of the burst.
-- Forty networks with 600 probes on two cores handle 10 incidents but not 20. The traffic alone then
-  takes 1.4 cores, and the p99 is 30 s, no better than the 28 s before these changes.
+### The floor
+
+One first round needs 1,000 survey deliveries, each with two signature checks and one signature, and
+about 170 lookups. I estimated 15 CPU-seconds of signatures for 100 incidents and 50 in all, or 2 s on
+the 24 spare cores. The burst took about 150.
+
+I expected to close that gap with batching. Counters in a lab of 250 networks and 70 incidents on 8
+cores showed that most of the work should not have existed:
+
+- Clients repeated slow alerts at the other replica, so 95 incidents were opened, each with a first round.
+- 26 takeovers started more rounds.
+- 68 of 250 rounds had too few samples for a survey. They went to a random replica of every member, so
+  both replicas fetched summaries, at the shortest interval.
+- Progress replies, lateness checks and summary requests cost the same per second however slowly the
+  burst drained. In a full-size profile, origins spent about a tenth of their time on routes, for hedges
+  that overload forbids.
+
+### Changes
+
+One run each unless two are given, on a machine with other jobs, so small differences are noise. Each
+row adds to those above it. The scenario is `generate --networks 250 --probes 1250 --incidents 70
+--entries 3 --flood-pps 11000 --min-flood-pps 800 --samples-per-s 3500`.
+
+| Change | Named, p50 and p99 (s) | Rounds | Probe calls | Violations |
+|---|---|---|---|---|
+| None | 7.4, 13.0 | 250 | 108,335 | 48 |
+| [Overload allowance](overload.md#telling-a-starved-peer-from-a-dead-one), no driver for a repeated alert, slow heartbeats | 5.0, 16.2 | 231 | 104,529 | 5 |
+| Small rounds are surveyed; the lab's delay thread wakes once per segment | 3.0, 8.5 and 3.6, 8.1 | 255, 239 | 84,397, 83,967 | 0 |
+| Intervals, probe timeouts and the spacing of rounds grow with the delay | 2.8, 6.3 | 211 | 74,681 | 0 |
+
+I did not separate the changes within a row. The slow heartbeats were dropped afterward (below).
+
+At full size, on an idle virtual machine with 32 AMD EPYC cores of family 25, alternating:
+
+| Seeds 1 to 3 | 0.2.0 | Commit `7a0d7e0` |
+|---|---|---|
+| Named, p99 (s) | 17.6, 13.7, 9.8 | 6.4, 5.0, 5.8 |
+| Limited, p50 (s) | 9.8, 10.0, 7.6 | 5.0, 4.3, 4.7 |
+| Limited, p99 (s) | 19.7, 15.5, 9.6 | 6.5, 5.0, 5.6 |
+| Violations | 412, 249, 1 | 0, 0, 0 |
+
+### A regression that I introduced
+
+The longer summary interval at first applied to traces too. Their origin keeps fewer batches in flight
+when latency rises, so throughput fell from 624,000, 699,000 and 688,000 samples/s to 387,000, 547,000
+and 356,000. Traces are now exempt from the added waits.
+
+### Dropped or not built
+
+| Idea | Outcome |
+|---|---|
+| Heartbeats to neighbors every 2 s | Idle managers of the 250 networks fell from 1.02 to 0.50 cores. But in `SiteOutageTimingTest` the last answer after a cut came at 2.4 s and not 1.3 s, and a cut during a round lost 9 reachable members. Only an overloaded manager now slows its heartbeats |
+| A first round that follows the matches | Not built. It ends at an edge link and cannot see an earlier entry behind a non-member, so it would name reentries as ingresses |
+| One signature for a batch of answers | Not built. The 100 origins differ, so it saves no check, only the signing. All of libsodium was 11% of the smaller lab's profile |
+| A higher priority for managers than for probes, on two cores | 260 missed deadlines against 337, and four times the probe timeouts. The machine was so busy that traffic alone took 1.7 cores |
+
+### Open
+
+- Before the alerts, 8 to 10 cores are still busy. Most of that is the lab's routers and the probes' ingest.
+- On a machine whose other jobs left the lab half of its cores, an intermediate build missed nearly every deadline.
+- CPU pinning has still not been compared with no pinning on equal terms.

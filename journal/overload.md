@@ -67,3 +67,41 @@ run each before the driver's changes, and the logs showed two more faults:
   answers. Only traces now give up on a connected neighbor.
 
 Both have unit tests. I did not measure their separate gains.
+
+## Telling a starved peer from a dead one
+
+With 1,000 networks on 32 cores and no fault, version 0.2.0 logged 200 to 436 unreachable neighbors and
+70 to 92 takeovers in a run, and sometimes acknowledged an alert with one copy. The queue delay above
+protected only delegations. Replication, takeovers and probe calls had fixed timeouts.
+
+The acknowledgment needed no estimate. It skipped a replica that missed heartbeats for 1.2 s, although
+its own timeout is 2 s. It now waits for every connected replica. The price is 2 s per change while a
+frozen replica is still connected, which lasts about 6 s; limits do not wait for it.
+
+| Option for the other timeouts | Assessment |
+|---|---|
+| Longer constants | Not built. They slow every failover |
+| Any received byte as liveness | Not built. It hides a one-way partition, and a starved process sends nothing either |
+| The queue delay | Not built. Only managers that relay requests measure it |
+| Timer lateness in the event loop, sent in heartbeats | Chosen |
+
+Two corrections keep the signal at 0 where failover must be fast. A sample is the smaller of two
+consecutive delays, so a pause does not count. The thread's own CPU time is subtracted, so a busy hub on
+its own host does not count either.
+
+I expected delays of hundreds of milliseconds on a saturated machine. Most drivers saw 10 to 40 ms, and
+a few over 400 ms: the scheduler serves a process that only runs timers at once, and starves the one with
+a backlog. Hence the large factor of 64, after 32 had left the allowance under 1 s for most of them. It is
+an estimate from these labs, not a bound.
+
+| Warnings in a full-size run, seeds 1 to 3 | 0.2.0 | With the allowance and the changes in [density.md](density.md#removing-the-work-that-overload-creates) |
+|---|---|---|
+| Unreachable neighbor | 200, 436, 241 | 15, 17, 23 |
+| Hedge | 155, 126, 119 | 8, 3, 6 |
+| Takeover | 70, 92, 75 | 11, 7, 6 |
+| Driver stepped down as frozen | 18, 32, 9 | 0, 0, 0 |
+
+The first two are logged at most once per manager and second. In a lab on two cores, the one takeover
+that I examined followed an evaluation without most answers, after which a driver calls itself impaired.
+A standby now waits out the allowance in that case too. False alarms cannot reach 0: at the start of a
+burst a hub can fall silent before any timer has been late.
