@@ -85,10 +85,16 @@ An innocent limit is still possible in these cases:
 - Legitimate traffic forms a [stage](../docs/evidence.md#flood-test) before the flood.
 - No probe on the path of most of the traffic has 5 s of history, stored rates included (r1208).
 - A link has no history, the victim's baseline is partial, and `observed_pps` exceeds the located flood.
+- Legitimate traffic with under 60 s of history matches `observed_pps`, and no probe sees the flood double
+  it (i70215482).
+- The victim has a probed and an unprobed link, and a link's legitimate traffic uses only the unprobed one
+  while its other packets reach the probed one. The victim's baseline then overrules the link's (i70169880).
 
 These limit too little:
 
 - A first step after no traffic, level for 2.5 s before the first round, counts as baseline. Legitimate
   traffic that starts before a flood gives the same rates.
 - So does a first step under a fifth of the peak that stays level for 5 s.
-- A link without history stays minor below twice the victim's unexplained baseline.
+- A link without history stays minor below twice the victim's unexplained baseline (80175292, f70205016,
+  f80879162). A factor of 1.5 for a link with a stored rise fixed f70205016, but 167338 then failed at one of
+  8 timings. I did not find out why, and left it out.

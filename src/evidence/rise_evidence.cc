@@ -8,8 +8,6 @@
 namespace bifrost {
 namespace {
 
-// Allows for the errors of two rates and of a sample fraction.
-constexpr double kMinPathRiseFactor = 1.25;
 // A false match must not make an idle link part of the path.
 constexpr double kMinCrossingFraction = 0.25;
 

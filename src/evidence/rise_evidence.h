@@ -6,6 +6,9 @@
 
 namespace bifrost {
 
+// Allows for the errors of two rates and of a sample fraction.
+inline constexpr double kMinPathRiseFactor = 1.25;
+
 // True if `pps` of `entry` does not fit into the earlier rate of a link on its samples' path. That
 // link belongs to the victim or to the entry's member, or there are such links in two members.
 bool has_rise_on_path(const ConfirmedEntry& entry, double pps, const RoundResult& round,

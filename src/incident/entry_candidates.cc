@@ -150,6 +150,9 @@ bool CandidateEvaluator::may_be_unmeasured_baseline(const ConfirmedEntry& confir
                                                     double pps) const {
   const VictimState& victim = table_.victim;
   if (!victim.profile.onset || !victim.profile.may_omit_traffic()) return false;
+  // The link's own earlier rate outweighs the alert's figure.
+  const wire::RateReport& rates = *round_.find_link(confirmed.key.link)->rates;
+  if (has_rise(rates) && pps <= kMinPathRiseFactor * rates.pre_onset_pps()) return true;
   const double dated_pps = get_dated_flood_pps(round_, time_ - *victim.profile.onset);
   const bool is_main_traffic = pps > std::max(dated_pps, victim.profile.peak_pps / 2);
   return !is_main_traffic && victim.reported_pps < dated_pps + pps / 2 &&

@@ -412,5 +412,20 @@ TEST_F(BaselineTest, LinkWithoutHistoryNeedsRiseOnItsPath) {
   expect_limits_throughout({"b-edge", "d-edge"}, 10s);
 }
 
+TEST_F(BaselineTest, StoredRateOutweighsUnexplainedAlertFigure) {
+  unprobed_ends_ = {"a-edge@a"};
+  rate_disks_["a-victim@a"] = std::make_shared<MemoryFileSystem>();
+  add_flow({"a-edge", "a-victim"}, 1200);
+  start_alliance();
+  kill_probe("a-victim@a");
+  add_flow(kFromB, 3000);
+  add_flow(kFromD, 3000);
+  open_incident_with_rate(12'000);
+  run_for(2s);
+  start_probe("a-victim@a");
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"}));
+}
+
 }  // namespace
 }  // namespace bifrost
