@@ -85,6 +85,15 @@ the estimates and the topologies, and did not print the balances.
 | Balance | A deficit was taken as proof of a limit, but the packets had left on an unprobed exit | An unconfirmed limit counts only at the victim's member, and a later confirmed one never |
 | Balance | Over a bucket of 100 ms, it was mostly the misalignment of two probes' slices | It must also hold before and after the interval |
 
+In irregular 81401093, 9% of a link's copies lacked their arrival in the first round. The filter had a port, so
+there were no counts yet and the balance refuted nothing. A minority now waits for them.
+
+## A baseline from the path
+
+For a link without history I tried the lowest baseline among the links that its samples cross, at the victim or
+in its own member. It fixed 4 of 8 missed entries of the restart family, but limited a legitimate link in two
+unit tests with a partial victim baseline. I dropped it without finding out why.
+
 ## Parallel links
 
 Answers listed unprobed links by peer. Two links that were each probed at a different end therefore

@@ -51,10 +51,11 @@ struct OutboundTest {
   }
 
   // Missing matches for a small part of a large transit would be enough for an excess.
-  bool is_refuted(double pps, const TimeInterval& interval) const {
-    return input.entry.link_fraction < 0.5 &&
-           measure_rate_balance(entries, round, input.entry.key.link.asn, interval).max_pps <
-               pps / 2;
+  bool may_be_transit(double pps, const TimeInterval& interval) const {
+    if (input.entry.link_fraction >= 0.5) return false;
+    const DirectedLink& link = input.entry.key.link;
+    return !round.find_link(link)->rate_series.measure_mean_rate(interval) ||
+           measure_rate_balance(entries, round, link.asn, interval).max_pps < pps / 2;
   }
 
   // Probes close their slices at different times, so a step or a burst distorts one interval's
@@ -104,7 +105,7 @@ std::pair<ExcessMeasurement, TransitResult> measure_outbound_excess(const FloodT
   if (entry.delivered_rate) delivered = test.test_delivered_rate(*entry.delivered_rate);
   if (delivered.excess_pps > 0 &&
       (entry.key.kind == EntryKind::kBoundary ||
-       !test.is_refuted(delivered.offered_pps, get_recent_interval(time)))) {
+       !test.may_be_transit(delivered.offered_pps, get_recent_interval(time)))) {
     return {delivered, kOwnTraffic};
   }
   for (const ConcurrentRate& rate : std::views::reverse(entry.concurrent_rates)) {

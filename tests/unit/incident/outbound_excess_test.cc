@@ -81,6 +81,14 @@ TEST_F(OutboundExcessTest, LongCountShowsFloodOnSlowLink) {
   EXPECT_FALSE(has_own_excess());
 }
 
+TEST_F(OutboundExcessTest, MinorityOfLinkWaitsForItsCounts) {
+  sampled_duration_ = 1s;
+  baseline_ = {};
+  add_matches(add_link("transit", wire::DIRECTION_IN, {30, -1}), 1, make_range(0, 30));
+  add_matches(add_link("outbound", wire::DIRECTION_OUT, {50, -1}), 1, make_range(0, 50));
+  EXPECT_FALSE(has_own_excess());
+}
+
 TEST_F(OutboundExcessTest, BalanceShowsTransitThatSamplesLack) {
   add_outbound_link(1000);
   add_steady_link("transit", wire::DIRECTION_IN, 900);
