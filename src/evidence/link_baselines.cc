@@ -110,8 +110,12 @@ bool LinkBaselines::includes_dropped_flood(const DirectedLink& link) const {
   // A partial baseline is a lower bound, so it cannot show that a link's baseline is too high.
   if (profile_.may_omit_traffic() && (!is_named_(link) || baseline.has_doubled)) return false;
   // The victim's baseline may come from probes that its legitimate traffic does not cross.
+  // A flood at least doubles the traffic, so up to half of it may be legitimate.
   const bool has_flood_evidence = baseline.has_rise || is_named_(link);
-  if ((profile_.baseline_pps == 0 || !has_flood_evidence) &&
+  if (!has_flood_evidence && 2 * baseline.pps < std::max(profile_.peak_pps, max_offered_pps_)) {
+    return false;
+  }
+  if (profile_.baseline_pps == 0 &&
       baseline.pps < 2 * kMaxUnseenBaselineFraction * profile_.peak_pps) {
     return false;
   }

@@ -63,8 +63,13 @@ TEST_F(LinkBaselinesTest, PartialVictimBaselineDoesNotVoidLinkBaseline) {
   EXPECT_FALSE(baselines_.includes_dropped_flood(link_));
 }
 
-TEST_F(LinkBaselinesTest, TrafficThatBypassesVictimProbeKeepsItsBaseline) {
+TEST_F(LinkBaselinesTest, SteadyLinkWithUnderHalfOfTrafficKeepsItsBaseline) {
   record_baseline(300, std::nullopt);
+  EXPECT_FALSE(baselines_.includes_dropped_flood(link_));
+}
+
+TEST_F(LinkBaselinesTest, TrafficThatBypassesVictimProbeKeepsItsBaseline) {
+  record_baseline(600, std::nullopt);
   EXPECT_TRUE(baselines_.includes_dropped_flood(link_));
   profile_.has_bypass_samples = true;
   EXPECT_FALSE(baselines_.includes_dropped_flood(link_));
