@@ -87,8 +87,6 @@ An innocent limit is still possible in these cases:
 - A link has no history, the victim's baseline is partial, and `observed_pps` exceeds the located flood.
 - Legitimate traffic with under 60 s of history matches `observed_pps`, and no probe sees the flood double
   it (i70215482).
-- The victim has a probed and an unprobed link, and a link's legitimate traffic uses only the unprobed one
-  while its other packets reach the probed one. The victim's baseline then overrules the link's (i70169880).
 
 These limit too little:
 
@@ -98,3 +96,17 @@ These limit too little:
 - A link without history stays minor below twice the victim's unexplained baseline (80175292, f70205016,
   f80879162). A factor of 1.5 for a link with a stored rise fixed f70205016, but 167338 then failed at one of
   8 timings. I did not find out why, and left it out.
+
+## A steady link above the victim's baseline
+
+A victim with a probed and an unprobed link measures too low a baseline. A steady link above that and
+above a fifth of the peak was taken for a flood that earlier limits had dropped (i70169880, i81254998).
+
+| Rule for a link without a rise | Those two seeds | Known seeds |
+|---|---|---|
+| Its baseline stands below a fifth of the victim's peak | Innocent limit in 16 of 16 timings | |
+| It always stands | Pass at one timing each | `focused` 1341422 misses its deadline |
+| It stands below half of the peak or of the offered total (chosen) | 0 of 16 | No new failure |
+
+A unit test had required the first rule for a link with 30% of the peak. It now has 60%, and a new test
+requires the opposite at 30%.
