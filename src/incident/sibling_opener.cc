@@ -96,22 +96,25 @@ VectorWatcher::Settings SiblingOpener::build_settings(const IncidentRecord& inci
   VectorWatcher::Settings settings{.covered_vectors = {filter.vector},
                                    .onset = find_onset(incident)};
   if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
-    // The stored peak omits a flood that only one other member measures.
-    const wire::IncidentFindings& findings = replica->get_reported_findings();
-    settings.min_excess_pps =
-        std::max(findings.tolerated_pps(), kMinPeakFraction * findings.offered_pps());
+    settings.min_excess_pps = replica->get_reported_findings().tolerated_pps();
   }
-  if (const std::optional<FloodProfile> profile = catalog_.find_profile(incident)) {
-    settings.min_excess_pps =
-        std::max(settings.min_excess_pps, kMinPeakFraction * profile->peak_pps);
-  }
+  double peak_pps = get_peak_pps(incident);
   for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(incident)) {
+    peak_pps = std::max(peak_pps, get_peak_pps(*sibling));
     const TrafficFilter other = sibling->get_filter();
     if (other.destination.contains(filter.destination)) {
       settings.covered_vectors.insert(other.vector);
     }
   }
+  settings.min_excess_pps = std::max(settings.min_excess_pps, kMinPeakFraction * peak_pps);
   return settings;
+}
+
+// The stored peak omits a flood that only one other member measures.
+double SiblingOpener::get_peak_pps(const IncidentRecord& incident) const {
+  const IncidentReplica* replica = supervisor_.find_replica(incident.id);
+  return std::max(catalog_.find_profile(incident).value_or(FloodProfile{}).peak_pps,
+                  replica == nullptr ? 0 : replica->get_reported_findings().offered_pps());
 }
 
 void SiblingOpener::open_sibling(const std::string& parent_id, Vector vector,

@@ -35,6 +35,7 @@ class SiblingOpener {
   const IncidentDriver* find_driver(const std::string& id) const;
   TimePoint find_onset(const IncidentRecord& incident) const;
   VectorWatcher::Settings build_settings(const IncidentRecord& incident) const;
+  double get_peak_pps(const IncidentRecord& incident) const;
   void open_sibling(const std::string& parent_id, Vector vector, const SampleSet& samples);
 
   DriverEnvironment environment_;

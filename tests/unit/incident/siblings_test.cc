@@ -68,6 +68,14 @@ TEST_F(SiblingTest, SmallLegitimateVectorThatStartsDuringIncidentIsNotLimited) {
   expect_limits_throughout({"c-edge"}, 10s);
 }
 
+TEST_F(SiblingTest, LargestVectorSetsMinimumSizeOfFurtherOne) {
+  limit_syn_flood();
+  add_vector_flow(wire::VECTOR_UDP, kFromD, 6000);
+  run_for(4s);
+  add_vector_flow(wire::VECTOR_ICMP, kFromB, 400);
+  expect_limits_throughout(kBothEntries, 6s);
+}
+
 TEST_F(SiblingTest, ReplacingVectorOnSameLinkGetsSecondRuleAndOneEntry) {
   limit_syn_flood().pps = 0;
   const Flow& flood = add_vector_flow(wire::VECTOR_UDP, kFromC, 2000);
