@@ -102,5 +102,7 @@ doubles would be limited.
 - A vector that began before the incident's onset and was not inferred counts as legitimate.
 - Legitimate traffic of a new vector that starts during an incident and reaches a tenth of its peak
   passes the flood test.
+- The tenth is taken of the rates measured so far. While the flood bypasses the victim's probes and is
+  not named yet, a much smaller legitimate vector that starts is limited (`irregular` 81152799).
 - A first flood that does not double the victim's whole traffic may leave the vector pending. So may
   a lone flood of under 10 pps (`varied` 291).
