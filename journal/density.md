@@ -151,11 +151,27 @@ At full size, on an idle virtual machine with 32 AMD EPYC cores of family 25, al
 | Limited, p99 (s) | 19.7, 15.5, 9.6 | 6.5, 5.0, 5.6 |
 | Violations | 412, 249, 1 | 0, 0, 0 |
 
+Those seeds had guided the work. The same comparison on new ones shows a smaller gain, 1.6 to 3.3 times:
+
+| Seeds 11 to 13 | 0.2.0 | Commit `5e3b4f7` |
+|---|---|---|
+| Named, p99 (s) | 17.5, 8.2, 9.1 | 6.1, 4.7, 5.5 |
+| Limited, p50 (s) | 11.9, 6.3, 7.2 | 4.5, 4.1, 4.3 |
+| Limited, p99 (s) | 19.6, 8.1, 9.2 | 6.0, 4.8, 5.6 |
+| Violations | 788, 1, 12 | 0, 0, 0 |
+
+Both commits also contain other changes to the incident driver.
+
+Forty networks with 20 incidents on two cores of an idle machine passed three seeds, with the last limit
+after 4.1, 3.7 and 6.7 s. One run of 0.2.0 there took 6.0 s and broke only `stored`. So the earlier 30 s
+came mostly from the busy machine, where traffic alone takes 1.7 cores and not 0.7 to 1.2.
+
 ### A regression that I introduced
 
 The longer summary interval at first applied to traces too. Their origin keeps fewer batches in flight
 when latency rises, so throughput fell from 624,000, 699,000 and 688,000 samples/s to 387,000, 547,000
-and 356,000. Traces are now exempt from the added waits.
+and 356,000. Traces are now exempt from the added waits: 701,000, 750,000 and 683,000 on new seeds,
+against 684,000, 717,000 and 730,000.
 
 ### Dropped or not built
 

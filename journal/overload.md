@@ -103,5 +103,11 @@ an estimate from these labs, not a bound.
 
 The first two are logged at most once per manager and second. In a lab on two cores, the one takeover
 that I examined followed an evaluation without most answers, after which a driver calls itself impaired.
-A standby now waits out the allowance in that case too. False alarms cannot reach 0: at the start of a
-burst a hub can fall silent before any timer has been late.
+A standby now waits out the allowance in that case too.
+
+That was not the cause at full size. Seeds 11 to 13 still had 13, 11 and 9 takeovers (0.2.0: 108, 50 and
+75), all for missed heartbeats. Probably the driver falls silent before its standby's timers are late.
+Its last heartbeat could announce the round that it is about to start; I did not try that.
+
+Failover is no slower. With managers killed or frozen in 40 networks, the p99 to limit was 1.23, 0.61 and
+0.68 s against 1.24, 0.64 and 0.91 s, in alternating runs of 40 incidents.

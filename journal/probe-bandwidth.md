@@ -23,7 +23,8 @@ exempt: the trace benchmark sends a probe 74 to 88 Mbit/s by design.
 ## Checks
 
 In `bifrost-simulate`, 100 incidents on 40 networks and 60 on 8 networks both exhausted some budgets, and
-neither broke a promise. The site cut was not repeated on hosts.
+neither broke a promise. One of three full-size labs on 32 cores logged two refusals, and passed.
+The site cut was not repeated on hosts.
 
 The bound has a price. A link that is the entry of more floods than fit in a window is named later for
 some of them. I did not measure that case.
