@@ -359,3 +359,82 @@ and 17 of 17,000 `restart` schedules. 29 of those 48 seeds still did at `bd11dd6
 | `irregular` 81254998 | A link is named at its own baseline, at a victim with an unprobed second link |
 | `irregular` 81401093 | Repeated packets are in transit over an outbound link |
 | `restart` 81475794, 81050660 | Neither the link's probe nor the victim's has a history. 14 of the 16 `restart` seeds have a disk loss |
+
+## Release check of 0.3.0
+
+A model that wrote none of the product ran three campaigns on new seeds, in 134 core-hours with the runs on
+several machines. [promises.md](../docs/promises.md#results) has the details of the last one. Cells are failed schedules of those run.
+
+| Commit | `default` | `focused` | `early` | `varied` | `irregular` | `restart` | Running daemons | Core-hours |
+|---|---|---|---|---|---|---|---|---|
+| `85728b3` | 9 of 110,250 | 10 of 38,750 | 18 of 71,000 | 36 of 17,250 | | | 0 of 32 | 30 |
+| `6fd231f` | 2 of 58,800 | 0 of 16,400 | 6 of 29,600 | 11 of 7,200 | 58 of 33,600 | 138 of 17,000 | | 17 |
+| `111ef76` | 8 of 100,000 | 11 of 30,000 | 9 of 51,600 | 25 of 16,100 | 51 of 50,700 | 482 of 48,900 | 0 of 200 | 58 |
+
+The goal of no failure in 100,000 was missed again, and 0.2.0 had only 1. The checker has changed in both
+directions since then, so the counts are not strictly comparable. 0.2.0 passes these 8 seeds under its own
+checker, but it was not run on the other 99,992.
+
+Five of the 8 break `rate`, which was the first violation of none of the 169,050 earlier default seeds. I blamed the
+last fixes, wrongly: all 8 already fail at `0a441f2`. Two were shrunk, with the same result. The flood ends while the
+entry's probe is down, and the victim's managers restart. The new driver reads a link baseline of 65 pps for a
+true 4, so the held limit rises after the flood.
+
+### Real partitions
+
+Both runs on four machines failed, and seed 9001 is worse than in 0.2.0. A real partition also holds the lab's
+traffic, which its `partition` fault does not. The floods entered at 5 s and crossed the partition after
+14.6 s, followed by the routers' backlog.
+
+| Seed 9001, the flood of 45,000 pps | Onset, on the manager's clock | Victim's baseline | Peak after the partition | Entries named |
+|---|---|---|---|---|
+| 0.2.0 | 2.8 s | 202 pps | 147,000 pps | 12 of 12, at 16.9 s |
+| `111ef76` | 2.8 s, then 13.2 s | 201 pps, then 0 | 159,000 pps | None |
+
+The onset was right at 16.0 s and had moved by 19.2 s. The largest entry then had a baseline of 14,585 pps
+at a rate of 14,510, and stayed `minor`. Each version ran once, so timing may explain the difference. Sixteen
+simulated scenarios with a delayed flood, with and without a backlog, limited the entries in both versions, so
+there is no reproduction on one machine and no fix. In two of them, where legitimate traffic resumed with the
+flood, both versions limited one link too many.
+
+In seed 12101, an entry of 201 pps with a baseline of 4 stayed `minor` until 63 s. The backlog had raised the
+peak of its 7,500 pps flood to 45,800, and the default `tolerated_pps`, 0.5% of the peak, exceeds the entry's rate.
+That seed ran twice, because one machine's history of the first run was not retrieved; that run was never checked.
+
+### Written scenarios
+
+| Scenarios | Count | Failed in 0.2.0 | At `111ef76` |
+|---|---|---|---|
+| Written for the previous check | 853 | 28 | 22, all among the 28 |
+| Generated for the previous check; they guided this version's fixes | 19,800 | 62 | 3 deadlines |
+
+547 new scenarios covered further vectors, changing legitimate traffic, reentries and unprobed links. At
+`38ab77b`, 33 failed, and 8 still do:
+
+| Scenario | At `38ab77b` | In 0.2.0 | At `111ef76` |
+|---|---|---|---|
+| A download of 30 to 400 pps starts during a 4,000 pps flood whose alert has no vector | Innocent limit in 9 | Passed | Pass |
+| Legitimate traffic rises fivefold 7 to 30 s before the flood | Innocent limit in 6 | The same | Pass |
+| Legitimate traffic moves to another link during the flood | Innocent limit in 2 | The same | Pass |
+| An alert without a vector, beside another vector's steady traffic at three times the flood's rate | Missed deadline in 6 | The same | 6 fail |
+| A flood grows in 12 equal steps, 2 or 5 s apart | Limit above its bound in 3 | The same | 2 fail |
+| A small mixed second flood, a second vector after a probe's restart, or a legitimate burst before the flood | Missed deadline in 7 | Not compared | Pass |
+
+### Features on running daemons
+
+These ran at `38ab77b`, before the last fixes.
+
+- A lab of 0.2.0 was upgraded in random order, 36 daemons in 80 s, during incidents. No limit had a gap, new
+  floods were limited within 0.6 s, all 22 traces were answered, and all 36 earlier audit records were kept.
+- A revocation that one member installed reached the other three within 4 s. It survived the loss of both disks of
+  the revoked member's neighbor, and a restart of every manager.
+- Ten short merged packets in a stream gave a coverage gap. Valid checksums and the host's own packets gave none.
+- Equal `circuit_id` values let two unprobed entries beside parallel links be limited. Missing, misspelled and
+  swapped values left them unlimited and limited no other link. So did values that differed only in letter case.
+
+### Changed test
+
+`5e3b4f7` raised the baseline in `TrafficThatBypassesVictimProbeKeepsItsBaseline` from 300 to 600 pps, and a new
+test expects the opposite result at 300. That follows the intended change, and both sides of the new threshold
+are tested. The cost has no test: a flooded link without a recorded rise, at a tenth to a half of the peak, now keeps the
+flood as its baseline. It does not explain seed 9001, whose entries were below the earlier threshold too.
