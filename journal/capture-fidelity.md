@@ -77,3 +77,17 @@ Treating every unknown type so would let any vendor's keepalive cause a permanen
 One ordinary packet in 65,536 has a checksum that equals its pseudo-header's sum. Skipping every
 unmatched packet with a partial checksum removed such packets from traces, which simulation seeds such
 as 471226 found. They now stay in the result, with `may_be_merged`.
+
+### Cost of the offload detector
+
+`bifrost-bench ingest` on an idle VM, three alternating runs, in Mpps. The detector was not timed apart
+from the probe's other changes in 0.3.0.
+
+| Case | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Probe, 2 Mpps | 87.1, 86.3, 86.3 | 86.0, 84.9, 84.4 |
+| Probe, 45 Mpps | 89.1, 88.4, 85.2 | 80.3, 86.3, 87.1 |
+| Library pipeline, 45 Mpps, which did not change | 44.7, 45.6, 44.6 | 42.8, 41.4, 44.3 |
+
+The probe's medians fell by 2%, and the unchanged library's by 4%, so any cost is within the noise. The
+cost while an offload is evident, when every frame is parsed twice, was not measured.
