@@ -47,3 +47,14 @@ The p50 is now 38 ms above the protocol's floor.
 - On a machine with a load average of 30 from other work, the same benchmark gave a p50 of 411 ms. At a
   load of 165 most incidents missed an entry within the 3 s for which their floods lasted.
 - The `baseline` commit has no incident benchmark, so there is no total against it.
+
+## A miss with failing managers in 0.3.0
+
+The lab with faults had a p99 of 5.90 s on seed 3754275539. Its first minute overlapped a test run, so I
+repeated that seed on the idle machine: 3.06 s, still above the target of 3 s. Neither run broke a promise.
+Version 0.1.0 had 1.40 s on another seed, which made 47 entries unreachable against 88 here. Three shorter
+runs at `0a441f2` gave 1.23, 0.61 and 0.68 s, alternating with 1.24, 0.64 and 0.91 s for 0.2.0.
+
+I did not run 0.2.0 on this seed, so seed and version cannot be told apart. The suspects are the overload
+allowance, which adds up to 4 s to failure timeouts, and the longer wait for distant members in a first round.
+One incident of the whole run lost only 88% of its flood; that is not diagnosed either.
