@@ -100,11 +100,11 @@ These limit too little:
 ## A steady link above the victim's baseline
 
 A victim with a probed and an unprobed link measures too low a baseline. A steady link above that and
-above a fifth of the peak was taken for a flood that earlier limits had dropped (i70169880, i81254998).
+above a tenth of the peak was taken for a flood that earlier limits had dropped (i70169880, i81254998).
 
 | Rule for a link without a rise | Those two seeds | Known seeds |
 |---|---|---|
-| Its baseline stands below a fifth of the victim's peak | Innocent limit in 16 of 16 timings | |
+| Its baseline stands below a tenth of the victim's peak | Innocent limit in 16 of 16 timings | |
 | It always stands | Pass at one timing each | `focused` 1341422 misses its deadline |
 | It stands below half of the peak or of the offered total (chosen) | 0 of 16 | No new failure |
 
