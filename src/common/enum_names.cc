@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/text.h"
+#include "proto/incident.pb.h"
 #include "proto/query.pb.h"
 
 namespace bifrost {
@@ -60,6 +61,14 @@ std::string wire::to_string(Refusal value) {
 
 std::string wire::to_string(Vector value) {
   return remove_prefix(Vector_Name(value), "VECTOR_");
+}
+
+std::string wire::to_string(Verdict value) {
+  return remove_prefix(Verdict_Name(value), "VERDICT_");
+}
+
+std::string wire::to_string(VerdictReason value) {
+  return remove_prefix(VerdictReason_Name(value), "VERDICT_REASON_");
 }
 
 Result<Direction> parse_direction(std::string_view text) {

@@ -17,6 +17,8 @@ enum GapReason : int;
 enum LeaseState : int;
 enum Placement : int;
 enum Refusal : int;
+enum Verdict : int;
+enum VerdictReason : int;
 
 // Each returns "unknown" for a value that this version's schema lacks.
 std::string to_string(Direction value);
@@ -27,6 +29,8 @@ std::string to_string(LinkKind value);
 std::string to_string(Placement value);
 std::string to_string(Refusal value);
 std::string to_string(Vector value);
+std::string to_string(Verdict value);
+std::string to_string(VerdictReason value);
 
 }  // namespace wire
 

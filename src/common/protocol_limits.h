@@ -27,5 +27,7 @@ inline constexpr Duration kNonceLifetime = 10s;
 
 inline constexpr size_t kMaxSamplesPerQuery = 16384;
 inline constexpr int kMaxOrderEntryCount = 1024;
+inline constexpr int kMaxFurtherFilterCount = 32;
+inline constexpr size_t kMaxVerifiedSourceCount = 4096;
 
 }  // namespace bifrost

@@ -14,6 +14,7 @@ struct DataPlaneTraits {
   bool is_router_wide = false;  // Rules cannot match a link.
   bool confirms_rules = true;   // Otherwise, success means only that the rule was announced.
   Duration removal_delay{};
+  RuleFeatures features = 0;  // A rule that needs any other is refused, never widened.
 };
 
 // Operations are allowed only while the back end is available. They take effect in call order, and

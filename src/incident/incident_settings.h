@@ -8,6 +8,7 @@
 #include "common/packet_rate.h"
 #include "evidence/flood_test.h"
 #include "packet/traffic_filter.h"
+#include "proto/incident_event.pb.h"
 
 namespace bifrost {
 
@@ -33,6 +34,10 @@ struct IncidentSettings {
   std::vector<EarlierFlood> earlier_floods;  // Empty if there is a profile.
   // An upper bound. Absent while another replica responds, because that one sends its closes.
   std::optional<TimePoint> latest_alert_time;
+  std::vector<wire::IncidentEvent::LinkOverride> link_overrides;  // At most one per directed link.
+  // From the manager's settings for the longest prefix that contains the destination.
+  std::optional<PacketRate> capacity;
+  std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the destination's family.
 };
 
 }  // namespace bifrost

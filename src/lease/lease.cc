@@ -15,11 +15,12 @@ constexpr size_t kLeaseIdBytes = 10;
 std::string compute_lease_id(const Lease& lease) {
   const TrafficFilter& filter = lease.match.filter;
   const auto encode = [](std::optional<uint16_t> value) { return value ? int{*value} : -1; };
-  const std::string identity =
+  std::string identity =
       fmt::format("{} {} {} {} {} {} {} {} {}", lease.requester.value, lease.incident_id,
                   lease.match.link, int{lease.match.direction}, filter.destination,
                   int{filter.vector}, encode(filter.source_port), encode(filter.destination_port),
                   encode(filter.upper_layer_length));
+  if (!filter.pattern.is_empty()) identity += " " + to_string(filter.pattern);
   std::array<uint8_t, crypto_generichash_BYTES_MIN> hash{};
   crypto_generichash(hash.data(), hash.size(), to_byte_span(identity).data(), identity.size(),
                      nullptr, 0);

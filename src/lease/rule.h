@@ -25,6 +25,40 @@ struct RuleMatch {
   auto operator<=>(const RuleMatch&) const = default;
 };
 
+// Allowances of a rule on tcp_syn for the SYNs that probably come from real clients. A SYN passes
+// if one of these limits, tried in this order, has room for it:
+//   1. `retransmitted_rate`, if the rule saw a SYN with the same addresses, ports and sequence
+//      number between about 0.5 s and at least 2.5 s earlier;
+//   2. `verified_rate`, if its source is in `verified_sources`;
+//   3. the rule's own rate.
+// A rate of 0 turns its class off.
+struct ClientClasses {
+  PacketRate retransmitted_rate;
+  PacketRate verified_rate;
+  // /24s or /48s, most frequent first, so that a back end with a budget keeps the first ones. A
+  // data plane's listing may omit them.
+  std::vector<Prefix> verified_sources;
+  bool operator==(const ClientClasses&) const = default;
+};
+
+// What a back end can enforce beyond a filter without a pattern. The values are on the wire.
+enum RuleFeature : uint32_t {
+  kFeatureSources = 1U << 0,
+  kFeatureExcludedSources = 1U << 1,
+  kFeatureProtocol = 1U << 2,
+  kFeatureLengthRange = 1U << 3,
+  kFeatureTcpFlags = 1U << 4,
+  kFeatureTcpWindow = 1U << 5,
+  kFeatureTtlRange = 1U << 6,
+  kFeatureVerifiedClass = 1U << 7,
+  kFeatureRetransmittedClass = 1U << 8,
+};
+using RuleFeatures = uint32_t;
+inline constexpr RuleFeatures kAllRuleFeatures = (1U << 9) - 1;
+
+RuleFeatures get_required_features(const HeaderPattern& pattern);
+RuleFeatures get_required_features(const ClientClasses& classes);
+
 struct Rule {
   RuleMatch match;
   PacketRate rate;
@@ -33,6 +67,7 @@ struct Rule {
   // leases from them. Each is at most kMaxAnnotationLength characters of [A-Za-z0-9._+ -].
   std::vector<std::string> annotations;
   std::optional<uint64_t> dropped_packet_count;  // Only in a data plane's listing.
+  std::optional<ClientClasses> classes;
 };
 
 }  // namespace bifrost

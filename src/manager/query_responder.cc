@@ -225,7 +225,7 @@ void QueryResponder::send_answer(PendingQuery& query) const {
   const wire::Query& message = request->query();
   if (message.has_watch()) {
     *query.answer.mutable_enforcement() = report_enforcement_(
-        query.request.origin, *from_wire(message.watch().filter().destination()));
+        query.request.origin, *from_wire(get_destination(message.watch().filter())));
   }
   wire::Answer answer;
   *answer.mutable_query() = std::move(query.answer);

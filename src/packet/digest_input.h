@@ -100,6 +100,11 @@ struct DigestInput {
     return bytes[kUpperLayerOffset + 13];
   }
 
+  std::optional<uint16_t> get_tcp_window() const {
+    if (get_protocol() != kProtocolTcp || !has_upper_layer_header(16)) return std::nullopt;
+    return load_big_u16(&bytes[kUpperLayerOffset + 14]);
+  }
+
   bool operator==(const DigestInput&) const = default;
   std::strong_ordering operator<=>(const DigestInput& other) const {
     return std::memcmp(bytes.data(), other.bytes.data(), bytes.size()) <=> 0;

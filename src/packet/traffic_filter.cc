@@ -78,7 +78,8 @@ bool TrafficFilter::matches(const DigestInput& input) const {
   return contains_destination(destination, input) && matches_vector(input, vector) &&
          (!source_port || source_port == input.get_source_port()) &&
          (!destination_port || destination_port == input.get_destination_port()) &&
-         (!upper_layer_length || upper_layer_length == input.get_upper_layer_length());
+         (!upper_layer_length || upper_layer_length == input.get_upper_layer_length()) &&
+         pattern.matches(input);
 }
 
 bool has_ports(Vector vector) {
@@ -96,12 +97,19 @@ Result<> validate_filter(const TrafficFilter& filter) {
     return make_input_error("vector {} has source port {}, but source_port is {}",
                             to_string(filter.vector), *required_port, *filter.source_port);
   }
-  return {};
+  const bool is_ipv6 = filter.destination.address.is_ipv6;
+  return validate_pattern(filter.pattern, is_ipv6,
+                          get_vector_definition(filter.vector, is_ipv6).protocol);
 }
 
 wire::TrafficFilter to_wire(const TrafficFilter& filter) {
   wire::TrafficFilter message;
-  *message.mutable_destination() = to_wire(filter.destination);
+  if (filter.pattern.is_empty()) {
+    *message.mutable_destination() = to_wire(filter.destination);
+  } else {
+    *message.mutable_pattern() = to_wire(filter.pattern);
+    *message.mutable_pattern()->mutable_destination() = to_wire(filter.destination);
+  }
   message.set_vector(filter.vector);
   if (filter.source_port) message.set_source_port(*filter.source_port);
   if (filter.destination_port) message.set_destination_port(*filter.destination_port);
@@ -114,7 +122,8 @@ Result<TrafficFilter> from_wire(const wire::TrafficFilter& message) {
     return make_input_error("unknown vector {}", static_cast<int>(message.vector()));
   }
   TrafficFilter filter{.vector = message.vector()};
-  BIFROST_ASSIGN(filter.destination, from_wire(message.destination()));
+  BIFROST_ASSIGN(filter.destination, from_wire(get_destination(message)));
+  BIFROST_ASSIGN(filter.pattern, from_wire(message.pattern()));
   BIFROST_ASSIGN(filter.source_port, read_optional_u16(message.has_source_port(),
                                                        message.source_port(), "source_port"));
   BIFROST_ASSIGN(filter.destination_port,
@@ -134,7 +143,7 @@ std::string to_string(const TrafficFilter& filter) {
     text += fmt::format(", destination port {}", *filter.destination_port);
   }
   if (filter.upper_layer_length) text += fmt::format(", length {}", *filter.upper_layer_length);
-  return text;
+  return filter.pattern.is_empty() ? text : text + ", " + to_string(filter.pattern);
 }
 
 }  // namespace bifrost

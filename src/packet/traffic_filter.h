@@ -11,6 +11,7 @@
 #include "common/enum_names.h"
 #include "common/format.h"
 #include "packet/digest_input.h"
+#include "packet/header_pattern.h"
 
 namespace bifrost {
 
@@ -47,18 +48,26 @@ struct TrafficFilter {
   std::optional<uint16_t> source_port;
   std::optional<uint16_t> destination_port;
   std::optional<uint16_t> upper_layer_length;
+  HeaderPattern pattern;
 
+  // Ignores the pattern's TTLs, which a digest input lacks.
   bool matches(const DigestInput& input) const;
+  bool matches_with_ttl(const DigestInput& input, uint8_t ttl) const {
+    return pattern.matches_ttl(ttl) && matches(input);
+  }
   auto operator<=>(const TrafficFilter&) const = default;
 };
 
 // True if a filter with `vector` may set ports.
 bool has_ports(Vector vector);
 
-// Rejects a port on a vector without ports, and a source port that contradicts the vector.
+// Rejects a port on a vector without ports, and a field that contradicts the vector.
 Result<> validate_filter(const TrafficFilter& filter);
 
 wire::TrafficFilter to_wire(const TrafficFilter& filter);
+inline const wire::Prefix& get_destination(const wire::TrafficFilter& message) {
+  return message.has_pattern() ? message.pattern().destination() : message.destination();
+}
 // Includes validate_filter().
 Result<TrafficFilter> from_wire(const wire::TrafficFilter& message);
 

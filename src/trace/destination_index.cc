@@ -5,6 +5,7 @@
 #include "common/protocol_limits.h"
 #include "packet/network_slot.h"
 #include "packet/sample_batch.h"
+#include "packet/traffic_filter.h"
 
 namespace bifrost {
 namespace {
@@ -76,7 +77,7 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
   if (!samples.empty()) scope.start -= samples.get_max_age() + samples.get_window_before();
   scope.traffic_start = scope.start;
   if (query.has_watch()) {
-    const Prefix prefix = *from_wire(query.watch().filter().destination());
+    const Prefix prefix = *from_wire(get_destination(query.watch().filter()));
     if (!set_watched_slots(prefix, scope)) return std::nullopt;
     scope.traffic_start = std::min(scope.start, earliest - kEvidenceWindow);
   }

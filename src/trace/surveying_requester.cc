@@ -7,6 +7,7 @@
 #include "common/protocol_limits.h"
 #include "packet/network_slot.h"
 #include "packet/sample_batch.h"
+#include "packet/traffic_filter.h"
 #include "trace/destination_index.h"
 
 namespace bifrost {
@@ -21,8 +22,8 @@ constexpr Duration kMaxBatchDelay = 200ms;
 // prefix, so it needs only the first sample, for the window.
 std::vector<Sample> select_representatives(const wire::Query& query, const SampleBatchView& samples,
                                            TimePoint time) {
-  if (query.has_watch() &&
-      from_wire(query.watch().filter().destination())->contains(samples.get_common_destination())) {
+  if (query.has_watch() && from_wire(get_destination(query.watch().filter()))
+                               ->contains(samples.get_common_destination())) {
     return {{samples.get_input(0), time}};
   }
   std::set<std::pair<DestinationSlot, DestinationSlot>> slots;
