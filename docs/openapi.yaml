@@ -402,7 +402,7 @@ components:
       description: A list omits asn, minor, path, rate_history, members and history.
       required: [id, merged_ids, state, destination, vector, vector_pending, opened_unix_s,
                  opened_by, offered_pps, delivered_pps, tolerated_pps, ingress, reentries,
-                 boundaries, limits, unreached]
+                 boundaries, undecided, limits, unreached]
       properties:
         id: {type: string}
         merged_ids: {type: array, items: {type: string}, description: Aliases of id.}
@@ -410,6 +410,8 @@ components:
         asn: {type: integer, description: The victim's member.}
         destination: {type: string}
         vector: {$ref: "#/components/schemas/Vector"}
+        vectors: {type: array, items: {$ref: "#/components/schemas/Vector"}, description: Of the flood.}
+        match: {type: string, description: The destination with all conditions in words.}
         vector_pending: {type: boolean, description: The vector is still to be inferred.}
         source_port: {$ref: "#/components/schemas/Uint16"}
         destination_port: {$ref: "#/components/schemas/Uint16"}
@@ -418,14 +420,18 @@ components:
         opened_by: {type: string}
         closed_unix_s: {type: [number, "null"]}
         closed_by: {type: [string, "null"]}
-        onset_unix_s: {type: [number, "null"], description: Start of the flood at the victim.}
+        onset_unix_s: {type: "null", deprecated: true}
+        baseline_pps: {type: "null", deprecated: true}
         driver: {type: [string, "null"], description: The replica that drives the incident.}
         observed_pps: {type: [number, "null"], description: From the alert.}
-        baseline_pps: {type: [number, "null"], description: At the victim before the onset.}
         peak_pps: {type: [number, "null"]}
         offered_pps: {type: number, description: Before the limits.}
         delivered_pps: {type: number, description: At the victim.}
         tolerated_pps: {type: number}
+        usual_handshakes_per_s:
+          type: [number, "null"]
+          description: TCP handshakes that the destination completed before the incident.
+        handshakes_per_s: {type: [number, "null"], description: The same now; null if not visible.}
         round_count: {type: integer}
         used_sample_count: {type: integer}
         unused_sample_count: {type: integer}
@@ -433,6 +439,7 @@ components:
         reentries: {$ref: "#/components/schemas/Entries"}
         boundaries: {$ref: "#/components/schemas/Entries"}
         minor: {$ref: "#/components/schemas/Entries"}
+        undecided: {$ref: "#/components/schemas/Entries"}
         limits: {$ref: "#/components/schemas/Leases"}
         unreached: {$ref: "#/components/schemas/Unreached"}
         path: {type: array, items: {$ref: "#/components/schemas/Link"}}
@@ -456,7 +463,8 @@ components:
       description: Sorted by decreasing share.
       items:
         type: object
-        required: [asn, link, direction, share, match_count, false_match_bound, offered_pps]
+        required: [asn, link, direction, share, match_count, false_match_bound, offered_pps,
+                   verdict, reason, explanation]
         properties:
           asn: {type: integer}
           link: {type: string}
@@ -467,7 +475,17 @@ components:
           match_count: {type: integer}
           false_match_bound: {type: number}
           offered_pps: {type: number}
-          baseline_pps: {type: [number, "null"]}
+          verdict: {enum: [flood, legitimate, undecided]}
+          reason:
+            enum: [handshakes_incomplete, signature_matched, above_ceiling, limit_exceeded,
+                   handshakes_complete, within_ceiling, outside_signature, negligible_share,
+                   too_few_labels, no_ceiling, unspecified]
+            description: '"unspecified" in incidents that were closed before release 0.4.0.'
+          explanation: {type: string, description: The reason in words.}
+          ceiling_pps: {type: [number, "null"]}
+          suspect_count: {type: integer, description: Of the matched samples.}
+          normal_count: {type: integer}
+          baseline_pps: {type: "null", deprecated: true}
           boundary_asn: {type: integer, description: The member behind a boundary.}
           contact: {type: string, description: Of boundary_asn.}
 
@@ -489,6 +507,15 @@ components:
           source_port: {$ref: "#/components/schemas/Uint16"}
           destination_port: {$ref: "#/components/schemas/Uint16"}
           upper_layer_length: {$ref: "#/components/schemas/Uint16"}
+          pattern: {$ref: "#/components/schemas/Pattern"}
+          match: {type: [string, "null"], description: The destination with all conditions in words.}
+          classes:
+            type: object
+            description: Allowances for SYNs of probable clients, besides rate_pps; 0 is off.
+            required: [verified_pps, retransmitted_pps]
+            properties:
+              verified_pps: {type: number}
+              retransmitted_pps: {type: number}
           placement: {enum: [ingress, reentry, fallback]}
           state:
             enum: [pending, active, announced, awaiting_approval, dry_run, refused, revoked,
@@ -502,6 +529,32 @@ components:
           detail: {type: string}
           dropped_packet_count: {type: integer}
           other_affected_links: {type: array, items: {type: string}}
+          matched_pps:
+            type: [number, "null"]
+            description: Traffic that matches, before the limit. Only in an incident's limits.
+          legitimate_loss_fraction:
+            type: [number, "null"]
+            description: Estimated, of the link's legitimate traffic. Only in an incident's limits.
+          harmful: {type: boolean, description: The limit is in force and that loss exceeds 5%.}
+
+    Pattern:
+      type: object
+      description: The flood's signature. A packet matches if it meets every condition.
+      properties:
+        sources: {type: array, items: {type: string}}
+        excluded_sources: {type: array, items: {type: string}}
+        protocol: {type: integer}
+        upper_layer_lengths: {$ref: "#/components/schemas/Range"}
+        tcp_flags: {type: integer}
+        tcp_window: {type: integer}
+        ttls: {$ref: "#/components/schemas/Range"}
+
+    Range:
+      type: object
+      required: [min, max]
+      properties:
+        min: {type: integer}
+        max: {type: integer}
 
     Link:
       type: object
@@ -654,6 +707,7 @@ components:
         incident_id: {type: string}
         destination: {type: string}
         vector: {$ref: "#/components/schemas/Vector"}
+        match: {type: string}
         source_port: {$ref: "#/components/schemas/Uint16"}
         destination_port: {$ref: "#/components/schemas/Uint16"}
         upper_layer_length: {$ref: "#/components/schemas/Uint16"}

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "api/verdict_text.h"
+#include "lease/lease.h"
 #include "lease/order_service.h"
 
 namespace bifrost {
@@ -9,9 +11,38 @@ namespace {
 
 using Findings = wire::IncidentFindings;
 
+// A limit that costs its link's clients more than this is reported as harmful.
+constexpr double kHarmfulLossFraction = 0.05;
+
+Json convert_optional(bool has_value, double value) {
+  return has_value ? Json(value) : Json();
+}
+
+Json convert_range(const FieldRange& range) {
+  return {{"min", range.min}, {"max", range.max}};
+}
+
+Json convert_pattern(const HeaderPattern& pattern) {
+  Json json = Json::object();
+  for (const Prefix& prefix : pattern.sources) json["sources"].push_back(to_string(prefix));
+  for (const Prefix& prefix : pattern.excluded_sources) {
+    json["excluded_sources"].push_back(to_string(prefix));
+  }
+  if (pattern.protocol) json["protocol"] = *pattern.protocol;
+  if (pattern.upper_layer_lengths) {
+    json["upper_layer_lengths"] = convert_range(*pattern.upper_layer_lengths);
+  }
+  if (pattern.tcp_flags) json["tcp_flags"] = *pattern.tcp_flags;
+  if (pattern.tcp_window) json["tcp_window"] = *pattern.tcp_window;
+  if (pattern.ttls) json["ttls"] = convert_range(*pattern.ttls);
+  return json;
+}
+
 Json convert_filter(const TrafficFilter& filter) {
   Json json = {{"destination", to_string(filter.destination)},
-               {"vector", to_string(filter.vector)}};
+               {"vector", to_string(filter.vector)},
+               {"match", to_string(filter)}};
+  if (!filter.pattern.is_empty()) json["pattern"] = convert_pattern(filter.pattern);
   if (filter.source_port) json["source_port"] = *filter.source_port;
   if (filter.destination_port) json["destination_port"] = *filter.destination_port;
   if (filter.upper_layer_length) json["upper_layer_length"] = *filter.upper_layer_length;
@@ -21,10 +52,13 @@ Json convert_filter(const TrafficFilter& filter) {
 // An order that was refused as invalid may have no valid filter.
 Json convert_wire_filter(const wire::TrafficFilter& message) {
   const Result<TrafficFilter> filter = from_wire(message);
-  return filter ? convert_filter(*filter) : Json{{"destination", nullptr}, {"vector", nullptr}};
+  return filter ? convert_filter(*filter)
+                : Json{{"destination", nullptr}, {"vector", nullptr}, {"match", nullptr}};
 }
 
-Json convert_entry(const Findings::Entry& entry) {
+// Releases before 0.4.0 stored no verdict; `implied_verdict` is that of the entry's list.
+Json convert_entry(const Findings::Entry& entry, wire::Verdict implied_verdict) {
+  const bool has_verdict = entry.verdict() != wire::VERDICT_UNSPECIFIED;
   Json json = {{"asn", entry.asn()},
                {"link", entry.link()},
                {"direction", to_string(entry.direction())},
@@ -32,9 +66,21 @@ Json convert_entry(const Findings::Entry& entry) {
                {"match_count", entry.match_count()},
                {"false_match_bound", entry.false_match_bound()},
                {"offered_pps", entry.offered_pps()},
-               {"baseline_pps", entry.has_baseline_pps() ? Json(entry.baseline_pps()) : Json()}};
+               {"verdict", to_string(has_verdict ? entry.verdict() : implied_verdict)},
+               {"reason", to_string(entry.reason())},
+               {"explanation", explain_verdict(entry)},
+               {"ceiling_pps", convert_optional(entry.has_ceiling_pps(), entry.ceiling_pps())},
+               {"suspect_count", entry.suspect_count()},
+               {"normal_count", entry.normal_count()},
+               {"baseline_pps", nullptr}};
   if (entry.boundary_asn() != 0) json["boundary_asn"] = entry.boundary_asn();
   return json;
+}
+
+Json convert_entries(const google::protobuf::RepeatedPtrField<Findings::Entry>& entries,
+                     wire::Verdict implied_verdict) {
+  return convert_all(
+      entries, [&](const Findings::Entry& entry) { return convert_entry(entry, implied_verdict); });
 }
 
 Json convert_path_link(const Findings::PathLink& link) {
@@ -52,6 +98,11 @@ Json convert_path_link(const Findings::PathLink& link) {
 Json convert_limit(const Findings::Lease& limit) {
   Json json = convert_lease(limit.status());
   json["asn"] = limit.asn();
+  json["matched_pps"] = convert_optional(limit.has_matched_pps(), limit.matched_pps());
+  json["legitimate_loss_fraction"] =
+      convert_optional(limit.has_legitimate_loss_fraction(), limit.legitimate_loss_fraction());
+  json["harmful"] =
+      has_rule(limit.status().state()) && limit.legitimate_loss_fraction() > kHarmfulLossFraction;
   return json;
 }
 
@@ -63,8 +114,8 @@ Json convert_rate_point(const RatePoint& point) {
 
 Json list_mentioned_members(const Json& incident, const Roster& roster) {
   std::set<uint32_t> asns = {incident.at("asn").get<uint32_t>()};
-  for (const char* list :
-       {"ingress", "reentries", "boundaries", "minor", "limits", "path", "unreached"}) {
+  for (const char* list : {"ingress", "reentries", "boundaries", "minor", "undecided", "limits",
+                           "path", "unreached"}) {
     for (const Json& element : incident.at(list)) {
       for (const char* field : {"asn", "peer_asn", "boundary_asn"})
         asns.insert(element.value(field, 0U));
@@ -116,20 +167,28 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["opened_by"] = incident.opened_by;
   json["closed_unix_s"] = to_unix_json(incident.closed_at);
   json["closed_by"] = incident.is_open() ? Json() : Json(incident.closed_by);
-  json["onset_unix_s"] = to_unix_json(incident.onset);
+  // Clients of releases before 0.4.0 expect these two fields.
+  json["onset_unix_s"] = nullptr;
+  json["baseline_pps"] = nullptr;
   json["driver"] = incident.driver_name.empty() ? Json() : Json(incident.driver_name);
   json["observed_pps"] = to_pps_json(incident.observed_rate);
-  json["baseline_pps"] = to_pps_json(incident.baseline_rate);
   json["peak_pps"] = to_pps_json(incident.peak_rate);
   json["offered_pps"] = findings.offered_pps();
   json["delivered_pps"] = findings.delivered_pps();
   json["tolerated_pps"] = findings.tolerated_pps();
+  json["usual_handshakes_per_s"] =
+      convert_optional(findings.has_usual_handshakes_per_s(), findings.usual_handshakes_per_s());
+  json["handshakes_per_s"] =
+      convert_optional(findings.has_handshakes_per_s(), findings.handshakes_per_s());
+  json["vectors"] = convert_all(findings.vectors(),
+                                [](int vector) { return to_string(static_cast<Vector>(vector)); });
   json["round_count"] = findings.round_count();
   json["used_sample_count"] = findings.used_sample_count();
   json["unused_sample_count"] = findings.unused_sample_count();
-  json["ingress"] = convert_all(findings.ingress(), convert_entry);
-  json["reentries"] = convert_all(findings.reentries(), convert_entry);
-  json["boundaries"] = convert_all(findings.boundaries(), convert_entry);
+  json["ingress"] = convert_entries(findings.ingress(), wire::VERDICT_FLOOD);
+  json["reentries"] = convert_entries(findings.reentries(), wire::VERDICT_FLOOD);
+  json["boundaries"] = convert_entries(findings.boundaries(), wire::VERDICT_FLOOD);
+  json["undecided"] = convert_entries(findings.undecided_entries(), wire::VERDICT_UNDECIDED);
   json["limits"] = convert_all(findings.limits(), convert_limit);
   json["unreached"] = incident.unreached;
   return json;
@@ -138,7 +197,7 @@ Json convert_incident_summary(const IncidentView& incident) {
 Json convert_incident(const IncidentView& incident, const Roster& roster, Asn local_asn) {
   Json json = convert_incident_summary(incident);
   json["asn"] = local_asn.value;
-  json["minor"] = convert_all(incident.findings.minor_entries(), convert_entry);
+  json["minor"] = convert_entries(incident.findings.minor_entries(), wire::VERDICT_UNDECIDED);
   json["path"] = convert_all(incident.findings.path(), convert_path_link);
   json["rate_history"] = convert_all(incident.rate_history, convert_rate_point);
   json["members"] = list_mentioned_members(json, roster);
@@ -164,6 +223,10 @@ Json convert_lease(const wire::LeaseStatus& lease) {
   json["match_count"] = lease.match_count();
   json["required_match_count"] = lease.required_match_count();
   json["false_match_bound"] = lease.false_match_bound();
+  if (limit.has_classes()) {
+    json["classes"] = {{"verified_pps", limit.classes().verified_pps()},
+                       {"retransmitted_pps", limit.classes().retransmitted_pps()}};
+  }
   if (lease.refusal() != wire::REFUSAL_NONE) json["refusal"] = to_string(lease.refusal());
   if (!lease.detail().empty()) json["detail"] = lease.detail();
   if (lease.has_dropped_packet_count()) json["dropped_packet_count"] = lease.dropped_packet_count();

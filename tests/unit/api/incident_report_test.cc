@@ -68,6 +68,44 @@ TEST(IncidentReportTest, KeepsMembersTextAsText) {
   EXPECT_THAT(serialize_json(incident), HasSubstr(R"(\n\u001b[2J\u009b\ufffd")"));
 }
 
+TEST(IncidentJsonTest, ShowsVerdictsAndImpliesThoseOfEarlierReleases) {
+  IncidentView view;
+  view.findings.add_ingress()->set_baseline_pps(5);
+  view.findings.add_minor_entries();
+  wire::IncidentFindings::Entry& entry = *view.findings.add_undecided_entries();
+  entry.set_verdict(wire::VERDICT_UNDECIDED);
+  entry.set_reason(wire::VERDICT_REASON_TOO_FEW_LABELS);
+  entry.set_suspect_count(3);
+  const Json incident = convert_incident(view, Roster(1, {}), {1});
+
+  EXPECT_EQ(incident["ingress"][0]["verdict"], "flood");
+  EXPECT_EQ(incident["ingress"][0]["reason"], "unspecified");
+  EXPECT_EQ(incident["minor"][0]["verdict"], "undecided");
+  EXPECT_EQ(incident["undecided"][0]["reason"], "too_few_labels");
+  EXPECT_THAT(incident["undecided"][0]["explanation"].get<std::string>(), HasSubstr("3 suspect"));
+}
+
+TEST(IncidentJsonTest, ShowsPatternClassesAndHarmOfLimit) {
+  IncidentView view;
+  wire::IncidentFindings::Lease& lease = *view.findings.add_limits();
+  lease.set_legitimate_loss_fraction(0.5);
+  lease.mutable_status()->set_state(wire::LEASE_STATE_ACTIVE);
+  wire::Limit& limit = *lease.mutable_status()->mutable_limit();
+  limit.mutable_classes()->set_verified_pps(40);
+  *limit.mutable_filter() = to_wire(TrafficFilter{.destination = *parse_prefix("198.18.0.1"),
+                                                  .vector = wire::VECTOR_TCP_SYN,
+                                                  .pattern = {.tcp_window = 512}});
+  const auto convert_limit = [&] { return convert_incident_summary(view)["limits"][0]; };
+
+  EXPECT_EQ(convert_limit()["destination"], "198.18.0.1/32");
+  EXPECT_EQ(convert_limit()["match"], "tcp_syn to 198.18.0.1/32, window 512");
+  EXPECT_EQ(convert_limit()["pattern"], Json({{"tcp_window", 512}}));
+  EXPECT_EQ(convert_limit()["classes"]["verified_pps"], 40);
+  EXPECT_EQ(convert_limit()["harmful"], true);
+  lease.mutable_status()->set_state(wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(convert_limit()["harmful"], false);
+}
+
 TEST(IncidentReportTest, SanitizedTextIsValidUtf8WithoutControlCharacters) {
   EXPECT_EQ(sanitize_text("Zürich 東京"), "Zürich 東京");
   EXPECT_TRUE(rc::check([](const std::string& text) {

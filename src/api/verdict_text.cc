@@ -1,0 +1,45 @@
+#include "api/verdict_text.h"
+
+#include <fmt/format.h>
+
+#include "api/document.h"
+
+namespace bifrost {
+
+std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
+  const std::string rate = format_rate(entry.offered_pps());
+  const std::string ceiling = entry.has_ceiling_pps()
+                                  ? "its ceiling of " + format_rate(entry.ceiling_pps())
+                                  : "the destination's ceiling";
+  const std::string labels =
+      fmt::format("{} suspect and {} normal samples", entry.suspect_count(), entry.normal_count());
+  switch (entry.reason()) {
+    case wire::VERDICT_REASON_UNSPECIFIED:
+      return "No reason was recorded.";
+    case wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE:
+      return fmt::format("The victim answers its SYNs, but the handshakes do not complete ({}).",
+                         labels);
+    case wire::VERDICT_REASON_SIGNATURE_MATCHED:
+      return fmt::format("Its packets have the flood's signature ({}).", labels);
+    case wire::VERDICT_REASON_ABOVE_CEILING:
+      return fmt::format("Its rate of {} exceeds {}.", rate, ceiling);
+    case wire::VERDICT_REASON_LIMIT_EXCEEDED:
+      return "Its traffic still exceeds the limit on this link.";
+    case wire::VERDICT_REASON_HANDSHAKES_COMPLETE:
+      return fmt::format("Its handshakes complete, so the sources are real ({}).", labels);
+    case wire::VERDICT_REASON_WITHIN_CEILING:
+      return fmt::format("Its rate of {} is within {}.", rate, ceiling);
+    case wire::VERDICT_REASON_OUTSIDE_SIGNATURE:
+      return "Its packets lack the flood's signature.";
+    case wire::VERDICT_REASON_NEGLIGIBLE_SHARE:
+      return "Its share of the flood is negligible.";
+    case wire::VERDICT_REASON_TOO_FEW_LABELS:
+      return fmt::format("Too few of its packets could be classified ({}).", labels);
+    case wire::VERDICT_REASON_NO_CEILING:
+      return "Its packets cannot be classified, and its usual rate is unknown.";
+    default:
+      return "The reason is unknown to this release.";
+  }
+}
+
+}  // namespace bifrost
