@@ -34,10 +34,7 @@ FlowSource::FlowSource(const Scenario& scenario, uint32_t flow_index, uint32_t p
       due_count_(random_.draw_uniform(0, 1)) {}
 
 void FlowSource::generate_packets(double previous_s, double now_s, std::vector<Packet>& packets) {
-  const bool runs_in_warm_up = !flow_.is_attack && flow_.start_s == 0;
-  const double start_s = runs_in_warm_up ? previous_s : std::max(previous_s, flow_.start_s);
-  const double elapsed_s = std::max(0.0, std::min(now_s, flow_.stop_s) - start_s);
-  due_count_ += elapsed_s * flow_.pps * flow_.paths[path_index_].share;
+  due_count_ += flow_.count_packets(previous_s, now_s) * flow_.paths[path_index_].share;
   while (due_count_ >= 1) {
     --due_count_;
     const uint64_t identity = random_.draw_index(flow_.distinct_packet_count.value_or(UINT64_MAX));

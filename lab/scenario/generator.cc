@@ -258,7 +258,7 @@ class ScenarioGenerator {
 
   void add_random_fault() {
     const std::string action = options_.fault_actions.empty()
-                                   ? std::string(random_.draw_element(kFaultActionNames))
+                                   ? std::string(random_.draw_element(kDefaultFaultActionNames))
                                    : random_.draw_element(options_.fault_actions);
     const double at_s = random_.draw_time(kFloodStartSeconds, flood_stop_s_ - 1);
     Json& fault = faults_.emplace_back(

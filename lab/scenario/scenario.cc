@@ -4,7 +4,6 @@
 
 #include "common/text.h"
 #include "lease/policy.h"
-#include "lease/rule.h"
 
 namespace bifrost::lab {
 namespace {
@@ -21,6 +20,18 @@ Result<std::vector<NodeId>> parse_manager_target(const Scenario& scenario, std::
   }
   if (nodes.empty()) return make_input_error("unknown manager {}", quote_text(text));
   return nodes;
+}
+
+Result<size_t> find_name(std::string_view kind, std::span<const std::string_view> names,
+                         std::string_view text) {
+  std::string name = normalize_text(text);
+  std::ranges::replace(name, '-', '_');
+  const auto match = std::ranges::find(names, name);
+  if (match == names.end()) {
+    return make_input_error("unknown {} {}; expected one of {}", kind, quote_text(text),
+                            fmt::join(names, ", "));
+  }
+  return match - names.begin();
 }
 
 }  // namespace
@@ -71,14 +82,28 @@ void Scenario::connect_networks() {
 }
 
 Result<FaultAction> parse_fault_action(std::string_view text) {
-  std::string name = normalize_text(text);
-  std::ranges::replace(name, '-', '_');
-  const auto* match = std::ranges::find(kFaultActionNames, name);
-  if (match == kFaultActionNames.end()) {
-    return make_input_error("unknown fault action {}; expected one of {}", quote_text(text),
-                            fmt::join(kFaultActionNames, ", "));
-  }
-  return static_cast<FaultAction>(match - kFaultActionNames.begin());
+  BIFROST_ASSIGN(const size_t index, find_name("fault action", kFaultActionNames, text));
+  return static_cast<FaultAction>(index);
+}
+
+Result<OperatorAction> parse_operator_action(std::string_view text) {
+  BIFROST_ASSIGN(const size_t index, find_name("action", kOperatorActionNames, text));
+  return static_cast<OperatorAction>(index);
+}
+
+std::string to_string(OperatorAction action) {
+  return std::string(kOperatorActionNames.at(static_cast<size_t>(action)));
+}
+
+Result<RuleFeatures> parse_rule_features(std::string_view text) {
+  constexpr std::array<std::string_view, 3> kNames = {"all", "flowspec", "none"};
+  constexpr std::array<RuleFeatures, 3> kFeatures = {kAllRuleFeatures,
+                                                     kFeatureSources | kFeatureProtocol |
+                                                         kFeatureLengthRange | kFeatureTcpFlags |
+                                                         kFeatureVerifiedClass,
+                                                     0};
+  BIFROST_ASSIGN(const size_t index, find_name("feature set", kNames, text));
+  return kFeatures.at(index);
 }
 
 std::string to_string(FaultAction action) {

@@ -13,6 +13,8 @@
 #include "common/address.h"
 #include "common/enum_names.h"
 #include "common/identifiers.h"
+#include "lab/scenario/flow.h"
+#include "lease/rule.h"
 
 namespace bifrost::lab {
 
@@ -26,9 +28,10 @@ struct NetworkSpec {
   std::vector<Prefix> prefixes;
   int manager_count = kDefaultManagerCount;
   int max_rules = 200;
-  double clock_skew_ms = 0;      // Of the managers and the enforcer.
-  Json policy = Json::object();  // The managers' [policy] table.
-  Json detector;                 // The probes' [detector] table. Null disables the detector.
+  RuleFeatures rule_features = kAllRuleFeatures;  // What its router enforces.
+  double clock_skew_ms = 0;                       // Of the managers and the enforcer.
+  Json policy = Json::object();                   // The managers' [policy] table.
+  Json detector;  // The probes' [detector] table. Null disables the detector.
   // The networks whose managers this network's managers connect to. See connect_networks().
   std::set<Asn> neighbors;
 };
@@ -50,33 +53,6 @@ struct LinkSpec {
   Asn get_far_asn(Asn asn) const { return ends.front().asn == asn ? ends.back().asn : ends[0].asn; }
 };
 
-// One traversal of one network. A link is empty where the packet starts or ends inside it.
-struct Hop {
-  Asn asn;
-  std::string inbound_link;
-  std::string outbound_link;
-};
-
-struct PathSpec {
-  double share = 1;  // A flow's shares sum to 1.
-  std::vector<Hop> hops;
-};
-
-struct FlowSpec {
-  std::string id;
-  bool is_attack = false;
-  Prefix destination;
-  Vector vector = wire::VECTOR_TCP_SYN;
-  double pps = 0;
-  double start_s = 0;
-  double stop_s = 0;
-  std::vector<Prefix> source_prefixes;
-  std::optional<uint64_t> distinct_packet_count;
-  std::optional<uint16_t> source_port;
-  std::optional<uint16_t> destination_port;
-  std::vector<PathSpec> paths;
-};
-
 struct SampleUploadSpec {
   double per_s = 5000;
   double start_s = 0;
@@ -92,6 +68,19 @@ struct AlertSpec {
   Json request_body;
   std::optional<SampleUploadSpec> samples;
   std::optional<double> close_s;
+};
+
+enum class OperatorAction { kRevoke, kApprove };
+
+// Indexed by OperatorAction.
+inline constexpr std::array<std::string_view, 2> kOperatorActionNames = {"revoke", "approve"};
+
+// Applies to every lease that the member lists on `link` at `at_s`.
+struct ActionSpec {
+  double at_s = 0;
+  OperatorAction action = OperatorAction::kRevoke;
+  Asn asn;
+  std::string link;  // Empty for all links.
 };
 
 struct TraceSpec {
@@ -119,12 +108,19 @@ enum class FaultAction {
   kPartition,
   kPartitionOutbound,
   kStepClock,
+  kSlow,
+  kFullDisk,
+  kHoldMirror,
 };
 
 // Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 8> kFaultActionNames = {
+inline constexpr std::array<std::string_view, 11> kFaultActionNames = {
     "kill",       "pause",     "wipe_disk",          "restore_old_disk",
-    "power_loss", "partition", "partition_outbound", "step_clock"};
+    "power_loss", "partition", "partition_outbound", "step_clock",
+    "slow",       "full_disk", "hold_mirror"};
+
+// The actions that generators draw unless others are named. Adding one changes every seed's faults.
+inline constexpr auto kDefaultFaultActionNames = std::span(kFaultActionNames).first<8>();
 
 struct FaultSpec {
   size_t index = 0;
@@ -133,7 +129,8 @@ struct FaultSpec {
   FaultAction action = FaultAction::kKill;
   std::string target;
   std::vector<NodeId> nodes;  // The expansion of `target`.
-  double value_ms = 0;        // For kStepClock.
+  double value_ms = 0;        // The step of kStepClock, or the running time per period of kSlow.
+  double period_ms = 1000;    // For kSlow.
   double snapshot_s = 0;      // For kRestoreOldDisk.
 };
 
@@ -146,12 +143,15 @@ struct Scenario {
   double warm_up_s = 5;
   double name_deadline_s = 10;
   double limit_deadline_s = 30;
+  double victim_answer_pps = 5000;  // For each destination address.
   double background_mean_pps = 0;
   double background_zipf_exponent = 0.8;
+  uint32_t background_destination_count = 16;  // For each direction of each link.
   std::vector<NetworkSpec> networks;
   std::vector<LinkSpec> links;
   std::vector<FlowSpec> flows;
   std::vector<AlertSpec> alerts;
+  std::vector<ActionSpec> actions;
   std::vector<TraceSpec> traces;
   std::vector<QueryLoadSpec> query_loads;
   std::vector<FaultSpec> faults;
@@ -182,6 +182,10 @@ Result<Scenario> load_scenario(const std::filesystem::path& path);
 
 Result<FaultAction> parse_fault_action(std::string_view text);
 std::string to_string(FaultAction action);
+Result<OperatorAction> parse_operator_action(std::string_view text);
+std::string to_string(OperatorAction action);
+// Accepts "all", "flowspec" and "none".
+Result<RuleFeatures> parse_rule_features(std::string_view text);
 Result<Asn> parse_known_asn(const Scenario& scenario, std::string_view text);
 // Returns the one or more nodes of a fault target.
 Result<std::vector<NodeId>> parse_target(const Scenario& scenario, std::string_view text);

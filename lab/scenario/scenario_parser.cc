@@ -4,6 +4,7 @@
 #include "common/text.h"
 #include "lab/scenario/json_reader.h"
 #include "lab/scenario/scenario.h"
+#include "packet/packet_builder.h"
 
 namespace bifrost::lab {
 namespace {
@@ -60,6 +61,32 @@ void read_clock_offset(JsonReader& reader, const char* key, double& offset_ms) {
   reader.read_number(key, offset_ms, -kMaxClockOffsetMs, kMaxClockOffsetMs);
 }
 
+void read_flow_packets(JsonReader& reader, FlowSpec& flow) {
+  read_prefixes(reader, "source_prefixes", flow.source_prefixes);
+  const size_t removed_count = std::erase_if(flow.source_prefixes, [&](const Prefix& source) {
+    return source.address.is_ipv6 != flow.destination.address.is_ipv6;
+  });
+  if (removed_count > 0 && flow.source_prefixes.empty()) {
+    reader.fail("no source prefix has the destination's address family");
+  }
+  reader.read_number("distinct_packet_count", flow.distinct_packet_count, 1, 1e15);
+  reader.read_number("source_port", flow.source_port, 0, 65535);
+  reader.read_number("destination_port", flow.destination_port, 0, 65535);
+  reader.read_member("source_pool", [&](JsonReader& member) {
+    SourcePool& pool = flow.source_pool.emplace();
+    member.read_number("seed", pool.seed, 0, 1e15);
+    member.read_number("prefix_count", pool.prefix_count, 1, 1e5);
+    member.read_number("zipf_exponent", pool.zipf_exponent, 0, 10);
+    member.read_number("unseen_fraction", pool.unseen_fraction, 0, 1);
+  });
+  reader.read_member("headers", [&](JsonReader& member) {
+    member.read_number("ttl", flow.headers.ttl, 1, 255);
+    member.read_number("tcp_window", flow.headers.tcp_window, 0, 65535);
+    member.read_number("tcp_mss", flow.headers.tcp_mss, 0, 65535);
+    member.read_number("payload_size", flow.headers.payload_size, 0, kMaxPayloadSize);
+  });
+}
+
 class ScenarioParser {
  public:
   Result<Scenario> parse(const Json& document) {
@@ -73,6 +100,7 @@ class ScenarioParser {
     reader.read_array("links", std::bind_front(&ScenarioParser::read_link, this));
     reader.read_array("flows", std::bind_front(&ScenarioParser::read_flow, this));
     reader.read_array("alerts", std::bind_front(&ScenarioParser::read_alert, this));
+    reader.read_array("actions", std::bind_front(&ScenarioParser::read_action, this));
     reader.read_array("traces", std::bind_front(&ScenarioParser::read_trace, this));
     reader.read_array("query_loads", std::bind_front(&ScenarioParser::read_query_load, this));
     reader.read_array("faults", std::bind_front(&ScenarioParser::read_fault, this));
@@ -87,7 +115,9 @@ class ScenarioParser {
     read_time(reader, "duration_s", scenario_.duration_s);
     reader.read_number("rate_scale", scenario_.rate_scale, 1, 1e9);
     reader.read_number("round_trip_ms", scenario_.round_trip_ms, 0, 10000);
-    reader.read_number("warm_up_s", scenario_.warm_up_s, 0, 3600);
+    read_time(reader, "warm_up_s", scenario_.warm_up_s);
+    reader.read_number("victim_answer_pps", scenario_.victim_answer_pps, 0, 1e9);
+    reader.read_bool("handshakes", has_visible_answers_);
     read_time(reader, "name_deadline_s", scenario_.name_deadline_s);
     read_time(reader, "limit_deadline_s", scenario_.limit_deadline_s);
     reader.read_array("usage_samples", [&](JsonReader& sample) {
@@ -100,6 +130,7 @@ class ScenarioParser {
       scenario_.background_mean_pps = 200;
       background.read_number("mean_pps", scenario_.background_mean_pps, 0, kMaxPps);
       background.read_number("zipf_exponent", scenario_.background_zipf_exponent, 0, 10);
+      background.read_number("destination_count", scenario_.background_destination_count, 1, 1e8);
     });
   }
 
@@ -107,8 +138,8 @@ class ScenarioParser {
     reader.read_text("asn", asn, std::bind_front(parse_known_asn, std::cref(scenario_)));
   }
 
-  void read_interval(JsonReader& reader, double& start_s, double& stop_s) const {
-    read_time(reader, "start_s", start_s);
+  void read_interval(JsonReader& reader, double& start_s, double& stop_s, double min_s = 0) const {
+    read_time(reader, "start_s", start_s, min_s);
     stop_s = std::max(start_s, scenario_.duration_s);
     read_time(reader, "stop_s", stop_s, start_s);
   }
@@ -120,6 +151,7 @@ class ScenarioParser {
     read_prefixes(reader, "prefixes", network.prefixes);
     reader.read_number("manager_count", network.manager_count, 1, 16);
     reader.read_number("max_rules", network.max_rules, 0, 1e6);
+    reader.read_text("rule_features", network.rule_features, parse_rule_features);
     read_clock_offset(reader, "clock_skew_ms", network.clock_skew_ms);
     reader.read_object("policy", network.policy);
     reader.read_object("detector", network.detector);
@@ -171,6 +203,37 @@ class ScenarioParser {
     path.hops = std::move(*hops);
   }
 
+  void read_flow_rate(JsonReader& reader, FlowSpec& flow) const {
+    reader.read_number("pps", flow.pps, 0, kMaxPps);
+    read_interval(reader, flow.start_s, flow.stop_s, -scenario_.warm_up_s);
+    read_time(reader, "ramp_s", flow.ramp_s);
+    reader.read_member("pulse", [&](JsonReader& member) {
+      PulseSpec& pulse = flow.pulse.emplace();
+      member.require({"on_s", "off_s"});
+      read_time(member, "on_s", pulse.on_s, 0.001);
+      read_time(member, "off_s", pulse.off_s);
+    });
+    reader.read_member("backlog", [&](JsonReader& member) {
+      BacklogSpec& backlog = flow.backlog.emplace();
+      member.require({"start_s", "stop_s"});
+      read_interval(member, backlog.start_s, backlog.stop_s, -scenario_.warm_up_s);
+    });
+    flow.predates_probes =
+        flow.start_s == 0 ? !flow.is_attack : flow.start_s == -scenario_.warm_up_s;
+  }
+
+  void read_flow_handshakes(JsonReader& reader, FlowSpec& flow) const {
+    flow.retransmits = flow.has_clients();
+    reader.read_bool("retransmits", flow.retransmits);
+    if (flow.retransmits && flow.vector != wire::VECTOR_TCP_SYN) {
+      reader.fail("retransmits needs the vector tcp_syn");
+    }
+    flow.has_visible_answers = has_visible_answers_;
+    reader.read_bool("handshakes", flow.has_visible_answers);
+    reader.read_number("ack_loss_fraction", flow.ack_loss_fraction, 0, 1);
+    reader.read_number("client_round_trip_ms", flow.client_round_trip_ms, 0, 10000);
+  }
+
   void read_flow(JsonReader& reader) {
     const size_t index = scenario_.flows.size();
     FlowSpec& flow = scenario_.flows.emplace_back();
@@ -181,18 +244,9 @@ class ScenarioParser {
     reader.read_bool("attack", flow.is_attack);
     reader.read_text("destination", flow.destination, parse_prefix);
     reader.read_text("vector", flow.vector, parse_vector);
-    reader.read_number("pps", flow.pps, 0, kMaxPps);
-    read_interval(reader, flow.start_s, flow.stop_s);
-    read_prefixes(reader, "source_prefixes", flow.source_prefixes);
-    const size_t removed_count = std::erase_if(flow.source_prefixes, [&](const Prefix& source) {
-      return source.address.is_ipv6 != flow.destination.address.is_ipv6;
-    });
-    if (removed_count > 0 && flow.source_prefixes.empty()) {
-      reader.fail("no source prefix has the destination's address family");
-    }
-    reader.read_number("distinct_packet_count", flow.distinct_packet_count, 1, 1e15);
-    reader.read_number("source_port", flow.source_port, 0, 65535);
-    reader.read_number("destination_port", flow.destination_port, 0, 65535);
+    read_flow_rate(reader, flow);
+    read_flow_packets(reader, flow);
+    read_flow_handshakes(reader, flow);
     reader.read_array("paths",
                       [&](JsonReader& path) { read_path(path, flow.paths.emplace_back()); });
     double share_sum = 0;
@@ -225,6 +279,19 @@ class ScenarioParser {
     });
     read_time(reader, "close_s", alert.close_s, alert.at_s);
     scenario_.alerts.push_back(std::move(alert));
+  }
+
+  void read_action(JsonReader& reader) {
+    ActionSpec& action = scenario_.actions.emplace_back();
+    reader.require({"at_s", "action", "asn"});
+    read_time(reader, "at_s", action.at_s);
+    reader.read_text("action", action.action, parse_operator_action);
+    read_known_asn(reader, action.asn);
+    reader.read_text("link", action.link, [&](const std::string& id) -> Result<std::string> {
+      BIFROST_ASSIGN(const LinkSpec* link, find_link(id));
+      if (link->find_end(action.asn) != nullptr) return id;
+      return make_input_error("link {} has no end at {}", id, action.asn);
+    });
   }
 
   void read_trace(JsonReader& reader) {
@@ -266,12 +333,20 @@ class ScenarioParser {
       fault.target = text;
       return parse_target(scenario_, text);
     });
-    if (fault.action == FaultAction::kStepClock) reader.require({"value"});
-    read_clock_offset(reader, "value", fault.value_ms);
+    const bool is_slow = fault.action == FaultAction::kSlow;
+    if (is_slow || fault.action == FaultAction::kStepClock) reader.require({"value"});
+    reader.read_number("period_ms", fault.period_ms, 1, 60000);
+    reader.read_number("value", fault.value_ms, is_slow ? 1 : -kMaxClockOffsetMs,
+                       is_slow ? fault.period_ms : kMaxClockOffsetMs);
+    if (fault.action == FaultAction::kHoldMirror && !reader.has_error() &&
+        fault.nodes[0].role != Role::kProbe) {
+      reader.fail("hold_mirror needs a probe as its target");
+    }
     reader.read_number("snapshot_s", fault.snapshot_s, 0, fault.at_s);
   }
 
   Scenario scenario_;
+  bool has_visible_answers_ = true;
   std::map<std::string, size_t> flow_indexes_;
   std::set<std::string> alert_ids_;
 };

@@ -146,7 +146,38 @@ void Alliance::update_fault_counts(const lab::FaultSpec& fault, Host& host, int 
     case FaultAction::kStepClock:
       host.clock.wall_offset += change * from_seconds(fault.value_ms / 1000);
       break;
+    case FaultAction::kSlow:
+      if (change > 0) run_slow_period(fault, host);
+      break;
+    case FaultAction::kFullDisk:
+      host.full_disk_count += change;
+      break;
+    case FaultAction::kHoldMirror:
+      host.mirror_hold_count += change;
+      break;
   }
+  update_process(host);
+}
+
+void Alliance::run_slow_period(const lab::FaultSpec& fault, Host& host) {
+  const double now_s = world_.get_time_s();
+  const double until_s = fault.until_s.value_or(INFINITY);
+  const double pause_s = now_s + fault.value_ms / 1000;
+  if (pause_s >= until_s) return;
+  world_.run_at(pause_s, [this, &host] {
+    ++host.pause_count;
+    update_process(host);
+  });
+  world_.run_at(std::min(until_s, now_s + fault.period_ms / 1000), [this, &fault, &host] {
+    --host.pause_count;
+    update_process(host);
+    run_slow_period(fault, host);
+  });
+}
+
+void Alliance::update_process(Host& host) {
+  host.disk.events.is_full = host.full_disk_count > 0;
+  host.disk.segments.free_bytes = host.full_disk_count > 0 ? 0 : SIZE_MAX;
   if (host.stop_count > 0) return host.process.reset();
   if (!host.process) start_process(host);
   host.process->loop.set_paused(host.pause_count > 0);

@@ -34,6 +34,10 @@ class Alliance {
   void maintain_connections();
   // `change` is 1 when the fault begins and -1 when it ends.
   void update_fault_counts(const lab::FaultSpec& fault, Host& host, int change);
+  // Lets the process run for the fault's `value_ms`, pauses it until the period ends, and repeats.
+  void run_slow_period(const lab::FaultSpec& fault, Host& host);
+  // Applies the host's fault counts.
+  void update_process(Host& host);
 
   World& world_;
   std::shared_ptr<const Roster> roster_;

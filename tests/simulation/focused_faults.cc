@@ -22,7 +22,7 @@ class FocusedFaultGenerator {
   }
 
   lab::Json draw_fault() {
-    const std::string_view action = random_.draw_element(lab::kFaultActionNames);
+    const std::string_view action = random_.draw_element(lab::kDefaultFaultActionNames);
     const double length_s =
         random_.draw_time(0.1, random_.draw_element(std::array{1, 4, 10, 10, 25, 100}));
     const double spread_s = random_.draw_chance(0.5) ? 0.4 : 3;

@@ -33,6 +33,8 @@ struct Host {
   Disk disk;
   int stop_count = 0;  // Faults that keep the daemon from running.
   int pause_count = 0;
+  int full_disk_count = 0;
+  int mirror_hold_count = 0;
   std::unique_ptr<Process> process;
 };
 
