@@ -7,25 +7,6 @@
 namespace bifrost {
 namespace {
 
-constexpr double kMaxRatePps = 1e12;
-
-const Json& get_field(const Json& object, const std::string& name) {
-  static const Json kNull;
-  const auto field = object.find(name);
-  return field == object.end() ? kNull : *field;
-}
-
-template <typename T>
-Result<std::optional<T>> read_text_field(const Json& object, const std::string& name,
-                                         Result<T> (*parse)(std::string_view)) {
-  const Json& field = get_field(object, name);
-  if (field.is_null()) return std::nullopt;
-  if (!field.is_string()) return make_input_error("{} must be a string", name);
-  const Result<T> value = parse(field.get_ref<const std::string&>());
-  if (!value) return make_input_error("{}: {}", name, value.error().message);
-  return *value;
-}
-
 Result<std::optional<uint16_t>> read_uint16_field(const Json& object, const std::string& name) {
   const Json& field = get_field(object, name);
   if (field.is_null()) return std::nullopt;
@@ -34,16 +15,6 @@ Result<std::optional<uint16_t>> read_uint16_field(const Json& object, const std:
     return make_input_error("{} must be an integer from 0 to 65535", name);
   }
   return static_cast<uint16_t>(value);
-}
-
-Result<std::optional<PacketRate>> read_rate_field(const Json& object, const std::string& name) {
-  const Json& field = get_field(object, name);
-  if (field.is_null()) return std::nullopt;
-  const double pps = field.is_number() ? field.get<double>() : -1;
-  if (!(pps >= 0 && pps <= kMaxRatePps)) {
-    return make_input_error("{} must be a number from 0 to {:g}", name, kMaxRatePps);
-  }
-  return PacketRate{pps};
 }
 
 Result<Alert> read_alert(const Json& object) {

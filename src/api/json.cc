@@ -9,6 +9,8 @@
 namespace bifrost {
 namespace {
 
+constexpr double kMaxRatePps = 1e12;
+
 // Finds the first problem of a document without building it.
 class JsonValidator final : public Json::json_sax_t {
  public:
@@ -76,6 +78,22 @@ Result<> reject_unknown_fields(const Json& object, std::initializer_list<std::st
     }
   }
   return {};
+}
+
+const Json& get_field(const Json& object, const std::string& name) {
+  static const Json kNull;
+  const auto field = object.find(name);
+  return field == object.end() ? kNull : *field;
+}
+
+Result<std::optional<PacketRate>> read_rate_field(const Json& object, const std::string& name) {
+  const Json& field = get_field(object, name);
+  if (field.is_null()) return std::nullopt;
+  const double pps = field.is_number() ? field.get<double>() : -1;
+  if (!(pps >= 0 && pps <= kMaxRatePps)) {
+    return make_input_error("{} must be a number from 0 to {:g}", name, kMaxRatePps);
+  }
+  return PacketRate{pps};
 }
 
 std::string serialize_json(const Json& value, int indent) {

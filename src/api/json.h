@@ -20,6 +20,22 @@ Result<Json> parse_json_object(std::string_view text);
 
 Result<> reject_unknown_fields(const Json& object, std::initializer_list<std::string_view> names);
 
+// Returns null for an absent field.
+const Json& get_field(const Json& object, const std::string& name);
+
+// These return nullopt for a field that is absent or null.
+Result<std::optional<PacketRate>> read_rate_field(const Json& object, const std::string& name);
+template <typename T>
+Result<std::optional<T>> read_text_field(const Json& object, const std::string& name,
+                                         Result<T> (*parse)(std::string_view)) {
+  const Json& field = get_field(object, name);
+  if (field.is_null()) return std::nullopt;
+  if (!field.is_string()) return make_input_error("{} must be a string", name);
+  const Result<T> value = parse(field.get_ref<const std::string&>());
+  if (!value) return make_input_error("{}: {}", name, value.error().message);
+  return *value;
+}
+
 // Returns ASCII text that ends in a newline. Invalid UTF-8 in a string is replaced.
 std::string serialize_json(const Json& value, int indent = -1);
 

@@ -49,6 +49,7 @@ struct PeerReport {
   std::optional<PeerStatus> status;            // Absent while not connected.
   std::optional<WallTime> certificate_expiry;  // Absent while not connected.
   std::string last_error;                      // Why the last connection or attempt ended.
+  std::optional<TimePoint> last_reply_time;    // Of a heartbeat, since this process started.
 };
 
 class Transport {

@@ -44,6 +44,7 @@ struct Peer {
   Timer redial_timer;
   Duration redial_delay = kMinRedialDelay;
   Duration last_round_trip_run_time{};
+  std::optional<TimePoint> last_reply_time;
   int64_t heartbeat_phase = 0;
   std::string last_error;
 };
@@ -145,7 +146,8 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       reports.push_back({.node = node,
                          .address = peer.address.value_or(Endpoint()),
                          .status = get_peer_status(node),
-                         .last_error = peer.last_error});
+                         .last_error = peer.last_error,
+                         .last_reply_time = peer.last_reply_time});
       if (peer.connection) {
         reports.back().certificate_expiry = peer.connection->get_peer().expiry_time;
       }
@@ -171,6 +173,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     if (const auto peer = peers_.find(connection.get_peer().node);
         peer != peers_.end() && peer->second.connection.get() == &connection) {
       peer->second.last_round_trip_run_time = get_run_time(loop_.now());
+      peer->second.last_reply_time = loop_.now();
       peer->second.redial_delay = kMinRedialDelay;
     } else {
       establish_connection(connection);
@@ -322,6 +325,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     peer.connection = connection.shared_from_this();
     peer.dial_attempt = nullptr;
     peer.last_round_trip_run_time = get_run_time(loop_.now());
+    peer.last_reply_time = loop_.now();
     if (node.role != Role::kManager)
       peer.heartbeat_phase = own_node_connection_count_++ / kHeartbeatGroupSize;
     remove_inbound_handshake(connection);
