@@ -15,6 +15,8 @@ struct DataPlaneTraits {
   bool confirms_rules = true;   // Otherwise, success means only that the rule was announced.
   Duration removal_delay{};
   RuleFeatures features = 0;  // A rule that needs any other is refused, never widened.
+  // How much of the enforcer's `max_rules` the rule for a filter uses. Null: 1.
+  std::function<size_t(const TrafficFilter&)> get_rule_cost;
 };
 
 // Operations are allowed only while the back end is available. They take effect in call order, and
@@ -29,6 +31,7 @@ class DataPlane {
 
   virtual ~DataPlane() = default;
 
+  // Only the features may change, when the back end becomes available.
   virtual DataPlaneTraits get_traits() const = 0;
   // Call once. The back end starts unavailable, and recovers from failures by itself.
   virtual void start(AvailabilityHandler on_change) = 0;

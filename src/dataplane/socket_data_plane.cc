@@ -18,7 +18,7 @@ constexpr int kDriftDivisor = 1000;
 }  // namespace
 
 DataPlaneTraits SocketDataPlane::get_traits() const {
-  return {.removal_delay = kRemovalDelay};
+  return {.removal_delay = kRemovalDelay, .features = features_};
 }
 
 void SocketDataPlane::start(AvailabilityHandler on_change) {
@@ -30,8 +30,9 @@ void SocketDataPlane::connect_to_router() {
   stream_ = create_stream_();
   stream_->start({.on_data = [this](std::string_view input) { return handle_input(input); },
                   .on_closed = [this](const Error& cause) { close_connection(cause); }});
-  // The first reply gives the router's clock.
-  list_rules([this](const std::vector<Rule>&) {
+  // The first reply gives the router's clock and features.
+  request_listing([this](const SocketReply& reply) {
+    features_ = reply.features;
     reconnect_delay_ = {};
     on_change_({});
   });
@@ -58,13 +59,18 @@ void SocketDataPlane::remove_rule(const RuleMatch& match, Callback on_done) {
 }
 
 void SocketDataPlane::list_rules(ListCallback on_done) {
+  request_listing(
+      [on_done = std::move(on_done)](const SocketReply& reply) { on_done(reply.rules); });
+}
+
+void SocketDataPlane::request_listing(std::function<void(const SocketReply& reply)> on_done) {
   send_command(
       {}, [send_time = loop_.now(), on_done = std::move(on_done)](SocketReply& reply) -> Result<> {
         if (!reply.error.empty()) {
           return make_input_error("the router cannot list its rules: {}", quote_text(reply.error));
         }
         for (Rule& rule : reply.rules) rule.expiry = send_time + (rule.expiry - reply.now);
-        on_done(reply.rules);
+        on_done(reply);
         return {};
       });
 }

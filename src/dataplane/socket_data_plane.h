@@ -42,6 +42,7 @@ class SocketDataPlane final : public DataPlane {
   void connect_to_router();
   void close_connection(const Error& cause);
   void send_command(SocketCommand command, ReplyHandler on_reply);
+  void request_listing(std::function<void(const SocketReply& reply)> on_done);
   void send_change(SocketCommand command, Callback on_done);
   size_t handle_input(std::string_view input);
   Result<> handle_reply(std::string_view line);
@@ -54,6 +55,7 @@ class SocketDataPlane final : public DataPlane {
   std::unique_ptr<TcpStream> stream_;
   std::deque<PendingCommand> pending_commands_;
   std::optional<ClockSample> clock_sample_;
+  RuleFeatures features_ = 0;  // From the first listing of the latest connection.
   uint64_t next_sequence_ = 1;
   Duration reconnect_delay_{};
   Timer reconnect_timer_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <nlohmann/json.hpp>
 
 #include "common/protocol_limits.h"
@@ -44,11 +45,56 @@ Result<uint64_t> read_unsigned(const json& object, const char* key, uint64_t max
   return field->get<uint64_t>();
 }
 
-Result<std::optional<uint16_t>> read_optional_u16(const json& object, const char* key) {
+// Returns null if the field is absent or null.
+const json* find_field(const json& object, const char* key) {
   const auto field = object.find(key);
-  if (field == object.end() || field->is_null()) return std::nullopt;
-  BIFROST_ASSIGN(const uint64_t value, read_unsigned(object, key, UINT16_MAX));
-  return static_cast<uint16_t>(value);
+  return field == object.end() || field->is_null() ? nullptr : &*field;
+}
+
+template <typename Integer>
+Result<> read_optional(const json& object, const char* key, std::optional<Integer>& value) {
+  if (find_field(object, key) == nullptr) return {};
+  BIFROST_ASSIGN(value, read_unsigned(object, key, std::numeric_limits<Integer>::max()));
+  return {};
+}
+
+Result<PacketRate> read_rate(const json& object, const char* key) {
+  const json* field = find_field(object, key);
+  const PacketRate rate{field != nullptr && field->is_number() ? field->get<double>() : -1};
+  if (rate >= kMinRuleRate && rate <= kMaxRuleRate) return rate;
+  return make_input_error("{} must be a number from {} to {}", key, kMinRuleRate.pps,
+                          kMaxRuleRate.pps);
+}
+
+Result<std::optional<FieldRange>> read_range(const json& object, const char* key) {
+  const json* field = find_field(object, key);
+  if (field == nullptr) return std::nullopt;
+  FieldRange range;
+  BIFROST_ASSIGN(range.min, read_unsigned(*field, "min", UINT16_MAX));
+  BIFROST_ASSIGN(range.max, read_unsigned(*field, "max", UINT16_MAX));
+  return range;
+}
+
+void write_range(json& object, const char* key, const std::optional<FieldRange>& range) {
+  if (range) object[key] = {{"min", range->min}, {"max", range->max}};
+}
+
+Result<std::vector<Prefix>> read_prefixes(const json& object, const char* key, size_t max_count) {
+  std::vector<Prefix> prefixes;
+  const json* field = find_field(object, key);
+  if (field == nullptr) return prefixes;
+  if (!field->is_array() || field->size() > max_count ||
+      !std::ranges::all_of(*field, &json::is_string)) {
+    return make_input_error("{} must be a list of at most {} prefixes", key, max_count);
+  }
+  for (const json& element : *field) {
+    BIFROST_ASSIGN(prefixes.emplace_back(), parse_prefix(element.get<std::string>()));
+  }
+  return prefixes;
+}
+
+void write_prefixes(json& object, const char* key, const std::vector<Prefix>& prefixes) {
+  for (const Prefix& prefix : prefixes) object[key].push_back(to_string(prefix));
 }
 
 Result<std::string> read_string(const json& object, const char* key) {
@@ -57,6 +103,56 @@ Result<std::string> read_string(const json& object, const char* key) {
     return make_input_error("{} must be a string", key);
   }
   return field->get<std::string>();
+}
+
+void write_pattern(json& match, const HeaderPattern& pattern) {
+  write_prefixes(match, "sources", pattern.sources);
+  write_prefixes(match, "excluded_sources", pattern.excluded_sources);
+  if (pattern.protocol) match["protocol"] = *pattern.protocol;
+  write_range(match, "length_range", pattern.upper_layer_lengths);
+  if (pattern.tcp_flags) match["tcp_flags"] = *pattern.tcp_flags;
+  if (pattern.tcp_window) match["tcp_window"] = *pattern.tcp_window;
+  write_range(match, "ttl_range", pattern.ttls);
+}
+
+Result<HeaderPattern> read_pattern(const json& match) {
+  constexpr size_t kMaxCount = HeaderPattern::kMaxSourceCount;
+  HeaderPattern pattern;
+  BIFROST_ASSIGN(pattern.sources,
+                 read_prefixes(match, "sources", kMaxCount).map(normalize_prefixes));
+  BIFROST_ASSIGN(pattern.excluded_sources,
+                 read_prefixes(match, "excluded_sources", kMaxCount).map(normalize_prefixes));
+  BIFROST_TRY(read_optional(match, "protocol", pattern.protocol));
+  BIFROST_ASSIGN(pattern.upper_layer_lengths, read_range(match, "length_range"));
+  BIFROST_TRY(read_optional(match, "tcp_flags", pattern.tcp_flags));
+  BIFROST_TRY(read_optional(match, "tcp_window", pattern.tcp_window));
+  BIFROST_ASSIGN(pattern.ttls, read_range(match, "ttl_range"));
+  return pattern;
+}
+
+Result<std::optional<ClientClasses>> read_classes(const json& rule) {
+  ClientClasses classes;
+  if (const json* verified = find_field(rule, "verified_class")) {
+    BIFROST_ASSIGN(classes.verified_rate, read_rate(*verified, "rate_pps"));
+    BIFROST_ASSIGN(classes.verified_sources,
+                   read_prefixes(*verified, "sources", kMaxVerifiedSourceCount));
+  }
+  if (const json* retransmitted = find_field(rule, "retransmitted_class")) {
+    BIFROST_ASSIGN(classes.retransmitted_rate, read_rate(*retransmitted, "rate_pps"));
+  }
+  return classes == ClientClasses{} ? std::nullopt : std::optional(std::move(classes));
+}
+
+// Ignores unknown names, which a later version may define.
+Result<RuleFeatures> read_features(const json& reply) {
+  const json* names = find_field(reply, "features");
+  if (names == nullptr) return 0;
+  if (!names->is_array()) return make_input_error("features must be a list");
+  RuleFeatures features = 0;
+  for (size_t bit = 0; bit < kRuleFeatureNames.size(); ++bit) {
+    if (std::ranges::count(*names, json(kRuleFeatureNames[bit])) > 0) features |= 1U << bit;
+  }
+  return features;
 }
 
 json format_match(const RuleMatch& match) {
@@ -68,6 +164,7 @@ json format_match(const RuleMatch& match) {
   if (filter.source_port) object["source_port"] = *filter.source_port;
   if (filter.destination_port) object["destination_port"] = *filter.destination_port;
   if (filter.upper_layer_length) object["upper_layer_length"] = *filter.upper_layer_length;
+  write_pattern(object, filter.pattern);
   return object;
 }
 
@@ -82,9 +179,10 @@ Result<RuleMatch> read_match(const json& parent) {
   BIFROST_ASSIGN(match.direction, read_string(object, "direction").and_then(parse_direction));
   BIFROST_ASSIGN(filter.destination, read_string(object, "destination").and_then(parse_prefix));
   BIFROST_ASSIGN(filter.vector, read_string(object, "vector").and_then(parse_vector));
-  BIFROST_ASSIGN(filter.source_port, read_optional_u16(object, "source_port"));
-  BIFROST_ASSIGN(filter.destination_port, read_optional_u16(object, "destination_port"));
-  BIFROST_ASSIGN(filter.upper_layer_length, read_optional_u16(object, "upper_layer_length"));
+  BIFROST_TRY(read_optional(object, "source_port", filter.source_port));
+  BIFROST_TRY(read_optional(object, "destination_port", filter.destination_port));
+  BIFROST_TRY(read_optional(object, "upper_layer_length", filter.upper_layer_length));
+  BIFROST_ASSIGN(filter.pattern, read_pattern(object));
   BIFROST_TRY(validate_filter(filter));
   return match;
 }
@@ -108,21 +206,24 @@ Result<std::vector<std::string>> read_annotations(const json& object) {
 }
 
 json format_rule(const Rule& rule, TimePoint now) {
-  return {{"match", format_match(rule.match)},
-          {"rate_pps", rule.rate.pps},
-          {"ttl_ms", to_unsigned_ms(rule.expiry - now)},
-          {"annotations", rule.annotations}};
+  json object = {{"match", format_match(rule.match)},
+                 {"rate_pps", rule.rate.pps},
+                 {"ttl_ms", to_unsigned_ms(rule.expiry - now)},
+                 {"annotations", rule.annotations}};
+  if (rule.classes && rule.classes->verified_rate.pps > 0) {
+    object["verified_class"] = {{"rate_pps", rule.classes->verified_rate.pps}};
+  }
+  if (rule.classes && rule.classes->retransmitted_rate.pps > 0) {
+    object["retransmitted_class"] = {{"rate_pps", rule.classes->retransmitted_rate.pps}};
+  }
+  return object;
 }
 
 Result<Rule> read_rule(const json& object, TimePoint now) {
   Rule rule;
   BIFROST_ASSIGN(rule.match, read_match(object));
-  const auto rate = object.find("rate_pps");
-  if (rate != object.end() && rate->is_number()) rule.rate.pps = rate->get<double>();
-  if (rule.rate < kMinRuleRate || rule.rate > kMaxRuleRate) {
-    return make_input_error("rate_pps must be a number from {} to {}", kMinRuleRate.pps,
-                            kMaxRuleRate.pps);
-  }
+  BIFROST_ASSIGN(rule.rate, read_rate(object, "rate_pps"));
+  BIFROST_ASSIGN(rule.classes, read_classes(object));
   BIFROST_ASSIGN(const uint64_t ttl_ms, read_unsigned(object, "ttl_ms", kMaxTtlMs));
   rule.expiry = now + milliseconds(ttl_ms);
   BIFROST_ASSIGN(rule.annotations, read_annotations(object));
@@ -135,6 +236,11 @@ std::string format_socket_command(const SocketCommand& command, TimePoint now) {
   json object;
   if (command.operation == SocketOperation::kSet) {
     object = format_rule(command.rule, now);
+    if (command.rule.classes && object.contains("verified_class")) {
+      json& verified = object["verified_class"];
+      verified["sources"] = json::array();
+      write_prefixes(verified, "sources", command.rule.classes->verified_sources);
+    }
     object["deadline_ms"] = to_unsigned_ms(command.rule.expiry.time_since_epoch());
   } else if (command.operation == SocketOperation::kRemove) {
     object["match"] = format_match(command.rule.match);
@@ -168,6 +274,7 @@ std::string format_socket_reply(const SocketReply& reply) {
   json object = {{"sequence", reply.sequence},
                  {"now_ms", to_unsigned_ms(reply.now.time_since_epoch())}};
   if (!reply.error.empty()) object["error"] = reply.error;
+  if (reply.features != 0) object["features"] = list_feature_names(reply.features);
   for (const Rule& rule : reply.rules) {
     json entry = format_rule(rule, reply.now);
     if (rule.dropped_packet_count) entry["dropped_packet_count"] = *rule.dropped_packet_count;
@@ -182,18 +289,16 @@ Result<SocketReply> parse_socket_reply(std::string_view line) {
   BIFROST_ASSIGN(reply.sequence, read_unsigned(object, "sequence", UINT64_MAX));
   BIFROST_ASSIGN(const uint64_t now_ms, read_unsigned(object, "now_ms", kMaxTimeMs));
   reply.now = TimePoint(milliseconds(now_ms));
-  if (const auto error = object.find("error"); error != object.end() && !error->is_null()) {
+  if (find_field(object, "error") != nullptr) {
     BIFROST_ASSIGN(reply.error, read_string(object, "error"));
   }
-  const auto rules = object.find("rules");
-  if (rules == object.end() || rules->is_null()) return reply;
+  BIFROST_ASSIGN(reply.features, read_features(object));
+  const json* rules = find_field(object, "rules");
+  if (rules == nullptr) return reply;
   if (!rules->is_array()) return make_input_error("rules must be a list");
   for (const json& entry : *rules) {
     BIFROST_ASSIGN(Rule rule, read_rule(entry, reply.now));
-    if (entry.contains("dropped_packet_count")) {
-      BIFROST_ASSIGN(rule.dropped_packet_count,
-                     read_unsigned(entry, "dropped_packet_count", UINT64_MAX));
-    }
+    BIFROST_TRY(read_optional(entry, "dropped_packet_count", rule.dropped_packet_count));
     reply.rules.push_back(std::move(rule));
   }
   return reply;

@@ -12,7 +12,8 @@
 
 namespace bifrost {
 
-inline constexpr size_t kMaxSocketCommandBytes = 16 << 10;
+// A command without verified sources is at most 16 KiB.
+inline constexpr size_t kMaxSocketCommandBytes = 128 << 10;
 inline constexpr size_t kMaxSocketReplyBytes = 16 << 20;
 
 enum class SocketOperation { kList, kSet, kRemove };
@@ -26,8 +27,9 @@ struct SocketCommand {
 struct SocketReply {
   uint64_t sequence = 0;
   TimePoint now;
-  std::string error;        // Empty on success.
-  std::vector<Rule> rules;  // For kList.
+  std::string error;          // Empty on success.
+  std::vector<Rule> rules;    // For kList. Formatting omits their verified sources.
+  RuleFeatures features = 0;  // For kList.
 };
 
 // `now` is a lower bound on the router's current time.

@@ -18,6 +18,14 @@ NonceKey generate_nonce_key(EventLoop& loop) {
   return key;
 }
 
+Result<std::vector<Prefix>> read_verified_sources(const wire::SourceNetworks& message,
+                                                  const Prefix& destination) {
+  if (!message.addresses().empty() && message.is_ipv6() != destination.address.is_ipv6) {
+    return make_input_error("verified_sources are not of the address family of {}", destination);
+  }
+  return decode_source_networks(message);
+}
+
 void translate_request_times(wire::EnforcerRequest& request, const PeerStatus& sender) {
   for (wire::Decision& decision : *request.mutable_decisions()) {
     if (!decision.has_operator_close()) continue;
@@ -40,7 +48,7 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
       traits_(data_plane.get_traits()),
       nonce_key_(generate_nonce_key(loop)),
       startup_deadline_(loop.now() + kStartupTimeout),
-      table_({max_rules, traits_.is_router_wide, traits_.removal_delay}),
+      table_({max_rules, traits_.is_router_wide, traits_.removal_delay, traits_.get_rule_cost}),
       synchronizer_(loop, data_plane, table_, [this] { schedule_processing(); }),
       rule_gauge_(get_gauge("enforcer_rules", "Rules that the enforcer's leases need")),
       readiness_gauge_(get_gauge("data_plane_ready", "1 while the data plane is available")) {
@@ -120,13 +128,18 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
   if (!lease) return {make_refusal("", wire::REFUSAL_INVALID, lease.error().message)};
   const auto nonce_time = read_nonce(nonce_key_, lease->requester, grant.nonce());
   if (!nonce_time) return {make_refusal(*lease, wire::REFUSAL_STALE_NONCE, "the nonce is invalid")};
-  const LeaseGrant validated{.lease = *lease,
-                             .nonce_time = *nonce_time,
-                             .lifetime = std::chrono::milliseconds(grant.lifetime_ms()),
-                             .has_evidence = grant.has_evidence(),
-                             .mode = grant.mode(),
-                             .max_requester_rules = grant.max_requester_rules(),
-                             .latest_alert = from_wire(grant.latest_alert())};
+  LeaseGrant validated{.lease = *lease,
+                       .nonce_time = *nonce_time,
+                       .lifetime = std::chrono::milliseconds(grant.lifetime_ms()),
+                       .has_evidence = grant.has_evidence(),
+                       .mode = grant.mode(),
+                       .max_requester_rules = grant.max_requester_rules(),
+                       .latest_alert = from_wire(grant.latest_alert())};
+  if (grant.has_verified_sources()) {
+    auto sources = read_verified_sources(grant.verified_sources(), lease->match.filter.destination);
+    if (!sources) return {make_refusal(*lease, wire::REFUSAL_INVALID, sources.error().message)};
+    validated.verified_sources = std::move(*sources);
+  }
   const bool is_new = table_.find_lease(lease->id) == nullptr;
   if (auto final_status = table_.grant_lease(validated, now)) return {std::move(*final_status)};
   if (is_new) spdlog::info("granted {}", *lease);
@@ -249,6 +262,7 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   status.set_time_ns(now.time_since_epoch().count());
   status.set_max_rule_count(table_.get_options().max_rules);
   status.set_rule_count(table_.get_rule_count());
+  status.set_rule_features(synchronizer_.get_features());
   status.set_is_router_wide(traits_.is_router_wide);
   status.set_is_data_plane_ready(synchronizer_.get_readiness().has_value());
   return status;
@@ -258,12 +272,16 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
                                                               TimePoint now) const {
   std::optional<wire::LeaseStatus> status = table_.find_status(lease_id, now);
   if (!status || !has_rule(status->state())) return status;
-  const RuleMatch match = table_.get_rule_match(*table_.find_lease(lease_id));
+  const Lease& lease = *table_.find_lease(lease_id);
+  const RuleMatch match = table_.get_rule_match(lease);
   status->set_detail(synchronizer_.get_error(match));
   const Rule* rule = synchronizer_.find_installed_rule(match);
   if (rule == nullptr || rule->expiry <= now) return status;
   // After an unconfirmed change, the previous rule counts only if it is strict enough.
-  if (!status->detail().empty() && rule->rate.pps > status->limit().rate_pps()) return status;
+  if (!status->detail().empty() &&
+      get_total_rate(rule->rate, rule->classes) > get_total_rate(lease.rate, lease.classes)) {
+    return status;
+  }
   status->set_state(traits_.confirms_rules ? wire::LEASE_STATE_ACTIVE
                                            : wire::LEASE_STATE_ANNOUNCED);
   if (rule->dropped_packet_count) status->set_dropped_packet_count(*rule->dropped_packet_count);

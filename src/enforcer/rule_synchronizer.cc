@@ -17,8 +17,20 @@ constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMaxExpiryShortfall = 1500ms;
 constexpr Duration kMaxExpiryExcess = 250ms;
 
+bool is_nearly_equal(PacketRate listed, PacketRate needed) {
+  return std::abs(listed.pps - needed.pps) <= 1e-5 * needed.pps;
+}
+
+bool is_nearly_equal(const ClientClasses& listed, const ClientClasses& needed) {
+  return is_nearly_equal(listed.retransmitted_rate, needed.retransmitted_rate) &&
+         is_nearly_equal(listed.verified_rate, needed.verified_rate) &&
+         listed.verified_sources == needed.verified_sources;
+}
+
 bool is_nearly_equal(const Rule& listed, const Rule& needed) {
-  return std::abs(listed.rate.pps / needed.rate.pps - 1) < 1e-5 &&
+  return is_nearly_equal(listed.rate, needed.rate) &&
+         is_nearly_equal(listed.classes.value_or(ClientClasses{}),
+                         needed.classes.value_or(ClientClasses{})) &&
          listed.annotations == needed.annotations &&
          listed.expiry >= needed.expiry - kMaxExpiryShortfall &&
          listed.expiry <= needed.expiry + kMaxExpiryExcess;
@@ -27,7 +39,7 @@ bool is_nearly_equal(const Rule& listed, const Rule& needed) {
 bool is_equal(const Rule* installed, const std::optional<Rule>& needed) {
   if (installed == nullptr || !needed) return installed == nullptr && !needed;
   return installed->rate == needed->rate && installed->expiry == needed->expiry &&
-         installed->annotations == needed->annotations;
+         installed->annotations == needed->annotations && installed->classes == needed->classes;
 }
 
 void count_failure(const char* kind) {
@@ -80,11 +92,16 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   readiness_ = {};
   table_.expire_leases(loop_.now());
   std::map<RuleMatch, Rule> missing_rules = std::exchange(installed_rules_, {});
-  for (const Rule& rule : rules) {
+  for (Rule rule : rules) {
     if (!has_restored_leases_) table_.restore_leases(rule, loop_.now());
     const auto previous = missing_rules.extract(rule.match);
     if (!previous || previous.mapped().dropped_packet_count != rule.dropped_packet_count) {
       updated_matches_.insert(rule.match);
+    }
+    // A listing may omit the verified sources, which then are the last ones that were confirmed.
+    if (rule.classes && rule.classes->verified_sources.empty() && previous &&
+        previous.mapped().classes) {
+      rule.classes->verified_sources = std::move(previous.mapped().classes->verified_sources);
     }
     const std::optional<Rule> needed = table_.build_rule(rule.match);
     Rule& installed = installed_rules_[rule.match];
@@ -121,9 +138,12 @@ void RuleSynchronizer::send_changes() {
     }
   }
   // A rule is installed before the one that it replaces is removed, if both fit.
-  const bool installs_first =
-      installed_rules_.size() + in_flight_matches_.size() + changes.size() <=
-      table_.get_options().max_rules;
+  if (changes.empty()) return;
+  size_t peak_cost = 0;
+  for (const auto& [match, rule] : installed_rules_) peak_cost += table_.get_rule_cost(match);
+  for (const RuleMatch& match : in_flight_matches_) peak_cost += table_.get_rule_cost(match);
+  for (const auto& [match, rule] : changes) peak_cost += table_.get_rule_cost(match);
+  const bool installs_first = peak_cost <= table_.get_options().max_rules;
   std::ranges::stable_partition(
       changes, [&](const auto& change) { return change.second.has_value() == installs_first; });
   for (const auto& [match, rule] : changes) send_change(match, rule);
@@ -134,11 +154,10 @@ void RuleSynchronizer::send_change(const RuleMatch& match, const std::optional<R
   auto on_done = [this, match, rule](const Result<>& result) {
     handle_result(match, rule, result);
   };
-  if (rule) {
-    data_plane_.set_rule(*rule, std::move(on_done));
-  } else {
-    data_plane_.remove_rule(match, std::move(on_done));
-  }
+  if (!rule) return data_plane_.remove_rule(match, std::move(on_done));
+  // A router can lose a feature after the lease was granted, by reconnecting as an older version.
+  const Result<> support = check_features(match.filter.pattern, rule->classes, get_features());
+  support ? data_plane_.set_rule(*rule, std::move(on_done)) : on_done(support);
 }
 
 void RuleSynchronizer::handle_result(const RuleMatch& match, const std::optional<Rule>& rule,

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kCommandTimeout = 1500ms;
 constexpr Duration kSendRetryInterval = 1s;
 constexpr size_t kMaxPendingCommandCount = 32'768;
+// Each grant may carry 24 KiB of verified sources, and a batch must fit one message.
+constexpr size_t kMaxCommandBatchBytes = 1 << 20;
 
 auto make_unavailable_error(const std::string& enforcer_name) {
   return make_error(ErrorCode::kUnavailable, "enforcer {} is not connected", enforcer_name);
@@ -67,6 +69,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   }
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
   enforcer.view.is_router_wide = status.is_router_wide();
+  enforcer.view.rule_features = status.rule_features();
   enforcer.view.rule_count = status.rule_count();
   enforcer.view.max_rule_count = status.max_rule_count();
 
@@ -139,6 +142,7 @@ void EnforcerPool::send_command(const std::string& enforcer_name, wire::LeaseCom
   const uint64_t command_id = next_command_id_++;
   command.set_command_id(command_id);
   if (enforcer.unsent_request.commands().empty()) schedule_send(enforcer, 0s);
+  enforcer.unsent_command_bytes += command.ByteSizeLong();
   *enforcer.unsent_request.add_commands() = std::move(command);
   Timer timeout = loop_.schedule(kCommandTimeout, [this, &enforcer, command_id] {
     static FaultCounter timeouts("enforcer_command_timeouts_total",
@@ -149,6 +153,7 @@ void EnforcerPool::send_command(const std::string& enforcer_name, wire::LeaseCom
         make_error(ErrorCode::kUnavailable, "enforcer {} did not answer", enforcer.node.name));
   });
   enforcer.pending_commands[command_id] = {std::move(on_done), std::move(timeout)};
+  if (enforcer.unsent_command_bytes >= kMaxCommandBatchBytes) send_request(enforcer);
 }
 
 void EnforcerPool::complete_command(Enforcer& enforcer, uint64_t command_id, CommandResult result) {
@@ -193,6 +198,7 @@ void EnforcerPool::send_request(Enforcer& enforcer) {
   wire::Envelope message;
   wire::EnforcerRequest& request = *message.mutable_enforcer_request();
   request.Swap(&enforcer.unsent_request);
+  enforcer.unsent_command_bytes = 0;
   if (std::exchange(enforcer.needs_all_decisions, false)) {
     const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
     request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
@@ -273,6 +279,29 @@ std::vector<EnforcerView> EnforcerPool::list_enforcers() const {
   views.reserve(enforcers_.size());
   for (const auto& [name, enforcer] : enforcers_) views.push_back(enforcer.view);
   return views;
+}
+
+EnforcerView EnforcerPool::get_link_enforcer(const LinkId& link) const {
+  const auto entry = std::ranges::find(links_, link, &Link::id);
+  if (entry == links_.end() || entry->enforcer_name.empty()) return {};
+  return enforcers_.at(entry->enforcer_name).view;
+}
+
+// Most members have one kind of data plane, and then the report names no link.
+void EnforcerPool::add_rule_support(wire::EnforcementReport& report) const {
+  auto& entries = *report.mutable_rule_support();
+  for (const Link& link : links_) {
+    if (link.enforcer_name.empty()) continue;
+    const EnforcerView& view = enforcers_.at(link.enforcer_name).view;
+    const auto entry = std::ranges::find_if(entries, [&](const wire::RuleSupport& support) {
+      return support.features() == view.rule_features &&
+             support.is_router_wide() == view.is_router_wide;
+    });
+    wire::RuleSupport& support = entry == entries.end() ? *entries.Add() : *entry;
+    support.set_features(view.rule_features);
+    support.set_is_router_wide(view.is_router_wide);
+    if (&support != &entries[0]) support.add_links(link.id.value);
+  }
 }
 
 wire::LeaseStatus EnforcerPool::get_status(const LeaseCopy& copy) const {

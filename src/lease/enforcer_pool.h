@@ -49,6 +49,9 @@ class EnforcerPool {
   // leases of a disconnected enforcer remain until they expire, as their rules do.
   std::vector<wire::LeaseStatus> list_leases(const LeasePredicate& is_selected) const;
   std::vector<EnforcerView> list_enforcers() const;
+  // Returns a default view if the link has no enforcer.
+  EnforcerView get_link_enforcer(const LinkId& link) const;
+  void add_rule_support(wire::EnforcementReport& report) const;
 
  private:
   struct LeaseCopy {
@@ -67,6 +70,7 @@ class EnforcerPool {
     std::map<std::string, LeaseCopy> leases;
     std::map<uint64_t, PendingCommand> pending_commands;
     wire::EnforcerRequest unsent_request;
+    size_t unsent_command_bytes = 0;
     bool needs_all_decisions = false;
     Timer send_timer;
   };

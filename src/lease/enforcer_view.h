@@ -13,6 +13,7 @@ struct EnforcerView {
   bool is_router_wide = false;
   uint32_t rule_count = 0;
   uint32_t max_rule_count = 0;
+  uint32_t rule_features = 0;  // See RuleFeatures in lease/rule.h.
 };
 
 }  // namespace bifrost

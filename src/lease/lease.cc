@@ -27,7 +27,49 @@ std::string compute_lease_id(const Lease& lease) {
   return fmt::format("{:02x}", fmt::join(std::span(hash).first(kLeaseIdBytes), ""));
 }
 
+Result<PacketRate> read_class_rate(double rate_pps, std::string_view name) {
+  if (!std::isfinite(rate_pps) || rate_pps < 0) {
+    return make_input_error("{} must be finite and not negative, but is {}", name, rate_pps);
+  }
+  if (rate_pps == 0) return PacketRate{};
+  // Twice the minimum, because the conversion may round down.
+  return PacketRate{
+      static_cast<float>(std::clamp(rate_pps, 2 * kMinRuleRate.pps, kMaxRuleRate.pps))};
+}
+
+Result<std::optional<ClientClasses>> read_classes(const wire::ClassRates& rates, Vector vector) {
+  ClientClasses classes;
+  BIFROST_ASSIGN(classes.verified_rate, read_class_rate(rates.verified_pps(), "verified_pps"));
+  BIFROST_ASSIGN(classes.retransmitted_rate,
+                 read_class_rate(rates.retransmitted_pps(), "retransmitted_pps"));
+  if (classes == ClientClasses{}) return std::nullopt;
+  if (vector == wire::VECTOR_TCP_SYN) return classes;
+  return make_input_error("classes require the vector tcp_syn, but it is {}", to_string(vector));
+}
+
 }  // namespace
+
+const wire::Limit& get_ordered_limit(const wire::LimitOrder& order) {
+  return order.has_classified_limit() ? order.classified_limit() : order.limit();
+}
+
+void set_ordered_limit(wire::LimitOrder& order, wire::Limit limit) {
+  order.clear_limit();
+  order.clear_classified_limit();
+  wire::Limit* field =
+      limit.has_classes() ? order.mutable_classified_limit() : order.mutable_limit();
+  *field = std::move(limit);
+}
+
+const wire::RuleSupport& find_rule_support(const wire::EnforcementReport& report,
+                                           const LinkId& link) {
+  const wire::RuleSupport* default_support = &wire::RuleSupport::default_instance();
+  for (const wire::RuleSupport& support : report.rule_support()) {
+    if (std::ranges::count(support.links(), link.value) > 0) return support;
+    if (support.links().empty()) default_support = &support;
+  }
+  return *default_support;
+}
 
 Result<Lease> create_lease(Asn requester, const std::string& incident_id,
                            const wire::Limit& limit) {
@@ -46,6 +88,7 @@ Result<Lease> create_lease(Asn requester, const std::string& incident_id,
               .rate = std::clamp(PacketRate{limit.rate_pps()}, kMinRuleRate, kMaxRuleRate),
               .placement = limit.placement()};
   BIFROST_ASSIGN(lease.match.filter, from_wire(limit.filter()));
+  BIFROST_ASSIGN(lease.classes, read_classes(limit.classes(), lease.match.filter.vector));
   lease.id = compute_lease_id(lease);
   return lease;
 }
@@ -69,6 +112,10 @@ wire::LeaseStatus to_wire(const Lease& lease, wire::LeaseState state, std::strin
   *limit.mutable_filter() = to_wire(lease.match.filter);
   limit.set_rate_pps(lease.rate.pps);
   limit.set_placement(lease.placement);
+  if (lease.classes) {
+    limit.mutable_classes()->set_verified_pps(lease.classes->verified_rate.pps);
+    limit.mutable_classes()->set_retransmitted_pps(lease.classes->retransmitted_rate.pps);
+  }
   status.set_state(state);
   status.set_detail(std::move(detail));
   status.set_match_count(lease.evidence.match_count);
@@ -104,9 +151,14 @@ bool has_rule(wire::LeaseState state) {
 }
 
 std::string to_string(const Lease& lease) {
-  return fmt::format("lease {} of {} (link {} {}, {}, {:g} pps)", lease.id, lease.requester,
+  const std::string classes =
+      lease.classes
+          ? fmt::format(" plus {:g} verified and {:g} retransmitted",
+                        lease.classes->verified_rate.pps, lease.classes->retransmitted_rate.pps)
+          : "";
+  return fmt::format("lease {} of {} (link {} {}, {}, {:g} pps{})", lease.id, lease.requester,
                      lease.match.link, to_string(lease.match.direction), lease.match.filter,
-                     lease.rate.pps);
+                     lease.rate.pps, classes);
 }
 
 }  // namespace bifrost

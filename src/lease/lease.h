@@ -25,7 +25,18 @@ struct Lease {
   PacketRate rate;
   wire::Placement placement = wire::PLACEMENT_INGRESS;
   LeaseEvidence evidence;
+  // Without the verified sources, which only an enforcer's table holds. The rates have the
+  // precision of a float, so that they fit an annotation.
+  std::optional<ClientClasses> classes;
 };
+
+// A limit with classes is in a field of its own, which older nodes refuse instead of misreading.
+const wire::Limit& get_ordered_limit(const wire::LimitOrder& order);
+void set_ordered_limit(wire::LimitOrder& order, wire::Limit limit);
+
+// Returns the entry for `link`. A release before 0.4.0 sends none, and has no features.
+const wire::RuleSupport& find_rule_support(const wire::EnforcementReport& report,
+                                           const LinkId& link);
 
 // Validates every argument. A positive rate is clamped to [kMinRuleRate, kMaxRuleRate].
 Result<Lease> create_lease(Asn requester, const std::string& incident_id, const wire::Limit& limit);

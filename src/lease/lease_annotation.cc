@@ -12,8 +12,9 @@ namespace bifrost {
 namespace {
 
 // An annotation is "INCIDENT_ID BASE64URL". These are the offsets of the big-endian fields in the
-// decoded second part, whose first byte is the version.
-constexpr uint8_t kVersion = 1;
+// decoded second part, whose first byte is the version. Only version 2 has the class rates.
+constexpr uint8_t kPlainVersion = 1;
+constexpr uint8_t kClassifiedVersion = 2;
 constexpr size_t kPlacementOffset = 1;
 constexpr size_t kRequesterOffset = 2;
 constexpr size_t kRateOffset = 6;
@@ -21,15 +22,29 @@ constexpr size_t kExpiryOffset = 14;
 constexpr size_t kMatchCountOffset = 18;
 constexpr size_t kRequiredCountOffset = 22;
 constexpr size_t kBoundOffset = 26;
-using Fields = std::array<uint8_t, 34>;
+constexpr size_t kVerifiedRateOffset = 34;
+constexpr size_t kRetransmittedRateOffset = 38;
+using Fields = std::array<uint8_t, 42>;
 
 constexpr int kBase64Variant = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
+
+size_t get_fields_size(const Fields& fields) {
+  return fields[0] == kClassifiedVersion ? fields.size() : kVerifiedRateOffset;
+}
+
+void store_class_rate(uint8_t* field, PacketRate rate) {
+  store_big_u32(field, std::bit_cast<uint32_t>(static_cast<float>(rate.pps)));
+}
+
+PacketRate load_class_rate(const uint8_t* field) {
+  return {std::bit_cast<float>(load_big_u32(field))};
+}
 
 }  // namespace
 
 std::string format_annotation(const AnnotatedLease& annotated) {
   const Lease& lease = annotated.lease;
-  Fields fields{kVersion};
+  Fields fields{lease.classes ? kClassifiedVersion : kPlainVersion};
   fields[kPlacementOffset] = lease.placement;
   store_big_u32(&fields[kRequesterOffset], lease.requester.value);
   store_big_u64(&fields[kRateOffset], std::bit_cast<uint64_t>(lease.rate.pps));
@@ -38,8 +53,13 @@ std::string format_annotation(const AnnotatedLease& annotated) {
   store_big_u32(&fields[kMatchCountOffset], lease.evidence.match_count);
   store_big_u32(&fields[kRequiredCountOffset], lease.evidence.required_match_count);
   store_big_u64(&fields[kBoundOffset], std::bit_cast<uint64_t>(lease.evidence.false_match_bound));
+  if (lease.classes) {
+    store_class_rate(&fields[kVerifiedRateOffset], lease.classes->verified_rate);
+    store_class_rate(&fields[kRetransmittedRateOffset], lease.classes->retransmitted_rate);
+  }
   std::array<char, sodium_base64_ENCODED_LEN(sizeof(Fields), kBase64Variant)> text{};
-  sodium_bin2base64(text.data(), text.size(), fields.data(), fields.size(), kBase64Variant);
+  sodium_bin2base64(text.data(), text.size(), fields.data(), get_fields_size(fields),
+                    kBase64Variant);
   return fmt::format("{} {}", lease.incident_id, text.data());
 }
 
@@ -51,7 +71,8 @@ Result<AnnotatedLease> parse_annotation(std::string_view annotation, const RuleM
   size_t size = 0;
   if (sodium_base642bin(fields.data(), fields.size(), text.data(), text.size(), nullptr, &size,
                         nullptr, kBase64Variant) != 0 ||
-      size != fields.size() || fields[0] != kVersion) {
+      size != get_fields_size(fields) ||
+      (fields[0] != kPlainVersion && fields[0] != kClassifiedVersion)) {
     return make_input_error("malformed annotation {}", quote_text(annotation));
   }
   const Lease unchecked{.requester = Asn{load_big_u32(&fields[kRequesterOffset])},
@@ -61,7 +82,9 @@ Result<AnnotatedLease> parse_annotation(std::string_view annotation, const RuleM
                         .placement = static_cast<wire::Placement>(fields[kPlacementOffset]),
                         .evidence = {load_big_u32(&fields[kMatchCountOffset]),
                                      load_big_u32(&fields[kRequiredCountOffset]),
-                                     std::bit_cast<double>(load_big_u64(&fields[kBoundOffset]))}};
+                                     std::bit_cast<double>(load_big_u64(&fields[kBoundOffset]))},
+                        .classes = ClientClasses{load_class_rate(&fields[kRetransmittedRateOffset]),
+                                                 load_class_rate(&fields[kVerifiedRateOffset])}};
   const std::chrono::milliseconds offset(
       static_cast<int32_t>(load_big_u32(&fields[kExpiryOffset])));
   if (std::chrono::abs(offset) > kMaxRuleLifetime) {

@@ -25,6 +25,23 @@ wire::LeaseState select_state(wire::PolicyMode mode, LeaseVerdict verdict) {
   return is_allowed ? wire::LEASE_STATE_PENDING : wire::LEASE_STATE_AWAITING_APPROVAL;
 }
 
+// Takes the lists' first networks first, so that the result stays ordered by frequency.
+std::vector<Prefix> merge_source_lists(const std::vector<const std::vector<Prefix>*>& lists) {
+  std::vector<Prefix> merged;
+  std::set<Prefix> seen;
+  size_t max_size = 0;
+  for (const auto* list : lists) max_size = std::max(max_size, list->size());
+  for (size_t rank = 0; rank < max_size; ++rank) {
+    for (const auto* list : lists) {
+      if (rank < list->size() && merged.size() < kMaxVerifiedSourceCount &&
+          seen.insert((*list)[rank]).second) {
+        merged.push_back((*list)[rank]);
+      }
+    }
+  }
+  return merged;
+}
+
 }  // namespace
 
 std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant, TimePoint now) {
@@ -44,9 +61,13 @@ std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant
     if (nonce_time < existing->second.last_nonce_time) return std::nullopt;
     entry.first_nonce_time = existing->second.first_nonce_time;
     if (!grant.has_evidence) entry.lease.evidence = existing->second.lease.evidence;
+    entry.verified_sources = existing->second.verified_sources;
   } else if (auto refusal = check_new_lease(grant)) {
     const auto decided = get_final_status(lease, decisions_.get_verdict(lease, now));
     return decided ? decided : refusal;
+  }
+  if (grant.verified_sources) {
+    entry.verified_sources = std::make_shared<std::vector<Prefix>>(*grant.verified_sources);
   }
   return admit_entry(std::move(entry), now);
 }
@@ -82,9 +103,11 @@ std::optional<wire::LeaseStatus> LeaseTable::check_rule_capacity(const Entry& en
   if (!has_rule(entry.state)) return std::nullopt;
   const auto rule = rule_leases_.find(get_rule_match(entry.lease));
   if (rule == rule_leases_.end()) {
-    if (rule_leases_.size() < options_.max_rules) return std::nullopt;
+    const size_t cost = get_rule_cost(get_rule_match(entry.lease));
+    if (rule_count_ + cost <= options_.max_rules) return std::nullopt;
     return make_refusal(entry.lease, wire::REFUSAL_CAPACITY,
-                        fmt::format("all {} rules are in use", options_.max_rules));
+                        fmt::format("{} of {} rules are in use, and the limit needs {}",
+                                    rule_count_, options_.max_rules, cost));
   }
   if (options_.is_router_wide || rule->second.size() < kMaxLeasesPerMatch ||
       rule->second.contains(entry.lease.id)) {
@@ -113,7 +136,11 @@ void LeaseTable::insert_entry(const Entry& entry) {
   entries_.emplace(lease.id, entry);
   expiries_.emplace(entry.expiry, lease.id);
   ++requester_lease_counts_[lease.requester];
-  if (has_rule(entry.state)) rule_leases_[get_rule_match(lease)].insert(lease.id);
+  if (has_rule(entry.state)) {
+    const auto [rule, is_new] = rule_leases_.try_emplace(get_rule_match(lease));
+    rule->second.insert(lease.id);
+    if (is_new) rule_count_ += get_rule_cost(rule->first);
+  }
   changes_.push_back({get_rule_match(lease), to_wire(lease, entry.state)});
 }
 
@@ -126,7 +153,13 @@ void LeaseTable::erase_entry(const std::string& lease_id) {
   if (!has_rule(entry.state)) return;
   const auto rule = rule_leases_.find(get_rule_match(entry.lease));
   rule->second.erase(lease_id);
-  if (rule->second.empty()) rule_leases_.erase(rule);
+  if (!rule->second.empty()) return;
+  rule_count_ -= get_rule_cost(rule->first);
+  rule_leases_.erase(rule);
+}
+
+size_t LeaseTable::get_rule_cost(const RuleMatch& rule_match) const {
+  return options_.get_rule_cost ? options_.get_rule_cost(rule_match.filter) : 1;
 }
 
 void LeaseTable::end_lease(const wire::LeaseStatus& final_status) {
@@ -219,7 +252,12 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
         tombstones_.contains({lease.requester, lease.id})) {
       continue;
     }
-    if (!admit_entry({.lease = lease, .expiry = expiry}, now)) spdlog::info("restored {}", lease);
+    Entry entry{.lease = lease, .expiry = expiry};
+    if (rule.classes) {
+      entry.verified_sources =
+          std::make_shared<std::vector<Prefix>>(rule.classes->verified_sources);
+    }
+    if (!admit_entry(std::move(entry), now)) spdlog::info("restored {}", lease);
   }
 }
 
@@ -276,15 +314,26 @@ std::optional<Rule> LeaseTable::build_rule(const RuleMatch& rule_match) const {
     const Entry*& strictest =
         strictest_entries[{entry.lease.match.link, entry.lease.match.direction}];
     // Of equal rates, the later expiry wins.
-    if (strictest == nullptr || std::tie(entry.lease.rate.pps, strictest->expiry) <
-                                    std::tie(strictest->lease.rate.pps, entry.expiry)) {
+    if (strictest == nullptr || std::pair(entry.get_total_rate().pps, strictest->expiry) <
+                                    std::pair(strictest->get_total_rate().pps, entry.expiry)) {
       strictest = &entry;
     }
   }
+  ClientClasses classes;
+  std::vector<const std::vector<Prefix>*> source_lists;
   for (const auto& [link, entry] : strictest_entries) {
     rule.rate = std::min(rule.rate + entry->lease.rate, kMaxRuleRate);
     rule.expiry = std::min(rule.expiry, entry->expiry + kRateHandoverTime);
+    const ClientClasses added = entry->lease.classes.value_or(ClientClasses{});
+    classes.retransmitted_rate =
+        std::min(classes.retransmitted_rate + added.retransmitted_rate, kMaxRuleRate);
+    classes.verified_rate = std::min(classes.verified_rate + added.verified_rate, kMaxRuleRate);
+    if (added.verified_rate.pps > 0 && entry->verified_sources) {
+      source_lists.push_back(entry->verified_sources.get());
+    }
   }
+  classes.verified_sources = merge_source_lists(source_lists);
+  if (classes != ClientClasses{}) rule.classes = std::move(classes);
   if (options_.is_router_wide) return rule;
   for (const std::string& lease_id : lease_ids) {
     const Entry& entry = entries_.at(lease_id);

@@ -5,7 +5,9 @@
 // order with an earlier nonce. Call expire_leases() before any other method with a later `now`.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -18,6 +20,8 @@ struct LeaseTableOptions {
   size_t max_rules = 0;
   bool is_router_wide = false;  // Rules cannot match a link.
   Duration removal_delay{};     // Longest time by which a rule can outlast its expiry.
+  // How much of `max_rules` the rule for a filter uses. Null: 1.
+  std::function<size_t(const TrafficFilter&)> get_rule_cost;
 };
 
 struct LeaseGrant {
@@ -28,6 +32,7 @@ struct LeaseGrant {
   wire::PolicyMode mode = wire::POLICY_MODE_AUTOMATIC;
   size_t max_requester_rules = SIZE_MAX;
   std::optional<TimedFilter> latest_alert;  // Present if the requester may lack a close.
+  std::optional<std::vector<Prefix>> verified_sources;  // Absent: the lease keeps its list.
 };
 
 struct LeaseChange {
@@ -37,7 +42,7 @@ struct LeaseChange {
 
 class LeaseTable {
  public:
-  explicit LeaseTable(LeaseTableOptions options) : options_(options) {}
+  explicit LeaseTable(LeaseTableOptions options) : options_(std::move(options)) {}
 
   // Creates or renews a lease. Returns the final status if the grant is rejected.
   std::optional<wire::LeaseStatus> grant_lease(const LeaseGrant& grant, TimePoint now);
@@ -64,11 +69,13 @@ class LeaseTable {
   std::optional<TimePoint> get_next_expiry() const;
 
   RuleMatch get_rule_match(const Lease& lease) const;
-  // On one link the lowest rate applies; a router-wide rule has the sum of its links' rates.
+  // On one link, the lease with the lowest total rate applies whole: its own rate, its classes and
+  // its verified sources. A router-wide rule has the sum of each of its links' rates.
   std::optional<Rule> build_rule(const RuleMatch& rule_match) const;
   std::vector<RuleMatch> list_rule_matches() const;
   const DecisionTable& get_decisions() const { return decisions_; }
-  size_t get_rule_count() const { return rule_leases_.size(); }
+  size_t get_rule_count() const { return rule_count_; }  // The sum of the rules' costs.
+  size_t get_rule_cost(const RuleMatch& rule_match) const;
   const LeaseTableOptions& get_options() const { return options_; }
 
  private:
@@ -79,6 +86,9 @@ class LeaseTable {
     TimePoint first_nonce_time = TimePoint::min();
     TimePoint last_nonce_time = TimePoint::min();
     TimePoint expiry;
+    std::shared_ptr<const std::vector<Prefix>> verified_sources;  // May be null.
+
+    PacketRate get_total_rate() const { return bifrost::get_total_rate(lease.rate, lease.classes); }
   };
   using TombstoneKey = std::pair<Asn, std::string>;
 
@@ -97,6 +107,7 @@ class LeaseTable {
   DecisionTable decisions_;
   std::map<std::string, Entry> entries_;
   std::map<RuleMatch, std::set<std::string>> rule_leases_;
+  size_t rule_count_ = 0;
   std::map<Asn, size_t> requester_lease_counts_;
   std::set<std::pair<TimePoint, std::string>> expiries_;
   std::map<TombstoneKey, TimePoint> tombstones_;

@@ -66,4 +66,15 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
   return std::nullopt;
 }
 
+std::optional<wire::LeaseStatus> check_support(const Lease& lease, const EnforcerView& enforcer) {
+  const Result<> result =
+      check_features(lease.match.filter.pattern, lease.classes, enforcer.rule_features);
+  if (result) return std::nullopt;
+  if (enforcer.is_data_plane_ready) {
+    return make_refusal(lease, wire::REFUSAL_UNSUPPORTED, result.error().message);
+  }
+  return make_refusal(lease, wire::REFUSAL_UNAVAILABLE,
+                      "the data plane has not reported its features");
+}
+
 }  // namespace bifrost

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/link.h"
+#include "lease/enforcer_view.h"
 #include "lease/lease.h"
 #include "lease/policy.h"
 #include "roster/roster.h"
@@ -14,5 +15,8 @@ namespace bifrost {
 // Returns the refusal, or nullopt if the member may host `lease`.
 std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& roster,
                                              const std::vector<Link>& links, const Policy& policy);
+
+// Returns a refusal if the lease's rule needs a feature that the enforcer's data plane lacks.
+std::optional<wire::LeaseStatus> check_support(const Lease& lease, const EnforcerView& enforcer);
 
 }  // namespace bifrost

@@ -40,6 +40,7 @@ Result<> validate_order(const wire::Order& order, Asn local_asn) {
   }
   if (order.has_operator_close()) BIFROST_TRY(from_wire(order.operator_close().filter()));
   if (order.has_latest_alert()) BIFROST_TRY(from_wire(order.latest_alert().filter()));
+  BIFROST_TRY(decode_source_networks(order.verified_sources()));
   for (const std::string& lease_id : order.withdrawn_lease_ids()) {
     BIFROST_TRY(validate_name(lease_id));
   }
@@ -147,11 +148,12 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
 void OrderService::handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
                                 const StatusCallback& on_done) {
   const wire::Order& order = request.request->order();
-  Result<Lease> lease = create_lease(request.origin, order.incident_id(), limit.limit());
+  Result<Lease> lease = create_lease(request.origin, order.incident_id(), get_ordered_limit(limit));
   if (!lease) return on_done(make_refusal("", wire::REFUSAL_INVALID, lease.error().message));
   const auto roster = roster_.get();
   auto final_status = check_limit(*lease, *roster, links_, policy_);
   if (!final_status) final_status = get_final_status(*lease, enforcers_->get_verdict(*lease));
+  if (!final_status) final_status = check_support(*lease, get_link_enforcer(lease->match.link));
   if (final_status) return on_done(std::move(*final_status));
 
   const std::string enforcer = enforcers_->find_enforcer(lease->id, lease->match.link.value);
@@ -164,6 +166,9 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   wire::LeaseCommand command;
   command.mutable_grant()->set_nonce(order.nonce());
   command.mutable_grant()->set_lifetime_ms(limit.lifetime_ms());
+  if (order.has_verified_sources() && lease->classes) {
+    *command.mutable_grant()->mutable_verified_sources() = order.verified_sources();
+  }
   if (order.has_latest_alert()) {
     *command.mutable_grant()->mutable_latest_alert() =
         translate_time(order.latest_alert(), request.reference, TimeBound::kUpper);
@@ -286,6 +291,7 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   report.set_nonce(enforcers_->create_nonce(origin));
   report.set_allows_fallback(policy.allow_fallback);
   report.set_shares_samples(policy.share_samples);
+  enforcers_->add_rule_support(report);
   int64_t free_requester_rules = policy.max_rules;
   const auto is_reported = [&](const Lease& lease, wire::LeaseState state) {
     if (lease.requester != origin) return false;
@@ -322,6 +328,10 @@ std::vector<wire::LeaseStatus> OrderService::list_ended_leases() const {
 
 std::vector<EnforcerView> OrderService::list_enforcers() const {
   return enforcers_->list_enforcers();
+}
+
+EnforcerView OrderService::get_link_enforcer(const LinkId& link) const {
+  return enforcers_->get_link_enforcer(link);
 }
 
 Result<wire::LeaseStatus> OrderService::find_live_or_revoked_lease(

@@ -51,6 +51,8 @@ class OrderService {
   // The most recently refused, revoked, withdrawn and expired ones.
   std::vector<wire::LeaseStatus> list_ended_leases() const;
   std::vector<EnforcerView> list_enforcers() const;
+  // Returns a default view, which has no rule features, if the link has no enforcer.
+  EnforcerView get_link_enforcer(const LinkId& link) const;
 
   // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument.
   void approve_lease(const std::string& lease_id, const std::string& actor,

@@ -9,6 +9,14 @@ RuleFeatures select_feature(bool is_required, RuleFeature feature) {
 
 }  // namespace
 
+std::vector<std::string_view> list_feature_names(RuleFeatures features) {
+  std::vector<std::string_view> names;
+  for (size_t bit = 0; bit < kRuleFeatureNames.size(); ++bit) {
+    if ((features >> bit & 1) != 0) names.push_back(kRuleFeatureNames[bit]);
+  }
+  return names;
+}
+
 RuleFeatures get_required_features(const HeaderPattern& pattern) {
   return select_feature(!pattern.sources.empty(), kFeatureSources) |
          select_feature(!pattern.excluded_sources.empty(), kFeatureExcludedSources) |
@@ -22,6 +30,19 @@ RuleFeatures get_required_features(const HeaderPattern& pattern) {
 RuleFeatures get_required_features(const ClientClasses& classes) {
   return select_feature(classes.verified_rate.pps > 0, kFeatureVerifiedClass) |
          select_feature(classes.retransmitted_rate.pps > 0, kFeatureRetransmittedClass);
+}
+
+Result<> check_features(const HeaderPattern& pattern, const std::optional<ClientClasses>& classes,
+                        RuleFeatures supported) {
+  const RuleFeatures required =
+      get_required_features(pattern) | (classes ? get_required_features(*classes) : 0);
+  if ((required & ~supported) == 0) return {};
+  return make_input_error("the data plane does not support {}",
+                          fmt::join(list_feature_names(required & ~supported), ", "));
+}
+
+PacketRate get_total_rate(PacketRate rate, const std::optional<ClientClasses>& classes) {
+  return classes ? rate + classes->verified_rate + classes->retransmitted_rate : rate;
 }
 
 }  // namespace bifrost

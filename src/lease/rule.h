@@ -1,9 +1,11 @@
 // What a data plane enforces. All leases with the same match share one rule.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/clock.h"
@@ -56,8 +58,22 @@ enum RuleFeature : uint32_t {
 using RuleFeatures = uint32_t;
 inline constexpr RuleFeatures kAllRuleFeatures = (1U << 9) - 1;
 
+// Indexed by bit number. The socket protocol uses these names.
+inline constexpr std::array<std::string_view, 9> kRuleFeatureNames = {
+    "sources",    "excluded_sources", "protocol",       "length_range",       "tcp_flags",
+    "tcp_window", "ttl_range",        "verified_class", "retransmitted_class"};
+
+std::vector<std::string_view> list_feature_names(RuleFeatures features);
+
 RuleFeatures get_required_features(const HeaderPattern& pattern);
 RuleFeatures get_required_features(const ClientClasses& classes);
+
+// Fails with the names of the features that the pattern or the classes need and `supported` lacks.
+Result<> check_features(const HeaderPattern& pattern, const std::optional<ClientClasses>& classes,
+                        RuleFeatures supported);
+
+// Returns the most that a limit passes: its own rate plus those of its classes.
+PacketRate get_total_rate(PacketRate rate, const std::optional<ClientClasses>& classes);
 
 struct Rule {
   RuleMatch match;

@@ -55,7 +55,7 @@ class MemoryDataPlane final : public DataPlane {
     ++connection_number_;
   }
 
-  DataPlaneTraits traits;
+  DataPlaneTraits traits{.features = kAllRuleFeatures};
   Duration reply_delay = 1ms;
   size_t capacity = SIZE_MAX;
   size_t set_count = 0;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/protocol_limits.h"
 #include "dataplane/socket_data_plane.h"
 #include "tests/support/simulated_loop.h"
 #include "tests/unit/dataplane/fake_peer.h"
@@ -12,7 +13,7 @@ constexpr TimePoint kRouterTime(500h);
 
 bool is_same_rule(const Rule& left, const Rule& right) {
   return left.match == right.match && left.rate == right.rate && left.expiry == right.expiry &&
-         left.annotations == right.annotations &&
+         left.annotations == right.annotations && left.classes == right.classes &&
          left.dropped_packet_count == right.dropped_packet_count;
 }
 
@@ -24,9 +25,34 @@ TEST(SocketProtocolTest, RoundTripsCommandsAndReplies) {
     RC_ASSERT(command.value().sequence == sequence);
     RC_ASSERT(is_same_rule(command->rule, rule));
     rule.dropped_packet_count = sequence;
-    const auto reply = parse_socket_reply(format_socket_reply({sequence, kRouterTime, "", {rule}}));
+    const RuleFeatures features = sequence & kAllRuleFeatures;
+    const auto reply =
+        parse_socket_reply(format_socket_reply({sequence, kRouterTime, "", {rule}, features}));
+    if (rule.classes) rule.classes->verified_sources.clear();
+    RC_ASSERT(reply.value().features == features);
     RC_ASSERT(is_same_rule(reply.value().rules.at(0), rule));
   }));
+}
+
+TEST(SocketProtocolTest, PlainRuleHasOnlyTheFieldsOfTheFirstVersion) {
+  EXPECT_EQ(
+      format_socket_command({7, SocketOperation::kSet, make_rule("198.18.0.1", TimePoint(9s))}, {}),
+      R"({"annotations":["incident AAAA"],"command":"set","deadline_ms":9000,"match":)"
+      R"({"destination":"198.18.0.1/32","direction":"in","link":"edge","vector":"tcp_syn"},)"
+      R"("rate_pps":225.0,"sequence":7,"ttl_ms":9000})"
+      "\n");
+}
+
+TEST(SocketProtocolTest, LargestRuleFitsACommand) {
+  Rule rule = make_rule("2001:db8::1", kRouterTime);
+  rule.annotations.assign(kMaxLeasesPerMatch, std::string(kMaxAnnotationLength, 'a'));
+  const Prefix host = *parse_prefix("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff");
+  rule.match.filter.pattern.sources.assign(HeaderPattern::kMaxSourceCount, host);
+  rule.match.filter.pattern.excluded_sources = rule.match.filter.pattern.sources;
+  EXPECT_LE(format_socket_command({1, SocketOperation::kSet, rule}, {}).size(), 16 << 10);
+  rule.classes = {{1}, {1}, std::vector(kMaxVerifiedSourceCount, get_source_network(host.address))};
+  EXPECT_LE(format_socket_command({1, SocketOperation::kSet, rule}, {}).size(),
+            kMaxSocketCommandBytes);
 }
 
 TEST(SocketProtocolTest, RejectsMalformedReplies) {
@@ -70,6 +96,20 @@ class SocketDataPlaneTest : public testing::Test {
   bool is_available_ = false;
   std::vector<bool> results_;
 };
+
+TEST_F(SocketDataPlaneTest, TakesFeaturesFromEachConnection) {
+  EXPECT_EQ(data_plane_.get_traits().features, 0);
+  router_.close_connection();
+  loop_.run_for(1s);
+  router_.take_received_bytes();
+  router_.send_bytes(R"({"sequence": 2, "now_ms": 1, "features": ["ttl_range", "future"]})"
+                     "\n");
+  EXPECT_EQ(data_plane_.get_traits().features, kFeatureTtlRange);
+  router_.close_connection();
+  loop_.run_for(1s);
+  answer_command();
+  EXPECT_EQ(data_plane_.get_traits().features, 0);
+}
 
 TEST_F(SocketDataPlaneTest, DelayedCommandKeepsItsDeadline) {
   const TimePoint deadline = get_router_time() + 60s;

@@ -25,6 +25,28 @@ inline Rule generate_rule(TimePoint expiry) {
     *field = *rc::gen::arbitrary<uint16_t>();
     if (!validate_filter(filter) || *rc::gen::arbitrary<bool>()) field->reset();
   }
+  const bool is_ipv6 = filter.destination.address.is_ipv6;
+  const std::vector<Prefix> networks = {
+      *parse_prefix(is_ipv6 ? "2001:db8:1::/48" : "192.0.2.0/24"),
+      *parse_prefix(is_ipv6 ? "2001:db8:7::/48" : "203.0.113.0/24")};
+  const auto set_field = [&](auto& field, auto value) {
+    field = value;
+    if (!validate_filter(filter) || *rc::gen::arbitrary<bool>())
+      field = std::decay_t<decltype(field)>();
+  };
+  set_field(filter.pattern.sources, networks);
+  set_field(filter.pattern.excluded_sources,
+            std::vector{make_prefix(networks[0].address, networks[0].length + 1)});
+  set_field(filter.pattern.protocol, *rc::gen::element(kProtocolTcp, kProtocolUdp));
+  set_field(filter.pattern.upper_layer_lengths, FieldRange{20, *rc::gen::arbitrary<uint16_t>()});
+  set_field(filter.pattern.tcp_flags, *rc::gen::arbitrary<uint8_t>());
+  set_field(filter.pattern.tcp_window, *rc::gen::arbitrary<uint16_t>());
+  set_field(filter.pattern.ttls, FieldRange{*rc::gen::arbitrary<uint8_t>(), 255});
+  if (filter.vector == wire::VECTOR_TCP_SYN) {
+    set_field(rule.classes,
+              *rc::gen::element(ClientClasses{{1000}}, ClientClasses{{}, {0.5}, networks},
+                                ClientClasses{{1000}, {2000}, networks}));
+  }
   return rule;
 }
 

@@ -91,6 +91,11 @@ TEST(LeaseAnnotationTest, RoundTripsWithinTheLengthLimit) {
   EXPECT_TRUE(rc::check([](uint32_t match_count, int16_t offset_ms) {
     Lease lease = generate_lease();
     lease.evidence = {match_count, 17, 1e-300};
+    if (match_count % 2 == 0) {
+      lease.match.filter.vector = wire::VECTOR_TCP_SYN;
+      lease.classes = {{match_count / 3.0}, {0.1}};
+      lease = from_wire(to_wire(lease, {})).value();
+    }
     const std::string annotation = format_annotation({lease, 1ms * offset_ms});
     RC_ASSERT(annotation.size() <= kMaxAnnotationLength);
     const AnnotatedLease parsed = parse_annotation(annotation, lease.match).value();
@@ -99,6 +104,19 @@ TEST(LeaseAnnotationTest, RoundTripsWithinTheLengthLimit) {
     RC_ASSERT(parsed.expiry_offset == 1ms * offset_ms);
     RC_ASSERT(!parse_annotation(annotation.substr(0, pick_index(annotation.size())), lease.match));
   }));
+}
+
+TEST(LeaseTableTest, CapacityCountsTheCostOfEachRule) {
+  LeaseTable table({.max_rules = 5, .get_rule_cost = [](const TrafficFilter&) { return 2; }});
+  const TimePoint now(1h);
+  const auto is_granted = [&](const std::string& link) {
+    return !table.grant_lease({{.id = link, .match = {{link}}, .rate = {1}}, now, 60s, true}, now);
+  };
+  EXPECT_TRUE(is_granted("a") && is_granted("b") && is_granted("b"));
+  EXPECT_FALSE(is_granted("c"));
+  EXPECT_EQ(table.get_rule_count(), 4);
+  table.terminate_lease("a", "");
+  EXPECT_TRUE(is_granted("c"));
 }
 
 TEST(LeaseTableTest, WithdrawalsOfOneRequesterDoNotInvalidateAnothersNonce) {
