@@ -1,8 +1,8 @@
 #include "api/alert_request.h"
 
-#include <charconv>
-
 #include "api/json.h"
+#include "common/decimal_text.h"
+#include "common/text.h"
 
 namespace bifrost {
 namespace {
@@ -36,26 +36,40 @@ Result<Alert> read_alert(const Json& object) {
   return alert;
 }
 
-// Labels and annotations are always strings.
-Json convert_numeric_text(const Json& value) {
+// Labels and annotations are always strings, and templates often leave whitespace around them.
+Json convert_label_value(const Json& value) {
   if (!value.is_string()) return value;
-  const std::string_view text = value.get_ref<const std::string&>();
+  const std::string text = normalize_text(value.get_ref<const std::string&>());
   if (text.empty()) return nullptr;  // In Prometheus, an empty value is the same as none.
-  double number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end() ? Json(number) : value;
+  const Result<std::string> number = normalize_decimal(text, NumberType::kReal);
+  return number ? Json::parse(*number) : Json(text);
 }
 
-Result<Alert> read_alertmanager_alert(const Json& alert) {
-  const Json& labels = get_field(alert, "labels");
-  const Json& annotations = get_field(alert, "annotations");
-  Json object;
+// Alertmanager does not repeat a refused notification, so only the destination is essential. Each
+// other field is kept if the alert stays valid with it.
+Result<AlertmanagerAlert> read_alertmanager_alert(const Json& element) {
+  Json object = Json::object();
+  Result<Alert> alert = read_alert(object);
+  std::vector<std::string> ignored_fields;
   for (const char* name : {"destination", "vector", "source_port", "destination_port",
                            "observed_pps", "tolerated_pps"}) {
-    object[name] =
-        convert_numeric_text(get_field(labels.contains(name) ? labels : annotations, name));
+    for (const char* source : {"labels", "annotations"}) {
+      const Json value = convert_label_value(get_field(get_field(element, source), name));
+      if (value.is_null() || object.contains(name)) continue;
+      object[name] = value;
+      Result<Alert> extended_alert = read_alert(object);
+      if (!extended_alert) {
+        object.erase(name);
+        ignored_fields.push_back(fmt::format(
+            "{}.{} = {} ({})", source, name,
+            quote_text(value.is_string() ? value.get<std::string>() : serialize_json(value)),
+            extended_alert.error().message));
+      }
+      if (extended_alert || !alert) alert = std::move(extended_alert);
+    }
+    BIFROST_TRY(alert);
   }
-  return read_alert(object);
+  return AlertmanagerAlert{std::move(*alert), std::move(ignored_fields)};
 }
 
 }  // namespace
@@ -72,11 +86,12 @@ Result<PacketRate> parse_tolerated_rate_request(std::string_view body) {
   return *rate;
 }
 
-Result<std::vector<Result<Alert>>> parse_alertmanager_notification(std::string_view body) {
+Result<std::vector<Result<AlertmanagerAlert>>> parse_alertmanager_notification(
+    std::string_view body) {
   BIFROST_ASSIGN(const Json object, parse_json_object(body));
   const Json& elements = get_field(object, "alerts");
   if (!elements.is_array()) return make_input_error("alerts must be an array");
-  std::vector<Result<Alert>> alerts;
+  std::vector<Result<AlertmanagerAlert>> alerts;
   for (const Json& element : elements) {
     if (get_field(element, "status") == "firing")
       alerts.push_back(read_alertmanager_alert(element));

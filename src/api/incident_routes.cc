@@ -1,5 +1,3 @@
-#include <spdlog/spdlog.h>
-
 #include <set>
 
 #include "api/alert_request.h"
@@ -7,7 +5,10 @@
 #include "api/resources.h"
 #include "api/route.h"
 #include "capture/capture_file.h"
+#include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "common/recent_warnings.h"
+#include "manager/ignored_alerts.h"
 #include "manager/manager.h"
 
 namespace bifrost {
@@ -131,7 +132,7 @@ class NotificationReply {
     if (change) {
       incident_ids_.insert(change->incident.id);
     } else {
-      spdlog::warn("refused an Alertmanager alert: {}", change.error().message);
+      report_ignored_alert("alertmanager", "an Alertmanager alert", change.error());
       // Alertmanager repeats the notification only after a 5xx status, so the highest one wins.
       if (HttpResponse response = make_error_response(change.error());
           response.status > failure_.status) {
@@ -158,14 +159,22 @@ class NotificationReply {
 Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(auto alerts, parse_alertmanager_notification(call.body));
   const auto reply = std::make_shared<NotificationReply>(call.reply, alerts.size());
-  for (Result<Alert>& alert : alerts) {
-    if (!alert) {
-      reply->add_outcome(tl::unexpected(alert.error()));
+  for (Result<AlertmanagerAlert>& element : alerts) {
+    if (!element) {
+      reply->add_outcome(tl::unexpected(element.error()));
       continue;
     }
-    alert->actor = call.token.name;
+    auto& [alert, ignored_fields] = *element;
+    if (!ignored_fields.empty()) {
+      get_counter("alertmanager_ignored_fields_total", "Malformed optional fields of alerts.")
+          .Increment(double(ignored_fields.size()));
+      record_warning("alertmanager_field",
+                     fmt::format("ignored in the Alertmanager alert for {}: {}",
+                                 alert.filter.destination, fmt::join(ignored_fields, "; ")));
+    }
+    alert.actor = call.token.name;
     manager.get_incidents().submit_alert(
-        *alert, [reply](const Result<IncidentChange>& change) { reply->add_outcome(change); });
+        alert, [reply](const Result<IncidentChange>& change) { reply->add_outcome(change); });
   }
   return {};
 }

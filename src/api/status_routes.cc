@@ -1,6 +1,7 @@
 #include "api/resources.h"
 #include "api/route.h"
 #include "common/metrics.h"
+#include "common/recent_warnings.h"
 #include "manager/manager.h"
 
 namespace bifrost {
@@ -20,6 +21,8 @@ Json convert_probe(const ProbeView& probe) {
                {"clock_offset_ms", to_fractional_milliseconds(probe.clock_offset)},
                {"round_trip_ms", to_fractional_milliseconds(probe.round_trip)},
                {"coverage_fraction", probe.status.coverage_fraction()},
+               {"errors", probe.status.input_errors()},
+               {"warnings", probe.status.input_warnings()},
                {"inbound_pps", probe.status.inbound_pps()},
                {"outbound_pps", probe.status.outbound_pps()}};
   if (!probe.link.is_edge()) json["peer_asn"] = probe.link.peer_asn.value;
@@ -87,6 +90,7 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
       {"token",
        {{"name", call.token.name},
         {"role", call.token.role == TokenRole::kOperator ? "operator" : "read_only"}}},
+      {"warnings", list_recent_warnings()},
       {"prefixes", Json::array()},
       {"neighbors", Json::array()},
       {"replicas", Json::array()},

@@ -16,6 +16,7 @@ Result<> run_probe(const std::filesystem::path& config_path) {
   BIFROST_ASSIGN(const auto store, DigestStore::open(loop, file_system, config.store));
   BIFROST_ASSIGN(config.service.rate_file_system,
                  open_file_system(config.node.data_directory / "rates"));
+  config.service.add_input_problems = std::bind_front(add_input_problems, config.inputs);
   ProbeService service(loop, runtime->get_transport(), *store, config.service);
   runtime->add_health_check([&service] { return service.check_inputs(); });
 

@@ -3,7 +3,9 @@
 #include <poll.h>
 #include <pthread.h>
 
+#include "capture/interface_offloads.h"
 #include "capture/sockets.h"
+#include "common/recent_warnings.h"
 
 namespace bifrost {
 namespace {
@@ -31,6 +33,23 @@ void run_capture_thread(const std::stop_token& stop_token, CaptureInput* input) 
 }
 
 }  // namespace
+
+void add_input_problems(const std::vector<InputConfig>& inputs, wire::ProbeStatus& status) {
+  for (const InputConfig& input : inputs) {
+    const auto* options = std::get_if<AfPacketOptions>(&input.source);
+    if (options == nullptr) continue;
+    const auto offloads = list_merging_offloads(
+        options->interface_name, options->frames.direction_rule == DirectionRule::kHost);
+    if (!offloads) {
+      status.add_input_warnings(offloads.error().message);
+    } else if (!offloads->empty()) {
+      status.add_input_errors(fmt::format(
+          "offloads of {0} merge packets, which causes coverage gaps; run `ethtool -K {0} {1} off`",
+          options->interface_name, fmt::join(*offloads, " off ")));
+    }
+  }
+  for (std::string& warning : list_recent_warnings()) status.add_input_warnings(std::move(warning));
+}
 
 Result<> ProbeInputs::start_input(const InputConfig& config) {
   std::vector<Direction> directions;

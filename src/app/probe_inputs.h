@@ -11,6 +11,9 @@
 
 namespace bifrost {
 
+// Adds the offloads that are on at the `inputs`' interfaces, and the causes of recent losses.
+void add_input_problems(const std::vector<InputConfig>& inputs, wire::ProbeStatus& status);
+
 class ProbeInputs {
  public:
   ProbeInputs(AsioLoop& loop, RecorderGroup& recorders) : loop_(loop), recorders_(recorders) {}

@@ -5,6 +5,7 @@
 #include "capture/sflow.h"
 #include "capture/sockets.h"
 #include "common/metrics.h"
+#include "common/recent_warnings.h"
 
 namespace bifrost {
 namespace {
@@ -17,6 +18,18 @@ constexpr size_t kMaxPendingSampleCount = 16384;
 void count_sample(const std::string& outcome) {
   get_counter("sflow_samples_total", "Packet headers in sFlow datagrams.", {{"outcome", outcome}})
       .Increment();
+}
+
+void warn_about_header(const Endpoint& agent, SkipReason reason) {
+  if (!is_coverage_loss(reason)) return;
+  record_warning(
+      "sflow_" + to_string(reason),
+      fmt::format("sFlow agent {} sends packet headers that cannot be traced ({}){}", agent.host,
+                  to_string(reason),
+                  reason == SkipReason::kTruncated
+                      ? "; they must reach 16 bytes past the IP headers, so set its header size to "
+                        "128 bytes or more"
+                      : ""));
 }
 
 }  // namespace
@@ -54,8 +67,8 @@ void SflowListener::receive_datagrams() {
     get_counter("sflow_rejected_datagrams_total",
                 "Malformed datagrams, and those of unknown agents.")
         .Increment();
-    if (!log_throttle_.admit_record(loop_.now())) continue;
-    spdlog::warn("rejected an sFlow datagram from {}: {}", sender, result.error().message);
+    record_warning("sflow_rejected", fmt::format("rejected an sFlow datagram from {}: {}", sender,
+                                                 result.error().message));
   }
 }
 
@@ -69,11 +82,11 @@ Result<> SflowListener::add_datagram(const Endpoint& sender, ByteSpan datagram) 
   for (const SflowSample& sample : samples) {
     if (!sample.input) {
       count_sample(to_string(sample.input.error()));
+      warn_about_header(sender, sample.input.error());
     } else if (pending_samples_.size() == kMaxPendingSampleCount) {
       count_sample("overflow");
-      if (log_throttle_.admit_record(loop_.now())) {
-        spdlog::warn("dropping sFlow samples: {} are pending", kMaxPendingSampleCount);
-      }
+      record_warning("sflow_overflow",
+                     fmt::format("dropping sFlow samples: {} are pending", kMaxPendingSampleCount));
     } else {
       count_sample("accepted");
       pending_samples_.push_back({*sample.input, loop_.now()});

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "common/files.h"
-#include "common/log_throttle.h"
 #include "common/toml_reader.h"
 #include "evidence/sample_set.h"
 #include "rpc/asio_loop.h"
@@ -43,7 +42,6 @@ class SflowListener {
   std::vector<Prefix> agents_;
   FileDescriptor socket_;
   std::vector<Sample> pending_samples_;
-  LogThrottle log_throttle_{10s};
   Timer descriptor_watch_;
   Timer delivery_timer_;
 };

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "common/protocol_limits.h"
+#include "common/recent_warnings.h"
 #include "common/text.h"
 #include "packet/frame_format.h"
 
@@ -32,12 +33,13 @@ std::string_view describe_loss(SkipReason reason) {
   switch (reason) {
     case SkipReason::kMerged:
       return "packets were merged by an offload or exceed mtu_bytes; run `ethtool -K INTERFACE gro "
-             "off lro off tso off gso off` on the capturing host, or raise mtu_bytes";
+             "off lro off tso off gso off tx off` on the capturing host and, for a veth, on its "
+             "peer, or raise mtu_bytes";
     case SkipReason::kTruncated:
       return "frames are cut before the end of the digest input; raise the snapshot length";
     default:
-      return "frames have a link type, or a link header such as MACsec, that this input does not "
-             "support";
+      return "frames have a link type or link header that this input cannot read, such as MACsec, "
+             "a pseudowire or an unknown EtherType; exclude them from the mirror";
   }
 }
 
@@ -141,6 +143,7 @@ void FrameDispatcher::flush(TimePoint start, TimePoint end) {
                                  extend_start(std::min(loss_start, offloads.start)), end,
                                  double(lost_count) / double(frame_count)});
   }
+  record_loss_warnings();
 }
 
 void FrameDispatcher::report_gap(const CoverageGap& gap) {
@@ -227,9 +230,19 @@ void FrameDispatcher::count_skipped_frames(SkipReason reason, size_t count) {
   if (counter == nullptr) {
     counter = &get_counter("probe_skipped_frames_total", "Frames that cannot be traced.",
                            {{"reason", to_string(reason)}});
-    if (is_coverage_loss(reason)) spdlog::warn("input {}: {}", input_name_, describe_loss(reason));
   }
   counter->Increment(double(count));
+  if (is_coverage_loss(reason)) unreported_reasons_.set(static_cast<size_t>(reason));
+}
+
+void FrameDispatcher::record_loss_warnings() {
+  for (size_t index = 0; index < kSkipReasonCount; ++index) {
+    if (!unreported_reasons_[index]) continue;
+    const auto reason = static_cast<SkipReason>(index);
+    record_warning(input_name_ + to_string(reason),
+                   fmt::format("input {}: {}", input_name_, describe_loss(reason)));
+  }
+  unreported_reasons_.reset();
 }
 
 }  // namespace bifrost

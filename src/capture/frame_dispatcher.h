@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <string>
 #include <vector>
@@ -82,12 +83,14 @@ class FrameDispatcher {
   // For frames whose direction is not known.
   void skip_frames(SkipReason reason, size_t count);
   void count_skipped_frames(SkipReason reason, size_t count);
+  void record_loss_warnings();
 
   std::string input_name_;
   FrameOptions options_;
   PacketSink& sink_;
   std::array<Channel, 2> channels_;                                     // Indexed by Direction.
   std::array<prometheus::Counter*, kSkipReasonCount> skip_counters_{};  // Created on first use.
+  std::bitset<kSkipReasonCount> unreported_reasons_;
   prometheus::Counter& undirected_counter_;
   prometheus::Counter& upstream_drop_counter_;
   SequenceTracker sequences_;

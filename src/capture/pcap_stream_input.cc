@@ -16,6 +16,7 @@
 #include "capture/backlog_tracker.h"
 #include "capture/pcap_decoder.h"
 #include "capture/sockets.h"
+#include "common/recent_warnings.h"
 
 namespace bifrost {
 namespace {
@@ -69,6 +70,11 @@ void count_refused_stream() {
       .Increment();
 }
 
+bool is_http_request(ByteSpan bytes) {
+  const std::string_view text = to_string_view(bytes);
+  return text.starts_with("GET ") || text.starts_with("HEAD ") || text.starts_with("OPTIONS ");
+}
+
 struct AcceptedSocket {
   FileDescriptor descriptor;
   Endpoint sender;
@@ -86,11 +92,19 @@ class Listener {
   const FileDescriptor& get_socket() const { return socket_; }
   const std::string& get_name() const { return name_; }
 
+  struct NewConnections {
+    std::vector<AcceptedSocket> sockets;
+    bool has_backlog = false;  // Further connections, which may hold packets, are not accepted yet.
+  };
+
   // Assigns each waiting connection to the least loaded reader, and returns this reader's new ones.
-  std::vector<AcceptedSocket> take_connections(size_t reader_index) {
+  NewConnections take_connections(size_t reader_index) {
     const std::lock_guard lock(mutex_);
-    for (size_t i = 0; i < kMaxConnectionsPerReader && accept_connection();) ++i;
-    return std::exchange(readers_[reader_index].new_sockets, {});
+    bool has_backlog = has_waiting_connection();
+    for (size_t i = 0; has_backlog && i < kMaxConnectionsPerReader && accept_connection(); ++i) {
+      has_backlog = has_waiting_connection();
+    }
+    return {std::exchange(readers_[reader_index].new_sockets, {}), has_backlog};
   }
 
   void add_feed(TimePoint now) {
@@ -123,9 +137,15 @@ class Listener {
            });
   }
 
+  // Every drain() asks this, and accept4() allocates a socket even if no connection is waiting.
+  bool has_waiting_connection() const {
+    pollfd listener{socket_.get(), POLLIN};
+    return poll(&listener, 1, 0) != 0;
+  }
+
   bool accept_connection() {
-    // Every drain() comes here, and accept4() allocates a socket even if no connection is waiting.
-    if (pollfd listener{socket_.get(), POLLIN}; poll(&listener, 1, 0) == 0) return false;
+    Reader& reader = *std::ranges::min_element(readers_, {}, &Reader::connection_count);
+    if (reader.new_sockets.size() == kMaxConnectionsPerReader) return false;
     sockaddr_storage address{};
     socklen_t size = sizeof(address);
     FileDescriptor descriptor(accept4(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size,
@@ -136,13 +156,6 @@ class Listener {
       if (std::has_single_bit(++unlisted_connection_count_)) {
         spdlog::warn("input {}: refused {}, which is not in senders", name_, to_endpoint(address));
       }
-      count_refused_stream();
-      return true;
-    }
-    Reader& reader = *std::ranges::min_element(readers_, {}, &Reader::connection_count);
-    if (reader.connection_count == kMaxConnectionsPerReader) {
-      spdlog::error("input {}: refused {}, because {} connections are open", name_,
-                    to_endpoint(address), kMaxConnectionsPerReader * readers_.size());
       count_refused_stream();
       return true;
     }
@@ -178,16 +191,18 @@ class PcapStreamInput final : public CaptureInput {
 
   void drain() override {
     TimePoint drained_through = clock_.now();
-    accept_connections();
+    if (const bool has_backlog = accept_connections(); has_backlog) {
+      drained_through = drained_through_;
+    }
     for (auto connection = connections_.begin(); connection != connections_.end();) {
       if (drain_connection(*connection)) {
         drained_through = std::min(drained_through, connection->backlog.get_drained_through());
         ++connection;
       } else {
-        listener_->remove_connection(reader_index_, connection->is_feed);
-        connection = connections_.erase(connection);
+        connection = close_connection(connection);
       }
     }
+    enforce_connection_limit();
     const TimePoint now = clock_.now();
     dispatcher_.flush(drained_through_, now);
     if (const TimePoint since = listener_->get_connected_since(); since > drained_through_) {
@@ -205,17 +220,47 @@ class PcapStreamInput final : public CaptureInput {
     PcapDecoder decoder;
     std::vector<uint8_t> partial_record;
     bool is_feed = false;
+    bool may_carry_packets = false;   // It has sent something other than an HTTP health check.
     size_t receive_buffer_bytes = 0;  // As last observed; it only grows.
   };
   enum class ReadStatus { kMore, kEmpty, kClosed };
 
-  void accept_connections() {
-    for (AcceptedSocket& socket : listener_->take_connections(reader_index_)) {
+  // Returns true if further connections are waiting.
+  bool accept_connections() {
+    auto [sockets, has_backlog] = listener_->take_connections(reader_index_);
+    for (AcceptedSocket& socket : sockets) {
       // On failure, the periodic drain() still reads the connection.
       log_failure(add_to_poll_set(poll_set_, socket.descriptor));
       connections_.push_back(
           {std::move(socket), BacklogTracker(drained_through_, sender_buffer_bytes_)});
     }
+    return has_backlog;
+  }
+
+  std::vector<Connection>::iterator close_connection(std::vector<Connection>::iterator connection) {
+    listener_->remove_connection(reader_index_, connection->is_feed);
+    return connections_.erase(connection);
+  }
+
+  // Closes the oldest connections without a file header, and then the newest streams. The sender
+  // may have had packets, so this is a gap, which lasts for as long as streams hold every slot.
+  void enforce_connection_limit() {
+    is_refusing_ |= connections_.size() > kMaxConnectionsPerReader;
+    if (!is_refusing_) return;
+    while (connections_.size() > kMaxConnectionsPerReader) {
+      auto connection = std::ranges::find(connections_, false, &Connection::is_feed);
+      if (connection == connections_.end()) --connection;
+      record_warning(
+          listener_->get_name() + "refused",
+          fmt::format("input {}: closed the connection from {}, because a capture "
+                      "thread serves at most {} connections",
+                      listener_->get_name(), connection->socket.sender, kMaxConnectionsPerReader));
+      count_refused_stream();
+      close_connection(connection);
+    }
+    dispatcher_.report_gap({wire::GAP_REASON_INPUT_DISCONNECTED, drained_through_, clock_.now()});
+    is_refusing_ =
+        std::ranges::count(connections_, true, &Connection::is_feed) == kMaxConnectionsPerReader;
   }
 
   // Returns false if the connection has ended.
@@ -258,6 +303,7 @@ class PcapStreamInput final : public CaptureInput {
     reads.was_full |= was_buffer_full(connection, size);
     std::ranges::copy(partial_record, buffer_.get());
     ByteSpan input(buffer_.get(), partial_record.size() + size);
+    if (!connection.is_feed) connection.may_carry_packets = !is_http_request(input);
     BIFROST_TRY(decode_records(connection, input));
     partial_record.assign(input.begin(), input.end());
     // A short read may hide an end of stream. If a sender has reconnected, that end must be seen
@@ -307,7 +353,7 @@ class PcapStreamInput final : public CaptureInput {
                   connection.socket.sender, error.message);
     get_counter("probe_stream_errors_total", "Malformed, truncated or broken pcap streams.")
         .Increment();
-    if (!connection.is_feed) return;
+    if (!connection.may_carry_packets) return;
     const Duration undetected = error.code == ErrorCode::kTimeout ? kKeepaliveTimeout : 0s;
     dispatcher_.report_gap(
         {wire::GAP_REASON_INPUT_DISCONNECTED, drained_through_ - undetected, clock_.now()});
@@ -325,7 +371,8 @@ class PcapStreamInput final : public CaptureInput {
   PacketSink& sink_;
   FrameDispatcher dispatcher_;
   TimePoint drained_through_;
-  std::vector<Connection> connections_;
+  std::vector<Connection> connections_;  // In order of arrival.
+  bool is_refusing_ = false;
   // Not initialized, so that only the pages in use are resident.
   const std::unique_ptr<uint8_t[]> buffer_ =
       std::make_unique_for_overwrite<uint8_t[]>(PcapDecoder::kMaxRecordSize + kReadSize);

@@ -144,11 +144,21 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
   Check probes("probes", results);
   if (status.at("probes").empty()) probes.report(Severity::kWarning, "no link has a probe");
   for (const Json& probe : status.at("probes")) {
+    for (const auto& [field, severity] :
+         {std::pair("errors", Severity::kError), std::pair("warnings", Severity::kWarning)}) {
+      for (const std::string& problem : probe.value(field, std::vector<std::string>())) {
+        probes.report(severity, "link {}: {}", get_text(probe, "link"), problem);
+      }
+    }
     if (probe.at("recording")) continue;
     probes.report(Severity::kError, "link {} is not being recorded; see its probe's log and inputs",
                   get_text(probe, "link"));
   }
   probes.report(Severity::kOk, "all {} are recording", status.at("probes").size());
+
+  for (const std::string& warning : status.value("warnings", std::vector<std::string>())) {
+    results.push_back({Severity::kWarning, "manager", warning});
+  }
 
   Check enforcers("enforcers", results);
   if (status.at("enforcers").empty()) enforcers.report(Severity::kWarning, "none is configured");

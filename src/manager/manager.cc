@@ -1,6 +1,6 @@
 #include "manager/manager.h"
 
-#include <spdlog/spdlog.h>
+#include "manager/ignored_alerts.h"
 
 namespace bifrost {
 
@@ -59,7 +59,7 @@ void Manager::update_replicas() {
 
 void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& message) {
   const auto log_error = [link](const Error& error) {
-    spdlog::warn("ignoring the flood alert of link {}: {}", link, error.message);
+    report_ignored_alert("detector", fmt::format("the flood alert of link {}", link), error);
   };
   const Result<TrafficFilter> filter = from_wire(message.filter());
   if (!filter) return log_error(filter.error());

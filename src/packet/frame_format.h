@@ -33,13 +33,6 @@ constexpr bool is_vlan_tag(uint16_t ether_type) {
          ether_type == kEtherTypeLegacyQinQ;
 }
 
-// Link headers behind which there may be an IP packet that the parser cannot read: MACsec, VN-Tag
-// and two obsolete QinQ tags.
-constexpr bool may_hide_ip_packet(uint16_t ether_type) {
-  return ether_type == 0x88e5 || ether_type == 0x8926 || ether_type == 0x9200 ||
-         ether_type == 0x9300;
-}
-
 // AH and ESP count as upper layers, as they do for IPv4 and in nftables.
 inline constexpr std::array kExtensionHeaders = {kHeaderHopByHop, kHeaderRouting, kHeaderFragment,
                                                  kHeaderDestinationOptions};

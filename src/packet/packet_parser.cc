@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "packet/frame_format.h"
+#include "packet/link_headers.h"
 #include "packet/vector_parser.h"
 
 namespace bifrost {
@@ -114,22 +115,7 @@ ParseStatus parse_by_ip_version(ByteSpan packet, DigestInput& input, HeaderInfo&
   if (packet.empty()) return SkipReason::kTruncated;
   if (packet[0] >> 4 == 4) return parse_ipv4(packet, input, info);
   if (packet[0] >> 4 == 6) return parse_ipv6(packet, input, info);
-  return SkipReason::kNotIp;
-}
-
-ParseStatus parse_mpls(ByteSpan payload, DigestInput& input, HeaderInfo& info) {
-  for (; payload.size() >= 4; payload = payload.subspan(4)) {
-    const bool is_bottom_of_stack = (payload[2] & 1) != 0;
-    if (is_bottom_of_stack) return parse_by_ip_version(payload.subspan(4), input, info);
-  }
-  return SkipReason::kTruncated;
-}
-
-ParseStatus parse_pppoe(ByteSpan payload, DigestInput& input, HeaderInfo& info) {
-  if (payload.size() < 8) return SkipReason::kTruncated;
-  const uint16_t protocol = load_big_u16(&payload[6]);
-  if (protocol != kPppProtocolIpv4 && protocol != kPppProtocolIpv6) return SkipReason::kNotIp;
-  return parse_by_ip_version(payload.subspan(8), input, info);
+  return SkipReason::kUnsupportedLinkType;
 }
 
 // Parses a frame whose link header has `header_size` bytes and an EtherType at `type_offset`.
@@ -138,23 +124,15 @@ ParseStatus parse_pppoe(ByteSpan payload, DigestInput& input, HeaderInfo& info) 
                                                               DigestInput& input,
                                                               HeaderInfo& info) {
   if (frame.size() < header_size) return SkipReason::kTruncated;
-  uint16_t type = load_big_u16(&frame[type_offset]);
-  ByteSpan payload = frame.subspan(header_size);
-  while (true) {
-    if (type == kEtherTypeIpv4) [[likely]] {
-      return parse_ipv4(payload, input, info);
-    }
-    if (type == kEtherTypeIpv6) return parse_ipv6(payload, input, info);
-    if (!is_vlan_tag(type)) break;
-    if (payload.size() < 4) return SkipReason::kTruncated;
-    type = load_big_u16(&payload[2]);
-    payload = payload.subspan(4);
+  const uint16_t type = load_big_u16(&frame[type_offset]);
+  IpPayload packet{frame.subspan(header_size), type == kEtherTypeIpv6};
+  if (type != kEtherTypeIpv4 && type != kEtherTypeIpv6) {
+    const IpPayloadResult inner = remove_link_headers(type, packet.bytes);
+    if (!inner) return inner.error();
+    packet = *inner;
   }
-  if (type == kEtherTypeMpls || type == kEtherTypeMplsMulticast) {
-    return parse_mpls(payload, input, info);
-  }
-  if (type == kEtherTypePppoeSession) return parse_pppoe(payload, input, info);
-  return may_hide_ip_packet(type) ? SkipReason::kUnsupportedLinkType : SkipReason::kNotIp;
+  return packet.is_ipv6 ? parse_ipv6(packet.bytes, input, info)
+                        : parse_ipv4(packet.bytes, input, info);
 }
 
 // Overwrites all of `input` when it returns kParsed.

@@ -1,6 +1,5 @@
-// Extracts the digest input from a captured frame. Any bytes are safe input. VLAN tags, MPLS labels
-// and PPPoE are removed; IP tunnels are not, because a tunnel's outer packet is what crosses the
-// link.
+// Extracts the digest input from a captured frame. Any bytes are safe input. Link headers are
+// removed; IP tunnels are not, because a tunnel's outer packet is what crosses the link.
 #pragma once
 
 #include <array>
@@ -28,11 +27,11 @@ enum class LinkType : uint16_t {
 std::optional<LinkType> find_link_type(uint32_t number);
 
 enum class SkipReason : uint8_t {
-  kNotIp,
+  kNotIp,                // A protocol that is known to carry no IP.
   kTruncated,            // The captured bytes end before the last digest byte.
   kMalformed,            // An IP header that no router forwards.
   kMerged,               // Several packets that an offload (TSO, GRO, LRO) holds as one.
-  kUnsupportedLinkType,  // Also a link header that may hide an IP packet, such as MACsec.
+  kUnsupportedLinkType,  // Also a link header that cannot be read, such as MACsec.
 };
 inline constexpr size_t kSkipReasonCount = 5;
 

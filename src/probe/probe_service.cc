@@ -62,6 +62,7 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       store_(store),
       max_mirror_delay_(options.max_mirror_delay),
       status_interval_(options.status_interval),
+      add_input_problems_(options.add_input_problems),
       recorders_(loop, store),
       searcher_(loop, store, recorders_, options.max_mirror_delay),
       monitor_(loop, store, recorders_, options.rate_file_system),
@@ -356,6 +357,7 @@ Envelope ProbeService::build_status() {
     status.set_sealed_through_ns((*sealed_through - max_mirror_delay_).time_since_epoch().count());
   }
   status.set_is_recording(check_inputs().has_value());
+  if (add_input_problems_) add_input_problems_(status);
   status.set_coverage_fraction(coverage);
   status.set_inbound_pps(monitor_.get_link_rate(wire::DIRECTION_IN).pps);
   status.set_outbound_pps(monitor_.get_link_rate(wire::DIRECTION_OUT).pps);

@@ -26,7 +26,8 @@ struct ProbeOptions {
   // How long samples of outbound packets toward the member's own prefixes are kept in memory.
   Duration sample_history = 4s;
   DetectorOptions detector;
-  std::shared_ptr<FileSystem> rate_file_system;  // For the RateArchive.
+  std::shared_ptr<FileSystem> rate_file_system;                       // For the RateArchive.
+  std::function<void(wire::ProbeStatus& status)> add_input_problems;  // Optional.
 };
 
 class ProbeService {
@@ -68,6 +69,7 @@ class ProbeService {
   DigestStore& store_;
   const Duration max_mirror_delay_;
   const Duration status_interval_;
+  const std::function<void(wire::ProbeStatus& status)> add_input_problems_;
   RecorderGroup recorders_;
   DigestSearcher searcher_;
   TrafficMonitor monitor_;

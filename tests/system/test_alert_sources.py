@@ -147,7 +147,7 @@ def test_resolved_alertmanager_alert_keeps_limit(lab, tmp_path):
         assert_limit_holds(lab)
 
 
-def test_notify_script_fails_over_and_acts_only_on_incoming_bans(start_lab):
+def test_notify_script_fails_over_and_acts_on_bans_of_every_direction(start_lab):
     lab = start_lab(make_chain())
     stopped, running = (lab.get_manager(VICTIM_ASN, index) for index in range(2))
     stopped.kill()
@@ -156,12 +156,38 @@ def test_notify_script_fails_over_and_acts_only_on_incoming_bans(start_lab):
         "BIFROST_API": f"{stopped.api_url} {running.api_url}",
         "BIFROST_TOKEN_FILE": running.token_file,
     }
-    for arguments in [
-        "198.18.0.2 outgoing 5000 ban",
-        "198.18.0.3 incoming 5000 attack_details",
-        "2001:0db8:0000:0000:0000:0000:0000:0001 incoming 5000 ban",
-    ]:
+
+    def run_script(arguments):
         command = [NOTIFY_SCRIPT, *arguments.split()]
-        subprocess.run(command, input=b"Attack type: syn_flood\n", env=environment, check=True)
-    (incident,) = running.get("/v1/incidents")["incidents"]
-    assert (incident["destination"], incident["observed_pps"]) == ("2001:db8::1/128", 5000)
+        summary = "Attack type: syn_flood\n"
+        return subprocess.run(
+            command, input=summary, env=environment, check=True, capture_output=True, text=True
+        ).stderr
+
+    run_script("198.18.0.1 other 0 ban")
+    run_script("198.18.0.2 outgoing 5000 ban")
+    run_script("2001:0db8:0000:0000:0000:0000:0000:0001 incoming 5000 ban")
+    assert "ignoring FastNetMon's attack_details" in run_script(
+        "198.18.0.3 incoming 5000 attack_details"
+    )
+    incidents = running.get("/v1/incidents")["incidents"]
+    assert {each["destination"]: each.get("observed_pps") == 5000 for each in incidents} == {
+        "198.18.0.1/32": False,
+        "198.18.0.2/32": False,
+        "2001:db8::1/128": True,
+    }
+
+
+def test_alertmanager_alert_survives_malformed_optional_field(start_lab):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+
+    def post_alert(**labels):
+        body = {"alerts": [{"status": "firing", "labels": labels}]}
+        return manager.request("POST", "/v1/webhooks/alertmanager", body)
+
+    assert len(post_alert(destination=VICTIM, observed_pps="120k").body["incident_ids"]) == 1
+    assert post_alert(destination="192.0.2.1").status == 403
+    metrics = manager.read_metrics()
+    assert metrics["bifrost_alertmanager_ignored_fields_total"] == 1
+    assert metrics['bifrost_ignored_alerts_total{source="alertmanager"}'] == 1
+    assert "120k" in manager.get("/v1/status")["warnings"][0]

@@ -73,8 +73,38 @@ TEST(AlertRequestTest, ReadsEachFiringAlertmanagerAlertSeparately) {
                           .value();
   ASSERT_EQ(alerts.size(), 2);
   EXPECT_THAT(alerts[0].error().message, HasSubstr("destination is required"));
-  EXPECT_EQ(to_string(alerts[1].value().filter), "udp to 192.0.2.1/32, source port 123");
-  EXPECT_EQ(alerts[1]->observed_rate->pps, 4.5e6);
+  EXPECT_EQ(to_string(alerts[1].value().alert.filter), "udp to 192.0.2.1/32, source port 123");
+  EXPECT_EQ(alerts[1]->alert.observed_rate->pps, 4.5e6);
+}
+
+Result<AlertmanagerAlert> parse_firing_alert(const Json& labels, const Json& annotations = {}) {
+  const Json alert = {{"status", "firing"}, {"labels", labels}, {"annotations", annotations}};
+  return parse_alertmanager_notification(serialize_json({{"alerts", {alert}}})).value().at(0);
+}
+
+TEST(AlertRequestTest, IgnoresOnlyTheMalformedOptionalFieldsOfAnAlertmanagerAlert) {
+  const auto [alert, ignored_fields] = parse_firing_alert({{"destination", " 192.0.2.1\n"},
+                                                           {"vector", "udp"},
+                                                           {"source_port", "dns"},
+                                                           {"destination_port", ""}},
+                                                          {{"source_port", "053"},
+                                                           {"destination_port", "443\r\n"},
+                                                           {"observed_pps", "120k"},
+                                                           {"tolerated_pps", "NaN"}})
+                                           .value();
+  EXPECT_EQ(to_string(alert.filter), "udp to 192.0.2.1/32, source port 53, destination port 443");
+  EXPECT_FALSE(alert.observed_rate);
+  EXPECT_FALSE(alert.tolerated_rate);
+  EXPECT_THAT(ignored_fields, testing::ElementsAre(HasSubstr("labels.source_port = \"dns\""),
+                                                   HasSubstr("120k"), HasSubstr("tolerated_pps")));
+}
+
+TEST(AlertRequestTest, InfersTheVectorOfAnAlertmanagerAlertWithAnUnknownOne) {
+  const auto result =
+      parse_firing_alert({{"destination", "192.0.2.1"}, {"vector", "smurf"}, {"source_port", "7"}});
+  EXPECT_TRUE(result.value().alert.infers_vector);
+  EXPECT_EQ(result->ignored_fields.size(), 2);
+  EXPECT_THAT(parse_firing_alert({{"destination", "web"}}).error().message, HasSubstr("web"));
 }
 
 }  // namespace

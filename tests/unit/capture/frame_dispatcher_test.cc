@@ -108,7 +108,7 @@ TEST(FrameDispatcher, ReportsTruncatedAndOversizedPacketsAsAGap) {
   PacketSpec full_size = make_syn(2);
   full_size.payload_size = 1460;
   const std::string frame = build_frame(make_syn(3));
-  const std::string non_ip_frame(60, '\7');
+  const std::string non_ip_frame = std::string(frame).replace(12, 2, "\x08\x06");  // ARP
   const RecordingSink sink = dispatch_all({}, {build_frame(oversized), build_frame(full_size),
                                                frame, frame.substr(0, 40), non_ip_frame});
   EXPECT_EQ(sink.packets[wire::DIRECTION_IN].size(), 3);

@@ -150,6 +150,44 @@ TEST_F(PcapStreamInputTest, CorruptStreamKeepsItsEarlierPacketsAndCausesAShortGa
   EXPECT_TRUE(is_covered());
 }
 
+TEST_F(PcapStreamInputTest, StreamInAnUnreadableFormatCausesAGap) {
+  const FileDescriptor feed = open_stream(build_pcap_file(1));
+  drain_packets(1);
+  ASSERT_TRUE(is_covered());
+  close_stream(open_stream("\x1f\x8b\x08 compressed packets"));
+  EXPECT_EQ(gaps_.size(), 1);
+}
+
+TEST_F(PcapStreamInputTest, IdleConnectionsDoNotExcludeAStream) {
+  const FileDescriptor feed = open_stream(build_pcap_file(1));
+  std::vector<FileDescriptor> idle_clients(200);
+  for (FileDescriptor& client : idle_clients) {
+    client = open_stream("");
+    drain_packets(1);
+  }
+  const FileDescriptor late_feed = open_stream(build_pcap_file(5));
+  drain_packets(6);
+  send_bytes(feed, build_pcap_file(1).substr(build_pcap_file(0).size()));
+  drain_packets(7);
+  EXPECT_TRUE(is_covered());
+}
+
+TEST_F(PcapStreamInputTest, RefusedStreamIsAGapUntilASlotIsFree) {
+  const CounterWatcher refused_streams("probe_refused_streams_total");
+  std::vector<FileDescriptor> feeds(128);
+  for (FileDescriptor& feed : feeds) {
+    feed = open_stream(build_pcap_file(1));
+    drain_packets(packets_.size() + 1);
+  }
+  ASSERT_TRUE(is_covered());
+  const FileDescriptor refused = open_stream(build_pcap_file(0));
+  drain_until([&] { return refused_streams.get_increase() == 1; });
+  clock_.run_for(1min);
+  EXPECT_FALSE(is_covered());
+  close_stream(feeds.front());
+  EXPECT_TRUE(is_covered());
+}
+
 constexpr TimePoint kStart{1h};
 constexpr size_t kSenderBufferBytes = 1 << 20;
 

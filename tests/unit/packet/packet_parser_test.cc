@@ -187,5 +187,61 @@ TEST(PacketParserTest, BatchEqualsSinglePacketForEveryTruncationAndByteValueOfCo
   }
 }
 
+const std::string kMacAddresses = "020000000001 020000000002";
+const std::string kUdpPacket = "4500 001c 0001 0000 4011 0000 c0000201 c6120001" + kUdpHeader;
+
+TEST(PacketParserTest, RemovesEachLinkHeaderOrReportsItsTruncation) {
+  for (const std::string& headers : std::vector<std::string>{
+           "893f 000000000000 0800",                                        // 802.1BR
+           "8926 00000000 8100 0001 0800",                                  // VN-Tag
+           "8100 0001 8909 0101 0001 0005 0800",                            // SGT
+           "8903 0060" + kMacAddresses + "8100 0001 0800",                  // FabricPath
+           "88a8 0001 88e7 00000001" + kMacAddresses + "0800",              // PBB
+           "894f 0fc2 0201 000001ff",                                       // NSH with IPv4
+           "894f 0fc3 0203 000001ff 00000000" + kMacAddresses + "0800",     // NSH with Ethernet
+           "0024 aaaa03 000000 0800", "8870 aaaa03 0000f8 8100 0001 0800",  // SNAP
+           "8864 1100 0001 0022 0281 00002140"}) {                          // MPLS in PPPoE
+    const std::string frame = kMacAddresses + headers + kUdpPacket;
+    EXPECT_EQ(parse_hex(frame, LinkType::kEthernet), parse_hex(kUdpPacket)) << headers;
+    const std::string bytes = decode_hex(frame);
+    for (size_t size = 0; size < bytes.size(); ++size) {
+      const std::vector<uint8_t> prefix(bytes.begin(), bytes.begin() + size);
+      EXPECT_EQ(parse_packet(prefix, LinkType::kEthernet).error(), SkipReason::kTruncated);
+    }
+  }
+}
+
+TEST(PacketParserTest, UnreadableFrameIsACoverageLoss) {
+  for (const std::string& headers : std::vector<std::string>{
+           "88e5 2c00 00000001", "22f3 0000 0001 0002", "1234",  // MACsec, TRILL, unassigned
+           "8909 0102 0001 0005 0800", "894f 0fc2 02fe 000001ff", "894f 0fc0 0201 000001ff",
+           "0024 0606 03", "0024 aaaa03 0080c2 0007", "0024 fefe03 cc", "8864 1100 0001 001e 00fd",
+           "8864 1100 0001 001e fd",
+           "8847 00002140 00000000" + kMacAddresses + "0800",  // Pseudowires
+           "8847 00002140 480000000100 020000000002 0800",
+           "8847 00002140 100000000100 020000000002 0800"}) {
+    EXPECT_EQ(parse_hex(kMacAddresses + headers + kUdpPacket, LinkType::kEthernet),
+              "unsupported_link_type")
+        << headers;
+  }
+}
+
+TEST(PacketParserTest, ControlProtocolsAreNoCoverageLoss) {
+  for (const char* headers :
+       {"88cc", "8809", "8100 0001 0806", "0026 4242 03", "05dc fefe03 83", "8870 fefe03 83",
+        "0040 aaaa03 00000c 2000", "8864 1100 0001 000a c021", "8847 0000d101 10000022"}) {
+    EXPECT_EQ(parse_hex(kMacAddresses + headers + std::string(80, '0'), LinkType::kEthernet),
+              "not_ip")
+        << headers;
+  }
+}
+
+TEST(PacketParserTest, ParsesIpv4OptionsBehindMpls) {
+  const std::string packet =
+      "4600 0020 0001 0000 4011 efb6 c0000201 c6120001 01010100" + kUdpHeader;
+  EXPECT_EQ(parse_hex(kMacAddresses + "8847 00002140" + packet, LinkType::kEthernet),
+            parse_hex(packet));
+}
+
 }  // namespace
 }  // namespace bifrost
