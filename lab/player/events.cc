@@ -33,11 +33,12 @@ std::optional<Json> describe_seal(const NodeId& probe, const Json& response, Wal
 
 bool update_summary(std::multiset<std::string>& summary, const Json& incident) {
   const auto previous_summary = std::exchange(summary, {incident.value("state", "")});
-  for (const char* list : {"ingress", "reentries", "boundaries", "limits", "unreached"}) {
+  for (const char* list :
+       {"ingress", "minor", "undecided", "reentries", "boundaries", "limits", "unreached"}) {
     if (!incident.contains(list)) continue;
     for (const Json& element : incident[list]) {
       std::string text = fmt::format("{} {}", list, element.value("asn", 0U));
-      for (const char* key : {"link", "placement", "state", "reason"}) {
+      for (const char* key : {"link", "placement", "state", "verdict", "reason", "vector"}) {
         const auto field = element.find(key);
         text += ' ';
         if (field != element.end() && field->is_string())

@@ -16,8 +16,12 @@ void OutputStream::start_connecting() {
 }
 
 void OutputStream::flush() {
+  const bool is_skipped = std::exchange(skips_flush_, false);
   if (buffer_.empty()) return;
-  if (is_connected_ && stream_->get_queued_bytes() > kMaxQueuedBytes) schedule_reconnection();
+  const size_t held_bytes = is_skipped ? buffer_.size() : 0;
+  if (is_connected_ && stream_->get_queued_bytes() + held_bytes > kMaxQueuedBytes)
+    schedule_reconnection();
+  if (is_connected_ && is_skipped) return;
   if (is_connected_) stream_->write(buffer_);
   buffer_.clear();
 }

@@ -17,6 +17,8 @@ class OutputStream {
 
   std::string& get_buffer() { return buffer_; }
   void flush();
+  // The output stays in the buffer, as it would in the socket of a stalled connection.
+  void skip_next_flush() { skips_flush_ = true; }
 
  private:
   void connect();
@@ -29,6 +31,7 @@ class OutputStream {
   std::unique_ptr<TcpStream> stream_;
   bool is_started_ = false;
   bool is_connected_ = false;
+  bool skips_flush_ = false;
   Timer reconnection_timer_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "packet/header_pattern.h"
+
 namespace bifrost::lab {
 namespace {
 
@@ -18,6 +20,47 @@ uint16_t get_payload_size(Vector vector) {
     default:
       return 0;
   }
+}
+
+uint64_t hash_address(const IpAddress& address) {
+  return derive_seed(load_big_u64(address.bytes.data()), load_big_u64(&address.bytes[8]));
+}
+
+const ClientFingerprint& get_fingerprint(const IpAddress& source) {
+  double position = Random(hash_address(source)).draw_uniform(0, 1);
+  for (const ClientFingerprint& fingerprint : kClientFingerprints) {
+    position -= fingerprint.share;
+    if (position < 0) return fingerprint;
+  }
+  return kClientFingerprints.back();
+}
+
+uint8_t get_entry_ttl(const FlowSpec& flow, const IpAddress& source) {
+  if (flow.headers.ttl) return *flow.headers.ttl;
+  const int hop_count = 1 + hash_address(get_source_network(source).address) % kMaxClientHopCount;
+  return get_fingerprint(source).initial_ttl - hop_count;
+}
+
+Prefix draw_source_prefix(std::span<const Prefix> sources, bool is_ipv6, Random& random) {
+  return sources.empty() ? Prefix{{is_ipv6}, 0} : random.draw_element(sources);
+}
+
+IpAddress draw_pool_source(const FlowSpec& flow, Random& random) {
+  const SourcePool& pool = *flow.source_pool;
+  Random prefix_random(
+      derive_seed(pool.seed, random.draw_zipf(pool.prefix_count, pool.zipf_exponent)));
+  const Prefix range =
+      draw_source_prefix(flow.source_prefixes, flow.destination.address.is_ipv6, prefix_random);
+  const Prefix network = get_source_network(draw_address(range, prefix_random));
+  return draw_address(range.length > network.length ? range : network, random);
+}
+
+PacketSpec build_reply(const PacketSpec& packet) {
+  return {.source = packet.destination,
+          .destination = packet.source,
+          .source_port = packet.destination_port,
+          .destination_port = packet.source_port,
+          .tcp_acknowledgment = packet.tcp_sequence + 1};
 }
 
 }  // namespace
@@ -48,9 +91,9 @@ PacketSpec draw_packet(const Prefix& destination, Vector vector, std::span<const
                        Random& random) {
   if (vector == wire::VECTOR_ANY)
     vector = static_cast<Vector>(1 + random.draw_index(wire::Vector_MAX));
-  const Prefix any_source{{destination.address.is_ipv6}, 0};
   PacketSpec spec;
-  spec.source = draw_address(sources.empty() ? any_source : random.draw_element(sources), random);
+  spec.source =
+      draw_address(draw_source_prefix(sources, destination.address.is_ipv6, random), random);
   spec.destination = draw_address(destination, random);
   spec.ttl = 128;
   spec.identification = random();
@@ -68,7 +111,40 @@ PacketSpec draw_flow_packet(const FlowSpec& flow, Random& random) {
   PacketSpec spec = draw_packet(flow.destination, flow.vector, flow.source_prefixes, random);
   spec.source_port = flow.source_port.value_or(spec.source_port);
   spec.destination_port = flow.destination_port.value_or(spec.destination_port);
+  if (flow.source_pool && !random.draw_chance(flow.source_pool->unseen_fraction)) {
+    spec.source = draw_pool_source(flow, random);
+  }
+  const ClientFingerprint& fingerprint = get_fingerprint(spec.source);
+  spec.ttl = get_entry_ttl(flow, spec.source);
+  spec.tcp_window = flow.headers.tcp_window.value_or(fingerprint.tcp_window);
+  if (spec.tcp_mss != 0) spec.tcp_mss = flow.headers.tcp_mss.value_or(fingerprint.tcp_mss);
+  spec.payload_size = flow.headers.payload_size.value_or(spec.payload_size);
   return spec;
+}
+
+PacketSpec build_syn_ack(const PacketSpec& syn, uint64_t secret) {
+  PacketSpec spec = build_reply(syn);
+  spec.tcp_sequence = derive_seed(secret, hash_connection(syn));
+  spec.tcp_flags = kTcpFlagSyn | kTcpFlagAck;
+  spec.tcp_window = 65160;
+  spec.tcp_mss = 1460;
+  return spec;
+}
+
+PacketSpec build_ack(const FlowSpec& flow, const PacketSpec& syn_ack) {
+  PacketSpec spec = build_reply(syn_ack);
+  spec.ttl = get_entry_ttl(flow, spec.source);
+  spec.identification = hash_connection(syn_ack);
+  spec.tcp_sequence = syn_ack.tcp_acknowledgment;
+  spec.tcp_flags = kTcpFlagAck;
+  spec.tcp_window = get_fingerprint(spec.source).tcp_window;
+  return spec;
+}
+
+uint64_t hash_connection(const PacketSpec& syn) {
+  const uint64_t ports = uint64_t{syn.source_port} << 16 | syn.destination_port;
+  return derive_seed(derive_seed(hash_address(syn.source), hash_address(syn.destination)),
+                     ports << 32 | syn.tcp_sequence);
 }
 
 }  // namespace bifrost::lab

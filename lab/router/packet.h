@@ -10,6 +10,12 @@
 
 namespace bifrost::lab {
 
+enum class PacketKind : uint8_t {
+  kFlow,    // The flow's own packet, or its retransmission.
+  kAnswer,  // The victim's SYN-ACK, which crosses the path in reverse.
+  kAck,     // The client's ACK.
+};
+
 struct Packet {
   PacketSpec spec;
   uint32_t flow_index = 0;
@@ -17,6 +23,8 @@ struct Packet {
   uint32_t hop_index = 0;
   double sent_s = 0;
   double delivered_s = 0;
+  PacketKind kind = PacketKind::kFlow;
+  uint64_t connection_index = 0;  // Among the SYNs of the path.
 };
 static_assert(std::is_trivially_copyable_v<Packet>);
 
@@ -35,6 +43,15 @@ IpAddress draw_address(const Prefix& prefix, Random& random);
 // Returns a packet of `vector` with random header fields. Empty `sources` allow any address.
 PacketSpec draw_packet(const Prefix& destination, Vector vector, std::span<const Prefix> sources,
                        Random& random);
+// Returns a packet of `flow` as it arrives on a path's first link.
 PacketSpec draw_flow_packet(const FlowSpec& flow, Random& random);
+
+// The same SYN always gets the same sequence number, which a forger cannot predict.
+PacketSpec build_syn_ack(const PacketSpec& syn, uint64_t secret);
+// Returns the ACK with which a client of `flow` completes the handshake.
+PacketSpec build_ack(const FlowSpec& flow, const PacketSpec& syn_ack);
+
+// Identifies a SYN and its retransmissions.
+uint64_t hash_connection(const PacketSpec& syn);
 
 }  // namespace bifrost::lab

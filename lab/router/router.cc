@@ -8,9 +8,8 @@
 #include "common/protocol_limits.h"
 #include "lab/cluster/budget.h"
 #include "lab/router/captures.h"
+#include "lab/router/forwarder.h"
 #include "lab/router/output_stream.h"
-#include "lab/router/rule_table.h"
-#include "lab/router/traffic_sources.h"
 #include "lab/scenario/link_rates.h"
 
 namespace bifrost::lab {
@@ -46,6 +45,14 @@ Duration compute_batch_interval(const Scenario& scenario, const Layout& layout, 
   return std::clamp(interval, tick, kMaxBatchInterval) / tick * tick;
 }
 
+bool is_on_any_path(const Scenario& scenario, Asn asn) {
+  return std::ranges::any_of(scenario.flows, [&](const FlowSpec& flow) {
+    return std::ranges::any_of(flow.paths, [&](const PathSpec& path) {
+      return std::ranges::find(path.hops, asn, &Hop::asn) != path.hops.end();
+    });
+  });
+}
+
 class Router {
  public:
   Router(AsioLoop& loop, const Scenario& scenario, const Layout& layout, const ScenarioClock& clock,
@@ -56,14 +63,18 @@ class Router {
         network_(layout.networks.at(asn)),
         clock_(clock),
         history_(layout.paths.get_history_file(), clock, history_queue),
-        rules_(asn, scenario.get_network(asn).max_rules,
+        rules_(scenario.get_network(asn),
                [this](const Json& fields) { history_.append("rule", fields); }),
         captures_(scenario, layout.paths, asn),
         random_(scenario.seed ^ asn.value) {
     add_mirrors();
-    add_routes();
-    if (!routes_.empty())
+    if (is_on_any_path(scenario, asn)) {
       batch_interval_ = compute_batch_interval(scenario, layout, tick_interval_);
+    }
+    forwarder_.emplace(scenario, asn, rules_, batch_interval_,
+                       Forwarder::Outputs{std::bind_front(&Router::make_mirror_handler, this),
+                                          std::bind_front(&Router::make_next_hop_handler, this),
+                                          std::bind_front(&CaptureWriter::add_packet, &captures_)});
   }
 
   Result<> start() {
@@ -76,28 +87,13 @@ class Router {
   }
 
  private:
-  using RouteKey = std::array<uint32_t, 3>;  // Flow, path and hop index.
-
-  struct Route {
-    const Hop* hop = nullptr;
-    std::array<OutputStream*, 2> mirrors{};  // Indexed by Direction. Null without a probe.
-    OutputStream* next_router = nullptr;     // Null at the end of the path.
-  };
-
   struct Background {
     BackgroundSource source;
     OutputStream* mirror;
   };
 
-  struct FlowCounts {
-    uint64_t offered = 0;
-    uint64_t dropped = 0;
-    uint64_t delivered = 0;
-  };
-
-  OutputStream* find_mirror(const std::string& link, Direction direction) {
-    const auto probe = network_.probes.find(link);
-    return probe == network_.probes.end() ? nullptr : &mirrors_.at(probe->second.feeds[direction]);
+  OutputStream* get_mirror(const std::string& link, Direction direction) {
+    return &mirrors_.at(network_.probes.at(link).feeds[direction]);
   }
 
   void add_mirrors() {
@@ -112,33 +108,33 @@ class Router {
             (link.ends[0].asn == network_.asn) == (direction == wire::DIRECTION_OUT);
         const double pps = rates[scenario_.link_indexes.at(link_id)] / 2;
         backgrounds_.push_back(
-            {{scenario_, link, is_from_first_end, pps}, find_mirror(link_id, direction)});
+            {{scenario_, link, is_from_first_end, pps}, get_mirror(link_id, direction)});
       }
     }
   }
 
-  void add_routes() {
-    for (uint32_t flow_index = 0; flow_index < scenario_.flows.size(); ++flow_index) {
-      const std::vector<PathSpec>& paths = scenario_.flows[flow_index].paths;
-      for (uint32_t path_index = 0; path_index < paths.size(); ++path_index) {
-        add_path_routes(flow_index, path_index, paths[path_index].hops);
-      }
-    }
+  Forwarder::PacketHandler make_mirror_handler(const std::string& link, Direction direction) {
+    return [this, mirror = get_mirror(link, direction)](const Packet& packet) {
+      append_frame(mirror->get_buffer(), packet.spec, tick_wall_time_);
+    };
   }
 
-  void add_path_routes(uint32_t flow_index, uint32_t path_index, const std::vector<Hop>& hops) {
-    for (uint32_t hop_index = 0; hop_index < hops.size(); ++hop_index) {
-      const Hop& hop = hops[hop_index];
-      if (hop.asn != network_.asn) continue;
-      if (hop_index == 0) flow_sources_.emplace_back(scenario_, flow_index, path_index);
-      Route& route = routes_[{flow_index, path_index, hop_index}];
-      route.hop = &hop;
-      route.mirrors = {find_mirror(hop.inbound_link, wire::DIRECTION_IN),
-                       find_mirror(hop.outbound_link, wire::DIRECTION_OUT)};
-      if (hop_index + 1 == hops.size()) continue;
-      const Endpoint& next = layout_.networks.at(hops[hop_index + 1].asn).router;
-      route.next_router = &next_routers_.try_emplace(next, loop_, next).first->second;
-      route.next_router->start_connecting();
+  Forwarder::PacketHandler make_next_hop_handler(Asn asn) {
+    const Endpoint& endpoint = layout_.networks.at(asn).router;
+    OutputStream& stream = next_routers_.try_emplace(endpoint, loop_, endpoint).first->second;
+    stream.start_connecting();
+    return [&stream](const Packet& packet) { stream.get_buffer() += encode_packets({&packet, 1}); };
+  }
+
+  void hold_mirrors(double now_s) {
+    for (const FaultSpec& fault : scenario_.faults) {
+      if (fault.action != FaultAction::kHoldMirror || fault.nodes[0].asn != network_.asn ||
+          now_s < fault.at_s || now_s >= fault.until_s.value_or(INFINITY)) {
+        continue;
+      }
+      for (const Direction direction : kDirections) {
+        get_mirror(fault.nodes[0].name, direction)->skip_next_flush();
+      }
     }
   }
 
@@ -183,86 +179,49 @@ class Router {
 
   void run_tick() {
     const TimePoint now = loop_.now();
-    const WallTime wall_time = loop_.wall_now();
+    tick_wall_time_ = loop_.wall_now();
     // The warm-up's traffic also runs while the daemons start, so no probe records its beginning.
     const double now_s = clock_.is_started() ? clock_.get_time_s() : -scenario_.warm_up_s;
 
     rules_.advance_time(now, batch_interval_);
-    if (now >= next_batch_time_) generate_batch(now, now_s, wall_time);
+    if (now >= next_batch_time_) generate_batch(now, now_s);
     // Interleaves the paths, so that they compete evenly for a rule's tokens.
     std::ranges::shuffle(packets_, random_);
-    for (Packet& packet : packets_) forward_packet(packet, now_s, wall_time);
+    for (const Packet& packet : packets_) forwarder_->forward_packet(packet, now_s, now);
     packets_.clear();
+    hold_mirrors(now_s);
 
     // In this order, every probe on a packet's path has it before a client can ask about it.
     for (auto& [endpoint, mirror] : mirrors_) mirror.flush();
     for (auto& [endpoint, router] : next_routers_) router.flush();
     captures_.flush(now_s);
-    if (std::floor(now_s) != std::floor(counted_since_s_)) report_counts(now_s);
+    report_counts(now_s);
     schedule_tick(next_batch_time_);
   }
 
-  void generate_batch(TimePoint now, double now_s, WallTime wall_time) {
+  void generate_batch(TimePoint now, double now_s) {
     next_batch_time_ = get_next_multiple(now, batch_interval_);
     const double elapsed_s =
         std::min(to_seconds(now - std::exchange(previous_batch_time_, now)), kMaxBatchSeconds);
-    for (FlowSource& source : flow_sources_) {
-      source.generate_packets(now_s - elapsed_s, now_s, packets_);
-    }
+    forwarder_->generate_packets(now_s - elapsed_s, now_s, now, packets_);
     background_elapsed_s_ += elapsed_s;
     if (now < next_background_time_) return;
     next_background_time_ = get_next_multiple(now, background_interval_, next_background_time_);
     for (auto& [source, mirror] : backgrounds_) {
-      source.append_frames(background_elapsed_s_, wall_time, mirror->get_buffer());
+      source.append_frames(background_elapsed_s_, tick_wall_time_, mirror->get_buffer());
     }
     background_elapsed_s_ = 0;
   }
 
-  void forward_packet(Packet& packet, double now_s, WallTime wall_time) {
-    const auto entry = routes_.find({packet.flow_index, packet.path_index, packet.hop_index});
-    if (entry == routes_.end() || packet.spec.payload_size > kMaxPayloadSize) return;
-    const Route& route = entry->second;
-    const auto cross_link = [&](const std::string& link, Direction direction) {
-      if (OutputStream* mirror = route.mirrors[direction]) {
-        append_frame(mirror->get_buffer(), packet.spec, wall_time);
-      }
-      return rules_.admit_packet(link, direction, packet.spec);
-    };
-    FlowCounts& counts = counts_[packet.flow_index];
-    if (packet.hop_index++ == 0) ++counts.offered;
-    const bool is_admitted = cross_link(route.hop->inbound_link, wire::DIRECTION_IN);
-    rewrite_headers(packet.spec);
-    if (!is_admitted || !cross_link(route.hop->outbound_link, wire::DIRECTION_OUT)) {
-      ++counts.dropped;
-    } else if (route.next_router != nullptr) {
-      route.next_router->get_buffer() += encode_packets({&packet, 1});
-    } else {
-      ++counts.delivered;
-      packet.delivered_s = now_s;
-      captures_.add_packet(packet);
-    }
-  }
-
-  // Routers with an odd ASN also rewrite the DSCP and clamp the MSS.
-  void rewrite_headers(PacketSpec& spec) const {
-    if (spec.ttl > 1) --spec.ttl;
-    if (network_.asn.value % 2 == 0) return;
-    spec.traffic_class = network_.asn.value % 64 << 2;
-    spec.tcp_mss = std::min<uint16_t>(spec.tcp_mss, 1400 - network_.asn.value % 64);
-  }
-
   void report_counts(double now_s) {
-    Json flows = Json::array();
-    for (const auto& [flow_index, counts] : std::exchange(counts_, {})) {
-      flows.push_back({{"flow", scenario_.flows[flow_index].id},
-                       {"offered_count", counts.offered},
-                       {"dropped_count", counts.dropped},
-                       {"delivered_count", counts.delivered}});
-    }
-    const double start_s = std::exchange(counted_since_s_, now_s);
-    if (flows.empty() || now_s < 1) return;
+    if (!clock_.is_started()) return;
+    if (counted_since_s_ && std::floor(now_s) == std::floor(*counted_since_s_)) return;
+    // The first call discards the counts from before the warm-up.
+    const std::optional<double> start_s = std::exchange(counted_since_s_, now_s);
+    const Json flows = forwarder_->take_counts();
+    if (!start_s || flows.empty()) return;
     history_.append("traffic",
-                    {{"asn", network_.asn.value}, {"start_s", start_s}, {"flows", flows}}, now_s);
+                    {{"asn", network_.asn.value}, {"start_s", *start_s}, {"flows", flows}}, now_s);
   }
 
   AsioLoop& loop_;
@@ -277,8 +236,7 @@ class Router {
 
   std::map<Endpoint, OutputStream> mirrors_;
   std::map<Endpoint, OutputStream> next_routers_;
-  std::map<RouteKey, Route> routes_;
-  std::vector<FlowSource> flow_sources_;
+  std::optional<Forwarder> forwarder_;
   std::vector<Background> backgrounds_;
   std::unique_ptr<TcpListener> packet_listener_;
   std::unique_ptr<TcpListener> command_listener_;
@@ -286,7 +244,7 @@ class Router {
   std::unique_ptr<TcpStream> enforcer_stream_;
 
   std::vector<Packet> packets_;  // Received since the previous tick.
-  std::map<uint32_t, FlowCounts> counts_;
+  WallTime tick_wall_time_;
   // Each interval costs one write per feed, so large labs use a longer one.
   const Duration background_interval_ =
       std::clamp<Duration>(std::ssize(scenario_.links) * 2ms, kIdleTickInterval, 1s);
@@ -299,7 +257,7 @@ class Router {
   TimePoint next_background_time_ =
       loop_.now() + Duration(random_.draw_index(background_interval_.count()));
   double background_elapsed_s_ = 0;
-  double counted_since_s_ = 0;
+  std::optional<double> counted_since_s_;
 };
 
 }  // namespace

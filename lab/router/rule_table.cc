@@ -1,6 +1,75 @@
 #include "lab/router/rule_table.h"
 
+#include "lab/router/packet.h"
+#include "lab/scenario/json_reader.h"
+
 namespace bifrost::lab {
+namespace {
+
+Json describe_pattern(const HeaderPattern& pattern) {
+  Json fields = Json::object();
+  for (const Prefix& prefix : pattern.sources) fields["sources"].push_back(to_string(prefix));
+  for (const Prefix& prefix : pattern.excluded_sources) {
+    fields["excluded_sources"].push_back(to_string(prefix));
+  }
+  if (pattern.protocol) fields["protocol"] = *pattern.protocol;
+  if (const auto& range = pattern.upper_layer_lengths) {
+    fields["upper_layer_lengths"] = {range->min, range->max};
+  }
+  if (pattern.tcp_flags) fields["tcp_flags"] = *pattern.tcp_flags;
+  if (pattern.tcp_window) fields["tcp_window"] = *pattern.tcp_window;
+  if (pattern.ttls) fields["ttls"] = {pattern.ttls->min, pattern.ttls->max};
+  return fields;
+}
+
+void read_range(JsonReader& reader, const char* key, std::optional<FieldRange>& range) {
+  reader.read_member(key, [&](JsonReader& member) {
+    const Json& bounds = member.get_value();
+    if (!bounds.is_array() || bounds.size() != 2 || !bounds[0].is_number() ||
+        !bounds[1].is_number()) {
+      return member.fail("expected a minimum and a maximum");
+    }
+    range = {bounds[0].get<uint16_t>(), bounds[1].get<uint16_t>()};
+  });
+}
+
+}  // namespace
+
+bool RuleTable::SynHistory::record_syn(const PacketSpec& syn, TimePoint now) {
+  constexpr Duration kMinRetransmissionDelay = 500ms;
+  constexpr Duration kGenerationDuration = 2500ms;
+  if (now >= generation_end_) {
+    generations_[1] = std::exchange(generations_[0], {});
+    if (now >= generation_end_ + kGenerationDuration) generations_[1].clear();
+    generation_end_ = now + kGenerationDuration;
+  }
+  const uint64_t key = hash_connection(syn);
+  TimePoint first_time = generations_[0].try_emplace(key, now).first->second;
+  if (const auto entry = generations_[1].find(key); entry != generations_[1].end()) {
+    first_time = entry->second;
+  }
+  return now - first_time >= kMinRetransmissionDelay;
+}
+
+bool RuleTable::take_token(Entry& entry, const PacketSpec& spec) {
+  const auto take = [](double& token_count) {
+    const bool has_token = token_count >= 1;
+    token_count -= has_token;
+    return has_token;
+  };
+  if (const std::optional<ClientClasses>& classes = entry.rule.classes) {
+    if (classes->retransmitted_rate.pps > 0 && entry.syns.record_syn(spec, entry.refill_time) &&
+        take(entry.retransmitted_token_count)) {
+      return true;
+    }
+    if (classes->verified_rate.pps > 0 &&
+        entry.verified_sources.contains(get_source_network(spec.source)) &&
+        take(entry.verified_token_count)) {
+      return true;
+    }
+  }
+  return take(entry.token_count);
+}
 
 SocketReply RuleTable::execute_command(const SocketCommand& command, TimePoint now) {
   expire_rules(now);
@@ -28,9 +97,14 @@ void RuleTable::advance_time(TimePoint now, Duration batch_interval) {
   const double burst_s = to_seconds(std::max(kMinBurstDuration, batch_interval));
   expire_rules(now);
   for (auto& [match, entry] : entries_) {
-    const double pps = entry.rule.rate.pps;
-    entry.token_count = std::min(entry.token_count, 1 + pps * burst_s) +
-                        pps * to_seconds(now - std::exchange(entry.refill_time, now));
+    const double elapsed_s = to_seconds(now - std::exchange(entry.refill_time, now));
+    const auto refill = [&](double& token_count, PacketRate rate) {
+      token_count = std::min(token_count, 1 + rate.pps * burst_s) + rate.pps * elapsed_s;
+    };
+    refill(entry.token_count, entry.rule.rate);
+    if (!entry.rule.classes) continue;
+    refill(entry.retransmitted_token_count, entry.rule.classes->retransmitted_rate);
+    refill(entry.verified_token_count, entry.rule.classes->verified_rate);
   }
 }
 
@@ -42,21 +116,25 @@ bool RuleTable::admit_packet(const std::string& link, Direction direction, const
     if (match.link.value != link || match.direction != direction) break;
     if (!match.filter.destination.contains(spec.destination)) continue;
     if (!input) input = build_digest_input(spec);
-    if (!match.filter.matches(*input)) continue;
-    if (entry.token_count < 1) {
-      ++entry.dropped_count;
-      return false;
-    }
-    --entry.token_count;
+    if (!match.filter.matches_with_ttl(*input, spec.ttl) || take_token(entry, spec)) continue;
+    ++entry.dropped_count;
+    return false;
   }
   return true;
 }
 
 std::string RuleTable::set_rule(const Rule& rule, TimePoint now) {
   if (rule.expiry <= now) return "the deadline has passed";
+  RuleFeatures required = get_required_features(rule.match.filter.pattern);
+  if (rule.classes) required |= get_required_features(*rule.classes);
+  if ((required & ~features_) != 0) return "the rule needs a feature that this router lacks";
   const bool is_new = !entries_.contains(rule.match);
   if (is_new && entries_.size() >= max_rules_) return "rule table is full";
-  entries_.try_emplace(rule.match, Entry{.refill_time = now}).first->second.rule = rule;
+  Entry& entry = entries_.try_emplace(rule.match, Entry{.refill_time = now}).first->second;
+  entry.rule = rule;
+  if (const auto& classes = rule.classes) {
+    entry.verified_sources = {classes->verified_sources.begin(), classes->verified_sources.end()};
+  }
   report_event(is_new ? "install" : "renew", rule, rule.expiry - now);
   return "";
 }
@@ -82,7 +160,35 @@ void RuleTable::report_event(const char* action, const Rule& rule, Duration ttl)
   if (filter.source_port) fields["source_port"] = *filter.source_port;
   if (filter.destination_port) fields["destination_port"] = *filter.destination_port;
   if (filter.upper_layer_length) fields["upper_layer_length"] = *filter.upper_layer_length;
+  if (!filter.pattern.is_empty()) fields["pattern"] = describe_pattern(filter.pattern);
+  if (rule.classes) {
+    fields["classes"] = {{"retransmitted_rate_pps", rule.classes->retransmitted_rate.pps},
+                         {"verified_rate_pps", rule.classes->verified_rate.pps},
+                         {"verified_source_count", rule.classes->verified_sources.size()}};
+  }
   on_event_(fields);
+}
+
+Result<TrafficFilter> parse_rule_filter(const Json& event) {
+  TrafficFilter filter;
+  JsonReader reader(event);
+  reader.require({"destination", "vector"});
+  reader.read_text("destination", filter.destination, parse_prefix);
+  reader.read_text("vector", filter.vector, parse_vector);
+  reader.read_number("source_port", filter.source_port, 0, UINT16_MAX);
+  reader.read_number("destination_port", filter.destination_port, 0, UINT16_MAX);
+  reader.read_number("upper_layer_length", filter.upper_layer_length, 0, UINT16_MAX);
+  reader.read_member("pattern", [&pattern = filter.pattern](JsonReader& member) {
+    member.read_prefixes("sources", pattern.sources);
+    member.read_prefixes("excluded_sources", pattern.excluded_sources);
+    member.read_number("protocol", pattern.protocol, 0, UINT8_MAX);
+    read_range(member, "upper_layer_lengths", pattern.upper_layer_lengths);
+    member.read_number("tcp_flags", pattern.tcp_flags, 0, UINT8_MAX);
+    member.read_number("tcp_window", pattern.tcp_window, 0, UINT16_MAX);
+    read_range(member, "ttls", pattern.ttls);
+  });
+  if (reader.has_error()) BIFROST_TRY(reader.get_result());  // The event has further fields.
+  return filter;
 }
 
 }  // namespace bifrost::lab

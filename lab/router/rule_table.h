@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <unordered_map>
 
 #include "dataplane/socket_protocol.h"
 #include "lab/scenario/scenario.h"
@@ -14,8 +15,11 @@ class RuleTable {
   // Receives the fields of a "rule" history event.
   using EventHandler = std::function<void(const Json& fields)>;
 
-  RuleTable(Asn asn, size_t max_rules, EventHandler on_event)
-      : asn_(asn), max_rules_(max_rules), on_event_(std::move(on_event)) {}
+  RuleTable(const NetworkSpec& network, EventHandler on_event)
+      : asn_(network.asn),
+        max_rules_(network.max_rules),
+        features_(network.rule_features),
+        on_event_(std::move(on_event)) {}
 
   SocketReply execute_command(const SocketCommand& command, TimePoint now);
   // Expires rules and adds the tokens that accrued since the previous call.
@@ -24,13 +28,29 @@ class RuleTable {
   bool admit_packet(const std::string& link, Direction direction, const PacketSpec& spec);
 
  private:
+  // Remembers each SYN for at least one generation.
+  class SynHistory {
+   public:
+    // Returns true if the same SYN was recorded long enough before `now`.
+    bool record_syn(const PacketSpec& syn, TimePoint now);
+
+   private:
+    std::array<std::unordered_map<uint64_t, TimePoint>, 2> generations_;  // The current one first.
+    TimePoint generation_end_;
+  };
+
   struct Entry {
     Rule rule;
     TimePoint refill_time;
     double token_count = 0;
+    double retransmitted_token_count = 0;
+    double verified_token_count = 0;
+    std::set<Prefix> verified_sources;
+    SynHistory syns;
     uint64_t dropped_count = 0;
   };
 
+  static bool take_token(Entry& entry, const PacketSpec& spec);
   // Returns an error message, or "" on success.
   std::string set_rule(const Rule& rule, TimePoint now);
   void expire_rules(TimePoint now);
@@ -38,8 +58,12 @@ class RuleTable {
 
   Asn asn_;
   size_t max_rules_;
+  RuleFeatures features_;
   EventHandler on_event_;
   std::map<RuleMatch, Entry> entries_;
 };
+
+// Returns the filter of a "rule" history event.
+Result<TrafficFilter> parse_rule_filter(const Json& event);
 
 }  // namespace bifrost::lab

@@ -10,10 +10,6 @@ constexpr std::array kBackgroundVectors = {
     wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_ACK,
     wire::VECTOR_UDP,     wire::VECTOR_UDP,     wire::VECTOR_TCP_SYN, wire::VECTOR_DNS_RESPONSE};
 
-uint64_t derive_seed(uint64_t seed, uint64_t index) {
-  return Random(Random(seed)() + index)();
-}
-
 bool is_valid_background(const Scenario& scenario, const LinkSpec& link, const IpAddress& address) {
   const auto contains_address = [&](const Prefix& prefix) { return prefix.contains(address); };
   return std::ranges::none_of(scenario.flows, contains_address, &FlowSpec::destination) &&
@@ -33,14 +29,68 @@ FlowSource::FlowSource(const Scenario& scenario, uint32_t flow_index, uint32_t p
       random_(derive_seed(~flow_seed_, path_index)),
       due_count_(random_.draw_uniform(0, 1)) {}
 
-void FlowSource::generate_packets(double previous_s, double now_s, std::vector<Packet>& packets) {
+void FlowSource::generate_packets(double previous_s, double now_s, TimePoint now,
+                                  std::vector<Packet>& packets) {
   due_count_ += flow_.count_packets(previous_s, now_s) * flow_.paths[path_index_].share;
-  while (due_count_ >= 1) {
-    --due_count_;
+  for (; due_count_ >= 1; --due_count_) {
     const uint64_t identity = random_.draw_index(flow_.distinct_packet_count.value_or(UINT64_MAX));
     Random packet_random(derive_seed(flow_seed_, identity));
-    packets.push_back({draw_flow_packet(flow_, packet_random), flow_index_, path_index_, 0, now_s});
+    packets.push_back({.spec = draw_flow_packet(flow_, packet_random),
+                       .flow_index = flow_index_,
+                       .path_index = path_index_,
+                       .sent_s = now_s,
+                       .connection_index = first_index_ + connections_.size()});
+    if (flow_.has_clients() || flow_.retransmits)
+      connections_.push_back({packets.back().spec, now});
   }
+  retransmit_syns(now_s, now, packets);
+  for (; !pending_acks_.empty() && pending_acks_.front().first <= now; pending_acks_.pop_front()) {
+    packets.push_back({.spec = pending_acks_.front().second,
+                       .flow_index = flow_index_,
+                       .path_index = path_index_,
+                       .sent_s = now_s,
+                       .kind = PacketKind::kAck});
+  }
+}
+
+void FlowSource::retransmit_syns(double now_s, TimePoint now, std::vector<Packet>& packets) {
+  static_assert(kRetransmissionDelaysSeconds.back() == kConnectTimeoutSeconds);
+  const auto is_due = [&](uint64_t index, double delay_s) {
+    return index < first_index_ + connections_.size() &&
+           connections_[index - first_index_].start_time + from_seconds(delay_s) <= now;
+  };
+  const auto retransmit_syn = [&](uint64_t index) {
+    Connection& connection = connections_[index - first_index_];
+    if (!flow_.retransmits || connection.is_answered) return;
+    ++connection.syn.identification;
+    packets.push_back({.spec = connection.syn,
+                       .flow_index = flow_index_,
+                       .path_index = path_index_,
+                       .sent_s = now_s,
+                       .connection_index = index});
+  };
+  while (is_due(retransmission_index_, kRetransmissionDelaysSeconds.front())) {
+    retransmit_syn(retransmission_index_++);
+  }
+  for (; is_due(first_index_, kConnectTimeoutSeconds); ++first_index_) {
+    if (flow_.has_clients()) {
+      ++counts_.total;
+      counts_.completed += connections_.front().is_answered;
+      retransmit_syn(first_index_);
+    }
+    connections_.pop_front();
+  }
+}
+
+void FlowSource::receive_answer(const Packet& answer, TimePoint now) {
+  // The index of a connection whose timeout has passed wraps around. Its client still replies.
+  if (const uint64_t offset = answer.connection_index - first_index_;
+      offset < connections_.size()) {
+    connections_[offset].is_answered = true;
+  }
+  if (flow_.ack_loss_fraction > 0 && random_.draw_chance(flow_.ack_loss_fraction)) return;
+  pending_acks_.emplace_back(now + from_seconds(flow_.client_round_trip_ms / 1000),
+                             build_ack(flow_, answer.spec));
 }
 
 BackgroundSource::BackgroundSource(const Scenario& scenario, const LinkSpec& link,

@@ -77,6 +77,11 @@ void JsonReader::read_bool(const char* key, bool& target) {
   });
 }
 
+void JsonReader::read_prefixes(const char* key, std::vector<Prefix>& target) {
+  read_array(key,
+             [&](JsonReader& element) { element.parse_text(target.emplace_back(), parse_prefix); });
+}
+
 void JsonReader::read_object(const char* key, Json& target) {
   read_member(key, [&](JsonReader& member) {
     if (!member.value_.is_object()) return member.fail("expected an object");

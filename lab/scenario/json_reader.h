@@ -33,6 +33,7 @@ class JsonReader {
   void read_member(const char* key, const Visitor& visit);
   void read_array(const char* key, const Visitor& visit_element);
   void read_bool(const char* key, bool& target);
+  void read_prefixes(const char* key, std::vector<Prefix>& target);
   // Copies an object without checking its members.
   void read_object(const char* key, Json& target);
 

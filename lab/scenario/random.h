@@ -1,6 +1,7 @@
 // Seeded randomness for scenarios and synthetic traffic.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <limits>
@@ -30,6 +31,17 @@ class Random {
     return min + (max - min) * std::ldexp(static_cast<double>((*this)() >> 11), -53);
   }
   bool draw_chance(double probability) { return draw_uniform(0, 1) < probability; }
+  // Returns a rank below `count`. This inverts the continuous form of Zipf's law, so it needs no
+  // table.
+  size_t draw_zipf(size_t count, double exponent) {
+    const double position = draw_uniform(0, 1);
+    const double power = 1 - exponent;
+    const double end = static_cast<double>(count) + 1;
+    const double value = std::abs(power) < 1e-6
+                             ? std::pow(end, position)
+                             : std::pow(1 + position * (std::pow(end, power) - 1), 1 / power);
+    return std::clamp<size_t>(static_cast<size_t>(value), 1, count) - 1;
+  }
   // Returns seconds, rounded to milliseconds.
   double draw_time(double min_s, double max_s) {
     return std::round(draw_uniform(min_s, max_s) * 1000) / 1000;
@@ -47,6 +59,11 @@ class Random {
  private:
   uint64_t state_;
 };
+
+// Returns the seed of an independent stream for each `index`.
+inline uint64_t derive_seed(uint64_t seed, uint64_t index) {
+  return Random(Random(seed)() + index)();
+}
 
 // Returns `count` descending shares that sum to 1.
 inline std::vector<double> compute_zipf_shares(size_t count, double exponent) {

@@ -47,11 +47,6 @@ Result<std::string> copy_text(std::string_view text) {
   return std::string(text);
 }
 
-void read_prefixes(JsonReader& reader, const char* key, std::vector<Prefix>& prefixes) {
-  reader.read_array(
-      key, [&](JsonReader& element) { element.parse_text(prefixes.emplace_back(), parse_prefix); });
-}
-
 template <typename Seconds>
 void read_time(JsonReader& reader, const char* key, Seconds& time_s, double min_s = 0) {
   reader.read_number(key, time_s, min_s, kMaxTimeSeconds);
@@ -62,7 +57,7 @@ void read_clock_offset(JsonReader& reader, const char* key, double& offset_ms) {
 }
 
 void read_flow_packets(JsonReader& reader, FlowSpec& flow) {
-  read_prefixes(reader, "source_prefixes", flow.source_prefixes);
+  reader.read_prefixes("source_prefixes", flow.source_prefixes);
   const size_t removed_count = std::erase_if(flow.source_prefixes, [&](const Prefix& source) {
     return source.address.is_ipv6 != flow.destination.address.is_ipv6;
   });
@@ -148,7 +143,7 @@ class ScenarioParser {
     NetworkSpec& network = scenario_.networks.emplace_back();
     reader.require({"asn"});
     reader.read_text("asn", network.asn, parse_asn);
-    read_prefixes(reader, "prefixes", network.prefixes);
+    reader.read_prefixes("prefixes", network.prefixes);
     reader.read_number("manager_count", network.manager_count, 1, 16);
     reader.read_number("max_rules", network.max_rules, 0, 1e6);
     reader.read_text("rule_features", network.rule_features, parse_rule_features);

@@ -22,7 +22,7 @@ Alliance::Alliance(World& world) : world_(world) {
       add_host({network.asn, Role::kManager, std::to_string(index)}, network.clock_skew_ms);
     }
     add_host({network.asn, Role::kEnforcer, kEnforcerName}, network.clock_skew_ms);
-    routers_.try_emplace(network.asn, network.asn, network.max_rules,
+    routers_.try_emplace(network.asn, network,
                          [&world](const Json& fields) { world.record_event("rule", fields); });
   }
   for (const lab::LinkSpec& link : world.scenario.links) {

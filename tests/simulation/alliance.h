@@ -14,6 +14,7 @@ class Alliance {
   ProbeProcess* find_probe(const NodeId& node);
 
   const HostClock& get_clock(const NodeId& node) const { return hosts_.at(node).clock; }
+  bool is_mirror_held(const NodeId& probe) const { return hosts_.at(probe).mirror_hold_count > 0; }
   lab::RuleTable& get_router(Asn asn) { return routers_.at(asn); }
 
   void take_snapshots(const lab::FaultSpec& fault);

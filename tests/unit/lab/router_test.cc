@@ -11,7 +11,7 @@ std::vector<DigestInput> generate_inputs(const Scenario& scenario) {
   FlowSource source(scenario, 0, 0);
   std::vector<Packet> packets;
   for (int tick = 0; tick < 255; ++tick)
-    source.generate_packets(tick / 50.0, (tick + 1) / 50.0, packets);
+    source.generate_packets(tick / 50.0, (tick + 1) / 50.0, {}, packets);
   std::vector<DigestInput> inputs;
   std::ranges::transform(packets, std::back_inserter(inputs), build_digest_input, &Packet::spec);
   return inputs;
@@ -58,7 +58,7 @@ class RuleTableTest : public testing::Test {
   }
 
   std::vector<std::string> actions_;
-  RuleTable table_{Asn{1}, 1,
+  RuleTable table_{{.asn = Asn{1}, .max_rules = 1},
                    [this](const Json& event) { actions_.push_back(event.at("action")); }};
 };
 

@@ -1,0 +1,83 @@
+// The traffic model of one network, without I/O: the senders of the paths that start there, its
+// links and rules, and the victims of the paths that end there. The lab's routers and the
+// simulation both run it.
+#pragma once
+
+#include "lab/router/rule_table.h"
+#include "lab/router/traffic_sources.h"
+#include "lab/router/victims.h"
+
+namespace bifrost::lab {
+
+class Forwarder {
+ public:
+  using PacketHandler = std::function<void(const Packet& packet)>;
+
+  struct Outputs {
+    // Returns the mirror port of a link that has a probe.
+    std::function<PacketHandler(const std::string& link, Direction direction)> get_mirror;
+    // Returns the way to another network's forward_packet(). The network may be this one.
+    std::function<PacketHandler(Asn asn)> get_next_hop;
+    PacketHandler on_delivery;  // For the flows' own packets.
+  };
+
+  // `batch_interval` is the time between calls of generate_packets().
+  Forwarder(const Scenario& scenario, Asn asn, RuleTable& rules, Duration batch_interval,
+            Outputs outputs);
+
+  // Appends the packets that this network's senders emit from `previous_s` to `now_s`.
+  void generate_packets(double previous_s, double now_s, TimePoint now,
+                        std::vector<Packet>& packets);
+  // Takes the packet through this network. Ignores one whose path does not lead here.
+  void forward_packet(Packet packet, double now_s, TimePoint now);
+  // Returns the "flows" of a "traffic" event for the time since the previous call.
+  Json take_counts();
+
+ private:
+  struct Counts {
+    uint64_t offered = 0;
+    std::array<uint64_t, 2> dropped{};  // Indexed by Direction.
+    uint64_t delivered = 0;
+    uint64_t answered = 0;
+    uint64_t dropped_handshakes = 0;
+  };
+
+  struct Crossing {
+    const std::string* link = nullptr;
+    PacketHandler mirror;  // Null without a probe.
+  };
+
+  // One hop of one path in one direction of travel.
+  struct Traversal {
+    std::array<Crossing, 2> crossings;  // Indexed by Direction.
+    PacketHandler next_hop;             // Null at the end of the path.
+  };
+
+  struct Route {
+    Traversal forward;
+    Traversal reverse;
+    std::optional<FlowSource> source;  // At the first hop.
+    Counts counts;
+  };
+
+  using RouteKey = std::array<uint32_t, 3>;  // Flow, path and hop index.
+
+  void add_route(const RouteKey& key);
+  Crossing make_crossing(const std::string& link, Direction direction) const;
+  // Returns false if a rule drops the packet.
+  bool cross_network(Route& route, Packet& packet);
+  void answer_syn(Route& route, const Packet& syn, TimePoint now);
+  void forward_answer(Route& route, Packet& answer, TimePoint now);
+  bool is_scenario_destination(const IpAddress& address) const;
+
+  const Scenario& scenario_;
+  Asn asn_;
+  RuleTable& rules_;
+  Outputs outputs_;
+  Victims victims_;
+  std::map<RouteKey, Route> routes_;
+  std::vector<FlowSource*> sources_;
+  std::vector<Prefix> destinations_;  // Of all flows and alerts; sorted and disjoint.
+};
+
+}  // namespace bifrost::lab
