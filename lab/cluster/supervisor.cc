@@ -109,7 +109,7 @@ Result<> Supervisor::add_daemon(const NodeId& node, const std::set<FaultAction>&
   const double delay_ms = node.role == Role::kManager ? scenario_.round_trip_ms / 2 : 0;
   const bool needs_library = skew_ms != 0 || delay_ms > 0 || actions.contains(kPowerLoss) ||
                              actions.contains(kPartition) || actions.contains(kPartitionOutbound) ||
-                             actions.contains(kStepClock);
+                             actions.contains(kStepClock) || actions.contains(kFullDisk);
   if (!needs_library) return {};
 
   const Path directory = layout_.paths.get_node_directory(node);
@@ -123,6 +123,9 @@ Result<> Supervisor::add_daemon(const NodeId& node, const std::set<FaultAction>&
   daemon.control->listen_address =
       inet_addr(layout_.networks.at(node.asn).loopback_address.c_str());
   daemon.control->source_address = htonl(ntohl(daemon.control->listen_address) + 1);
+  fs::weakly_canonical(layout_.paths.get_data_directory(node))
+      .native()
+      .copy(daemon.control->data_directory.data(), PATH_MAX - 1);
   if (!actions.contains(kPowerLoss)) return {};
   const Path image_directory = directory / "durable";
   image_directory.native().copy(daemon.control->image_directory.data(), PATH_MAX - 1);
@@ -179,11 +182,26 @@ Result<> Supervisor::end_fault(const FaultSpec& fault) {
   return write_cluster_file();
 }
 
+void Supervisor::suspend_nodes(const std::vector<NodeId>& nodes, int step) {
+  const std::lock_guard lock(mutex_);
+  for (const NodeId& node : nodes) update_pause_count(daemons_.at(node), step);
+}
+
+void Supervisor::update_pause_count(Daemon& daemon, int step) {
+  daemon.pause_count += step;
+  signal_daemon(daemon, daemon.pause_count > 0 ? SIGSTOP : SIGCONT);
+}
+
 Result<> Supervisor::apply_fault(const FaultSpec& fault, Daemon& daemon, int step) {
   switch (fault.action) {
     case FaultAction::kPause:
-      daemon.pause_count += step;
-      signal_daemon(daemon, daemon.pause_count > 0 ? SIGSTOP : SIGCONT);
+      update_pause_count(daemon, step);
+      return {};
+    case FaultAction::kSlow:        // The player calls suspend_nodes() in every period.
+    case FaultAction::kHoldMirror:  // The router follows the scenario by itself.
+      return {};
+    case FaultAction::kFullDisk:
+      daemon.control->full_disk_count += step;
       return {};
     case FaultAction::kPartition:
       daemon.control->inbound_partition_count += step;

@@ -32,6 +32,8 @@ class Supervisor {
   // Faults on one daemon may overlap: it runs again when the last one that stops it has ended.
   Result<> begin_fault(const FaultSpec& fault);
   Result<> end_fault(const FaultSpec& fault);
+  // `step` is 1 to stop the processes and -1 to let them continue.
+  void suspend_nodes(const std::vector<NodeId>& nodes, int step);
   // Copies the data directories that a kRestoreOldDisk fault later restores.
   Result<> take_snapshots(const FaultSpec& fault);
 
@@ -58,6 +60,7 @@ class Supervisor {
   Result<> start_daemon(Daemon& daemon);
   Result<> kill_daemon(Daemon& daemon);
   void signal_daemon(Daemon& daemon, int signal_number);
+  void update_pause_count(Daemon& daemon, int step);
   // Updates daemon.pid. Returns false if the daemon is not running.
   bool refresh_pid(Daemon& daemon);
   // `step` is 1 at the beginning of the fault and -1 at its end.

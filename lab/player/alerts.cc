@@ -1,4 +1,5 @@
-// Sends alerts, uploads samples, follows the resulting incidents and closes them.
+// Plays the operators: sends alerts, uploads samples, follows the resulting incidents, closes them,
+// and approves or revokes leases.
 #include <ranges>
 #include <thread>
 
@@ -150,7 +151,26 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
   std::map<std::string, std::vector<const AlertSpec*>> incident_alerts_;  // By incident path.
 };
 
+void run_action(Playback& playback, size_t index) {
+  ApiClient& client = playback.clients.at(playback.scenario.actions[index].asn);
+  const Exchange listing =
+      client.send_with_failover({"GET", "/v1/leases"}, kHedgeDelay, kRetryDuration);
+  for (const auto& [request, fields] :
+       list_lease_requests(playback.scenario, index, listing.body)) {
+    const Exchange exchange = client.send_with_failover(request, kHedgeDelay, kRetryDuration);
+    playback.history.append("action", exchange.describe(fields));
+  }
+}
+
 }  // namespace
+
+void start_actions(Playback& playback) {
+  for (size_t index = 0; index < playback.scenario.actions.size(); ++index) {
+    const ActionSpec& action = playback.scenario.actions[index];
+    if (!playback.clients.contains(action.asn)) continue;
+    playback.schedule_task(action.at_s, [&playback, index] { run_action(playback, index); });
+  }
+}
 
 void start_alerts(Playback& playback) {
   const auto player = std::make_shared<AlertPlayer>(playback);

@@ -61,6 +61,26 @@ Json describe_read(const AlertSpec& alert, Exchange exchange) {
   return exchange.describe({{"alert", alert.id}});
 }
 
+std::vector<LeaseRequest> list_lease_requests(const Scenario& scenario, size_t action_index,
+                                              const Json& response) {
+  const ActionSpec& action = scenario.actions[action_index];
+  std::vector<LeaseRequest> requests;
+  for (const Json& lease : response.value("leases", Json::array())) {
+    if (!action.link.empty() && lease.value("link", "") != action.link) continue;
+    const std::string path = "/v1/leases/" + lease.value("id", "");
+    requests.push_back({action.action == OperatorAction::kRevoke
+                            ? HttpRequest{"DELETE", path}
+                            : HttpRequest{"POST", path + "/approval"},
+                        {{"action", to_string(action.action)},
+                         {"index", action_index},
+                         {"lease", lease.value("id", "")}}});
+    for (const char* key : {"link", "destination", "vector"}) {
+      requests.back().event_fields[key] = lease.value(key, "");
+    }
+  }
+  return requests;
+}
+
 Json describe_trace(const Scenario& scenario, size_t trace_index, std::span<const Packet> packets) {
   Json ground_truth = Json::array();
   for (const Packet& packet : packets) {

@@ -23,6 +23,16 @@ bool update_summary(std::multiset<std::string>& summary, const Json& incident);
 // Returns the fields of a "read" event, which keeps only a few fields of the incident.
 Json describe_read(const AlertSpec& alert, Exchange exchange);
 
+struct LeaseRequest {
+  HttpRequest request;
+  Json event_fields;  // Of its "action" event.
+};
+
+// Returns one request for each lease in `response`, from GET /v1/leases, that the action applies
+// to.
+std::vector<LeaseRequest> list_lease_requests(const Scenario& scenario, size_t action_index,
+                                              const Json& response);
+
 Json describe_trace(const Scenario& scenario, size_t trace_index, std::span<const Packet> packets);
 
 // Returns a pcap file of packets that were never sent.

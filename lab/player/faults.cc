@@ -1,6 +1,7 @@
 // Applies the scenario's faults. Each network's steps run in order on one thread.
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <thread>
 
 #include "lab/player/events.h"
@@ -36,6 +37,17 @@ void run_step(Playback& playback, const FaultSpec& fault, FaultPhase phase) {
   playback.history.append("fault", fields, time_s);
 }
 
+void run_slow_periods(Playback& playback, const FaultSpec& fault) {
+  const double until_s = fault.until_s.value_or(INFINITY);
+  for (double start_s = fault.at_s; start_s + fault.value_ms / 1000 < until_s;) {
+    playback.clock.sleep_until(start_s + fault.value_ms / 1000);
+    playback.supervisor.suspend_nodes(fault.nodes, 1);
+    playback.clock.sleep_until(std::min(until_s, start_s + fault.period_ms / 1000));
+    playback.supervisor.suspend_nodes(fault.nodes, -1);
+    start_s = playback.clock.get_time_s();  // A late start does not shorten the running time.
+  }
+}
+
 void run_schedule(Playback& playback, const Schedule& schedule) {
   for (const auto& [time_s, step] : schedule) {
     playback.clock.sleep_until(time_s);
@@ -52,6 +64,9 @@ void start_faults(Playback& playback) {
     Schedule& schedule = schedules[fault.nodes[0].asn];
     if (fault.action == FaultAction::kRestoreOldDisk) {
       schedule.insert({fault.snapshot_s, {&fault, FaultPhase::kSnapshot}});
+    }
+    if (fault.action == FaultAction::kSlow) {
+      std::thread(run_slow_periods, std::ref(playback), std::cref(fault)).detach();
     }
     schedule.insert({fault.at_s, {&fault, FaultPhase::kBegin}});
     if (fault.until_s) schedule.insert({*fault.until_s, {&fault, FaultPhase::kEnd}});

@@ -23,6 +23,7 @@ struct Playback {
 
 // Each of these starts this host's share of one part of the scenario and returns at once.
 void start_alerts(Playback& playback);
+void start_actions(Playback& playback);
 void start_traces(Playback& playback);
 void start_query_loads(Playback& playback);
 void start_usage_sampling(Playback& playback);

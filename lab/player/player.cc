@@ -146,6 +146,7 @@ class Player {
     start_faults(playback_);
     start_usage_sampling(playback_);
     start_alerts(playback_);
+    start_actions(playback_);
     start_traces(playback_);
     start_query_loads(playback_);
     clock_.sleep_until(scenario_.duration_s);

@@ -1,6 +1,6 @@
 // The daemons have no test switches and the lab has no privileges, so clock offsets, network delay,
-// partitions and power loss come from a library in LD_PRELOAD. The lab controls it through a file
-// that holds one ControlBlock and that both sides map.
+// partitions, full disks and power loss come from a library in LD_PRELOAD. The lab controls it
+// through a file that holds one ControlBlock and that both sides map.
 #pragma once
 
 #include <fcntl.h>
@@ -38,6 +38,9 @@ struct ControlBlock {
   // ports away from the listeners, whatever the machine's ephemeral range is.
   uint32_t listen_address;
   uint32_t source_address;
+  // Writes to files in `data_directory`, a canonical path, fail while this count is positive.
+  std::atomic<int32_t> full_disk_count;
+  std::array<char, PATH_MAX> data_directory;
   std::array<char, PATH_MAX> image_directory;  // See durable_image.h. Empty: no image is kept.
 };
 

@@ -97,7 +97,7 @@ void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
 
 bool Forwarder::cross_network(Route& route, Packet& packet) {
   const Traversal& traversal = packet.kind == PacketKind::kAnswer ? route.reverse : route.forward;
-  for (const Direction direction : kDirections) {
+  for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
     const Crossing& crossing = traversal.crossings[direction];
     if (direction == wire::DIRECTION_OUT) rewrite_headers(asn_, packet.spec);
     if (crossing.mirror) crossing.mirror(packet);
@@ -166,7 +166,7 @@ Json Forwarder::take_counts() {
                                       {"dropped_handshake_count", counts.dropped_handshakes}}) {
       if (count > 0) fields[name] = count;
     }
-    for (const Direction direction : kDirections) {
+    for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
       if (counts.dropped[direction] == 0) continue;
       fields["drops"].push_back({{"link", *route.forward.crossings[direction].link},
                                  {"direction", to_string(direction)},

@@ -132,7 +132,7 @@ class Router {
           now_s < fault.at_s || now_s >= fault.until_s.value_or(INFINITY)) {
         continue;
       }
-      for (const Direction direction : kDirections) {
+      for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
         get_mirror(fault.nodes[0].name, direction)->skip_next_flush();
       }
     }

@@ -1,10 +1,17 @@
 #include "lab/router/rule_table.h"
 
+#include <ranges>
+
 #include "lab/router/packet.h"
 #include "lab/scenario/json_reader.h"
 
 namespace bifrost::lab {
 namespace {
+
+bool has_signature(const TrafficFilter& filter) {
+  return filter.source_port || filter.destination_port || filter.upper_layer_length ||
+         !filter.pattern.is_empty();
+}
 
 Json describe_pattern(const HeaderPattern& pattern) {
   Json fields = Json::object();
@@ -84,6 +91,7 @@ SocketReply RuleTable::execute_command(const SocketCommand& command, TimePoint n
       }
       break;
     case SocketOperation::kList:
+      reply.features = features_;
       for (const auto& [match, entry] : entries_) {
         reply.rules.emplace_back(entry.rule).dropped_packet_count = entry.dropped_count;
       }
@@ -111,14 +119,19 @@ void RuleTable::advance_time(TimePoint now, Duration batch_interval) {
 bool RuleTable::admit_packet(const std::string& link, Direction direction, const PacketSpec& spec) {
   if (entries_.empty()) return true;
   std::optional<DigestInput> input;
-  for (auto item = entries_.lower_bound({{link}, direction}); item != entries_.end(); ++item) {
-    auto& [match, entry] = *item;
-    if (match.link.value != link || match.direction != direction) break;
-    if (!match.filter.destination.contains(spec.destination)) continue;
-    if (!input) input = build_digest_input(spec);
-    if (!match.filter.matches_with_ttl(*input, spec.ttl) || take_token(entry, spec)) continue;
-    ++entry.dropped_count;
-    return false;
+  const auto first = entries_.lower_bound({{link}, direction});
+  // Signatures come first, so that the packets which they drop take no token from a plain rule.
+  for (const bool selects_signatures : {true, false}) {
+    for (auto& [match, entry] : std::ranges::subrange(first, entries_.end())) {
+      if (match.link.value != link || match.direction != direction) break;
+      if (!match.filter.destination.contains(spec.destination) ||
+          has_signature(match.filter) != selects_signatures)
+        continue;
+      if (!input) input = build_digest_input(spec);
+      if (!match.filter.matches_with_ttl(*input, spec.ttl) || take_token(entry, spec)) continue;
+      ++entry.dropped_count;
+      return false;
+    }
   }
   return true;
 }

@@ -25,6 +25,9 @@ Clients::Clients(World& world, Alliance& alliance)
   for (size_t index = 0; index < scenario_.alerts.size(); ++index) {
     world_.run_at(scenario_.alerts[index].at_s, [this, index] { send_alert(index); });
   }
+  for (size_t index = 0; index < scenario_.actions.size(); ++index) {
+    world_.run_at(scenario_.actions[index].at_s, [this, index] { run_action(index); });
+  }
   for (size_t index = 0; index < scenario_.traces.size(); ++index) {
     world_.run_at(scenario_.traces[index].at_s, [this, index] { send_trace(index); });
   }
@@ -156,6 +159,21 @@ void Clients::close_incident(size_t index) {
                      [this, &alert](const Exchange& exchange) {
                        world_.record_event("close", exchange.describe({{"alert", alert.id}}));
                      });
+}
+
+void Clients::run_action(size_t index) {
+  const auto send = [this, index](const HttpRequest& request, const ExchangeHandler& on_done) {
+    send_with_failover(scenario_.actions[index].asn, draw_replica_number("action", index), request,
+                       kChangeTimeout, kChangeAttemptCount, on_done);
+  };
+  send({"GET", "/v1/leases"}, [this, index, send](const Exchange& listing) {
+    for (const lab::LeaseRequest& change :
+         lab::list_lease_requests(scenario_, index, listing.body)) {
+      send(change.request, [this, fields = change.event_fields](const Exchange& exchange) {
+        world_.record_event("action", exchange.describe(fields));
+      });
+    }
+  });
 }
 
 void Clients::send_trace(size_t index) {

@@ -1,5 +1,5 @@
-// Plays a scenario's alerts, traces, query loads and faults, and records them as the lab does.
-// Unlike the lab's clients, these start each request at a random replica.
+// Plays a scenario's alerts, actions, traces, query loads and faults, and records them as the lab
+// does. Unlike the lab's clients, these start each request at a random replica.
 #pragma once
 
 #include "lab/player/events.h"
@@ -35,6 +35,7 @@ class Clients {
   void poll_incident(size_t index);
   void upload_samples(size_t index);
   void close_incident(size_t index);
+  void run_action(size_t index);
   void send_trace(size_t index);
   void schedule_query_load(size_t index);
   void schedule_fault(const lab::FaultSpec& fault);
