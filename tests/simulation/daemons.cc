@@ -176,10 +176,15 @@ EnforcerProcess::EnforcerProcess(World& world, Host& host, lab::RuleTable& route
       data_plane_(loop, [&] { return std::make_unique<RouterStream>(world, loop, router); }),
       service_(loop, transport, data_plane_, world.scenario.get_network(host.node.asn).max_rules) {
   // As in the daemon, the write is asynchronous, so a kill can lose it.
-  service_.attach_decision_storage(
-      host.disk.decisions, [this, &host](const wire::StoredDecisions& decisions) {
-        loop.run_blocking([&host, decisions] { host.disk.decisions = decisions; }, nullptr);
-      });
+  service_.attach_decision_storage(host.disk.decisions,
+                                   [this, &host](const wire::StoredDecisions& decisions) {
+                                     loop.run_blocking(
+                                         [&host, decisions] {
+                                           if (host.full_disk_count == 0)
+                                             host.disk.decisions = decisions;
+                                         },
+                                         nullptr);
+                                   });
 }
 
 }  // namespace bifrost::simulation
