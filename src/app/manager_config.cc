@@ -5,6 +5,7 @@
 
 #include "app/policy_config.h"
 #include "common/text.h"
+#include "lease/rule.h"
 
 namespace bifrost {
 namespace {
@@ -60,13 +61,46 @@ Link read_link(const TomlTable& table, Asn local_asn,
   return link;
 }
 
+PrefixSettings read_prefix_settings(const TomlTable& table) {
+  PrefixSettings settings{
+      .prefix = table.get("prefix", parse_prefix),
+      .exempt_sources = normalize_prefixes(table.get_list("never_limit_sources", parse_prefix))};
+  if (table.contains("capacity_pps")) {
+    settings.capacity =
+        PacketRate{table.get_number("capacity_pps", kMinRuleRate.pps, kMaxRuleRate.pps)};
+  }
+  // One list may serve a host's IPv4 and IPv6 entries.
+  std::erase_if(settings.exempt_sources, [&](const Prefix& source) {
+    return source.address.is_ipv6 != settings.prefix.address.is_ipv6;
+  });
+  if (settings.exempt_sources.size() > HeaderPattern::kMaxSourceCount) {
+    table.reject_value("never_limit_sources",
+                       fmt::format("has {} prefixes of one address family, but the limit is {}",
+                                   settings.exempt_sources.size(), HeaderPattern::kMaxSourceCount));
+  }
+  return settings;
+}
+
+std::vector<PrefixSettings> read_prefixes(const TomlTable& root) {
+  std::vector<PrefixSettings> entries;
+  std::set<Prefix> prefixes;
+  for (const TomlTable& table : root.get_tables("prefixes")) {
+    const Prefix& prefix = entries.emplace_back(read_prefix_settings(table)).prefix;
+    if (!prefixes.insert(prefix).second) {
+      table.reject_value("prefix", fmt::format("{} is listed twice", prefix));
+    }
+  }
+  return entries;
+}
+
 }  // namespace
 
 Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
   ManagerConfig config{.node = read_node_config(root, Role::kManager),
                        .roster = read_roster_config(root),
                        .api = read_api_config(root),
-                       .policy = read_policy(root.get_table("policy"))};
+                       .policy = read_policy(root.get_table("policy")),
+                       .prefixes = read_prefixes(root)};
   const Asn local_asn = config.node.id.asn;
   read_own_nodes(root, "replicas", Role::kManager, config);
   const auto enforcer_names = read_own_nodes(root, "enforcers", Role::kEnforcer, config);

@@ -6,6 +6,7 @@
 #include "api/api_config.h"
 #include "app/node_config.h"
 #include "app/sflow_listener.h"
+#include "catalog/prefix_settings.h"
 #include "common/link.h"
 #include "lease/policy.h"
 #include "roster/roster_loader.h"
@@ -18,6 +19,7 @@ struct ManagerConfig {
   RosterConfig roster;
   ApiConfig api;
   Policy policy;
+  std::vector<PrefixSettings> prefixes;
   std::optional<SflowConfig> sflow;
   std::vector<Link> links;
   // Probes, enforcers, and the replicas whose address differs from the roster's.

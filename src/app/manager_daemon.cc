@@ -18,6 +18,7 @@ Result<> reload_settings(const std::filesystem::path& config_path, Manager& mana
   BIFROST_ASSIGN(const ManagerConfig config, read_manager_config(config_path));
   BIFROST_TRY(api.reload(config.api));
   manager.get_orders().set_policy(config.policy);
+  manager.get_incidents().set_prefix_settings(config.prefixes);
   return {};
 }
 
@@ -48,6 +49,7 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   BIFROST_ASSIGN(const auto storage, open_sqlite_storage(data_directory / "events.sqlite"));
   Manager manager({loop, transport, roster, roster_loader->get_signer(), *storage}, config.links,
                   config.policy);
+  manager.get_incidents().set_prefix_settings(config.prefixes);
   BIFROST_ASSIGN(const auto api, ApiServer::start(config.api, loop, manager));
   BIFROST_TRY(manager.start());
   SflowListener sflow(loop,
@@ -56,13 +58,15 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   ManagerMetrics metrics(manager);
 
   runtime->add_health_check([&] { return check_history(manager.get_log()); });
-  prometheus::Counter& reload_failures = get_counter(
-      "config_reload_failures_total", "Reloads of [api] and [policy] that were refused.");
+  prometheus::Counter& reload_failures =
+      get_counter("config_reload_failures_total",
+                  "Reloads of [api], [policy] and [[prefixes]] that were refused.");
   runtime->add_reload_handler([&] {
     roster_loader->reload();
     if (const Result<> result = reload_settings(config_path, manager, *api); !result) {
       reload_failures.Increment();
-      spdlog::error("keeping the previous [api] and [policy] settings: {}", result.error().message);
+      spdlog::error("keeping the previous [api], [policy] and [[prefixes]] settings: {}",
+                    result.error().message);
     }
   });
   runtime->run();

@@ -1,1 +1,1 @@
-bifrost_add_module(incident bifrost_evidence bifrost_lease bifrost_roster bifrost_trace)
+bifrost_add_module(incident bifrost_catalog bifrost_evidence bifrost_lease bifrost_roster bifrost_trace)

@@ -30,33 +30,7 @@ wire::DriverReport build_driver_report(const IncidentDriver& driver, bool was_im
   for (const UnreachedMember& member : driver.get_unreached()) add_unreached(member, report);
   report.set_is_impaired(driver.is_impaired().value_or(was_impaired));
   report.set_has_completed_round(driver.is_impaired().has_value());
-  if (const FloodProfile* profile = driver.get_final_profile()) {
-    *report.mutable_profile() = encode_profile_rates(*profile);
-    if (profile->onset) report.set_onset_ns(profile->onset->time_since_epoch().count());
-  }
   return report;
-}
-
-wire::IncidentEvent::Profile encode_profile_rates(const FloodProfile& profile) {
-  wire::IncidentEvent::Profile message;
-  message.set_baseline_pps(profile.baseline_pps);
-  message.set_peak_pps(profile.peak_pps);
-  message.set_has_partial_baseline(profile.has_partial_baseline);
-  message.set_onset_error_ms(to_milliseconds(profile.onset_error));
-  message.set_has_uncorroborated_onset(profile.has_uncorroborated_onset);
-  message.set_revision(profile.revision);
-  message.set_has_short_baseline(profile.has_short_baseline);
-  return message;
-}
-
-FloodProfile decode_profile_rates(const wire::IncidentEvent::Profile& message) {
-  return {.baseline_pps = message.baseline_pps(),
-          .peak_pps = message.peak_pps(),
-          .has_short_baseline = message.has_short_baseline(),
-          .has_partial_baseline = message.has_partial_baseline(),
-          .revision = message.revision(),
-          .onset_error = 1ms * message.onset_error_ms(),
-          .has_uncorroborated_onset = message.has_uncorroborated_onset()};
 }
 
 std::vector<UnreachedMember> get_unreached_members(const wire::DriverReport& report) {
@@ -75,22 +49,6 @@ std::vector<UnreachedMember> get_unreached_members(const wire::DriverReport& rep
     }
   }
   return members;
-}
-
-std::string serialize_final_findings(wire::IncidentFindings findings) {
-  constexpr size_t kMaxByteCount = 256 << 10;
-  findings.clear_limits();
-  const auto truncate_list = [&](auto* list) {
-    while (!list->empty() && findings.ByteSizeLong() > kMaxByteCount) {
-      list->erase(list->begin() + list->size() / 2, list->end());
-    }
-  };
-  truncate_list(findings.mutable_minor_entries());
-  truncate_list(findings.mutable_path());
-  truncate_list(findings.mutable_reentries());
-  truncate_list(findings.mutable_boundaries());
-  truncate_list(findings.mutable_ingress());
-  return findings.SerializeAsString();
 }
 
 void age_findings(wire::IncidentFindings& findings, Duration elapsed) {

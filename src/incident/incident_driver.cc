@@ -7,7 +7,6 @@
 #include "common/metrics.h"
 #include "incident/limit_planner.h"
 #include "incident/link_sample_request.h"
-#include "incident/vector_inference.h"
 
 namespace bifrost {
 namespace {
@@ -79,6 +78,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   const double legitimate_pps = std::min(victim_.delivered_pps, victim_.profile.baseline_pps);
   findings.set_offered_pps(
       std::max(victim_.delivered_pps, entries_.get_flood_pps() + legitimate_pps));
+  findings.set_is_flooded(entries_.get_flood_pps() > 0 || tracker_.receives_flood());
   findings.set_delivered_pps(victim_.delivered_pps);
   findings.set_tolerated_pps(victim_.tolerated_pps);
   findings.set_round_count(rounds_.get_round_count());
@@ -100,7 +100,6 @@ void IncidentDriver::resume_steps() {
 void IncidentDriver::run_step() {
   const TimePoint now = loop_.now();
   if (callbacks_.is_suspended()) return schedule_step(now + kSuspendedRetryDelay);
-  if (settings_.is_vector_pending && restore_vector()) return schedule_step(now + kPollInterval);
   reconcile_limits();
 
   SampleStream& stream =
@@ -223,17 +222,11 @@ void IncidentDriver::handle_measurement(const Measurement& measurement, bool sta
   sampling_deadline_ = TimePoint::min();
   resume_steps();
   if (!starts_round) return;
-  if (settings_.is_vector_pending) {
-    if (const auto vector = infer_vector_from_samples(profiler_, measurement, offered_samples_)) {
-      own_stream_.schedule.record_round(now);
-      return callbacks_.on_vector(*vector);
-    }
-  }
   own_stream_.unsent_batch = {measurement.samples, measurement.sampled_duration};
 }
 
 void IncidentDriver::update_profile() {
-  if (tracker_.update_profile()) callbacks_.on_profile(victim_.profile);
+  tracker_.update_profile();
 }
 
 void IncidentDriver::sample_hidden_links() {
@@ -258,9 +251,6 @@ void IncidentDriver::handle_link_samples(const WeightedSamples& samples) {
     return;
   }
   link_stream_.schedule.record_round(loop_.now());
-  if (const auto vector = infer_vector_from_unweighted_samples(profiler_, samples)) {
-    callbacks_.on_vector(*vector);
-  }
 }
 
 void IncidentDriver::start_offered_round() {
@@ -389,29 +379,7 @@ void IncidentDriver::defer_evidence(SampleStream& stream, const RoundOutcome& ou
   }
 }
 
-// The incident's own leases have its vector, also if the event with it is lost or has not arrived.
-bool IncidentDriver::restore_vector() {
-  const auto keys = leases_.get_leases() | std::views::keys;
-  const auto key = std::ranges::find(keys, settings_.id, &LeaseKey::incident_id);
-  if (key != keys.end()) callbacks_.on_vector((*key).rule.vector);
-  return key != keys.end();
-}
-
-void IncidentDriver::infer_vector_from_outcome(const RoundOutcome& outcome) {
-  std::optional<Vector> vector;
-  // The next measurement would reach the same result, but frozen probes delay it.
-  if (victim_.profile.onset && victim_.delivered_pps == 0) {
-    vector = infer_vector_from_samples(profiler_, {}, offered_samples_);
-  }
-  // Other members are believed about the vector only if the victim's own samples cannot show it.
-  if (!vector && tracker_.is_flood_hidden()) {
-    vector = infer_vector_from_leases(outcome, settings_.filter.destination);
-  }
-  if (vector) callbacks_.on_vector(*vector);
-}
-
 void IncidentDriver::finish_outcome(const RoundOutcome& outcome) {
-  if (settings_.is_vector_pending && !restore_vector()) infer_vector_from_outcome(outcome);
   reconcile_limits();
   callbacks_.on_findings();
   if (!outcome.is_update) schedule_step(loop_.now());

@@ -29,8 +29,6 @@ struct DriverEnvironment {
 // None of these may destroy the driver during the call.
 struct DriverCallbacks {
   std::function<bool()> is_suspended;  // The replica is catching up, so nothing may be sent.
-  std::function<void(Vector)> on_vector;
-  std::function<void(const FloodProfile&)> on_profile;
   std::function<void()> on_findings;
   // While true, leases are renewed but no new one is ordered.
   std::function<bool()> may_lack_close = [] { return false; };
@@ -95,8 +93,6 @@ class IncidentDriver {
   void handle_status_outcome(const RoundOutcome& outcome);
   void record_reports(const RoundOutcome& outcome);
   void defer_evidence(SampleStream& stream, const RoundOutcome& outcome);
-  bool restore_vector();
-  void infer_vector_from_outcome(const RoundOutcome& outcome);
   void finish_outcome(const RoundOutcome& outcome);
   void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);
   void update_suspects(const RoundOutcome& outcome);

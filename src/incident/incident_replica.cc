@@ -34,7 +34,10 @@ IncidentReplica::IncidentReplica(const DriverEnvironment& environment, ReplicaSe
 void IncidentReplica::change_incident(std::string id, DriverCallbacks callbacks) {
   id_ = std::move(id);
   callbacks_ = std::move(callbacks);
-  callbacks_.on_findings = [this] { schedule_report(kChangeReportDelay); };
+  callbacks_.on_findings = [this, on_findings = std::move(callbacks_.on_findings)] {
+    schedule_report(kChangeReportDelay);
+    on_findings();
+  };
   if (!driver_) return;
   driver_->set_callbacks(callbacks_);
   schedule_report(kChangeReportDelay);
@@ -44,13 +47,9 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
   const TimePoint now = loop_.now();
   const bool was_frozen = now - std::exchange(update_time_, now) > kReportTimeout / 2;
   if (was_frozen) earliest_takeover_time_ = now + kResumeSettleTime;
-  if (!driver_) {
-    if (takes_precedence || is_takeover_due()) start_driving(std::move(settings));
-  } else if (driver_->get_settings().filter == settings.filter &&
-             driver_->get_settings().is_vector_pending == settings.is_vector_pending) {
+  if (driver_) {
     driver_->update_settings(std::move(settings));
-  } else {
-    report_.Clear();
+  } else if (takes_precedence || is_takeover_due()) {
     start_driving(std::move(settings));
   }
 }
@@ -111,10 +110,7 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
                  : replicas_.is_responsive(driver_name_) ? "sends no reports"
                                                          : "is unresponsive");
   }
-  if (report_.has_profile()) {
-    settings.profile = decode_profile_rates(report_.profile());
-    if (report_.has_onset_ns()) settings.profile->onset = TimePoint(Duration(report_.onset_ns()));
-  }
+  driver_start_time_ = loop_.now();
   driverless_since_.reset();
   driver_ = std::make_unique<IncidentDriver>(environment_, std::move(settings), offered_samples_,
                                              callbacks_);
@@ -178,6 +174,8 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   report_ = std::move(report);
   has_completed_round_ |= report_.has_completed_round();
   report_time_ = loop_.now();
+  if (!report_.findings().vectors().empty()) vectors_ = report_.findings().vectors();
+  peak_pps_ = std::max(peak_pps_, report_.findings().offered_pps());
   if (report_time_ < next_rate_point_time_ || !report_.has_completed_round()) return;
   next_rate_point_time_ = report_time_ + kReportInterval * 9 / 10;
   if (rate_history_.size() == kMaxRatePointCount) rate_history_.pop_front();
@@ -207,14 +205,14 @@ void IncidentReplica::queue_samples(const SampleSet& samples, uint64_t omitted_c
   if (driver_) driver_->notify_samples_offered();
 }
 
-void IncidentReplica::remove_limits(const std::string& incident_id, Asn asn) {
-  auto& limits = *report_.mutable_findings()->mutable_limits();
-  const auto is_withdrawn = [&](const wire::IncidentFindings::Lease& lease) {
-    const std::string& lease_incident_id = lease.status().incident_id();
-    return lease.asn() == asn.value &&
-           (lease_incident_id == incident_id || lease_incident_id.empty());
-  };
-  limits.erase(std::remove_if(limits.begin(), limits.end(), is_withdrawn), limits.end());
+void IncidentReplica::mark_limits_withdrawn(const std::string& incident_id, Asn asn) {
+  for (wire::IncidentFindings::Lease& lease : *report_.mutable_findings()->mutable_limits()) {
+    wire::LeaseStatus& status = *lease.mutable_status();
+    if (lease.asn() == asn.value &&
+        (status.incident_id() == incident_id || status.incident_id().empty())) {
+      mark_withdrawn(status);
+    }
+  }
 }
 
 void IncidentReplica::fill_view(IncidentView& view, bool includes_history) const {
@@ -227,7 +225,12 @@ void IncidentReplica::fill_view(IncidentView& view, bool includes_history) const
     age_findings(view.findings, loop_.now() - report_time_);
     view.unreached = get_unreached_members(report_);
   }
-  if (includes_history) view.rate_history.assign(rate_history_.begin(), rate_history_.end());
+  if (view.findings.vectors().empty()) *view.findings.mutable_vectors() = vectors_;
+  const double peak_pps = std::max(peak_pps_, view.findings.offered_pps());
+  if (peak_pps > view.peak_rate.value_or(PacketRate{}).pps) view.peak_rate = PacketRate{peak_pps};
+  if (includes_history && !rate_history_.empty()) {
+    view.rate_history.assign(rate_history_.begin(), rate_history_.end());
+  }
 }
 
 }  // namespace bifrost

@@ -9,20 +9,20 @@
 #include <memory>
 
 #include "incident/incident_driver.h"
+#include "incident/incident_view.h"
 #include "incident/replica_set.h"
 
 namespace bifrost {
 
 class IncidentReplica {
  public:
-  // `callbacks.on_findings` is not used.
   IncidentReplica(const DriverEnvironment& environment, ReplicaSet& replicas, std::string id,
                   DriverCallbacks callbacks);
 
   // Call periodically, and when `settings` change, while this replica may act on the incident.
   // With `takes_precedence`, it starts to drive without waiting for its turn.
   void update_role(IncidentSettings settings, bool takes_precedence);
-  // Continues the work under `id`, a duplicate with the same filter.
+  // Continues the work under `id`, into which the incident was merged.
   void change_incident(std::string id, DriverCallbacks callbacks);
   // Keeps the last findings for display.
   void stop_driving();
@@ -32,17 +32,20 @@ class IncidentReplica {
   void offer_samples(const SampleSet& samples);
   void queue_samples(const SampleSet& samples, uint64_t omitted_count);
   // Records that `asn` has withdrawn the leases of `incident_id` after the incident was closed.
-  void remove_limits(const std::string& incident_id, Asn asn);
+  void mark_limits_withdrawn(const std::string& incident_id, Asn asn);
+  void record_alert() { alert_time_ = loop_.now(); }
 
   const IncidentDriver* get_driver() const { return driver_.get(); }
   // The latest findings that were sent or received.
   const wire::IncidentFindings& get_reported_findings() const { return report_.findings(); }
-  // Includes the rounds from before the vector was inferred.
   bool has_completed_round() const { return has_completed_round_; }
   bool has_known_driver() const { return !driver_name_.empty(); }
   // True if a healthy replica reports that it drives this incident with `filter`.
   bool is_driven_remotely(const TrafficFilter& filter) const;
   TimePoint get_report_time() const { return report_time_; }
+  TimePoint get_driver_start_time() const { return driver_start_time_; }
+  // Of the latest alert that this process received.
+  TimePoint get_alert_time() const { return alert_time_; }
   void fill_view(IncidentView& view, bool includes_history) const;
 
  private:
@@ -73,6 +76,10 @@ class IncidentReplica {
   std::optional<TimePoint> driverless_since_;
   TimePoint update_time_ = report_time_;
   TimePoint earliest_takeover_time_ = TimePoint::min();
+  TimePoint driver_start_time_;
+  TimePoint alert_time_ = TimePoint::min();
+  google::protobuf::RepeatedField<int> vectors_;  // Of the latest report that named any.
+  double peak_pps_ = 0;
   std::deque<RatePoint> rate_history_;
   TimePoint next_rate_point_time_;
 };

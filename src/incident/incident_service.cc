@@ -4,21 +4,19 @@
 
 #include <cmath>
 
+#include "common/fault_counter.h"
 #include "common/metrics.h"
 #include "common/text.h"
-#include "incident/alert_aggregation.h"
-#include "incident/driver_report.h"
-#include "incident/limit_planner.h"
 
 namespace bifrost {
 namespace {
 
 constexpr size_t kMaxOpenIncidents = 1024;
 constexpr size_t kMaxPendingAlerts = 4096;
+constexpr size_t kMaxLinkOverrideCount = 1024;
 constexpr Duration kUpdateInterval = 200ms;
 constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
-// An incident's baselines go out of date, so it must not stay open for an unrelated later flood.
 constexpr Duration kIdleTimeout = 15min;
 
 wire::Event make_event(wire::IncidentEvent change, const std::string& actor) {
@@ -26,16 +24,6 @@ wire::Event make_event(wire::IncidentEvent change, const std::string& actor) {
   event.set_actor(actor);
   *event.mutable_incident() = std::move(change);
   return event;
-}
-
-wire::IncidentEvent make_close(const std::string& id, const std::set<std::string>& merged_ids,
-                               const wire::IncidentFindings& findings) {
-  wire::IncidentEvent change;
-  change.set_incident_id(id);
-  wire::IncidentEvent::Closed& closed = *change.mutable_closed();
-  closed.set_findings(serialize_final_findings(findings));
-  closed.mutable_merged_incident_ids()->Assign(merged_ids.begin(), merged_ids.end());
-  return change;
 }
 
 Result<> validate_rate(std::string_view name, std::optional<PacketRate> rate) {
@@ -53,14 +41,14 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
       log_(log),
       roster_(roster),
       local_asn_(transport.get_local_node().asn),
-      supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_,
-                  [this](wire::IncidentEvent change) { record_system_change(std::move(change)); }),
-      sibling_opener_({loop, roster, requester, probes, local_asn_}, catalog_, supervisor_,
-                      std::bind_front(&IncidentService::open_sibling, this)) {
+      supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_, [this] {
+        if (pending_alerts_.empty()) return;
+        reply_timer_ = loop_.schedule(0s, [this] { reply_to_alerts(); });
+      }) {
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
     if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
-    duplicates_.add_replica(peer);
+    known_replicas_.insert(peer);
     schedule_update(0s);
   });
 }
@@ -72,9 +60,9 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
   }
   // While catching up, the covering incident may already be closed, so the alert needs a record.
   const IncidentRecord* covering =
-      is_catching_up() ? nullptr : duplicates_.find_covering_incident(alert);
+      is_catching_up() ? nullptr : catalog_.find_covering_incident(alert);
   if (pending_alerts_.size() >= kMaxPendingAlerts ||
-      (covering == nullptr && catalog_.get_open_primaries().size() >= kMaxOpenIncidents)) {
+      (covering == nullptr && !reserve_incident_slot())) {
     static auto& counter = get_counter("incident_busy_alerts_total", "Alerts refused as busy.");
     counter.Increment();
     const auto error = make_error(ErrorCode::kBusy, "{} incidents are open and {} alerts pending",
@@ -83,12 +71,13 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
     return post_result(std::move(on_done), error);
   }
   const std::string id = covering != nullptr ? covering->id : open_incident(alert, false);
-  supervisor_.record_alert(*catalog_.find_primary(id));
+  supervisor_.get_replica(catalog_.find_primary(id)->id).record_alert();
   if (covering != nullptr) on_done = chain_alert_changes(alert, *covering, std::move(on_done));
   store_opening(id);
   if (on_done) {
     pending_alerts_.push_back({id, covering == nullptr && catalog_.find_primary(id)->id == id,
-                               covering == nullptr ? id : "", loop_.now(), std::move(on_done)});
+                               alert.infers_vector, covering == nullptr ? id : "", loop_.now(),
+                               std::move(on_done)});
   }
   schedule_update(0s);
 }
@@ -104,13 +93,15 @@ IncidentService::ChangeCallback IncidentService::chain_alert_changes(const Alert
       record_decision(change, actor, on_done);
     };
   };
-  if (alert.tolerated_rate && covering.get_filter().destination == alert.filter.destination &&
+  if (alert.tolerated_rate && covering.filter.destination == alert.filter.destination &&
       alert.tolerated_rate != catalog_.get_tolerated_rate(covering)) {
     change.set_tolerated_pps(alert.tolerated_rate->pps);
     chain_change();
   }
-  if (alert.infers_vector && !catalog_.covers_all_vectors(covering)) {
+  if (covering.alert->value.filter.vector != wire::VECTOR_ANY && !covering.has_durable_widening() &&
+      (covering.widening_order || alert.infers_vector)) {
     change.set_covers_all_vectors(true);
+    catalog_.apply_event(make_event(change, alert.actor));  // Takes effect even if the disk fails.
     chain_change();
   }
   return on_done;
@@ -135,7 +126,6 @@ std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate
   *opened.mutable_filter() = to_wire(alert.filter);
   opened.set_infers_vector(alert.infers_vector);
   opened.set_is_aggregate(is_aggregate);
-  opened.set_parent_id(alert.parent_id);
   opened.set_latest_close_unix_ms(to_unix_ms(catalog_.get_latest_close_time()));
   if (alert.observed_rate) opened.set_observed_pps(alert.observed_rate->pps);
   if (alert.tolerated_rate) opened.set_tolerated_pps(alert.tolerated_rate->pps);
@@ -147,30 +137,38 @@ std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate
   unstored_openings_[id] = {std::move(event)};
   store_opening(id);
   const IncidentRecord& incident = *catalog_.find_primary(id);
-  if (incident.id == id && !aggregate_incident(incident, false)) {
+  if (incident.id != id) return id;
+  if (const auto aggregate = aggregator_.find_dense_aggregate(incident)) {
+    open_aggregate(*aggregate);
+  } else {
     supervisor_.start_driving(incident);
-    supervisor_.get_replica(id).offer_samples(
-        select_usable_samples(recent_flow_samples_.get_samples(), alert.filter, loop_.now()));
+    offer_samples(incident, recent_flow_samples_.get_samples());
   }
   return id;
 }
 
-void IncidentService::open_sibling(const Alert& alert, const SampleSet& samples) {
-  // While catching up, the parent may already be closed.
-  if (is_catching_up() || catalog_.get_open_primaries().size() >= kMaxOpenIncidents) return;
-  offer_samples(*catalog_.find_primary(open_incident(alert, false)), samples);
+bool IncidentService::reserve_incident_slot() {
+  if (catalog_.get_open_primaries().size() < kMaxOpenIncidents) return true;
+  const IncidentRecord* oldest = nullptr;
+  for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
+    if ((oldest == nullptr || incident->opened_at < oldest->opened_at) &&
+        supervisor_.is_idle(*incident)) {
+      oldest = incident;
+    }
+  }
+  if (oldest == nullptr) return false;
+  static FaultCounter counter("incident_evictions_total",
+                              "Idle incidents closed early to make room for an alert.");
+  counter.record(loop_, "incident {}: closing it, because it is idle and {} incidents are open",
+                 oldest->id, kMaxOpenIncidents);
+  record_system_change(build_close(*oldest));
+  return true;
 }
 
-bool IncidentService::aggregate_incident(const IncidentRecord& incident, bool lacks_rule_capacity) {
-  const auto roster = roster_.get();
-  const Member* member = roster->find_member(local_asn_);
-  if (member == nullptr) return false;
-  const auto filter = find_aggregate(incident, catalog_, *member, lacks_rule_capacity);
-  if (!filter) return false;
+void IncidentService::open_aggregate(const TrafficFilter& filter) {
   open_incident(
-      {.filter = *filter, .infers_vector = incident.is_vector_pending(), .actor = kSystemActor},
+      {.filter = filter, .infers_vector = filter.vector == wire::VECTOR_ANY, .actor = kSystemActor},
       true);
-  return true;
 }
 
 void IncidentService::store_opening(const std::string& id) {
@@ -203,7 +201,8 @@ void IncidentService::reply_to_alerts() {
       alert.on_done(tl::unexpected(alert.copy_count.error()));
     } else if (unstored_openings_.contains(alert.id) ||
                ((incident.id != alert.id || age >= kIsolationTimeout) && is_catching_up()) ||
-               (incident.is_vector_pending() && age < kInferenceTimeout) ||
+               (alert.awaits_vector && age < kInferenceTimeout && !incident.closure &&
+                build_view(incident, false).is_vector_pending) ||
                (is_isolated && age < kIsolationTimeout)) {
       pending_alerts_.push_back(std::move(alert));
     } else if (unstored_openings_.contains(incident.id)) {
@@ -242,15 +241,36 @@ void IncidentService::record_duplicate(const std::string& id, const std::string&
   record_system_change(std::move(change));
 }
 
-void IncidentService::resolve_duplicates() {
-  for (const IncidentRecord* incident : duplicates_.find_duplicates_of_closed()) {
-    record_system_change(make_close(incident->id, catalog_.get_merged_ids(*incident),
-                                    build_view(*incident, false).findings));
+// A sender that gets no answer repeats its alert at another replica, where the incident may be
+// closed before the first record arrives.
+void IncidentService::close_duplicates() {
+  ReplicaClocks clocks(transport_.get_local_node().name, loop_, start_time_);
+  for (const NodeId& replica : known_replicas_) {
+    if (const auto status = transport_.get_peer_status(replica)) {
+      clocks.add_replica(replica.name, *status);
+    }
   }
-  if (is_catching_up()) return;
-  for (wire::IncidentEvent& change : duplicates_.find_shared_vectors()) {
-    record_system_change(std::move(change));
+  for (const IncidentRecord* incident : catalog_.find_duplicates_of_closed(clocks)) {
+    record_system_change(build_close(*incident));
   }
+}
+
+wire::IncidentEvent IncidentService::build_close(const IncidentRecord& incident) const {
+  const IncidentView view = build_view(incident, true);
+  std::set<std::string> merged_ids = catalog_.get_merged_ids(incident);
+  for (const wire::IncidentFindings::Lease& lease : view.findings.limits()) {
+    // A lease may have been adopted from a duplicate that never reached this replica.
+    const std::string& lease_incident_id = lease.status().incident_id();
+    if (!lease_incident_id.empty() && catalog_.find_primary(lease_incident_id) == nullptr) {
+      merged_ids.insert(lease_incident_id);
+    }
+  }
+  wire::IncidentEvent change;
+  change.set_incident_id(incident.id);
+  change.mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),
+                                                                 merged_ids.end());
+  store_final_state(view, *change.mutable_closed());
+  return change;
 }
 
 void IncidentService::close_incident(const std::string& id, const std::string& actor,
@@ -260,15 +280,13 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
   if ((*incident)->closure) {
     return post_result(std::move(on_done), IncidentChange{build_view(**incident, false)});
   }
-  const wire::IncidentFindings findings = build_view(**incident, false).findings;
   const std::string& closed_id = (*incident)->id;
   if (actor != kSystemActor) pending_close_times_.emplace(closed_id, loop_.now());
-  record_decision(
-      make_close(closed_id, duplicates_.find_duplicate_ids(**incident, findings), findings), actor,
-      [this, closed_id, on_done = std::move(on_done)](Result<IncidentChange> result) {
-        pending_close_times_.erase(closed_id);
-        if (on_done) on_done(std::move(result));
-      });
+  record_decision(build_close(**incident), actor,
+                  [this, closed_id, on_done = std::move(on_done)](Result<IncidentChange> result) {
+                    pending_close_times_.erase(closed_id);
+                    if (on_done) on_done(std::move(result));
+                  });
 }
 
 void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
@@ -282,18 +300,45 @@ void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
   record_decision(std::move(change), actor, std::move(on_done));
 }
 
+void IncidentService::set_link_override(const std::string& id, const LinkOverride& choice,
+                                        const std::string& actor, ChangeCallback on_done) {
+  const auto incident = find_open_incident(id);
+  const Result<> validity = incident.and_then(
+      [&](const IncidentRecord* record) { return validate_override(*record, choice); });
+  if (!validity) return post_result(std::move(on_done), tl::unexpected(validity.error()));
+  wire::IncidentEvent change;
+  change.set_incident_id((*incident)->id);
+  *change.mutable_link_override() = choice;
+  record_decision(std::move(change), actor, std::move(on_done));
+}
+
+Result<> IncidentService::validate_override(const IncidentRecord& incident,
+                                            const LinkOverride& choice) const {
+  BIFROST_TRY(validate_name(choice.link()));
+  if (choice.has_rate_pps()) BIFROST_TRY(validate_rate("rate_pps", PacketRate{choice.rate_pps()}));
+  if (choice.mode() == LinkOverride::MODE_AUTOMATIC) return {};
+  if (roster_.get()->find_member(Asn{choice.asn()}) == nullptr) {
+    return make_input_error("{} is not a member of the alliance", Asn{choice.asn()});
+  }
+  if (catalog_.get_link_overrides(incident).size() >= kMaxLinkOverrideCount) {
+    return make_input_error("incident {} already has {} link overrides", incident.id,
+                            kMaxLinkOverrideCount);
+  }
+  return {};
+}
+
+void IncidentService::set_prefix_settings(std::vector<PrefixSettings> entries) {
+  supervisor_.set_prefix_settings(std::move(entries));
+  schedule_update(0s);
+}
+
 Result<size_t> IncidentService::add_samples(const std::string& id, const SampleSet& samples) {
   BIFROST_ASSIGN(const IncidentRecord* incident, find_open_incident(id));
-  size_t usable_count = offer_samples(*incident, samples);
-  for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(*incident)) {
-    usable_count += offer_samples(*sibling, samples);
-  }
-  return std::min(usable_count, samples.samples.size());  // Vectors may overlap.
+  return offer_samples(*incident, samples);
 }
 
 size_t IncidentService::offer_samples(const IncidentRecord& incident, const SampleSet& samples) {
-  sibling_opener_.check_samples(incident, samples);
-  const SampleSet usable = select_usable_samples(samples, incident.get_filter(), loop_.now());
+  const SampleSet usable = select_usable_samples(samples, incident.filter, loop_.now());
   supervisor_.get_replica(incident.id).offer_samples(usable);
   return usable.samples.size();
 }
@@ -312,7 +357,6 @@ Result<IncidentView> IncidentService::get_incident(const std::string& id) const 
 
 std::vector<IncidentView> IncidentService::list_incidents() const {
   std::vector<const IncidentRecord*> incidents = catalog_.get_open_primaries();
-  std::erase_if(incidents, [&](const auto* each) { return &catalog_.get_root(*each) != each; });
   std::ranges::stable_sort(incidents, std::greater<>{}, &IncidentRecord::opened_at);
   std::ranges::copy(catalog_.get_closed_primaries(kMaxListedClosedIncidents),
                     std::back_inserter(incidents));
@@ -323,9 +367,7 @@ std::vector<IncidentView> IncidentService::list_incidents() const {
 }
 
 Result<const IncidentRecord*> IncidentService::find_incident(const std::string& id) const {
-  if (const IncidentRecord* incident = catalog_.find_primary(id)) {
-    return &catalog_.get_root(*incident);
-  }
+  if (const IncidentRecord* incident = catalog_.find_primary(id)) return incident;
   return make_error(ErrorCode::kNotFound, "there is no incident {}", quote_text(id));
 }
 
@@ -337,23 +379,15 @@ Result<const IncidentRecord*> IncidentService::find_open_incident(const std::str
 
 IncidentView IncidentService::build_view(const IncidentRecord& incident,
                                          bool includes_history) const {
-  IncidentView view = catalog_.build_view(incident);
+  IncidentView view = build_stored_view(catalog_, incident);
+  if (!includes_history) view.rate_history.clear();
   if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
-    wire::IncidentFindings final_findings = view.findings;
     replica->fill_view(view, includes_history);
-    // The replica's last report lacks the entries of the siblings.
-    if (incident.closure && !catalog_.find_siblings(incident).empty()) {
-      *final_findings.mutable_limits() = view.findings.limits();
-      view.findings = std::move(final_findings);
-    }
   }
-  for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(incident)) {
-    if (const IncidentReplica* replica = supervisor_.find_replica(sibling->id)) {
-      IncidentView sibling_view = catalog_.build_view(*sibling);
-      replica->fill_view(sibling_view, includes_history);
-      view.add_sibling(sibling_view);
-    }
-  }
+  set_displayed_vector(catalog_, incident, view);
+  PrefixSettings prefix = resolve_prefix_settings(get_prefix_settings(), view.filter.destination);
+  view.capacity = prefix.capacity;
+  view.exempt_sources = std::move(prefix.exempt_sources);
   if (const auto rate = catalog_.get_tolerated_rate(incident)) {
     view.findings.set_tolerated_pps(rate->pps);
   }
@@ -410,38 +444,27 @@ void IncidentService::update_incidents() {
   static auto& open_gauge = get_gauge("incidents_open", "Open incidents.");
   update_time_.reset();
   if (log_.get_state() == HistoryState::kCurrent) catalog_.mark_history_verified();
-  resolve_duplicates();
+  close_duplicates();
   supervisor_.update_replicas();
-  sibling_opener_.update_watchers();
   reply_to_alerts();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
-    review_incident(*incident);
+    close_if_idle(*incident);
   }
+  for (const TrafficFilter& filter : aggregator_.find_capacity_aggregates()) open_aggregate(filter);
   open_gauge.Set(catalog_.get_open_primaries().size());
   if (!catalog_.get_open_primaries().empty() || !pending_alerts_.empty()) {
     schedule_update(kUpdateInterval);
   }
 }
 
-void IncidentService::review_incident(const IncidentRecord& incident) {
-  const IncidentReplica& replica = supervisor_.get_replica(incident.id);
-  const IncidentDriver* driver = replica.get_driver();
-  if (driver == nullptr || catalog_.find_primary(incident.id) != &incident) return;
-  const auto lacks_capacity = [](const wire::IncidentFindings::Lease& lease) {
-    return lease.status().refusal() == wire::REFUSAL_CAPACITY;
-  };
-  // An aggregate makes room by withdrawing the rules that it replaces.
-  if (!incident.is_aggregate &&
-      std::ranges::any_of(replica.get_reported_findings().limits(), lacks_capacity)) {
-    aggregate_incident(incident, true);
-  }
-  if (driver->is_impaired() == false &&
-      loop_.now() - driver->get_last_activity_time() > kIdleTimeout &&
-      &catalog_.get_root(incident) == &incident &&
-      !sibling_opener_.has_active_sibling(incident, kIdleTimeout) &&
+void IncidentService::close_if_idle(const IncidentRecord& incident) {
+  const IncidentDriver* driver = supervisor_.get_replica(incident.id).get_driver();
+  if (driver == nullptr || driver->is_impaired() != false) return;
+  const Duration idle_duration = loop_.now() - driver->get_last_activity_time();
+  if ((idle_duration > kIdleTimeout || aggregator_.has_ended(incident)) &&
       idle_ids_.insert(incident.id).second) {
-    spdlog::info("incident {}: closing after {} s without a flood", incident.id,
-                 to_seconds(kIdleTimeout));
+    spdlog::info("incident {}: closing after {:.0f} s without a flood or a limit", incident.id,
+                 to_seconds(idle_duration));
     close_incident(incident.id, kSystemActor,
                    [this, id = incident.id](const auto& /*result*/) { idle_ids_.erase(id); });
   }

@@ -8,10 +8,9 @@
 #include "common/event_log.h"
 #include "common/event_loop.h"
 #include "common/transport.h"
-#include "incident/duplicate_finder.h"
+#include "incident/incident_aggregator.h"
 #include "incident/incident_supervisor.h"
 #include "incident/incident_view.h"
-#include "incident/sibling_opener.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 #include "trace/requester.h"
@@ -28,15 +27,19 @@ class IncidentService {
                   Requester& requester, ProbeClient& probes);
 
   // Idempotent. Errors: kInvalidArgument, kForbidden (a prefix that this member may not protect),
-  // kBusy (too many open incidents) and those of the log. `on_done` may be null.
+  // kBusy (too many active incidents) and those of the log. `on_done` may be null.
   void submit_alert(const Alert& alert, ChangeCallback on_done);
 
   // Each of these fails with kNotFound for an unknown `id`.
-  // Idempotent. Closes the merged incidents and siblings too, and withdraws the limits at every
-  // member.
+  // Idempotent. Closes the merged incidents too, and withdraws the limits at every member.
   void close_incident(const std::string& id, const std::string& actor, ChangeCallback on_done);
   void set_tolerated_rate(const std::string& id, PacketRate rate, const std::string& actor,
                           ChangeCallback on_done);
+  // Replaces the earlier choice for the same link and direction; MODE_AUTOMATIC removes it. Fails
+  // with kInvalidArgument for a closed incident, a member that the roster lacks or an invalid
+  // field.
+  void set_link_override(const std::string& id, const LinkOverride& choice,
+                         const std::string& actor, ChangeCallback on_done);
   // Offers uploaded samples. Returns how many fit the incident's filter and the retention window.
   // Fails with kInvalidArgument for a closed incident.
   Result<size_t> add_samples(const std::string& id, const SampleSet& samples);
@@ -48,11 +51,17 @@ class IncidentService {
   // Open incidents, then the most recently closed ones; each group newest first.
   std::vector<IncidentView> list_incidents() const;
 
+  void set_prefix_settings(std::vector<PrefixSettings> entries);
+  const std::vector<PrefixSettings>& get_prefix_settings() const {
+    return supervisor_.get_prefix_settings();
+  }
+
  private:
-  // An alert whose reply waits for the disk, the inferred vector or an answer from any node.
+  // An alert whose reply waits for the disk, the flood's vector or an answer from any node.
   struct PendingAlert {
     std::string id;
     bool is_new = false;
+    bool awaits_vector = false;
     std::string own_id;  // Of the record that it opened; empty if an open incident covered it.
     TimePoint arrival_time;
     ChangeCallback on_done;
@@ -70,8 +79,10 @@ class IncidentService {
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
   Result<const IncidentRecord*> find_open_incident(const std::string& id) const;
   std::string open_incident(const Alert& alert, bool is_aggregate);
-  void open_sibling(const Alert& alert, const SampleSet& samples);
-  bool aggregate_incident(const IncidentRecord& incident, bool lacks_rule_capacity);
+  // Closes the oldest idle incident if the table is full. False if none is idle.
+  bool reserve_incident_slot();
+  void open_aggregate(const TrafficFilter& filter);
+  Result<> validate_override(const IncidentRecord& incident, const LinkOverride& choice) const;
   // Returns a callback that stores the changes of `alert` to `covering` and then runs `on_done`.
   ChangeCallback chain_alert_changes(const Alert& alert, const IncidentRecord& covering,
                                      ChangeCallback on_done);
@@ -79,7 +90,8 @@ class IncidentService {
   void reply_to_alerts();
   void record_refusal(const std::string& id);
   void record_duplicate(const std::string& id, const std::string& original_id);
-  void resolve_duplicates();
+  void close_duplicates();
+  wire::IncidentEvent build_close(const IncidentRecord& incident) const;
 
   void append_with_clock(wire::Event event, EventLog::AppendCallback on_done);
   // Takes effect at once; the log receives it in the background.
@@ -92,7 +104,7 @@ class IncidentService {
   void handle_event(const wire::Event& event);
   void schedule_update(Duration delay);
   void update_incidents();
-  void review_incident(const IncidentRecord& incident);
+  void close_if_idle(const IncidentRecord& incident);
   size_t offer_samples(const IncidentRecord& incident, const SampleSet& samples);
   IncidentView build_view(const IncidentRecord& incident, bool includes_history) const;
 
@@ -103,8 +115,9 @@ class IncidentService {
   Asn local_asn_;
   IncidentCatalog catalog_;
   IncidentSupervisor supervisor_;
-  SiblingOpener sibling_opener_;
-  DuplicateFinder duplicates_{loop_, transport_, catalog_, supervisor_, sibling_opener_};
+  IncidentAggregator aggregator_{loop_, roster_, local_asn_, catalog_, supervisor_};
+  const TimePoint start_time_ = loop_.now();
+  std::set<NodeId> known_replicas_;
   std::map<std::string, UnstoredOpening> unstored_openings_;
   std::vector<PendingAlert> pending_alerts_;
   std::map<std::string, TimePoint> pending_close_times_;  // Operators' closes being stored, by id.
@@ -112,6 +125,7 @@ class IncidentService {
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;
   Timer update_timer_;
+  Timer reply_timer_;
 };
 
 }  // namespace bifrost

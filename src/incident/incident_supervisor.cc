@@ -11,42 +11,28 @@ constexpr Duration kUnknownIncidentTimeout = 30s;
 constexpr size_t kMaxReplicaCount = 16384;
 // A new alert is acted on even while the replica catches up.
 constexpr Duration kNewIncidentAge = 3s;
+// An alert shows a flood for this long. One host of a flooded prefix may receive too few packets
+// for its own driver to find a flood.
+constexpr Duration kAlertValidity = 10s;
 // Time for the events that a partition held back to arrive and be stored.
 constexpr Duration kReplicaSettleTime = 2s;
-
-wire::IncidentEvent::Profile to_wire(const FloodProfile& profile, const Clock& clock) {
-  wire::IncidentEvent::Profile message = encode_profile_rates(profile);
-  if (profile.onset) {
-    message.set_onset_unix_ms(to_unix_ms(clock.wall_now() - (clock.now() - *profile.onset)));
-  }
-  return message;
-}
-
-TimePoint to_local_time(WallTime time, const Clock& clock) {
-  return clock.now() - (clock.wall_now() - time);
-}
-
-std::optional<TimePoint> get_stored_onset(const IncidentRecord& incident, const Clock& clock) {
-  if (!incident.profile || !incident.profile->value.has_onset_unix_ms()) return std::nullopt;
-  return to_local_time(from_unix_ms(incident.profile->value.onset_unix_ms()), clock);
-}
 
 }  // namespace
 
 IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Transport& transport,
                                        const EventLog& log, const IncidentCatalog& catalog,
-                                       ChangeHandler on_change)
+                                       std::function<void()> on_findings)
     : environment_(environment),
       loop_(environment.loop),
       transport_(transport),
       log_(log),
       catalog_(catalog),
-      on_change_(std::move(on_change)),
+      on_findings_(std::move(on_findings)),
       replica_set_(transport, environment.roster),
       closer_(loop_, environment.requester, [this](const std::string& id, Asn asn) {
         const IncidentRecord* primary = catalog_.find_primary(id);
         if (primary != nullptr && replicas_.contains(primary->id)) {
-          get_replica(primary->id).remove_limits(id, asn);
+          get_replica(primary->id).mark_limits_withdrawn(id, asn);
         }
       }) {
   transport.set_handler(wire::Envelope::kIncidentSync,
@@ -59,7 +45,7 @@ void IncidentSupervisor::update_replicas() {
   const bool is_catching_up = log_.get_state() == HistoryState::kCatchingUp;
   if (is_catching_up || !replica_set_.has_responsive_replica()) last_isolation_time_ = loop_.now();
   if (loop_.now() - last_isolation_time_ > kReplicaSettleTime) suspended_ids_.clear();
-  if (replica_set_.has_responsive_replica()) reset_alert_times();
+  if (replica_set_.has_responsive_replica()) default_alert_time_ = loop_.now();
   transfer_merged_drivers();
   remove_unused_replicas();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
@@ -81,7 +67,8 @@ void IncidentSupervisor::transfer_merged_drivers() {
     const IncidentDriver* driver = merged->second->get_driver();
     const IncidentRecord* primary = catalog_.find_primary(merged->first);
     if (driver == nullptr || primary == nullptr || primary->id == merged->first ||
-        primary->closure || primary->get_filter() != driver->get_settings().filter) {
+        primary->closure ||
+        primary->filter.destination != driver->get_settings().filter.destination) {
       continue;
     }
     const IncidentReplica* current = find_replica(primary->id);
@@ -92,6 +79,7 @@ void IncidentSupervisor::transfer_merged_drivers() {
                               (current == nullptr || !current->has_known_driver());
     if (!is_ahead && !lacks_driver) continue;
     std::unique_ptr<IncidentReplica>& replica = replicas_[primary->id];
+    if (replica) default_alert_time_ = std::max(default_alert_time_, replica->get_alert_time());
     replica = std::move(merged->second);
     replicas_.erase(merged);
     replica->change_incident(primary->id, build_callbacks(primary->id));
@@ -107,6 +95,9 @@ void IncidentSupervisor::remove_unused_replicas() {
       return loop_.now() - replica->get_report_time() > kUnknownIncidentTimeout;
     }
     if (primary->closure) replica->stop_driving();
+    if (primary->id != id) {
+      default_alert_time_ = std::max(default_alert_time_, replica->get_alert_time());
+    }
     return primary->id != id || (primary->closure && listed.size() == kMaxListedClosedIncidents &&
                                  primary->closure->order < listed.back()->closure->order);
   });
@@ -117,23 +108,9 @@ void IncidentSupervisor::remove_unused_replicas() {
 void IncidentSupervisor::start_driving(const IncidentRecord& incident) {
   const bool is_duplicate = std::ranges::any_of(replicas_, [&](const auto& element) {
     const auto& [id, replica] = element;
-    return catalog_.find_primary(id) == nullptr &&
-           replica->is_driven_remotely(incident.get_filter());
+    return catalog_.find_primary(id) == nullptr && replica->is_driven_remotely(incident.filter);
   });
   get_replica(incident.id).update_role(build_settings(incident), !is_duplicate);
-}
-
-void IncidentSupervisor::record_alert(const IncidentRecord& incident) {
-  if (alert_times_.size() >= kMaxReplicaCount) reset_alert_times();
-  alert_times_[incident.id] = loop_.now();
-  for (const IncidentRecord* sibling : catalog_.find_sibling_primaries(incident)) {
-    alert_times_[sibling->id] = loop_.now();
-  }
-}
-
-void IncidentSupervisor::reset_alert_times() {
-  alert_times_.clear();
-  default_alert_time_ = loop_.now();
 }
 
 std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
@@ -141,16 +118,8 @@ std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
   if (replica_set_.get_other_names().empty() || replica_set_.has_responsive_replica()) {
     return std::nullopt;
   }
-  TimePoint latest_time = default_alert_time_;
-  for (const IncidentRecord* record : {&incident, &catalog_.get_root(incident)}) {
-    std::set<std::string> ids = catalog_.get_merged_ids(*record);
-    ids.insert(record->id);
-    for (const std::string& id : ids) {
-      const auto entry = alert_times_.find(id);
-      if (entry != alert_times_.end()) latest_time = std::max(latest_time, entry->second);
-    }
-  }
-  return latest_time;
+  const IncidentReplica* replica = find_replica(incident.id);
+  return std::max(default_alert_time_, replica ? replica->get_alert_time() : TimePoint::min());
 }
 
 void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
@@ -175,11 +144,8 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
   std::ranges::stable_partition(ids, [&](const auto& each) { return leased_ids.contains(each); });
   std::map<std::string, std::optional<TimedFilter>> operator_closes;
   const IncidentRecord* primary = catalog_.find_primary(id);
-  if (operator_close_time && primary != nullptr && !primary->is_vector_pending()) {
-    operator_closes[id] = {primary->get_filter(), *operator_close_time};
-    for (const IncidentRecord* sibling : catalog_.find_siblings(*primary)) {
-      operator_closes[sibling->id] = {sibling->get_filter(), *operator_close_time};
-    }
+  if (operator_close_time && primary != nullptr) {
+    operator_closes[id] = {primary->filter, *operator_close_time};
   }
   for (const std::string& closed_id : ids) {
     closer_.withdraw_leases(closed_id, operator_closes[closed_id]);
@@ -191,6 +157,19 @@ bool IncidentSupervisor::is_isolated(const std::string& id) const {
   const IncidentDriver* driver = replica == nullptr ? nullptr : replica->get_driver();
   return driver != nullptr && !driver->has_contact() && !replica_set_.get_other_names().empty() &&
          !replica_set_.has_responsive_replica();
+}
+
+bool IncidentSupervisor::is_flooded(const IncidentRecord& incident) const {
+  const IncidentReplica* replica = find_replica(incident.id);
+  return incident.is_newer_than(kAlertValidity, loop_) ||
+         (replica != nullptr && (replica->get_reported_findings().is_flooded() ||
+                                 replica->get_alert_time() > loop_.now() - kAlertValidity));
+}
+
+bool IncidentSupervisor::is_idle(const IncidentRecord& incident) const {
+  const IncidentReplica* replica = find_replica(incident.id);
+  return replica != nullptr && replica->has_completed_round() && !is_flooded(incident) &&
+         replica->get_reported_findings().limits().empty();
 }
 
 IncidentReplica& IncidentSupervisor::get_replica(const std::string& id) {
@@ -208,37 +187,21 @@ const IncidentReplica* IncidentSupervisor::find_replica(const std::string& id) c
 }
 
 IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incident) const {
-  IncidentSettings settings{.id = incident.id,
-                            .filter = incident.get_filter(),
-                            .is_vector_pending = incident.is_vector_pending(),
-                            .merged_ids = catalog_.get_merged_ids(incident),
-                            .observed_rate = incident.alert->value.observed_rate,
-                            .tolerated_rate = catalog_.get_tolerated_rate(incident),
-                            .is_flood_dated = incident.is_flood_dated};
-  settings.profile = catalog_.find_profile(incident);
-  settings.stored_onset = get_stored_onset(incident, loop_);
-  if (!settings.profile) settings.earlier_floods = find_earlier_floods(incident);
-  settings.latest_alert_time = find_latest_alert_time(incident);
-  return settings;
-}
-
-std::vector<EarlierFlood> IncidentSupervisor::find_earlier_floods(
-    const IncidentRecord& incident) const {
-  std::vector<EarlierFlood> floods;
-  for (const IncidentRecord* earlier :
-       catalog_.find_predecessors(incident, kMaxListedClosedIncidents)) {
-    const std::optional<TimePoint> onset = get_stored_onset(*earlier, loop_);
-    if (!onset) continue;
-    floods.push_back({*onset, earlier->closure ? to_local_time(earlier->closure->value.time, loop_)
-                                               : loop_.now()});
-  }
-  return floods;
+  PrefixSettings prefix = resolve_prefix_settings(prefix_settings_, incident.filter.destination);
+  return {.id = incident.id,
+          .filter = incident.filter,
+          .merged_ids = catalog_.get_merged_ids(incident),
+          .observed_rate = incident.alert->value.observed_rate,
+          .tolerated_rate = catalog_.get_tolerated_rate(incident),
+          .latest_alert_time = find_latest_alert_time(incident),
+          .link_overrides = catalog_.get_link_overrides(incident),
+          .capacity = prefix.capacity,
+          .exempt_sources = std::move(prefix.exempt_sources)};
 }
 
 DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
-  wire::IncidentEvent change;
-  change.set_incident_id(id);
   DriverCallbacks callbacks;
+  callbacks.on_findings = on_findings_;
   callbacks.is_suspended = [this, id, creation_time = loop_.now()] {
     if (suspended_ids_.contains(id) &&
         catalog_.has_only_refused_alerts(*catalog_.find_primary(id))) {
@@ -250,17 +213,6 @@ DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
   // After an isolation, members may answer before the replica that has closed a duplicate does.
   callbacks.may_lack_close = [this] {
     return loop_.now() < reconnection_deadline_ && !replica_set_.has_responsive_replica();
-  };
-  callbacks.on_vector = [this, change](Vector vector) mutable {
-    change.set_inferred_vector(vector);
-    const IncidentDriver* driver = get_replica(change.incident_id()).get_driver();
-    const FloodProfile* profile = driver == nullptr ? nullptr : driver->get_final_profile();
-    change.set_is_flood_dated(profile != nullptr && profile->onset);
-    on_change_(change);
-  };
-  callbacks.on_profile = [this, change](const FloodProfile& profile) mutable {
-    *change.mutable_profile() = to_wire(profile, loop_);
-    on_change_(change);
   };
   return callbacks;
 }
@@ -274,11 +226,7 @@ void IncidentSupervisor::handle_message(const NodeId& sender, wire::IncidentSync
     return;
   }
   if (message.has_report()) {
-    wire::DriverReport& report = *message.mutable_report();
-    if (report.has_onset_ns()) {
-      report.set_onset_ns(peer->to_local_time(report.onset_ns()).time_since_epoch().count());
-    }
-    get_replica(id).handle_report(sender.name, std::move(report));
+    get_replica(id).handle_report(sender.name, std::move(*message.mutable_report()));
   } else if (const auto batch = SampleBatchView::create(message.samples().samples())) {
     const TimeEstimate reference = peer->to_local_time(message.samples().reference());
     const SampleSet samples{batch->get_samples(reference.time),

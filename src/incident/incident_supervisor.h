@@ -5,8 +5,9 @@
 #include <map>
 #include <memory>
 
+#include "catalog/incident_catalog.h"
+#include "catalog/prefix_settings.h"
 #include "common/event_log.h"
-#include "incident/incident_catalog.h"
 #include "incident/incident_closer.h"
 #include "incident/incident_replica.h"
 
@@ -14,18 +15,20 @@ namespace bifrost {
 
 class IncidentSupervisor {
  public:
-  // Stores what a driver measured.
-  using ChangeHandler = std::function<void(wire::IncidentEvent)>;
-
+  // `on_findings` runs when the findings of a local driver have changed.
   IncidentSupervisor(const DriverEnvironment& environment, Transport& transport,
-                     const EventLog& log, const IncidentCatalog& catalog, ChangeHandler on_change);
+                     const EventLog& log, const IncidentCatalog& catalog,
+                     std::function<void()> on_findings);
+
+  void set_prefix_settings(std::vector<PrefixSettings> entries) {
+    prefix_settings_ = std::move(entries);
+  }
+  const std::vector<PrefixSettings>& get_prefix_settings() const { return prefix_settings_; }
 
   // Call periodically, and after the catalog or a connection to a replica changed.
   void update_replicas();
   // Starts to drive an incident that this replica has just opened.
   void start_driving(const IncidentRecord& incident);
-  // Call for every alert, also a repeated one, with the open incident that it was given to.
-  void record_alert(const IncidentRecord& incident);
   // `operator_close_time` is present if this process accepted the close from an operator.
   void withdraw_limits(const wire::Event& closing_event,
                        std::optional<TimePoint> operator_close_time);
@@ -33,6 +36,10 @@ class IncidentSupervisor {
   // True if there are other replicas, but none responds and nor does any node to the driver of
   // `id`.
   bool is_isolated(const std::string& id) const;
+  // True if the driver finds a flood now, or an alert has just reported one.
+  bool is_flooded(const IncidentRecord& incident) const;
+  // True if a driver has found neither a flood nor a lease, and no alert is recent.
+  bool is_idle(const IncidentRecord& incident) const;
   IncidentReplica& get_replica(const std::string& id);
   // Returns null if this process knows no findings of the incident.
   const IncidentReplica* find_replica(const std::string& id) const;
@@ -42,9 +49,7 @@ class IncidentSupervisor {
 
  private:
   IncidentSettings build_settings(const IncidentRecord& incident) const;
-  std::vector<EarlierFlood> find_earlier_floods(const IncidentRecord& incident) const;
   std::optional<TimePoint> find_latest_alert_time(const IncidentRecord& incident) const;
-  void reset_alert_times();
   DriverCallbacks build_callbacks(const std::string& id);
   void handle_message(const NodeId& sender, wire::IncidentSync& message);
   void transfer_merged_drivers();
@@ -55,14 +60,14 @@ class IncidentSupervisor {
   Transport& transport_;
   const EventLog& log_;
   const IncidentCatalog& catalog_;
-  ChangeHandler on_change_;
+  std::function<void()> on_findings_;
+  std::vector<PrefixSettings> prefix_settings_;
   ReplicaSet replica_set_;
   IncidentCloser closer_;
   std::set<std::string> suspended_ids_;
   TimePoint last_isolation_time_;
   TimePoint reconnection_deadline_;
-  std::map<std::string, TimePoint> alert_times_;  // By incident id.
-  // Bounds the alerts that `alert_times_` lacks, such as those that another replica accepted.
+  // Bounds the alerts that no IncidentReplica has recorded, such as another replica's.
   TimePoint default_alert_time_ = loop_.now();
   std::map<std::string, std::unique_ptr<IncidentReplica>> replicas_;
 };

@@ -1,92 +1,102 @@
 #include "incident/incident_view.h"
 
 #include <algorithm>
-#include <map>
 
 namespace bifrost {
 namespace {
 
-using FindingsEntry = wire::IncidentFindings::Entry;
-using google::protobuf::RepeatedPtrField;
+constexpr size_t kMaxStoredFindingsBytes = 256 << 10;
+constexpr size_t kMaxStoredRatePointCount = 120;
 
-// Appends `additions` to `links`, and sums the figures of a link that is in both.
-template <typename Element>
-void merge_links(const RepeatedPtrField<Element>& additions, RepeatedPtrField<Element>& links) {
-  const auto get_key = [](const Element& link) {
-    return std::tuple(link.asn(), link.link(), link.direction());
+std::string serialize_final_findings(wire::IncidentFindings findings) {
+  for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
+    mark_withdrawn(*lease.mutable_status());
+  }
+  const auto truncate_list = [&](auto* list) {
+    while (!list->empty() && findings.ByteSizeLong() > kMaxStoredFindingsBytes) {
+      list->erase(list->begin() + list->size() / 2, list->end());
+    }
   };
-  std::map<std::tuple<uint32_t, std::string, Direction>, Element*> links_by_key;
-  for (Element& link : links) links_by_key[get_key(link)] = &link;
-  for (const Element& addition : additions) {
-    Element* link = links_by_key[get_key(addition)];
-    if (link == nullptr) {
-      *links.Add() = addition;
-      continue;
-    }
-    link->set_match_count(link->match_count() + addition.match_count());
-    link->set_false_match_bound(std::min(link->false_match_bound(), addition.false_match_bound()));
-    link->set_offered_pps(link->offered_pps() + addition.offered_pps());
-    if constexpr (std::is_same_v<Element, FindingsEntry>) {
-      link->set_share(link->share() + addition.share());
-      if (link->has_baseline_pps() && addition.has_baseline_pps()) {
-        link->set_baseline_pps(link->baseline_pps() + addition.baseline_pps());
-      } else {
-        link->clear_baseline_pps();
-      }
-    }
-  }
+  truncate_list(findings.mutable_minor_entries());
+  truncate_list(findings.mutable_path());
+  truncate_list(findings.mutable_undecided_entries());
+  truncate_list(findings.mutable_reentries());
+  truncate_list(findings.mutable_boundaries());
+  truncate_list(findings.mutable_limits());
+  truncate_list(findings.mutable_ingress());
+  return findings.SerializeAsString();
 }
 
-// `sibling_share` is the sibling's fraction of the combined flood.
-void merge_findings(wire::IncidentFindings sibling, double sibling_share,
-                    wire::IncidentFindings& findings) {
-  for (const auto& [additions, entries] :
-       {std::pair(sibling.mutable_ingress(), findings.mutable_ingress()),
-        {sibling.mutable_reentries(), findings.mutable_reentries()},
-        {sibling.mutable_boundaries(), findings.mutable_boundaries()},
-        {sibling.mutable_minor_entries(), findings.mutable_minor_entries()}}) {
-    for (FindingsEntry& entry : *additions) entry.set_share(entry.share() * sibling_share);
-    for (FindingsEntry& entry : *entries) entry.set_share(entry.share() * (1 - sibling_share));
-    merge_links(*additions, *entries);
-    std::stable_sort(
-        entries->pointer_begin(), entries->pointer_end(),
-        [](const auto* left, const auto* right) { return left->share() > right->share(); });
+void load_final_state(const wire::IncidentEvent::Closed& closed, IncidentView& view) {
+  view.findings.ParseFromString(closed.findings());
+  if (closed.has_peak_pps()) view.peak_rate = PacketRate{closed.peak_pps()};
+  for (const auto& point : closed.rate_history()) {
+    view.rate_history.push_back({from_unix_ms(point.unix_ms()), PacketRate{point.offered_pps()},
+                                 PacketRate{point.delivered_pps()}});
   }
-  merge_links(sibling.path(), *findings.mutable_path());
-  findings.mutable_limits()->MergeFrom(sibling.limits());
-  findings.set_offered_pps(findings.offered_pps() + sibling.offered_pps());
-  findings.set_delivered_pps(findings.delivered_pps() + sibling.delivered_pps());
-  findings.set_round_count(findings.round_count() + sibling.round_count());
-  findings.set_used_sample_count(findings.used_sample_count() + sibling.used_sample_count());
-  findings.set_unused_sample_count(findings.unused_sample_count() + sibling.unused_sample_count());
-}
-
-// Adds to each point of `history` the latest point of `additions` that is not newer.
-void merge_rate_history(const std::vector<RatePoint>& additions, std::vector<RatePoint>& history) {
-  auto next = additions.begin();
-  for (RatePoint& point : history) {
-    while (next != additions.end() && next->time <= point.time) ++next;
-    if (next == additions.begin()) continue;
-    point.offered.pps += std::prev(next)->offered.pps;
-    point.delivered.pps += std::prev(next)->delivered.pps;
-  }
-}
-
-double get_view_peak_pps(const IncidentView& view) {
-  return std::max({view.peak_rate.value_or(PacketRate{}).pps, view.findings.offered_pps(), 1.0});
 }
 
 }  // namespace
 
-void IncidentView::add_sibling(const IncidentView& sibling) {
-  const double own_pps = get_view_peak_pps(*this);
-  const double sibling_pps = get_view_peak_pps(sibling);
-  merge_findings(sibling.findings, sibling_pps / (own_pps + sibling_pps), findings);
-  merge_rate_history(sibling.rate_history, rate_history);
-  for (const UnreachedMember& member : sibling.unreached) {
-    if (std::ranges::count(unreached, member.asn, &UnreachedMember::asn) == 0) {
-      unreached.push_back(member);
+IncidentView build_stored_view(const IncidentCatalog& catalog, const IncidentRecord& primary) {
+  const std::set<std::string> merged_ids = catalog.get_merged_ids(primary);
+  IncidentView view{.id = primary.id,
+                    .merged_ids = {merged_ids.begin(), merged_ids.end()},
+                    .filter = primary.filter,
+                    .opened_at = primary.opened_at,
+                    .opened_by = primary.alert->value.actor,
+                    .observed_rate = primary.alert->value.observed_rate,
+                    .link_overrides = catalog.get_link_overrides(primary)};
+  if (const auto& profile = primary.legacy_profile) {
+    if (profile->value.has_onset_unix_ms()) {
+      view.onset = from_unix_ms(profile->value.onset_unix_ms());
     }
+    view.baseline_rate = PacketRate{profile->value.baseline_pps()};
+    view.peak_rate = PacketRate{profile->value.peak_pps()};
+  }
+  if (primary.closure) {
+    view.closed_at = primary.closure->value.time;
+    view.closed_by = primary.closure->value.actor;
+    if (const auto* closed = catalog.find_final_state(primary)) load_final_state(*closed, view);
+  }
+  return view;
+}
+
+void set_displayed_vector(const IncidentCatalog& catalog, const IncidentRecord& primary,
+                          IncidentView& view) {
+  if (primary.filter.vector != wire::VECTOR_ANY) return;
+  std::set<Vector> vectors;
+  for (const int vector : view.findings.vectors()) {
+    if (wire::Vector_IsValid(vector)) vectors.insert(static_cast<Vector>(vector));
+  }
+  if (vectors.empty()) vectors = catalog.get_stored_vectors(primary);
+  const Alert& alert = primary.alert->value;
+  if (alert.filter.vector == wire::VECTOR_ANY && !alert.infers_vector) return;
+  view.is_vector_pending = vectors.empty();
+  if (vectors.size() == 1) view.filter.vector = *vectors.begin();
+}
+
+void mark_withdrawn(wire::LeaseStatus& status) {
+  if (status.state() != wire::LEASE_STATE_REFUSED && status.state() != wire::LEASE_STATE_REVOKED) {
+    status.set_state(wire::LEASE_STATE_WITHDRAWN);
+  }
+  status.set_expires_in_ms(0);
+}
+
+void store_final_state(const IncidentView& view, wire::IncidentEvent::Closed& closed) {
+  closed.set_findings(serialize_final_findings(view.findings));
+  if (view.peak_rate) closed.set_peak_pps(view.peak_rate->pps);
+  // The highest point of each interval stands for it, so that pulses stay visible.
+  const std::span<const RatePoint> points = view.rate_history;
+  const size_t stride = (points.size() + kMaxStoredRatePointCount - 1) / kMaxStoredRatePointCount;
+  for (size_t index = 0; index < points.size(); index += stride) {
+    const RatePoint point =
+        std::ranges::max(points.subspan(index, std::min(stride, points.size() - index)), {},
+                         [](const RatePoint& each) { return each.offered.pps; });
+    auto& message = *closed.add_rate_history();
+    message.set_unix_ms(to_unix_ms(point.time));
+    message.set_offered_pps(static_cast<float>(point.offered.pps));
+    message.set_delivered_pps(static_cast<float>(point.delivered.pps));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/incident_catalog.h"
 #include "common/packet_rate.h"
 #include "evidence/sample_set.h"
 #include "packet/traffic_filter.h"
@@ -12,15 +13,6 @@
 #include "trace/unreached.h"
 
 namespace bifrost {
-
-struct Alert {
-  TrafficFilter filter;
-  bool infers_vector = false;  // The alert names no vector; `filter.vector` is VECTOR_ANY.
-  std::optional<PacketRate> observed_rate;
-  std::optional<PacketRate> tolerated_rate;
-  std::string actor;      // The token name or the component, for the audit log.
-  std::string parent_id;  // Set only by the service, to open a sibling of that incident.
-};
 
 struct RatePoint {
   WallTime time;
@@ -31,28 +23,30 @@ struct RatePoint {
 struct IncidentView {
   std::string id;
   std::vector<std::string> merged_ids;  // Other identifiers that refer to this incident.
-  TrafficFilter filter;
-  bool is_vector_pending = false;  // `filter.vector` is still to be inferred.
+  TrafficFilter filter;                 // For display: see set_displayed_vector().
+  bool is_vector_pending = false;       // `filter.vector` is still to be inferred.
   WallTime opened_at;
   std::string opened_by;
   std::optional<WallTime> closed_at;
   std::string closed_by;
   std::optional<PacketRate> observed_rate;  // From the alert.
+  std::vector<LinkOverride> link_overrides;
+  // From the manager's [[prefixes]] settings.
+  std::optional<PacketRate> capacity;
+  std::vector<Prefix> exempt_sources;
 
-  // Measured at the victim; absent until a flood is observed there.
+  // Only for an incident that a release before 0.4.0 measured.
   std::optional<WallTime> onset;
   std::optional<PacketRate> baseline_rate;
-  std::optional<PacketRate> peak_rate;
 
-  // The remaining fields are not stored, except for a closed incident's final findings.
-  std::string driver_name;  // The replica that drives the incident, if any.
+  // The remaining fields are stored only when the incident is closed.
+  std::optional<PacketRate> peak_rate;  // The highest offered rate.
+  std::string driver_name;              // The replica that drives the incident, if any.
   wire::IncidentFindings findings;
   std::vector<UnreachedMember> unreached;
   std::vector<RatePoint> rate_history;  // Oldest first. Empty in a list of incidents.
 
   bool is_open() const { return !closed_at; }
-  // Adds the findings, unreached members and rate history of another vector of the same flood.
-  void add_sibling(const IncidentView& sibling);
 };
 
 // The outcome of a durable change.
@@ -61,5 +55,19 @@ struct IncidentChange {
   bool is_new = false;  // An alert opened the incident instead of merging into an open one.
   int copy_count = 0;   // Replicas that hold the change; 0 if there was nothing new to store.
 };
+
+// Fills the stored fields only.
+IncidentView build_stored_view(const IncidentCatalog& catalog, const IncidentRecord& primary);
+
+// An incident that stands for an alert without a vector shows its flood's vector if there is
+// exactly one, and otherwise `any`. Call after `view.findings` is filled.
+void set_displayed_vector(const IncidentCatalog& catalog, const IncidentRecord& primary,
+                          IncidentView& view);
+
+// For a lease of a closed incident. A refused or revoked one keeps its state.
+void mark_withdrawn(wire::LeaseStatus& status);
+
+// Stores at most 256 KiB of findings, with the limits as withdrawn, and a thinned rate history.
+void store_final_state(const IncidentView& view, wire::IncidentEvent::Closed& closed);
 
 }  // namespace bifrost

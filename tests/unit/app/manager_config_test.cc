@@ -49,5 +49,19 @@ TEST(ManagerConfigTest, RejectsInconsistentLinks) {
               HasSubstr("manager.toml:28"));
 }
 
+TEST(ManagerConfigTest, ReadsPrefixSettings) {
+  const std::string entry = "[[prefixes]]\nprefix = '198.18.0.0/24'\n";
+  const std::string sources = "never_limit_sources = ['192.0.2.9', '2001:db8::1', '192.0.2.0/24']";
+  const auto settings = parse_with_suffix(entry + "capacity_pps = 500\n" + sources)->prefixes.at(0);
+  EXPECT_EQ(settings.capacity, PacketRate{500});
+  EXPECT_EQ(settings.exempt_sources, std::vector{*parse_prefix("192.0.2.0/24")});
+
+  EXPECT_THAT(get_error_message(entry + entry), HasSubstr("listed twice"));
+  EXPECT_THAT(get_error_message(entry + "capacity_pps = 0"), HasSubstr("capacity_pps"));
+  std::string long_list = "never_limit_sources = [";
+  for (int host = 0; host < 17; ++host) long_list += fmt::format("'192.0.2.{}',", host);
+  EXPECT_THAT(get_error_message(entry + long_list + "]"), HasSubstr("the limit is 16"));
+}
+
 }  // namespace
 }  // namespace bifrost

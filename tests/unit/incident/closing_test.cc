@@ -249,7 +249,6 @@ TEST_F(ClosingTest, DuplicateWithoutVectorMergesAndClosesTheLimitingIncident) {
   // Neither the flood nor its leases are visible to the duplicate.
   kill_managers('c');
   id_ = submit_alert(alert, 1)->incident.id;
-  ASSERT_TRUE(get_view(1).is_vector_pending);
   connect_replicas(true);
   run_for(1s);
   EXPECT_EQ(get_service(1).list_incidents().size(), 1);

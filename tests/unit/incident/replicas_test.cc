@@ -33,7 +33,7 @@ TEST_F(IncidentTest, AlertsAreIdempotentUntilClose) {
   run_for(90s);
   EXPECT_FALSE(close_incident(1)->incident.is_open());
   run_for(200ms);
-  EXPECT_THAT(get_view(1).findings.limits(), IsEmpty());
+  EXPECT_EQ(get_view(1).findings.limits().at(0).status().state(), wire::LEASE_STATE_WITHDRAWN);
   expect_limits_throughout({}, 3s);
   const IncidentChange reopened = submit_alert(make_alert()).value();
   EXPECT_TRUE(reopened.is_new);
@@ -140,7 +140,6 @@ TEST_F(IncidentTest, RestartedReplicasRediscoverLeases) {
   expect_limits_throughout({"c-edge"}, 130s);
   ASSERT_EQ(get_named_links(), Names{"c-edge"});
   EXPECT_GT(get_view().findings.ingress(0).share(), 0.97);
-  EXPECT_NEAR(get_view().baseline_rate->pps, 300, 40);
 }
 
 TEST_F(IncidentTest, ReplicaWithOldDiskActsOnNewAlertsOnly) {
@@ -209,48 +208,6 @@ TEST_F(IncidentTest, CloseReachesMemberThatWasDown) {
   start_managers('c');
   run_for(6s);
   EXPECT_THAT(get_limited_links(), IsEmpty());
-}
-
-TEST_F(IncidentTest, HostAlertBurstFitsRuleCapacity) {
-  max_rules_ = 10;
-  start_alliance();
-  Flow& carpet_flood = add_flow(kFromC, 20'000, "198.18.0.0");
-  carpet_flood.host_count = 1000;
-  add_flow(kFromC, 1000, "198.18.9.9");
-  open_incident(make_alert("198.18.9.9"));
-  for (int host = 0; host < 1000; ++host) {
-    const Alert alert = make_alert(fmt::format("198.18.{}.{}", host / 256, host % 256));
-    ASSERT_TRUE(submit_alert(alert, host % 2));
-    run_for(4ms);
-  }
-  run_for(5s);
-
-  Names destinations;
-  for (const Rule& rule : get_rules())
-    destinations.insert(to_string(rule.match.filter.destination));
-  EXPECT_EQ(destinations, (Names{"198.18.0.0/22", "198.18.9.9/32"}));
-  EXPECT_EQ(get_service().list_incidents().size(), 2);
-  EXPECT_LT(measure_delivered_pps(carpet_flood, 2s), 200);
-
-  id_ = submit_alert(make_alert("198.18.2.7"))->incident.id;
-  ASSERT_TRUE(close_incident());
-  run_for(200ms);
-  EXPECT_EQ(get_rules().size(), 1);
-}
-
-TEST_F(IncidentTest, FewHostsAreAggregatedOnlyForLackOfCapacity) {
-  max_rules_ = 4;
-  start_alliance();
-  Flow& flood = add_flow(kFromC, 6000, "198.18.0.0");
-  flood.host_count = 6;
-  for (int host = 0; host < 6; ++host) {
-    EXPECT_EQ(get_service().list_incidents().size(), host);
-    open_incident(make_alert(fmt::format("198.18.0.{}", host)));
-  }
-  run_for(5s);
-  ASSERT_EQ(get_rules().size(), 1);
-  EXPECT_EQ(to_string(get_rules()[0].match.filter.destination), "198.18.0.0/29");
-  EXPECT_LT(measure_delivered_pps(flood, 2s), 60);
 }
 
 }  // namespace

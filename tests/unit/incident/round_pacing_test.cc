@@ -39,8 +39,7 @@ class RoundPacingTest : public testing::Test, public Requester, public MockProbe
     return drivers_.emplace_back(
         DriverEnvironment{loop_, *roster_, *this, *this, Asn{1}},
         IncidentSettings{.id = "test", .filter = {parse_prefix("198.18.0.1").value()}},
-        offered_samples_,
-        DriverCallbacks{[] { return false; }, nullptr, [](const FloodProfile&) {}, [] {}});
+        offered_samples_, DriverCallbacks{[] { return false; }, [] {}});
   }
 
   static bool has_complete_round(const IncidentDriver& driver) {
@@ -196,25 +195,6 @@ TEST_F(RoundPacingTest, DriverThatStaysSuspendedReportsItselfImpaired) {
   EXPECT_FALSE(is_impaired);
   loop_.run_for(3s);
   EXPECT_TRUE(is_impaired);
-}
-
-TEST_F(RoundPacingTest, InheritedLeaseRestoresVectorWithoutRound) {
-  const TrafficFilter rule{parse_prefix("198.18.0.1").value(), wire::VECTOR_UDP};
-  std::optional<Vector> vector;
-  IncidentDriver driver({loop_, *roster_, *this, *this, Asn{1}},
-                        {.id = "test", .filter = {rule.destination}, .is_vector_pending = true},
-                        offered_samples_,
-                        {[] { return false; }, [&](Vector value) { vector = value; }});
-  wire::IncidentFindings findings;
-  wire::LeaseStatus& lease = *findings.add_limits()->mutable_status();
-  lease.set_incident_id("test");
-  lease.mutable_limit()->set_link("edge");
-  *lease.mutable_limit()->mutable_filter() = to_wire(rule);
-  driver.inherit_findings(findings, {}, loop_.now());
-  set_latencies([](uint32_t /*asn*/) { return std::nullopt; });
-  loop_.run_for(10ms);
-  EXPECT_EQ(vector, wire::VECTOR_UDP);
-  EXPECT_THAT(queries_, testing::IsEmpty());
 }
 
 TEST_F(RoundPacingTest, OrderTimeoutCanBeExtended) {

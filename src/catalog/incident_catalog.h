@@ -2,22 +2,19 @@
 // events nor on how often each is applied.
 //
 // Every alert that a replica could not merge has a record. An open record that another open record
-// covers (same vector, enclosing destination) is merged into it. The records that are not merged
-// are the primary ones: only they are listed and driven.
-//
-// An incident whose alert named no vector gets a sibling record for each further vector that floods
-// its destination. A sibling is driven by itself, but shown and closed as a part of its parent.
+// covers (enclosing destination, and the same vector or `any`) is merged into it. The records that
+// are not merged are the primary ones: only they are listed and driven.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
-#include "evidence/flood_test.h"
-#include "incident/incident_view.h"
-#include "incident/replica_clocks.h"
+#include "catalog/alert.h"
+#include "catalog/replica_clocks.h"
 #include "proto/event.pb.h"
 
 namespace bifrost {
@@ -30,6 +27,8 @@ inline constexpr const char* kSystemActor = "bifrost";
 
 // Orders conflicting events. An event that is not durable yet comes last.
 using EventRank = std::pair<uint64_t, uint64_t>;
+
+using LinkOverride = wire::IncidentEvent::LinkOverride;
 
 template <typename T>
 struct Ordered {
@@ -47,29 +46,32 @@ struct Closure {
 struct IncidentRecord {
   std::string id;
   std::optional<Ordered<Alert>> alert;  // Absent until the opening event arrives.
+  TrafficFilter filter;  // The alert's, or all vectors of its destination once it is widened.
   WallTime opened_at;
   wire::WriterClock opener_clock;
   // The opener knew of no later close. Absent in the events of release 0.1.0.
   std::optional<WallTime> latest_close_time;
-  bool is_flood_dated = false;  // The vector was inferred from traffic with an onset.
   bool is_refused = false;      // The opening alert was answered with an error.
   std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
   bool is_aggregate = false;
-  bool covers_all_vectors = false;  // It was opened for, or given to, an alert without a vector.
-  std::set<std::string> sibling_ids;
+  // Of the event with which an alert without a vector was given to this record.
+  std::optional<EventRank> widening_order;
   bool is_local = false;  // Opened by this process.
-  std::optional<Ordered<Vector>> inferred_vector;
   std::optional<Ordered<PacketRate>> tolerated_rate;
-  // The earliest of the profiles that no other one supersedes.
-  std::optional<Ordered<wire::IncidentEvent::Profile>> profile;
-  double baseline_pps = 0;  // The largest of those profiles.
-  double peak_pps = 0;      // The largest of all profiles.
+  std::map<std::tuple<uint32_t, std::string, Direction>, Ordered<LinkOverride>> link_overrides;
   std::optional<Ordered<Closure>> closure;
   std::set<std::string> closed_merged_ids;
+  // Written before release 0.4.0, and only displayed.
+  std::optional<Ordered<Vector>> legacy_vector;
+  std::optional<Ordered<wire::IncidentEvent::Profile>> legacy_profile;
 
-  TrafficFilter get_filter() const;
-  bool is_vector_pending() const { return alert->value.infers_vector && !inferred_vector; }
-  bool covers(const TrafficFilter& filter, bool is_filter_vector_pending) const;
+  bool has_durable_widening() const {
+    return widening_order && widening_order->first != UINT64_MAX;
+  }
+  bool is_newer_than(Duration age, const Clock& clock) const {
+    return std::chrono::abs(clock.wall_now() - opened_at) < age;
+  }
+  bool covers(const TrafficFilter& other) const;
 };
 
 class IncidentCatalog {
@@ -92,34 +94,25 @@ class IncidentCatalog {
   // Newest first.
   std::vector<const IncidentRecord*> get_closed_primaries(size_t max_count) const;
   std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
-  // Returns the open parent of `primary` if it is a sibling that has one, and otherwise `primary`.
-  const IncidentRecord& get_root(const IncidentRecord& primary) const;
-  // Returns the siblings of `primary` and of its merged records: those that are open, or that were
-  // closed with it. They may be merged into other incidents.
-  std::vector<const IncidentRecord*> find_siblings(const IncidentRecord& primary) const;
-  // Returns the distinct primaries that drive the siblings of `primary`. Empty if it is closed.
-  std::vector<const IncidentRecord*> find_sibling_primaries(const IncidentRecord& primary) const;
-  // Returns the ids of the merged records, the siblings and the siblings' duplicates.
-  std::set<std::string> find_dependent_ids(const IncidentRecord& primary) const;
-  // True if `primary` stands for an alert without a vector.
-  bool covers_all_vectors(const IncidentRecord& primary) const;
-  // Returns the profile of `primary`, or that of a merged duplicate if it supersedes the former.
-  std::optional<FloodProfile> find_profile(const IncidentRecord& primary) const;
+  // Returns `primary` and those of its merged records whose opening has arrived.
+  std::vector<const IncidentRecord*> get_records(const IncidentRecord& primary) const;
+  // Returns the open incident that `alert` repeats, or that it widens to all vectors, or null.
+  const IncidentRecord* find_covering_incident(const Alert& alert) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
   // Returns the open primaries that a close would have included, with all of their merged
   // incidents, if its writer had known them.
   std::vector<const IncidentRecord*> find_duplicates_of_closed(const ReplicaClocks& clocks) const;
   WallTime get_latest_close_time() const { return latest_close_time_; }
-  // Returns the records that are merged into `primary`, and those of the last `max_closed_count`
-  // closed incidents whose destination overlaps its own.
-  std::vector<const IncidentRecord*> find_predecessors(const IncidentRecord& primary,
-                                                       size_t max_closed_count) const;
-  // The operator's latest figure for `primary` or one of its duplicates, or else for its parent.
-  std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& primary) const;
 
-  // Fills the stored fields only.
-  IncidentView build_view(const IncidentRecord& primary) const;
+  // The operator's latest choices for `primary` or a merged record with the same destination.
+  std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& primary) const;
+  // Omits the links whose latest mode is automatic.
+  std::vector<LinkOverride> get_link_overrides(const IncidentRecord& primary) const;
+  // The vectors that the records of `primary` name.
+  std::set<Vector> get_stored_vectors(const IncidentRecord& primary) const;
+  // Returns null unless `primary` is one of the last kMaxListedClosedIncidents closed ones.
+  const wire::IncidentEvent::Closed* find_final_state(const IncidentRecord& primary) const;
 
  private:
   struct Groups {
@@ -139,7 +132,7 @@ class IncidentCatalog {
   std::map<std::string, IncidentRecord> records_;
   std::set<std::string> open_ids_;
   std::set<std::pair<EventRank, std::string>> closings_;
-  std::map<EventRank, std::string> final_findings_;  // Of the most recent closings.
+  std::map<EventRank, wire::IncidentEvent::Closed> final_states_;  // Of the most recent closings.
   WallTime latest_close_time_;
   bool is_history_verified_ = false;
   mutable std::optional<Groups> groups_;  // Cache of the open records' grouping.

@@ -1,4 +1,4 @@
-#include "incident/replica_clocks.h"
+#include "catalog/replica_clocks.h"
 
 namespace bifrost {
 namespace {

@@ -1,12 +1,10 @@
-#include "incident/incident_catalog.h"
+#include "catalog/incident_catalog.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "incident/alert_aggregation.h"
 #include "tests/support/simulated_loop.h"
-#include "tests/support/test_roster.h"
 
 namespace bifrost {
 namespace {
@@ -29,27 +27,16 @@ class CatalogTest : public testing::Test {
     return opened;
   }
 
-  // Opens incidents and aggregates as the IncidentService does.
-  void submit_alert(const std::string& destination, bool is_aggregate = false) {
-    const std::string id = std::to_string(events_.size());
-    add_opening(id, destination).set_is_aggregate(is_aggregate);
-    catalog_.apply_event(events_.back());
-    const IncidentRecord& incident = *catalog_.find_primary(id);
-    if (incident.id != id) return;
-    if (const auto aggregate = find_aggregate(incident, catalog_, member_, false)) {
-      submit_alert(to_string(aggregate->destination), true);
-    }
+  void add_override(const std::string& id, const std::string& link, LinkOverride::Mode mode) {
+    LinkOverride& choice = *add_event(id).mutable_link_override();
+    choice.set_link(link);
+    choice.set_mode(mode);
   }
 
-  std::set<std::string> get_destinations() const {
-    std::set<std::string> destinations;
-    for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
-      destinations.insert(to_string(incident->get_filter().destination));
-    }
-    return destinations;
+  void apply_events() {
+    for (const wire::Event& event : events_) catalog_.apply_event(event);
   }
 
-  const Member member_ = make_test_member(Asn{1}, {"10.0.0.0/16", "10.1.0.0/28", "10.1.0.16/28"});
   std::vector<wire::Event> events_;
   IncidentCatalog catalog_;
   std::mt19937 random_{1};
@@ -60,12 +47,15 @@ TEST_F(CatalogTest, StateIsIndependentOfEventOrder) {
   add_opening("old-duplicate", "10.0.0.1");
   add_event("old").mutable_closed()->add_merged_incident_ids("old-duplicate");
   add_opening("new", "10.0.0.1").set_tolerated_pps(5);
-  add_opening("inferred", "10.0.0.1", wire::VECTOR_ANY).set_infers_vector(true);
-  add_event("inferred").set_inferred_vector(wire::VECTOR_UDP);
-  add_event("inferred").set_inferred_vector(wire::VECTOR_ICMP);
-  add_event("new").set_tolerated_pps(6);
-  add_event("inferred").set_tolerated_pps(7);
-  add_opening("other-vector", "10.0.0.1", wire::VECTOR_ICMP);
+  add_opening("widened", "10.0.0.1", wire::VECTOR_ICMP);
+  add_event("widened").set_covers_all_vectors(true);
+  add_event("widened").set_tolerated_pps(6);
+  add_event("new").set_tolerated_pps(7);
+  add_override("new", "first", LinkOverride::MODE_PINNED);
+  add_override("widened", "first", LinkOverride::MODE_LIFTED);
+  add_override("widened", "second", LinkOverride::MODE_ORDERED);
+  add_override("new", "second", LinkOverride::MODE_AUTOMATIC);
+  add_opening("other-host", "10.0.0.2");
 
   for (int trial = 0; trial < 500; ++trial) {
     std::ranges::shuffle(events_, random_);
@@ -76,38 +66,44 @@ TEST_F(CatalogTest, StateIsIndependentOfEventOrder) {
     }
     EXPECT_EQ(catalog.get_open_primaries().size(), 2);
     EXPECT_EQ(catalog.find_primary("old-duplicate")->id, "old");
-    const IncidentRecord& incident = *catalog.find_primary("inferred");
-    EXPECT_EQ(incident.id, "new");
+    const IncidentRecord& incident = *catalog.find_primary("new");
+    EXPECT_EQ(incident.id, "widened");
+    EXPECT_EQ(incident.filter.vector, wire::VECTOR_ANY);
+    ASSERT_EQ(catalog.get_link_overrides(incident).size(), 1);
+    EXPECT_EQ(catalog.get_link_overrides(incident)[0].mode(), LinkOverride::MODE_LIFTED);
     EXPECT_EQ(catalog.get_tolerated_rate(incident), PacketRate{7});
   }
 }
 
-TEST_F(CatalogTest, AggregatesHostAlertsInAnyOrder) {
-  std::vector<int> hosts(1000);
-  std::iota(hosts.begin(), hosts.end(), 1);
-  std::ranges::shuffle(hosts, random_);
-  submit_alert("10.0.77.1");
-  for (const int host : hosts) submit_alert(fmt::format("10.0.{}.{}", host / 256, host % 256));
-  submit_alert("10.0.4.1");
-  EXPECT_EQ(get_destinations(),
-            (std::set<std::string>{"10.0.0.0/22", "10.0.4.1/32", "10.0.77.1/32"}));
+TEST_F(CatalogTest, AlertWithoutVectorWidensOnlyIncidentOfSameDestination) {
+  add_opening("subnet", "10.0.0.0/24");
+  apply_events();
+  const auto find_incident = [&](const char* destination) {
+    return catalog_.find_covering_incident({{*parse_prefix(destination)}, true});
+  };
+  EXPECT_EQ(find_incident("10.0.0.0/24"), catalog_.find_primary("subnet"));
+  EXPECT_EQ(find_incident("10.0.0.1"), nullptr);
 }
 
-TEST_F(CatalogTest, ScatteredVictimsKeepTheirIncidents) {
-  for (int index = 0; index < 40; ++index)
-    submit_alert(fmt::format("10.0.{}.{}", index % 4, index));
-  EXPECT_EQ(get_destinations().size(), 40);
-}
+TEST_F(CatalogTest, MergesSiblingOfEarlierReleaseAndClosesItWithItsParent) {
+  add_opening("parent", "10.0.0.1", wire::VECTOR_ANY).set_infers_vector(true);
+  add_event("parent").set_inferred_vector(wire::VECTOR_UDP);
+  add_opening("sibling", "10.0.0.1", wire::VECTOR_ICMP).set_parent_id("parent");
+  apply_events();
+  const IncidentRecord& incident = *catalog_.find_primary("sibling");
+  EXPECT_EQ(incident.id, "parent");
+  EXPECT_EQ(catalog_.get_stored_vectors(incident), (std::set{wire::VECTOR_UDP, wire::VECTOR_ICMP}));
 
-TEST_F(CatalogTest, AggregateStaysWithinOneRosterPrefix) {
-  for (int host = 0; host < 32; ++host) submit_alert(fmt::format("10.1.0.{}", host));
-  EXPECT_EQ(get_destinations(), (std::set<std::string>{"10.1.0.0/28", "10.1.0.16/28"}));
+  add_event("parent").mutable_closed();
+  apply_events();
+  const SimulatedLoop loop;
+  EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())).size(), 1);
 }
 
 TEST_F(CatalogTest, AcceptedAlertIsPrimaryOfEarlierRefusedAlert) {
   add_opening("refused", "10.0.0.1");
   add_opening("accepted", "10.0.0.1");
-  for (const wire::Event& event : events_) catalog_.apply_event(event);
+  apply_events();
   ASSERT_EQ(catalog_.find_primary("accepted")->id, "refused");
   add_event("refused").set_is_refused(true);
   catalog_.apply_event(events_.back());
@@ -134,7 +130,7 @@ class DuplicateCloseTest : public CatalogTest {
   }
 
   size_t count_duplicates(std::optional<PeerStatus> opener_status) {
-    for (const wire::Event& event : events_) catalog_.apply_event(event);
+    apply_events();
     ReplicaClocks clocks("0", loop_, TimePoint());
     if (opener_status) clocks.add_replica("1", *opener_status);
     return catalog_.find_duplicates_of_closed(clocks).size();

@@ -1,0 +1,1 @@
+bifrost_add_module(catalog bifrost_packet bifrost_roster)

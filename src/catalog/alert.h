@@ -1,0 +1,20 @@
+// A report of a flood, from an operator, an external detector or a probe.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/packet_rate.h"
+#include "packet/traffic_filter.h"
+
+namespace bifrost {
+
+struct Alert {
+  TrafficFilter filter;
+  bool infers_vector = false;  // The alert names no vector; `filter.vector` is VECTOR_ANY.
+  std::optional<PacketRate> observed_rate;
+  std::optional<PacketRate> tolerated_rate;
+  std::string actor;  // The token name or the component, for the audit log.
+};
+
+}  // namespace bifrost

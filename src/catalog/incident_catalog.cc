@@ -1,0 +1,307 @@
+#include "catalog/incident_catalog.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace bifrost {
+namespace {
+
+template <typename T>
+void keep_earliest(std::optional<Ordered<T>>& field, EventRank order, T value) {
+  if (!field || order < field->order) field = Ordered<T>{order, std::move(value)};
+}
+
+template <typename T>
+void keep_latest(std::optional<Ordered<T>>& field, EventRank order, T value) {
+  if (!field || order > field->order) field = Ordered<T>{order, std::move(value)};
+}
+
+void apply_link_override(const LinkOverride& choice, EventRank order, IncidentRecord& record) {
+  const auto [entry, is_new] = record.link_overrides.try_emplace(
+      {choice.asn(), choice.link(), choice.direction()}, Ordered<LinkOverride>{order, choice});
+  if (order > entry->second.order) entry->second = {order, choice};
+}
+
+void update_filter(IncidentRecord& record) {
+  if (!record.alert) return;
+  record.filter = record.alert->value.filter;
+  if (record.widening_order) record.filter = {record.filter.destination};
+}
+
+// True if an operator made `closure` after `record` was opened. A close that the opener knew of
+// never counts, however the clocks were stepped.
+bool precedes_close(const IncidentRecord& record, const Closure& closure,
+                    const ReplicaClocks& clocks) {
+  const ReplicaTime opening{record.opened_at, record.opener_clock};
+  const ReplicaTime closing{closure.time, closure.writer_clock};
+  return record.latest_close_time && closure.time > *record.latest_close_time &&
+         closure.actor != kSystemActor &&
+         (clocks.is_before(opening, closing) ||
+          (!record.is_local && clocks.has_restart_between(opening, closing)));
+}
+
+bool covers_record(const IncidentRecord& closed, const IncidentRecord& record) {
+  return closed.alert && closed.covers(record.filter);
+}
+
+}  // namespace
+
+bool IncidentRecord::covers(const TrafficFilter& other) const {
+  const auto covers_field = [&](auto field) {
+    return !(filter.*field) || filter.*field == other.*field;
+  };
+  return (filter.vector == wire::VECTOR_ANY || filter.vector == other.vector) &&
+         filter.destination.contains(other.destination) &&
+         covers_field(&TrafficFilter::source_port) &&
+         covers_field(&TrafficFilter::destination_port) &&
+         covers_field(&TrafficFilter::upper_layer_length);
+}
+
+void IncidentCatalog::apply_event(const wire::Event& event) {
+  const wire::IncidentEvent& change = event.incident();
+  if (!event.has_incident() || !validate_name(change.incident_id())) return;
+  const EventRank order{event.logical_time() == 0 ? UINT64_MAX : event.logical_time(),
+                        event.writer_id()};
+  IncidentRecord& record = get_record(change.incident_id());
+  if (change.has_opened()) {
+    apply_opened(event, order, record);
+  } else if (change.has_closed()) {
+    apply_closed(event, order, record);
+  } else if (change.has_tolerated_pps()) {
+    keep_latest(record.tolerated_rate, order, PacketRate{change.tolerated_pps()});
+  } else if (change.has_inferred_vector() && wire::Vector_IsValid(change.inferred_vector())) {
+    keep_earliest(record.legacy_vector, order, change.inferred_vector());
+  } else if (change.has_link_override()) {
+    apply_link_override(change.link_override(), order, record);
+  } else if (change.is_refused()) {
+    record.is_refused = true;
+    groups_.reset();
+  } else if (change.has_duplicate_of_id()) {
+    record.duplicate_of_id = change.duplicate_of_id();
+  } else if (change.covers_all_vectors()) {
+    record.widening_order = std::min(order, record.widening_order.value_or(order));
+    update_filter(record);
+    groups_.reset();
+  } else if (change.has_profile()) {
+    keep_latest(record.legacy_profile, order, change.profile());
+  }
+}
+
+void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
+                                   IncidentRecord& record) {
+  const wire::IncidentEvent::Opened& opened = event.incident().opened();
+  const auto filter = from_wire(opened.filter());
+  if (!filter) return;
+  Alert alert{.filter = *filter, .infers_vector = opened.infers_vector(), .actor = event.actor()};
+  if (opened.has_observed_pps()) alert.observed_rate = PacketRate{opened.observed_pps()};
+  if (opened.has_tolerated_pps()) alert.tolerated_rate = PacketRate{opened.tolerated_pps()};
+  if (!opened.parent_id().empty()) record.duplicate_of_id = opened.parent_id();
+  keep_earliest(record.alert, order, std::move(alert));
+  update_filter(record);
+  record.opened_at = from_unix_ms(event.unix_ms());
+  record.opener_clock = event.incident().writer_clock();
+  if (opened.has_latest_close_unix_ms()) {
+    record.latest_close_time = from_unix_ms(opened.latest_close_unix_ms());
+  }
+  record.is_aggregate = opened.is_aggregate();
+  record.is_local |= event.logical_time() == 0;
+  if (!record.closure) open_ids_.insert(record.id);
+  groups_.reset();
+}
+
+void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
+                                   IncidentRecord& primary) {
+  const auto close_record = [&](IncidentRecord& record) {
+    keep_earliest(record.closure, order,
+                  Closure{from_unix_ms(event.unix_ms()), event.actor(), primary.id,
+                          event.incident().writer_clock()});
+    open_ids_.erase(record.id);
+  };
+  close_record(primary);
+  for (const std::string& id : event.incident().closed().merged_incident_ids()) {
+    close_record(get_record(id));
+    primary.closed_merged_ids.insert(id);
+  }
+  latest_close_time_ = std::max(latest_close_time_, from_unix_ms(event.unix_ms()));
+  closings_.emplace(order, primary.id);
+  final_states_[order] = event.incident().closed();
+  if (final_states_.size() > kMaxListedClosedIncidents) {
+    final_states_.erase(final_states_.begin());
+  }
+  groups_.reset();
+}
+
+IncidentRecord& IncidentCatalog::get_record(const std::string& id) {
+  return records_.try_emplace(id, IncidentRecord{.id = id}).first->second;
+}
+
+void IncidentCatalog::mark_history_verified() {
+  if (!std::exchange(is_history_verified_, true)) groups_.reset();
+}
+
+const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
+  if (groups_) return *groups_;
+  std::vector<const IncidentRecord*> records;
+  records.reserve(open_ids_.size());
+  for (const std::string& id : open_ids_) records.push_back(&records_.at(id));
+  // A filter sorts before those that it covers. Orders carry the primary's id, and a close at
+  // another replica may not list the id of a refused alert.
+  std::ranges::stable_sort(records, [&](const IncidentRecord* left, const IncidentRecord* right) {
+    if (const auto order = left->filter <=> right->filter; order != 0) return order < 0;
+    return std::tuple(!is_verified(*left), left->is_refused, left->alert->order) <
+           std::tuple(!is_verified(*right), right->is_refused, right->alert->order);
+  });
+
+  Groups& groups = groups_.emplace();
+  std::vector<const IncidentRecord*> enclosing;
+  for (const IncidentRecord* record : records) {
+    const TrafficFilter& filter = record->filter;
+    std::erase_if(enclosing, [&](const IncidentRecord* primary) {
+      return !primary->filter.destination.contains(filter.destination);
+    });
+    const auto primary = std::ranges::find_if(enclosing, [&](const IncidentRecord* candidate) {
+      return candidate->covers(filter) && (is_verified(*candidate) || !is_verified(*record));
+    });
+    if (primary == enclosing.end()) {
+      enclosing.push_back(record);
+      groups.primaries.push_back(record);
+      groups.primaries_by_id[record->id] = record;
+    } else {
+      groups.primaries_by_id[record->id] = *primary;
+      groups.merged_ids[(*primary)->id].insert(record->id);
+    }
+  }
+  return groups;
+}
+
+const IncidentRecord* IncidentCatalog::find_primary(const std::string& id) const {
+  const auto found = records_.find(id);
+  if (found == records_.end() || !found->second.alert) return nullptr;
+  const IncidentRecord& record = found->second;
+  if (!record.closure) return get_groups().primaries_by_id.at(id);
+  const IncidentRecord& primary = records_.at(record.closure->value.primary_id);
+  return primary.alert ? &primary : &record;
+}
+
+const std::vector<const IncidentRecord*>& IncidentCatalog::get_open_primaries() const {
+  return get_groups().primaries;
+}
+
+std::vector<const IncidentRecord*> IncidentCatalog::get_closed_primaries(size_t max_count) const {
+  std::vector<const IncidentRecord*> primaries;
+  for (auto closing = closings_.rbegin();
+       closing != closings_.rend() && primaries.size() < max_count; ++closing) {
+    const IncidentRecord& record = records_.at(closing->second);
+    if (record.alert && record.closure->order == closing->first) primaries.push_back(&record);
+  }
+  return primaries;
+}
+
+std::set<std::string> IncidentCatalog::get_merged_ids(const IncidentRecord& primary) const {
+  if (primary.closure) return primary.closed_merged_ids;
+  const auto& merged_ids = get_groups().merged_ids;
+  const auto found = merged_ids.find(primary.id);
+  return found == merged_ids.end() ? std::set<std::string>{} : found->second;
+}
+
+std::vector<const IncidentRecord*> IncidentCatalog::get_records(
+    const IncidentRecord& primary) const {
+  std::vector<const IncidentRecord*> records{&primary};
+  for (const std::string& id : get_merged_ids(primary)) {
+    if (const IncidentRecord& record = records_.at(id); record.alert) records.push_back(&record);
+  }
+  return records;
+}
+
+const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert) const {
+  const IncidentRecord* narrower = nullptr;
+  for (const IncidentRecord* incident : get_open_primaries()) {
+    if (!is_verified(*incident) || has_only_refused_alerts(*incident)) continue;
+    if (incident->covers(alert.filter)) return incident;
+    if (alert.infers_vector && narrower == nullptr && !incident->is_aggregate &&
+        incident->filter.destination == alert.filter.destination) {
+      narrower = incident;
+    }
+  }
+  return narrower;
+}
+
+bool IncidentCatalog::has_only_refused_alerts(const IncidentRecord& primary) const {
+  return primary.is_refused &&
+         std::ranges::all_of(get_merged_ids(primary),
+                             [&](const std::string& id) { return records_.at(id).is_refused; });
+}
+
+std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
+    const ReplicaClocks& clocks) const {
+  const auto closed_primaries =
+      get_closed_primaries(is_history_verified_ ? kMaxListedClosedIncidents : 0);
+  const auto is_superseded = [&](const std::string& id) {
+    const IncidentRecord& record = records_.at(id);
+    const auto follows_opening = [&](const IncidentRecord* closed) {
+      return precedes_close(record, closed->closure->value, clocks) &&
+             covers_record(*closed, record);
+    };
+    if (std::ranges::any_of(closed_primaries, follows_opening)) return true;
+    if (record.is_refused) return has_closed_duplicate(record);
+    const auto original = records_.find(record.duplicate_of_id);
+    return original != records_.end() && original->second.closure.has_value();
+  };
+  std::vector<const IncidentRecord*> duplicates = get_open_primaries();
+  std::erase_if(duplicates, [&](const IncidentRecord* primary) {
+    return !is_superseded(primary->id) ||
+           !std::ranges::all_of(get_merged_ids(*primary), is_superseded);
+  });
+  return duplicates;
+}
+
+bool IncidentCatalog::has_closed_duplicate(const IncidentRecord& primary) const {
+  return std::any_of(
+      closings_.lower_bound({primary.alert->order, ""}), closings_.end(),
+      [&](const auto& closing) { return covers_record(records_.at(closing.second), primary); });
+}
+
+std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentRecord& primary) const {
+  std::optional<Ordered<PacketRate>> latest;
+  for (const IncidentRecord* record : get_records(primary)) {
+    if (record->filter.destination != primary.filter.destination) continue;
+    if (const auto& rate = record->tolerated_rate) {
+      keep_latest(latest, rate->order, rate->value);
+    } else if (const auto& alert_rate = record->alert->value.tolerated_rate) {
+      keep_latest(latest, record->alert->order, *alert_rate);
+    }
+  }
+  return latest ? std::optional(latest->value) : std::nullopt;
+}
+
+std::vector<LinkOverride> IncidentCatalog::get_link_overrides(const IncidentRecord& primary) const {
+  IncidentRecord combined;
+  for (const IncidentRecord* record : get_records(primary)) {
+    if (record->filter.destination != primary.filter.destination) continue;
+    for (const auto& [link, choice] : record->link_overrides) {
+      apply_link_override(choice.value, choice.order, combined);
+    }
+  }
+  std::vector<LinkOverride> overrides;
+  for (const auto& [link, choice] : combined.link_overrides) {
+    if (choice.value.mode() != LinkOverride::MODE_AUTOMATIC) overrides.push_back(choice.value);
+  }
+  return overrides;
+}
+
+std::set<Vector> IncidentCatalog::get_stored_vectors(const IncidentRecord& primary) const {
+  std::set<Vector> vectors;
+  for (const IncidentRecord* record : get_records(primary)) {
+    if (!record->alert->value.infers_vector) vectors.insert(record->alert->value.filter.vector);
+    if (record->legacy_vector) vectors.insert(record->legacy_vector->value);
+  }
+  return vectors;
+}
+
+const wire::IncidentEvent::Closed* IncidentCatalog::find_final_state(
+    const IncidentRecord& primary) const {
+  const auto state = final_states_.find(primary.closure->order);
+  return state == final_states_.end() ? nullptr : &state->second;
+}
+
+}  // namespace bifrost

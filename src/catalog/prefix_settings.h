@@ -1,0 +1,28 @@
+// The manager's [[prefixes]] settings: what the operator knows about the protected hosts.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/address.h"
+#include "common/packet_rate.h"
+
+namespace bifrost {
+
+struct PrefixSettings {
+  Prefix prefix;
+  std::optional<PacketRate> capacity;
+  std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the family of `prefix`.
+};
+
+// Takes each setting from the longest entry that contains `destination` and sets it. A rule for
+// `destination` also matches the entries inside it, so their exempt sources are added, entry by
+// entry, while the total is at most HeaderPattern::kMaxSourceCount.
+PrefixSettings resolve_prefix_settings(std::span<const PrefixSettings> entries,
+                                       const Prefix& destination);
+
+// False if resolve_prefix_settings() omits an exempt source of an entry inside `destination`.
+bool keeps_exempt_sources(std::span<const PrefixSettings> entries, const Prefix& destination);
+
+}  // namespace bifrost

@@ -1,0 +1,158 @@
+// Which incident an alert gets: widening, aggregation and eviction.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class AlertTest : public IncidentTest {
+ protected:
+  static Alert make_vectorless_alert() {
+    return {.filter = {make_alert().filter.destination}, .infers_vector = true, .actor = "test"};
+  }
+
+  Names get_limited_destinations() {
+    Names destinations;
+    for (const Rule& rule : get_rules()) {
+      destinations.insert(to_string(rule.match.filter.destination));
+    }
+    return destinations;
+  }
+
+  Result<IncidentChange> set_override(const LinkOverride& choice) {
+    return wait_for_change(
+        [&](auto on_done) { get_service().set_link_override(id_, choice, "test", on_done); });
+  }
+};
+
+TEST_F(AlertTest, AlertWithoutVectorWidensIncidentWithoutGapInLimits) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  Alert first = make_alert();
+  first.tolerated_rate = PacketRate{40};
+  open_incident(first);
+  run_for(2s);
+  const IncidentChange change = submit_alert(make_vectorless_alert(), 1).value();
+  EXPECT_EQ(change.incident.id, id_);
+  EXPECT_EQ(change.copy_count, 2);
+  EXPECT_EQ(change.incident.filter.vector, wire::VECTOR_TCP_SYN);
+  EXPECT_EQ(change.incident.findings.tolerated_pps(), 40);
+  expect_limits_throughout({"c-edge"}, 5s);
+
+  Alert other_vector = make_alert();
+  other_vector.filter.vector = wire::VECTOR_UDP;
+  EXPECT_EQ(submit_alert(other_vector)->incident.id, id_);
+}
+
+TEST_F(AlertTest, ReplyWaitsOneSecondForVector) {
+  start_alliance();
+  const TimePoint start_time = loop_.now();
+  EXPECT_TRUE(submit_alert(make_vectorless_alert())->incident.is_vector_pending);
+  EXPECT_NEAR(to_seconds(loop_.now() - start_time), 1.1, 0.11);
+}
+
+TEST_F(AlertTest, LinkOverrideIsValidatedAndReplicated) {
+  start_alliance();
+  open_incident();
+  LinkOverride choice;
+  choice.set_mode(LinkOverride::MODE_LIFTED);
+  choice.set_link("c-edge");
+  EXPECT_EQ(set_override(choice).error().code, ErrorCode::kInvalidArgument);
+  choice.set_asn(get_asn('c').value);
+  EXPECT_EQ(set_override(choice)->copy_count, 2);
+  EXPECT_EQ(get_view(1).link_overrides.at(0).link(), "c-edge");
+}
+
+TEST_F(AlertTest, ClosedIncidentKeepsLimitsAndRatesAcrossRestart) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(10s);
+  ASSERT_TRUE(close_incident());
+  kill_managers('a');
+  start_managers('a');
+  run_for(1s);
+  const IncidentView view = get_view(1);
+  ASSERT_EQ(view.findings.limits_size(), 1);
+  EXPECT_EQ(view.findings.limits(0).status().state(), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_GE(view.rate_history.size(), 9);
+  EXPECT_NEAR(view.peak_rate.value().pps, 2000, 400);
+}
+
+TEST_F(AlertTest, HostAlertBurstFitsRuleCapacity) {
+  max_rules_ = 10;
+  start_alliance();
+  Flow& carpet_flood = add_flow(kFromC, 20'000, "198.18.0.0");
+  carpet_flood.host_count = 1000;
+  add_flow(kFromC, 1000, "198.18.9.9");
+  open_incident(make_alert("198.18.9.9"));
+  for (int host = 0; host < 1000; ++host) {
+    const Alert alert = make_alert(fmt::format("198.18.{}.{}", host / 256, host % 256));
+    ASSERT_TRUE(submit_alert(alert, host % 2));
+    run_for(4ms);
+  }
+  run_for(5s);
+  EXPECT_EQ(get_limited_destinations(), (Names{"198.18.0.0/22", "198.18.9.9/32"}));
+  EXPECT_EQ(get_service().list_incidents().size(), 2);
+  EXPECT_LT(measure_delivered_pps(carpet_flood, 2s), 200);
+
+  id_ = submit_alert(make_alert("198.18.2.7"))->incident.id;
+  ASSERT_TRUE(close_incident());
+  run_for(200ms);
+  EXPECT_EQ(get_rules().size(), 1);
+}
+
+TEST_F(AlertTest, OnlyClosestHostsAreAggregatedForLackOfCapacity) {
+  max_rules_ = 3;
+  start_alliance();
+  for (const char* host : {"198.18.0.1", "198.18.0.2", "198.18.0.100", "198.18.3.1"}) {
+    add_flow(kFromC, 1000, host);
+    open_incident(make_alert(host));
+  }
+  run_for(12s);
+  EXPECT_EQ(get_limited_destinations(),
+            (Names{"198.18.0.0/30", "198.18.0.100/32", "198.18.3.1/32"}));
+}
+
+TEST_F(AlertTest, IdleIncidentsDoNotWidenRule) {
+  start_alliance();
+  for (int host = 0; host < 15; ++host) {
+    ASSERT_TRUE(submit_alert(make_alert(fmt::format("198.18.0.{}", host))));
+  }
+  run_for(12s);
+  add_flow(kFromC, 2000, "198.18.0.15");
+  open_incident(make_alert("198.18.0.15"));
+  run_for(2s);
+  EXPECT_EQ(get_limited_destinations(), Names{"198.18.0.15/32"});
+}
+
+TEST_F(AlertTest, EndedAggregateDoesNotWidenRule) {
+  start_alliance();
+  for (int host = 0; host < 16; ++host) {
+    ASSERT_TRUE(submit_alert(make_alert(fmt::format("198.18.0.{}", host))));
+  }
+  ASSERT_EQ(get_service().list_incidents().size(), 1);
+  run_for(62s);
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(2s);
+  EXPECT_EQ(get_limited_destinations(), Names{"198.18.0.1/32"});
+}
+
+TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  const std::string oldest_id = submit_alert(make_alert("2001:db8::ffff"))->incident.id;
+  run_for(10ms);
+  for (int host = 0; host < 1022; ++host) {
+    get_service().submit_alert(make_alert(fmt::format("2001:db8::{:x}", 4 * host)), nullptr);
+  }
+  EXPECT_EQ(submit_alert(make_alert("198.18.0.2")).error().code, ErrorCode::kBusy);
+  run_for(11s);
+  EXPECT_TRUE(submit_alert(make_alert("198.18.0.2")).value().is_new);
+  EXPECT_FALSE(get_service().get_incident(oldest_id)->is_open());
+  EXPECT_TRUE(get_view().is_open());
+}
+
+}  // namespace
+}  // namespace bifrost
