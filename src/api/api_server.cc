@@ -101,12 +101,12 @@ class ThreadedApiServer final : public ApiServer {
     return AuthorizedRequest{std::move(*match), *token};
   }
 
-  tl::expected<size_t, HttpResponse> check_headers(const HttpRequest& request) const {
+  tl::expected<HttpBodyLimit, HttpResponse> check_headers(const HttpRequest& request) const {
     auto authorized = authorize_request(request);
     if (authorized) {
       const Route& route = *authorized->match.route;
       const Result<> capacity = queue_.check_capacity(route.is_bulk);
-      if (capacity) return route.max_body_bytes;
+      if (capacity) return HttpBodyLimit{route.max_body_bytes, route.is_bulk};
       authorized = tl::unexpected(make_error_response(capacity.error()));
     }
     count_response(authorized.error().status);

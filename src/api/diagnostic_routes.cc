@@ -1,4 +1,4 @@
-#include "api/route.h"
+#include "api/trace_response.h"
 #include "capture/capture_file.h"
 #include "manager/manager.h"
 #include "packet/sample_batch.h"
@@ -64,10 +64,7 @@ struct LiveTrace {
       packets.push_back({sample.input, loop.wall_now() - (loop.now() - sample.time)});
     }
     if (--pending_count > 0) return;
-    manager.get_traces().trace_packets(packets, [reply = reply](Result<TraceResult> result) {
-      if (!result) return reply.send_error(result.error());
-      reply.send([result = std::move(*result)] { return HttpResponse{200, format_json(result)}; });
-    });
+    manager.get_traces().trace_packets(packets, std::bind_front(send_trace_result, reply));
   }
 };
 

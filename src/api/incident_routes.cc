@@ -102,21 +102,32 @@ Result<> get_report(Manager& manager, const ApiCall& call) {
 }
 
 Result<> add_samples(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const auto packets, parse_capture_file(to_byte_span(call.body)));
+  constexpr size_t kMaxSetSize = 1 << 17;  // Bounds the memory that a large capture takes.
   const TimePoint now = manager.get_loop().now();
   const ClockReadings readings = manager.get_capture_clock().read_clocks();
   SampleSet set;
-  for (const CapturedPacket& packet : packets) {
+  size_t accepted_count = 0;
+  const auto offer_set = [&] {
+    return manager.get_incidents()
+        .add_samples(call.id, std::exchange(set, {}))
+        .map([&](size_t count) { accepted_count += count; });
+  };
+  const auto add_packet = [&](const CapturedPacket& packet) {
     const auto age = readings.get_age(packet.time.value_or(readings.local));
-    if (!packet.input || !age) continue;
+    if (!packet.input || !age) return;
+    if (set.samples.size() == kMaxSetSize) std::ignore = offer_set();  // An error recurs below.
     set.samples.push_back({*packet.input, now - age->age});
     // A query round adds the path delay itself.
     set.error_before = std::max(set.error_before, age->window.before - kMaxPathDelay);
     set.error_after = std::max(set.error_after, age->window.after - kMaxPathDelay);
-  }
-  BIFROST_ASSIGN(const size_t accepted_count, manager.get_incidents().add_samples(call.id, set));
-  call.reply.send_json(
-      {{"accepted_count", accepted_count}, {"skipped_count", packets.size() - accepted_count}});
+  };
+  BIFROST_ASSIGN(const CaptureSummary summary,
+                 read_capture_file(to_byte_span(call.body), add_packet));
+  BIFROST_TRY(offer_set());
+  Json body = {{"accepted_count", accepted_count},
+               {"skipped_count", summary.packet_count - accepted_count}};
+  if (summary.is_truncated) body["capture_truncated"] = true;
+  call.reply.send_json(std::move(body));
   return {};
 }
 

@@ -1,4 +1,4 @@
-#include "api/route.h"
+#include "api/trace_response.h"
 #include "manager/manager.h"
 
 namespace bifrost {
@@ -7,17 +7,6 @@ namespace {
 bool has_unusable_timestamps(const TraceResult& result) {
   return std::ranges::count(result.skipped, "future_timestamp", &SkippedPacket::reason) > 0 ||
          std::ranges::any_of(result.outcomes, &TraceOutcome::is_expired);
-}
-
-HttpResponse make_trace_response(const TraceResult& result, TraceTime time) {
-  HttpResponse response{200, format_json(result)};
-  if (time == TraceTime::kCaptureTime && has_unusable_timestamps(result)) {
-    response.body.insert(
-        1,
-        R"("hint":"Some capture timestamps are outside the retention window. If the packets were )"
-        R"(replayed, or the capturing host's clock is wrong, repeat with ?time=any.",)");
-  }
-  return response;
 }
 
 Result<> trace_capture(Manager& manager, const ApiCall& call) {
@@ -29,9 +18,12 @@ Result<> trace_capture(Manager& manager, const ApiCall& call) {
       recursion_name == "complete" ? wire::RECURSION_COMPLETE : wire::RECURSION_FOLLOW_MATCHES;
   manager.get_traces().trace_capture(
       call.body, {time, recursion}, [reply = call.reply, time](Result<TraceResult> result) {
-        if (!result) return reply.send_error(result.error());
-        reply.send(
-            [result = std::move(*result), time] { return make_trace_response(result, time); });
+        if (result && time == TraceTime::kCaptureTime && has_unusable_timestamps(*result)) {
+          result->hint =
+              "Some capture timestamps are outside the retention window. If the packets were "
+              "replayed, or the capturing host's clock is wrong, repeat with ?time=any.";
+        }
+        send_trace_result(reply, std::move(result));
       });
   return {};
 }

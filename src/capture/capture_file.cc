@@ -32,29 +32,40 @@ CapturedPacket extract_packet(ByteSpan frame, const PcapDecoder& decoder) {
   return {packet->input, decoder.get_capture_time(), may_differ || is_jumbo_segment};
 }
 
+Result<CaptureSummary> validate_capture_file(ByteSpan bytes) {
+  PcapDecoder decoder;
+  size_t packet_count = 0;
+  std::array<ByteSpan, PacketBatch::kCapacity> frames;
+  Result<size_t> frame_count = 0;
+  do {
+    packet_count += *frame_count;
+    frame_count = decoder.decode_frames(bytes, frames);
+  } while (frame_count && *frame_count > 0);
+  if (!frame_count) {
+    return make_input_error("invalid capture file{}: {}",
+                            packet_count == 0 ? "" : fmt::format(" after {} packets", packet_count),
+                            frame_count.error().message);
+  }
+  const Result<> end = decoder.validate_end(bytes);
+  if (!decoder.has_header())
+    return make_input_error("invalid capture file: {}", end.error().message);
+  return CaptureSummary{packet_count, !end};
+}
+
 }  // namespace
 
-Result<std::vector<CapturedPacket>> parse_capture_file(ByteSpan bytes, size_t max_packet_count) {
-  PcapDecoder decoder;
-  std::vector<CapturedPacket> packets;
-  const auto add_position = [&](const Error& error) {
-    if (packets.empty()) return make_input_error("invalid capture file: {}", error.message);
-    return make_input_error("invalid capture file after {} packets: {}", packets.size(),
-                            error.message);
-  };
-  while (true) {
-    ByteSpan frame;
-    const Result<size_t> frame_count = decoder.decode_frames(bytes, {&frame, 1});
-    if (!frame_count) return add_position(frame_count.error());
-    if (*frame_count == 0) break;
-    if (packets.size() == max_packet_count) {
-      return make_error(ErrorCode::kTooLarge, "the capture file has more than {} packets",
-                        max_packet_count);
-    }
-    packets.push_back(extract_packet(frame, decoder));
+Result<CaptureSummary> read_capture_file(ByteSpan bytes, const PacketVisitor& visit,
+                                         size_t max_packet_count) {
+  BIFROST_ASSIGN(const CaptureSummary summary, validate_capture_file(bytes));
+  if (summary.packet_count > max_packet_count) {
+    return make_error(ErrorCode::kTooLarge, "the capture file has more than {} packets",
+                      max_packet_count);
   }
-  if (const Result<> end = decoder.validate_end(bytes); !end) return add_position(end.error());
-  return packets;
+  PcapDecoder decoder;
+  for (ByteSpan frame; decoder.decode_frames(bytes, {&frame, 1}).value_or(0) > 0;) {
+    visit(extract_packet(frame, decoder));
+  }
+  return summary;
 }
 
 }  // namespace bifrost

@@ -1,8 +1,8 @@
 // Reads an uploaded pcap or pcapng file. Any bytes are safe input.
 #pragma once
 
+#include <functional>
 #include <optional>
-#include <vector>
 
 #include "common/clock.h"
 #include "common/result.h"
@@ -17,9 +17,16 @@ struct CapturedPacket {
   bool may_be_merged = false;
 };
 
-// Returns one element per frame, in file order. Fails with kInvalidArgument for a malformed or
-// truncated file, and with kTooLarge for more than `max_packet_count` frames.
-Result<std::vector<CapturedPacket>> parse_capture_file(ByteSpan bytes,
-                                                       size_t max_packet_count = 1 << 20);
+struct CaptureSummary {
+  size_t packet_count = 0;
+  bool is_truncated = false;  // The file ends inside a record, as when its writer was killed.
+};
+
+using PacketVisitor = std::function<void(const CapturedPacket& packet)>;
+
+// Visits each complete frame, in file order. Fails, before it visits any, with kInvalidArgument for
+// a malformed file and with kTooLarge for more than `max_packet_count` frames.
+Result<CaptureSummary> read_capture_file(ByteSpan bytes, const PacketVisitor& visit,
+                                         size_t max_packet_count = 1 << 20);
 
 }  // namespace bifrost

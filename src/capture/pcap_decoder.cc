@@ -36,6 +36,29 @@ constexpr size_t kMaxInterfaceCount = 4096;
 
 constexpr std::string_view kUnknownFormatMessage = "the data is neither pcap nor pcapng";
 
+tl::unexpected<Error> make_format_error(ByteSpan input) {
+  struct Compression {
+    std::string_view magic;
+    std::string_view name;
+    std::string_view command;
+  };
+  constexpr auto kCompressions =
+      std::to_array<Compression>({{"\x1f\x8b", "gzip", "zcat"},
+                                  {"\x28\xb5\x2f\xfd", "zstd", "zstdcat"},
+                                  {"\xfd\x37zX", "xz", "xzcat"},
+                                  {"BZh", "bzip2", "bzcat"},
+                                  {"\x04\x22\x4d\x18", "lz4", "lz4cat"},
+                                  {"PK\x03\x04", "zip", "unzip -p"},
+                                  {"7z\xbc\xaf", "7-Zip", "7z x -so"}});
+  for (const auto& [magic, name, command] : kCompressions) {
+    if (!to_string_view(input).starts_with(magic)) continue;
+    return make_input_error("the data is compressed with {}; decompress it with `{} FILE`", name,
+                            command);
+  }
+  return make_input_error("{}: its magic number is {:#010x}", kUnknownFormatMessage,
+                          load_big_u32(input.data()));
+}
+
 size_t round_up_to_word(size_t size) {
   return (size + 3) / 4 * 4;
 }
@@ -116,8 +139,7 @@ Result<> PcapDecoder::decode_file_header(ByteSpan& input) {
   is_byte_swapped_ = magic != kMicrosecondMagic && magic != kNanosecondMagic;
   magic = load_integer<uint32_t>(input, 0);
   if (magic != kMicrosecondMagic && magic != kNanosecondMagic) {
-    return make_input_error("{}: its magic number is {:#010x}", kUnknownFormatMessage,
-                            load_big_u32(input.data()));
+    return make_format_error(input);
   }
   if (input.size() < kFileHeaderSize) return {};
   if (const auto version = load_integer<uint16_t>(input, 4); version != 2) {

@@ -66,6 +66,9 @@ Section describe_counts(const Json& trace, const PacketCounts& counts) {
   for (const auto& [reason, count] : counts.skipped_by_reason) {
     section.properties.emplace_back("Skipped", fmt::format("{} ({})", count, reason));
   }
+  if (trace.value("capture_truncated", false)) {
+    section.properties.emplace_back("Capture", "ends inside a record, which was not traced");
+  }
   section.properties.emplace_back("Complete", trace.at("complete") ? "yes" : "no");
   return section;
 }

@@ -1,7 +1,9 @@
 // HTTP requests and responses as plain values, shared by the server and the client.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -22,11 +24,19 @@ struct HttpRequest {
   std::string_view get_path() const;
 };
 
+// The remainder of a response body that is too large to hold in memory.
+struct HttpBodyStream {
+  size_t size_bytes = 0;
+  size_t retained_bytes = 0;                // The memory that `read_chunk` holds.
+  std::function<std::string()> read_chunk;  // Returns "" at the end.
+};
+
 struct HttpResponse {
   int status = 200;
   std::string body;
   std::string content_type = "application/json";
   HttpHeaders headers;
+  std::optional<HttpBodyStream> body_stream;  // Follows `body`. Only a server sets it.
 };
 
 // Returns "" when `name`, in lower case, is absent.

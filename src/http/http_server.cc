@@ -27,8 +27,6 @@ template <typename T = void>
 using Admission = tl::expected<T, HttpResponse>;
 
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
-// Larger bodies leave a quarter of the memory free, so that uploads cannot starve alerts.
-constexpr size_t kSmallBodyBytes = 16 << 10;
 constexpr uint64_t kUnlimitedBytes = std::numeric_limits<uint64_t>::max();
 constexpr Duration kMinIdleTimeForEviction = 1s;
 constexpr Duration kRetryInterval = 20ms;
@@ -42,8 +40,8 @@ struct ServerState {
   tcp::acceptor acceptor;
   std::shared_ptr<asio::ssl::context> tls_context;
   std::list<Connection*> connections;
-  size_t closing_count = 0;  // Connections that only deliver a last response.
-  size_t buffered_bytes = 0;
+  size_t closing_count = 0;                // Connections that only deliver a last response.
+  std::array<size_t, 2> buffered_bytes{};  // Indexed by HttpBodyLimit::is_upload.
   LogThrottle log_throttle{1min};
 };
 
@@ -119,13 +117,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
     for (bool is_reusable = true; is_reusable;) is_reusable = co_await self->serve_request();
     // Closing with unread input sends a TCP reset, which can destroy the response in transit.
     self->mark_closing();
+    self->is_lingering_ = true;
     error_code ignored;
     std::ignore = self->stream_.socket.shutdown(tcp::socket::shutdown_send, ignored);
     co_await self->discard_input(kUnlimitedBytes);
   }
 
-  // TimePoint::max() unless the connection is waiting for a request.
-  TimePoint get_idle_start() const { return is_closing_ ? TimePoint::max() : idle_start_; }
+  // When the connection may be evicted, or TimePoint::max() if it is not waiting for its client. A
+  // new connection gets time to send its request; a transfer is ranked by its last progress.
+  TimePoint get_eviction_time() const {
+    if (is_closing_) return TimePoint::max();
+    return idle_start_ == TimePoint::max() ? transfer_progress_time_
+                                           : idle_start_ + kMinIdleTimeForEviction;
+  }
+
+  // It has sent its last response, and waits for the client to close.
+  bool is_lingering() const { return is_lingering_ && stream_.socket.is_open(); }
 
   // Makes the connection answer its next request with 503 and close.
   void mark_closing() {
@@ -134,6 +141,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void evict() {
     mark_closing();
+    set_buffered_bytes(0);
     set_timeout(0s);
   }
 
@@ -150,10 +158,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     parser.header_limit(kMaxHeaderBytes);
     parser.body_limit(kUnlimitedBytes);
     const error_code error = co_await read_headers(parser);
+    is_upload_ = false;
     if (!stream_.socket.is_open()) co_return false;
     if (error && !parser.got_some() && !is_closing_) co_return false;
 
     Admission<HttpRequest> request = co_await read_request(parser, error);
+    transfer_progress_time_ = TimePoint::max();
     HttpResponse response;
     if (request) {
       response = co_await run_handler(std::move(*request));
@@ -175,6 +185,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   awaitable<error_code> read_headers(RequestParser& parser) {
     idle_start_ = std::chrono::steady_clock::now();
+    transfer_progress_time_ = TimePoint::max();
     error_code error;
     size_t size = 0;
     if (request_count_++ > 0 && buffer_.size() == 0) {
@@ -203,11 +214,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     HttpRequest request{parser.get().method_string(), to_origin_form(parser.get().target()), "",
                         convert_headers(parser.get())};
     if (request.method == "HEAD") request.method = "GET";
-    Admission<size_t> max_body_bytes = 0;
-    if (server_->check_headers) max_body_bytes = server_->check_headers(request);
-    if (!max_body_bytes) co_return tl::unexpected(std::move(max_body_bytes.error()));
+    Admission<HttpBodyLimit> limit;
+    if (server_->check_headers) limit = server_->check_headers(request);
+    if (!limit) co_return tl::unexpected(std::move(limit.error()));
+    is_upload_ = limit->is_upload;
 
-    Admission<> body_result = co_await read_body(parser, *max_body_bytes);
+    Admission<> body_result = co_await read_body(parser, limit->max_bytes);
     if (!body_result) co_return tl::unexpected(std::move(body_result.error()));
     request.body = std::move(parser.get().body());
     co_return request;
@@ -218,6 +230,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!result || parser.is_done()) co_return result;
 
     set_timeout(server_->options.transfer_timeout);
+    record_progress();
     if (expects_continue(parser)) {
       static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
       co_await asio::async_write(stream_, asio::buffer(kContinue), kAwaitTuple);
@@ -227,7 +240,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     while (result && !parser.is_done()) {
       const auto [error, size] =
           co_await http::async_read_some(stream_, buffer_, parser, kAwaitTuple);
-      if (error) co_return make_read_refusal(error);
+      if (error || is_closing_) co_return make_read_refusal(error);
+      record_progress();
       if (parser.chunked()) result = reserve_body(parser.get().body().size(), max_body_bytes);
     }
     co_return result;
@@ -235,17 +249,41 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Admission<> reserve_body(uint64_t body_bytes, size_t max_body_bytes) {
     if (body_bytes > max_body_bytes) return make_body_size_refusal(max_body_bytes);
-    const size_t max_bytes = server_->options.max_buffered_bytes;
-    const size_t limit_bytes = body_bytes > kSmallBodyBytes ? max_bytes / 4 * 3 : max_bytes;
-    if (server_->buffered_bytes - buffered_bytes_ + body_bytes > limit_bytes) {
+    if (body_bytes > 0 && !reclaim_memory(body_bytes)) {
       return make_refusal(503, "busy", "the server's memory for requests in progress is full");
     }
     set_buffered_bytes(body_bytes);
     return {};
   }
 
+  // Evicts transfers until this connection can hold `byte_count` bytes, and returns whether it can.
+  // A stalled transfer yields to any request. Except among uploads, so does a larger one.
+  bool reclaim_memory(size_t byte_count) {
+    const size_t max_bytes =
+        is_upload_ ? server_->options.max_upload_bytes : server_->options.max_buffered_bytes;
+    const auto has_room = [&] {
+      return server_->buffered_bytes[is_upload_] - buffered_bytes_ + byte_count <= max_bytes;
+    };
+    const TimePoint stall_time = std::chrono::steady_clock::now() - kMinIdleTimeForEviction;
+    for (Connection* other : server_->connections) {
+      if (has_room()) break;
+      if (other == this || other->is_upload_ != is_upload_ || other->buffered_bytes_ == 0 ||
+          other->transfer_progress_time_ == TimePoint::max()) {
+        continue;
+      }
+      if (other->transfer_progress_time_ <= stall_time ||
+          (!is_upload_ && other->buffered_bytes_ > byte_count)) {
+        other->evict();
+      }
+    }
+    return has_room();
+  }
+
   tl::unexpected<HttpResponse> make_read_refusal(error_code error) {
     is_input_broken_ = true;
+    if (is_closing_) {
+      return make_refusal(503, "busy", "the server is at a limit, and this request body stalled");
+    }
     if (error == asio::error::operation_aborted) {
       return make_refusal(408, "request_timeout", "timed out while reading the request");
     }
@@ -282,7 +320,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   awaitable<bool> write_response(HttpResponse response, bool keep_alive, bool omit_body) {
-    set_buffered_bytes(response.body.size());
+    const HttpBodyStream body_stream = response.body_stream.value_or(HttpBodyStream());
+    const size_t retained_bytes = response.body.size() + body_stream.retained_bytes;
+    reclaim_memory(retained_bytes);
+    set_buffered_bytes(retained_bytes);
     http::response<http::string_body> message;
     message.result(response.status);
     message.set(http::field::content_type, response.content_type);
@@ -292,11 +333,24 @@ class Connection : public std::enable_shared_from_this<Connection> {
     message.set(http::field::cache_control, "no-store");
     message.set(http::field::connection, keep_alive ? "keep-alive" : "close");
     for (const auto& [name, value] : response.headers) message.set(name, value);
-    message.content_length(response.body.size());
+    message.content_length(response.body.size() + body_stream.size_bytes);
     if (!omit_body) message.body() = std::move(response.body);
 
     set_timeout(server_->options.transfer_timeout);
-    const auto [error, size] = co_await http::async_write(stream_, message, kAwaitTuple);
+    error_code error;
+    for (http::serializer<false, http::string_body> serializer(message);
+         !error && !serializer.is_done();) {
+      record_progress();
+      std::tie(error, std::ignore) =
+          co_await http::async_write_some(stream_, serializer, kAwaitTuple);
+    }
+    while (!error && !omit_body && body_stream.read_chunk) {
+      const std::string chunk = body_stream.read_chunk();
+      if (chunk.empty()) break;
+      record_progress();
+      std::tie(error, std::ignore) =
+          co_await asio::async_write(stream_, asio::buffer(chunk), kAwaitTuple);
+    }
     set_buffered_bytes(0);
     co_return !error;
   }
@@ -304,8 +358,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns false when the input ends or times out first.
   awaitable<bool> discard_input(uint64_t byte_count) {
     set_timeout(server_->options.header_timeout);
-    idle_start_ = std::chrono::steady_clock::now();
     while (buffer_.size() < byte_count) {
+      record_progress();
       byte_count -= buffer_.size();
       buffer_.clear();
       const auto [error, size] = co_await read_some(buffer_.prepare(kHttpReadSizeBytes));
@@ -334,9 +388,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void set_buffered_bytes(size_t byte_count) {
-    server_->buffered_bytes += byte_count - buffered_bytes_;
+    server_->buffered_bytes[is_upload_] += byte_count - buffered_bytes_;
     buffered_bytes_ = byte_count;
   }
+
+  void record_progress() { transfer_progress_time_ = std::chrono::steady_clock::now(); }
 
   std::shared_ptr<ServerState> server_;
   std::list<Connection*>::iterator position_;
@@ -347,25 +403,34 @@ class Connection : public std::enable_shared_from_this<Connection> {
   boost::beast::flat_buffer buffer_{2 * kHttpReadSizeBytes};
   std::optional<HttpResponse> response_;
   TimePoint idle_start_ = std::chrono::steady_clock::now();
+  TimePoint transfer_progress_time_ = TimePoint::max();  // Of a body in either direction.
   size_t buffered_bytes_ = 0;
   uint64_t request_count_ = 0;
+  bool is_upload_ = false;
   bool is_closing_ = false;
+  bool is_lingering_ = false;
   bool is_input_broken_ = false;
 };
 
-// Closes the longest idle connection or, when none is idle, `newest`.
+// Closes the connection that has waited longest for its client or, when there is none, `newest`.
 void shed_connection(ServerState& server, Connection& newest) {
   const TimePoint now = std::chrono::steady_clock::now();
   if (server.log_throttle.admit_record(now)) {
     spdlog::warn("the HTTP server on {} is at its limit of {} connections", server.options.listen,
                  server.options.max_connection_count);
   }
-  Connection* oldest = std::ranges::min(server.connections, {}, &Connection::get_idle_start);
-  if (oldest->get_idle_start() <= now - kMinIdleTimeForEviction) {
+  Connection* oldest = std::ranges::min(server.connections, {}, &Connection::get_eviction_time);
+  if (oldest->get_eviction_time() <= now) {
     oldest->evict();
   } else {
     newest.mark_closing();
   }
+}
+
+// Clients that never close must not use up the descriptors.
+void close_lingering_connection(const ServerState& server) {
+  const auto oldest = std::ranges::find_if(server.connections, &Connection::is_lingering);
+  if (oldest != server.connections.end()) (*oldest)->close();
 }
 
 awaitable<void> accept_connections(std::shared_ptr<ServerState> server) {
@@ -380,6 +445,7 @@ awaitable<void> accept_connections(std::shared_ptr<ServerState> server) {
         if (server->connections.size() - server->closing_count > max_count) {
           shed_connection(*server, *connection);
         }
+        if (server->closing_count > max_count / 2) close_lingering_connection(*server);
         asio::co_spawn(retry_timer.get_executor(), Connection::serve(connection), rethrow_if_set);
         continue;
       }

@@ -25,10 +25,13 @@ struct HttpTlsFiles {
 struct HttpServerOptions {
   Endpoint listen;  // Port 0 selects a free port.
   std::optional<HttpTlsFiles> tls;
-  // A connection beyond this count replaces the longest idle one, or gets 503 when none is idle.
+  // A connection beyond this count replaces the one that has waited longest for its client, or gets
+  // 503 when every other one is new or being processed.
   size_t max_connection_count = 1024;
-  // Total of the bodies of unanswered requests and of unsent responses.
-  size_t max_buffered_bytes = 256 << 20;
+  // Totals of the bodies of unanswered requests and of unsent responses. Uploads have their own, so
+  // that they cannot exclude other requests. A stalled transfer yields its memory to a new request.
+  size_t max_buffered_bytes = 32 << 20;
+  size_t max_upload_bytes = 96 << 20;
   Duration header_timeout = 10s;    // For the TLS handshake and for a request's headers.
   Duration transfer_timeout = 60s;  // For one request body or one response.
   Duration handler_timeout = 60s;
@@ -39,9 +42,15 @@ struct HttpServerOptions {
 using HttpResponder = std::function<void(HttpResponse)>;
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
 
-// Sees a request before its body is read. Returns the largest acceptable body size in bytes, or the
-// response that refuses the request.
-using HttpHeaderCheck = std::function<tl::expected<size_t, HttpResponse>(const HttpRequest&)>;
+struct HttpBodyLimit {
+  size_t max_bytes = 0;
+  bool is_upload = false;
+};
+
+// Sees a request before its body is read. Returns the body's limit, or the response that refuses
+// the request.
+using HttpHeaderCheck =
+    std::function<tl::expected<HttpBodyLimit, HttpResponse>(const HttpRequest&)>;
 
 // Callbacks run on the thread of `context`. Destroy the server on that thread, or after it stopped.
 class HttpServer {

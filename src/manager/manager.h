@@ -6,6 +6,7 @@
 
 #include "incident/incident_service.h"
 #include "lease/order_service.h"
+#include "manager/circuit_checker.h"
 #include "manager/link_sampler.h"
 #include "manager/probe_pool.h"
 #include "manager/query_responder.h"
@@ -53,6 +54,7 @@ class Manager {
   ReplicatedLog log_;
   ProbePool probes_;
   DelegationService delegation_;
+  CircuitChecker circuit_checker_{delegation_};
   SurveyingRequester requester_;
   OrderService orders_;
   QueryResponder responder_;

@@ -71,19 +71,21 @@ void OutcomeBuilder::add_label(Label label, const std::vector<uint32_t>& sample_
   }
 }
 
-TraceOutcome OutcomeBuilder::get_outcome(uint32_t group,
-                                         const std::vector<MemberFailure>& failures) const {
+TraceOutcome OutcomeBuilder::build_outcome(uint32_t group,
+                                           const std::vector<MemberFailure>& failures,
+                                           TraceResult& result) const {
   TraceOutcome outcome;
   for (; group != 0; group = groups_[group].parent) {
     const Label& label = labels_[groups_[group].label_index];
     if (const auto* match = std::get_if<TraceMatch>(&label)) {
-      outcome.matches.push_back(*match);
+      outcome.link_indexes.push_back(result.add_link(*match));
     } else {
       outcome.unknown.push_back(std::get<Asn>(label));
     }
   }
   for (const MemberFailure& failure : failures) outcome.unknown.push_back(failure.asn);
-  std::ranges::sort(outcome.matches);
+  std::ranges::sort(outcome.link_indexes, {},
+                    [&](uint32_t index) -> const TraceMatch& { return result.links[index]; });
   std::ranges::sort(outcome.unknown);
   return outcome;
 }
@@ -94,7 +96,7 @@ void OutcomeBuilder::append_to(TraceResult& result, SampleRange range,
   for (size_t index = range.begin; index < range.end; ++index) {
     const uint32_t group = sample_groups_[index];
     const auto [entry, is_new] = outcome_indexes.try_emplace(group, result.outcomes.size());
-    if (is_new) result.outcomes.push_back(get_outcome(group, failures));
+    if (is_new) result.outcomes.push_back(build_outcome(group, failures, result));
     result.packets.push_back({packet_indexes_[index], entry->second});
     ++result.outcomes[entry->second].packet_count;
   }

@@ -44,7 +44,9 @@ class OutcomeBuilder {
 
   // `sample_indexes` may repeat.
   void add_label(Label label, const std::vector<uint32_t>& sample_indexes);
-  TraceOutcome get_outcome(uint32_t group, const std::vector<MemberFailure>& failures) const;
+  // Adds the outcome's links to `result`.
+  TraceOutcome build_outcome(uint32_t group, const std::vector<MemberFailure>& failures,
+                             TraceResult& result) const;
 
   std::vector<uint32_t> packet_indexes_;
   std::vector<uint32_t> sample_groups_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "capture/capture_file.h"
 #include "common/fault_counter.h"
 #include "common/protocol_limits.h"
 #include "manager/gap_attribution.h"
@@ -14,8 +13,8 @@
 namespace bifrost {
 namespace {
 
-constexpr size_t kMaxPacketCount = 1 << 20;
-constexpr size_t kMaxResultBytes = 512 << 20;
+constexpr size_t kMaxResultBytes = 512 << 20;  // As JSON.
+constexpr size_t kMaxOutcomeBytes = 64 << 20;  // In memory.
 constexpr size_t kSamplesPerBatch = 4096;
 
 constexpr CaptureAge kAnyAge{.window = {kRetentionWindow + kCaptureTimeError, kCaptureTimeError}};
@@ -44,9 +43,12 @@ struct TraceService::Trace {
   UnreachedTracker unreached;
   size_t pending_batch_count = 0;
   size_t result_byte_count = 0;
+  size_t outcome_byte_count = 0;
   std::vector<uint32_t> possibly_merged_indexes;  // Increasing.
 
-  bool is_too_large() const { return result_byte_count > kMaxResultBytes; }
+  bool is_too_large() const {
+    return result_byte_count > kMaxResultBytes || outcome_byte_count > kMaxOutcomeBytes;
+  }
 
   // No probe holds a bucket that is old enough for these packets, so no member is asked.
   void add_expired_packets(const std::vector<uint32_t>& indexes, const Roster& roster) {
@@ -59,7 +61,7 @@ struct TraceService::Trace {
       unreached.add_expired(member.asn);
     }
     for (const uint32_t index : indexes) result.packets.push_back({index, outcome_index});
-    result_byte_count += estimate_json_size(outcome);
+    result_byte_count += result.estimate_json_size(outcome);
   }
 
   void add_outcomes(const OutcomeBuilder& outcomes, SampleRange range,
@@ -68,7 +70,8 @@ struct TraceService::Trace {
     const size_t first_index = result.outcomes.size();
     outcomes.append_to(result, range, failures);
     for (size_t index = first_index; index < result.outcomes.size(); ++index) {
-      result_byte_count += estimate_json_size(result.outcomes[index]);
+      result_byte_count += result.estimate_json_size(result.outcomes[index]);
+      outcome_byte_count += estimate_memory_size(result.outcomes[index]);
     }
   }
 
@@ -82,15 +85,16 @@ struct TraceService::Trace {
   void flag_unmatched_merged_packets() {
     if (possibly_merged_indexes.empty()) return;
     for (TracedPacket& packet : result.packets) {
-      packet.may_be_merged = result.outcomes[packet.outcome_index].matches.empty() &&
+      packet.may_be_merged = result.outcomes[packet.outcome_index].link_indexes.empty() &&
                              std::ranges::binary_search(possibly_merged_indexes, packet.index);
     }
   }
 
   void finish_trace() {
     if (is_too_large()) {
-      on_done(make_error(ErrorCode::kTooLarge, "the result exceeds {} MiB; split the capture",
-                         kMaxResultBytes >> 20));
+      on_done(make_error(ErrorCode::kTooLarge,
+                         "the result exceeds {} MiB as JSON or {} MiB in memory; split the capture",
+                         kMaxResultBytes >> 20, kMaxOutcomeBytes >> 20));
       return;
     }
     result.unreached = unreached.get_members();
@@ -126,7 +130,9 @@ struct TraceService::Batch {
     outcomes.add_sample(packet_index);
   }
 
+  // Does nothing the second time.
   void encode_request(wire::Recursion recursion) {
+    if (request.has_query()) return;
     request.set_priority(wire::PRIORITY_TRACE);
     request.mutable_query()->set_recursion(recursion);
     *request.mutable_query()->mutable_samples() =
@@ -170,12 +176,17 @@ TraceService::TraceService(EventLoop& loop, Requester& requester, const CaptureC
       window_(2 * kMinWindow) {}
 
 void TraceService::trace_capture(std::string_view capture, TraceOptions options, Callback on_done) {
-  start_trace([&] { return parse_capture_file(to_byte_span(capture), kMaxPacketCount); }, options,
-              std::move(on_done));
+  start_trace(
+      [&](const PacketVisitor& visit) { return read_capture_file(to_byte_span(capture), visit); },
+      options, std::move(on_done));
 }
 
 void TraceService::trace_packets(const std::vector<CapturedPacket>& packets, Callback on_done) {
-  start_trace([&] { return packets; }, {}, std::move(on_done));
+  const auto read_packets = [&](const PacketVisitor& visit) {
+    std::ranges::for_each(packets, visit);
+    return CaptureSummary{packets.size()};
+  };
+  start_trace(read_packets, {}, std::move(on_done));
 }
 
 void TraceService::start_trace(const PacketReader& read_packets, TraceOptions options,
@@ -200,33 +211,34 @@ Result<std::shared_ptr<TraceService::Trace>> TraceService::create_trace(
   const auto roster = roster_.get();
   const Member* member = roster->find_member(local_asn_);
   if (!member) return make_error(ErrorCode::kForbidden, "{} is not in the roster", local_asn_);
-  BIFROST_ASSIGN(const auto packets, read_packets());
   auto trace = std::make_shared<Trace>(Trace{loop_.now(), loop_.wall_now()});
   if (options.recursion == wire::RECURSION_COMPLETE) {
-    split_packets(packets, options, *member, trace, shared_buffer_);
+    BIFROST_TRY(split_packets(read_packets, options, *member, trace, shared_buffer_));
     flush_shared_buffer_if_due();
   } else {
     // The matches decide which members are asked, so sharing a batch would change the result.
     BatchBuffer buffer;
-    split_packets(packets, options, *member, trace, buffer);
+    BIFROST_TRY(split_packets(read_packets, options, *member, trace, buffer));
     enqueue_batches(std::move(buffer), options.recursion);
   }
   return trace;
 }
 
 // Adds the traceable packets to `buffer`, and records the other packets in `trace`.
-void TraceService::split_packets(const std::vector<CapturedPacket>& packets, TraceOptions options,
-                                 const Member& member, const std::shared_ptr<Trace>& trace,
-                                 BatchBuffer& buffer) {
+Result<> TraceService::split_packets(const PacketReader& read_packets, TraceOptions options,
+                                     const Member& member, const std::shared_ptr<Trace>& trace,
+                                     BatchBuffer& buffer) {
   const ClockReadings readings = clock_.read_clocks();
   const bool is_shared = options.recursion == wire::RECURSION_COMPLETE;
   std::vector<uint32_t> expired_indexes;
-  for (uint32_t index = 0; index < packets.size(); ++index) {
-    const auto& [input, capture_time, may_be_merged] = packets[index];
+  uint32_t packet_count = 0;
+  const auto add_packet = [&](const CapturedPacket& packet) {
+    const uint32_t index = packet_count++;
+    const auto& [input, capture_time, may_be_merged] = packet;
     const bool has_time = options.time == TraceTime::kCaptureTime && capture_time;
     const auto age = has_time ? readings.get_age(*capture_time) : kAnyAge;
     if (!input) {
-      trace->result.skipped.push_back({index, to_string(input.error())});
+      trace->result.skipped.push_back({index, get_name(input.error())});
     } else if (!member.may_protect(input->get_destination())) {
       trace->result.skipped.push_back({index, "foreign_destination"});
     } else if (!age && age.error() == CaptureTimeError::kInFuture) {
@@ -236,15 +248,23 @@ void TraceService::split_packets(const std::vector<CapturedPacket>& packets, Tra
     } else {
       const SearchWindow window = is_shared ? round_window_up(age->window) : age->window;
       Batch*& batch = buffer.open_batches[{input->is_ipv6(), window}];
-      if (!batch || batch->samples.size() == kSamplesPerBatch) {
+      if (!batch) {
         batch = buffer.batches.emplace_back(std::make_shared<Batch>(Batch{window})).get();
       }
       batch->add_sample(trace, index, *input, age->age);
       ++buffer.sample_count;
       if (may_be_merged) trace->possibly_merged_indexes.push_back(index);
+      // Encoding at once halves the memory of a large capture's samples.
+      if (batch->samples.size() == kSamplesPerBatch) {
+        std::exchange(batch, nullptr)->encode_request(options.recursion);
+      }
     }
-  }
+  };
+  BIFROST_ASSIGN(const CaptureSummary summary, read_packets(add_packet));
+  trace->result.is_capture_truncated = summary.is_truncated;
+  trace->result.packets.reserve(packet_count - trace->result.skipped.size());
   trace->add_expired_packets(expired_indexes, *roster_.get());
+  return {};
 }
 
 void TraceService::enqueue_batches(BatchBuffer buffer, wire::Recursion recursion) {

@@ -15,6 +15,7 @@
 #include <map>
 #include <string_view>
 
+#include "capture/capture_file.h"
 #include "common/event_loop.h"
 #include "manager/capture_clock.h"
 #include "manager/trace_result.h"
@@ -22,8 +23,6 @@
 #include "trace/requester.h"
 
 namespace bifrost {
-
-struct CapturedPacket;
 
 inline constexpr Duration kTraceCoalescingInterval = 300ms;
 
@@ -61,15 +60,15 @@ class TraceService {
     size_t sample_count = 0;
   };
 
-  // Called only if the trace is admitted.
-  using PacketReader = std::function<Result<std::vector<CapturedPacket>>()>;
+  // Called only if the trace is admitted. It fails before it visits a packet.
+  using PacketReader = std::function<Result<CaptureSummary>(const PacketVisitor& visit)>;
 
   void start_trace(const PacketReader& read_packets, TraceOptions options, Callback on_done);
   Result<std::shared_ptr<Trace>> create_trace(const PacketReader& read_packets,
                                               TraceOptions options);
-  void split_packets(const std::vector<CapturedPacket>& packets, TraceOptions options,
-                     const Member& member, const std::shared_ptr<Trace>& trace,
-                     BatchBuffer& buffer);
+  Result<> split_packets(const PacketReader& read_packets, TraceOptions options,
+                         const Member& member, const std::shared_ptr<Trace>& trace,
+                         BatchBuffer& buffer);
   void enqueue_batches(BatchBuffer buffer, wire::Recursion recursion);
   void flush_shared_buffer_if_due();
   void send_batches();

@@ -217,7 +217,7 @@ std::optional<LinkType> find_link_type(uint32_t number) {
   }
 }
 
-std::string to_string(SkipReason reason) {
+std::string_view get_name(SkipReason reason) {
   constexpr std::array<const char*, kSkipReasonCount> kNames = {"not_ip", "truncated", "malformed",
                                                                 "merged", "unsupported_link_type"};
   return kNames[static_cast<size_t>(reason)];

@@ -35,7 +35,10 @@ enum class SkipReason : uint8_t {
 };
 inline constexpr size_t kSkipReasonCount = 5;
 
-std::string to_string(SkipReason reason);  // "not_ip"
+std::string_view get_name(SkipReason reason);  // Static: "not_ip".
+inline std::string to_string(SkipReason reason) {
+  return std::string(get_name(reason));
+}
 
 // True if another hop may have recorded the skipped packet. A probe must report such a packet as
 // lost, or a query for it would be answered "not seen".

@@ -4,10 +4,8 @@ The long round trip makes the origin's admission window the bottleneck, so the c
 depend on the test machine. `bifrost-bench trace` measures a storm in which CPU is the bottleneck.
 """
 
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
@@ -46,17 +44,13 @@ def measure_capacity(manager, duration_s):
         return sum(executor.map(run_client, range(8))) / (time.monotonic() - start_s)
 
 
-def get_peak_memory_mib(node):
-    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) / 1024
-
-
 def test_storm_gets_explicit_answers_and_spares_another_members_incident(start_lab):
     lab = start_lab(make_chain(3, round_trip_ms=200, flows=[make_flood("c", start_s=15)]))
     manager = lab.get_manager(STORM_ASN)
     measure_capacity(manager, 3)  # The window converges.
     capacity_per_s = measure_capacity(manager, PHASE_DURATION_S)
     nodes = [lab.get_manager(VICTIM_ASN + offset, index) for offset in range(3) for index in (0, 1)]
-    memory_before_mib = list(map(get_peak_memory_mib, nodes))
+    memory_before_mib = [node.get_peak_memory_mib() for node in nodes]
 
     capture = build_pcap(FRAMES)
     request_count = round(10 * capacity_per_s * PHASE_DURATION_S)
@@ -77,7 +71,7 @@ def test_storm_gets_explicit_answers_and_spares_another_members_incident(start_l
     assert outcomes.count("busy") > request_count / 2
     assert goodput_per_s >= 0.8 * capacity_per_s
     for node, before_mib in zip(nodes, memory_before_mib):
-        assert get_peak_memory_mib(node) - before_mib < 64
+        assert node.get_peak_memory_mib() - before_mib < 64
     assert alert.result().status == 201
     rule = lab.wait_for_event("rule", action="install")
     assert (rule["asn"], rule["link"]) == (STORM_ASN, "c-edge")

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from support.lab import REPOSITORY, run_program, send_request, wait_until
+from support.lab import REPOSITORY, run_program, send_request, run_program, wait_until
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM_ASN, find_link_end, make_chain
 
@@ -343,6 +343,10 @@ def test_sflow_samples_name_the_ingress_of_a_victim_without_probes(start_lab):
     send_datagram(build_sflow_datagram([build_syn_frame(0)])[:-9])
     send_datagram(build_sflow_datagram([build_syn_frame(0)]), "127.0.0.2")
     wait_until(lambda: manager.read_metrics().get("bifrost_sflow_rejected_datagrams_total") == 2)
+    send_datagram(build_sflow_datagram([build_syn_frame(0)[:38]]))
+    wait_until(lambda: "must reach 16 bytes past the IP headers" in manager.read_log())
+    report = run_program("bifrost", "doctor", "--config", manager.config_file).stdout
+    assert "sFlow agent 127.0.0.1 sends packet headers that cannot be traced" in report
 
     sequences = iter(range(1 << 32))
 

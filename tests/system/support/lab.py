@@ -100,6 +100,10 @@ class Node:
     def read_log(self):
         return Path(self.log_file).read_text(errors="replace")
 
+    def get_peak_memory_mib(self):
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) / 1024
+
     def read_metrics(self):
         """Maps each series, such as 'bifrost_x_total{a="b"}', to its value."""
         lines = send_request("GET", self.metrics_url).text.splitlines()

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "capture/capture_file.h"
 #include "capture/capture_input.h"
 #include "packet/packet_builder.h"
 
@@ -80,6 +81,14 @@ inline std::string build_offloaded_segment(uint16_t payload_size) {
   spec.payload_size = payload_size;
   const size_t checksum = (2 * (0xc612 + 0x0001) + 6 + 20 + payload_size) % 0xffff;
   return build_frame(spec, LinkType::kRawIp).replace(36, 4, encode_words({checksum << 16}));
+}
+
+inline Result<std::vector<CapturedPacket>> parse_capture_file(ByteSpan bytes,
+                                                              size_t max_packet_count = 1 << 20) {
+  std::vector<CapturedPacket> packets;
+  BIFROST_TRY(read_capture_file(
+      bytes, [&](const CapturedPacket& packet) { packets.push_back(packet); }, max_packet_count));
+  return packets;
 }
 
 struct RecordingSink final : PacketSink {

@@ -137,8 +137,11 @@ TEST(CaptureFile, SkipsAPacketWithTheSegmentationOffloadFlag) {
 TEST(CaptureFile, NamesTheCauseAndPositionOfAnError) {
   EXPECT_THAT(get_error(""), HasSubstr("0 bytes are too few"));
   EXPECT_THAT(get_error("<html>"), HasSubstr("neither pcap nor pcapng"));
-  EXPECT_THAT(get_error(build_pcap_file(2) + "x"),
-              HasSubstr("after 2 packets: the data is truncated"));
+  EXPECT_THAT(get_error("\x1f\x8b\x08\x08"), HasSubstr("compressed with gzip"));
+  EXPECT_THAT(get_error("\x28\xb5\x2f\xfd"), HasSubstr("compressed with zstd"));
+  EXPECT_THAT(get_error("\xfd"
+                        "7zXZ"),
+              HasSubstr("compressed with xz"));
   EXPECT_THAT(get_error(build_pcap_file(3) + std::string(16, '\xff')),
               HasSubstr("after 3 packets: pcap record has a captured length"));
   PcapngBuilder builder;
@@ -147,6 +150,29 @@ TEST(CaptureFile, NamesTheCauseAndPositionOfAnError) {
   EXPECT_THAT(get_error(builder.file), HasSubstr("undefined interface 0"));
   EXPECT_EQ(parse_capture_file(to_byte_span(build_pcap_file(3)), 2).error().code,
             ErrorCode::kTooLarge);
+}
+
+TEST(CaptureFile, ReadsTheCompleteRecordsOfAFileThatEndsAnywhere) {
+  const std::string frame = build_frame(make_syn(1));
+  PcapngBuilder builder;
+  builder.add_section(false);
+  builder.add_interface(1);
+  builder.add_packet(0, 0, frame);
+  const std::string one_block = builder.file;
+  builder.add_packet(0, 0, frame);
+  for (const auto& [prefix, file] :
+       {std::pair(build_pcap_file(1), build_pcap_file(2)), std::pair(one_block, builder.file)}) {
+    for (size_t size = prefix.size(); size < file.size(); ++size) {
+      size_t visit_count = 0;
+      const CaptureSummary summary =
+          read_capture_file(to_byte_span(file).first(size), [&](const CapturedPacket& packet) {
+            visit_count += packet.input.has_value();
+          }).value();
+      EXPECT_EQ(visit_count, 1);
+      EXPECT_EQ(summary.packet_count, 1);
+      EXPECT_EQ(summary.is_truncated, size > prefix.size());
+    }
+  }
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "capture/sflow.h"
 #include "capture/tunnel.h"
 #include "common/files.h"
+#include "tests/unit/capture/capture_builders.h"
 
 namespace bifrost {
 namespace {
@@ -107,11 +108,12 @@ void compare_frame(const CapturedPacket& packet, const Frame& frame, Dissection 
   const std::string protocols = expected["frame.protocols"].at(0);
   if (packet.input) {
     compare_packet(*packet.input, expected);
-  } else if (packet.input.error() != SkipReason::kNotIp) {
-    EXPECT_FALSE(expected["_ws.malformed"].empty());
-    return;
   } else if (boost::contains(protocols, ":mpls:pweth")) {
     // An Ethernet pseudowire is a customer's tunnel, which stays closed.
+    EXPECT_EQ(packet.input.error(), SkipReason::kUnsupportedLinkType);
+    return;
+  } else if (packet.input.error() != SkipReason::kNotIp) {
+    EXPECT_FALSE(expected["_ws.malformed"].empty());
     return;
   }
   for (const DigestInput& input : extract_inner_packets(frame, protocols)) {

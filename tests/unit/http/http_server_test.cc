@@ -66,9 +66,10 @@ class HttpServerTest : public testing::Test {
       if (request.target == "/deferred") return deferred_responder_.set_value(respond);
       respond({200, std::move(request.body)});
     };
-    auto check_headers = [](const HttpRequest& request) -> tl::expected<size_t, HttpResponse> {
+    auto check_headers =
+        [](const HttpRequest& request) -> tl::expected<HttpBodyLimit, HttpResponse> {
       if (request.target == "/denied") return tl::unexpected(HttpResponse{401, "denied"});
-      return kMaxBodyBytes;
+      return HttpBodyLimit{kMaxBodyBytes, request.target != "/alert"};
     };
     server_ =
         HttpServer::listen(loop_.get_io_context(), options_, handle_request, check_headers).value();
@@ -76,6 +77,16 @@ class HttpServerTest : public testing::Test {
   }
 
   RawConnection open_connection() { return RawConnection(server_->get_endpoint().port); }
+
+  // Returns once the server waits for the body.
+  RawConnection open_stalled_request(std::string_view path, size_t body_bytes) {
+    RawConnection connection = open_connection();
+    connection.send_text(
+        fmt::format("POST {} HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n", path,
+                    body_bytes));
+    EXPECT_EQ(connection.read_text("\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
+    return connection;
+  }
 
   std::unique_ptr<HttpClient> create_client(Duration timeout = 30s) {
     return HttpClient::create({.url = to_string(server_->get_endpoint()), .timeout = timeout})
@@ -153,8 +164,8 @@ TEST_F(HttpServerTest, ReportsTimeoutOfEachPhase) {
   EXPECT_EQ(handler_timeouts.get_increase(), 1);
 }
 
-TEST_F(HttpServerTest, RefusesUploadsButNotSmallRequestsAtMemoryLimit) {
-  options_.max_buffered_bytes = 400'000;
+TEST_F(HttpServerTest, RefusesUploadsButNotOtherRequestsAtMemoryLimit) {
+  options_.max_upload_bytes = 400'000;
   start_server();
   const std::string body(300'000, 'x');
   RawConnection upload = open_connection();
@@ -166,7 +177,7 @@ TEST_F(HttpServerTest, RefusesUploadsButNotSmallRequestsAtMemoryLimit) {
   EXPECT_EQ(refusal.status, 503);
   EXPECT_EQ(get_header(refusal.headers, "retry-after"), "1");
   EXPECT_THAT(refusal.body, HasSubstr("\"busy\""));
-  EXPECT_EQ(client->send({"POST", "/", "small"}).value().status, 200);
+  EXPECT_EQ(client->send({"POST", "/alert", body}).value().status, 200);
 
   respond({200, "done"});
   EXPECT_THAT(upload.read_text("done"), EndsWith("done"));
@@ -196,6 +207,47 @@ TEST_F(HttpServerTest, IdleConnectionDoesNotExcludeNewOnes) {
     ASSERT_LT(std::chrono::steady_clock::now(), deadline);
   }
   EXPECT_THAT(idle.read_text(), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(HttpServerTest, StalledBodiesDoNotExcludeNewConnections) {
+  options_.max_connection_count = 8;
+  options_.header_timeout = 1h;
+  start_server();
+  std::vector<RawConnection> uploads;
+  while (uploads.size() < 50) uploads.push_back(open_stalled_request("/", 100));
+  EXPECT_EQ(create_client()->send({"POST", "/alert", "alert"}).value().body, "alert");
+  EXPECT_THAT(uploads.front().read_text(), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(HttpServerTest, LargerUnfinishedRequestYieldsItsMemory) {
+  options_.max_buffered_bytes = 1000;
+  start_server();
+  RawConnection stalled = open_stalled_request("/alert", 1000);
+  EXPECT_EQ(create_client()->send({"POST", "/alert", "alert"}).value().body, "alert");
+  EXPECT_THAT(stalled.read_text(), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(HttpServerTest, StalledUploadYieldsItsMemory) {
+  options_.max_upload_bytes = 1000;
+  start_server();
+  RawConnection stalled = open_stalled_request("/", 1000);
+  const auto client = create_client();
+  const auto deadline = std::chrono::steady_clock::now() + 30s;
+  while (client->send({"POST", "/", "upload"}).value().status != 200) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  }
+  EXPECT_THAT(stalled.read_text(), StartsWith("HTTP/1.1 503"));
+}
+
+TEST_F(HttpServerTest, SendsBodyStreamAfterBody) {
+  start_server();
+  RawConnection connection = open_connection();
+  connection.send_text("GET /deferred HTTP/1.0\r\n\r\n");
+  const auto read_chunk = [count = 0]() mutable {
+    return ++count <= 3 ? std::to_string(count) : "";
+  };
+  deferred_responder_.get_future().get()({.body = "0", .body_stream = {{3, 0, read_chunk}}});
+  EXPECT_THAT(connection.read_text(), AllOf(HasSubstr("Content-Length: 4"), EndsWith("\n0123")));
 }
 
 TEST_F(HttpServerTest, ClientRecoversFromTimeout) {

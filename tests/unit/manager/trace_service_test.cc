@@ -60,9 +60,16 @@ class TraceServiceTest : public testing::Test {
     append_pcap_record(capture_, to_byte_span(frame), loop_.wall_now() - age);
   }
 
+  static nlohmann::json convert_to_json(const TraceResult& result) {
+    std::string text;
+    TraceJsonWriter writer(std::make_shared<TraceResult>(result));
+    while (!writer.is_done()) text += writer.read_chunk();
+    return nlohmann::json::parse(text);
+  }
+
   void start_trace(TraceOptions options = {}) {
     service_.trace_capture(capture_, options, [this](const Result<TraceResult>& result) {
-      result ? results_.push_back(nlohmann::json::parse(format_json(*result)))
+      result ? results_.push_back(convert_to_json(*result))
              : errors_.push_back(result.error().code);
     });
   }
@@ -119,7 +126,7 @@ TEST_F(TraceServiceTest, ResultAccountsForEveryPacket) {
       {"index": 4, "matches": [], "unknown": [1, 2], "expired": true}],
     "skipped": [{"index": 2, "reason": "foreign_destination"},
                 {"index": 3, "reason": "future_timestamp"},
-                {"index": 5, "reason": "not_ip"}]})"_json);
+                {"index": 5, "reason": "unsupported_link_type"}]})"_json);
 }
 
 TEST_F(TraceServiceTest, PossiblyMergedPacketIsMatchedOrFlagged) {
@@ -281,8 +288,8 @@ TEST(OutcomeBuilderTest, OutcomesAreTheTransposeOfTheAnswers) {
     RC_ASSERT(result.outcomes.size() == std::set(masks.begin(), masks.end()).size());
     for (const TracedPacket& packet : result.packets) {
       int mask = 0;
-      for (const auto& match : result.outcomes[packet.outcome_index].matches) {
-        mask += 1 << match.asn.value;
+      for (const uint32_t index : result.outcomes[packet.outcome_index].link_indexes) {
+        mask += 1 << result.links[index].asn.value;
       }
       RC_ASSERT(mask == masks[packet.index]);
     }
