@@ -24,10 +24,12 @@ Result<> check_interface(const NftablesConfig& config, const LinkId& link) {
 
 NftablesRunner create_libnftables_runner() {
   const std::shared_ptr<nft_ctx> context(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
-  nft_ctx_output_set_flags(context.get(), NFT_CTX_OUTPUT_JSON);
   nft_ctx_buffer_output(context.get());
   nft_ctx_buffer_error(context.get());
   return [context](const std::string& script) -> Result<std::string> {
+    const bool is_terse = !script.starts_with("list set ");
+    nft_ctx_output_set_flags(context.get(),
+                             NFT_CTX_OUTPUT_JSON | (is_terse ? NFT_CTX_OUTPUT_TERSE : 0));
     const int status = nft_run_cmd_from_buffer(context.get(), script.c_str());
     // Reading a buffer also rewinds it.
     std::string output = nft_ctx_get_output_buffer(context.get());
@@ -38,7 +40,7 @@ NftablesRunner create_libnftables_runner() {
 }
 
 DataPlaneTraits NftablesDataPlane::get_traits() const {
-  return {.removal_delay = kMaxGateDelay};
+  return {.removal_delay = kMaxGateDelay, .features = kAllRuleFeatures};
 }
 
 void NftablesDataPlane::start(AvailabilityHandler on_change) {
@@ -47,7 +49,7 @@ void NftablesDataPlane::start(AvailabilityHandler on_change) {
 }
 
 void NftablesDataPlane::create_table() {
-  submit_script(build_setup_script(config_), [this](const std::string&) { on_change_({}); });
+  submit_script(build_setup_script(config_), [this] { on_change_({}); });
 }
 
 void NftablesDataPlane::set_rule(const Rule& rule, Callback on_done) {
@@ -72,14 +74,19 @@ void NftablesDataPlane::start_next_operations() {
 }
 
 void NftablesDataPlane::start_listing() {
-  submit_script("list table inet " + config_.table,
-                [this, start_time = loop_.now()](const std::string& output) {
-                  Result<NftablesListing> listing = parse_listing(config_, output, start_time);
-                  if (!listing) return handle_failure(listing.error());
-                  rules_ = std::move(listing->rules);
-                  submit_script(std::move(listing->cleanup_script),
-                                [this](const std::string&) { finish_operations(1); });
-                });
+  const auto listing = std::make_shared<Result<NftablesListing>>();
+  // Nothing changes rules_ while an operation runs.
+  loop_.run_blocking(
+      [this, listing, now = loop_.now()] {
+        *listing =
+            read_nftables_listing(config_, run_script_, are_rules_known_ ? &rules_ : nullptr, now);
+      },
+      [this, listing] {
+        if (!*listing) return handle_failure(listing->error());
+        rules_ = std::move((*listing)->rules);
+        are_rules_known_ = true;
+        submit_script(std::move((*listing)->cleanup_script), [this] { finish_operations(1); });
+      });
 }
 
 void NftablesDataPlane::start_changes() {
@@ -98,9 +105,8 @@ void NftablesDataPlane::start_changes() {
     operation.result = check_interface(config_, operation.match.link);
     if (!operation.result) continue;
     const uint64_t suffix = loop_.generate_random();
-    NftablesRule entry{*operation.rule, fmt::format("rule_{:016x}", suffix),
-                       fmt::format("gate_{:016x}", suffix)};
-    if (rules_.contains(operation.match)) entry.chain = rules_.at(operation.match).chain;
+    NftablesRule entry{*operation.rule, suffix, fmt::format("gate_{:016x}", suffix)};
+    if (rules_.contains(operation.match)) entry.id = rules_.at(operation.match).id;
     operation.result =
         build_gate_script(config_, entry, start_time).map([&](const std::string& script) {
           gate_script += script;
@@ -108,14 +114,13 @@ void NftablesDataPlane::start_changes() {
         });
   }
   submit_script(std::move(gate_script), [this, start_time, count = matches.size(),
-                                         new_rules = std::move(new_rules)](const std::string&) {
+                                         new_rules = std::move(new_rules)]() mutable {
     if (loop_.now() - start_time > kMaxGateDelay) {
       return handle_failure({ErrorCode::kTimeout, "an nftables transaction finished too late"});
     }
     std::string script = build_update_script(config_, rules_, new_rules);
-    rules_ = new_rules;
-    submit_script(std::move(script),
-                  [this, count](const std::string&) { finish_operations(count); });
+    rules_ = std::move(new_rules);
+    submit_script(std::move(script), [this, count] { finish_operations(count); });
   });
 }
 
@@ -137,18 +142,18 @@ void NftablesDataPlane::finish_operations(size_t count) {
   }
 }
 
-void NftablesDataPlane::submit_script(std::string script,
-                                      std::function<void(const std::string&)> on_success) {
-  if (script.empty()) return on_success("");
+void NftablesDataPlane::submit_script(std::string script, std::function<void()> on_success) {
+  if (script.empty()) return on_success();
   const auto output = std::make_shared<Result<std::string>>();
   loop_.run_blocking([this, script = std::move(script), output] { *output = run_script_(script); },
                      [this, output, on_success = std::move(on_success)] {
-                       *output ? on_success(**output) : handle_failure(output->error());
+                       *output ? on_success() : handle_failure(output->error());
                      });
 }
 
 void NftablesDataPlane::handle_failure(const Error& cause) {
   operations_.clear();
+  are_rules_known_ = false;
   timer_ = loop_.schedule(kRetryInterval, [this] { create_table(); });
   on_change_(tl::make_unexpected(cause));
 }

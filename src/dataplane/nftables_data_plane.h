@@ -10,12 +10,9 @@
 
 #include "common/event_loop.h"
 #include "dataplane/data_plane.h"
-#include "dataplane/nftables_ruleset.h"
+#include "dataplane/nftables_listing.h"
 
 namespace bifrost {
-
-// Runs a script as one transaction and returns its output as JSON. Blocks.
-using NftablesRunner = std::function<Result<std::string>(const std::string& script)>;
 
 NftablesRunner create_libnftables_runner();
 
@@ -47,7 +44,7 @@ class NftablesDataPlane final : public DataPlane {
   void start_changes();
   void finish_operations(size_t count);
   // Calls `on_success`, or else makes the back end unavailable.
-  void submit_script(std::string script, std::function<void(const std::string&)> on_success);
+  void submit_script(std::string script, std::function<void()> on_success);
   void handle_failure(const Error& cause);
 
   EventLoop& loop_;
@@ -55,6 +52,7 @@ class NftablesDataPlane final : public DataPlane {
   NftablesRunner run_script_;
   AvailabilityHandler on_change_;
   NftablesRules rules_;
+  bool are_rules_known_ = false;       // False until the first listing after a start or a failure.
   std::vector<Operation> operations_;  // The running ones come first.
   Timer timer_;
 };

@@ -1,14 +1,20 @@
-// Translates between rules and the objects of Bifrost's own nftables table. Each rule has:
+// Translates rules into the objects of Bifrost's own nftables tables. An inbound rule is in the
+// inet table. An outbound rule is in the netdev table, whose egress hook is the only one that sees
+// fragments once connection tracking reassembles them. Each rule has:
 //
-//   - a chain with the limit, to which the table's inbound or outbound chain jumps;
-//   - a counter with the chain's name;
-//   - a gate: a set whose elements time out. One element is the interface, without which the limit
-//     matches no packet. The comments of the others store the rule and its annotations.
+//   - a chain rule_ID with the match, to which a base chain jumps, and a counter of that name;
+//   - a gate: a set whose elements time out. One element is the interface, without which the rule
+//     matches no packet. The comments of the others store the rule and its annotations;
+//   - a chain limit_ID with the token buckets, which only the match leads to;
+//   - with classes, the sets verified_ID, seen_ID and recent_ID.
 //
-// A renewal creates a new gate, because adding an element again does not reset its timeout.
+// A renewal creates a new gate, because adding an element again does not reset its timeout. The
+// token buckets stay unless a rate changes, and the sets stay as long as their class does.
 #pragma once
 
+#include <compare>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,36 +27,51 @@ namespace bifrost {
 struct NftablesConfig {
   std::string table = "bifrost";
   std::map<LinkId, std::string> interfaces;
+  uint32_t max_tracked_syns = 1'000'000;  // For each rule with a retransmitted class.
 };
 
 struct NftablesRule {
   Rule rule;
-  std::string chain;
+  uint64_t id = 0;  // Random, and constant across renewals.
   std::string gate;
+  // Installed by an earlier process, so the limit chain and the verified sources are unknown.
+  bool is_adopted = false;
+
+  std::string get_object_name(std::string_view prefix) const {
+    return fmt::format("{}_{:016x}", prefix, id);
+  }
 };
 
 using NftablesRules = std::map<RuleMatch, NftablesRule>;
 
-struct NftablesListing {
-  NftablesRules rules;         // Those that are in force.
-  std::string cleanup_script;  // Deletes the objects of all others; empty if there are none.
+struct NftablesObject {
+  std::string type;   // Chains sort first, which is the order in which objects can be deleted.
+  std::string table;  // With its family.
+  std::string name;
+  auto operator<=>(const NftablesObject&) const = default;
 };
 
+using NftablesObjects = std::set<NftablesObject>;
+
+// True if `text` is not empty and has only letters, digits and `punctuation`.
+bool is_nftables_literal(std::string_view text, std::string_view punctuation, size_t max_length);
 // A valid name needs no escaping in a script.
 Result<std::string> parse_interface_name(std::string_view text);
 Result<std::string> parse_table_name(std::string_view text);
 
+std::string get_nftables_family(Direction direction);
+std::string get_nftables_table(const NftablesConfig& config, Direction direction);
+// These two require that the rule's link has an interface.
+NftablesObject get_base_chain(const NftablesConfig& config, const RuleMatch& match);
+NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRule& entry);
+
 // Each script is one transaction.
 std::string build_setup_script(const NftablesConfig& config);
-// Creates the rule's gate, which starts its timeout but affects no packet yet.
-Result<std::string> build_gate_script(const NftablesConfig& config, const NftablesRule& rule,
-                                      TimePoint now);
 // Requires that the gates of `new_rules` exist.
 std::string build_update_script(const NftablesConfig& config, const NftablesRules& old_rules,
                                 const NftablesRules& new_rules);
-
-// Parses the JSON output of "list table". `now` is a time before the command started.
-Result<NftablesListing> parse_listing(const NftablesConfig& config, std::string_view output,
-                                      TimePoint now);
+// Deletes those of `objects` that `rules` do not use. Empty if there are none.
+std::string build_cleanup_script(const NftablesConfig& config, const NftablesRules& rules,
+                                 const NftablesObjects& objects);
 
 }  // namespace bifrost

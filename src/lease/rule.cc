@@ -1,5 +1,8 @@
 #include "lease/rule.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace bifrost {
 namespace {
 
@@ -39,6 +42,15 @@ Result<> check_features(const HeaderPattern& pattern, const std::optional<Client
   if ((required & ~supported) == 0) return {};
   return make_input_error("the data plane does not support {}",
                           fmt::join(list_feature_names(required & ~supported), ", "));
+}
+
+int count_conditions(const TrafficFilter& filter) {
+  const VectorDefinition vector = get_vector_definition(filter.vector, false);
+  const std::array conditions = {
+      vector.protocol || vector.requires_fragment, filter.source_port || vector.source_port,
+      filter.destination_port.has_value(), filter.upper_layer_length.has_value()};
+  return static_cast<int>(std::ranges::count(conditions, true)) +
+         std::popcount(get_required_features(filter.pattern));
 }
 
 PacketRate get_total_rate(PacketRate rate, const std::optional<ClientClasses>& classes) {

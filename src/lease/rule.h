@@ -72,6 +72,10 @@ RuleFeatures get_required_features(const ClientClasses& classes);
 Result<> check_features(const HeaderPattern& pattern, const std::optional<ClientClasses>& classes,
                         RuleFeatures supported);
 
+// A back end evaluates rules in decreasing order of this number, so that the packets which a
+// signature drops take no token from a wider rule.
+int count_conditions(const TrafficFilter& filter);
+
 // Returns the most that a limit passes: its own rate plus those of its classes.
 PacketRate get_total_rate(PacketRate rate, const std::optional<ClientClasses>& classes);
 

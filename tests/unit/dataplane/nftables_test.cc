@@ -1,8 +1,5 @@
-// tests/system/test_nftables.py checks these scripts against the kernel.
+// nftables_kernel_test.cc checks these scripts against the kernel.
 #include <gmock/gmock.h>
-
-#include <nlohmann/json.hpp>
-#include <regex>
 
 #include "dataplane/nftables_data_plane.h"
 #include "tests/support/simulated_loop.h"
@@ -11,48 +8,10 @@
 namespace bifrost {
 namespace {
 
-using nlohmann::json;
 using testing::HasSubstr;
 using testing::Not;
 
 const NftablesConfig kConfig{.interfaces = {{{"edge"}, "lo"}, {{"misspelled"}, "no-such-name"}}};
-
-// Returns what nftables lists for rule_1 after `gate_script` has created gate_1.
-json build_listing(const std::string& gate_script) {
-  json listing = json::parse(R"({"nftables": [
-      {"set": {"name": "gate_1", "elem": [{"elem": {"val": "lo", "expires": 59}}]}},
-      {"counter": {"name": "rule_1", "packets": 7}},
-      {"rule": {"chain": "inbound", "comment": "rule_1"}},
-      {"rule": {"chain": "rule_1", "comment": "gate_1"}},
-      {"chain": {"name": "rule_1"}}]})");
-  const std::regex pattern(R"re("(/\d+)" comment "([^"]*)")re");
-  for (std::sregex_iterator match(gate_script.begin(), gate_script.end(), pattern), end;
-       match != end; ++match) {
-    listing["nftables"][0]["set"]["elem"].push_back(
-        {{"elem", {{"val", match->str(1)}, {"comment", match->str(2)}}}});
-  }
-  return listing;
-}
-
-TEST(NftablesRulesetTest, ListsCompleteRulesAndDeletesIncompleteOnes) {
-  EXPECT_TRUE(rc::check([] {
-    const TimePoint now(1h);
-    const Rule rule = generate_rule(now + 60s);
-    json listing =
-        build_listing(build_gate_script(kConfig, {rule, "rule_1", "gate_1"}, now).value());
-    const NftablesListing complete = parse_listing(kConfig, listing.dump(), now).value();
-    const Rule& listed = complete.rules.at(rule.match).rule;
-    RC_ASSERT(listed.rate == rule.rate && listed.annotations == rule.annotations);
-    RC_ASSERT(listed.expiry == now + 59s && listed.dropped_packet_count == 7U);
-    RC_ASSERT(complete.cleanup_script.empty());
-
-    listing["nftables"].erase(*rc::gen::inRange<size_t>(0, 4));
-    const NftablesListing incomplete = parse_listing(kConfig, listing.dump(), now).value();
-    RC_ASSERT(incomplete.rules.empty());
-    RC_ASSERT(incomplete.cleanup_script.find("delete chain inet bifrost rule_1") !=
-              std::string::npos);
-  }));
-}
 
 TEST(NftablesRulesetTest, RejectsTextThatNeedsEscaping) {
   EXPECT_FALSE(parse_interface_name("eth0\" }"));
@@ -117,7 +76,7 @@ TEST_F(NftablesDataPlaneTest, RefusesUnknownInterfaceAndTimeoutThatCouldRoundToZ
 TEST(NftablesRulesetTest, AuthenticationHeaderIsAnUpperLayerAsInTheDigestInput) {
   Rule rule = make_rule("2001:db8::1", {});
   rule.match.filter.upper_layer_length = 100;
-  EXPECT_THAT(build_update_script(kConfig, {}, {{rule.match, {rule, "rule_1", "gate_1"}}}),
+  EXPECT_THAT(build_update_script(kConfig, {}, {{rule.match, {rule, 1, "gate_1"}}}),
               HasSubstr("ip6 nexthdr != { 0, 43, 44, 60 } ip6 length != 100 return"));
 }
 

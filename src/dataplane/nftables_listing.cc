@@ -1,0 +1,296 @@
+#include "dataplane/nftables_listing.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "common/protocol_limits.h"
+#include "common/text.h"
+#include "lease/lease.h"
+
+namespace bifrost {
+namespace {
+
+using nlohmann::json;
+
+// A timeout of 0 never expires, and the kernel counts timeouts in whole jiffies.
+constexpr Duration kMinTimeout = 100ms;
+constexpr size_t kMaxObjectNameLength = 64;
+constexpr size_t kHexChunkLength = 126;
+constexpr std::array<std::string_view, 8> kObjectPrefixes = {
+    "inbound", "outbound", "rule_", "limit_", "gate_", "verified_", "seen_", "recent_"};
+
+// The gate's element "/N" stores field N. No interface has a slash in its name. A rule with a
+// pattern or classes also has elements "/xN", which hold a serialized wire::Limit in hexadecimal.
+enum Field : size_t {
+  kLink,
+  kDirection,
+  kDestination,
+  kVector,
+  kSourcePort,
+  kDestinationPort,
+  kLength,
+  kRate,
+  kFirstAnnotation,
+};
+
+std::vector<std::string> format_fields(const Rule& rule) {
+  const TrafficFilter& filter = rule.match.filter;
+  const auto format_optional = [](std::optional<uint16_t> value) {
+    return value ? std::to_string(*value) : "any";
+  };
+  std::vector<std::string> fields = {rule.match.link.value,
+                                     to_string(rule.match.direction),
+                                     to_string(filter.destination),
+                                     to_string(filter.vector),
+                                     format_optional(filter.source_port),
+                                     format_optional(filter.destination_port),
+                                     format_optional(filter.upper_layer_length),
+                                     fmt::to_string(rule.rate.pps)};
+  fields.insert(fields.end(), rule.annotations.begin(), rule.annotations.end());
+  return fields;
+}
+
+Result<Rule> parse_fields(const std::vector<std::string>& fields) {
+  if (fields.size() < kFirstAnnotation) return make_input_error("the gate is incomplete");
+  Rule rule{.match = {LinkId{fields[kLink]}},
+            .annotations = {fields.begin() + kFirstAnnotation, fields.end()}};
+  TrafficFilter& filter = rule.match.filter;
+  BIFROST_ASSIGN(rule.match.direction, parse_direction(fields[kDirection]));
+  BIFROST_ASSIGN(filter.destination, parse_prefix(fields[kDestination]));
+  BIFROST_ASSIGN(filter.vector, parse_vector(fields[kVector]));
+  filter.source_port = parse_unsigned(fields[kSourcePort], UINT16_MAX);
+  filter.destination_port = parse_unsigned(fields[kDestinationPort], UINT16_MAX);
+  filter.upper_layer_length = parse_unsigned(fields[kLength], UINT16_MAX);
+  BIFROST_TRY(validate_filter(filter));
+  std::from_chars(fields[kRate].data(), fields[kRate].data() + fields[kRate].size(), rule.rate.pps);
+  if (!(rule.rate >= kMinRuleRate && rule.rate <= kMaxRuleRate)) {
+    return make_input_error("the gate's rate is out of range");
+  }
+  return rule;
+}
+
+std::vector<std::string> format_extension(const Rule& rule) {
+  if (rule.match.filter.pattern.is_empty() && !rule.classes) return {};
+  const Lease lease{.match = rule.match, .rate = rule.rate, .classes = rule.classes};
+  const std::string bytes = to_wire(lease, {}).limit().SerializeAsString();
+  const std::string text = fmt::format("{:02x}", fmt::join(to_byte_span(bytes), ""));
+  std::vector<std::string> chunks;
+  for (size_t offset = 0; offset < text.size(); offset += kHexChunkLength) {
+    chunks.push_back(text.substr(offset, kHexChunkLength));
+  }
+  return chunks;
+}
+
+Result<> parse_extension(const std::vector<std::string>& chunks, Rule& rule) {
+  if (chunks.empty()) return {};
+  const std::string text = fmt::to_string(fmt::join(chunks, ""));
+  std::vector<uint8_t> bytes(text.size() / 2 + 1);
+  size_t size = 0;
+  wire::Limit limit;
+  if (sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, &size,
+                     nullptr) != 0 ||
+      !limit.ParseFromArray(bytes.data(), static_cast<int>(size))) {
+    return make_input_error("the gate's pattern is malformed");
+  }
+  BIFROST_ASSIGN(Lease lease, create_lease({}, "gate", limit));
+  rule.match.filter = std::move(lease.match.filter);
+  rule.classes = std::move(lease.classes);
+  return {};
+}
+
+// Returns null if `object` is not an object or lacks `key`.
+const json& get_field(const json& object, const char* key) {
+  static const json null_value;
+  const auto field = object.find(key);
+  return field == object.end() ? null_value : *field;
+}
+
+std::string get_string(const json& object, const char* key) {
+  const json& field = get_field(object, key);
+  return field.is_string() ? field.get<std::string>() : "";
+}
+
+uint64_t get_unsigned(const json& object, const char* key) {
+  const json& field = get_field(object, key);
+  return field.is_number_unsigned() ? field.get<uint64_t>() : 0;
+}
+
+Result<json> run_list_command(const NftablesRunner& run_script, const std::string& command) {
+  BIFROST_ASSIGN(const std::string output, run_script(command));
+  json document = json::parse(output, nullptr, false);
+  if (get_field(document, "nftables").is_array()) return std::move(document["nftables"]);
+  return make_error(ErrorCode::kCorrupt, "malformed nftables listing");
+}
+
+Result<Rule> parse_gate(const NftablesConfig& config, const json& entries, TimePoint now) {
+  std::map<std::string, const json*> elements;
+  for (const json& entry : entries) {
+    for (const json& wrapper : get_field(get_field(entry, "set"), "elem")) {
+      const json& element = get_field(wrapper, "elem");
+      elements[get_string(element, "val")] = &element;
+    }
+  }
+  const auto take_comments = [&](std::string_view prefix) {
+    std::vector<std::string> comments;
+    while (const auto element = elements.extract(fmt::format("{}{}", prefix, comments.size()))) {
+      comments.push_back(get_string(*element.mapped(), "comment"));
+    }
+    return comments;
+  };
+  BIFROST_ASSIGN(Rule rule, parse_fields(take_comments("/")));
+  BIFROST_TRY(parse_extension(take_comments("/x"), rule));
+  const auto interface = config.interfaces.find(rule.match.link);
+  if (interface == config.interfaces.end() || !elements.contains(interface->second)) {
+    return make_input_error("the gate lacks its link's interface");
+  }
+  rule.expiry =
+      now + std::chrono::seconds(std::min<uint64_t>(
+                get_unsigned(*elements[interface->second], "expires"), kMaxRuleLifetime / 1s));
+  return rule;
+}
+
+// Bifrost's objects in its two tables.
+struct TableContents {
+  NftablesObjects objects;
+  // The comments of each chain's statements, which name the chain, gate or counter that they use.
+  std::map<NftablesObject, std::set<std::string>> references;
+  std::map<NftablesObject, uint64_t> packet_counts;
+
+  void add_entry(const json& entry, const std::string& table) {
+    for (const std::string type : {"chain", "counter", "set", "rule"}) {
+      const json& object = get_field(entry, type.c_str());
+      if (get_string(object, "family") + " " + get_string(object, "table") != table) continue;
+      const std::string name = get_string(object, type == "rule" ? "chain" : "name");
+      if (!is_nftables_literal(name, "._-", kMaxObjectNameLength) ||
+          std::ranges::none_of(kObjectPrefixes,
+                               [&](auto prefix) { return name.starts_with(prefix); })) {
+        continue;
+      }
+      if (type == "rule") {
+        references[{"chain", table, name}].insert(get_string(object, "comment"));
+      } else {
+        objects.insert({type, table, name});
+      }
+      if (type == "counter") packet_counts[{type, table, name}] = get_unsigned(object, "packets");
+    }
+  }
+
+  bool has_reference(const NftablesObject& chain, const std::string& name) const {
+    const auto entry = references.find(chain);
+    return entry != references.end() && entry->second.contains(name);
+  }
+
+  bool is_in_force(const NftablesConfig& config, const NftablesRule& entry) const {
+    const NftablesObject base = get_base_chain(config, entry.rule.match);
+    const std::string chain = entry.get_object_name("rule");
+    const NftablesObject limit{"chain", base.table, entry.get_object_name("limit")};
+    NftablesObjects required = list_rule_objects(config, entry);
+    // A rule of release 0.3.0 has its limit in its first chain.
+    if (!objects.contains(limit)) required.erase(limit);
+    return std::ranges::all_of(required,
+                               [this](const auto& object) { return objects.contains(object); }) &&
+           has_reference(base, chain) && has_reference({"chain", base.table, chain}, entry.gate) &&
+           (!objects.contains(limit) || has_reference(limit, chain));
+  }
+};
+
+// Even for terse output, "list table" of nftables 1.0.6 fetches all elements, which takes seconds
+// for a filled retransmission set. "list ruleset" does not, but it reads the other tables too.
+Result<TableContents> read_tables(const NftablesConfig& config, const NftablesRunner& run_script,
+                                  bool may_have_large_sets) {
+  TableContents contents;
+  for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
+    const std::string table = get_nftables_table(config, direction);
+    const std::string command = may_have_large_sets
+                                    ? "list ruleset " + get_nftables_family(direction)
+                                    : "list table " + table;
+    BIFROST_ASSIGN(const json entries, run_list_command(run_script, command));
+    for (const json& entry : entries) contents.add_entry(entry, table);
+  }
+  return contents;
+}
+
+// Returns the rules in the gates that a chain uses, except those of `known_rules`.
+Result<std::vector<NftablesRule>> read_unknown_gates(const NftablesConfig& config,
+                                                     const NftablesRunner& run_script,
+                                                     const TableContents& contents,
+                                                     const NftablesRules& known_rules,
+                                                     TimePoint now) {
+  std::set<std::string> known_gates;
+  for (const auto& [match, entry] : known_rules) known_gates.insert(entry.gate);
+  std::vector<NftablesRule> entries;
+  for (const auto& [chain, names] : contents.references) {
+    if (!chain.name.starts_with("rule_")) continue;
+    uint64_t id = 0;
+    const std::string_view digits = std::string_view(chain.name).substr(chain.name.find('_') + 1);
+    std::from_chars(digits.data(), digits.data() + digits.size(), id, 16);
+    for (const std::string& gate : names) {
+      if (known_gates.contains(gate) || !contents.objects.contains({"set", chain.table, gate}))
+        continue;
+      BIFROST_ASSIGN(
+          const json output,
+          run_list_command(run_script, fmt::format("list set {} {}", chain.table, gate)));
+      if (auto rule = parse_gate(config, output, now)) {
+        entries.push_back({std::move(*rule), id, gate, true});
+      }
+    }
+  }
+  return entries;
+}
+
+}  // namespace
+
+Result<std::string> build_gate_script(const NftablesConfig& config, const NftablesRule& entry,
+                                      TimePoint now) {
+  const auto interface = config.interfaces.find(entry.rule.match.link);
+  if (interface == config.interfaces.end()) {
+    return make_input_error("the enforcer has no interface for link {}", entry.rule.match.link);
+  }
+  const Duration timeout = entry.rule.expiry - now;
+  if (timeout < kMinTimeout) return make_error(ErrorCode::kTimeout, "the rule has expired");
+  std::string elements = fmt::format("\"{}\"", interface->second);
+  for (size_t index = 0; const std::string& field : format_fields(entry.rule)) {
+    if (!is_nftables_literal(field, "._+-:/ ", kMaxAnnotationLength)) {
+      return make_input_error("cannot store {} in a comment", quote_text(field));
+    }
+    elements += fmt::format(", \"/{}\" comment \"{}\"", index++, field);
+  }
+  for (size_t index = 0; const std::string& chunk : format_extension(entry.rule)) {
+    elements += fmt::format(", \"/x{}\" comment \"{}\"", index++, chunk);
+  }
+  return fmt::format("add set {} {} {{ type ifname; timeout {}ms; elements = {{ {} }}; }}\n",
+                     get_nftables_table(config, entry.rule.match.direction), entry.gate,
+                     to_milliseconds(timeout), elements);
+}
+
+Result<NftablesListing> read_nftables_listing(const NftablesConfig& config,
+                                              const NftablesRunner& run_script,
+                                              const NftablesRules* known_rules, TimePoint now) {
+  const NftablesRules no_rules;
+  const NftablesRules& known = known_rules == nullptr ? no_rules : *known_rules;
+  const bool has_classes = std::ranges::any_of(
+      known, [](const auto& entry) { return entry.second.rule.classes.has_value(); });
+  BIFROST_ASSIGN(const TableContents contents,
+                 read_tables(config, run_script, known_rules == nullptr || has_classes));
+  BIFROST_ASSIGN(std::vector<NftablesRule> entries,
+                 read_unknown_gates(config, run_script, contents, known, now));
+  for (const auto& [match, entry] : known) {
+    if (entry.rule.expiry > now) entries.push_back(entry);
+  }
+  NftablesListing listing;
+  for (NftablesRule& entry : entries) {
+    if (!contents.is_in_force(config, entry)) continue;
+    const RuleMatch match = entry.rule.match;
+    entry.rule.dropped_packet_count = contents.packet_counts.at(
+        {"counter", get_nftables_table(config, match.direction), entry.get_object_name("rule")});
+    listing.rules.try_emplace(match, std::move(entry));
+  }
+  listing.cleanup_script = build_cleanup_script(config, listing.rules, contents.objects);
+  return listing;
+}
+
+}  // namespace bifrost

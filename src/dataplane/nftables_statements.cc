@@ -1,0 +1,153 @@
+#include "dataplane/nftables_statements.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace bifrost {
+namespace {
+
+// A set, because nftables 1.0.6 wrongly merges != comparisons of adjacent header fields into one.
+constexpr std::string_view kIpv6ExtensionHeaders = "{ 0, 43, 44, 60 }";
+
+std::string_view get_ip_header_name(const TrafficFilter& filter) {
+  return filter.destination.address.is_ipv6 ? "ip6" : "ip";
+}
+
+std::string format_nftables_range(FieldRange range, int offset = 0) {
+  const int min = std::min<int>(range.min + offset, UINT16_MAX);
+  const int max = std::min<int>(range.max + offset, UINT16_MAX);
+  return min == max ? std::to_string(min) : fmt::format("{}-{}", min, max);
+}
+
+// nftables cannot subtract the size of IPv4 options or of other IPv6 extension headers. A packet
+// that has them is never exempt, so that adding them does not evade the limit.
+void add_length_exemptions(const TrafficFilter& filter, FieldRange lengths,
+                           std::vector<std::string>& exemptions) {
+  const auto add_exemption = [&](std::string_view headers, int header_size) {
+    exemptions.push_back(fmt::format("{} {} length != {}", headers, get_ip_header_name(filter),
+                                     format_nftables_range(lengths, header_size)));
+  };
+  if (filter.destination.address.is_ipv6) {
+    add_exemption(fmt::format("ip6 nexthdr != {}", kIpv6ExtensionHeaders), 0);
+    add_exemption(fmt::format("ip6 nexthdr 44 frag nexthdr != {}", kIpv6ExtensionHeaders), 8);
+  } else {
+    add_exemption("ip hdrlength 5", 20);
+  }
+}
+
+// Returns conditions of which any one exempts a packet from the limit.
+std::vector<std::string> build_exemptions(const TrafficFilter& filter,
+                                          const VectorDefinition& vector) {
+  const bool is_ipv6 = filter.destination.address.is_ipv6;
+  const HeaderPattern& pattern = filter.pattern;
+  std::vector<std::string> exemptions;
+  if (vector.requires_fragment && is_ipv6) {
+    exemptions = {"exthdr frag missing", "frag frag-off 0 frag more-fragments 0"};
+  } else if (vector.requires_fragment) {
+    exemptions = {"ip frag-off & 0x3fff == 0"};
+  }
+  if (vector.tcp_flags_mask || vector.source_port || filter.source_port ||
+      filter.destination_port || pattern.tcp_flags || pattern.tcp_window) {
+    exemptions.emplace_back(is_ipv6 ? "frag frag-off != 0" : "ip frag-off & 0x1fff != 0");
+  }
+  if (!pattern.excluded_sources.empty()) {
+    exemptions.push_back(fmt::format("{} saddr {{ {} }}", get_ip_header_name(filter),
+                                     fmt::join(pattern.excluded_sources, ", ")));
+  }
+  if (const auto length = filter.upper_layer_length) {
+    add_length_exemptions(filter, {*length, *length}, exemptions);
+  }
+  if (const auto lengths = pattern.upper_layer_lengths) {
+    add_length_exemptions(filter, *lengths, exemptions);
+  }
+  return exemptions;
+}
+
+std::string build_conditions(const TrafficFilter& filter, const VectorDefinition& vector) {
+  const HeaderPattern& pattern = filter.pattern;
+  std::string text;
+  if (!pattern.sources.empty()) {
+    text += fmt::format(" {} saddr {{ {} }}", get_ip_header_name(filter),
+                        fmt::join(pattern.sources, ", "));
+  }
+  if (pattern.ttls) {
+    text += filter.destination.address.is_ipv6 ? " ip6 hoplimit " : " ip ttl ";
+    text += format_nftables_range(*pattern.ttls);
+  }
+  if (const auto protocol = pattern.protocol ? pattern.protocol : vector.protocol) {
+    text += fmt::format(" meta l4proto {}", *protocol);
+  }
+  if (vector.tcp_flags_mask) {
+    text +=
+        fmt::format(" tcp flags & {:#x} == {:#x}", vector.tcp_flags_mask, vector.tcp_flags_value);
+  }
+  if (pattern.tcp_flags) text += fmt::format(" tcp flags == {:#x}", *pattern.tcp_flags);
+  if (pattern.tcp_window) text += fmt::format(" tcp window {}", *pattern.tcp_window);
+  if (const auto port = filter.source_port ? filter.source_port : vector.source_port) {
+    text += fmt::format(" th sport {}", *port);
+  }
+  if (filter.destination_port) text += fmt::format(" th dport {}", *filter.destination_port);
+  return text;
+}
+
+// Rates are integers, so a low one is given per minute. The burst is 50 ms of traffic.
+std::string format_nftables_rate(PacketRate rate) {
+  const bool is_per_minute = rate.pps < 1000;
+  return fmt::format("{:.0f}/{} burst {:.0f} packets",
+                     std::ceil(is_per_minute ? 60 * rate.pps : rate.pps),
+                     is_per_minute ? "minute" : "second", std::max(5.0, rate.pps / 20));
+}
+
+// A SYN is a retransmission if it is in the seen set but no longer in the recent one. Every SYN
+// restarts both timeouts, so a flood of identical packets never enters the class.
+void add_retransmission_statements(const NftablesRule& entry, PacketRate rate,
+                                   std::vector<std::string>& statements) {
+  // With the fields themselves as the key, "nft list ruleset" of nftables 1.0.6 aborts.
+  const std::string key = fmt::format(
+      "jhash {0} saddr . {0} daddr . tcp sport . tcp dport . tcp sequence mod {1} seed {2:#x}",
+      get_ip_header_name(entry.rule.match.filter), UINT32_MAX, entry.id & UINT32_MAX);
+  const std::string seen = entry.get_object_name("seen");
+  const std::string recent = entry.get_object_name("recent");
+  // An update of a full set ends its statement, so the recent set is never the fuller one.
+  const std::string updates =
+      fmt::format("update @{1} {{ {0} }} update @{2} {{ {0} }}", key, seen, recent);
+  statements.push_back(fmt::format("{0} @{1} {0} != @{2} {3} limit rate {4} return", key, seen,
+                                   recent, updates, format_nftables_rate(rate)));
+  statements.push_back(updates);
+}
+
+}  // namespace
+
+std::vector<std::string> build_match_statements(const NftablesRule& entry) {
+  const RuleMatch& match = entry.rule.match;
+  const auto vector =
+      get_vector_definition(match.filter.vector, match.filter.destination.address.is_ipv6);
+  std::vector<std::string> statements = build_exemptions(match.filter, vector);
+  for (std::string& statement : statements) statement += " return";
+  statements.push_back(fmt::format("{0} @{1}{2} goto {3} comment \"{1}\"",
+                                   match.direction == wire::DIRECTION_IN ? "iifname" : "oifname",
+                                   entry.gate, build_conditions(match.filter, vector),
+                                   entry.get_object_name("limit")));
+  return statements;
+}
+
+std::vector<std::string> build_limit_statements(const NftablesRule& entry) {
+  const std::optional<ClientClasses>& classes = entry.rule.classes;
+  std::vector<std::string> statements;
+  if (classes && classes->retransmitted_rate.pps > 0) {
+    add_retransmission_statements(entry, classes->retransmitted_rate, statements);
+  }
+  if (classes && classes->verified_rate.pps > 0) {
+    const bool is_ipv6 = entry.rule.match.filter.destination.address.is_ipv6;
+    statements.push_back(fmt::format(
+        "{} @{} limit rate {} return",
+        is_ipv6 ? "ip6 saddr & ffff:ffff:ffff::" : "ip saddr & 255.255.255.0",
+        entry.get_object_name("verified"), format_nftables_rate(classes->verified_rate)));
+  }
+  statements.push_back(fmt::format("limit rate over {0} counter name {1} drop comment \"{1}\"",
+                                   format_nftables_rate(entry.rule.rate),
+                                   entry.get_object_name("rule")));
+  return statements;
+}
+
+}  // namespace bifrost

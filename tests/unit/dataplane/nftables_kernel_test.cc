@@ -1,0 +1,324 @@
+// The nftables back end against the kernel. The enforcer's clock is simulated, so between two calls
+// it is as frozen as a stopped process; the kernel's timeouts need real sleeps.
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <thread>
+
+#include "common/protocol_limits.h"
+#include "dataplane/nftables_data_plane.h"
+#include "tests/support/simulated_loop.h"
+#include "tests/unit/dataplane/kernel_router.h"
+#include "tests/unit/dataplane/test_rules.h"
+
+namespace bifrost {
+namespace {
+
+constexpr int kBurstSize = 5;
+
+// The parameters are the destination and the direction.
+class NftablesKernelTest : public testing::TestWithParam<std::tuple<std::string, Direction>> {
+ protected:
+  void SetUp() override {
+    if (!router_.is_running()) GTEST_SKIP() << "creating a network namespace needs root";
+    run_script_ = create_libnftables_runner();
+    restart_data_plane();
+  }
+
+  std::vector<Rule> restart_data_plane() {
+    data_plane_.emplace(loop_, config_, [this](const std::string& script) {
+      scripts_ += script;
+      return run_script_(script);
+    });
+    data_plane_->start([](const Result<>& state) { EXPECT_TRUE(state) << state.error().message; });
+    loop_.run_for(10ms);
+    return list_rules();
+  }
+
+  std::vector<Rule> list_rules() {
+    std::vector<Rule> rules;
+    data_plane_->list_rules([&](const std::vector<Rule>& listed) { rules = listed; });
+    loop_.run_for(10ms);
+    return rules;
+  }
+
+  void set_rule(const Rule& rule) {
+    data_plane_->set_rule(rule, [](const Result<>& result) { EXPECT_TRUE(result); });
+    loop_.run_for(10ms);
+  }
+
+  void remove_rule(const Rule& rule) {
+    data_plane_->remove_rule(rule.match, [](const Result<>& result) { EXPECT_TRUE(result); });
+    loop_.run_for(10ms);
+  }
+
+  static bool is_ipv6() { return std::get<0>(GetParam()).find(':') != std::string::npos; }
+
+  // Returns a /24 or /48.
+  static Prefix get_network(int index) {
+    return *parse_prefix(is_ipv6() ? fmt::format("2001:db8:{:x}::/48", index + 1)
+                                   : fmt::format("10.{}.{}.0/24", index / 256, index % 256));
+  }
+
+  // It passes its burst, and then one packet a minute.
+  Rule make_strict_rule() {
+    Rule rule = make_rule(std::get<0>(GetParam()), loop_.now() + 60s);
+    rule.match.direction = std::get<1>(GetParam());
+    rule.match.link = {rule.match.direction == wire::DIRECTION_IN ? "edge" : "core"};
+    rule.rate = kMinRuleRate;
+    return rule;
+  }
+
+  Rule make_classified_rule() {
+    Rule rule = make_strict_rule();
+    rule.classes = {{100'000}, {100'000}, {get_network(1)}};
+    return rule;
+  }
+
+  static PacketSpec make_syn(int network_index = 0) {
+    PacketSpec packet{get_network(network_index).address, *parse_address(std::get<0>(GetParam()))};
+    packet.source.bytes[is_ipv6() ? 15 : 3] = 9;
+    return packet;
+  }
+
+  // Sends `count` packets with consecutive sequence numbers, and returns how many are forwarded.
+  int forward_packets(PacketSpec packet, int count, uint32_t first_sequence = 0) {
+    int forwarded_count = 0;
+    for (int index = 0; index < count; ++index) {
+      packet.tcp_sequence = first_sequence + index;
+      forwarded_count += router_.forward_packet(packet);
+    }
+    return forwarded_count;
+  }
+
+  KernelRouter router_;
+  SimulatedLoop loop_;
+  NftablesConfig config_{.interfaces = {{{"edge"}, "edge"}, {{"core"}, "core"}}};
+  NftablesRunner run_script_;
+  std::string scripts_;
+  std::optional<NftablesDataPlane> data_plane_;
+};
+
+std::vector<PacketSpec> vary_packet(const PacketSpec& base, const std::vector<IpAddress>& sources) {
+  std::vector<PacketSpec> packets = {base};
+  const auto add_variants = [&](auto field, const auto& values) {
+    for (const auto& value : values) packets.emplace_back(base).*field = value;
+  };
+  add_variants(&PacketSpec::source, sources);
+  add_variants(&PacketSpec::protocol, std::array{kProtocolUdp});
+  add_variants(&PacketSpec::ttl, std::array{49, 50, 51, 70, 71, 72});
+  add_variants(&PacketSpec::tcp_flags, std::array{0x00, 0x12, 0xc2, 0x0a});
+  add_variants(&PacketSpec::tcp_window, std::array{0, 0xff00});
+  add_variants(&PacketSpec::payload_size, std::array{3, 4, 12, 13});
+  add_variants(&PacketSpec::source_port, std::array{53});
+  add_variants(&PacketSpec::fragment_offset, std::array{1});
+  add_variants(&PacketSpec::has_more_fragments, std::array{true});
+  return packets;
+}
+
+TEST_P(NftablesKernelTest, PatternLimitsExactlyThePacketsThatTheFilterMatches) {
+  const std::vector<Prefix> sources = {get_network(0), get_network(1), get_network(3)};
+  const std::vector<Prefix> excluded = {get_network(1),
+                                        make_prefix(make_syn(3).source, is_ipv6() ? 128 : 32)};
+  const std::vector<std::pair<Vector, HeaderPattern>> signatures = {
+      {wire::VECTOR_TCP_SYN, {.sources = {get_network(0)}}},
+      {wire::VECTOR_TCP_SYN, {.excluded_sources = {get_network(1)}}},
+      {wire::VECTOR_TCP_SYN, {.upper_layer_lengths = FieldRange{24, 32}}},
+      {wire::VECTOR_TCP_SYN, {.tcp_flags = 0xc2}},
+      {wire::VECTOR_TCP_SYN, {.tcp_window = 0xff00}},
+      {wire::VECTOR_TCP_SYN, {.ttls = FieldRange{50, 50}}},
+      {wire::VECTOR_ANY, {.protocol = kProtocolUdp}},
+      {wire::VECTOR_ANY, {.protocol = kProtocolTcp, .tcp_flags = 0}},
+      {wire::VECTOR_ANY, {.protocol = kProtocolTcp, .tcp_window = 0}},
+      {wire::VECTOR_FRAGMENT, {.protocol = kProtocolTcp, .tcp_flags = kTcpFlagSyn}},
+      {wire::VECTOR_TCP_SYN,
+       {sources, excluded, {}, FieldRange{24, 32}, kTcpFlagSyn, 65535, FieldRange{50, 70}}}};
+  PacketSpec base = make_syn();
+  base.payload_size = 8;
+  const auto packets =
+      vary_packet(base, {make_syn(1).source, make_syn(2).source, make_syn(3).source});
+  Rule rule = make_strict_rule();
+  const int hop_count = rule.match.direction == wire::DIRECTION_OUT ? 1 : 0;
+  for (const auto& [vector, pattern] : signatures) {
+    TrafficFilter& filter =
+        rule.match.filter = {rule.match.filter.destination, vector, {}, {}, {}, pattern};
+    set_rule(rule);
+    int match_count = 0;
+    for (size_t index = 0; index < packets.size(); ++index) {
+      const bool is_match = filter.matches_with_ttl(build_digest_input(packets[index]),
+                                                    packets[index].ttl - hop_count);
+      match_count += is_match ? 1 : 0;
+      EXPECT_EQ(forward_packets(packets[index], 10) < 10, is_match)
+          << to_string(filter) << ", packet " << index;
+    }
+    EXPECT_EQ(list_rules().at(0).dropped_packet_count, 10 * match_count - kBurstSize);
+    EXPECT_EQ(restart_data_plane().at(0).match, rule.match);
+    remove_rule(rule);
+  }
+  EXPECT_THAT(run_script_("list ruleset").value(), testing::Not(testing::HasSubstr("chain")));
+}
+
+TEST_P(NftablesKernelTest, ClassesSurviveRenewalAndRestart) {
+  Rule rule = make_classified_rule();
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(), 100), kBurstSize);
+  EXPECT_EQ(forward_packets(make_syn(), 100), 0) << "an immediate copy is no retransmission";
+  EXPECT_EQ(forward_packets(make_syn(1), 100), 100);
+
+  rule.classes->verified_sources = {get_network(2)};
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(1), 100, 100), 0);
+  EXPECT_EQ(forward_packets(make_syn(2), 100), 100);
+  const Rule listed = restart_data_plane().at(0);
+  EXPECT_EQ(listed.classes, (ClientClasses{{100'000}, {100'000}}));
+  EXPECT_EQ(listed.annotations, rule.annotations);
+  EXPECT_EQ(listed.dropped_packet_count, 300 - kBurstSize);
+  EXPECT_EQ(forward_packets(make_syn(2), 100, 100), 100);
+
+  set_rule(rule);
+  std::this_thread::sleep_for(550ms);
+  EXPECT_EQ(forward_packets(make_syn(), 200), 100 + kBurstSize);
+  EXPECT_EQ(forward_packets(make_syn(), 100), 0) << "each retransmission passes once";
+}
+
+TEST_P(NftablesKernelTest, RenewalsDuringAFloodLeakNoPacket) {
+  Rule rule = make_classified_rule();
+  set_rule(rule);
+  std::atomic<int> forwarded_count = 0;
+  std::jthread flood([&, packet = make_syn()](const std::stop_token& stop) {
+    for (uint32_t batch = 0; batch < 1000 && !stop.stop_requested(); ++batch) {
+      forwarded_count += forward_packets(packet, 20, 20 * batch);
+    }
+  });
+  for (int index = 1; index <= 20; ++index) {
+    rule.classes->verified_sources = {get_network(index)};
+    set_rule(rule);
+  }
+  flood = {};
+  // Two SYNs may have the same hash, with a probability of 5% for all of them.
+  EXPECT_LE(forwarded_count, kBurstSize + 3);
+}
+
+TEST_P(NftablesKernelTest, FullClassFallsBackToTheNextLimit) {
+  Rule rule = make_strict_rule();
+  set_rule(rule);
+  rule.classes = {kMinRuleRate, kMinRuleRate, {get_network(1)}};
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(1), 100), 2 * kBurstSize);
+  std::this_thread::sleep_for(550ms);
+  EXPECT_EQ(forward_packets(make_syn(1), 100), kBurstSize);
+  rule.classes.reset();
+  set_rule(rule);
+  EXPECT_THAT(run_script_("list ruleset").value(),
+              testing::Not(testing::ContainsRegex("seen|recent|verified")));
+}
+
+TEST_P(NftablesKernelTest, FullRetransmissionSetStillLimitsAndIsNeverFetched) {
+  config_.max_tracked_syns = 50;
+  restart_data_plane();
+  set_rule(make_classified_rule());
+  EXPECT_EQ(forward_packets(make_syn(), 1000), kBurstSize);
+  EXPECT_TRUE(KernelRouter::run_command("nft list ruleset >/dev/null"));
+  scripts_.clear();
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(restart_data_plane().size(), 1);
+  EXPECT_THAT(scripts_, testing::Not(testing::HasSubstr("list table")));
+}
+
+TEST_P(NftablesKernelTest, LargestRuleExpiresWithoutTheEnforcer) {
+  Rule rule = make_classified_rule();
+  for (size_t index = 2; index <= kMaxVerifiedSourceCount; ++index) {
+    rule.classes->verified_sources.push_back(get_network(static_cast<int>(index)));
+  }
+  for (int index = 1; index <= 16; ++index) {
+    rule.match.filter.pattern.excluded_sources.push_back(get_network(2 * index));
+  }
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(kMaxVerifiedSourceCount), 100), 100);
+  EXPECT_EQ(forward_packets(make_syn(), 100), kBurstSize);
+  EXPECT_EQ(restart_data_plane().at(0).match, rule.match);
+  rule.expiry = loop_.now() + 200ms;
+  set_rule(rule);
+  std::this_thread::sleep_for(250ms);
+  EXPECT_EQ(forward_packets(make_syn(), 100, 100), 100);
+  EXPECT_TRUE(restart_data_plane().empty());
+  EXPECT_THAT(run_script_("list ruleset").value(),
+              testing::Not(testing::ContainsRegex("\"(set|chain|counter)\"")));
+}
+
+TEST_P(NftablesKernelTest, PacketThatASignatureDropsTakesNoTokenFromThePlainRule) {
+  Rule signature = make_strict_rule();
+  signature.match.filter.pattern.tcp_window = 512;
+  Rule plain = make_strict_rule();
+  plain.rate = {200};  // The burst is 10 packets.
+  set_rule(plain);
+  set_rule(signature);
+  PacketSpec decoy = make_syn();
+  decoy.tcp_window = 512;
+  EXPECT_EQ(forward_packets(decoy, 100), kBurstSize);
+  EXPECT_EQ(forward_packets(make_syn(), 5), 5);
+}
+
+TEST_P(NftablesKernelTest, FragmentLimitWorksWithConnectionTracking) {
+  ASSERT_TRUE(
+      run_script_("add table inet filter\n"
+                  "add chain inet filter forward { type filter hook forward priority 0; }\n"
+                  "add rule inet filter forward ct state established accept"));
+  Rule rule = make_strict_rule();
+  rule.match.filter.vector = wire::VECTOR_FRAGMENT;
+  const auto forward_datagrams = [&] {
+    int count = 0;
+    for (uint32_t index = 1; index <= 50; ++index) {
+      PacketSpec fragment = make_syn();
+      fragment.identification = index;
+      fragment.has_more_fragments = true;
+      fragment.payload_size = 1380;
+      count += router_.forward_packet(fragment);
+      fragment.fragment_offset = 1400 / 8;
+      fragment.has_more_fragments = false;
+      count += router_.forward_packet(fragment);
+    }
+    return count;
+  };
+  EXPECT_EQ(forward_datagrams(), 100);
+  set_rule(rule);
+  EXPECT_LE(forward_datagrams(), kBurstSize);
+}
+
+TEST_P(NftablesKernelTest, RuleThatLostAPartIsNotListedAndIsDeleted) {
+  const std::string table = get_nftables_table(config_, std::get<1>(GetParam()));
+  for (const std::string chain : {"[a-z]*bound[a-z_]*", "rule_[0-9a-f]*", "limit_[0-9a-f]*"}) {
+    set_rule(make_classified_rule());
+    ASSERT_TRUE(KernelRouter::run_command(
+        fmt::format("nft flush chain {} $(nft list chains | grep -o '{}')", table, chain)));
+    EXPECT_TRUE(list_rules().empty()) << chain;
+    EXPECT_THAT(run_script_("list ruleset").value(), testing::Not(testing::HasSubstr("chain")));
+  }
+}
+
+TEST_P(NftablesKernelTest, AdoptsInboundRuleOfThePreviousRelease) {
+  const Rule rule = make_strict_rule();
+  const bool is_inbound = rule.match.direction == wire::DIRECTION_IN;
+  ASSERT_TRUE(run_script_(fmt::format(R"(table inet bifrost {{
+      counter rule_000000000000000a {{ }}
+      set gate_b {{ type ifname; timeout 60s; elements = {{ "{0}", "/0" comment "{0}",
+          "/1" comment "{1}", "/2" comment "{2}", "/3" comment "tcp_syn", "/4" comment "any",
+          "/5" comment "any", "/6" comment "any", "/7" comment "1", "/8" comment "lease" }}; }}
+      chain rule_000000000000000a {{ iifname @gate_b counter name rule_000000000000000a drop comment "gate_b"; }}
+      chain {1}bound {{ type filter hook prerouting priority -450;
+          jump rule_000000000000000a comment "rule_000000000000000a"; }}
+    }})",
+                                      rule.match.link, to_string(rule.match.direction),
+                                      rule.match.filter.destination)));
+  EXPECT_EQ(restart_data_plane().size(), is_inbound ? 1 : 0);
+  is_ipv6() ? set_rule(rule) : remove_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(), 10), is_ipv6() ? kBurstSize : 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(FamiliesAndDirections, NftablesKernelTest,
+                         testing::Combine(testing::Values("198.18.0.1", "2001:db8::1"),
+                                          testing::Values(wire::DIRECTION_IN,
+                                                          wire::DIRECTION_OUT)));
+
+}  // namespace
+}  // namespace bifrost
