@@ -184,6 +184,10 @@ void add_incident_benchmark(CLI::App& app) {
       ->check(CLI::Range(1, 50));
   command.add_option("--alert-spread-s", waves.alert_spread_s, "Interval of a wave's alerts")
       ->check(CLI::Range(0.0, 10.0));
+  command
+      .add_option("--background-destinations", waves.background_destination_count,
+                  "Destinations per link")
+      ->check(CLI::Range(1, 100'000'000));
   command.add_option("--labs", options->lab_count, "Labs without faults")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--fault-labs", options->fault_lab_count, "Labs with failing managers")

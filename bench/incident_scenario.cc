@@ -10,7 +10,7 @@ using lab::Json;
 
 constexpr double kFirstFloodSeconds = 1;
 constexpr double kDetectionSeconds = 2;
-constexpr double kLegitimateLeadSeconds = 6;
+constexpr double kLegitimateLeadSeconds = 12;
 constexpr size_t kFailedMemberCount = 4;
 
 class WaveScheduler {
@@ -25,7 +25,9 @@ class WaveScheduler {
       for (int rank = 0; rank < kIncidentsPerWave; ++rank) schedule_incident(wave, rank);
       if (options_.has_faults) add_faults(wave);
     }
-    scenario_["duration_s"] = get_start_s(options_.wave_count) + 1;
+    scenario_["warm_up_s"] = kLegitimateLeadSeconds - kFirstFloodSeconds;
+    // The outcome of the last connections is known when their timeout has passed.
+    scenario_["duration_s"] = get_start_s(options_.wave_count) + lab::kConnectTimeoutSeconds;
   }
 
  private:
@@ -49,10 +51,9 @@ class WaveScheduler {
     const double stop_s = get_start_s(wave + 1);
     for (const bool is_flood : {true, false}) {
       get_flow(wave, rank, is_flood)
-          .update(
-              {{"pps", get_flow(0, rank, is_flood)["pps"]},
-               {"start_s", is_flood ? start_s : std::max(0.0, start_s - kLegitimateLeadSeconds)},
-               {"stop_s", stop_s}});
+          .update({{"pps", get_flow(0, rank, is_flood)["pps"]},
+                   {"start_s", is_flood ? start_s : start_s - kLegitimateLeadSeconds},
+                   {"stop_s", stop_s}});
     }
     Json& alert = scenario_["alerts"][wave * kIncidentsPerWave + rank];
     alert.update({{"at_s", draw_alert_time_s(wave)},
@@ -87,11 +88,13 @@ class WaveScheduler {
 }  // namespace
 
 Result<Json> generate_wave_scenario(const WaveOptions& options) {
-  lab::GeneratorOptions generator{.network_count = options.network_count,
-                                  .probe_count = options.probe_count,
-                                  .incident_count = options.wave_count * kIncidentsPerWave,
-                                  .seed = options.seed,
-                                  .trace_count = 0};
+  lab::GeneratorOptions generator{
+      .network_count = options.network_count,
+      .probe_count = options.probe_count,
+      .incident_count = options.wave_count * kIncidentsPerWave,
+      .seed = options.seed,
+      .background_destination_count = options.background_destination_count,
+      .trace_count = 0};
   generator.samples_per_s *= options.wave_count;
   BIFROST_ASSIGN(Json scenario, lab::generate_scenario(generator));
   WaveScheduler(options, scenario).schedule_waves();

@@ -13,6 +13,7 @@ struct WaveOptions {
   std::optional<int> probe_count;
   int wave_count = 10;
   double alert_spread_s = 1;  // A wave's alerts are uniform over this interval.
+  int background_destination_count = 16;
   uint64_t seed = 0;
   // During each wave's alerts, a replica of four members on the floods' paths is killed or frozen.
   // In every second wave, one of those members loses both replicas.

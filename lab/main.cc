@@ -102,6 +102,8 @@ void add_generate_command(CLI::App& app, GeneratorOptions& options) {
              "Interval that holds all alerts");
   add_number("--round-trip-ms", options.round_trip_ms, 0, 1e4, "Between neighbors' managers");
   add_number("--background-pps", options.background_pps, 0, 1e7, "Mean rate per probe");
+  add_number("--background-destinations", options.background_destination_count, 1, 1e8,
+             "Destinations per link; a full routing table has about 1000000");
   add_number("--entries", options.entry_count, 1, 1e5, "Entry links per flood");
   add_number("--flood-pps", options.flood_pps, 1, 1e7, "Rate of the largest flood");
   add_number("--min-flood-pps", options.min_flood_pps, 1, 1e7, "Lower bound on a flood's rate");
@@ -113,7 +115,9 @@ void add_generate_command(CLI::App& app, GeneratorOptions& options) {
       ->delimiter(',')
       ->check(CLI::NonNegativeNumber.description(""));
   add_number("--faults", options.fault_count, 0, 1e4, "Number of random temporary faults");
-  command.add_option("--fault-actions", options.fault_actions, "Actions to draw (default: all)")
+  command
+      .add_option("--fault-actions", options.fault_actions,
+                  "Actions to draw (default: all but slow, full_disk and hold_mirror)")
       ->delimiter(',');
   add_number("--failed-manager-fraction", options.failed_manager_fraction, 0, 1,
              "Managers that are killed or paused permanently at the first alert");

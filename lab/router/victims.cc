@@ -6,7 +6,7 @@ namespace bifrost::lab {
 
 bool Victims::admit_syn(const IpAddress& address, TimePoint now) {
   // A rising rate is underestimated for one window. This bounds the answers during that window.
-  constexpr double kMaxOvershoot = 1.1;
+  constexpr double kMaxOvershoot = 1.02;
   if (now >= window_end_) start_window(now);
   const double capacity = answer_pps_ * to_seconds(window_);
   Load& load = loads_[address];

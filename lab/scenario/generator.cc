@@ -12,8 +12,11 @@ namespace {
 
 constexpr double kFloodStartSeconds = 5;
 constexpr double kAlertSeconds = 8;
+// Probes record normal traffic for longer than the 10 s that signatures and ceilings need.
+constexpr double kWarmUpSeconds = 8;
 constexpr double kMaxSkewMs = 2000;
 constexpr size_t kLegitimateEntryCount = 4;
+constexpr double kSharedClientFraction = 0.8;
 constexpr std::array kFloodVectors = {"tcp_syn",     "udp",      "dns_response",
                                       "tcp_ack",     "tcp_syn",  "icmp",
                                       "tcp_syn_ack", "fragment", "tcp_rst"};
@@ -69,7 +72,11 @@ class ScenarioGenerator {
             {"duration_s", options_.duration_s},
             {"rate_scale", 1000},
             {"round_trip_ms", options_.round_trip_ms},
-            {"background", {{"mean_pps", options_.background_pps}, {"zipf_exponent", 0.8}}},
+            {"warm_up_s", kWarmUpSeconds},
+            {"background",
+             {{"mean_pps", options_.background_pps},
+              {"zipf_exponent", 0.8},
+              {"destination_count", options_.background_destination_count}}},
             {"networks", networks_},
             {"links", links_},
             {"flows", flows_},
@@ -181,7 +188,22 @@ class ScenarioGenerator {
     return paths;
   }
 
-  // Legitimate traffic shares the flood's smallest entry and has further entries of its own.
+  // Most clients use the flood's entries, in the flood's proportions. `paths` has the others.
+  static Json add_shared_paths(Json paths, const Json& flood_paths) {
+    for (Json& path : paths)
+      path["share"] = path["share"].get<double>() * (1 - kSharedClientFraction);
+    Json entry;
+    for (const Json& path : flood_paths) {
+      // One path per entry keeps a large lab's path count low.
+      if (std::exchange(entry, path["links"][0]) != path["links"][0]) {
+        paths.push_back({{"share", 0.0}, {"links", path["links"]}});
+      }
+      Json& share = paths.back()["share"];
+      share = share.get<double>() + kSharedClientFraction * path["share"].get<double>();
+    }
+    return paths;
+  }
+
   void add_incident(int rank, int victim) {
     const int ordinal = rank / topology_.node_count;  // Among the incidents of this victim.
     const bool is_ipv6 = rank % 4 == 3;
@@ -209,12 +231,14 @@ class ScenarioGenerator {
     flows_.push_back(flow);
     const std::vector<int> legitimate_entries(entries.rbegin(), entries.rend() - entry_count + 1);
     flow.erase("source_prefixes");
-    flow.update({{"id", fmt::format("legitimate-{}", rank)},
-                 {"attack", false},
-                 {"pps", std::max(50.0, std::round(pps / 225))},
-                 {"start_s", 0},
-                 {"stop_s", options_.duration_s},
-                 {"paths", draw_paths(legitimate_entries, victim)}});
+    flow.update(
+        {{"id", fmt::format("legitimate-{}", rank)},
+         {"attack", false},
+         {"pps", std::max(50.0, std::round(pps / 225))},
+         {"start_s", 0},
+         {"stop_s", options_.duration_s},
+         {"source_pool", {{"seed", rank}}},
+         {"paths", add_shared_paths(draw_paths(legitimate_entries, victim), flow["paths"])}});
     flows_.push_back(flow);
 
     Json& alert = alerts_.emplace_back(Json{
@@ -266,7 +290,13 @@ class ScenarioGenerator {
              {"until_s", random_.draw_time(at_s + 0.1, std::min(at_s + 10, flood_stop_s_))},
              {"action", action},
              {"target", draw_fault_target()}});
-    if (parse_fault_action(action) == FaultAction::kStepClock) fault["value"] = 30 * draw_skew_ms();
+    const FaultAction parsed_action = parse_fault_action(action).value();
+    if (parsed_action == FaultAction::kStepClock) fault["value"] = 30 * draw_skew_ms();
+    if (parsed_action == FaultAction::kSlow) fault["value"] = random_.draw_choice({5, 50, 300});
+    if (parsed_action == FaultAction::kHoldMirror) {
+      fault["target"] =
+          format_target(random_.draw_element(path_probes_.empty() ? probes_ : path_probes_));
+    }
   }
 
   void add_manager_failures() {

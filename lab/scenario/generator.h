@@ -15,6 +15,7 @@ struct GeneratorOptions {
   double alert_spread_s = 1;
   double round_trip_ms = 20;
   double background_pps = 200;
+  int background_destination_count = 16;
   int entry_count = 12;      // Per flood.
   double flood_pps = 45000;  // The flood of rank k has flood_pps / k.
   double min_flood_pps = 2000;
@@ -23,7 +24,7 @@ struct GeneratorOptions {
   double query_packets_per_s = 0;
   std::vector<double> usage_times_s;
   int fault_count = 0;
-  std::vector<std::string> fault_actions;  // Empty: all.
+  std::vector<std::string> fault_actions;  // Empty: kDefaultFaultActionNames.
   double failed_manager_fraction = 0;      // Killed or paused just before the first alert.
   bool is_varied = false;                  // See variations.h.
 };

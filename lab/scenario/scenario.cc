@@ -22,18 +22,6 @@ Result<std::vector<NodeId>> parse_manager_target(const Scenario& scenario, std::
   return nodes;
 }
 
-Result<size_t> find_name(std::string_view kind, std::span<const std::string_view> names,
-                         std::string_view text) {
-  std::string name = normalize_text(text);
-  std::ranges::replace(name, '-', '_');
-  const auto match = std::ranges::find(names, name);
-  if (match == names.end()) {
-    return make_input_error("unknown {} {}; expected one of {}", kind, quote_text(text),
-                            fmt::join(names, ", "));
-  }
-  return match - names.begin();
-}
-
 }  // namespace
 
 const LinkEnd* LinkSpec::find_end(Asn asn) const {
@@ -79,6 +67,18 @@ void Scenario::connect_networks() {
     connected.merge(count_hops(network.asn));
     add_neighbors(networks[0].asn, network.asn);
   }
+}
+
+Result<size_t> find_name(std::string_view kind, std::span<const std::string_view> names,
+                         std::string_view text) {
+  std::string name = normalize_text(text);
+  std::ranges::replace(name, '-', '_');
+  const auto match = std::ranges::find(names, name);
+  if (match == names.end()) {
+    return make_input_error("unknown {} {}; expected one of {}", kind, quote_text(text),
+                            fmt::join(names, ", "));
+  }
+  return match - names.begin();
 }
 
 Result<FaultAction> parse_fault_action(std::string_view text) {

@@ -180,6 +180,9 @@ Result<Scenario> parse_scenario(const Json& document);
 Result<Scenario> parse_scenario_text(std::string_view text, const std::filesystem::path& path);
 Result<Scenario> load_scenario(const std::filesystem::path& path);
 
+// Returns the index of `text` in `names`. `kind` describes them in the error message.
+Result<size_t> find_name(std::string_view kind, std::span<const std::string_view> names,
+                         std::string_view text);
 Result<FaultAction> parse_fault_action(std::string_view text);
 std::string to_string(FaultAction action);
 Result<OperatorAction> parse_operator_action(std::string_view text);

@@ -21,8 +21,8 @@ class FocusedFaultGenerator {
     }
   }
 
-  lab::Json draw_fault() {
-    const std::string_view action = random_.draw_element(lab::kDefaultFaultActionNames);
+  lab::Json draw_fault(std::span<const std::string_view> actions) {
+    const std::string_view action = random_.draw_element(actions);
     const double length_s =
         random_.draw_time(0.1, random_.draw_element(std::array{1, 4, 10, 10, 25, 100}));
     const double spread_s = random_.draw_chance(0.5) ? 0.4 : 3;
@@ -40,6 +40,12 @@ class FocusedFaultGenerator {
                        {"target", draw_target()}};
     if (action == "step_clock") fault["value"] = std::round(random_.draw_uniform(-60000, 60000));
     if (action == "restore_old_disk") fault["snapshot_s"] = random_.draw_time(0, at_s - 0.01);
+    if (action == "slow") {
+      fault.update({{"value", random_.draw_choice({5, 50, 300})}, {"period_ms", 900}});
+    }
+    if (action == "hold_mirror" && !fault["target"].get<std::string>().starts_with("probe:")) {
+      fault["action"] = "partition";
+    }
     return fault;
   }
 
@@ -68,11 +74,11 @@ class FocusedFaultGenerator {
 }  // namespace
 
 lab::Json draw_focused_faults(const lab::Scenario& scenario, size_t min_count, size_t max_count,
-                              lab::Random& random) {
+                              lab::Random& random, std::span<const std::string_view> actions) {
   FocusedFaultGenerator generator(scenario, random);
   const size_t fault_count = min_count + random.draw_index(max_count - min_count + 1);
   lab::Json faults = lab::Json::array();
-  while (faults.size() < fault_count) faults.push_back(generator.draw_fault());
+  while (faults.size() < fault_count) faults.push_back(generator.draw_fault(actions));
   return faults;
 }
 

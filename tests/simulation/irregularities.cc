@@ -45,7 +45,6 @@ void remove_victim_link_from_paths(Json& scenario) {
   }
 }
 
-// The rate stays below the factor of 2 that the flood test allows.
 void vary_legitimate_rate(Json& scenario, Random& random) {
   Json& flow = scenario["flows"][1];
   const double time_s = random.draw_time(0.1, scenario["duration_s"]);

@@ -151,14 +151,14 @@ int main(int argc, char** argv) {
   app.add_option("--timing-count", options.timing_count, "Number of timings per seed")
       ->capture_default_str();
   using bifrost::simulation::ScheduleFamily;
-  const std::map<std::string, ScheduleFamily> families = {
-      {"default", ScheduleFamily::kDefault},     {"focused", ScheduleFamily::kFocused},
-      {"early", ScheduleFamily::kEarly},         {"varied", ScheduleFamily::kVaried},
-      {"irregular", ScheduleFamily::kIrregular}, {"restart", ScheduleFamily::kRestart}};
+  const auto& family_names = bifrost::simulation::kScheduleFamilyNames;
   app.add_option_function<std::string>(
-         "--family", [&](const std::string& name) { options.family = families.at(name); },
+         "--family",
+         [&](const std::string& name) {
+           options.family = bifrost::simulation::parse_schedule_family(name).value();
+         },
          "Family of generated schedules")
-      ->check(CLI::IsMember(families));
+      ->check(CLI::IsMember(std::vector<std::string>(family_names.begin(), family_names.end())));
   app.add_flag_callback(
          "--focused", [&] { options.family = ScheduleFamily::kFocused; },
          "Same as --family focused")

@@ -15,9 +15,10 @@ std::string format_victim_link(size_t network) {
 
 }  // namespace
 
-RandomAlliance::RandomAlliance(lab::Random& random)
+RandomAlliance::RandomAlliance(lab::Random& random, size_t max_network_count)
     : random_(random), unprobed_probability_(random.draw_choice({0.0, 0.0, 0.15, 0.3})) {
-  for (size_t count = 2 + random.draw_index(5); count > 0; --count) add_network();
+  for (size_t count = 2 + random.draw_index(max_network_count - 1); count > 0; --count)
+    add_network();
 }
 
 void RandomAlliance::add_network() {
@@ -99,6 +100,15 @@ lab::Json RandomAlliance::draw_path(const RoutingOrder& order, bool has_detour) 
   }
   links.push_back(format_victim_link(order[0]));
   return links;
+}
+
+void remove_unused_victim_links(lab::Json& scenario) {
+  std::set<lab::Json> used_links;
+  for (const lab::Json& flow : scenario["flows"])
+    used_links.insert(flow["paths"][0]["links"].back());
+  std::erase_if(scenario["links"].get_ref<lab::Json::array_t&>(), [&](const lab::Json& link) {
+    return link["id"].get<std::string>().starts_with("victim") && !used_links.contains(link["id"]);
+  });
 }
 
 }  // namespace bifrost::simulation

@@ -14,8 +14,8 @@ class RandomAlliance {
   // earlier, so all paths to one destination form an acyclic graph.
   using RoutingOrder = std::vector<size_t>;
 
-  // Draws 2 to 6 networks. `random` must outlive this object.
-  explicit RandomAlliance(lab::Random& random);
+  // Draws at least 2 networks. `random` must outlive this object.
+  explicit RandomAlliance(lab::Random& random, size_t max_network_count = 6);
 
   const lab::Json& get_networks() const { return networks_; }
   const lab::Json& get_links() const { return links_; }
@@ -43,5 +43,8 @@ class RandomAlliance {
   lab::Json networks_ = lab::Json::array();
   lab::Json links_ = lab::Json::array();
 };
+
+// Every probe costs CPU time, also on a link without traffic.
+void remove_unused_victim_links(lab::Json& scenario);
 
 }  // namespace bifrost::simulation

@@ -2,6 +2,8 @@
 #include "lab/scenario/variations.h"
 #include "tests/simulation/focused_faults.h"
 #include "tests/simulation/irregularities.h"
+#include "tests/simulation/mixed_schedule.h"
+#include "tests/simulation/schedule_length.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/traffic_schedule.h"
 
@@ -29,9 +31,8 @@ lab::GeneratorOptions draw_options(uint64_t seed, Random& random) {
       .fault_count = 1 + static_cast<int>(random.draw_index(10))};
 }
 
-}  // namespace
-
-lab::Json generate_schedule(uint64_t seed, ScheduleFamily family) {
+lab::Json generate_short_schedule(uint64_t seed, ScheduleFamily family) {
+  if (family >= ScheduleFamily::kClients) return generate_mixed_schedule(seed, family);
   if (family == ScheduleFamily::kEarly) return generate_early_schedule(seed);
   if (family == ScheduleFamily::kVaried) return generate_varied_schedule(seed);
   Random random(Random{seed}());
@@ -55,6 +56,20 @@ lab::Json generate_schedule(uint64_t seed, ScheduleFamily family) {
     scenario["faults"] = draw_focused_faults(lab::parse_scenario(scenario).value(), /*min_count=*/2,
                                              /*max_count=*/7, random);
   }
+  return scenario;
+}
+
+}  // namespace
+
+Result<ScheduleFamily> parse_schedule_family(std::string_view text) {
+  BIFROST_ASSIGN(const size_t index, lab::find_name("family", kScheduleFamilyNames, text));
+  return static_cast<ScheduleFamily>(index);
+}
+
+lab::Json generate_schedule(uint64_t seed, ScheduleFamily family) {
+  lab::Json scenario = generate_short_schedule(seed, family);
+  Random random(lab::derive_seed(~seed, static_cast<uint64_t>(family)));
+  extend_schedule(scenario, random);
   return scenario;
 }
 

@@ -13,7 +13,22 @@ enum class ScheduleFamily {
   kVaried,     // See traffic_schedule.h.
   kIrregular,  // Like kEarly, with the changes of irregularities.h.
   kRestart,    // Like kEarly, with the probe faults of focused_faults.h.
+  // See mixed_schedule.h for the following ones.
+  kClients,
+  kFloods,
+  kVisibility,
+  kBacklog,
+  kOperator,
+  kDegraded,
+  kLong,
 };
+
+// Indexed by ScheduleFamily.
+inline constexpr std::array<std::string_view, 13> kScheduleFamilyNames = {
+    "default", "focused",    "early",   "varied",   "irregular", "restart", "clients",
+    "floods",  "visibility", "backlog", "operator", "degraded",  "long"};
+
+Result<ScheduleFamily> parse_schedule_family(std::string_view text);
 
 // Returns a small scenario document whose topology, traffic and faults all follow from `seed`.
 lab::Json generate_schedule(uint64_t seed, ScheduleFamily family = ScheduleFamily::kDefault);

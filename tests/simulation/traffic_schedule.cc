@@ -45,13 +45,12 @@ class TrafficScheduleGenerator {
         random_.draw_choice<std::pair<double, double>>({{0, 0.6}, {-1.5, 3}, {-1.5, 6}});
     const double alert_s = random_.draw_time(std::max(0.0, attack.start_s + min_delay_s),
                                              attack.start_s + max_delay_s);
-    // 12 s include the deadline for naming an entry.
     attack.stop_s = std::ceil(std::max(alert_s, attack.start_s)) + random_.draw_choice({4, 6, 12});
     scenario_["duration_s"] = attack.stop_s;
     add_flow(draw_flood(attack));
     add_legitimate_flows(attack, random_.draw_choice({1, 2}), {0.05, 0.1, 0.3});
     add_alerts(attack, alert_s, /*has_vector=*/random_.draw_chance(0.4));
-    remove_unused_victim_links();
+    remove_unused_victim_links(scenario_);
     return scenario_;
   }
 
@@ -63,7 +62,7 @@ class TrafficScheduleGenerator {
       add_varied_attack(victim, index);
       if (random_.draw_chance(0.5)) victim = draw_victim();
     }
-    remove_unused_victim_links();
+    remove_unused_victim_links(scenario_);
     if (random_.draw_chance(0.2)) add_policies();
     if (random_.draw_chance(1.0 / 3)) {
       scenario_["faults"] = draw_focused_faults(lab::parse_scenario(scenario_).value(),
@@ -92,7 +91,6 @@ class TrafficScheduleGenerator {
     // The CPU time of a simulation grows with its packet count, so the highest rate is rare.
     const double pps = random_.draw_chance(0.05) ? 10000 : random_.draw_choice({300, 1000, 3000});
     Attack attack = draw_attack(victim, subnet_index, pps);
-    // Only a late start gives the probes their full 60 s of rate history.
     if (duration_s >= 100 && random_.draw_chance(0.15)) attack.start_s += 60;
     attack.stop_s = random_.draw_choice(
         {duration_s, duration_s, duration_s - 2, attack.start_s + std::max(12.0, duration_s / 4)});
@@ -251,16 +249,6 @@ class TrafficScheduleGenerator {
                                                              {"share_samples", false}});
       network["policy"][key] = value;
     }
-  }
-
-  // Every probe costs CPU time, also on a link without traffic.
-  void remove_unused_victim_links() {
-    std::set<Json> used_links;
-    for (const Json& flow : scenario_["flows"]) used_links.insert(flow["paths"][0]["links"].back());
-    std::erase_if(scenario_["links"].get_ref<Json::array_t&>(), [&](const Json& link) {
-      return link["id"].get<std::string>().starts_with("victim") &&
-             !used_links.contains(link["id"]);
-    });
   }
 
   lab::Random random_;

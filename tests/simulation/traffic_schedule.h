@@ -1,5 +1,5 @@
 // The lab's generator keeps the traffic uniform: a steady flood, light legitimate traffic and an
-// alert 3 s after the onset. Baselines and attribution fail on other traffic without any fault.
+// alert 3 s after its start. Verdicts and attribution fail on other traffic without any fault.
 #pragma once
 
 #include "lab/scenario/scenario.h"

@@ -58,8 +58,10 @@ TEST(SimulationTest, ScenarioFilesBreakNoPromise) {
 TEST(SimulationTest, SeedsKeepTheirScenarios) {
   using enum ScheduleFamily;
   const std::map<ScheduleFamily, size_t> expected_value_counts = {
-      {kDefault, 13162}, {kFocused, 13300},  {kEarly, 6437},
-      {kVaried, 8260},   {kIrregular, 6933}, {kRestart, 6865}};
+      {kDefault, 14227},   {kFocused, 14365}, {kEarly, 6518},    {kVaried, 8338},
+      {kIrregular, 7037},  {kRestart, 6946},  {kClients, 7491},  {kFloods, 7161},
+      {kVisibility, 6656}, {kBacklog, 7233},  {kOperator, 6904}, {kDegraded, 7314},
+      {kLong, 5518}};
   for (const auto& [family, expected_count] : expected_value_counts) {
     size_t value_count = 0;
     for (uint64_t seed = 1; seed <= 50; ++seed) {
