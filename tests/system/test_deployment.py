@@ -22,10 +22,10 @@ def read_documented_scripts():
     actors = {"Maintainer": ["Maintainer"], "Every member": MEMBERS}
     sections = {}
     for section in (REPOSITORY / "docs/deployment.md").read_text().split("\n## "):
-        blocks = re.findall(r"^### (.*?)\n.*?```sh\n(.*?)```", section, re.DOTALL | re.MULTILINE)
+        scripts = "".join(re.findall(r"```sh\n(.*?)```", section, re.DOTALL))
         sections[section.partition("\n")[0]] = [
-            (name, script.replace("\\\n", ""))
-            for heading, script in blocks
+            (name, script.replace(" && ", "\n"))
+            for heading, script in re.findall(r"^# (.*)\n([^#]*)", scripts, re.MULTILINE)
             for name in actors.get(heading, [heading])
         ]
     return sections
@@ -50,7 +50,7 @@ def connect_chain(namespaces):
         namespace.run("sysctl net.ipv4.ip_forward=1")
     for index, (left_interface, right_interface) in enumerate(interfaces):
         left, right = namespaces[index], namespaces[index + 1]
-        left.add_veth(left_interface, right, right_interface)
+        left.add_veth(left_interface, right, right_interface, keeps_offloads=True)
         for target_index, target in enumerate(addresses):
             namespace, gateway, interface = (
                 (left, addresses[index + 1], left_interface)
@@ -132,6 +132,11 @@ def test_documented_alliance_limits_flood_and_rotates_keys(create_namespace, tmp
     for name, script in SCRIPTS["4. Check"]:
         assert "warning" not in hosts[name].get_output("bifrost config check")
         wait_until(lambda: hosts[name].run(script).returncode == 0)
+    gamma.get_output("ethtool -K eth2 gro on tx on tso on")
+    advice = wait_until(lambda: re.search("`(ethtool .*)`", gamma.run("bifrost doctor").stdout))
+    assert "rx-gro off" in advice[1] and "tx-tcp-segmentation off" in advice[1]
+    gamma.get_output(advice[1])
+    wait_until(lambda: gamma.run("bifrost doctor").returncode == 0)
     find_secrets = "find /etc/bifrost -type f ! -perm -o=r -readable || true"
     readable_secrets = alpha.get_output(f"cd /; runuser -u bifrost-probe -- {find_secrets}")
     assert sorted(readable_secrets.split()) == [
@@ -146,8 +151,8 @@ def test_documented_alliance_limits_flood_and_rotates_keys(create_namespace, tmp
         wait_until(lambda: list_limits(gamma) == [("upstream", "active")])
         wait_until(lambda: measure_delivered_fraction(source, victim) < 0.1)
 
-        run_section(hosts, "Renew certificates")
-        run_section(hosts, "Rotate the CA and the signing key")
+        alpha.get_output("bifrost certificate renew; systemctl reload 'bifrost-*'")
+        run_section(hosts, "Renew certificates and keys")
         for host in hosts.values():
             manager_log = host.log_directory / "bifrost-manager.log"
             wait_until(lambda: "loaded roster version 3" in manager_log.read_text())
@@ -155,3 +160,4 @@ def test_documented_alliance_limits_flood_and_rotates_keys(create_namespace, tmp
         assert list(map(list_limits, (alpha, beta, gamma))) == [[], [], [("upstream", "active")]]
     for log in tmp_path.glob("*/bifrost-*.log"):
         assert "disconnected from" not in log.read_text()
+        assert "merged by an offload" not in log.read_text()

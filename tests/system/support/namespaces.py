@@ -53,8 +53,8 @@ class Namespace:
             self._processes.append(subprocess.Popen(words, stdout=log, stderr=log))
         return self._processes[-1]
 
-    def add_veth(self, interface, peer, peer_interface):
-        """Connects this namespace to `peer`, which may be the same, with offloads disabled."""
+    def add_veth(self, interface, peer, peer_interface, keeps_offloads=False):
+        """Connects this namespace to `peer`, which may be the same."""
         descriptor = peer._handle.fileno()
         self.run(
             f"ip link add name {interface} type veth"
@@ -62,7 +62,8 @@ class Namespace:
             pass_fds=[descriptor],
         )
         for namespace, name in ((self, interface), (peer, peer_interface)):
-            namespace.run(f"ethtool -K {name} gro off gso off tso off")
+            if not keeps_offloads:
+                namespace.run(f"ethtool -K {name} gro off gso off tso off tx-udp-segmentation off")
             namespace.run(f"ip link set dev {name} up")
 
     def close(self):
