@@ -6,6 +6,7 @@
 #include "app/node_config.h"
 #include "dataplane/flowspec_data_plane.h"
 #include "dataplane/nftables_ruleset.h"
+#include "dataplane/xdp_config.h"
 
 namespace bifrost {
 
@@ -15,7 +16,7 @@ struct SocketDataPlaneConfig {
 
 struct EnforcerConfig {
   NodeConfig node;
-  std::variant<SocketDataPlaneConfig, NftablesConfig, FlowSpecConfig> data_plane;
+  std::variant<SocketDataPlaneConfig, NftablesConfig, FlowSpecConfig, XdpConfig> data_plane;
   size_t max_rules = 200;
 };
 

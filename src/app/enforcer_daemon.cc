@@ -4,6 +4,7 @@
 #include "app/node_runtime.h"
 #include "dataplane/nftables_data_plane.h"
 #include "dataplane/socket_data_plane.h"
+#include "dataplane/xdp_data_plane.h"
 #include "enforcer/enforcer_service.h"
 
 namespace bifrost {
@@ -22,6 +23,10 @@ std::unique_ptr<DataPlane> create_data_plane(AsioLoop& loop, const FlowSpecConfi
   return std::make_unique<FlowSpecDataPlane>(loop, config, [&loop](const BgpRouter& router) {
     return connect_tcp(loop, router.address, router.source_address);
   });
+}
+
+std::unique_ptr<DataPlane> create_data_plane(AsioLoop& loop, const XdpConfig& config) {
+  return std::make_unique<XdpDataPlane>(loop, config);
 }
 
 }  // namespace

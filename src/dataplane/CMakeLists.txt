@@ -1,2 +1,3 @@
-bifrost_add_module(dataplane bifrost_lease bifrost_rpc nlohmann_json::nlohmann_json
-                   PkgConfig::nftables)
+bifrost_add_module(dataplane bifrost_lease bifrost_rpc nlohmann_json::nlohmann_json PkgConfig::bpf
+                   PkgConfig::nftables PkgConfig::sodium)
+bifrost_embed_bpf_object(bifrost_dataplane bpf/limiter.c)

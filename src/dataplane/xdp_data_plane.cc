@@ -1,0 +1,67 @@
+#include "dataplane/xdp_data_plane.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kXdpRetryInterval = 1s;
+// The programs read a clock that lags by at most one timer tick.
+constexpr Duration kXdpRemovalDelay = 100ms;
+
+}  // namespace
+
+DataPlaneTraits XdpDataPlane::get_traits() const {
+  return {.removal_delay = kXdpRemovalDelay, .features = kAllRuleFeatures};
+}
+
+void XdpDataPlane::start(AvailabilityHandler on_change) {
+  on_change_ = std::move(on_change);
+  connect_limiter();
+}
+
+void XdpDataPlane::connect_limiter() {
+  run_operation(
+      [this]() -> Result<> {
+        if (!limiter_) {
+          BIFROST_ASSIGN(limiter_, XdpLimiter::create(config_));
+        }
+        return limiter_->attach_links();
+      },
+      [this](const Result<>& result) { result ? on_change_({}) : handle_outage(result.error()); });
+}
+
+void XdpDataPlane::set_rule(const Rule& rule, Callback on_done) {
+  run_operation([this, rule] { return limiter_->set_rule(rule); }, std::move(on_done));
+}
+
+void XdpDataPlane::remove_rule(const RuleMatch& match, Callback on_done) {
+  run_operation([this, match] { return limiter_->remove_rule(match); }, std::move(on_done));
+}
+
+void XdpDataPlane::list_rules(ListCallback on_done) {
+  const auto rules = std::make_shared<std::vector<Rule>>();
+  run_operation(
+      [this, rules, now = loop_.now()]() -> Result<> {
+        BIFROST_TRY(limiter_->attach_links());
+        BIFROST_ASSIGN(*rules, limiter_->list_rules(now));
+        return {};
+      },
+      [this, rules, on_done = std::move(on_done)](const Result<>& result) {
+        result ? on_done(*rules) : handle_outage(result.error());
+      });
+}
+
+void XdpDataPlane::run_operation(std::function<Result<>()> work, Callback on_done) {
+  const auto result = std::make_shared<Result<>>();
+  loop_.run_blocking([result, work = std::move(work)] { *result = work(); },
+                     [this, result, on_done = std::move(on_done), outage_count = outage_count_] {
+                       if (outage_count == outage_count_) on_done(*result);
+                     });
+}
+
+void XdpDataPlane::handle_outage(const Error& cause) {
+  ++outage_count_;
+  retry_timer_ = loop_.schedule(kXdpRetryInterval, [this] { connect_limiter(); });
+  on_change_(tl::make_unexpected(cause));
+}
+
+}  // namespace bifrost

@@ -1,0 +1,146 @@
+#include "dataplane/xdp_hooks.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <linux/ethtool.h>
+#include <linux/if_link.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+namespace bifrost {
+namespace {
+
+constexpr std::string_view kProgramPinPrefix = "program_";
+// Precedes the default priorities, which start at 49152.
+constexpr uint32_t kFilterPriority = 0xb1f;
+
+// libbpf writes its results to `options`, so each object serves one call.
+struct TcFilter {
+  TcFilter(int interface_index, BpfHook hook_type) {
+    hook.ifindex = interface_index;
+    hook.attach_point = hook_type == BpfHook::kTcIngress ? BPF_TC_INGRESS : BPF_TC_EGRESS;
+    options.priority = kFilterPriority;
+    options.handle = hook.attach_point;
+  }
+
+  // Returns the ID of the attached program, or 0.
+  uint32_t query_program() { return bpf_tc_query(&hook, &options) == 0 ? options.prog_id : 0; }
+  void detach_program() const { bpf_tc_detach(&hook, &options); }
+
+  BpfOptions<bpf_tc_hook> hook;
+  BpfOptions<bpf_tc_opts> options;
+};
+
+uint32_t query_program(int interface_index, BpfHook hook) {
+  if (hook != BpfHook::kXdp) return TcFilter(interface_index, hook).query_program();
+  uint32_t program_id = 0;
+  return bpf_xdp_query_id(interface_index, XDP_FLAGS_DRV_MODE, &program_id) == 0 ? program_id : 0;
+}
+
+}  // namespace
+
+Result<uint32_t> find_xdp_interface(const XdpLink& link, BpfHook hook) {
+  const std::string& name = link.interface;
+  const uint32_t index = if_nametoindex(name.c_str());
+  if (index == 0) return make_error(ErrorCode::kNotFound, "interface {} does not exist", name);
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(control.get(), SIOCGIFHWADDR, &request) != 0) {
+    return make_system_error("query the interface", name);
+  }
+  if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER) {
+    return make_input_error("interface {} is not an Ethernet interface", name);
+  }
+  ethtool_value flags{.cmd = ETHTOOL_GFLAGS};
+  request.ifr_data = reinterpret_cast<char*>(&flags);
+  if (hook == BpfHook::kXdp && link.vlan_id != 0 &&
+      ioctl(control.get(), SIOCETHTOOL, &request) == 0 && (flags.data & ETH_FLAG_RXVLAN) != 0) {
+    return make_input_error(
+        "interface {0} strips the tag of vlan_id {1} before XDP; run `ethtool -K {0} rxvlan off`",
+        name, link.vlan_id);
+  }
+  return index;
+}
+
+Result<XdpHooks> XdpHooks::create(const XdpProgram& program, std::filesystem::path pin_directory) {
+  XdpHooks hooks;
+  hooks.program_ = &program;
+  hooks.pin_directory_ = std::move(pin_directory);
+  for (const BpfHook hook : kBpfHooks) {
+    const int descriptor = program.get_program_descriptor(hook);
+    BIFROST_ASSIGN(const auto info, query_bpf_object<bpf_prog_info>(descriptor));
+    hooks.program_ids_[hook] = info.id;
+    BIFROST_TRY(replace_pin(descriptor, hooks.get_pin_path(info.id)));
+  }
+  return hooks;
+}
+
+std::filesystem::path XdpHooks::get_pin_path(uint32_t program_id) const {
+  return pin_directory_ / fmt::format("{}{}", kProgramPinPrefix, program_id);
+}
+
+Result<> XdpHooks::attach_program(int interface_index, BpfHook hook) const {
+  if (query_program(interface_index, hook) == program_ids_.at(hook)) return {};
+  if (hook != BpfHook::kXdp) return attach_tc_filter(interface_index, hook);
+  return replace_xdp_program(interface_index, program_->get_program_descriptor(hook));
+}
+
+// A descriptor of -1 stands for no program.
+Result<> XdpHooks::replace_xdp_program(int interface_index, int descriptor) const {
+  const FileDescriptor previous(
+      bpf_obj_get(get_pin_path(query_program(interface_index, BpfHook::kXdp)).c_str()));
+  BpfOptions<bpf_xdp_attach_opts> options;
+  options.old_prog_fd = previous ? previous.get() : -1;
+  if (bpf_xdp_attach(interface_index, descriptor, XDP_FLAGS_DRV_MODE, &options) == 0) return {};
+  if (errno == EEXIST || errno == EBUSY) {
+    return make_error(ErrorCode::kBusy,
+                      "another application's XDP program is attached; set hook = \"tc\"");
+  }
+  if (errno == EOPNOTSUPP) {
+    return make_input_error("the driver does not support XDP; set hook = \"tc\"");
+  }
+  return make_system_error("attach", "the XDP program");
+}
+
+Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {
+  TcFilter filter(interface_index, hook);
+  filter.options.prog_fd = program_->get_program_descriptor(hook);
+  filter.options.flags = BPF_TC_F_REPLACE;
+  if ((bpf_tc_hook_create(&filter.hook) != 0 && errno != EEXIST) ||
+      bpf_tc_attach(&filter.hook, &filter.options) != 0) {
+    return make_system_error("attach", "the tc filter");
+  }
+  // An ingress qdisc accepts an egress filter, but runs it on inbound packets.
+  TcFilter misplaced(interface_index, BpfHook::kTcEgress);
+  misplaced.hook.attach_point = BPF_TC_INGRESS;
+  if (misplaced.query_program() == 0) return {};
+  TcFilter(interface_index, BpfHook::kTcEgress).detach_program();
+  return make_input_error("outbound rules need a clsact qdisc instead of the ingress qdisc");
+}
+
+void XdpHooks::remove_previous_programs() const {
+  std::vector<uint32_t> previous_ids = list_pin_numbers(pin_directory_, kProgramPinPrefix);
+  for (const auto& [hook, id] : program_ids_) std::erase(previous_ids, id);
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> interfaces(
+      if_nameindex(), if_freenameindex);
+  if (previous_ids.empty() || !interfaces) return;
+  for (const auto* interface = interfaces.get(); interface->if_index != 0; ++interface) {
+    for (const BpfHook hook : kBpfHooks) {
+      if (std::ranges::count(previous_ids, query_program(interface->if_index, hook)) == 0) continue;
+      // After a failure, the program's rules still expire.
+      if (hook == BpfHook::kXdp) {
+        std::ignore = replace_xdp_program(interface->if_index, -1);
+      } else {
+        TcFilter(interface->if_index, hook).detach_program();
+      }
+    }
+  }
+  for (const uint32_t id : previous_ids) unlink(get_pin_path(id).c_str());
+}
+
+}  // namespace bifrost

@@ -1,0 +1,33 @@
+// Attaches an XdpProgram to interfaces. The attachments outlive the process. They atomically
+// replace those of the previous process, and never another application's XDP program.
+#pragma once
+
+#include "dataplane/xdp_program.h"
+
+namespace bifrost {
+
+// Returns the index of the link's interface, if the program for `hook` can limit the link there.
+Result<uint32_t> find_xdp_interface(const XdpLink& link, BpfHook hook);
+
+class XdpHooks {
+ public:
+  static Result<XdpHooks> create(const XdpProgram& program, std::filesystem::path pin_directory);
+
+  // Does nothing if this process's program is attached already.
+  Result<> attach_program(int interface_index, BpfHook hook) const;
+  // Detaches and unpins the programs of previous processes.
+  void remove_previous_programs() const;
+
+ private:
+  // Replaces the XDP program that is attached now, if there is none or it is pinned.
+  Result<> replace_xdp_program(int interface_index, int descriptor) const;
+  Result<> attach_tc_filter(int interface_index, BpfHook hook) const;
+  // A pin marks a program as this enforcer's own.
+  std::filesystem::path get_pin_path(uint32_t program_id) const;
+
+  const XdpProgram* program_ = nullptr;
+  std::filesystem::path pin_directory_;
+  std::map<BpfHook, uint32_t> program_ids_;
+};
+
+}  // namespace bifrost

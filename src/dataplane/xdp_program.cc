@@ -1,0 +1,134 @@
+#include "dataplane/xdp_program.h"
+
+#include <bpf/libbpf.h>
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+
+#include <numeric>
+#include <sstream>
+
+namespace bifrost {
+namespace {
+
+constexpr std::pair<std::string_view, std::string_view> kEmbeddedObjects[] = {
+#include "limiter.inc"
+};
+
+// libbpf also warns about expected failures, and every real one becomes an Error.
+int log_libbpf_message(libbpf_print_level level, const char* format, va_list arguments) {
+  if (level != LIBBPF_WARN) return 0;
+  std::string message(1 << 16, '\0');
+  const int size = vsnprintf(message.data(), message.size(), format, arguments);
+  spdlog::debug("{}", message.c_str());
+  return size;
+}
+
+template <typename Element>
+Result<std::shared_ptr<Element>> map_array(int descriptor, size_t count) {
+  const size_t size = count * sizeof(Element);
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (address == MAP_FAILED) return make_system_error("map", "a BPF array");
+  return std::shared_ptr<Element>(static_cast<Element*>(address),
+                                  [size](Element* start) { munmap(start, size); });
+}
+
+// Makes `map` use the map that is pinned at `path`, if there is one with the same dimensions.
+void reuse_pinned_map(bpf_map* map, const std::filesystem::path& path) {
+  const FileDescriptor pinned(bpf_obj_get(path.c_str()));
+  const auto info = query_bpf_object<bpf_map_info>(pinned.get());
+  if (info && info->type == bpf_map__type(map) && info->value_size == bpf_map__value_size(map) &&
+      info->max_entries == bpf_map__max_entries(map)) {
+    bpf_map__reuse_fd(map, pinned.get());
+  }
+}
+
+// Expiry times are absolute, so the process must read the same clock as the BPF programs.
+Result<> check_monotonic_offset() {
+  std::string clock_name;  // The first line is that of the monotonic clock.
+  int64_t offset_s = 0;
+  std::istringstream(read_file("/proc/self/timens_offsets").value_or("")) >> clock_name >> offset_s;
+  if (offset_s == 0) return {};
+  return make_input_error("XDP rules cannot expire on time in a time namespace with an offset");
+}
+
+}  // namespace
+
+Result<std::unique_ptr<XdpProgram>> XdpProgram::load(const XdpConfig& config,
+                                                     size_t verified_set_count) {
+  BIFROST_TRY(check_monotonic_offset());
+  auto program = std::make_unique<XdpProgram>();
+  BIFROST_TRY(program->create_maps_and_programs(config, verified_set_count));
+  BIFROST_ASSIGN(program->rules_,
+                 map_array<XdpRule>(program->get_map_descriptor("rules"), kXdpSlotCount));
+  BIFROST_ASSIGN(
+      program->verified_sets_,
+      map_array<XdpVerifiedSet>(program->get_map_descriptor("verified_sets"), verified_set_count));
+  return program;
+}
+
+Result<> XdpProgram::create_maps_and_programs(const XdpConfig& config, size_t verified_set_count) {
+  libbpf_set_print(log_libbpf_message);
+  // The copy is aligned, as libelf requires.
+  const std::string image(kEmbeddedObjects[0].second);
+  object_.reset(bpf_object__open_mem(image.data(), image.size(), nullptr), bpf_object__close);
+  if (!object_) return make_system_error("open", "the embedded BPF object");
+  const auto find_map = [&](const char* name) {
+    return bpf_object__find_map_by_name(object_.get(), name);
+  };
+  const size_t line_count = config.retransmission_table_bytes / sizeof(XdpSynLine);
+  bpf_map__set_max_entries(find_map("syn_lines"), line_count);
+  bpf_map__set_max_entries(find_map("verified_sets"), verified_set_count);
+  constexpr std::array kPinnedMaps = {"drop_counts", "syn_hash", "syn_lines"};
+  for (const char* name : kPinnedMaps)
+    reuse_pinned_map(find_map(name), config.pin_directory / name);
+  if (bpf_object__load(object_.get()) != 0) {
+    return make_system_error(
+        "load", "the BPF programs, which need Linux 6.1, CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON");
+  }
+  for (const char* name : kPinnedMaps) {
+    BIFROST_TRY(replace_pin(get_map_descriptor(name), config.pin_directory / name));
+  }
+  return initialize_syn_hash(line_count);
+}
+
+Result<> XdpProgram::initialize_syn_hash(uint64_t line_count) const {
+  const int descriptor = get_map_descriptor("syn_hash");
+  const uint32_t index = 0;
+  XdpSynHash hash{};
+  if (bpf_map_lookup_elem(descriptor, &index, &hash) == 0 && hash.line_count == line_count) {
+    return {};
+  }
+  hash.line_count = line_count;
+  randombytes_buf(hash.keys, sizeof(hash.keys));
+  if (bpf_map_update_elem(descriptor, &index, &hash, BPF_ANY) == 0) return {};
+  return make_system_error("write", "the retransmission table's key");
+}
+
+int XdpProgram::get_program_descriptor(BpfHook hook) const {
+  constexpr std::array kNames = {"bifrost_xdp", "bifrost_ingress", "bifrost_egress"};
+  return bpf_program__fd(
+      bpf_object__find_program_by_name(object_.get(), kNames[static_cast<size_t>(hook)]));
+}
+
+int XdpProgram::get_map_descriptor(const char* name) const {
+  return bpf_object__find_map_fd_by_name(object_.get(), name);
+}
+
+Result<uint64_t> XdpProgram::read_drop_count(uint32_t slot) const {
+  std::vector<uint64_t> counts(libbpf_num_possible_cpus());
+  if (bpf_map_lookup_elem(get_map_descriptor("drop_counts"), &slot, counts.data()) != 0) {
+    return make_system_error("read", "a drop counter");
+  }
+  return std::reduce(counts.begin(), counts.end());
+}
+
+Result<> XdpProgram::reset_drop_count(uint32_t slot) const {
+  const std::vector<uint64_t> counts(libbpf_num_possible_cpus());
+  if (bpf_map_update_elem(get_map_descriptor("drop_counts"), &slot, counts.data(), BPF_ANY) == 0) {
+    return {};
+  }
+  return make_system_error("reset", "a drop counter");
+}
+
+}  // namespace bifrost

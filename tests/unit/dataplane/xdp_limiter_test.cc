@@ -1,0 +1,205 @@
+// Sends real frames over veth pairs.
+#include "dataplane/xdp_limiter.h"
+
+#include <gmock/gmock.h>
+#include <linux/if_ether.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "common/metrics.h"
+#include "tests/unit/dataplane/xdp_fixture.h"
+
+namespace bifrost {
+namespace {
+
+using testing::HasSubstr;
+
+class XdpLimiterTest : public XdpFixture {
+ protected:
+  void restart_limiter() {
+    limiter_.reset();
+    auto limiter = XdpLimiter::create(config_);
+    if (!limiter) throw std::runtime_error(limiter.error().message);
+    limiter_ = std::move(*limiter);
+  }
+
+  // Sends 20 copies and returns how many arrive at the other end of the veth pair.
+  int count_delivered(const std::string& sending_interface = "edge-peer",
+                      const PacketSpec& spec = make_syn()) const {
+    const bool is_peer = sending_interface.ends_with("-peer");
+    const auto receiver = network_.open_packet_socket(
+        is_peer ? sending_interface.substr(0, sending_interface.find('-'))
+                : sending_interface + "-peer",
+        ETH_P_IP);
+    const auto sender = network_.open_packet_socket(sending_interface);
+    std::string frame = build_frame(spec);
+    for (int index = 0; index < 20; ++index) send(sender->get(), frame.data(), frame.size(), 0);
+    // No rule matches this frame, which arrives last.
+    frame = build_frame(make_syn("192.0.2.1", "203.0.113.1")) + "end";
+    send(sender->get(), frame.data(), frame.size(), 0);
+    int count = 0;
+    for (pollfd event{receiver->get(), POLLIN}; poll(&event, 1, 5000) == 1; ++count) {
+      if (std::cmp_equal(recv(event.fd, nullptr, 0, MSG_TRUNC), frame.size())) return count;
+    }
+    return -1;
+  }
+
+  std::string get_refusal(const Rule& rule) {
+    const Result<> result = limiter_->set_rule(rule);
+    return result ? "" : result.error().message;
+  }
+
+  std::vector<Rule> list_rules() { return limiter_->list_rules(get_time()).value(); }
+
+  std::unique_ptr<XdpLimiter> limiter_;
+};
+
+TEST_F(XdpLimiterTest, LimitsOnlyItsLinkAndDirectionOnBothHooks) {
+  for (const bool uses_tc_ingress : {false, true, false}) {
+    config_.uses_tc_ingress = uses_tc_ingress;
+    restart_limiter();
+    for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
+      Rule rule = make_strict_rule();
+      rule.match.direction = direction;
+      ASSERT_EQ(get_refusal(rule), "");
+      EXPECT_EQ(count_delivered("edge-peer"), direction == wire::DIRECTION_IN ? 5 : 20);
+      EXPECT_EQ(count_delivered("edge"), direction == wire::DIRECTION_IN ? 20 : 5);
+      EXPECT_EQ(count_delivered("other-peer") + count_delivered("other"), 40);
+      EXPECT_EQ(list_rules().at(0).dropped_packet_count, 15);
+      ASSERT_TRUE(limiter_->remove_rule(rule.match));
+      EXPECT_EQ(count_delivered("edge-peer") + count_delivered("edge"), 40);
+    }
+  }
+}
+
+TEST_F(XdpLimiterTest, RuleEndsWithoutTheProcess) {
+  restart_limiter();
+  Rule rule = make_strict_rule();
+  rule.expiry = get_time() + 2s;
+  rule.classes = {kMinRuleRate, kMinRuleRate, {*parse_prefix("203.0.113.0/24")}};
+  ASSERT_EQ(get_refusal(rule), "");
+  rule.match.direction = wire::DIRECTION_OUT;
+  ASSERT_EQ(get_refusal(rule), "");
+  limiter_.reset();
+  EXPECT_EQ(count_delivered("edge-peer"), 5);
+  EXPECT_EQ(count_delivered("edge"), 5);
+  std::this_thread::sleep_until(rule.expiry + 100ms);
+  EXPECT_EQ(count_delivered("edge-peer") + count_delivered("edge"), 40);
+  restart_limiter();
+  EXPECT_TRUE(list_rules().empty());
+}
+
+TEST_F(XdpLimiterTest, RestartKeepsRulesCountersAndRecordedSyns) {
+  restart_limiter();
+  std::map<RuleMatch, Rule> expected_rules;
+  ASSERT_TRUE(rc::check([&] {
+    Rule rule = generate_rule(get_time() + 100s);
+    rule.match.link = {"other"};
+    rule.annotations.assign(*rc::gen::inRange<size_t>(0, kMaxLeasesPerMatch + 1),
+                            std::string(kMaxAnnotationLength, 'a'));
+    RC_ASSERT(get_refusal(rule).empty());
+    expected_rules[rule.match] = rule;
+  }));
+  Rule rule = make_strict_rule();
+  rule.classes = {.retransmitted_rate = kMaxRuleRate};
+  ASSERT_EQ(get_refusal(rule), "");
+  expected_rules[rule.match] = rule;
+  EXPECT_EQ(count_delivered(), 5);
+  std::this_thread::sleep_for(600ms);
+
+  restart_limiter();
+  EXPECT_EQ(count_delivered(), 20);
+  EXPECT_EQ(count_delivered("edge-peer", make_syn("192.0.2.2")), 5);
+  const auto get_fields = [](const Rule& owner) {
+    return std::tie(owner.rate, owner.expiry, owner.annotations, owner.classes);
+  };
+  EXPECT_EQ(list_rules().size(), expected_rules.size());
+  for (const Rule& listed : list_rules()) {
+    EXPECT_EQ(get_fields(listed), get_fields(expected_rules.at(listed.match)));
+    EXPECT_EQ(listed.dropped_packet_count, listed.match == rule.match ? 30 : 0);
+  }
+  EXPECT_EQ(list_pin_numbers(config_.pin_directory, "program_").size(), kBpfHooks.size());
+}
+
+TEST_F(XdpLimiterTest, RestartAppliesChangedSettings) {
+  restart_limiter();
+  Rule rule = make_strict_rule();
+  ASSERT_EQ(get_refusal(rule), "");
+  rule.match = {{"other"}, wire::DIRECTION_OUT, rule.match.filter};
+  ASSERT_EQ(get_refusal(rule), "");
+  config_.links.erase({"other"});
+  config_.retransmission_table_bytes /= 2;
+  restart_limiter();
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(count_delivered(), 5);
+  EXPECT_EQ(count_delivered("other"), 20);
+  EXPECT_THAT(run_script("ip link show dev other"), testing::Not(HasSubstr("xdp")));
+  EXPECT_THAT(get_refusal(rule), HasSubstr("no interface for link other"));
+}
+
+TEST_F(XdpLimiterTest, VlanLinkSparesTheTrunksOtherVlans) {
+  config_.links[{"edge"}].vlan_id = 7;
+  restart_limiter();
+  Rule rule = make_strict_rule();
+  EXPECT_THAT(get_refusal(rule), HasSubstr("ethtool -K edge rxvlan off"));
+  run_script("ethtool -K edge rxvlan off");
+  ASSERT_EQ(get_refusal(rule), "");
+  rule.match.direction = wire::DIRECTION_OUT;
+  ASSERT_EQ(get_refusal(rule), "");
+  PacketSpec spec = make_syn();
+  for (const auto vlan_id : std::vector<std::optional<uint16_t>>{{}, 8, 7}) {
+    spec.vlan_id = vlan_id;
+    EXPECT_EQ(count_delivered("edge-peer", spec), vlan_id == 7 ? 5 : 20);
+    EXPECT_EQ(count_delivered("edge", spec), vlan_id == 7 ? 5 : 20);
+  }
+}
+
+TEST_F(XdpLimiterTest, RecoversFromADetachedProgramAndARecreatedInterface) {
+  restart_limiter();
+  const Rule rule = make_strict_rule();
+  ASSERT_EQ(get_refusal(rule), "");
+  run_script("ip link set dev edge xdp off");
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(count_delivered(), 5);
+
+  run_script("ip link delete dev edge");
+  EXPECT_TRUE(limiter_->attach_links());
+  EXPECT_THAT(serialize_metrics(), HasSubstr("xdp_link_attached{link=\"edge\"} 0"));
+  EXPECT_TRUE(list_rules().empty());
+  EXPECT_EQ(get_refusal(rule), "interface edge does not exist");
+  ASSERT_TRUE(network_.add_veth("edge", network_, "edge-peer"));
+  ASSERT_EQ(get_refusal(rule), "");
+  EXPECT_EQ(count_delivered(), 5);
+}
+
+TEST_F(XdpLimiterTest, LeavesAnotherApplicationsProgramAttached) {
+  restart_limiter();
+  EXPECT_THAT(XdpLimiter::create(config_).error().message, HasSubstr("another enforcer uses"));
+  ASSERT_EQ(get_refusal(make_strict_rule()), "");
+  config_.pin_directory += "-second";
+  restart_limiter();
+  EXPECT_THAT(get_refusal(make_strict_rule()), HasSubstr("another application's XDP program"));
+  EXPECT_FALSE(limiter_->attach_links());
+  EXPECT_EQ(count_delivered(), 5);
+}
+
+TEST_F(XdpLimiterTest, ExplainsUnsuitableInterfacesAndDirectories) {
+  run_script("ip link add name switch type bridge\ntc qdisc add dev edge ingress");
+  config_.links[{"switch"}] = {"switch"};
+  config_.links[{"loopback"}] = {"lo"};
+  restart_limiter();
+  Rule rule = make_strict_rule();
+  rule.match.direction = wire::DIRECTION_OUT;
+  EXPECT_THAT(get_refusal(rule), HasSubstr("need a clsact qdisc"));
+  rule.match = {{"switch"}, wire::DIRECTION_IN, rule.match.filter};
+  EXPECT_THAT(get_refusal(rule), HasSubstr("does not support XDP"));
+  rule.match.link = {"loopback"};
+  EXPECT_THAT(get_refusal(rule), HasSubstr("not an Ethernet interface"));
+  config_.pin_directory = "/proc/bifrost";
+  EXPECT_THAT(XdpLimiter::create(config_).error().message, HasSubstr("not in a mounted BPF file"));
+}
+
+}  // namespace
+}  // namespace bifrost
