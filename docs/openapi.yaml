@@ -90,6 +90,19 @@ paths:
                   skipped_count: {type: integer}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/incidents/{id}/overrides:
+    parameters: [$ref: "#/components/parameters/Id"]
+    post:
+      operationId: setLinkOverride
+      summary: Order, pin or lift the limit on one confirmed entry
+      security: [token: [operator]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Override"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Incident"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/incidents/{id}/report:
     parameters: [$ref: "#/components/parameters/Id"]
     get:
@@ -207,8 +220,37 @@ paths:
       operationId: approveLease
       summary: Approve a lease, or lift its revocation
       security: [token: [operator]]
+      parameters:
+        - name: expected_state
+          in: query
+          description: Fail with 409 unless the lease is still in this state.
+          schema: {enum: [any, awaiting_approval, revoked], default: any}
       responses:
         "200": {$ref: "#/components/responses/Decision"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/leases/{id}/report:
+    parameters: [$ref: "#/components/parameters/Id"]
+    get:
+      operationId: getAbuseReport
+      summary: Get the rules, drops and sample headers of a lease's incident in this network
+      parameters:
+        - {name: format, in: query, schema: {enum: [markdown, json], default: markdown}}
+      responses:
+        "200":
+          description: The report.
+          content:
+            text/markdown: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                required: [incident_id, member, requester, leases]
+                properties:
+                  incident_id: {type: string}
+                  member: {$ref: "#/components/schemas/Member"}
+                  requester: {$ref: "#/components/schemas/Member"}
+                  dropped_packet_count: {type: integer, description: Absent if no rule counts drops.}
+                  leases: {$ref: "#/components/schemas/Leases"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/audit:
@@ -217,6 +259,12 @@ paths:
       summary: Read the audit log, newest first
       parameters:
         - {name: incident, in: query, schema: {type: string}}
+        - {name: action, in: query, schema: {type: string}}
+        - {name: actor, in: query, schema: {type: string}}
+        - name: destination
+          in: query
+          description: Selects incident openings and lease records with an overlapping prefix.
+          schema: {type: string}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: before, in: query, description: An earlier response's "next"., schema: {type: string}}
       responses:
@@ -372,7 +420,7 @@ components:
                 properties:
                   code:
                     enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed,
-                           request_timeout, too_large, storage_error, busy, unavailable]
+                           request_timeout, conflict, too_large, storage_error, busy, unavailable]
                   message: {type: string}
 
   schemas:
@@ -380,9 +428,12 @@ components:
     Direction: {enum: [in, out], description: Relative to the member that owns the link end.}
     LinkKind: {enum: [member, customer, external]}
     Uint16: {type: integer, minimum: 0, maximum: 65535}
+    LastSeen:
+      type: [number, "null"]
+      description: Only for a disconnected node; null if it has not answered since this manager started.
     History:
       enum: [current, possibly_stale, catching_up]
-      description: '"possibly_stale": no other replica has answered since this one started.'
+      description: '"possibly_stale": this replica cannot confirm that it has every change.'
 
     Alert:
       type: object
@@ -395,11 +446,13 @@ components:
         destination_port: {$ref: "#/components/schemas/Uint16"}
         upper_layer_length: {$ref: "#/components/schemas/Uint16"}
         observed_pps: {type: number, minimum: 0}
-        tolerated_pps: {type: number, minimum: 0, description: By default 0.5% of the peak rate.}
+        tolerated_pps: {type: number, minimum: 0, description: Replaces that of an open incident.}
 
     Incident:
       type: object
-      description: A list omits asn, minor, path, rate_history, members and history.
+      description: >
+        A list omits asn, minor, path, rate_history, sample_headers, capacity_pps,
+        never_limit_sources, members and history. A closed incident has the rates at its close.
       required: [id, merged_ids, state, destination, vector, vector_pending, opened_unix_s,
                  opened_by, offered_pps, delivered_pps, tolerated_pps, ingress, reentries,
                  boundaries, undecided, limits, unreached]
@@ -441,6 +494,10 @@ components:
         minor: {$ref: "#/components/schemas/Entries"}
         undecided: {$ref: "#/components/schemas/Entries"}
         limits: {$ref: "#/components/schemas/Leases"}
+        overrides: {type: array, items: {$ref: "#/components/schemas/Override"}}
+        capacity_pps: {type: [number, "null"]}
+        never_limit_sources: {type: array, items: {type: string}}
+        sample_headers: {$ref: "#/components/schemas/SampleHeaders"}
         unreached: {$ref: "#/components/schemas/Unreached"}
         path: {type: array, items: {$ref: "#/components/schemas/Link"}}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}}
@@ -454,6 +511,7 @@ components:
               offered_pps: {type: number}
               delivered_pps: {type: number}
         history: {$ref: "#/components/schemas/History"}
+        new: {type: boolean, description: "After a change, whether it opened the incident."}
         copy_count:
           type: integer
           description: After a change, the replicas that hold it; 0 if nothing was new.
@@ -536,6 +594,34 @@ components:
             type: [number, "null"]
             description: Estimated, of the link's legitimate traffic. Only in an incident's limits.
           harmful: {type: boolean, description: The limit is in force and that loss exceeds 5%.}
+          requested_unix_s: {type: number, description: Only in a report.}
+          ended_unix_s: {type: number, description: Only in a report.}
+          sample_headers: {$ref: "#/components/schemas/SampleHeaders"}
+
+    Override:
+      type: object
+      required: [asn, link, mode]
+      properties:
+        asn: {type: integer}
+        link: {type: string}
+        direction: {$ref: "#/components/schemas/Direction", default: in}
+        mode: {enum: [ordered, pinned, lifted, automatic]}
+        rate_pps: {type: [number, "null"], description: For ordered and pinned; by default computed.}
+
+    SampleHeaders:
+      type: array
+      items:
+        type: object
+        required: [source, destination, protocol, upper_layer_length]
+        properties:
+          source: {type: string}
+          destination: {type: string}
+          protocol: {type: integer}
+          upper_layer_length: {type: integer}
+          source_port: {type: integer}
+          destination_port: {type: integer}
+          tcp_flags: {type: integer}
+          tcp_window: {type: integer}
 
     Pattern:
       type: object
@@ -641,12 +727,16 @@ components:
         peer_asn: {type: integer}
         connected: {type: boolean}
         recording: {type: boolean}
+        last_seen_unix_s: {$ref: "#/components/schemas/LastSeen"}
+        consequence: {type: string, description: Of the disconnection.}
         sealed_through_unix_s:
           type: number
           description: Digests are durable up to this time on the manager's clock; 0 for none.
         clock_offset_ms: {type: number}
         round_trip_ms: {type: number}
         coverage_fraction: {type: number, description: Of the retention window.}
+        errors: {type: array, items: {type: string}, description: Host settings that will cause gaps.}
+        warnings: {type: array, items: {type: string}, description: Causes of recent gaps.}
         inbound_pps: {type: number}
         outbound_pps: {type: number}
 
@@ -658,6 +748,8 @@ components:
         asn: {type: integer}
         contact: {type: string}
         manager: {type: string, description: The name of a neighbor's manager.}
+        last_seen_unix_s: {$ref: "#/components/schemas/LastSeen"}
+        consequence: {type: string, description: Of the disconnection.}
         connected: {type: boolean}
         round_trip_ms: {type: number}
         clock_offset_ms: {type: number}
@@ -676,6 +768,16 @@ components:
         roster_version: {type: integer}
         member_count: {type: integer}
         prefixes: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: Input refused in the last 10 minutes.}
+        prefix_settings:
+          type: array
+          items:
+            type: object
+            required: [prefix, capacity_pps, never_limit_sources]
+            properties:
+              prefix: {type: string}
+              capacity_pps: {type: [number, "null"]}
+              never_limit_sources: {type: array, items: {type: string}}
         token:
           type: object
           properties:
@@ -693,6 +795,8 @@ components:
               name: {type: string}
               connected: {type: boolean}
               data_plane_ready: {type: boolean}
+              last_seen_unix_s: {$ref: "#/components/schemas/LastSeen"}
+              consequence: {type: string, description: Of the disconnection.}
               router_wide: {type: boolean}
               rule_count: {type: integer}
               max_rule_count: {type: integer}
@@ -715,4 +819,5 @@ components:
         tolerated_pps: {type: number}
         baseline_pps: {type: number}
         peak_pps: {type: number}
+        override: {$ref: "#/components/schemas/Override"}
         leases: {$ref: "#/components/schemas/Leases"}

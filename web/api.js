@@ -4,7 +4,17 @@ const TOKEN_KEY = 'bifrost-token';
 const READ_TIMEOUT_MS = 5000;
 const WRITE_TIMEOUT_MS = 20000;
 
-export class UnauthorizedError extends Error {}
+// The manager refused the request and changed nothing.
+export class RefusalError extends Error {
+  /** @param {{code: string, message: string}} error */
+  constructor({code, message}) {
+    super(message);
+    this.code = code;
+  }
+}
+
+// The request may have reached the manager, and may still take effect.
+export class UnknownOutcomeError extends Error {}
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -20,25 +30,53 @@ export function clearToken() {
 }
 
 /**
- * Rejects with the server's error message.
+ * Resolves to the body of a successful response.
+ * @param {string} method
+ * @param {string} path Relative to /v1/.
+ * @param {object} [body]
+ */
+async function fetchText(method, path, body) {
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), method === 'GET' ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS);
+  let response;
+  let error;
+  try {
+    response = await fetch(`v1/${path}`, {
+      method,
+      headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
+      body: JSON.stringify(body),
+      signal: controller.signal,
+    });
+    if (response.ok) return await response.text();
+    const {code, message} = (await response.json()).error;
+    error = {code, message};
+  } catch {
+    throw new UnknownOutcomeError('the manager does not answer');
+  }
+  if (response.status < 500 || error.code === 'busy') throw new RefusalError(error);
+  throw new UnknownOutcomeError(error.message);
+}
+
+/**
+ * Rejects with a RefusalError or an UnknownOutcomeError.
  * @param {string} method
  * @param {string} path Relative to /v1/.
  * @param {object} [body]
  * @returns {Promise<any>}
  */
 export async function callApi(method, path, body) {
-  const controller = new AbortController();
-  setTimeout(() => controller.abort(), method === 'GET' ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS);
-  const response = await fetch(`v1/${path}`, {
-    method,
-    headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
-    body: JSON.stringify(body),
-    signal: controller.signal,
-  }).catch(() => {
-    throw new Error('the manager does not answer');
-  });
-  const result = await response.json();
-  if (response.status === 401) throw new UnauthorizedError(result.error.message);
-  if (!response.ok) throw new Error(result.error.message);
-  return result;
+  return JSON.parse(await fetchText(method, path, body));
+}
+
+/**
+ * Saves the response to a GET request as a file.
+ * @param {string} path Relative to /v1/.
+ * @param {string} fileName
+ */
+export async function downloadFile(path, fileName) {
+  const link = document.createElement('a');
+  link.href = URL.createObjectURL(new Blob([await fetchText('GET', path)]));
+  link.download = fileName;
+  link.click();
+  URL.revokeObjectURL(link.href);
 }

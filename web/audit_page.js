@@ -1,15 +1,23 @@
-// The audit log, one page at a time.
-import {callApi} from './api.js';
+// The audit log, one page at a time. The manager applies the filter to the whole log.
+import {callApi, RefusalError} from './api.js';
 import {renderCard, renderNote, renderPageHeader, renderTable} from './components.js';
 import {h} from './dom.js';
-import {formatConstant, formatEvidence, formatRate, formatTime, formatTraffic} from './format.js';
+import {
+  formatConstant, formatEvidence, formatOverride, formatRate, formatTime,
+} from './format.js';
+
+const ACTIONS = [
+  'incident_opened', 'incident_closed', 'tolerated_rate_set', 'link_override_set',
+  'lease_requested', 'lease_accepted', 'lease_refused', 'lease_approved', 'lease_revoked',
+  'lease_revoked_all', 'lease_ended',
+];
 
 /** @param {Lease} lease */
 function renderAuditedLease(lease) {
   const subject = `AS${lease.requester_asn}, incident ${lease.incident_id}`;
-  if (lease.destination === null) return h('div', {}, subject);
+  if (lease.match === null) return h('div', {}, subject);
   return h('div', {},
-    `${formatTraffic(lease)} on ${lease.link}, ${formatRate(lease.rate_pps)}: ` +
+    `${lease.match} on ${lease.link}, ${formatRate(lease.rate_pps)}: ` +
       formatConstant(lease.state),
     renderNote([subject, formatEvidence(lease), lease.detail].filter(Boolean).join('; ')));
 }
@@ -17,29 +25,65 @@ function renderAuditedLease(lease) {
 /** @param {AuditRecord} record */
 function renderDetail(record) {
   if (record.leases) return record.leases.map(renderAuditedLease);
+  const {override} = record;
   const facts = [
-    record.destination ? formatTraffic(record) : record.vector,
+    record.match || record.vector,
     record.tolerated_pps !== undefined && `${formatRate(record.tolerated_pps)} tolerated`,
     record.peak_pps !== undefined && `peak ${formatRate(record.peak_pps)}`,
+    override && `${override.link} of AS${override.asn}: ${formatOverride(override)}`,
   ];
   const id = record.incident_id || '';
   return [facts.filter(Boolean).join(', '), renderNote(h('a', {href: `#/incidents/${id}`}, id))];
 }
 
-/**
- * @param {string} cursor Empty for the newest records.
- * @returns {Promise<Content>}
- */
-export async function loadAuditPage(cursor) {
+/** @param {URLSearchParams} query */
+function renderFilterForm(query) {
+  /** @param {SubmitEvent & {target: HTMLFormElement}} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const fields = [...new FormData(event.target)]
+      .map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value);
+    location.hash = `#/audit/${new URLSearchParams(fields)}`;
+  };
+  return h('form.filters', {onsubmit},
+    h('select', {name: 'action', 'aria-label': 'Action'},
+      h('option', {value: ''}, 'Any action'),
+      ACTIONS.map((value) => h('option', {value, selected: value === query.get('action')},
+        formatConstant(value)))),
+    ['actor', 'incident', 'destination'].map((name) =>
+      h('input', {name, 'aria-label': name, placeholder: name, value: query.get(name) || ''})),
+    h('button.secondary', {}, 'Filter'));
+}
+
+/** @param {URLSearchParams} query */
+async function loadRecords(query) {
   /** @type {{records: AuditRecord[], next: string | null}} */
-  const page = await callApi('GET', `audit${cursor && `?before=${encodeURIComponent(cursor)}`}`);
+  const page = await callApi('GET', `audit?${query}`);
+  const olderQuery = new URLSearchParams(query);
+  olderQuery.set('before', String(page.next));
   return [
-    renderPageHeader('Audit log', 'Who asked for what, on which evidence. Newest first.'),
-    renderCard('Records', renderTable(page.records, {
+    renderTable(page.records, (record) => JSON.stringify(record), {
       'Time': (record) => formatTime(record.unix_s),
       'Actor': (record) => record.actor,
       'Action': (record) => h('b', {}, formatConstant(record.action)),
       'Detail': renderDetail,
-    }, 'No records.'), page.next !== null && h('a', {href: `#/audit/${page.next}`}, 'Older')),
+    }, String(query) ? 'Nothing matches the filter.' : 'No records.'),
+    page.next !== null && h('footer', {}, h('a', {href: `#/audit/${olderQuery}`}, 'Older')),
+  ];
+}
+
+/**
+ * @param {string} queryText The query of GET /v1/audit.
+ * @returns {Promise<Content>}
+ */
+export async function loadAuditPage(queryText) {
+  const query = new URLSearchParams(queryText);
+  const records = await loadRecords(query).catch((error) => {
+    if (!(error instanceof RefusalError) || error.code !== 'invalid_request') throw error;
+    return h('p.empty.problem', {role: 'alert'}, error.message);
+  });
+  return [
+    renderPageHeader('Audit log', 'Who asked for what, on which evidence. Newest first.'),
+    renderCard('Records', records, renderFilterForm(query)),
   ];
 }

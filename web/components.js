@@ -1,6 +1,7 @@
 // Elements that several pages use.
+import {downloadFile} from './api.js';
 import {h} from './dom.js';
-import {formatPercentage} from './format.js';
+import {formatError, formatPercentage} from './format.js';
 
 const MAX_ROW_COUNT = 500;
 
@@ -23,7 +24,7 @@ export function renderNote(...content) {
  * @param {Content} controls
  */
 export function renderCard(title, content, controls = null) {
-  return h('section.card', {'aria-label': title},
+  return h('section.card', {'aria-label': title, 'data-key': title},
     h('header', {}, h('h2', {}, title), controls), content);
 }
 
@@ -51,19 +52,31 @@ export function renderTile(title, severity, value, note) {
 /**
  * @template T
  * @param {T[]} rows
+ * @param {(row: T) => string} getKey Identifies a row across refreshes.
  * @param {Record<string, (row: T) => Content>} columns Cell renderers by column name.
  * @param {string} emptyText
  */
-export function renderTable(rows, columns, emptyText) {
+export function renderTable(rows, getKey, columns, emptyText) {
   if (rows.length === 0) return h('p.empty', {}, emptyText);
-  const renderers = Object.values(columns);
+  // A narrow screen shows each cell's "data-label" in place of the header row.
+  /** @param {T} row */
+  const renderRow = (row) => h('tr', {'data-key': getKey(row)},
+    Object.entries(columns).map(([name, renderCell]) =>
+      h('td', {'data-label': name}, h('div', {}, renderCell(row)))));
   return h('div.scrollable', {},
     h('table', {},
       h('thead', {}, h('tr', {}, Object.keys(columns).map((name) => h('th', {}, name)))),
-      h('tbody', {}, rows.slice(0, MAX_ROW_COUNT).map((row) =>
-        h('tr', {}, renderers.map((renderCell) => h('td', {}, renderCell(row))))))),
+      h('tbody', {}, rows.slice(0, MAX_ROW_COUNT).map(renderRow))),
     rows.length > MAX_ROW_COUNT &&
       h('p.empty', {}, `Showing the first ${MAX_ROW_COUNT} of ${rows.length} rows.`));
+}
+
+/**
+ * @param {import('./format.js').MemberDirectory} members
+ * @param {number} asn
+ */
+export function renderMember(members, asn) {
+  return [h('b', {}, members.getLabel(asn)), renderNote(members.getContact(asn))];
 }
 
 /** @param {number} fraction */
@@ -81,8 +94,18 @@ export function renderFraction(fraction) {
  */
 export function renderAction(context, style, label, onclick) {
   const disabled = context.status.token.role !== 'operator';
-  return h(`button.${style}`,
-    {type: 'button', disabled, title: disabled && 'This token is read-only', onclick}, label);
+  const title = disabled && 'This token is read-only';
+  return h(`button.${style}`, {type: 'button', 'data-key': label, disabled, title, onclick}, label);
+}
+
+/**
+ * @param {string} path Relative to /v1/.
+ * @param {string} fileName
+ */
+export function renderReportButton(path, fileName) {
+  const onclick = () => downloadFile(path, fileName)
+    .catch((error) => window.alert(`No report: ${formatError(error)}.`));
+  return h('button.secondary', {type: 'button', 'data-key': 'Report', onclick}, 'Report');
 }
 
 /**
@@ -95,14 +118,25 @@ export function renderFilter(context, label) {
     context.controls.filter = event.target.value;
     context.refresh();
   };
-  return h('input', {type: 'search', 'aria-label': label, placeholder: label, oninput});
+  const value = context.controls.filter;
+  return h('input', {type: 'search', 'aria-label': label, placeholder: label, value, oninput});
 }
 
 /**
+ * Every term must occur in a field. "not limited" is one term, and "limited" does not find it.
  * @param {PageContext} context
  * @param {string[]} fields
  */
 export function matchesFilter(context, ...fields) {
-  const text = fields.join(' ').toLowerCase();
-  return context.controls.filter.toLowerCase().split(' ').every((word) => text.includes(word));
+  const terms = context.controls.filter.toLowerCase().replace(/\s+/g, ' ').match(/(not )?\S+/g);
+  return (terms || []).every((term) => fields.some((field) =>
+    (field.startsWith('not ') ? field.startsWith(term) : field.toLowerCase().includes(term))));
+}
+
+/**
+ * @param {PageContext} context
+ * @param {string} text For a list that is empty without a filter.
+ */
+export function describeEmptyList(context, text) {
+  return context.controls.filter.trim() ? 'Nothing matches the filter.' : text;
 }

@@ -1,49 +1,83 @@
 // A modal form. Every change is confirmed in one, because rows can move during a click.
+import {UnknownOutcomeError} from './api.js';
 import {h, patchChildren} from './dom.js';
 import {formatError} from './format.js';
+
+// Longer than a double tap, whose second half would otherwise land on the confirmation.
+const SUBMIT_DELAY_MS = 600;
 
 /**
  * @typedef {object} DialogOptions
  * @property {string} title
  * @property {Content} content
  * @property {string} submitLabel
- * @property {(values: FormData) => Promise<string | void>} submit May resolve to a warning. The
- *     dialog stays open to show a warning or an error.
+ * @property {(values: FormData) => Promise<string | void>} submit May resolve to a notice. The
+ *     dialog stays open, or opens again, to show a notice or an error.
  */
+
+/** @param {unknown} error */
+function describeFailure(error) {
+  return error instanceof UnknownOutcomeError ?
+    `The outcome is unknown: ${error.message}. The change may still take effect, so check the ` +
+      'page or the audit log.' :
+    `Not changed: ${formatError(error)}.`;
+}
 
 /**
  * @param {PageContext} context
  * @param {DialogOptions} options
  */
 export function openDialog(context, options) {
-  const dialog = document.body.appendChild(document.createElement('dialog'));
+  if (document.querySelector('dialog[open]')) return;
+  const dialog = document.createElement('dialog');
+  /** @type {'opening' | 'ready' | 'sending' | 'done'} */
+  let phase = 'opening';
+  let mayHaveChanged = false;
+  let message = '';
 
   /** @param {SubmitEvent & {target: HTMLFormElement}} event */
   async function submitForm(event) {
     event.preventDefault();
-    renderForm(true, '');
-    const problem = await options.submit(new FormData(event.target))
-      .catch((error) => `Failed: ${formatError(error)}.`);
-    if (problem) renderForm(false, problem);
+    if (phase !== 'ready') return;
+    const values = new FormData(event.target);
+    phase = 'sending';
+    message = 'Waiting for the manager. Closing this dialog does not cancel the change.';
+    renderForm();
+    try {
+      message = await options.submit(values) || '';
+      phase = 'done';
+    } catch (error) {
+      mayHaveChanged = mayHaveChanged || error instanceof UnknownOutcomeError;
+      message = describeFailure(error);
+      phase = 'ready';
+    }
+    if (message) showForm();
     else dialog.close();
     await context.refresh();
   }
 
-  /**
-   * @param {boolean} isPending
-   * @param {string} problem
-   */
-  function renderForm(isPending, problem) {
+  function renderForm() {
+    const canCancel = !mayHaveChanged && (phase === 'opening' || phase === 'ready');
     patchChildren(dialog, h('form', {onsubmit: submitForm},
       h('h1', {}, options.title),
       options.content,
-      h('p.problem', {role: 'alert', hidden: !problem}, problem),
+      h(phase === 'ready' ? 'p.problem' : 'p.notice', {role: 'alert', hidden: !message}, message),
       h('div.actions', {},
-        h('button.secondary', {type: 'button', onclick: () => dialog.close()}, 'Cancel'),
-        h('button.primary', {disabled: isPending}, options.submitLabel))));
+        h('button.secondary', {type: 'button', onclick: () => dialog.close()},
+          canCancel ? 'Cancel' : 'Close'),
+        phase !== 'done' &&
+          h('button.primary', {disabled: phase !== 'ready'}, options.submitLabel))));
   }
 
-  renderForm(false, '');
-  dialog.onclose = () => dialog.remove();
-  dialog.showModal();
+  function showForm() {
+    renderForm();
+    if (!dialog.open) document.body.appendChild(dialog).showModal();
+  }
+
+  dialog.onclose = () => dialog.open || dialog.remove();
+  showForm();
+  setTimeout(() => {
+    phase = 'ready';
+    renderForm();
+  }, SUBMIT_DELAY_MS);
 }

@@ -18,7 +18,8 @@ function flattenContent(content) {
 
 /**
  * Builds a virtual element, by the hyperscript convention. A property named "on..." is an event
- * handler, and any other one is an attribute.
+ * handler, and any other one is an attribute. An element with a "data-key" is only ever patched
+ * into an element with the same key, so focus and clicks stay with the item that it stands for.
  * @param {string} selector A tag with optional classes, such as "td.number".
  * @param {Properties} properties
  * @param {Content[]} content
@@ -73,17 +74,38 @@ function patchNode(parent, node, child) {
   return element;
 }
 
+/** @param {ChildNode} node */
+function getNodeKey(node) {
+  return node instanceof Element ? node.getAttribute('data-key') || '' : '';
+}
+
 /**
  * @param {Element} parent
  * @param {Content} content
  */
 export function patchChildren(parent, content) {
-  const nodes = [...parent.childNodes];
-  const children = flattenContent(content);
-  children.forEach((child, index) => {
-    const node = patchNode(parent, nodes[index], child);
-    if (!nodes[index]) parent.append(node);
-    else if (node !== nodes[index]) nodes[index].replaceWith(node);
-  });
-  for (const node of nodes.slice(children.length)) node.remove();
+  /** @type {Map<string, ChildNode[]>} Nodes with the same key, or none, are reused in order. */
+  const nodesByKey = new Map();
+  for (const node of parent.childNodes) {
+    const nodes = nodesByKey.get(getNodeKey(node)) || [];
+    nodes.push(node);
+    nodesByKey.set(getNodeKey(node), nodes);
+  }
+  const patchedNodes = new Set(flattenContent(content).map((child) => {
+    const key = typeof child === 'string' ? '' : String(child.properties['data-key'] || '');
+    return patchNode(parent, (nodesByKey.get(key) || []).shift(), child);
+  }));
+  for (const node of [...parent.childNodes]) {
+    if (!patchedNodes.has(node)) node.remove();
+  }
+  const focused = document.activeElement;
+  let next = parent.firstChild;
+  for (const node of patchedNodes) {
+    if (node === next) next = node.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+  // An element loses the focus when it is moved.
+  if (focused instanceof HTMLElement && focused !== document.activeElement) {
+    focused.focus({preventScroll: true});
+  }
 }

@@ -36,14 +36,9 @@ export function formatConstant(name) {
   return name.replace(/_/g, ' ');
 }
 
-/** @param {Partial<Traffic>} traffic */
-export function formatTraffic(traffic) {
-  return [
-    `${traffic.vector_pending ? 'Unclassified traffic' : traffic.vector} to ${traffic.destination}`,
-    traffic.source_port !== undefined && `source port ${traffic.source_port}`,
-    traffic.destination_port !== undefined && `port ${traffic.destination_port}`,
-    traffic.upper_layer_length !== undefined && `length ${traffic.upper_layer_length}`,
-  ].filter(Boolean).join(', ');
+/** @param {Override} override */
+export function formatOverride({mode, rate_pps: pps}) {
+  return pps === null ? mode : `${mode} at ${formatRate(pps)}`;
 }
 
 /** @param {LinkEvidence} evidence */

@@ -3,10 +3,17 @@ import {
   renderBadge, renderCard, renderFraction, renderNote, renderPageHeader, renderTable, renderTile,
 } from './components.js';
 import {h} from './dom.js';
-import {formatCount, formatRate, MemberDirectory} from './format.js';
+import {formatCount, formatRate, formatTime, MemberDirectory} from './format.js';
 
 // Two clocks that are each within the allowed 2 s differ by at most this much.
 const MAX_CLOCK_OFFSET_MS = 4000;
+
+// The manager describes the consequence of a disconnection itself.
+/** @type {Record<string, string>} */
+const CONSEQUENCES = {
+  'not recording': 'Traces answer "unknown" for the link.',
+  'data plane down': 'New limits on its links stay pending.',
+};
 
 /** @typedef {Peer & {recording?: boolean, data_plane_ready?: boolean}} MonitoredNode */
 
@@ -28,7 +35,14 @@ export function countUnhealthyNodes(status) {
 
 /** @param {MonitoredNode} node */
 function renderState(node) {
-  return renderBadge(getProblem(node) ? 'critical' : 'good', getProblem(node) || 'healthy');
+  if (!getProblem(node)) return renderBadge('good', 'healthy');
+  const time = node.last_seen_unix_s;
+  return [
+    renderBadge('critical', getProblem(node)),
+    !node.connected &&
+      renderNote(time ? `since ${formatTime(time)}` : 'since this manager started'),
+    renderNote(node.consequence || CONSEQUENCES[getProblem(node)]),
+  ];
 }
 
 /** @param {Peer} peer */
@@ -59,10 +73,11 @@ function renderHealthTile(title, nodes) {
 
 /** @param {Status} status */
 function renderProbes(status) {
-  return renderTable(sortUnhealthyFirst(status.probes), {
+  return renderTable(sortUnhealthyFirst(status.probes), (probe) => probe.link, {
     'Link': (probe) => h('b', {}, probe.link),
     'Kind': (probe) => probe.kind,
-    'State': renderState,
+    'State': (probe) =>
+      [renderState(probe), [...probe.errors, ...probe.warnings].map((text) => renderNote(text))],
     'Coverage, last 60 s': (probe) =>
       (probe.connected ? renderFraction(probe.coverage_fraction) : '–'),
     'Clock skew': renderClockOffset,
@@ -81,7 +96,7 @@ function renderManagers(status) {
       ({...peer, label: 'Replica', manager: peer.name, contact: ''})),
     ...status.neighbors.map((peer) => ({...peer, label: members.getLabel(peer.asn)})),
   ];
-  return renderTable(sortUnhealthyFirst(managers), {
+  return renderTable(sortUnhealthyFirst(managers), (peer) => `${peer.label} ${peer.manager}`, {
     'Member': (peer) => [h('b', {}, peer.label), renderNote(peer.contact)],
     'Manager': (peer) => peer.manager,
     'State': renderState,
@@ -98,17 +113,23 @@ export function renderHealthPage({status}) {
   return [
     renderPageHeader('Health', `Bifrost ${status.version}; roster version ` +
       `${status.roster_version} with ${formatCount(status.member_count, 'member')}.`),
+    status.warnings.map((text) => h('p.banner.warning', {'data-key': 'warning'}, text)),
     h('div.tiles', {},
       renderHealthTile('Probes', status.probes), renderHealthTile('Enforcers', status.enforcers),
       renderHealthTile('Other replicas', status.replicas),
       renderHealthTile("Neighbors' managers", status.neighbors)),
     renderCard('Probe details', renderProbes(status)),
-    renderCard('Enforcer details', renderTable(status.enforcers, {
+    renderCard('Enforcer details', renderTable(status.enforcers, ({name}) => name, {
       'Name': (enforcer) => h('b', {}, enforcer.name),
       'State': (enforcer) => renderState(enforcer),
       'Rules': (enforcer) =>
         (enforcer.connected ? `${enforcer.rule_count} of ${enforcer.max_rule_count}` : '–'),
     }, 'No enforcers are configured.')),
     renderCard('Other managers', renderManagers(status)),
+    renderCard('Prefix settings', renderTable(status.prefix_settings, ({prefix}) => prefix, {
+      'Prefix': ({prefix}) => h('b', {}, prefix),
+      'Capacity': (settings) => formatRate(settings.capacity_pps),
+      'Never limited': (settings) => settings.never_limit_sources.join(', ') || '–',
+    }, "The manager's configuration has no [[prefixes]].")),
   ];
 }

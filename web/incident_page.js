@@ -1,22 +1,23 @@
 // One incident: where the flood enters, what is limited, what is unknown, and how to stop a limit.
 import {callApi} from './api.js';
 import {
-  matchesFilter, renderAction, renderBadge, renderCard, renderFraction, renderNote,
-  renderPageHeader, renderTable, renderTile,
+  matchesFilter, renderAction, renderBadge, renderCard, renderNote, renderPageHeader,
+  renderReportButton, renderTile,
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {
-  formatConstant, formatCount, formatEvidence, formatPercentage, formatRate, formatTime,
-  formatTraffic, MemberDirectory,
+  formatConstant, formatCount, formatPercentage, formatRate, formatTime, MemberDirectory,
 } from './format.js';
-import {
-  isInForce, renderCountdown, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
-  renderLeaseState,
-} from './lease_controls.js';
+import {renderEntriesCard, renderLimitsCard} from './incident_tables.js';
+import {isInForce} from './lease_controls.js';
 import {renderPathCard} from './path_graph.js';
 import {renderRateCard} from './rate_chart.js';
+import {readRateInput, renderRateInput} from './rate_input.js';
 import {describeSourceState, isLimited, listSources, sumShares} from './sources.js';
+
+// Clients count as failing below this fraction of the usual handshake rate.
+const LOW_HANDSHAKE_FRACTION = 0.5;
 
 /**
  * @param {PageContext} context
@@ -27,20 +28,17 @@ function renderIncidentActions(context, incident) {
   const editToleratedRate = () => openDialog(context, {
     title: 'Change the tolerated rate',
     content: [
-      h('label', {}, 'Tolerated rate (pps)', h('input', {
-        name: 'rate', type: 'number', min: 1, required: true,
-        value: Math.ceil(incident.tolerated_pps),
-      })),
+      renderRateInput('Tolerated rate', {required: true, value: Math.ceil(incident.tolerated_pps)}),
       renderNote('Flood traffic that may remain, shared among the entries.'),
     ],
     submitLabel: 'Change rate',
     submit: async (values) => {
-      await callApi('PATCH', path, {tolerated_pps: Number(values.get('rate'))});
+      await callApi('PATCH', path, {tolerated_pps: readRateInput(values)});
     },
   });
   const confirmClosure = () => openDialog(context, {
     title: 'Close this incident?',
-    content: h('p', {}, `This withdraws every limit on ${formatTraffic(incident)}, at every ` +
+    content: h('p', {}, `This withdraws every limit on ${incident.match}, at every ` +
       `member. The entries currently offer ${formatRate(incident.offered_pps)}.`),
     submitLabel: 'Close incident',
     submit: async () => {
@@ -60,34 +58,76 @@ function renderIncidentActions(context, incident) {
 function renderHeader(context, incident) {
   const isOpen = incident.state === 'open';
   return renderPageHeader(
-    [formatTraffic(incident), renderBadge(isOpen ? 'critical' : 'neutral', incident.state)],
+    [incident.match, renderBadge(isOpen ? 'critical' : 'neutral', incident.state)],
     [
       `Incident ${incident.id}, opened ${formatTime(incident.opened_unix_s)} ` +
         `by ${incident.opened_by}`,
       incident.closed_unix_s !== null &&
         `, closed ${formatTime(incident.closed_unix_s)} by ${incident.closed_by}`,
+      incident.capacity_pps !== null && `. Capacity: ${formatRate(incident.capacity_pps)}`,
+      incident.never_limit_sources.length > 0 &&
+        `. Never limited: ${incident.never_limit_sources.join(', ')}`,
     ],
-    isOpen && renderIncidentActions(context, incident));
+    [
+      renderReportButton(`incidents/${incident.id}/report`, `incident-${incident.id}.md`),
+      isOpen && renderIncidentActions(context, incident),
+    ]);
 }
 
 /** @param {Entry[]} ingress */
 function renderEntryTile(ingress) {
-  if (ingress.length === 0) return renderTile('Enters at', 'neutral', '–', 'no entry is confirmed');
+  if (ingress.length === 0) return renderTile('Enters at', 'neutral', '–', 'no flood verdict');
   const memberCount = new Set(ingress.map((entry) => entry.asn)).size;
   return renderTile('Enters at', 'neutral', formatCount(ingress.length, 'link'),
     `in ${formatCount(memberCount, 'member')}; ` +
     `${formatPercentage(ingress[0].share)} at AS${ingress[0].asn}`);
 }
 
+/** @param {Incident} incident */
+function renderClientsTile({handshakes_per_s: current, usual_handshakes_per_s: usual}) {
+  const title = "Clients' handshakes";
+  if (current === null) return renderTile(title, 'neutral', '–', 'not visible to the probes');
+  /** @param {number} rate */
+  const formatFrequency = (rate) => formatRate(rate).replace(/ ([kM]?)pps/, '$1/s');
+  const isLow = usual !== null && current < LOW_HANDSHAKE_FRACTION * usual;
+  return renderTile(title, isLow ? 'warning' : 'neutral', formatFrequency(current),
+    `before the incident: ${usual === null ? 'unknown' : formatFrequency(usual)}`);
+}
+
+/**
+ * A closed incident has no current rates.
+ * @param {Incident} incident
+ */
+function renderClosedTiles(incident) {
+  const counts = incident.limits.flatMap((limit) =>
+    (limit.dropped_packet_count === undefined ? [] : [limit.dropped_packet_count]));
+  const dropCount = counts.reduce((sum, count) => sum + count, 0);
+  return h('div.tiles', {},
+    renderEntryTile(incident.ingress),
+    renderTile('Peak', 'neutral', formatRate(incident.peak_pps), 'before the limits'),
+    renderTile('Dropped', 'neutral', counts.length > 0 ? formatCount(dropCount, 'packet') : '–',
+      `counted by ${counts.length} of ${formatCount(incident.limits.length, 'limit')}`));
+}
+
+/** @param {Limit[]} limits */
+function renderHarmWarning(limits) {
+  const losses = limits.filter((limit) => limit.harmful).map((limit) =>
+    `${formatPercentage(Number(limit.legitimate_loss_fraction))} on ${limit.link} ` +
+    `of AS${limit.asn}`);
+  return losses.length > 0 && h('p.banner.critical', {role: 'alert', 'data-key': 'harm'},
+    `Limits drop legitimate traffic, by estimate ${losses.slice(0, 3).join(', ')}` +
+    `${losses.length > 3 ? ` and on ${losses.length - 3} more` : ''}. ` +
+    'Raise the tolerated rate, or lift the limit.');
+}
+
 /**
  * @param {Incident} incident
  * @param {Source[]} sources
  */
-function renderTiles(incident, sources) {
+function renderOpenTiles(incident, sources) {
   const limitCount = incident.limits.filter(isInForce).length;
   const unlimitedCount =
     sources.filter((source) => source.kind === 'ingress' && !isLimited(source)).length;
-  const isExposed = incident.state === 'open' && unlimitedCount > 0;
   const gapCount = incident.unreached.filter((member) => member.partial).length;
   const boundaryCount = incident.boundaries.length;
   const unknownCount = new Set([
@@ -96,12 +136,14 @@ function renderTiles(incident, sources) {
   ]).size;
   return h('div.tiles', {},
     renderEntryTile(incident.ingress),
-    renderTile('Limited', isExposed ? 'critical' : limitCount > 0 ? 'good' : 'neutral',
+    renderTile('Limited', unlimitedCount > 0 ? 'critical' : limitCount > 0 ? 'good' : 'neutral',
       formatPercentage(sumShares(sources.filter(isLimited))),
       `${formatCount(limitCount, 'limit')} in force, ` +
-      `${formatCount(unlimitedCount, 'entry', 'entries')} without`),
+      `${formatCount(unlimitedCount, 'entry', 'entries')} without` +
+      (incident.undecided.length > 0 ? `, ${incident.undecided.length} undecided` : '')),
     renderTile('Reaches the victim', 'neutral', formatRate(incident.delivered_pps),
       `of ${formatRate(incident.offered_pps)}; ${formatRate(incident.tolerated_pps)} tolerated`),
+    renderClientsTile(incident),
     renderTile('Unknown', unknownCount > 0 ? 'warning' : 'neutral',
       formatCount(unknownCount, 'member'),
       `${incident.unreached.length - gapCount} silent, ${gapCount} with gaps, ` +
@@ -136,34 +178,6 @@ function renderUnknownCard(incident, members) {
 
 /**
  * @param {PageContext} context
- * @param {Incident} incident
- * @param {Source[]} sources
- * @param {MemberDirectory} members
- */
-function renderLimitsCard(context, incident, sources, members) {
-  const table = renderTable(sources, {
-    'Member and link': ({kind, entry}) => [
-      h('b', {title: members.getContact(entry.asn)}, members.getLabel(entry.asn)),
-      renderNote(`${entry.link} ${entry.direction}, ${kind}`),
-    ],
-    'Share': ({entry}) => renderFraction(entry.share),
-    'Offered': ({entry}) =>
-      [formatRate(entry.offered_pps), renderNote(`baseline ${formatRate(entry.baseline_pps)}`)],
-    'Trace evidence': ({entry}) => formatEvidence(entry),
-    'State': (source) => source.limits.length > 0 ? source.limits.map(renderLeaseState) :
-      renderBadge(describeSourceState(source).severity, 'not limited'),
-    'Limit': ({limits}) => limits.map(renderLeaseRate),
-    'Expires in': ({limits}) => limits.map(renderCountdown),
-    "Member's own check": ({limits}) => limits.map(renderLeaseEvidence),
-    '': ({entry, limits}) =>
-      entry.asn === incident.asn && limits.map((limit) => renderLeaseActions(context, limit)),
-  }, 'No entries.');
-  return renderCard('Entries and limits', table, incident.minor.length > 0 && renderNote(
-    `Not limited: ${formatCount(incident.minor.length, 'link')} with legitimate or minor traffic`));
-}
-
-/**
- * @param {PageContext} context
  * @param {string} id
  * @returns {Promise<Content>}
  */
@@ -174,14 +188,17 @@ export async function loadIncidentPage(context, id) {
   const sources = listSources(incident);
   const selected = sources.filter((source) => matchesFilter(context,
     members.getLabel(source.entry.asn), source.entry.link, describeSourceState(source).text,
-    isLimited(source) ? '' : 'not limited'));
+    source.entry.verdict, isLimited(source) ? 'limited' : 'not limited'));
+  const drawn = selected.filter((source) => source.kind !== 'minor' || isLimited(source));
   return [
     renderHeader(context, incident),
-    renderTiles(incident, sources),
+    renderHarmWarning(incident.limits),
+    incident.state === 'open' ? renderOpenTiles(incident, sources) : renderClosedTiles(incident),
     h('div.columns', {},
-      renderPathCard(context, incident, selected, members),
+      renderPathCard(context, incident, drawn, members),
       h('div.stack', {},
         renderRateCard(incident.rate_history), renderUnknownCard(incident, members))),
-    renderLimitsCard(context, incident, selected, members),
+    renderEntriesCard(context, incident, selected, members),
+    renderLimitsCard(context, incident, selected.flatMap((source) => source.limits), members),
   ];
 }

@@ -1,17 +1,36 @@
 // The list of this member's incidents, and the form that starts one.
 import {callApi} from './api.js';
 import {
-  matchesFilter, renderAction, renderBadge, renderCard, renderFilter, renderFraction, renderNote,
-  renderPageHeader, renderTable,
+  describeEmptyList, matchesFilter, renderAction, renderBadge, renderCard, renderFilter,
+  renderFraction, renderNote, renderPageHeader, renderTable,
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {formatCount, formatPercentage, formatRate, formatTime, formatTraffic} from './format.js';
+import {formatCount, formatPercentage, formatRate, formatTime} from './format.js';
+import {readRateInput, renderRateInput} from './rate_input.js';
 import {isLimited, listSources, sumShares} from './sources.js';
 
 const VECTORS = [
   'tcp_syn', 'tcp_syn_ack', 'tcp_ack', 'tcp_rst', 'udp', 'dns_response', 'fragment', 'icmp', 'any',
 ];
+
+/**
+ * An alert's tolerated rate would replace that of an open incident, so it is set separately.
+ * @param {FormData} values
+ */
+async function submitAlert(values) {
+  const rate = readRateInput(values);
+  const incident = await callApi('POST', 'incidents',
+    {destination: values.get('destination'), vector: values.get('vector') || null});
+  location.hash = `#/incidents/${incident.id}`;
+  if (!incident.new) {
+    return `Incident ${incident.id} already covers this traffic. Its tolerated rate of ` +
+      `${formatRate(incident.tolerated_pps)} is unchanged.`;
+  }
+  if (rate === null) return '';
+  return callApi('PATCH', `incidents/${incident.id}`, {tolerated_pps: rate}).then(() => '',
+    (error) => `The incident is open, but its tolerated rate is not confirmed: ${error.message}.`);
+}
 
 /** @param {PageContext} context */
 function openAlertDialog(context) {
@@ -25,25 +44,17 @@ function openAlertDialog(context) {
       h('label', {}, 'Vector', h('select', {name: 'vector'},
         h('option', {value: ''}, 'Infer from samples'),
         VECTORS.map((vector) => h('option', {}, vector)))),
-      h('label', {}, 'Tolerated rate (pps)',
-        h('input', {name: 'rate', type: 'number', min: 1, placeholder: '0.5% of the peak'})),
+      renderRateInput('Tolerated rate', {placeholder: 'automatic'}),
     ],
     submitLabel: 'Trace and limit',
-    submit: async (values) => {
-      const incident = await callApi('POST', 'incidents', {
-        destination: values.get('destination'),
-        vector: values.get('vector') || null,
-        tolerated_pps: Number(values.get('rate')) || null,
-      });
-      location.hash = `#/incidents/${incident.id}`;
-    },
+    submit: submitAlert,
   });
 }
 
 /** @param {IncidentSummary} incident */
 function renderIncidentLink(incident) {
   return [
-    h('a', {href: `#/incidents/${incident.id}`}, formatTraffic(incident)), renderNote(incident.id),
+    h('a', {href: `#/incidents/${incident.id}`}, incident.match), renderNote(incident.id),
   ];
 }
 
@@ -52,9 +63,23 @@ function renderOpening(incident) {
   return [formatTime(incident.opened_unix_s), renderNote(`by ${incident.opened_by}`)];
 }
 
-/** @param {IncidentSummary[]} incidents */
-function renderOpenIncidents(incidents) {
-  return renderTable(incidents, {
+/** @param {IncidentSummary} incident */
+function renderWarnings({limits, undecided, unreached}) {
+  const harmfulCount = limits.filter((limit) => limit.harmful).length;
+  const badges = [
+    harmfulCount > 0 && renderBadge('critical', formatCount(harmfulCount, 'harmful limit')),
+    undecided.length > 0 && renderBadge('warning', `${undecided.length} undecided`),
+    unreached.length > 0 && renderBadge('warning', `${unreached.length} unreached`),
+  ];
+  return badges.some(Boolean) ? h('div.badges', {}, badges) : '–';
+}
+
+/**
+ * @param {PageContext} context
+ * @param {IncidentSummary[]} incidents
+ */
+function renderOpenIncidents(context, incidents) {
+  return renderTable(incidents, (incident) => incident.id, {
     'Traffic': renderIncidentLink,
     'Enters at': ({ingress}) => ingress.length === 0 ? '–' : [
       formatCount(ingress.length, 'link'),
@@ -63,21 +88,23 @@ function renderOpenIncidents(incidents) {
     'Limited': (incident) => renderFraction(sumShares(listSources(incident).filter(isLimited))),
     'Offered': (incident) => formatRate(incident.offered_pps),
     'Delivered': (incident) => formatRate(incident.delivered_pps),
-    'Unreached': ({unreached}) => unreached.length === 0 ?
-      'none' : renderBadge('warning', formatCount(unreached.length, 'member')),
+    'Attention': renderWarnings,
     'Opened': renderOpening,
-  }, 'No open incidents.');
+  }, describeEmptyList(context, 'No open incidents.'));
 }
 
-/** @param {IncidentSummary[]} incidents */
-function renderClosedIncidents(incidents) {
-  return renderTable(incidents, {
+/**
+ * @param {PageContext} context
+ * @param {IncidentSummary[]} incidents
+ */
+function renderClosedIncidents(context, incidents) {
+  return renderTable(incidents, (incident) => incident.id, {
     'Traffic': renderIncidentLink,
     'Peak': (incident) => formatRate(incident.peak_pps),
     'Opened': renderOpening,
     'Closed': (incident) =>
       [formatTime(Number(incident.closed_unix_s)), renderNote(`by ${incident.closed_by}`)],
-  }, 'No closed incidents.');
+  }, describeEmptyList(context, 'No closed incidents.'));
 }
 
 /**
@@ -89,12 +116,12 @@ export async function loadIncidentsPage(context) {
   const {incidents} = await callApi('GET', 'incidents');
   /** @param {string} state */
   const selectIncidents = (state) => incidents.filter((incident) =>
-    incident.state === state && matchesFilter(context, incident.id, formatTraffic(incident)));
+    incident.state === state && matchesFilter(context, incident.id, incident.match));
   return [
     renderPageHeader('Incidents', "Floods toward this member's prefixes.",
       renderAction(context, 'primary', 'Start incident', () => openAlertDialog(context))),
-    renderCard('Open', renderOpenIncidents(selectIncidents('open')),
+    renderCard('Open', renderOpenIncidents(context, selectIncidents('open')),
       renderFilter(context, 'Filter by destination or vector')),
-    renderCard('Recently closed', renderClosedIncidents(selectIncidents('closed'))),
+    renderCard('Recently closed', renderClosedIncidents(context, selectIncidents('closed'))),
   ];
 }

@@ -1,11 +1,13 @@
 // A lease's state, countdown and decisions, on the incident page and the leases page.
 import {callApi} from './api.js';
-import {renderAction, renderBadge, renderNote} from './components.js';
+import {renderAction, renderBadge, renderNote, renderReportButton} from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {formatConstant, formatCount, formatEvidence, formatRate, formatTraffic} from './format.js';
+import {formatConstant, formatCount, formatEvidence, formatRate} from './format.js';
 
 const DEFAULT_LIFETIME_S = 60;
+const APPROVAL_TIMEOUT_MS = 5000;
+const APPROVAL_POLL_INTERVAL_MS = 250;
 const ENDED_STATES = ['refused', 'revoked', 'withdrawn', 'expired'];
 
 /** @param {Lease} lease */
@@ -37,9 +39,18 @@ export function renderLeaseState(lease) {
 
 /** @param {Lease} lease */
 export function renderLeaseRate(lease) {
-  const droppedCount = lease.dropped_packet_count;
-  return h('div', {title: formatTraffic(lease)}, formatRate(lease.rate_pps),
-    droppedCount !== undefined && renderNote(formatCount(droppedCount, 'drop')));
+  const classes = lease.classes || {verified_pps: 0, retransmitted_pps: 0};
+  return [
+    formatRate(lease.rate_pps),
+    classes.verified_pps > 0 && renderNote(`+ ${formatRate(classes.verified_pps)} verified`),
+    classes.retransmitted_pps > 0 &&
+      renderNote(`+ ${formatRate(classes.retransmitted_pps)} retransmitted`),
+  ];
+}
+
+/** @param {Lease} lease */
+export function renderDropCount({dropped_packet_count: count}) {
+  return count === undefined ? 'unknown' : formatCount(count, 'packet');
 }
 
 /** @param {Lease} lease */
@@ -57,13 +68,35 @@ export function renderCountdown(lease) {
 }
 
 /**
- * Resolves to a warning if the decision has not taken effect yet.
- * @param {string} method
+ * Resolves to a notice if the revocation has not taken effect yet.
  * @param {string} path
  */
-export async function submitDecision(method, path) {
-  const {applied} = await callApi(method, path);
+export async function submitRevocation(path) {
+  const {applied} = await callApi('DELETE', path);
   return applied ? '' : 'The decision is stored, but the data plane has not confirmed it yet.';
+}
+
+/**
+ * Resolves to a notice unless the rule is seen in force. The manager refuses the approval if the
+ * lease is no longer in the state that the operator saw.
+ * @param {Lease} lease
+ */
+async function submitApproval(lease) {
+  /** @type {{leases: Lease[]}} */
+  let {leases} =
+    await callApi('POST', `leases/${lease.id}/approval?expected_state=${lease.state}`);
+  const deadline = Date.now() + APPROVAL_TIMEOUT_MS;
+  // After a revocation, the requester may order the limit again with another match.
+  while (!leases.some((other) => isInForce(other) && other.incident_id === lease.incident_id &&
+      other.link === lease.link && other.direction === lease.direction)) {
+    if (Date.now() > deadline) {
+      return 'The approval is stored, but no rule is in force yet. That needs a current order ' +
+        `from AS${lease.requester_asn} and a working data plane.`;
+    }
+    await new Promise((resolve) => setTimeout(resolve, APPROVAL_POLL_INTERVAL_MS));
+    ({leases} = await callApi('GET', 'leases').catch(() => ({leases: []})));
+  }
+  return '';
 }
 
 /**
@@ -71,24 +104,24 @@ export async function submitDecision(method, path) {
  * @param {Lease} lease
  */
 export function renderLeaseActions(context, lease) {
-  const subject = h('p', {}, `${formatTraffic(lease)} on link ${lease.link}, ` +
+  const subject = h('p', {}, `${lease.match} on link ${lease.link}, ` +
     `limited to ${formatRate(lease.rate_pps)} for AS${lease.requester_asn}.`);
-  const path = `leases/${encodeURIComponent(lease.id)}`;
   const confirmApproval = () => openDialog(context, {
-    title: 'Approve this limit?',
+    title: lease.state === 'revoked' ? 'Lift the revocation of this limit?' : 'Approve this limit?',
     content: subject,
     submitLabel: 'Approve limit',
-    submit: () => submitDecision('POST', `${path}/approval`),
+    submit: () => submitApproval(lease),
   });
   const confirmRevocation = () => openDialog(context, {
     title: 'Revoke this limit?',
     content: [subject, renderNote('The rule is removed now, and its renewal is refused.')],
     submitLabel: 'Revoke limit',
-    submit: () => submitDecision('DELETE', path),
+    submit: () => submitRevocation(`leases/${lease.id}`),
   });
   return h('div.actions', {},
     ['awaiting_approval', 'revoked'].includes(lease.state) &&
       renderAction(context, 'primary', 'Approve', confirmApproval),
     !ENDED_STATES.includes(lease.state) &&
-      renderAction(context, 'destructive', 'Revoke', confirmRevocation));
+      renderAction(context, 'destructive', 'Revoke', confirmRevocation),
+    renderReportButton(`leases/${lease.id}/report`, `abuse-report-${lease.incident_id}.md`));
 }

@@ -1,14 +1,15 @@
 // The limits that this member hosts in its own network.
 import {callApi} from './api.js';
 import {
-  matchesFilter, renderAction, renderCard, renderFilter, renderNote, renderPageHeader, renderTable,
+  describeEmptyList, matchesFilter, renderAction, renderCard, renderFilter, renderMember,
+  renderNote, renderPageHeader, renderTable,
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {formatConstant, formatTraffic, MemberDirectory} from './format.js';
+import {formatConstant, MemberDirectory} from './format.js';
 import {
-  renderCountdown, renderLeaseActions, renderLeaseEvidence, renderLeaseRate, renderLeaseState,
-  submitDecision,
+  renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
+  renderLeaseState, submitRevocation,
 } from './lease_controls.js';
 
 /**
@@ -17,18 +18,18 @@ import {
  * @param {MemberDirectory} members
  */
 function renderLeases(context, leases, members) {
-  const selected = leases.filter((lease) => matchesFilter(context, lease.link, formatTraffic(lease),
+  const selected = leases.filter((lease) => matchesFilter(context, lease.link, lease.match || '',
     members.getLabel(lease.requester_asn), formatConstant(lease.state)));
-  return renderTable(selected, {
-    'Requested by': ({requester_asn: asn}) =>
-      [h('b', {}, members.getLabel(asn)), renderNote(members.getContact(asn))],
-    'Traffic': (lease) => [formatTraffic(lease), renderNote(`${lease.link} ${lease.direction}`)],
+  return renderTable(selected, (lease) => lease.id, {
+    'Requested by': (lease) => renderMember(members, lease.requester_asn),
+    'Match': (lease) => [lease.match, renderNote(`${lease.link} ${lease.direction}`)],
     'State': renderLeaseState,
-    'Limit': renderLeaseRate,
+    'Passes': renderLeaseRate,
+    'Dropped': renderDropCount,
     'Expires in': renderCountdown,
     "Own probe's evidence": renderLeaseEvidence,
     '': (lease) => renderLeaseActions(context, lease),
-  }, 'No leases.');
+  }, describeEmptyList(context, 'No leases.'));
 }
 
 /**
@@ -43,7 +44,7 @@ export async function loadLeasesPage(context) {
     title: 'Revoke every limit in this network?',
     content: h('p', {}, 'Every rule is removed now, and its renewal is refused.'),
     submitLabel: 'Revoke every limit',
-    submit: () => submitDecision('DELETE', 'leases'),
+    submit: () => submitRevocation('leases'),
   });
   return [
     renderPageHeader('Leases',

@@ -1,5 +1,5 @@
 // Sign-in, navigation and polling.
-import {callApi, clearToken, hasToken, storeToken, UnauthorizedError} from './api.js';
+import {callApi, clearToken, hasToken, RefusalError, storeToken} from './api.js';
 import {loadAuditPage} from './audit_page.js';
 import {renderBadge, renderNote} from './components.js';
 import {h, patchChildren} from './dom.js';
@@ -62,6 +62,7 @@ function signOut(problem = '') {
   clearTimeout(pollTimer);
   ++refreshCount;
   lastContext = lastContent = null;
+  controls = {...DEFAULT_CONTROLS};
   patchChildren(root, renderSignIn(problem));
 }
 
@@ -94,10 +95,10 @@ function renderPage(problem) {
   const renderBanner = (severity, text) => h(`p.banner.${severity}`, {role: 'alert'}, text);
   return [
     lastContext && renderNavigation(lastContext),
-    h('div', {},
+    h('div.banners', {},
       problem !== '' && renderBanner('critical', `Cannot refresh: ${problem}.${staleNote}`),
       status && status.history === 'possibly_stale' && renderBanner('warning',
-        'No other replica has answered, so incidents and the audit log may be stale.'),
+        'This replica cannot confirm that its incidents and audit log are current.'),
       status && status.enforcers.some((enforcer) => !enforcer.connected) && renderBanner('warning',
         'An enforcer is disconnected. It may hold leases that are not shown.')),
     h(problem ? 'main.stale' : 'main', {}, lastContent),
@@ -120,7 +121,9 @@ async function refresh() {
     lastContent = content;
   } catch (error) {
     if (refreshNumber !== refreshCount) return;
-    if (error instanceof UnauthorizedError) return signOut('The token is not valid.');
+    if (error instanceof RefusalError && error.code === 'unauthorized') {
+      return signOut('The token is not valid.');
+    }
     problem = formatError(error);
   }
   pollTimer = setTimeout(refresh, POLL_INTERVAL_MS);

@@ -1,6 +1,6 @@
 // Draws the flood from its entries, on the left, to the victim. Line width shows the rate. By
 // default only the largest entries are drawn, so the size of the alliance does not matter.
-import {renderCard, renderFilter, renderNote} from './components.js';
+import {describeEmptyList, renderCard, renderFilter, renderNote} from './components.js';
 import {h} from './dom.js';
 import {formatConstant, formatCount, formatPercentage, formatRate, truncateText} from './format.js';
 import {layOutPath} from './path_layout.js';
@@ -176,8 +176,8 @@ export function renderPathCard(context, incident, sources, members) {
   const remainder = sources.slice(DEFAULT_SOURCE_COUNT);
   const drawn = showsAll ? sources : sources.slice(0, DEFAULT_SOURCE_COUNT);
   return renderCard('Attack path', [
-    drawn.length > 0 ?
-      renderGraph(context, incident, drawn, members) : h('p.empty', {}, 'No entries.'),
+    drawn.length > 0 ? renderGraph(context, incident, drawn, members) :
+      h('p.empty', {}, describeEmptyList(context, 'No entries.')),
     remainder.length > 0 && renderRemainder(context, remainder),
   ], [renderNote('Main paths. Click an entry for all of its paths.'), filter]);
 }

@@ -1,19 +1,26 @@
-// Joins an incident's entries with their limits.
+// Joins an incident's entries with their limits and overrides.
 import {formatConstant} from './format.js';
 import {getLeaseSeverity, isInForce} from './lease_controls.js';
 
-/** @param {Entry | Limit} item */
+const UNTRACED_ENTRY = {
+  share: 0, offered_pps: 0, ceiling_pps: null, match_count: 0, false_match_bound: 1, verdict: '',
+  explanation: '',
+};
+
+/** @param {Entry | Limit | Override} item */
 export function getLinkKey(item) {
   return `${item.asn} ${item.link} ${item.direction}`;
 }
 
 /**
- * @param {IncidentSummary} incident
+ * @param {IncidentSummary & {minor?: Entry[]}} incident
  * @returns {Source[]} Sorted by decreasing share.
  */
 export function listSources(incident) {
   /** @type {[Source['kind'], Entry[]][]} */
   const groups = [
+    ['minor', incident.minor || []],
+    ['undecided', incident.undecided],
     ['boundary', incident.boundaries],
     ['reentry', incident.reentries],
     ['ingress', incident.ingress],
@@ -22,15 +29,20 @@ export function listSources(incident) {
   const sources = groups.flatMap(([kind, entries]) =>
     entries.map((entry) => ({kind, entry, limits: []})));
   const sourcesByLink = new Map(sources.map((source) => [getLinkKey(source.entry), source]));
-  for (const limit of incident.limits) {
-    const source = sourcesByLink.get(getLinkKey(limit));
-    if (source) {
-      source.limits.push(limit);
-    } else {
-      const entry = {...limit, share: 0, offered_pps: 0, baseline_pps: null};
-      sources.push({kind: 'earlier entry', entry, limits: [limit]});
+  /** @type {(item: Limit | Override) => Source} */
+  const getSource = (item) => {
+    let source = sourcesByLink.get(getLinkKey(item));
+    if (!source) {
+      const {asn, link, direction} = item;
+      const entry = {...UNTRACED_ENTRY, asn, link, direction};
+      source = {kind: 'earlier entry', entry, limits: []};
+      sources.push(source);
+      sourcesByLink.set(getLinkKey(item), source);
     }
-  }
+    return source;
+  };
+  for (const limit of incident.limits) getSource(limit).limits.push(limit);
+  for (const override of incident.overrides) getSource(override).override = override;
   return sources.sort((left, right) => right.entry.share - left.entry.share);
 }
 
@@ -55,5 +67,8 @@ export function describeSourceState(source) {
     return {severity: getLeaseSeverity(limit), text};
   }
   if (source.kind === 'ingress') return {severity: 'critical', text: 'not limited'};
-  return {severity: source.kind === 'boundary' ? 'warning' : 'neutral', text: source.kind};
+  if (source.kind === 'boundary' || source.kind === 'undecided') {
+    return {severity: 'warning', text: source.kind};
+  }
+  return {severity: 'neutral', text: 'not limited'};
 }

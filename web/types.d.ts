@@ -6,13 +6,9 @@ interface Member {
   contact: string;
 }
 
-interface Traffic {
-  destination: string | null;
-  vector: string | null;
-  vector_pending?: boolean;
-  source_port?: number;
-  destination_port?: number;
-  upper_layer_length?: number;
+interface DestinationSettings {
+  capacity_pps: number | null;
+  never_limit_sources: string[];
 }
 
 interface LinkEvidence {
@@ -26,7 +22,9 @@ interface Entry extends LinkEvidence {
   asn: number;
   share: number;
   offered_pps: number;
-  baseline_pps: number | null;
+  ceiling_pps: number | null;
+  verdict: string;
+  explanation: string;
   boundary_asn?: number;
 }
 
@@ -36,8 +34,10 @@ interface PathLink extends LinkEvidence {
   offered_pps: number;
 }
 
-interface Lease extends LinkEvidence, Traffic {
+interface Lease extends LinkEvidence {
   id: string;
+  match: string | null;
+  classes?: {verified_pps: number; retransmitted_pps: number};
   incident_id: string;
   requester_asn: number;
   placement: string;
@@ -53,6 +53,17 @@ interface Lease extends LinkEvidence, Traffic {
 
 interface Limit extends Lease {
   asn: number;
+  matched_pps: number | null;
+  legitimate_loss_fraction: number | null;
+  harmful: boolean;
+}
+
+interface Override {
+  asn: number;
+  link: string;
+  direction: 'in' | 'out';
+  mode: string;
+  rate_pps: number | null;
 }
 
 interface Unreached {
@@ -69,8 +80,9 @@ interface RatePoint {
   delivered_pps: number;
 }
 
-interface IncidentSummary extends Traffic {
+interface IncidentSummary {
   id: string;
+  match: string;
   state: 'open' | 'closed';
   opened_unix_s: number;
   opened_by: string;
@@ -80,14 +92,18 @@ interface IncidentSummary extends Traffic {
   offered_pps: number;
   delivered_pps: number;
   tolerated_pps: number;
+  usual_handshakes_per_s: number | null;
+  handshakes_per_s: number | null;
   ingress: Entry[];
+  undecided: Entry[];
+  overrides: Override[];
   reentries: Entry[];
   boundaries: Entry[];
   limits: Limit[];
   unreached: Unreached[];
 }
 
-interface Incident extends IncidentSummary {
+interface Incident extends IncidentSummary, DestinationSettings {
   asn: number;
   minor: Entry[];
   path: PathLink[];
@@ -99,21 +115,24 @@ interface Peer {
   connected: boolean;
   round_trip_ms?: number;
   clock_offset_ms?: number;
+  last_seen_unix_s?: number | null;
+  consequence?: string;
 }
 
 interface Probe extends Peer {
   link: string;
   kind: string;
   recording: boolean;
+  errors: string[];
+  warnings: string[];
   sealed_through_unix_s: number;
   coverage_fraction: number;
   inbound_pps: number;
   outbound_pps: number;
 }
 
-interface Enforcer {
+interface Enforcer extends Peer {
   name: string;
-  connected: boolean;
   data_plane_ready: boolean;
   rule_count: number;
   max_rule_count: number;
@@ -128,7 +147,9 @@ interface Status {
   roster_version: number;
   member_count: number;
   history: string;
+  warnings: string[];
   prefixes: string[];
+  prefix_settings: (DestinationSettings & {prefix: string})[];
   token: {name: string; role: 'operator' | 'read_only'};
   probes: Probe[];
   enforcers: Enforcer[];
@@ -136,7 +157,10 @@ interface Status {
   neighbors: (Peer & Member & {manager: string})[];
 }
 
-interface AuditRecord extends Partial<Traffic> {
+interface AuditRecord {
+  match?: string;
+  vector?: string;
+  override?: Override;
   unix_s: number;
   actor: string;
   action: string;
@@ -161,10 +185,11 @@ type Content = VirtualElement | string | number | false | null | Content[];
 
 type Severity = 'good' | 'warning' | 'critical' | 'neutral';
 
-// An entry, reentry or boundary with the limits on its link. A limit may outlast its entry.
+// An entry with the limits and the override on its link. Those may outlast the entry.
 interface Source {
-  kind: 'ingress' | 'reentry' | 'boundary' | 'earlier entry';
+  kind: 'ingress' | 'reentry' | 'boundary' | 'undecided' | 'minor' | 'earlier entry';
   entry: Entry;
+  override?: Override;
   limits: Limit[];
 }
 

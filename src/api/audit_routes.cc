@@ -8,6 +8,11 @@ namespace {
 
 constexpr size_t kDefaultPageSize = 100;
 constexpr size_t kMaxPageSize = 1000;
+constexpr auto kAuditActions = std::to_array<std::string_view>(
+    {"incident_opened", "incident_closed", "incident_changed", "tolerated_rate_set",
+     "link_override_set", "vector_inferred", "flood_measured", "lease_requested", "lease_accepted",
+     "lease_refused", "lease_approved", "lease_revoked", "lease_revoked_all", "lease_ended",
+     "lease_incident_closed"});
 
 std::string format_cursor(const wire::Event& event) {
   return fmt::format("{}-{}", event.logical_time(), event.writer_id());
@@ -39,13 +44,54 @@ bool concerns_incident(const wire::Event& event, const std::string& id) {
          std::ranges::count(event.lease().leases(), id, &wire::LeaseStatus::incident_id) > 0;
 }
 
+// The query parameters that select records. An empty value selects every record.
+class AuditFilter {
+ public:
+  static Result<AuditFilter> create(QueryParameters query) {
+    AuditFilter filter;
+    filter.incident_id_ = query["incident"];
+    filter.actor_ = normalize_text(query["actor"]);
+    filter.action_ = normalize_text(query["action"]);
+    if (!filter.action_.empty() && std::ranges::count(kAuditActions, filter.action_) == 0) {
+      return make_input_error("action is {}; expected one of {}", quote_text(filter.action_),
+                              fmt::join(kAuditActions, ", "));
+    }
+    if (!query["destination"].empty()) {
+      BIFROST_ASSIGN(filter.destination_, parse_prefix(query["destination"]));
+    }
+    return filter;
+  }
+
+  bool operator()(const wire::Event& event) const {
+    return !event.has_lease_samples() &&
+           (incident_id_.empty() || concerns_incident(event, incident_id_)) &&
+           (actor_.empty() || normalize_text(event.actor()) == actor_) &&
+           (!destination_ || concerns_destination(event)) &&
+           (action_.empty() || convert_audit_record(event).at("action") == action_);
+  }
+
+ private:
+  bool concerns_destination(const wire::Event& event) const {
+    const auto overlaps = [&](const wire::TrafficFilter& message) {
+      const Result<TrafficFilter> filter = from_wire(message);
+      return filter && filter->destination.overlaps(*destination_);
+    };
+    return overlaps(event.incident().opened().filter()) ||
+           std::ranges::any_of(event.lease().leases(), [&](const wire::LeaseStatus& lease) {
+             return overlaps(lease.limit().filter());
+           });
+  }
+
+  std::string incident_id_;
+  std::string actor_;
+  std::string action_;
+  std::optional<Prefix> destination_;
+};
+
 Result<> list_audit_records(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const EventOrder end, read_cursor(call.query));
   BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query));
-  const std::string id = call.query.contains("incident") ? call.query.at("incident") : "";
-  const auto is_selected = [id](const wire::Event& event) {
-    return id.empty() || concerns_incident(event, id);
-  };
+  BIFROST_ASSIGN(const AuditFilter is_selected, AuditFilter::create(call.query));
   const auto send_page = [reply = call.reply, page_size, history = manager.get_log().get_state()](
                              Result<std::vector<wire::Event>> result) {
     if (!result) return reply.send_error(result.error());
@@ -63,12 +109,13 @@ Result<> list_audit_records(Manager& manager, const ApiCall& call) {
 }  // namespace
 
 void add_audit_routes(std::vector<Route>& routes) {
-  routes.push_back({.method = "GET",
-                    .path = "/v1/audit",
-                    .handle = list_audit_records,
-                    .access = Access::kReadOnly,
-                    .query_names = {"before", "incident", "limit"},
-                    .needs_history = true});
+  routes.push_back(
+      {.method = "GET",
+       .path = "/v1/audit",
+       .handle = list_audit_records,
+       .access = Access::kReadOnly,
+       .query_names = {"action", "actor", "before", "destination", "incident", "limit"},
+       .needs_history = true});
 }
 
 }  // namespace bifrost

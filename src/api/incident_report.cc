@@ -5,19 +5,20 @@
 #include <set>
 
 #include "api/path_diagram.h"
+#include "api/sample_header.h"
 
 namespace bifrost {
 namespace {
 
-std::string describe_evidence(const Json& resource) {
-  const uint64_t match_count = resource.at("match_count");
-  const Json& bound = resource.at("false_match_bound");
-  if (match_count == 0 || !bound.is_number()) return "-";
-  return fmt::format("{} matches, p <= {:.0e}", match_count, std::max(bound.get<double>(), 1e-300));
-}
-
 std::string describe_change(const Json& unix_s, const Json& actor) {
   return fmt::format("{} by {}", format_unix_time(unix_s), actor.get<std::string>());
+}
+
+std::string describe_handshakes(const Json& incident) {
+  const Json& usual = incident.at("usual_handshakes_per_s");
+  return fmt::format("{:.1f}/s; before the incident {}",
+                     incident.at("handshakes_per_s").get<double>(),
+                     usual.is_null() ? "unknown" : fmt::format("{:.1f}/s", usual.get<double>()));
 }
 
 Section describe_overview(const Json& incident, const MemberDirectory& members) {
@@ -35,16 +36,21 @@ Section describe_overview(const Json& incident, const MemberDirectory& members) 
     properties.emplace_back(
         "Closed", describe_change(incident.at("closed_unix_s"), incident.at("closed_by")));
   }
-  if (const Json& onset = incident.at("onset_unix_s"); !onset.is_null()) {
-    properties.emplace_back("Flood onset", format_unix_time(onset));
-  }
-  for (const auto& [name, field] : {std::pair{"Peak rate", "peak_pps"},
-                                    {"Baseline rate", "baseline_pps"},
-                                    {"Offered rate", "offered_pps"},
-                                    {"Delivered rate", "delivered_pps"},
-                                    {"Tolerated rate", "tolerated_pps"}}) {
+  const std::string suffix = incident.at("state") == "closed" ? " at close" : "";
+  for (const auto& [name, field] : {std::pair<std::string, const char*>{"Peak rate", "peak_pps"},
+                                    {"Offered rate" + suffix, "offered_pps"},
+                                    {"Delivered rate" + suffix, "delivered_pps"},
+                                    {"Tolerated rate", "tolerated_pps"},
+                                    {"Capacity", "capacity_pps"}}) {
     if (!incident.at(field).is_null())
       properties.emplace_back(name, format_rate(incident.at(field)));
+  }
+  if (!incident.at("handshakes_per_s").is_null()) {
+    properties.emplace_back("Clients' handshakes" + suffix, describe_handshakes(incident));
+  }
+  if (const std::vector<std::string> sources = incident.at("never_limit_sources");
+      !sources.empty()) {
+    properties.emplace_back("Never limited", fmt::to_string(fmt::join(sources, ", ")));
   }
   properties.emplace_back(
       "Samples", fmt::format("{} used, {} not needed", incident.at("used_sample_count").dump(),
@@ -53,15 +59,16 @@ Section describe_overview(const Json& incident, const MemberDirectory& members) 
 }
 
 Section describe_entries(std::string title, const Json& entries, const MemberDirectory& members) {
-  Section section{.title = std::move(title),
-                  .column_names = {"Member", "Link", "Share", "Offered", "Baseline", "Evidence"}};
+  Section section{
+      .title = std::move(title),
+      .column_names = {"Member", "Link", "Share", "Offered", "Evidence", "Verdict", "Reason"}};
   for (const Json& entry : entries) {
     const std::string link = entry.at("link");
     section.rows.push_back({members.get_label(entry.at("asn")),
                             entry.at("direction") == "in" ? link : "unknown; leaves on " + link,
                             format_percentage(entry.at("share")),
-                            describe_rate(entry.at("offered_pps")),
-                            describe_rate(entry.at("baseline_pps")), describe_evidence(entry)});
+                            describe_rate(entry.at("offered_pps")), describe_evidence(entry),
+                            entry.at("verdict"), entry.at("explanation")});
   }
   return section;
 }
@@ -80,13 +87,36 @@ Section describe_boundaries(const Json& boundaries, const MemberDirectory& membe
 
 Section describe_limits(const Json& limits, const MemberDirectory& members) {
   Section section{.title = "Limits",
-                  .column_names = {"Member", "Link", "Placement", "Rate", "Expires in",
-                                   "Member's evidence", "State"}};
+                  .column_names = {"Member", "Link", "Placement", "State", "Expires in", "Dropped",
+                                   "Legitimate loss", "Member's evidence", "Rate", "Match"}};
   for (const Json& limit : limits) {
-    section.rows.push_back({members.get_label(limit.at("asn")), limit.at("link"),
-                            limit.at("placement"), describe_rate(limit.at("rate_pps")),
-                            describe_lease_expiry(limit), describe_evidence(limit),
-                            describe_lease_state(limit)});
+    const Json& loss = limit.at("legitimate_loss_fraction");
+    section.rows.push_back(
+        {members.get_label(limit.at("asn")), describe_link(limit), limit.at("placement"),
+         describe_lease_state(limit), describe_lease_expiry(limit), describe_drop_count(limit),
+         loss.is_null() ? "unknown" : format_percentage(loss), describe_evidence(limit),
+         describe_lease_rate(limit), describe_traffic(limit)});
+  }
+  return section;
+}
+
+void add_harm_warnings(const Json& limits, const MemberDirectory& members, Document& document) {
+  for (const Json& limit : limits) {
+    if (!limit.at("harmful")) continue;
+    document.push_back(
+        {.paragraph = fmt::format(
+             "Warning: the limit on {} of {} drops an estimated {} of that link's legitimate "
+             "traffic. Raise the tolerated rate, or lift the limit.",
+             describe_link(limit), members.get_label(limit.at("asn")),
+             format_percentage(limit.at("legitimate_loss_fraction")))});
+  }
+}
+
+Section describe_overrides(const Json& overrides, const MemberDirectory& members) {
+  Section section{.title = "Operator's overrides", .column_names = {"Member", "Link", "Mode"}};
+  for (const Json& choice : overrides) {
+    section.rows.push_back(
+        {members.get_label(choice.at("asn")), describe_link(choice), describe_override(choice)});
   }
   return section;
 }
@@ -129,16 +159,41 @@ std::string MemberDirectory::get_contact(uint32_t asn) const {
 }
 
 std::string describe_traffic(const Json& resource) {
-  if (resource.at("destination").is_null()) return "-";
-  std::string text =
-      resource.value("vector_pending", false) ? "unclassified traffic" : resource.at("vector");
-  text += " to " + resource.at("destination").get<std::string>();
-  for (const auto& [name, field] : {std::pair{"source port", "source_port"},
-                                    {"destination port", "destination_port"},
-                                    {"length", "upper_layer_length"}}) {
-    if (resource.contains(field)) text += fmt::format(", {} {}", name, resource.at(field).dump());
+  return resource.at("match").is_null() ? "-" : resource.at("match");
+}
+
+std::string describe_link(const Json& resource) {
+  const std::string link = resource.at("link");
+  return resource.at("direction") == "in" ? link : link + " (outbound)";
+}
+
+std::string describe_evidence(const Json& resource) {
+  const uint64_t match_count = resource.at("match_count");
+  const Json& bound = resource.at("false_match_bound");
+  if (match_count == 0 || !bound.is_number()) return "-";
+  return fmt::format("{} matches, p <= {:.0e}", match_count, std::max(bound.get<double>(), 1e-300));
+}
+
+std::string describe_override(const Json& choice) {
+  const std::string mode = choice.at("mode");
+  return choice.at("rate_pps").is_null() ? mode
+                                         : mode + " at " + format_rate(choice.at("rate_pps"));
+}
+
+std::string describe_lease_rate(const Json& lease) {
+  std::string text = describe_rate(lease.at("rate_pps"));
+  const Json classes = lease.value("classes", Json::object());
+  for (const std::string name : {"verified", "retransmitted"}) {
+    if (const double pps = classes.value(name + "_pps", 0.0); pps > 0) {
+      text += fmt::format(" + {} {}", format_rate(pps), name);
+    }
   }
   return text;
+}
+
+std::string describe_drop_count(const Json& resource) {
+  return resource.contains("dropped_packet_count") ? resource.at("dropped_packet_count").dump()
+                                                   : "unknown";
 }
 
 std::string describe_lease_state(const Json& lease) {
@@ -206,17 +261,23 @@ void add_unreached_sections(const Json& unreached, const MemberDirectory& member
 
 Document describe_incident(const Json& incident) {
   const MemberDirectory members(incident.at("members"));
-  Section ingress = describe_entries("Ingress", incident.at("ingress"), members);
-  if (ingress.rows.empty()) ingress.paragraph = "No entry is confirmed.";
-  Document document = {describe_overview(incident, members),
-                       std::move(ingress),
-                       describe_entries("Reentries (after leaving the alliance elsewhere)",
-                                        incident.at("reentries"), members),
-                       describe_boundaries(incident.at("boundaries"), members),
-                       describe_limits(incident.at("limits"), members),
-                       {.title = "Path, from the victim upstream",
-                        .preformatted_lines = draw_path_tree(incident.at("path"),
-                                                             make_path_labels(incident, members))}};
+  Document document = {describe_overview(incident, members)};
+  add_harm_warnings(incident.at("limits"), members, document);
+  document.push_back(describe_entries("Ingress", incident.at("ingress"), members));
+  if (incident.at("ingress").empty()) document.back().paragraph = "No entry has a flood verdict.";
+  for (const auto& [title, list] :
+       {std::pair{"Reentries (after leaving the alliance elsewhere)", "reentries"},
+        {"Undecided (limited only on an operator's order)", "undecided"},
+        {"Other entries", "minor"}}) {
+    document.push_back(describe_entries(title, incident.at(list), members));
+  }
+  document.insert(document.end(), {describe_boundaries(incident.at("boundaries"), members),
+                                   describe_limits(incident.at("limits"), members),
+                                   describe_overrides(incident.at("overrides"), members),
+                                   {.title = "Path, from the victim upstream",
+                                    .preformatted_lines = draw_path_tree(
+                                        incident.at("path"), make_path_labels(incident, members))},
+                                   describe_sample_headers(incident.at("sample_headers"))});
   add_unreached_sections(incident.at("unreached"), members, document);
   return document;
 }

@@ -22,6 +22,14 @@ class MemberDirectory {
 
 // Takes an incident or a lease: "tcp_syn to 198.18.0.1/32, destination port 80".
 std::string describe_traffic(const Json& resource);
+// Takes an entry, a lease or an override: "b-edge", or "a-b (outbound)".
+std::string describe_link(const Json& resource);
+std::string describe_evidence(const Json& resource);
+// "pinned at 500 pps"
+std::string describe_override(const Json& choice);
+// The rate with the allowances of the client classes.
+std::string describe_lease_rate(const Json& lease);
+std::string describe_drop_count(const Json& resource);
 // "active", or "refused (policy: ...)".
 std::string describe_lease_state(const Json& lease);
 std::string describe_lease_expiry(const Json& lease);

@@ -2,6 +2,7 @@
 
 #include "api/alert_request.h"
 #include "api/incident_report.h"
+#include "api/override_request.h"
 #include "api/resources.h"
 #include "api/route.h"
 #include "capture/capture_file.h"
@@ -40,6 +41,7 @@ IncidentService::ChangeCallback make_change_callback(Manager& manager, const Api
     reply.send([converter = IncidentConverter(manager), change = std::move(*result)] {
       Json json = converter.convert(change.incident);
       json["copy_count"] = change.copy_count;
+      json["new"] = change.is_new;
       HttpResponse response = make_json_response(json, change.is_new ? 201 : 200);
       if (change.is_new) response.headers["Location"] = "/v1/incidents/" + change.incident.id;
       return response;
@@ -64,6 +66,36 @@ Result<> set_tolerated_rate(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const PacketRate rate, parse_tolerated_rate_request(call.body));
   manager.get_incidents().set_tolerated_rate(call.id, rate, call.token.name,
                                              make_change_callback(manager, call));
+  return {};
+}
+
+// P2: an operator may limit only a link that the trace has confirmed as an entry.
+Result<> check_override_target(const IncidentView& incident, const LinkOverride& choice) {
+  if (choice.mode() == LinkOverride::MODE_AUTOMATIC) return {};
+  const auto is_target = [&](uint32_t asn, const auto& link) {
+    return asn == choice.asn() && link.link() == choice.link() &&
+           link.direction() == choice.direction();
+  };
+  const auto is_target_entry = [&](const auto& entry) { return is_target(entry.asn(), entry); };
+  const wire::IncidentFindings& findings = incident.findings;
+  for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries(),
+                              &findings.minor_entries(), &findings.undecided_entries()}) {
+    if (std::ranges::any_of(*entries, is_target_entry)) return {};
+  }
+  for (const wire::IncidentFindings::Lease& limit : findings.limits()) {
+    if (is_target(limit.asn(), limit.status().limit())) return {};
+  }
+  if (std::ranges::any_of(incident.link_overrides, is_target_entry)) return {};
+  return make_input_error("link {} of AS{}, direction {}, is not a confirmed entry of incident {}",
+                          choice.link(), choice.asn(), to_string(choice.direction()), incident.id);
+}
+
+Result<> set_link_override(Manager& manager, const ApiCall& call) {
+  BIFROST_ASSIGN(const IncidentView incident, manager.get_incidents().get_incident(call.id));
+  BIFROST_ASSIGN(const LinkOverride choice, parse_override_request(call.body));
+  BIFROST_TRY(check_override_target(incident, choice));
+  manager.get_incidents().set_link_override(call.id, choice, call.token.name,
+                                            make_change_callback(manager, call));
   return {};
 }
 
@@ -216,6 +248,10 @@ void add_incident_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "DELETE",
                     .path = "/v1/incidents/{id}",
                     .handle = close_incident,
+                    .needs_history = true});
+  routes.push_back({.method = "POST",
+                    .path = "/v1/incidents/{id}/overrides",
+                    .handle = set_link_override,
                     .needs_history = true});
   routes.push_back({.method = "GET",
                     .path = "/v1/incidents/{id}/report",

@@ -1,9 +1,13 @@
+#include "api/abuse_report.h"
 #include "api/resources.h"
 #include "api/route.h"
+#include "common/text.h"
 #include "manager/manager.h"
 
 namespace bifrost {
 namespace {
+
+constexpr size_t kMaxReportEventCount = 20'000;
 
 OrderService::DecisionCallback make_decision_callback(const ApiCall& call) {
   return [reply = call.reply](const Result<DecisionOutcome>& outcome) {
@@ -28,6 +32,48 @@ Result<> list_leases(Manager& manager, const ApiCall& call) {
 
 Result<> approve_lease(Manager& manager, const ApiCall& call) {
   manager.get_orders().approve_lease(call.id, call.token.name, make_decision_callback(call));
+  return {};
+}
+
+void send_abuse_report(Manager& manager, const wire::LeaseStatus& subject, bool is_json,
+                       const ApiReply& reply) {
+  const auto is_relevant = [id = subject.incident_id()](const wire::Event& event) {
+    return event.lease_samples().incident_id() == id ||
+           std::ranges::count(event.lease().leases(), id, &wire::LeaseStatus::incident_id) > 0;
+  };
+  manager.get_log().read_backward(
+      {}, kMaxReportEventCount, is_relevant,
+      [&manager, subject, is_json, reply](Result<std::vector<wire::Event>> result) {
+        if (!result) return reply.send_error(result.error());
+        reply.send([subject, is_json, events = std::move(*result),
+                    leases = manager.get_orders().list_leases(), roster = manager.get_roster(),
+                    asn = manager.get_transport().get_local_node().asn]() -> HttpResponse {
+          const Json report = build_abuse_report(subject, events, leases, *roster, asn);
+          if (is_json) return make_json_response(report);
+          return {200, render_markdown(describe_abuse_report(report)),
+                  "text/markdown; charset=utf-8"};
+        });
+      });
+}
+
+// The audit log outlasts the list of ended leases, so the lease is searched there.
+Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
+  BIFROST_ASSIGN(const auto format, call.get_choice("format", {"markdown", "json"}));
+  const auto find_lease = [id = call.id](const wire::Event& event) -> const wire::LeaseStatus* {
+    const auto& leases = event.lease().leases();
+    const auto lease = std::ranges::find(leases, id, &wire::LeaseStatus::lease_id);
+    return lease == leases.end() ? nullptr : &*lease;
+  };
+  manager.get_log().read_backward(
+      {}, 1, find_lease,
+      [&manager, find_lease, id = call.id, is_json = format == "json",
+       reply = call.reply](const Result<std::vector<wire::Event>>& events) {
+        if (!events) return reply.send_error(events.error());
+        if (events->empty()) {
+          return reply.send_error({ErrorCode::kNotFound, "there is no lease " + quote_text(id)});
+        }
+        send_abuse_report(manager, *find_lease(events->front()), is_json, reply);
+      });
   return {};
 }
 
@@ -57,6 +103,12 @@ void add_lease_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "DELETE",
                     .path = "/v1/leases/{id}",
                     .handle = revoke_lease,
+                    .needs_history = true});
+  routes.push_back({.method = "GET",
+                    .path = "/v1/leases/{id}/report",
+                    .handle = get_abuse_report,
+                    .access = Access::kReadOnly,
+                    .query_names = {"format"},
                     .needs_history = true});
   routes.push_back({.method = "POST",
                     .path = "/v1/leases/{id}/approval",

@@ -2,7 +2,10 @@
 
 #include <set>
 
+#include "api/override_request.h"
+#include "api/sample_header.h"
 #include "api/verdict_text.h"
+#include "incident/limit_harm.h"
 #include "lease/lease.h"
 #include "lease/order_service.h"
 
@@ -10,9 +13,6 @@ namespace bifrost {
 namespace {
 
 using Findings = wire::IncidentFindings;
-
-// A limit that costs its link's clients more than this is reported as harmful.
-constexpr double kHarmfulLossFraction = 0.05;
 
 Json convert_optional(bool has_value, double value) {
   return has_value ? Json(value) : Json();
@@ -24,9 +24,9 @@ Json convert_range(const FieldRange& range) {
 
 Json convert_pattern(const HeaderPattern& pattern) {
   Json json = Json::object();
-  for (const Prefix& prefix : pattern.sources) json["sources"].push_back(to_string(prefix));
-  for (const Prefix& prefix : pattern.excluded_sources) {
-    json["excluded_sources"].push_back(to_string(prefix));
+  if (!pattern.sources.empty()) json["sources"] = convert_prefixes(pattern.sources);
+  if (!pattern.excluded_sources.empty()) {
+    json["excluded_sources"] = convert_prefixes(pattern.excluded_sources);
   }
   if (pattern.protocol) json["protocol"] = *pattern.protocol;
   if (pattern.upper_layer_lengths) {
@@ -56,27 +56,6 @@ Json convert_wire_filter(const wire::TrafficFilter& message) {
                 : Json{{"destination", nullptr}, {"vector", nullptr}, {"match", nullptr}};
 }
 
-// Releases before 0.4.0 stored no verdict; `implied_verdict` is that of the entry's list.
-Json convert_entry(const Findings::Entry& entry, wire::Verdict implied_verdict) {
-  const bool has_verdict = entry.verdict() != wire::VERDICT_UNSPECIFIED;
-  Json json = {{"asn", entry.asn()},
-               {"link", entry.link()},
-               {"direction", to_string(entry.direction())},
-               {"share", entry.share()},
-               {"match_count", entry.match_count()},
-               {"false_match_bound", entry.false_match_bound()},
-               {"offered_pps", entry.offered_pps()},
-               {"verdict", to_string(has_verdict ? entry.verdict() : implied_verdict)},
-               {"reason", to_string(entry.reason())},
-               {"explanation", explain_verdict(entry)},
-               {"ceiling_pps", convert_optional(entry.has_ceiling_pps(), entry.ceiling_pps())},
-               {"suspect_count", entry.suspect_count()},
-               {"normal_count", entry.normal_count()},
-               {"baseline_pps", nullptr}};
-  if (entry.boundary_asn() != 0) json["boundary_asn"] = entry.boundary_asn();
-  return json;
-}
-
 Json convert_entries(const google::protobuf::RepeatedPtrField<Findings::Entry>& entries,
                      wire::Verdict implied_verdict) {
   return convert_all(
@@ -101,8 +80,7 @@ Json convert_limit(const Findings::Lease& limit) {
   json["matched_pps"] = convert_optional(limit.has_matched_pps(), limit.matched_pps());
   json["legitimate_loss_fraction"] =
       convert_optional(limit.has_legitimate_loss_fraction(), limit.legitimate_loss_fraction());
-  json["harmful"] =
-      has_rule(limit.status().state()) && limit.legitimate_loss_fraction() > kHarmfulLossFraction;
+  json["harmful"] = is_harmful(limit);
   return json;
 }
 
@@ -114,8 +92,8 @@ Json convert_rate_point(const RatePoint& point) {
 
 Json list_mentioned_members(const Json& incident, const Roster& roster) {
   std::set<uint32_t> asns = {incident.at("asn").get<uint32_t>()};
-  for (const char* list : {"ingress", "reentries", "boundaries", "minor", "undecided", "limits",
-                           "path", "unreached"}) {
+  for (const char* list : {"ingress", "reentries", "boundaries", "minor", "undecided", "overrides",
+                           "limits", "path", "unreached"}) {
     for (const Json& element : incident.at(list)) {
       for (const char* field : {"asn", "peer_asn", "boundary_asn"})
         asns.insert(element.value(field, 0U));
@@ -145,6 +123,9 @@ Json convert_incident_event(const wire::IncidentEvent& event) {
       return {{"action", "tolerated_rate_set"}, {"tolerated_pps", event.tolerated_pps()}};
     case wire::IncidentEvent::kInferredVector:
       return {{"action", "vector_inferred"}, {"vector", to_string(event.inferred_vector())}};
+    case wire::IncidentEvent::kLinkOverride:
+      return {{"action", "link_override_set"},
+              {"override", convert_override(event.link_override())}};
     case wire::IncidentEvent::kProfile:
       return {{"action", "flood_measured"},
               {"baseline_pps", event.profile().baseline_pps()},
@@ -154,12 +135,43 @@ Json convert_incident_event(const wire::IncidentEvent& event) {
   }
 }
 
+// An order that passed the checks is only a request until the policy or an operator accepts it.
+std::string get_audited_action(const wire::LeaseEvent& event) {
+  const bool is_request = event.action() == wire::LEASE_ACTION_ACCEPTED &&
+                          !std::ranges::all_of(event.leases(), has_rule, &wire::LeaseStatus::state);
+  return is_request ? "requested" : get_action_name(event.action());
+}
+
 }  // namespace
+
+Json convert_entry(const Findings::Entry& entry, wire::Verdict implied_verdict) {
+  const bool has_verdict = entry.verdict() != wire::VERDICT_UNSPECIFIED;
+  Json json = {{"asn", entry.asn()},
+               {"link", entry.link()},
+               {"direction", to_string(entry.direction())},
+               {"share", entry.share()},
+               {"match_count", entry.match_count()},
+               {"false_match_bound", entry.false_match_bound()},
+               {"offered_pps", entry.offered_pps()},
+               {"verdict", to_string(has_verdict ? entry.verdict() : implied_verdict)},
+               {"reason", to_string(entry.reason())},
+               {"explanation", explain_verdict(entry)},
+               {"ceiling_pps", convert_optional(entry.has_ceiling_pps(), entry.ceiling_pps())},
+               {"suspect_count", entry.suspect_count()},
+               {"normal_count", entry.normal_count()},
+               {"baseline_pps", nullptr}};
+  if (entry.boundary_asn() != 0) json["boundary_asn"] = entry.boundary_asn();
+  return json;
+}
 
 Json convert_incident_summary(const IncidentView& incident) {
   const Findings& findings = incident.findings;
   Json json = convert_filter(incident.filter);
   json["id"] = incident.id;
+  if (incident.is_vector_pending) {
+    const std::string match = json["match"];
+    json["match"] = "unclassified traffic" + match.substr(match.find(' '));
+  }
   json["merged_ids"] = incident.merged_ids;
   json["state"] = incident.is_open() ? "open" : "closed";
   json["vector_pending"] = incident.is_vector_pending;
@@ -190,6 +202,7 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["boundaries"] = convert_entries(findings.boundaries(), wire::VERDICT_FLOOD);
   json["undecided"] = convert_entries(findings.undecided_entries(), wire::VERDICT_UNDECIDED);
   json["limits"] = convert_all(findings.limits(), convert_limit);
+  json["overrides"] = convert_all(incident.link_overrides, convert_override);
   json["unreached"] = incident.unreached;
   return json;
 }
@@ -200,6 +213,9 @@ Json convert_incident(const IncidentView& incident, const Roster& roster, Asn lo
   json["minor"] = convert_entries(incident.findings.minor_entries(), wire::VERDICT_UNDECIDED);
   json["path"] = convert_all(incident.findings.path(), convert_path_link);
   json["rate_history"] = convert_all(incident.rate_history, convert_rate_point);
+  json["sample_headers"] = convert_sample_headers(incident.findings.sample_inputs());
+  json["capacity_pps"] = to_pps_json(incident.capacity);
+  json["never_limit_sources"] = convert_prefixes(incident.exempt_sources);
   json["members"] = list_mentioned_members(json, roster);
   for (Json& boundary : json["boundaries"]) {
     const Member* member = roster.find_member({boundary.value("boundary_asn", 0U)});
@@ -242,12 +258,16 @@ Json convert_audit_record(const wire::Event& event) {
     json = convert_incident_event(event.incident());
     json["incident_id"] = event.incident().incident_id();
   } else if (event.has_lease()) {
-    json["action"] = "lease_" + get_action_name(event.lease().action());
+    json["action"] = "lease_" + get_audited_action(event.lease());
     json["leases"] = convert_all(event.lease().leases(), convert_lease);
   }
   json["unix_s"] = event.unix_ms() / 1e3;
   json["actor"] = event.actor();
   return json;
+}
+
+Json convert_prefixes(const std::vector<Prefix>& prefixes) {
+  return convert_all(prefixes, [](const Prefix& prefix) { return to_string(prefix); });
 }
 
 Json convert_member(const Member& member) {

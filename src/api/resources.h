@@ -13,8 +13,11 @@ Json convert_incident_summary(const IncidentView& incident);
 // The summary with the path, the rate history, and the name and contact of each member mentioned.
 Json convert_incident(const IncidentView& incident, const Roster& roster, Asn local_asn);
 
+// Releases before 0.4.0 stored no verdict; `implied_verdict` is that of the entry's list.
+Json convert_entry(const wire::IncidentFindings::Entry& entry, wire::Verdict implied_verdict);
 Json convert_lease(const wire::LeaseStatus& lease);
 Json convert_audit_record(const wire::Event& event);
+Json convert_prefixes(const std::vector<Prefix>& prefixes);
 Json convert_member(const Member& member);
 
 std::string to_string(HistoryState state);

@@ -45,6 +45,42 @@ Json convert_peer(const std::optional<PeerStatus>& status) {
           {"clock_offset_ms", to_fractional_milliseconds(status->wall_clock_offset)}};
 }
 
+Json convert_prefix_settings(const PrefixSettings& settings) {
+  return {{"prefix", to_string(settings.prefix)},
+          {"capacity_pps", to_pps_json(settings.capacity)},
+          {"never_limit_sources", convert_prefixes(settings.exempt_sources)}};
+}
+
+// Adds to each disconnected node of `status` when it last answered, and what its absence costs.
+void explain_disconnections(Manager& manager, Json& status) {
+  const EventLoop& loop = manager.get_loop();
+  std::map<NodeId, WallTime> reply_times;
+  for (const PeerReport& peer : manager.get_transport().list_peers()) {
+    if (!peer.last_reply_time) continue;
+    reply_times[peer.node] = loop.wall_now() - (loop.now() - *peer.last_reply_time);
+  }
+  const auto explain = [&](const char* list, Role role, const char* name_field,
+                           const char* consequence) {
+    for (Json& json : status.at(list)) {
+      if (json.at("connected")) continue;
+      const Asn asn{json.value("asn", status.at("asn").get<uint32_t>())};
+      const auto time = reply_times.find({asn, role, json.at(name_field)});
+      json["last_seen_unix_s"] =
+          time == reply_times.end() ? Json() : Json(to_unix_seconds(time->second));
+      json["consequence"] = consequence;
+    }
+  };
+  explain("probes", Role::kProbe, "link",
+          "This manager answers \"unknown\" for the link and can place no new limit on it.");
+  explain("enforcers", Role::kEnforcer, "name",
+          "This manager cannot place, renew or revoke limits on its links. Rules that are not "
+          "renewed expire within 120 s.");
+  explain("replicas", Role::kManager, "name",
+          "Incidents and decisions are not copied to it, and it cannot take over.");
+  explain("neighbors", Role::kManager, "manager",
+          "Queries use another manager or route; without one, members behind it are unreached.");
+}
+
 void add_peer_managers(Manager& manager, const Member& local_member, Json& status) {
   const Transport& transport = manager.get_transport();
   for (const ManagerAddress& replica : local_member.managers) {
@@ -92,14 +128,17 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
         {"role", call.token.role == TokenRole::kOperator ? "operator" : "read_only"}}},
       {"warnings", list_recent_warnings()},
       {"prefixes", Json::array()},
+      {"prefix_settings",
+       convert_all(manager.get_incidents().get_prefix_settings(), convert_prefix_settings)},
       {"neighbors", Json::array()},
       {"replicas", Json::array()},
       {"probes", convert_all(manager.get_probes().get_probes(), convert_probe)},
       {"enforcers", convert_all(manager.get_orders().list_enforcers(), convert_enforcer)}};
   if (member) {
-    for (const Prefix& prefix : member->prefixes) status["prefixes"].push_back(to_string(prefix));
+    status["prefixes"] = convert_prefixes(member->prefixes);
     add_peer_managers(manager, *member, status);
   }
+  explain_disconnections(manager, status);
   status["ready"] = member && history == HistoryState::kCurrent && are_all_connected(status);
   call.reply.send_json(std::move(status));
   return {};

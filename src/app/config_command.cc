@@ -63,6 +63,7 @@ Result<> check_manager_files(const ManagerConfig& config) {
   BIFROST_ASSIGN(const TlsCredentials credentials, check_credentials(config.node));
   BIFROST_TRY(TokenSet::load(config.api.tokens));
   for (const TokenConfig& token : config.api.tokens) warn_if_world_readable(token.file);
+  if (config.webhook) BIFROST_TRY(WebhookSender::create(*config.webhook));
   if (config.api.tls) {
     BIFROST_TRY(read_certificates(config.api.tls->certificate_file));
     BIFROST_TRY(read_file(config.api.tls->key_file));

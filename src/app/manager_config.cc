@@ -118,6 +118,7 @@ Result<ManagerConfig> parse_manager_config(const TomlTable& root) {
     if (link.probe) config.own_nodes[{local_asn, Role::kProbe, link.id.value}] = *link.probe;
   }
   config.sflow = read_sflow_config(root);
+  config.webhook = read_webhook_config(root);
   BIFROST_TRY(root.finish());
   return config;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "api/api_config.h"
+#include "api/webhook_sender.h"
 #include "app/node_config.h"
 #include "app/sflow_listener.h"
 #include "catalog/prefix_settings.h"
@@ -21,6 +22,7 @@ struct ManagerConfig {
   Policy policy;
   std::vector<PrefixSettings> prefixes;
   std::optional<SflowConfig> sflow;
+  std::optional<WebhookConfig> webhook;
   std::vector<Link> links;
   // Probes, enforcers, and the replicas whose address differs from the roster's.
   PeerAddresses own_nodes;

@@ -1,6 +1,8 @@
 #include <spdlog/spdlog.h>
 
 #include "api/api_server.h"
+#include "api/lease_sampler.h"
+#include "api/webhook_notifier.h"
 #include "app/daemon_commands.h"
 #include "app/manager_config.h"
 #include "app/node_runtime.h"
@@ -51,7 +53,13 @@ Result<> run_manager(const std::filesystem::path& config_path) {
                   config.policy);
   manager.get_incidents().set_prefix_settings(config.prefixes);
   BIFROST_ASSIGN(const auto api, ApiServer::start(config.api, loop, manager));
+  LeaseSampler lease_sampler(manager);
   BIFROST_TRY(manager.start());
+  std::optional<WebhookNotifier> notifier;
+  if (config.webhook) {
+    BIFROST_ASSIGN(auto sender, WebhookSender::create(*config.webhook));
+    notifier.emplace(manager, std::move(sender));
+  }
   SflowListener sflow(loop,
                       [&](SampleSet samples) { manager.add_flow_samples(std::move(samples)); });
   if (config.sflow) BIFROST_TRY(sflow.start_listening(*config.sflow));

@@ -92,6 +92,14 @@ tl::unexpected<Error> convert_error_response(const HttpResponse& response) {
       response.status);
 }
 
+// A request that timed out or failed inside the manager may have been stored all the same.
+tl::unexpected<Error> mark_outcome_unknown(const HttpRequest& request, Error error) {
+  if (request.method != "GET" && !request.target.starts_with("/v1/traces")) {
+    error.message += "; the outcome is unknown, and repeating the command is safe";
+  }
+  return tl::unexpected(std::move(error));
+}
+
 }  // namespace
 
 Result<ApiClient> ApiClient::create(ConnectionFlags flags) {
@@ -106,10 +114,12 @@ Result<std::string> ApiClient::fetch_text(const HttpRequest& request) {
   constexpr Duration kRetryDelay = 1s;
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout_;
   while (true) {
-    BIFROST_ASSIGN(HttpResponse response, http_client_->send(request));
-    if (response.status / 100 == 2) return std::move(response.body);
-    if (response.status != 503 || std::chrono::steady_clock::now() + kRetryDelay >= deadline) {
-      return convert_error_response(response);
+    Result<HttpResponse> response = http_client_->send(request);
+    if (!response) return mark_outcome_unknown(request, response.error());
+    if (response->status / 100 == 2) return std::move(response->body);
+    if (response->status < 500) return convert_error_response(*response);
+    if (response->status != 503 || std::chrono::steady_clock::now() + kRetryDelay >= deadline) {
+      return mark_outcome_unknown(request, convert_error_response(*response).value());
     }
     std::this_thread::sleep_for(kRetryDelay);
   }

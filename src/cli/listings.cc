@@ -12,13 +12,13 @@ std::string describe_asn(const Json& asn) {
 }
 
 Section describe_leases(const Json& leases) {
-  Section section{
-      .column_names = {"ID", "Requester", "Link", "Traffic", "Rate", "Expires in", "State"}};
+  Section section{.column_names = {"ID", "Requester", "Link", "State", "Expires in", "Dropped",
+                                   "Rate", "Match"}};
   for (const Json& lease : leases) {
     section.rows.push_back({lease.at("id"), describe_asn(lease.at("requester_asn")),
-                            lease.at("link"), describe_traffic(lease),
-                            describe_rate(lease.at("rate_pps")), describe_lease_expiry(lease),
-                            describe_lease_state(lease)});
+                            describe_link(lease), describe_lease_state(lease),
+                            describe_lease_expiry(lease), describe_drop_count(lease),
+                            describe_lease_rate(lease), describe_traffic(lease)});
   }
   if (leases.empty()) section.paragraph = "No leases.";
   return section;
@@ -81,12 +81,43 @@ Section describe_peer_managers(const Json& status) {
   return section;
 }
 
+Section describe_disconnections(const Json& status) {
+  Section section{.title = "Disconnected nodes",
+                  .column_names = {"Node", "Last answer", "Consequence"}};
+  for (const auto& [list, role, name_field] : {std::tuple{"probes", "probe", "link"},
+                                               {"enforcers", "enforcer", "name"},
+                                               {"replicas", "replica", "name"},
+                                               {"neighbors", "manager", "manager"}}) {
+    for (const Json& node : status.at(list)) {
+      if (node.at("connected")) continue;
+      const Json& time = node.at("last_seen_unix_s");
+      const std::string member = node.contains("asn") ? " of " + describe_asn(node.at("asn")) : "";
+      section.rows.push_back(
+          {fmt::format("{} {}{}", role, node.at(name_field).get<std::string>(), member),
+           time.is_null() ? "none since the start" : format_unix_time(time),
+           node.at("consequence")});
+    }
+  }
+  return section;
+}
+
+Section describe_prefix_settings(const Json& entries) {
+  Section section{.title = "Prefix settings",
+                  .column_names = {"Prefix", "Capacity", "Never limited"}};
+  for (const Json& entry : entries) {
+    const std::vector<std::string> sources = entry.at("never_limit_sources");
+    section.rows.push_back({entry.at("prefix"), describe_rate(entry.at("capacity_pps")),
+                            sources.empty() ? "-" : fmt::to_string(fmt::join(sources, ", "))});
+  }
+  return section;
+}
+
 std::string describe_audited_lease(const Json& lease) {
   std::string requester = "for " + describe_asn(lease.at("requester_asn"));
   if (lease.at("destination").is_null()) return requester;
   return fmt::format("{} on {}: {}, {}, {} matches, {}", requester,
                      lease.at("link").get<std::string>(), describe_traffic(lease),
-                     describe_rate(lease.at("rate_pps")), lease.at("match_count").dump(),
+                     describe_lease_rate(lease), lease.at("match_count").dump(),
                      describe_lease_state(lease));
 }
 
@@ -95,6 +126,11 @@ std::string describe_incident_record(const Json& record) {
   if (record.contains("vector")) {
     parts.push_back(record.contains("destination") ? describe_traffic(record)
                                                    : record.at("vector").get<std::string>());
+  }
+  if (record.contains("override")) {
+    const Json& choice = record.at("override");
+    parts.push_back(fmt::format("{} of {}: {}", describe_link(choice),
+                                describe_asn(choice.at("asn")), describe_override(choice)));
   }
   for (const std::string name : {"observed", "tolerated", "baseline", "peak"}) {
     if (record.contains(name + "_pps"))
@@ -107,12 +143,16 @@ std::string describe_incident_record(const Json& record) {
 
 Document describe_incident_list(const Json& response) {
   Section section{.column_names = {"ID", "State", "Traffic", "Opened", "Offered", "Delivered",
-                                   "Entries", "Limits", "Unreached"}};
+                                   "Entries", "Undecided", "Limits", "Unreached"}};
   for (const Json& incident : response.at("incidents")) {
+    const auto describe_current_rate = [&](const char* field) {
+      return incident.at("state") == "open" ? describe_rate(incident.at(field)) : "-";
+    };
     section.rows.push_back(
         {incident.at("id"), incident.at("state"), describe_traffic(incident),
-         format_unix_time(incident.at("opened_unix_s")), describe_rate(incident.at("offered_pps")),
-         describe_rate(incident.at("delivered_pps")), std::to_string(incident.at("ingress").size()),
+         format_unix_time(incident.at("opened_unix_s")), describe_current_rate("offered_pps"),
+         describe_current_rate("delivered_pps"), std::to_string(incident.at("ingress").size()),
+         std::to_string(incident.at("undecided").size()),
          std::to_string(count_limits_in_force(incident)),
          std::to_string(incident.at("unreached").size())});
   }
@@ -149,7 +189,9 @@ Document describe_status(const Json& response) {
                           {"Prefixes", fmt::to_string(fmt::join(prefixes, ", "))}}},
           describe_probes(response.at("probes")),
           describe_enforcers(response.at("enforcers")),
-          describe_peer_managers(response)};
+          describe_peer_managers(response),
+          describe_disconnections(response),
+          describe_prefix_settings(response.at("prefix_settings"))};
 }
 
 Document describe_audit_log(const Json& response) {
@@ -174,7 +216,7 @@ Document describe_audit_log(const Json& response) {
 
 Section describe_history(const Json& response) {
   if (response.at("history") == "current") return {};
-  return {.paragraph = "Warning: no other replica has answered, so the history may be stale."};
+  return {.paragraph = "Warning: this replica cannot confirm that its history is current."};
 }
 
 }  // namespace bifrost

@@ -4,6 +4,7 @@
 #include "cli/doctor.h"
 #include "cli/listings.h"
 #include "cli/trace_command.h"
+#include "common/address.h"
 #include "common/command.h"
 #include "common/enum_names.h"
 #include "common/identifiers.h"
@@ -96,7 +97,7 @@ CLI::Validator make_choice_validator(std::vector<std::string> choices) {
   });
 }
 
-// Replaces "{id}" in `path` and appends the query. Valid names need no percent-encoding.
+// Replaces "{id}" in `path` and appends the query. Names and prefixes need no percent-encoding.
 Result<std::string> make_target(std::string path, const OperatorArguments& arguments) {
   if (const size_t offset = path.find("{id}"); offset != std::string::npos) {
     BIFROST_TRY(validate_name(arguments.id));
@@ -104,8 +105,14 @@ Result<std::string> make_target(std::string path, const OperatorArguments& argum
   }
   char separator = '?';
   for (const auto& [name, value] : arguments.query) {
-    BIFROST_TRY(validate_name(value));
-    path += fmt::format("{}{}={}", std::exchange(separator, '&'), name, value);
+    std::string text = value;
+    if (name == "destination") {
+      BIFROST_ASSIGN(const Prefix prefix, parse_prefix(value));
+      text = to_string(prefix);
+    } else {
+      BIFROST_TRY(validate_name(value));
+    }
+    path += fmt::format("{}{}={}", std::exchange(separator, '&'), name, text);
   }
   return path;
 }
@@ -129,9 +136,15 @@ Document describe_incident_with_warning(const Json& incident) {
 
 Document describe_alert_outcome(const Json& incident) {
   const std::string id = incident.at("id");
-  return {{.paragraph = fmt::format("Incident {} is open: {}.", id, describe_traffic(incident)),
-           .preformatted_lines = {
-               fmt::format("Follow it with: bifrost incident show {} --watch", id)}}};
+  const std::string note =
+      incident.at("new")
+          ? ""
+          : fmt::format(" The alert was merged into it; its tolerated rate is now {}.",
+                        describe_rate(incident.at("tolerated_pps")));
+  return {
+      {.paragraph = fmt::format("Incident {} is open: {}.{}", id, describe_traffic(incident), note),
+       .preformatted_lines = {
+           fmt::format("Follow it with: bifrost incident show {} --watch", id)}}};
 }
 
 Document describe_closure(const Json& incident) {
@@ -152,10 +165,11 @@ Result<CommandOutput> submit_alert(const OperatorArgumentsPointer& arguments, Ap
   return output;
 }
 
-Result<CommandOutput> fetch_report(const OperatorArgumentsPointer& arguments, ApiClient& client) {
+Result<CommandOutput> fetch_report(const OperatorArgumentsPointer& arguments, const char* path,
+                                   ApiClient& client) {
   const bool is_json = arguments->common.prints_json || arguments->report_format == "json";
   arguments->query["format"] = is_json ? "json" : arguments->report_format;
-  BIFROST_ASSIGN(const std::string target, make_target("/v1/incidents/{id}/report", *arguments));
+  BIFROST_ASSIGN(const std::string target, make_target(path, *arguments));
   CommandOutput output;
   if (is_json) {
     BIFROST_ASSIGN(output.json, client.fetch_json({"GET", target}));
@@ -172,6 +186,18 @@ Result<CommandOutput> revoke_leases(const OperatorArgumentsPointer& arguments, A
   return make_request_command(arguments, "DELETE",
                               arguments->revokes_all ? "/v1/leases" : "/v1/leases/{id}",
                               describe_decision)(client);
+}
+
+CLI::App& add_report_command(CLI::App& group, const std::string& description,
+                             const OperatorArgumentsPointer& arguments, const char* path,
+                             std::vector<std::string> formats) {
+  CLI::App& command = add_api_command(group, "report", description, arguments,
+                                      std::bind_front(fetch_report, arguments, path));
+  command.add_option("--format", arguments->report_format)
+      ->transform(make_choice_validator(std::move(formats)))
+      ->capture_default_str()
+      ->excludes("--json");
+  return command;
 }
 
 void add_alert_command(CLI::App& app, const OperatorArgumentsPointer& arguments) {
@@ -195,7 +221,7 @@ void add_alert_command(CLI::App& app, const OperatorArgumentsPointer& arguments)
   add_body_option<double>(alert, "--observed-pps", "observed_pps", "The flood's rate, if known",
                           *arguments);
   add_body_option<double>(alert, "--tolerated-pps", "tolerated_pps",
-                          "Flood traffic that may remain; default 0.5% of the peak", *arguments);
+                          "Flood traffic that may remain", *arguments);
   add_watch_options(alert, arguments->common);
 }
 
@@ -223,7 +249,7 @@ void add_incident_commands(CLI::App& app, const OperatorArgumentsPointer& argume
       group, "list", "List open and recently closed incidents", arguments,
       make_request_command(arguments, "GET", "/v1/incidents", describe_incident_list));
   CLI::App& show =
-      add_api_command(group, "show", "Show entries, limits, path and unreached members", arguments,
+      add_api_command(group, "show", "Show verdicts, limits, path and unreached members", arguments,
                       make_request_command(arguments, "GET", path, describe_incident_with_warning));
   CLI::App& update = add_api_command(
       group, "update", "Change the tolerated rate", arguments,
@@ -231,8 +257,8 @@ void add_incident_commands(CLI::App& app, const OperatorArgumentsPointer& argume
   CLI::App& close =
       add_api_command(group, "close", "Close an incident and withdraw its limits", arguments,
                       make_request_command(arguments, "DELETE", path, describe_closure));
-  CLI::App& report = add_api_command(group, "report", "Print a report to send to a peer", arguments,
-                                     std::bind_front(fetch_report, arguments));
+  CLI::App& report = add_report_command(group, "Print a report to send to a peer", arguments,
+                                        "/v1/incidents/{id}/report", {"markdown", "json", "dot"});
 
   for (CLI::App* command : {&show, &update, &close, &report}) {
     command->add_option("id", arguments->id, "Incident identifier")->required();
@@ -244,10 +270,35 @@ void add_incident_commands(CLI::App& app, const OperatorArgumentsPointer& argume
   add_body_option<double>(update, "--tolerated-pps", "tolerated_pps",
                           "Flood traffic that may remain", *arguments)
       ->required();
-  report.add_option("--format", arguments->report_format)
-      ->transform(make_choice_validator({"markdown", "json", "dot"}))
-      ->capture_default_str()
-      ->excludes("--json");
+}
+
+void add_limit_commands(CLI::App& app, const OperatorArgumentsPointer& arguments) {
+  CLI::App& group = *app.add_subcommand("limit", "Override the verdict on one link of an incident")
+                         ->require_subcommand(1);
+  const ApiCommand send_override = make_request_command(
+      arguments, "POST", "/v1/incidents/{id}/overrides", describe_incident_with_warning);
+  for (const auto& [name, mode, has_rate, help] :
+       {std::tuple{"order", "ordered", true, "Limit the link while its traffic exceeds the rate"},
+        {"pin", "pinned", true, "Limit the link until the incident is closed"},
+        {"lift", "lifted", false, "Do not limit the link"},
+        {"reset", "automatic", false, "Follow the link's verdict again"}}) {
+    CLI::App& command = add_api_command(group, name, help, arguments,
+                                        [arguments, send_override, mode = mode](ApiClient& client) {
+                                          arguments->body["mode"] = mode;
+                                          return send_override(client);
+                                        });
+    command.add_option("id", arguments->id, "Incident identifier")->required();
+    add_body_option<std::string>(command, "asn", "asn", "The link's member", *arguments)
+        ->required();
+    add_body_option<std::string>(command, "link", "link", "A confirmed entry", *arguments)
+        ->required();
+    add_body_option<std::string>(command, "--direction", "direction",
+                                 "Default: in; out for an entry whose link is unknown", *arguments)
+        ->transform(make_choice_validator({"in", "out"}));
+    if (has_rate) {
+      add_body_option<double>(command, "--rate-pps", "rate_pps", "Default: computed", *arguments);
+    }
+  }
 }
 
 void add_lease_commands(CLI::App& app, const OperatorArgumentsPointer& arguments) {
@@ -271,6 +322,11 @@ void add_lease_commands(CLI::App& app, const OperatorArgumentsPointer& arguments
                                      arguments, std::bind_front(revoke_leases, arguments));
   CLI::Option* id = revoke.add_option("id", arguments->id, "Lease identifier");
   revoke.add_flag("--all", arguments->revokes_all, "Revoke every lease")->excludes(id);
+
+  add_report_command(group, "Print the rules, drops and sample headers of a lease's incident",
+                     arguments, "/v1/leases/{id}/report", {"markdown", "json"})
+      .add_option("id", arguments->id, "Lease identifier")
+      ->required();
 }
 
 void add_status_commands(CLI::App& app, const OperatorArgumentsPointer& arguments) {
@@ -284,6 +340,10 @@ void add_status_commands(CLI::App& app, const OperatorArgumentsPointer& argument
                       make_request_command(arguments, "GET", "/v1/audit", describe_audit_log));
   add_query_option(audit, "incident", "Only the records of this incident", *arguments)
       ->type_name("ID");
+  add_query_option(audit, "action", "Only this action, such as lease_revoked", *arguments);
+  add_query_option(audit, "actor", "Only this token, member or component", *arguments);
+  add_query_option(audit, "destination", "Only records that name an overlapping prefix", *arguments)
+      ->type_name("PREFIX");
   add_query_option(audit, "limit", "Number of records; default 100, at most 1000", *arguments)
       ->type_name("COUNT");
   add_query_option(audit, "before", "Continue an earlier listing", *arguments)->type_name("CURSOR");
@@ -307,6 +367,7 @@ void add_operator_commands(CLI::App& app) {
   add_alert_command(app, arguments);
   add_trace_command(app, arguments);
   add_incident_commands(app, arguments);
+  add_limit_commands(app, arguments);
   add_lease_commands(app, arguments);
   add_status_commands(app, arguments);
   add_doctor_command(app, arguments);

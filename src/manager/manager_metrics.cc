@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/metrics.h"
+#include "incident/limit_harm.h"
 #include "manager/manager.h"
 
 namespace bifrost {
@@ -10,15 +11,32 @@ namespace {
 
 constexpr Duration kUpdateInterval = 5s;
 
-size_t count_unlimited_entries(const wire::IncidentFindings& findings) {
-  std::set<std::pair<uint32_t, std::string_view>> links;
-  for (const auto& entry : findings.ingress()) links.emplace(entry.asn(), entry.link());
-  for (const auto& limit : findings.limits()) {
+using MemberLinks = std::set<std::pair<uint32_t, std::string_view>>;
+
+template <typename Entries>
+MemberLinks collect_links(const Entries& entries) {
+  MemberLinks links;
+  for (const auto& entry : entries) links.emplace(entry.asn(), entry.link());
+  return links;
+}
+
+size_t count_unlimited_entries(const IncidentView& incident) {
+  MemberLinks links = collect_links(incident.findings.ingress());
+  for (const auto& limit : incident.findings.limits()) {
     const wire::LeaseState state = limit.status().state();
     if (state == wire::LEASE_STATE_ACTIVE || state == wire::LEASE_STATE_ANNOUNCED) {
       links.erase({limit.asn(), limit.status().limit().link()});
     }
   }
+  for (const LinkOverride& choice : incident.link_overrides) {
+    if (choice.mode() == LinkOverride::MODE_LIFTED) links.erase({choice.asn(), choice.link()});
+  }
+  return links.size();
+}
+
+size_t count_undecided_entries(const IncidentView& incident) {
+  MemberLinks links = collect_links(incident.findings.undecided_entries());
+  for (const auto& link : collect_links(incident.link_overrides)) links.erase(link);
   return links.size();
 }
 
@@ -26,14 +44,25 @@ void update_incident_gauges(std::vector<IncidentView> incidents) {
   std::erase_if(incidents, std::not_fn(&IncidentView::is_open));
   const auto set_sum = [&](const char* name, const char* help, auto get_value) {
     double sum = 0;
-    for (const IncidentView& incident : incidents) sum += get_value(incident.findings);
+    for (const IncidentView& incident : incidents) sum += get_value(incident);
     get_gauge(name, help).Set(sum);
   };
-  set_sum("unlimited_entries", "Named entries without a limit in force.", count_unlimited_entries);
+  set_sum("unlimited_entries", "Flood entries without a limit in force, unless it was lifted.",
+          count_unlimited_entries);
+  set_sum("undecided_entries", "Undecided entries without an operator's override.",
+          count_undecided_entries);
+  set_sum("harmful_limits", "Ordered limits that drop over 5% of a link's legitimate traffic.",
+          [](const IncidentView& view) {
+            return std::ranges::count_if(view.findings.limits(), is_harmful);
+          });
   set_sum("offered_packets_per_second", "The open incidents' rate before the limits.",
-          std::mem_fn(&wire::IncidentFindings::offered_pps));
+          [](const IncidentView& view) { return view.findings.offered_pps(); });
   set_sum("delivered_packets_per_second", "The open incidents' rate at the victims.",
-          std::mem_fn(&wire::IncidentFindings::delivered_pps));
+          [](const IncidentView& view) { return view.findings.delivered_pps(); });
+  set_sum("handshakes_per_second", "TCP handshakes that the open incidents' victims complete.",
+          [](const IncidentView& view) { return view.findings.handshakes_per_s(); });
+  set_sum("usual_handshakes_per_second", "The same victims' handshakes before the incidents.",
+          [](const IncidentView& view) { return view.findings.usual_handshakes_per_s(); });
 }
 
 void update_lease_gauges(const std::vector<wire::LeaseStatus>& leases) {

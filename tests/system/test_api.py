@@ -101,12 +101,25 @@ def test_every_operation_agrees_with_openapi_file(start_lab):
     assert trace["skipped"] == [{"index": 1, "reason": "foreign_destination"}]
     client.call(victim, "POST", "/v1/traces/live", query=f"?destination={VICTIM}")
 
+    choice = {"asn": VICTIM_ASN + 1, "link": "b-edge", "direction": "in", "mode": "pinned"}
+    overrides = call_incident("POST", "/overrides", body=choice)["overrides"]
+    assert overrides == [{**choice, "rate_pps": None}]
+    error = call_incident("POST", "/overrides", body={**choice, "link": "a-b"}, status=400)
+    assert "not a confirmed entry" in error["error"]["message"]
+
     (lease,) = wait_until(lambda: client.call(ingress, "GET", "/v1/leases")["leases"])
     client.call(ingress, "POST", "/v1/leases/{id}/approval", id=lease["id"])
     lab.wait_for_event("rule", action="install", link="c-edge")
     client.call(ingress, "DELETE", "/v1/leases/{id}", id=lease["id"])
     lab.wait_for_event("rule", action="remove", link="c-edge")
     client.call(ingress, "DELETE", "/v1/leases/{id}", id="absent", status=404)
+
+    def call_lease(method, suffix, query, **options):
+        path = "/v1/leases/{id}" + suffix
+        return client.call(ingress, method, path, query=query, id=lease["id"], **options)
+
+    call_lease("POST", "/approval", "?expected_state=awaiting_approval", status=409)
+    assert call_lease("GET", "/report", "?format=json")["leases"][0]["state"] == "revoked"
     client.call(lab.get_manager(VICTIM_ASN + 1), "DELETE", "/v1/leases")
     lab.wait_for_event("rule", action="remove", link="b-edge")
     records = client.call(ingress, "GET", "/v1/audit")["records"]
@@ -115,6 +128,8 @@ def test_every_operation_agrees_with_openapi_file(start_lab):
 
     assert call_incident("DELETE")["state"] == "closed"
     assert client.call(victim, "GET", "/v1/audit")["records"][-1]["action"] == "incident_opened"
+    lab.get_probe(VICTIM_ASN, "a-b").kill()
+    wait_until(lambda: "last_seen_unix_s" in str(client.call(victim, "GET", "/v1/status")))
     # Each remaining operation must work without parameters.
     for method, path in OPERATIONS.keys() - client.called_operations:
         client.call(victim, method, path)
@@ -145,7 +160,7 @@ def test_bad_requests_get_clear_errors(manager):
         ("/v1/incidents", b'{"destination": "\xff"}', "not valid JSON"),
         ("/v1/incidents", {**ALERT, "rate": 5}, 'unknown field "rate"'),
         ("/v1/traces", "this is not a capture file", "pcap"),
-        ("/v1/traces", build_pcap([build_syn_frame(1)])[:-5], "truncated"),
+        ("/v1/traces", build_pcap([])[:-5], "pcap"),
         ("/v1/traces?time=yesterday", build_pcap([]), "expected capture, any"),
         ("/v1/traces?tim=any", build_pcap([]), "unknown query parameter"),
     ]:
@@ -181,6 +196,10 @@ def test_audit_pages_cover_every_record_once(manager):
     assert first_page["records"] + last_page["records"] == manager.get("/v1/audit")["records"]
     records = manager.get(f"/v1/audit?incident={response.body['id']}")["records"]
     assert [record["action"] for record in records] == ["incident_closed", "incident_opened"]
+    (record,) = manager.get("/v1/audit?destination=198.18.1.0/24&actor=LAB")["records"]
+    assert record["destination"] == "198.18.1.1/32"
+    assert len(manager.get("/v1/audit?action=incident_closed")["records"]) == 3
+    assert_error(manager.request("GET", "/v1/audit?action=close"), 400, "invalid_request", "one of")
 
 
 def test_every_concurrent_upload_gets_result_or_busy(manager):

@@ -1,6 +1,7 @@
 """The operator's commands, against running managers."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -26,6 +27,9 @@ def test_incident_from_alert_to_closure(start_lab):
     assert "└─ enters on external link c-edge" in shown
     assert "750 pps" in run_cli(victim, "incident", "update", incident_id, "--tolerated-pps", 750)
 
+    duplicate = run_cli(victim, "alert", "198.18.0.1", "--vector=tcp_syn", "--tolerated-pps=600")
+    assert "merged into it; its tolerated rate is now 600 pps" in duplicate
+
     report = run_cli(victim, "incident", "report", incident_id)
     assert "| AS64514 Network 64514 | c-edge |" in report
     dot = run_cli(victim, "incident", "report", incident_id, "--format", "dot")
@@ -36,9 +40,24 @@ def test_incident_from_alert_to_closure(start_lab):
     assert "awaiting_approval" in run_cli(ingress, "lease", "list")
     run_cli(ingress, "lease", "approve", lease["id"])
     lab.wait_for_event("rule", action="install", link="c-edge")
+
+    def has_drops_and_samples():
+        (reported,) = run_cli(ingress, "lease", "report", lease["id"], "--json")["leases"]
+        return reported.get("dropped_packet_count", 0) > 0 and reported["sample_headers"]
+
+    headers = wait_until(has_drops_and_samples)
+    assert {(header["destination"], header["tcp_flags"]) for header in headers} == {
+        ("198.18.0.1", 2)
+    }
     assert "revoked" in run_cli(ingress, "lease", "revoke", "--all")
     lab.wait_for_event("rule", action="remove", link="c-edge")
     assert "lease_approved" in run_cli(ingress, "audit", "--incident", incident_id)
+    assert "lease_approved" not in run_cli(ingress, "audit", "--destination", "198.18.0.2")
+    ingress.restart()
+    ingress.wait_until_ready()
+    assert has_drops_and_samples() == headers
+    report = run_cli(ingress, "lease", "report", lease["id"])
+    assert "noc@as64512.example" in report and f"| {headers[0]['source']} |" in report
 
     assert "is closed" in run_cli(victim, "incident", "close", incident_id)
     lab.wait_for_event("rule", action="remove", link="b-edge")
@@ -90,6 +109,17 @@ def test_manager_is_selected_by_flags_or_environment(start_lab):
         assert cause in result.stderr
 
 
+def test_unanswered_change_has_unknown_outcome(start_lab):
+    lab = start_lab(make_chain())
+    manager = lab.get_manager(VICTIM_ASN)
+    manager.pause()
+    flags = ["--config", manager.config_file, "--timeout-s", 0.2]
+    assert "outcome is unknown" in run_program("bifrost", "alert", "198.18.0.1", *flags).stderr
+    assert "outcome" not in run_program("bifrost", "status", *flags).stderr
+    replica = lab.get_manager(VICTIM_ASN, 1)
+    wait_until(lambda: re.search(r"replica 0 .* UTC .*cannot take over", run_cli(replica, "status")))
+
+
 def test_watch_outlasts_manager_restart(start_lab, tmp_path):
     manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
     output_file = tmp_path / "watch.jsonl"
@@ -111,7 +141,7 @@ def test_watch_outlasts_manager_restart(start_lab, tmp_path):
     "words, expected",
     [
         (["inc"], ["incident"]),
-        (["lease", ""], ["list", "approve", "revoke"]),
+        (["lease", ""], ["list", "approve", "revoke", "report"]),
         (["lease", "revoke", "--al"], ["--all"]),
         (["alert", "--vector", "tcp_s"], ["tcp_syn", "tcp_syn_ack"]),
         (["trace", ""], []),

@@ -1,10 +1,19 @@
 """The web console in headless Chromium, against a running lab."""
 
+import re
+from pathlib import Path
+
 import pytest
+from selenium.webdriver.common.keys import Keys
 
 from support.browser import Console
 from support.lab import wait_until
-from support.operator import make_approval_scenario, open_approval_incident
+from support.operator import (
+    append_settings,
+    make_approval_scenario,
+    open_approval_incident,
+    wait_for_limits,
+)
 from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
 
 
@@ -18,13 +27,23 @@ def console():
         console.driver.quit()
 
 
+def make_fan_in_scenario(links):
+    """A flood enters evenly on the external `links` of network b, and an alert follows."""
+    paths = [{"share": 1, "links": [link, "a-b", "a-victim"]} for link in links]
+    scenario = make_chain(flows=[make_flood(pps=500 * len(links), paths=paths)])
+    ends = [{"asn": VICTIM_ASN + 1}]
+    scenario["links"] += [{"id": link, "kind": "external", "ends": ends} for link in links]
+    return {**scenario, "alerts": [make_alert()]}
+
+
 def test_operator_starts_approves_revokes_and_closes(start_lab, console):
     lab = start_lab(make_approval_scenario())
     victim = lab.get_manager(VICTIM_ASN)
     console.sign_in(victim)
     lab.sleep_until(3)
     console.click_label("Start incident")
-    console.type_text("[name=destination]", "<img src=x>\n")
+    console.type_text("[name=destination]", "<img src=x>")
+    console.confirm_dialog()
     console.wait_for_text("dialog [role=alert]", "<img src=x>")
     console.type_text("[name=destination]", "198.18.0.1")
     console.submit_dialog()
@@ -37,10 +56,22 @@ def test_operator_starts_approves_revokes_and_closes(start_lab, console):
     countdowns = console.read_texts("[role=timer]")
     wait_until(lambda: console.read_texts("[role=timer]") != countdowns)
     console.click_label("Change tolerated rate")
-    console.type_text("[name=rate]", "750")
+    for text in ("5,000", "5x", "1e3", "0"):
+        console.type_text("[name=rate]", text)
+        console.confirm_dialog()
+        console.wait_for_text("dialog [role=alert]", f'Not changed: "{text}" is not a positive')
+    console.type_text("[name=rate]", "0.75k")
     console.submit_dialog()
     console.wait_for_text(".tiles", "750 pps tolerated")
     incident_url = console.driver.current_url
+
+    console.click_label("Incidents")
+    console.click_label("Start incident")
+    console.type_text("[name=destination]", "198.18.0.1")
+    console.type_text("[name=rate]", "5k")
+    console.confirm_dialog()
+    console.wait_for_text("dialog [role=alert]", "tolerated rate of 750 pps is unchanged")
+    assert victim.get("/v1/incidents")["incidents"][0]["tolerated_pps"] == 750
 
     console.sign_in(lab.get_manager(VICTIM_ASN + 2))
     console.wait_for_text("nav", "1 to approve")
@@ -49,17 +80,36 @@ def test_operator_starts_approves_revokes_and_closes(start_lab, console):
     console.submit_dialog()
     lab.wait_for_event("rule", action="install", link="c-edge")
     console.wait_for_text("[aria-label=Current]", "active")
-    console.driver.find_element("css selector", "td .destructive").click()
+    console.click_element("td .destructive")
     console.submit_dialog()
     lab.wait_for_event("rule", action="remove", link="c-edge")
     console.click_label("Audit log")
     console.wait_for_text("td", "lease revoked")
+    actions = console.read_texts("[data-label=Action]")
+    assert actions[-2:] == ["lease approved", "lease requested"]
+    console.type_text("[name=actor]", "lab\n")
+    expected_actions = ["lease revoked", "lease approved"]
+    wait_until(lambda: console.read_texts("[data-label=Action]") == expected_actions)
+    console.type_text("[name=destination]", "198.18.0.300\n")
+    console.wait_for_text("main [role=alert]", "198.18.0.300")
 
     console.driver.get(incident_url)
+    console.wait_for_text("[data-label=Dropped]", "packets")
+    wait_until(lambda: set(console.read_texts("[data-label=Dropped]")) - {"0 packets", "unknown"})
     console.click_label("Close and remove limits")
     console.submit_dialog()
     console.wait_for_text("h1", "closed")
     lab.wait_for_event("rule", action="remove", link="b-edge")
+    victim.restart()
+    victim.wait_until_ready()
+    console.driver.refresh()
+    console.wait_for_text("[aria-label=Limits]", "withdrawn")
+    assert console.read_texts(".tile h2") == ["Enters at", "Peak", "Dropped"]
+    limits = victim.get("/v1/incidents")["incidents"][0]["limits"]
+    drop_count = sum(limit.get("dropped_packet_count", 0) for limit in limits)
+    assert drop_count > 0
+    assert console.read_texts("[aria-label=Dropped] strong") == [f"{drop_count:,} packets"]
+    assert len(console.read_texts(".chart polyline")) == 2
     script = "return performance.getEntriesByType('resource').map(e => new URL(e.name).origin)"
     assert set(console.driver.execute_script(script)) == {victim.api_url}
 
@@ -76,6 +126,19 @@ def test_read_only_user_sees_failures(start_lab, console):
     console.sign_in(victim, victim.read_only_token_file)
     console.click_label("tcp_syn to 198.18.0.1/32")
     console.wait_for_text("button:disabled", "Close and remove limits")
+    console.wait_for_text(".source.warning", "awaiting approval")
+    for text, expected_link in (("limited", "b-edge"), ("Not  limited", "c-edge")):
+        console.type_text("[type=search]", text)
+        expected_cells = [f"{expected_link}in, ingress"]
+        wait_until(lambda: console.read_texts("[data-label=Link]") == expected_cells)
+
+    console.click_label("Incidents")
+    console.wait_for_text("h1", "Incidents")
+    console.type_text("[type=search]", "udp")
+    console.wait_for_text("[aria-label=Open]", "Nothing matches the filter.")
+    console.click_label("Sign out")
+    console.type_text("[name=token]", Path(victim.read_only_token_file).read_text().strip() + "\n")
+    console.click_label("tcp_syn to 198.18.0.1/32")
     for index in range(2):
         lab.get_manager(VICTIM_ASN + 2, index).kill()
     console.wait_for_text("[aria-label=Unknown]", "1 silent")
@@ -84,6 +147,8 @@ def test_read_only_user_sees_failures(start_lab, console):
     lab.get_probe(VICTIM_ASN, "a-b").kill()
     console.click_label("Health")
     console.wait_for_text("[aria-label='Probe details'] tbody tr:first-child", "disconnected")
+    (row_text,) = console.read_texts("[aria-label='Probe details'] tbody tr:first-child")
+    assert re.search(r"since \d{4}-.* UTC.*no new limit", row_text)
     victim.kill()
     console.wait_for_text(".banner", "Showing data from")
     victim.restart()
@@ -93,11 +158,7 @@ def test_read_only_user_sees_failures(start_lab, console):
 
 
 def test_many_entries_are_summarized_and_searchable(start_lab, console):
-    links = [f"b-edge{index:02}" for index in range(20)]
-    paths = [{"share": 1, "links": [link, "a-b", "a-victim"]} for link in links]
-    scenario = make_chain(flows=[make_flood(pps=10_000, paths=paths)], alerts=[make_alert()])
-    ends = [{"asn": VICTIM_ASN + 1}]
-    scenario["links"] += [{"id": link, "kind": "external", "ends": ends} for link in links]
+    scenario = make_fan_in_scenario([f"b-edge{index:02}" for index in range(20)])
     console.sign_in(start_lab(scenario).get_manager(VICTIM_ASN))
     console.click_label("tcp_syn to")
 
@@ -105,10 +166,133 @@ def test_many_entries_are_summarized_and_searchable(start_lab, console):
     assert len(console.read_texts(".source")) == 12
     console.click_label("Draw all")
     wait_until(lambda: len(console.read_texts(".source")) == 20)
-    console.driver.find_element("css selector", ".source").click()
+    console.click_element(".source")
     wait_until(lambda: len(console.read_texts(".source")) == 1)
     console.click_label("Back to all entries")
     wait_until(lambda: len(console.read_texts(".source")) == 20)
     console.type_text("[type=search]", "EDGE07")
     wait_until(lambda: len(console.read_texts(".source")) == 1)
     assert "b-edge07" in console.read_texts("tbody tr")[0]
+
+
+@pytest.fixture
+def approval_lab(start_lab):
+    """Network b has three leases that await approval."""
+    links = ["b-edge0", "b-edge1", "b-edge2"]
+    scenario = make_fan_in_scenario(links)
+    scenario["networks"][1]["policy"] = {"mode": "manual"}
+    lab = start_lab(scenario)
+    wait_for_limits(lab.get_manager(VICTIM_ASN), dict.fromkeys(links, "awaiting_approval"))
+    return lab
+
+
+def open_leases_page(console, manager):
+    """Returns the identifiers of the three leases, in the page's order."""
+    console.sign_in(manager)
+    console.click_label("Leases")
+    wait_until(lambda: len(console.read_texts("[aria-label=Current] tbody tr")) == 3)
+    return [lease["id"] for lease in manager.get("/v1/leases")["leases"]]
+
+
+def select_button(lease_id, label):
+    return f"tr[data-key='{lease_id}'] [data-key={label}]"
+
+
+def test_decision_reaches_only_the_chosen_lease(approval_lab, console):
+    ingress = approval_lab.get_manager(VICTIM_ASN + 1)
+    first, second, third = open_leases_page(console, ingress)
+
+    def run_script(script, selector):
+        return console.driver.execute_script(script, selector)
+
+    def list_decisions():
+        records = ingress.get("/v1/audit?actor=lab")["records"]
+        return [(record["action"], record["leases"][0]["id"]) for record in reversed(records)]
+
+    run_script("document.querySelector(arguments[0]).focus()", select_button(second, "Revoke"))
+    ingress.request("DELETE", f"/v1/leases/{first}")
+    console.wait_for_text("[aria-label='Recently ended']", "revoked")
+    console.driver.switch_to.active_element.send_keys(Keys.ENTER)
+    console.submit_dialog()
+    assert list_decisions() == [("lease_revoked", first), ("lease_revoked", second)]
+
+    wait_until(lambda: len(console.read_texts("[aria-label=Current] tbody tr")) == 1)
+    double_tap = """document.querySelector(arguments[0]).click();
+                    document.querySelector('dialog .primary').click();"""
+    run_script(double_tap, select_button(third, "Approve"))
+    console.wait_for_text("dialog .primary:enabled", "Approve limit")
+    ingress.request("DELETE", f"/v1/leases/{third}")
+    console.confirm_dialog()
+    console.wait_for_text("dialog [role=alert]", f"Not changed: lease {third}")
+    assert list_decisions()[2:] == [("lease_revoked", third)]
+    assert approval_lab.read_history("rule") == []
+
+
+def test_approval_after_revocation_succeeds_only_with_rule(approval_lab, console):
+    ingress = approval_lab.get_manager(VICTIM_ASN + 1)
+    lease_id = open_leases_page(console, ingress)[0]
+
+    def count_rule_events(action):
+        return len(approval_lab.read_history("rule", action=action))
+
+    for round_count in range(1, 4):
+        console.click_element(select_button(lease_id, "Approve"))
+        console.submit_dialog()
+        assert count_rule_events("install") == round_count
+        console.wait_for_text("[aria-label=Current]", "active")
+        console.click_element(select_button(lease_id, "Revoke"))
+        console.submit_dialog()
+        wait_until(lambda: count_rule_events("remove") == round_count)
+
+    for index in range(2):
+        approval_lab.get_manager(VICTIM_ASN, index).kill()
+    console.click_element(select_button(lease_id, "Approve"))
+    console.confirm_dialog()
+    console.wait_for_text("dialog [role=alert]", "no rule is in force yet")
+    assert count_rule_events("install") == 3
+
+
+def test_unanswered_change_has_unknown_outcome(approval_lab, console):
+    ingress = approval_lab.get_manager(VICTIM_ASN + 1)
+    lease_id = open_leases_page(console, ingress)[0]
+    console.click_element(select_button(lease_id, "Revoke"))
+    ingress.pause()
+    console.confirm_dialog()
+    console.wait_for_text("dialog [role=alert]", "does not cancel")
+    assert console.read_texts("dialog button:enabled") == ["Close"]
+    console.click_label("Close")
+    wait_until(lambda: not console.read_texts("dialog"))
+    ingress.kill()
+    console.wait_for_text("dialog[open] [role=alert]", "The outcome is unknown")
+    assert console.read_texts("dialog button") == ["Close", "Revoke limit"]
+
+
+def test_phone_shows_states_buttons_contacts_and_stale_banner(start_lab, console):
+    lab = start_lab(make_approval_scenario())
+    victim = lab.get_manager(VICTIM_ASN)
+    settings = 'prefix = "198.18.0.0/24"\ncapacity_pps = 300\nnever_limit_sources = ["192.0.2.7"]'
+    append_settings(victim, f"[[prefixes]]\n{settings}\n")
+    incident_id = open_approval_incident(lab)
+    console.emulate_phone()
+
+    def check_page(manager, path, selector, expected):
+        console.driver.get(f"{manager.api_url}/#/{path}")
+        console.wait_for_text(selector, expected)
+        assert console.list_clipped_texts("button, input, select, .badge, .note, td, nav a") == []
+
+    ingress = lab.get_manager(VICTIM_ASN + 2)
+    console.sign_in(ingress)
+    check_page(ingress, "leases", "td", "Approve")
+    check_page(ingress, "audit", "td", "lease requested")
+    console.sign_in(victim)
+    check_page(victim, "incidents", "td", incident_id)
+    check_page(victim, "health", "[aria-label='Prefix settings']", "300 pps192.0.2.7/32")
+    check_page(victim, f"incidents/{incident_id}", "td .note", "noc@as64514.example")
+    console.wait_for_text(".page-header", "Capacity: 300 pps. Never limited: 192.0.2.7/32")
+
+    victim.kill()
+    console.wait_for_text(".banner", "Showing data from")
+    script = """scrollTo(0, document.body.scrollHeight);
+                return [scrollY, document.querySelector('.banner').getBoundingClientRect().top]"""
+    scroll_offset, banner_offset = console.driver.execute_script(script)
+    assert (scroll_offset > 844, banner_offset) == (True, 0)

@@ -5,6 +5,24 @@
 groups:
   - name: bifrost-mitigation
     rules:
+      - alert: BifrostIncidentOpen
+        expr: max without (instance) (bifrost_incidents_open) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} incidents are open"}
+      - alert: BifrostEntryUndecided
+        expr: max without (instance) (bifrost_undecided_entries) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} entries are undecided and wait for an operator"}
+      - alert: BifrostLimitHarmful
+        expr: max without (instance) (bifrost_harmful_limits) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} limits drop legitimate traffic"}
+      - alert: BifrostLimitInOwnNetwork
+        expr: sum without (state) (max without (instance) (bifrost_leases{state=~"active|announced"})) > 0
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} limits are in force in this member's network"}
       - alert: BifrostEntryNotLimited
         expr: max without (instance) (bifrost_unlimited_entries > 0 and bifrost_offered_packets_per_second > 0)
         for: 1m
@@ -69,6 +87,10 @@ groups:
           or (bifrost_digest_degraded_total > 0 unless bifrost_digest_degraded_total offset 10m)
         labels: {severity: warning}
         annotations: {summary: "The digest store of {{ $labels.instance }} reports {{ $labels.cause }}"}
+      - alert: BifrostWebhookFailing
+        expr: increase(bifrost_webhook_notifications_total{outcome="dropped"}[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} dropped webhook notifications"}
       - alert: BifrostRosterMismatch
         expr: max without (instance) (bifrost_roster_version) > min without (instance) (bifrost_roster_version)
         for: 15m

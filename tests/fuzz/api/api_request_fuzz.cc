@@ -1,5 +1,6 @@
 #include "api/alert_request.h"
 #include "api/document.h"
+#include "api/override_request.h"
 #include "api/route.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -8,6 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       {.method = "GET", .path = "/a/{id}/b", .query_names = {"c"}}};
   const std::string text(reinterpret_cast<const char*>(data), size);
   std::ignore = parse_alert_request(text);
+  std::ignore = parse_override_request(text);
   std::ignore = parse_tolerated_rate_request(text);
   std::ignore = parse_alertmanager_notification(text);
   std::ignore = parse_token(text);

@@ -53,8 +53,26 @@ class Console:
         self.driver.find_element(By.XPATH, xpath).click()
 
     def submit_dialog(self):
-        self.driver.find_element(By.CSS_SELECTOR, "dialog .primary").click()
+        self.confirm_dialog()
         wait_until(lambda: not self.read_texts("dialog"), description="closed dialog")
+
+    def confirm_dialog(self):
+        self.click_element("dialog .primary:enabled")
+
+    def click_element(self, selector):
+        self.driver.find_element(By.CSS_SELECTOR, selector).click()
+
+    def emulate_phone(self):
+        metrics = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+    def list_clipped_texts(self, selector):
+        """Returns the text of each element that extends beyond the sides of a phone's screen."""
+        script = """return [...document.querySelectorAll(arguments[0])].filter((element) => {
+            const box = element.getBoundingClientRect();
+            return box.left < 0 || box.right > 390;
+        }).map((element) => element.textContent)"""
+        return self.driver.execute_script(script, selector)
 
     def read_texts(self, selector):
         script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)"

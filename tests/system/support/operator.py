@@ -1,6 +1,7 @@
 """Steps that the tests of the API, CLI, console and alert sources share."""
 
 import json
+from pathlib import Path
 
 from support.lab import run_program, wait_until
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
@@ -37,3 +38,11 @@ def open_approval_incident(lab):
     lab.sleep_until(3)
     manager.request("POST", "/v1/incidents", {"destination": VICTIM, "vector": "tcp_syn"})
     return wait_for_limits(manager, {"b-edge": "active", "c-edge": "awaiting_approval"})["id"]
+
+
+def append_settings(manager, settings):
+    """Adds TOML tables to the manager's configuration and restarts it."""
+    with Path(manager.config_file).open("a") as config:
+        config.write("\n" + settings)
+    manager.restart()
+    manager.wait_until_ready()

@@ -1,0 +1,134 @@
+#include "api/abuse_report.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "api/incident_report.h"
+#include "api/resources.h"
+#include "api/sample_header.h"
+#include "lease/lease.h"
+
+namespace bifrost {
+namespace {
+
+// One lease over time. Its drop counter restarts when the rule is installed again.
+class LeaseHistory {
+ public:
+  void add_status(const wire::LeaseStatus& status, std::optional<double> unix_s) {
+    if (is_live(status.state()) && !is_live(status_.state())) {
+      earlier_drop_count_ += drop_count_.value_or(0);
+      if (drop_count_) drop_count_ = 0;
+    }
+    if (status.has_dropped_packet_count()) {
+      drop_count_ = std::max(drop_count_.value_or(0), status.dropped_packet_count());
+    }
+    if (!requested_unix_s_) requested_unix_s_ = unix_s;
+    if (is_live(status.state())) {
+      ended_unix_s_.reset();
+    } else if (!ended_unix_s_) {
+      ended_unix_s_ = unix_s;
+    }
+    status_ = status;
+  }
+
+  Json convert() const {
+    Json json = convert_lease(status_);
+    if (drop_count_) json["dropped_packet_count"] = earlier_drop_count_ + *drop_count_;
+    if (requested_unix_s_) json["requested_unix_s"] = *requested_unix_s_;
+    if (ended_unix_s_) json["ended_unix_s"] = *ended_unix_s_;
+    return json;
+  }
+
+ private:
+  wire::LeaseStatus status_;
+  std::optional<uint64_t> drop_count_;
+  uint64_t earlier_drop_count_ = 0;
+  std::optional<double> requested_unix_s_;
+  std::optional<double> ended_unix_s_;
+};
+
+Json convert_member_or_asn(const Roster& roster, Asn asn) {
+  const Member* member = roster.find_member(asn);
+  return convert_member(member ? *member : Member{.asn = asn});
+}
+
+Section describe_reported_rules(const Json& leases) {
+  Section section{.title = "Rules",
+                  .column_names = {"Link", "Match", "Rate", "Requested", "Ended", "Dropped",
+                                   "Own probe's evidence", "State"}};
+  for (const Json& lease : leases) {
+    const auto describe_time = [&](const char* field) {
+      return lease.contains(field) ? format_unix_time(lease.at(field)) : "-";
+    };
+    section.rows.push_back({describe_link(lease), describe_traffic(lease),
+                            describe_lease_rate(lease), describe_time("requested_unix_s"),
+                            describe_time("ended_unix_s"), describe_drop_count(lease),
+                            describe_evidence(lease), describe_lease_state(lease)});
+  }
+  return section;
+}
+
+}  // namespace
+
+Json build_abuse_report(const wire::LeaseStatus& subject, const std::vector<wire::Event>& events,
+                        const std::vector<wire::LeaseStatus>& live_leases, const Roster& roster,
+                        Asn local_asn) {
+  const auto is_covered = [&](const wire::LeaseStatus& status) {
+    return status.requester_asn() == subject.requester_asn() &&
+           status.incident_id() == subject.incident_id() && status.has_limit();
+  };
+  std::map<std::string, LeaseHistory> histories;
+  std::map<std::string, const wire::LeaseSamples*> samples;
+  for (auto event = events.rbegin(); event != events.rend(); ++event) {
+    if (event->has_lease_samples()) {
+      samples.emplace(event->lease_samples().lease_id(), &event->lease_samples());
+    }
+    // An approval holds the status from before the decision.
+    if (event->lease().action() == wire::LEASE_ACTION_APPROVED) continue;
+    for (const wire::LeaseStatus& status : event->lease().leases()) {
+      if (!is_covered(status)) continue;
+      histories[status.lease_id()].add_status(status, event->unix_ms() / 1e3);
+    }
+  }
+  for (const wire::LeaseStatus& status : live_leases) {
+    if (is_covered(status)) histories[status.lease_id()].add_status(status, std::nullopt);
+  }
+
+  Json report = {{"incident_id", subject.incident_id()},
+                 {"member", convert_member_or_asn(roster, local_asn)},
+                 {"requester", convert_member_or_asn(roster, {subject.requester_asn()})},
+                 {"leases", Json::array()}};
+  for (const auto& [id, history] : histories) {
+    Json lease = history.convert();
+    lease["sample_headers"] =
+        samples.contains(id) ? convert_sample_headers(samples.at(id)->inputs()) : Json::array();
+    if (lease.contains("dropped_packet_count")) {
+      report["dropped_packet_count"] = report.value("dropped_packet_count", uint64_t{0}) +
+                                       lease.at("dropped_packet_count").get<uint64_t>();
+    }
+    report["leases"].push_back(std::move(lease));
+  }
+  return report;
+}
+
+Document describe_abuse_report(const Json& report) {
+  const MemberDirectory members(Json::array({report.at("member"), report.at("requester")}));
+  const uint32_t requester = report.at("requester").at("asn");
+  Document document = {
+      {.title = "Flood through " + members.get_label(report.at("member").at("asn")),
+       .properties = {{"Victim's member", members.get_label(requester)},
+                      {"Contact", members.get_contact(requester)},
+                      {"Incident", report.at("incident_id")},
+                      {"Dropped packets", describe_drop_count(report)}}},
+      describe_reported_rules(report.at("leases"))};
+  for (const Json& lease : report.at("leases")) {
+    if (lease.at("sample_headers").empty()) continue;
+    document.push_back(describe_sample_headers(lease.at("sample_headers")));
+    document.back().paragraph = fmt::format("Seen by this member's probe on {}: {}.",
+                                            describe_link(lease), describe_traffic(lease));
+  }
+  return document;
+}
+
+}  // namespace bifrost

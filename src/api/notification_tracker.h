@@ -1,0 +1,44 @@
+// Turns a manager's state into webhook notifications: one for each condition that is new. It reads
+// state instead of events, so a restarted manager reports what still needs attention, and every
+// replica gives a condition the same identifier.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "api/json.h"
+#include "incident/incident_view.h"
+
+namespace bifrost {
+
+class NotificationTracker {
+ public:
+  // Most entries are undecided for a moment, until their handshakes have had time to complete.
+  static constexpr Duration kUndecidedHoldTime = 3s;
+
+  // Incidents that were closed before `start_time` are not reported.
+  explicit NotificationTracker(WallTime start_time) : start_time_(start_time) {}
+
+  // `leases` are the live ones in this member's network. Each result has "id", "event" and "text".
+  std::vector<Json> find_notifications(const std::vector<IncidentView>& incidents,
+                                       const std::vector<wire::LeaseStatus>& leases, TimePoint now);
+
+ private:
+  struct Condition {
+    std::string subject_id;  // Of the incident or lease. A sent condition is kept while it exists.
+    TimePoint start_time;
+    TimePoint last_seen_time;
+    bool is_sent = false;
+  };
+
+  // Returns true once, when the condition has lasted for `hold_time`.
+  bool observe_condition(const std::string& id, const std::string& subject_id, Duration hold_time,
+                         TimePoint now);
+  void check_incident(const IncidentView& incident, TimePoint now, std::vector<Json>& output);
+  void check_lease(const wire::LeaseStatus& lease, TimePoint now, std::vector<Json>& output);
+
+  WallTime start_time_;
+  std::map<std::string, Condition> conditions_;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,32 @@
+#include "api/webhook_notifier.h"
+
+#include "manager/manager.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kNotificationPollInterval = 1s;
+
+}  // namespace
+
+WebhookNotifier::WebhookNotifier(Manager& manager, std::unique_ptr<WebhookSender> sender)
+    : manager_(manager), sender_(std::move(sender)), tracker_(manager.get_loop().wall_now()) {
+  send_notifications();
+}
+
+void WebhookNotifier::send_notifications() {
+  EventLoop& loop = manager_.get_loop();
+  timer_ = loop.schedule_coalesced(kNotificationPollInterval, [this] { send_notifications(); });
+  if (manager_.get_log().get_state() == HistoryState::kCatchingUp) return;
+  const NodeId& node = manager_.get_transport().get_local_node();
+  for (Json& notification :
+       tracker_.find_notifications(manager_.get_incidents().list_incidents(),
+                                   manager_.get_orders().list_leases(), loop.now())) {
+    notification["asn"] = node.asn.value;
+    notification["manager"] = node.name;
+    notification["unix_s"] = to_unix_seconds(loop.wall_now());
+    sender_->enqueue(serialize_json(notification));
+  }
+}
+
+}  // namespace bifrost

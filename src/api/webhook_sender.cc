@@ -1,0 +1,121 @@
+#include "api/webhook_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/tokens.h"
+#include "common/metrics.h"
+#include "common/text.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kWebhookTimeout = 5s;
+constexpr Duration kMaxWebhookRetryDelay = 60s;
+
+Result<WebhookConfig> parse_webhook_url(std::string_view url) {
+  const size_t scheme_end = url.find("://");
+  const std::string scheme = normalize_text(url.substr(0, scheme_end));
+  const auto is_allowed = [](char byte) { return byte > ' ' && byte < 0x7F && byte != '#'; };
+  if (scheme_end == std::string_view::npos || (scheme != "http" && scheme != "https") ||
+      !std::ranges::all_of(url, is_allowed)) {
+    return make_input_error("expected http://HOST[:PORT]/PATH or https://..., percent-encoded");
+  }
+  const size_t server_end = std::min(url.find_first_of("/?", scheme_end + 3), url.size());
+  WebhookConfig config{std::string(url.substr(0, server_end)), std::string(url.substr(server_end))};
+  if (!config.target.starts_with('/')) config.target.insert(0, "/");
+  if (config.server_url.find('@') != std::string::npos) {
+    return make_input_error("the URL has a user name; use token_file instead");
+  }
+  BIFROST_TRY(HttpClient::create({.url = config.server_url}));
+  return config;
+}
+
+prometheus::Counter& get_outcome_counter(const char* outcome) {
+  return get_counter("webhook_notifications_total", "Webhook notifications by outcome.",
+                     {{"outcome", outcome}});
+}
+
+bool is_retryable(const Result<HttpResponse>& response) {
+  return !response || response->status >= 500 || response->status == 408 || response->status == 429;
+}
+
+}  // namespace
+
+std::optional<WebhookConfig> read_webhook_config(const TomlTable& root) {
+  if (!root.contains("webhook")) return std::nullopt;
+  const TomlTable table = root.get_table("webhook");
+  WebhookConfig config = table.get("url", parse_webhook_url);
+  if (table.contains("token_file")) config.token_file = table.get_path("token_file");
+  if (table.contains("ca_file")) config.ca_file = table.get_path("ca_file");
+  return config;
+}
+
+Result<std::unique_ptr<WebhookSender>> WebhookSender::create(const WebhookConfig& config) {
+  HttpClientOptions options{
+      .url = config.server_url, .timeout = kWebhookTimeout, .ca_file = config.ca_file};
+  if (!config.token_file.empty()) {
+    BIFROST_ASSIGN(options.bearer_token, read_token_file(config.token_file));
+  }
+  BIFROST_ASSIGN(auto client, HttpClient::create(std::move(options)));
+  return std::make_unique<WebhookSender>(config, std::move(client));
+}
+
+WebhookSender::WebhookSender(WebhookConfig config, std::unique_ptr<HttpClient> client)
+    : config_(std::move(config)),
+      client_(std::move(client)),
+      thread_([this](const std::stop_token& stop) { send_queued_bodies(stop); }) {
+  // increase() misses the first increment of a counter that was not exported at 0.
+  for (const char* outcome : {"delivered", "retried", "dropped"}) get_outcome_counter(outcome);
+}
+
+void WebhookSender::enqueue(std::string body) {
+  const std::lock_guard lock(mutex_);
+  const bool was_overflowing =
+      std::exchange(is_overflowing_, queue_.size() >= config_.max_queue_length);
+  if (is_overflowing_) {
+    if (!was_overflowing) {
+      spdlog::error("dropping webhook notifications: {} are queued", queue_.size());
+    }
+    return get_outcome_counter("dropped").Increment();
+  }
+  queue_.push_back(std::move(body));
+  queue_changed_.notify_one();
+}
+
+void WebhookSender::send_queued_bodies(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (queue_changed_.wait(lock, stop, [this] { return !queue_.empty(); }) &&
+         !stop.stop_requested()) {
+    std::string body = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    deliver_body(std::move(body), stop);
+    lock.lock();
+  }
+}
+
+void WebhookSender::deliver_body(std::string body, const std::stop_token& stop) {
+  const HttpRequest request{
+      "POST", config_.target, std::move(body), {{"Content-Type", "application/json"}}};
+  Duration delay = config_.first_retry_delay;
+  for (int attempt = 1; !stop.stop_requested(); ++attempt) {
+    const Result<HttpResponse> response = client_->send(request);
+    if (response && response->status / 100 == 2) {
+      return get_outcome_counter("delivered").Increment();
+    }
+    const std::string cause =
+        response ? fmt::format("{} answered {}", config_.server_url, response->status)
+                 : response.error().message;
+    if (!is_retryable(response) || attempt == config_.max_attempt_count) {
+      spdlog::error("dropping a webhook notification after {} attempt(s): {}", attempt, cause);
+      return get_outcome_counter("dropped").Increment();
+    }
+    spdlog::warn("retrying a webhook notification in {} s: {}", to_seconds(delay), cause);
+    get_outcome_counter("retried").Increment();
+    std::unique_lock lock(mutex_);
+    queue_changed_.wait_for(lock, stop, delay, [] { return false; });
+    delay = std::min(2 * delay, kMaxWebhookRetryDelay);
+  }
+}
+
+}  // namespace bifrost

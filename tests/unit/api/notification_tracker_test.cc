@@ -1,0 +1,76 @@
+#include "api/notification_tracker.h"
+
+#include <gmock/gmock.h>
+
+namespace bifrost {
+namespace {
+
+class NotificationTrackerTest : public testing::Test {
+ protected:
+  // Returns the identifiers of the notifications one second later.
+  std::vector<std::string> poll_ids() {
+    now_ += 1s;
+    std::vector<std::string> ids;
+    for (const Json& json : tracker_.find_notifications(incidents_, leases_, now_)) {
+      ids.push_back(json.at("id"));
+    }
+    return ids;
+  }
+
+  const WallTime start_time_{100s};
+  NotificationTracker tracker_{start_time_};
+  std::vector<IncidentView> incidents_;
+  std::vector<wire::LeaseStatus> leases_;
+  TimePoint now_;
+};
+
+TEST_F(NotificationTrackerTest, ReportsEachIncidentOnceUnlessClosedBeforeStart) {
+  incidents_ = {{.id = "open"},
+                {.id = "brief", .closed_at = start_time_ + 1s},
+                {.id = "old", .closed_at = start_time_ - 1s}};
+  EXPECT_THAT(poll_ids(), testing::ElementsAre("incident_opened/open", "incident_opened/brief"));
+  incidents_[0].closed_at = start_time_ + 2s;
+  EXPECT_THAT(poll_ids(), testing::IsEmpty());
+}
+
+TEST_F(NotificationTrackerTest, ReportsUndecidedEntryOnceAfterUninterruptedHoldTime) {
+  incidents_ = {{.id = "i"}};
+  poll_ids();
+  const auto poll_undecided = [&](int poll_count) {
+    wire::IncidentFindings::Entry& entry = *incidents_[0].findings.add_undecided_entries();
+    entry.set_asn(1);
+    entry.set_link("edge");
+    std::vector<std::string> ids;
+    for (int index = 0; index < poll_count; ++index) {
+      std::ranges::copy(poll_ids(), std::back_inserter(ids));
+    }
+    incidents_[0].findings.clear_undecided_entries();
+    poll_ids();
+    return ids;
+  };
+  EXPECT_THAT(poll_undecided(3), testing::IsEmpty());
+  EXPECT_THAT(poll_undecided(3), testing::IsEmpty());
+  EXPECT_THAT(poll_undecided(4), testing::ElementsAre("entry_undecided/i/1/edge/in"));
+  EXPECT_THAT(poll_undecided(10), testing::IsEmpty());
+}
+
+TEST_F(NotificationTrackerTest, ReportsApprovalAndPlacementOncePerLiveLease) {
+  const auto poll_state = [&](wire::LeaseState state) {
+    leases_.resize(1);
+    leases_[0].set_lease_id("l");
+    leases_[0].set_state(state);
+    return poll_ids();
+  };
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_DRY_RUN), testing::IsEmpty());
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_AWAITING_APPROVAL),
+              testing::ElementsAre("approval_needed/l"));
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_ACTIVE), testing::ElementsAre("limit_placed/l"));
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_PENDING), testing::IsEmpty());
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_ACTIVE), testing::IsEmpty());
+  leases_.clear();
+  poll_ids();
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_ANNOUNCED), testing::ElementsAre("limit_placed/l"));
+}
+
+}  // namespace
+}  // namespace bifrost

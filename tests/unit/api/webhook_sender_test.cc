@@ -1,0 +1,87 @@
+#include "api/webhook_sender.h"
+
+#include <gmock/gmock.h>
+
+#include <latch>
+
+#include "common/metrics.h"
+
+namespace bifrost {
+namespace {
+
+class FakeWebhookClient final : public HttpClient {
+ public:
+  using Handler = std::function<Result<HttpResponse>(const std::string& body)>;
+  explicit FakeWebhookClient(Handler handler) : handler_(std::move(handler)) {}
+  Result<HttpResponse> send(const HttpRequest& request) override { return handler_(request.body); }
+
+ private:
+  Handler handler_;
+};
+
+double get_dropped_notification_count() {
+  return get_counter("webhook_notifications_total", "Webhook notifications by outcome.",
+                     {{"outcome", "dropped"}})
+      .Value();
+}
+
+Result<WebhookConfig> parse_webhook_table(const std::string& url) {
+  const TomlTable root = parse_toml("[webhook]\nurl = " + quote_toml(url), "manager.toml").value();
+  const std::optional<WebhookConfig> config = read_webhook_config(root);
+  BIFROST_TRY(root.finish());
+  return config.value();
+}
+
+TEST(WebhookConfigTest, IsOffByDefaultAndSeparatesServerFromPath) {
+  EXPECT_FALSE(read_webhook_config(parse_toml("", "manager.toml").value()));
+  EXPECT_EQ(parse_webhook_table("HTTPS://[::1]:8/Hook/A?b=c")->server_url, "HTTPS://[::1]:8");
+  EXPECT_EQ(parse_webhook_table("HTTPS://[::1]:8/Hook/A?b=c")->target, "/Hook/A?b=c");
+  EXPECT_EQ(parse_webhook_table("http://127.0.0.1?b")->target, "/?b");
+  EXPECT_EQ(parse_webhook_table("http://127.0.0.1")->target, "/");
+}
+
+TEST(WebhookConfigTest, RejectsInvalidUrlWithoutQuotingSecrets) {
+  for (const char* url : {"127.0.0.1/secret", "ftp://127.0.0.1/secret", "http:///secret",
+                          "http://127.0.0.1/secret\r\nA: b", "http://a:secret@127.0.0.1/"}) {
+    const std::string message = parse_webhook_table(url).error().message;
+    EXPECT_THAT(message, testing::HasSubstr("manager.toml:2")) << url;
+    EXPECT_THAT(message, testing::Not(testing::HasSubstr("secret"))) << url;
+  }
+}
+
+TEST(WebhookSenderTest, RetriesOnlyTransientFailuresAndKeepsOrder) {
+  const double initial_drop_count = get_dropped_notification_count();
+  std::vector<std::string> bodies;
+  std::latch is_done(1);
+  const auto handle = [&](const std::string& body) -> Result<HttpResponse> {
+    bodies.push_back(body);
+    if (bodies.size() == 1) return make_error(ErrorCode::kTimeout, "no response");
+    if (body == "204") is_done.count_down();
+    return HttpResponse{std::stoi(body)};
+  };
+  WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
+                       std::make_unique<FakeWebhookClient>(handle));
+  for (const char* status : {"200", "404", "429", "503", "204"}) sender.enqueue(status);
+  is_done.wait();
+  EXPECT_THAT(bodies, testing::ElementsAre("200", "200", "404", "429", "429", "429", "503", "503",
+                                           "503", "204"));
+  EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 3);
+}
+
+TEST(WebhookSenderTest, BoundsQueueAndStopsDuringRetryDelay) {
+  const double initial_drop_count = get_dropped_notification_count();
+  std::latch has_failed(1);
+  const auto handle = [&](const std::string&) -> Result<HttpResponse> {
+    has_failed.count_down();
+    return HttpResponse{500};
+  };
+  WebhookSender sender({.max_queue_length = 2, .first_retry_delay = 1h},
+                       std::make_unique<FakeWebhookClient>(handle));
+  sender.enqueue("first");
+  has_failed.wait();
+  for (int index = 0; index < 5; ++index) sender.enqueue("later");
+  EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 3);
+}
+
+}  // namespace
+}  // namespace bifrost

@@ -1,0 +1,127 @@
+// An incident's entries with their verdicts and overrides, and its limits with their effect.
+import {callApi} from './api.js';
+import {
+  describeEmptyList, renderAction, renderBadge, renderCard, renderFraction, renderMember,
+  renderNote, renderTable,
+} from './components.js';
+import {openDialog} from './dialog.js';
+import {h} from './dom.js';
+import {formatEvidence, formatOverride, formatPercentage, formatRate} from './format.js';
+import {
+  renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
+  renderLeaseState,
+} from './lease_controls.js';
+import {readRateInput, renderRateInput} from './rate_input.js';
+import {describeSourceState, getLinkKey} from './sources.js';
+
+/** @typedef {import('./format.js').MemberDirectory} MemberDirectory */
+
+/** @type {Record<string, Severity>} */
+const VERDICT_SEVERITIES = {flood: 'critical', undecided: 'warning', legitimate: 'good'};
+
+const OVERRIDE_MODES = {
+  ordered: 'Order: limit while its traffic exceeds the rate',
+  pinned: 'Pin: limit until the incident is closed',
+  lifted: 'Lift: do not limit',
+  automatic: 'Automatic: follow the verdict',
+};
+
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ * @param {Source} source
+ */
+function openOverrideDialog(context, incident, {entry, override}) {
+  const {asn, link, direction} = entry;
+  openDialog(context, {
+    title: `Override the verdict on ${link} of AS${asn}`,
+    content: [
+      h('fieldset', {}, Object.entries(OVERRIDE_MODES).map(([value, label]) => h('label', {},
+        h('input', {
+          type: 'radio', name: 'mode', value, required: true,
+          checked: override !== undefined && override.mode === value,
+        }), label))),
+      renderRateInput('Rate to order or pin',
+        {placeholder: 'computed', value: override && override.rate_pps || ''}),
+      renderNote("The link's member still checks the evidence and applies its own policy."),
+    ],
+    submitLabel: 'Apply',
+    submit: async (values) => {
+      const mode = values.get('mode');
+      const rate = mode === 'ordered' || mode === 'pinned' ? readRateInput(values) : null;
+      await callApi('POST', `incidents/${incident.id}/overrides`,
+        {asn, link, direction, mode, rate_pps: rate});
+    },
+  });
+}
+
+/** @param {Source} source */
+function renderVerdict({entry}) {
+  if (!entry.verdict) return renderNote('Not in the current trace.');
+  return [
+    renderBadge(VERDICT_SEVERITIES[entry.verdict] || 'neutral', entry.verdict),
+    renderNote(entry.explanation),
+  ];
+}
+
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ * @param {Source[]} sources
+ * @param {MemberDirectory} members
+ */
+export function renderEntriesCard(context, incident, sources, members) {
+  const isOpen = incident.state === 'open';
+  return renderCard('Entries', renderTable(sources, ({entry}) => getLinkKey(entry), {
+    'Member': ({entry}) => renderMember(members, entry.asn),
+    'Link': ({kind, entry}) => [entry.link, renderNote(`${entry.direction}, ${kind}`)],
+    'Share': ({entry}) => renderFraction(entry.share),
+    [isOpen ? 'Offered' : 'Offered at close']: ({entry}) => [
+      formatRate(entry.offered_pps),
+      entry.ceiling_pps !== null && renderNote(`ceiling ${formatRate(entry.ceiling_pps)}`),
+    ],
+    'Trace evidence': ({entry}) => formatEvidence(entry),
+    'Verdict': renderVerdict,
+    'State': (source) => {
+      const {severity, text} = describeSourceState(source);
+      return [
+        renderBadge(severity, text),
+        source.override !== undefined && renderNote(formatOverride(source.override)),
+      ];
+    },
+    '': (source) => isOpen && renderAction(context, 'secondary', 'Override',
+      () => openOverrideDialog(context, incident, source)),
+  }, describeEmptyList(context, 'No entries.')));
+}
+
+/** @param {Limit} limit */
+function renderLoss({legitimate_loss_fraction: loss, harmful}) {
+  if (loss === null) return 'unknown';
+  return harmful ? renderBadge('critical', formatPercentage(loss)) : formatPercentage(loss);
+}
+
+/**
+ * @param {PageContext} context
+ * @param {Incident} incident
+ * @param {Limit[]} limits
+ * @param {MemberDirectory} members
+ */
+export function renderLimitsCard(context, incident, limits, members) {
+  return renderCard('Limits', renderTable(limits, (limit) => `${limit.asn} ${limit.id}`, {
+    'Member': (limit) =>
+      [h('b', {}, members.getLabel(limit.asn)), renderNote(`${limit.link} ${limit.direction}`)],
+    'Match': (limit) => [
+      limit.match,
+      limit.matched_pps !== null && incident.state === 'open' &&
+        renderNote(`${formatRate(limit.matched_pps)} match`),
+    ],
+    'State': renderLeaseState,
+    'Passes': renderLeaseRate,
+    'Dropped': renderDropCount,
+    'Legitimate loss': renderLoss,
+    'Expires in': renderCountdown,
+    "Member's own check": renderLeaseEvidence,
+    '': (limit) => limit.asn === incident.asn && incident.state === 'open' &&
+      renderLeaseActions(context, limit),
+  }, describeEmptyList(context, 'No limits.')));
+}
