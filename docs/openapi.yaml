@@ -797,6 +797,7 @@ components:
               data_plane_ready: {type: boolean}
               last_seen_unix_s: {$ref: "#/components/schemas/LastSeen"}
               consequence: {type: string, description: Of the disconnection.}
+              warnings: {type: array, items: {type: string}}
               router_wide: {type: boolean}
               rule_count: {type: integer}
               max_rule_count: {type: integer}

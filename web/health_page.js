@@ -15,7 +15,15 @@ const CONSEQUENCES = {
   'data plane down': 'New limits on its links stay pending.',
 };
 
-/** @typedef {Peer & {recording?: boolean, data_plane_ready?: boolean}} MonitoredNode */
+/**
+ * @typedef {Peer & {recording?: boolean, data_plane_ready?: boolean, errors?: string[],
+ *     warnings?: string[]}} MonitoredNode
+ */
+
+/** @param {MonitoredNode} node */
+function listWarnings({errors = [], warnings = []}) {
+  return [...errors, ...warnings];
+}
 
 /**
  * Returns '' for a healthy node.
@@ -24,7 +32,8 @@ const CONSEQUENCES = {
 function getProblem(node) {
   if (!node.connected) return 'disconnected';
   if (node.recording === false) return 'not recording';
-  return node.data_plane_ready === false ? 'data plane down' : '';
+  if (node.data_plane_ready === false) return 'data plane down';
+  return listWarnings(node).length > 0 ? 'degraded' : '';
 }
 
 /** @param {Status} status */
@@ -41,7 +50,8 @@ function renderState(node) {
     renderBadge('critical', getProblem(node)),
     !node.connected &&
       renderNote(time ? `since ${formatTime(time)}` : 'since this manager started'),
-    renderNote(node.consequence || CONSEQUENCES[getProblem(node)]),
+    renderNote(node.consequence || CONSEQUENCES[getProblem(node)] || ''),
+    node.connected && listWarnings(node).map((text) => renderNote(text)),
   ];
 }
 
@@ -76,8 +86,7 @@ function renderProbes(status) {
   return renderTable(sortUnhealthyFirst(status.probes), (probe) => probe.link, {
     'Link': (probe) => h('b', {}, probe.link),
     'Kind': (probe) => probe.kind,
-    'State': (probe) =>
-      [renderState(probe), [...probe.errors, ...probe.warnings].map((text) => renderNote(text))],
+    'State': renderState,
     'Coverage, last 60 s': (probe) =>
       (probe.connected ? renderFraction(probe.coverage_fraction) : '–'),
     'Clock skew': renderClockOffset,

@@ -80,7 +80,7 @@ function renderNavigation({status, leases}) {
       renderBadge('warning', `${waitingCount} to approve`) :
       leases.length > 0 && renderBadge('neutral', String(leases.length))),
     renderLink('health', 'Health',
-      unhealthyCount > 0 && renderBadge('critical', `${unhealthyCount} down`)),
+      unhealthyCount > 0 && renderBadge('critical', `${unhealthyCount} unhealthy`)),
     renderLink('audit', 'Audit log'),
     h('div.identity', {}, h('b', {}, `AS${status.asn}, manager ${status.name}`),
       ` ${status.token.name} (${formatConstant(status.token.role)})`),

@@ -35,20 +35,29 @@ def test_daemons_export_valid_metrics_that_fire_expected_alerts(start_lab, tmp_p
     victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(VICTIM_ASN + 2)
     wait_until(lambda: victim.read_metrics()["bifrost_unlimited_entries"] == 1)
     wait_until(lambda: ingress.read_metrics()['bifrost_leases{state="awaiting_approval"}'] == 1)
+    host = lab.get_manager(VICTIM_ASN + 1)
+    wait_until(lambda: host.read_metrics()['bifrost_leases{state="active"}'] == 1)
 
     metrics = {}
-    for node in victim, ingress, lab.get_probe(VICTIM_ASN, "a-b"), lab.get_enforcer(VICTIM_ASN):
+    probe, enforcer = lab.get_probe(VICTIM_ASN, "a-b"), lab.get_enforcer(VICTIM_ASN)
+    for node in victim, ingress, host, probe, enforcer:
         assert get_health_status(node) == 200
         run_promtool("check", "metrics", input=send_request("GET", node.metrics_url).text)
         for series, value in node.read_metrics().items():
             metrics[series] = max(value, metrics.get(series, value))
     # Counters appear on first use, so the next test checks their names.
     gauges = {name for name in list_metric_names(RULES_FILE, DASHBOARD_FILE) if "total" not in name}
+    gauges.remove("bifrost_bgp_session_established")  # The lab has no FlowSpec back end.
     assert gauges <= {series.split("{")[0] for series in metrics}
 
-    expected_alerts = ["BifrostApprovalNeeded", "BifrostEntryNotLimited"]
+    expected_alerts = [
+        "BifrostApprovalNeeded",
+        "BifrostEntryNotLimited",
+        "BifrostIncidentOpen",
+        "BifrostLimitInOwnNetwork",
+    ]
     expectation = {
-        "expr": 'count by (alertname) (ALERTS{alertstate="firing", severity="critical"})',
+        "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
         "eval_time": "3m",
         "exp_samples": [
             {"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_alerts

@@ -37,6 +37,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot install rules"}
+      - alert: BifrostBgpSessionDown
+        expr: bifrost_bgp_session_established == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has no BGP session with {{ $labels.router }}, which enforces no limit"}
       - alert: BifrostRuleCapacityLow
         expr: bifrost_enforcer_rules > 0.8 * bifrost_enforcer_max_rules
         for: 1m
