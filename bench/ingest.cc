@@ -36,7 +36,7 @@ std::vector<IngestCase> list_cases() {
   };
   const auto probe = make_probe({});
   const auto portable = make_probe({.hash_implementation = HashImplementation::kPortable});
-  const auto& [rate, duration, mix, distinct_count, host_count] = kFlood;
+  const auto& [rate, duration, mix, distinct_count, host_count, tunnel] = kFlood;
   return {
       {"probe_2m", kOrdinaryLoad, probe},
       {"library_2m", kOrdinaryLoad, run_library_pipeline},
@@ -54,6 +54,8 @@ std::vector<IngestCase> list_cases() {
       {"cold_memory_45m", kFlood, make_probe({.warms_free_pages = false})},
       {"ipv6_45m", {rate, duration, FrameMix::kIpv6}, probe},
       {"mixed_frames_45m", {rate, duration, FrameMix::kMixed}, probe},
+      {"erspan_45m", {rate, duration, mix, 0, host_count, TunnelType::kErspan}, probe},
+      {"vxlan_45m", {rate, duration, mix, 0, host_count, TunnelType::kVxlan}, probe},
       {"one_packet_repeated_45m", {rate, duration, mix, 1}, probe},
       {"million_packets_repeated_45m", {rate, duration, mix, 1'000'000}, probe},
       {"watching_45m", kFlood, make_probe({ProbeRole::kWatching})},

@@ -29,7 +29,12 @@ class ProbePipeline {
                    .value()),
         service_(loop_, network_.get_transport(probe_), *store_, {}),
         sink_(service_.get_recorders().add_recorder(kDirections)),
-        dispatcher_("bench", {.direction_rule = DirectionRule::kOutbound}, sink_) {
+        dispatcher_(
+            "bench",
+            {.direction_rule = DirectionRule::kOutbound,
+             .tunnel = profile.tunnel.has_value() ? std::optional(TunnelOptions{*profile.tunnel})
+                                                  : std::nullopt},
+            sink_) {
     service_.get_recorders().add_drain_handler([this] { sink_.mark_drained(loop_.now()); });
     configure_role(options.role, TrafficGenerator::get_victim(profile.mix == FrameMix::kIpv6));
   }

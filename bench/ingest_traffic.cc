@@ -10,7 +10,9 @@ namespace {
 constexpr double kBackgroundPps = 2e6;
 constexpr size_t kPcapRecordHeaderSize = 16;
 constexpr size_t kFrameCount = 200'000;
-constexpr size_t kMaxRecordSize = kPcapRecordHeaderSize + 100;
+constexpr size_t kMaxRecordSize = kPcapRecordHeaderSize + 150;
+constexpr size_t kTunnelHeaderSize = 50;  // For both tunnels.
+constexpr size_t kGreSequenceOffset = 38;
 constexpr size_t kTcpHeaderSize = 20;
 // A packet's number fills the TCP sequence and acknowledgment fields.
 constexpr size_t kTcpSequenceOffset = 4;
@@ -23,6 +25,16 @@ IpAddress draw_background_host(double host_count, bool is_ipv6, std::mt19937_64&
   IpAddress address{.is_ipv6 = is_ipv6};
   store_big_u32(address.bytes.data(), rank * 2654435761U);
   return address;
+}
+
+// `bytes` must be zeroed.
+void write_tunnel_header(TunnelType type, size_t frame_size, uint8_t* bytes) {
+  const bool is_vxlan = type == TunnelType::kVxlan;
+  store_big_u32(bytes + 12, 0x08004500);
+  store_big_u16(bytes + 16, kTunnelHeaderSize - 14 + frame_size);
+  bytes[23] = is_vxlan ? kProtocolUdp : 47;
+  store_big_u32(bytes + 34, is_vxlan ? TunnelOptions().vxlan_port : 0x100088be);
+  bytes[42] = is_vxlan ? 0x08 : 0x10;
 }
 
 }  // namespace
@@ -51,7 +63,10 @@ TrafficGenerator::TrafficGenerator(const TrafficProfile& profile, uint64_t seed)
     if (is_mixed && draw(0.1)) spec.mpls_label = 1000;
 
     offset += kPcapRecordHeaderSize;
-    const uint16_t size = write_frame(spec, LinkType::kEthernet, &pool_[offset]);
+    const size_t header_size = profile.tunnel ? kTunnelHeaderSize : 0;
+    const uint16_t size =
+        header_size + write_frame(spec, LinkType::kEthernet, &pool_[offset + header_size]);
+    if (profile.tunnel) write_tunnel_header(*profile.tunnel, size - header_size, &pool_[offset]);
     pooled_frames_.push_back({offset, size, repeats});
     offset += size;
   }
@@ -74,13 +89,19 @@ std::span<const ByteSpan> TrafficGenerator::generate_pass() {
     store_big_u64(
         bytes + frame.size - kTcpHeaderSize + kTcpSequenceOffset,
         frame.repeats ? random_() % profile_.distinct_flood_packet_count : next_number_++);
+    if (profile_.tunnel == TunnelType::kErspan) {
+      store_big_u32(bytes + kGreSequenceOffset, next_tunnel_sequence_++);
+    }
     frames_.emplace_back(bytes, frame.size);
   }
   return frames_;
 }
 
 DigestInput TrafficGenerator::sample_packet() {
-  return parse_packet(frames_[random_() % kPassFrameCount], LinkType::kEthernet).value().input;
+  const ByteSpan frame = frames_[random_() % kPassFrameCount];
+  return parse_packet(frame.subspan(profile_.tunnel ? kTunnelHeaderSize : 0), LinkType::kEthernet)
+      .value()
+      .input;
 }
 
 void make_absent(DigestInput& input, uint64_t number) {

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "capture/tunnel.h"
 #include "common/address.h"
 #include "common/clock.h"
 #include "common/packet_rate.h"
@@ -27,6 +28,7 @@ struct TrafficProfile {
   FrameMix mix = FrameMix::kIpv4;
   size_t distinct_flood_packet_count = 0;  // 0: no packet repeats.
   double background_host_count = 1e6;
+  std::optional<TunnelType> tunnel;  // ERSPAN type II or VXLAN, over IPv4.
 };
 
 class TrafficGenerator {
@@ -61,6 +63,7 @@ class TrafficGenerator {
   std::vector<uint8_t> read_buffer_;
   std::vector<ByteSpan> frames_;
   uint64_t next_number_;
+  uint32_t next_tunnel_sequence_ = 0;
   size_t pass_start_ = 0;
 };
 
