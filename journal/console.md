@@ -36,3 +36,22 @@ The 12 largest entries carried 49% of that flood, and one line below the graph s
 
 Polling was kept over server-sent events, without a measurement: it needs no second protocol in the
 server, and a failed poll is what marks the page as stale.
+
+## Acting on the right lease
+
+Patching by position kept the focused button and changed its handler when a row above it ended, so
+Enter revoked the next lease. Rows, cards and buttons now carry a key, and an element is reused only
+for the same key. Keying the rows alone would not do: Revoke moves into Approve's position within a row.
+
+A double tap confirmed a dialog because its second half landed on the new button. The button is now
+disabled for 600 ms. Typing a word to confirm was rejected as too slow on a phone during a flood.
+
+A dialog can be older than a colleague's decision, and no check in the browser closes that race, so
+the approval carries the state that the operator saw and the manager answers 409 if it differs.
+
+A write without an answer may still be stored. Only a 4xx or `busy` answer is shown as "Not changed".
+After an approval the dialog waits up to 5 s for the rule and otherwise says that there is none.
+
+An alert's `tolerated_pps` replaces that of the incident it merges into, which scripts may rely on. The
+console therefore sends the alert without a rate and sets it only if the incident is new. The cost is
+that the first limits can have the default rate for one round trip.
