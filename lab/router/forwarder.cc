@@ -34,10 +34,10 @@ Forwarder::Forwarder(const Scenario& scenario, Asn asn, RuleTable& rules, Durati
       outputs_(std::move(outputs)),
       victims_(scenario.victim_answer_pps,
                batch_interval * std::max<int64_t>(kMinBatchesPerVictimWindow,
-                                                  kMinVictimWindow / batch_interval)) {
+                                                  kMinVictimWindow / batch_interval)),
+      destinations_(scenario.list_destinations()) {
   for (uint32_t flow_index = 0; flow_index < scenario.flows.size(); ++flow_index) {
     const FlowSpec& flow = scenario.flows[flow_index];
-    destinations_.push_back(flow.destination);
     for (uint32_t path_index = 0; path_index < flow.paths.size(); ++path_index) {
       const std::vector<Hop>& hops = flow.paths[path_index].hops;
       for (uint32_t hop_index = 0; hop_index < hops.size(); ++hop_index) {
@@ -45,8 +45,6 @@ Forwarder::Forwarder(const Scenario& scenario, Asn asn, RuleTable& rules, Durati
       }
     }
   }
-  for (const AlertSpec& alert : scenario.alerts) destinations_.push_back(alert.destination);
-  destinations_ = normalize_prefixes(std::move(destinations_));
 }
 
 void Forwarder::add_route(const RouteKey& key) {
@@ -117,7 +115,7 @@ void Forwarder::answer_syn(Route& route, const Packet& syn, TimePoint now) {
   ++route.counts.answered;
   const FlowSpec& flow = scenario_.flows[syn.flow_index];
   // Backscatter toward a victim would be traffic that the ground truth lacks.
-  if (flow.is_attack && (!flow.has_visible_answers || is_scenario_destination(syn.spec.source))) {
+  if (flow.is_attack && (!flow.has_visible_answers || destinations_.contains(syn.spec.source))) {
     return;
   }
   Packet answer = syn;
@@ -136,11 +134,6 @@ void Forwarder::forward_answer(Route& route, Packet& answer, TimePoint now) {
   } else if (!flow.is_attack) {
     route.source->receive_answer(answer, now);
   }
-}
-
-bool Forwarder::is_scenario_destination(const IpAddress& address) const {
-  const auto next = std::ranges::upper_bound(destinations_, address, {}, &Prefix::address);
-  return next != destinations_.begin() && std::prev(next)->contains(address);
 }
 
 Json Forwarder::take_counts() {

@@ -3,9 +3,10 @@
 // simulation both run it.
 #pragma once
 
+#include "lab/router/flow_source.h"
 #include "lab/router/rule_table.h"
-#include "lab/router/traffic_sources.h"
 #include "lab/router/victims.h"
+#include "lab/scenario/prefix_set.h"
 
 namespace bifrost::lab {
 
@@ -68,16 +69,15 @@ class Forwarder {
   bool cross_network(Route& route, Packet& packet);
   void answer_syn(Route& route, const Packet& syn, TimePoint now);
   void forward_answer(Route& route, Packet& answer, TimePoint now);
-  bool is_scenario_destination(const IpAddress& address) const;
 
   const Scenario& scenario_;
   Asn asn_;
   RuleTable& rules_;
   Outputs outputs_;
   Victims victims_;
+  PrefixSet destinations_;  // Of all flows and alerts.
   std::map<RouteKey, Route> routes_;
   std::vector<FlowSource*> sources_;
-  std::vector<Prefix> destinations_;  // Of all flows and alerts; sorted and disjoint.
 };
 
 }  // namespace bifrost::lab

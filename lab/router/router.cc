@@ -7,6 +7,7 @@
 
 #include "common/protocol_limits.h"
 #include "lab/cluster/budget.h"
+#include "lab/router/background.h"
 #include "lab/router/captures.h"
 #include "lab/router/forwarder.h"
 #include "lab/router/output_stream.h"
@@ -100,6 +101,7 @@ class Router {
     std::string pcap_header;
     append_pcap_header(pcap_header);
     const std::vector<double> rates = compute_background_rates(scenario_);
+    const std::vector<IpAddress> collisions = list_slot_collisions(scenario_);
     for (const auto& [link_id, probe] : network_.probes) {
       const LinkSpec& link = scenario_.get_link(link_id);
       for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
@@ -107,8 +109,8 @@ class Router {
         const bool is_from_first_end =
             (link.ends[0].asn == network_.asn) == (direction == wire::DIRECTION_OUT);
         const double pps = rates[scenario_.link_indexes.at(link_id)] / 2;
-        backgrounds_.push_back(
-            {{scenario_, link, is_from_first_end, pps}, get_mirror(link_id, direction)});
+        backgrounds_.push_back({{scenario_, link, is_from_first_end, pps, collisions},
+                                get_mirror(link_id, direction)});
       }
     }
   }

@@ -33,6 +33,13 @@ double Scenario::get_min_rate_pps() const {
   return std::max(kMinRuleRate.pps, RequesterPolicy().min_rate.pps / rate_scale);
 }
 
+std::vector<Prefix> Scenario::list_destinations() const {
+  std::set<Prefix> destinations;
+  for (const FlowSpec& flow : flows) destinations.insert(flow.destination);
+  for (const AlertSpec& alert : alerts) destinations.insert(alert.destination);
+  return {destinations.begin(), destinations.end()};
+}
+
 bool Scenario::has_probe(Asn asn, const std::string& link) const {
   if (!link_indexes.contains(link)) return false;
   const LinkEnd* end = get_link(link).find_end(asn);

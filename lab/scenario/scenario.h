@@ -163,6 +163,8 @@ struct Scenario {
   const LinkSpec& get_link(const std::string& id) const { return links[link_indexes.at(id)]; }
   // Returns the default policy's lowest limit, divided by `rate_scale`.
   double get_min_rate_pps() const;
+  // Returns the destinations of all flows and alerts.
+  std::vector<Prefix> list_destinations() const;
   // Returns false for an empty or unknown `link`.
   bool has_probe(Asn asn, const std::string& link) const;
 

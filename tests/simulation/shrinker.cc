@@ -35,7 +35,8 @@ class ScenarioShrinker {
     for (const char* key : {"traces", "query_loads", "usage_samples", "faults", "background"}) {
       try_remove_field(JsonPointer(), key);
     }
-    for (const char* key : {"/traces", "/query_loads", "/alerts", "/flows", "/faults"}) {
+    for (const char* key :
+         {"/traces", "/query_loads", "/actions", "/alerts", "/flows", "/faults"}) {
       for (const JsonPointer& element : list_elements(JsonPointer(key)))
         try_remove_element(element);
     }
@@ -44,12 +45,14 @@ class ScenarioShrinker {
     }
     for (const JsonPointer& flow : list_elements(JsonPointer("/flows"))) {
       for (const JsonPointer& path : list_elements(flow / "paths")) try_remove_path(flow, path);
-      for (const char* key : {"distinct_packet_count", "source_prefixes"})
+      for (const char* key : {"distinct_packet_count", "source_prefixes", "source_pool", "headers",
+                              "ramp_s", "pulse", "backlog", "ack_loss_fraction", "handshakes"})
         try_remove_field(flow, key);
     }
     for (const JsonPointer& network : list_elements(JsonPointer("/networks"))) {
       if (try_remove_network(network)) continue;
-      for (const char* key : {"policy", "max_rules", "manager_count", "clock_skew_ms"}) {
+      for (const char* key :
+           {"policy", "max_rules", "rule_features", "manager_count", "clock_skew_ms"}) {
         try_remove_field(network, key);
       }
     }

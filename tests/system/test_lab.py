@@ -175,6 +175,59 @@ def test_disk_faults_discard_the_expected_data(start_lab, action):
     assert keeps_incident == (action in ("kill", "power_loss"))
 
 
+def test_slow_process_is_stopped_and_continued_repeatedly(start_lab):
+    fault = make_fault("slow", "manager:64512/0", value=400, period_ms=1000)
+    lab = start_lab(make_chain(1, warm_up_s=0, faults=[fault]))
+    status_file = Path(f"/proc/{lab.get_manager(64512).pid}/status")
+
+    for is_stopped in (True, False, True):
+        wait_until(lambda: ("T (stopped)" in status_file.read_text()) == is_stopped)
+
+
+def test_full_disk_stops_sealing_until_it_ends(start_lab):
+    fault = make_fault("full_disk", "probe:a-b@64512", until_s=6)
+    flows = [make_flood(start_s=0)]
+    lab = start_lab(make_chain(warm_up_s=0, flows=flows, faults=[fault]))
+    networks = lab.read_cluster()["networks"]
+    (probe,) = (probe for probe in networks[0]["probes"] if probe["link"] == "a-b")
+
+    wait_until(lambda: "No space left on device" in Path(probe["log_file"]).read_text())
+    end_unix_s = lab.wait_for_event("fault", phase="end")["unix_s"]
+    wait_until(
+        lambda: (get_probe_status(lab, 64512, "a-b")["sealed_through_unix_s"] or 0) > end_unix_s
+    )
+
+
+def test_clients_connect_across_routers_until_a_flood_overloads_the_victim(run_lab):
+    clients = make_flood("c", id="clients", attack=False, pps=100, start_s=0)
+    flows = [clients, make_flood(pps=5000, start_s=3)]
+    lab = run_lab(make_chain(3, duration_s=10, victim_answer_pps=500, flows=flows))
+
+    def get_success_fraction(start_s, stop_s):
+        events = [event for event in lab.read_history("traffic") if start_s < event["t_s"] < stop_s]
+        counts = [flow for event in events for flow in event["flows"]]
+        completed_count = sum(flow.get("completed_count", 0) for flow in counts)
+        return completed_count / sum(flow.get("connection_count", 0) for flow in counts)
+
+    assert get_success_fraction(1.5, 4.5) == 1
+    assert 0.1 < get_success_fraction(7.5, 10) < 0.3  # Two SYNs, each answered at about 9%.
+
+
+def test_operator_actions_approve_and_revoke_a_lease(run_lab):
+    actions = [
+        {"at_s": at_s, "action": action, "asn": 64513, "link": "b-edge"}
+        for at_s, action in [(8, "approve"), (11, "revoke")]
+    ]
+    scenario = make_chain(duration_s=13, flows=[make_flood()], alerts=[make_alert()])
+    scenario["networks"][1]["policy"] = {"mode": "manual"}
+    lab = run_lab({**scenario, "actions": actions})
+
+    assert [event["action"] for event in lab.read_history("action")] == ["approve", "revoke"]
+    first_rule, *_, last_rule = lab.read_history("rule")
+    assert first_rule["action"] == "install" and first_rule["t_s"] > 8
+    assert last_rule["action"] == "remove" and last_rule["t_s"] > 11
+
+
 def test_two_hosts_share_a_scenario_and_their_histories_merge(create_lab, tmp_path):
     subnet = f"127.255.{random.randrange(255)}"
     hosts = [f"{subnet}.{index}" for index in random.sample(range(1, 255), 2)]

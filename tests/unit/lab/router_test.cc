@@ -1,8 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "example_scenario.h"
+#include "lab/router/background.h"
+#include "lab/router/flow_source.h"
 #include "lab/router/rule_table.h"
-#include "lab/router/traffic_sources.h"
+#include "packet/network_slot.h"
 
 namespace bifrost::lab {
 namespace {
@@ -37,6 +41,81 @@ TEST(FlowSourceTest, HonorsDistinctPacketCount) {
   const auto inputs =
       generate_inputs(parse_changed_example("/flows/0/distinct_packet_count", 3).value());
   EXPECT_EQ(std::set(inputs.begin(), inputs.end()).size(), 3U);
+}
+
+std::vector<PacketSpec> draw_packets(const FlowSpec& flow, uint64_t seed) {
+  Random random(seed);
+  std::vector<PacketSpec> packets(10000);
+  std::ranges::generate(packets, [&] { return draw_flow_packet(flow, random); });
+  return packets;
+}
+
+TEST(FlowPacketTest, HalfOfAPoolsPacketsComeFromNewNetworks) {
+  const FlowSpec flow{.source_pool = SourcePool{}};
+  std::map<Prefix, int> packet_counts;
+  for (const PacketSpec& spec : draw_packets(flow, 1))
+    ++packet_counts[get_source_network(spec.source)];
+  const auto is_known = [&](const PacketSpec& spec) {
+    return packet_counts.contains(get_source_network(spec.source));
+  };
+  EXPECT_NEAR(std::ranges::count_if(draw_packets(flow, 2), is_known), 5000, 200);
+  // The most popular of 200 prefixes has ln(2) / ln(201) of the pool's packets.
+  EXPECT_NEAR(std::ranges::max(packet_counts | std::views::values), 653, 100);
+}
+
+TEST(FlowPacketTest, FloodsCopyTheClientsHeadersUnlessTheyAreFixed) {
+  const auto list_headers = [](const FlowSpec& flow, uint64_t seed) {
+    std::set<std::tuple<int, int, int>> headers;
+    for (const PacketSpec& spec : draw_packets(flow, seed))
+      headers.emplace(spec.ttl, spec.tcp_window, spec.tcp_mss);
+    return headers;
+  };
+  EXPECT_EQ(list_headers({}, 1).size(), kClientFingerprints.size() * kMaxClientHopCount);
+  EXPECT_EQ(list_headers({.is_attack = true}, 2), list_headers({}, 1));
+  EXPECT_THAT(list_headers({.headers = {244, 512, 0}}, 3),
+              testing::ElementsAre(std::tuple(244, 512, 0)));
+}
+
+TEST(FlowRateTest, IntegratesRampsPulsesAndBacklogs) {
+  FlowSpec flow{.pps = 100, .start_s = 10, .stop_s = 50, .ramp_s = 4};
+  EXPECT_DOUBLE_EQ(flow.count_packets(0, 12), 50);
+  EXPECT_DOUBLE_EQ(flow.count_packets(0, 100), 3800);
+  flow = {.pps = 100, .stop_s = 50, .pulse = PulseSpec{2, 8}};
+  EXPECT_DOUBLE_EQ(flow.count_packets(1, 21), 400);
+  EXPECT_DOUBLE_EQ(flow.count_packets(2, 10), 0);
+  flow = {.pps = 100, .stop_s = 50, .predates_probes = true, .backlog = BacklogSpec{5, 8}};
+  EXPECT_DOUBLE_EQ(flow.count_packets(-10, 7.9), 1500);
+  EXPECT_DOUBLE_EQ(flow.count_packets(7.9, 8), 300);
+}
+
+TEST(BackgroundTest, OccupiesTheVictimsSlotsOnlyWithAFullTable) {
+  Scenario scenario = load_scenario(kExampleScenarioFile).value();
+  const Prefix victim = scenario.flows[0].destination;
+  for (const uint32_t destination_count : {16, 1'000'000}) {
+    scenario.background_destination_count = destination_count;
+    BackgroundSource source(scenario, scenario.links[0], true, 5000,
+                            list_slot_collisions(scenario));
+    std::string records;
+    source.append_frames(1, {}, records);
+    std::set<IpAddress> destinations;
+    constexpr size_t kRecordHeaderSize = 16;
+    for (ByteSpan bytes = to_byte_span(records); !bytes.empty();) {
+      const ByteSpan frame =
+          bytes.subspan(kRecordHeaderSize, boost::endian::load_little_u32(&bytes[8]));
+      destinations.insert(parse_packet(frame, LinkType::kEthernet)->input.get_destination());
+      bytes = bytes.subspan(kRecordHeaderSize + frame.size());
+    }
+    const bool is_full = destination_count > 16;
+    EXPECT_EQ(destinations.size() > 3000, is_full);
+    EXPECT_EQ(std::ranges::any_of(destinations,
+                                  [&](const IpAddress& address) {
+                                    return get_destination_slot(address) ==
+                                           get_destination_slot(victim.address);
+                                  }),
+              is_full);
+    EXPECT_TRUE(std::ranges::none_of(
+        destinations, [&](const IpAddress& address) { return victim.contains(address); }));
+  }
 }
 
 class RuleTableTest : public testing::Test {
@@ -76,6 +155,37 @@ TEST_F(RuleTableTest, RefusesLateCommandsAndRulesBeyondCapacity) {
   EXPECT_EQ(set_rule("edge", 2s, 2s), "the deadline has passed");
   EXPECT_EQ(set_rule("edge", 2s, 3s), "");
   EXPECT_EQ(set_rule("other", 2s, 3s), "rule table is full");
+}
+
+TEST_F(RuleTableTest, ReportsAndEnforcesItsFeatures) {
+  RuleTable table({.rule_features = parse_rule_features("FlowSpec").value()}, [](const Json&) {});
+  EXPECT_EQ(table.execute_command({}, {}).features & (kFeatureSources | kFeatureTtlRange),
+            kFeatureSources);
+  Rule rule{.expiry = TimePoint(1s)};
+  rule.match.filter.pattern.ttls = {200, 255};
+  EXPECT_THAT(table.execute_command({1, SocketOperation::kSet, rule}, {}).error,
+              testing::HasSubstr("feature"));
+}
+
+TEST_F(RuleTableTest, EventsIdentifyTheFilter) {
+  Rule rule{.expiry = TimePoint(1s)};
+  rule.match.filter = {parse_prefix("198.18.0.1").value(),
+                       wire::VECTOR_ANY,
+                       1,
+                       2,
+                       3,
+                       {{parse_prefix("10.0.0.0/8").value()},
+                        {parse_prefix("10.1.0.0/16").value()},
+                        6,
+                        FieldRange{20, 24},
+                        2,
+                        512,
+                        FieldRange{200, 255}}};
+  Json event;
+  RuleTable({}, [&](const Json& fields) {
+    event = fields;
+  }).execute_command({1, SocketOperation::kSet, rule}, {});
+  EXPECT_TRUE(parse_rule_filter(event) == rule.match.filter) << event;
 }
 
 }  // namespace

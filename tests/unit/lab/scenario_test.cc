@@ -34,6 +34,16 @@ TEST(ScenarioTest, AsnWithDecimalPointIsNotDottedNotation) {
   EXPECT_EQ(parse_changed_example("/networks/0/asn", 64512.0).value().networks[0].asn, Asn{64512});
 }
 
+TEST(ScenarioTest, FlowsFromTheStartOfTheWarmUpPredateTheProbes) {
+  const auto parse_flow = [](double start_s) {
+    return parse_changed_example("/flows/0/start_s", start_s).value().flows[0];
+  };
+  EXPECT_TRUE(parse_flow(-5).predates_probes);
+  EXPECT_FALSE(parse_flow(-4).predates_probes);
+  EXPECT_FALSE(parse_flow(0).predates_probes);
+  EXPECT_EQ(parse_flow(-4).count_packets(-5, 0), 4 * 45000);
+}
+
 TEST(ScenarioTest, ErrorsNameTheValueAndTheCause) {
   const std::vector<std::tuple<std::string, Json, std::string>> cases = {
       {"/duration_s", nullptr, "\"duration_s\" is required"},
@@ -45,6 +55,13 @@ TEST(ScenarioTest, ErrorsNameTheValueAndTheCause) {
       {"/flows/0/paths/0/links/1", "a-edge", "a-edge has no end at AS64513"},
       {"/flows/0/stop_s", 4, "/flows/0/stop_s: expected a number from 5"},
       {"/flows/0/source_prefixes/0", "2001:db8::/32", "address family"},
+      {"/flows/0/start_s", -6, "/flows/0/start_s: expected a number from -5"},
+      {"/flows/0/pulse/on_s", 1, "\"off_s\" is required"},
+      {"/flows/0/headers/ttl", 256, "/flows/0/headers/ttl: expected an integer from 1 to 255"},
+      {"/networks/0/rule_features", "bgp", "expected one of all, flowspec, none"},
+      {"/actions/0/link", "a-edge", "a-edge has no end at AS64513"},
+      {"/faults/0/action", "slow", "\"value\" is required"},
+      {"/faults/0/action", "hold_mirror", "needs a probe"},
       {"/traces/0/flow", "other", "unknown flow"},
       {"/faults/0/target", "manager:64512/2", "unknown manager"},
       {"/faults/0/target", "probe:a-b@64513", "has no probe"},
@@ -94,6 +111,18 @@ RC_GTEST_PROP(GeneratorTest, GeneratesValidScenariosOfTheRequestedSize, (uint64_
   RC_ASSERT(std::ssize(scenario->networks) == options.network_count);
   RC_ASSERT(std::ssize(scenario->alerts) == options.incident_count);
   RC_ASSERT(std::ssize(scenario->faults) == options.fault_count);
+}
+
+TEST(GeneratorTest, FloodsLargestEntryCarriesTheMostClients) {
+  const Scenario scenario = parse_scenario(generate_scenario({}).value()).value();
+  const auto find_largest_entry = [](const FlowSpec& flow) {
+    std::map<std::string, double> shares;
+    for (const PathSpec& path : flow.paths) shares[path.hops[0].inbound_link] += path.share;
+    return std::ranges::max_element(shares, {}, [](const auto& entry) { return entry.second; })
+        ->first;
+  };
+  ASSERT_TRUE(scenario.flows[0].is_attack && scenario.flows[1].has_clients());
+  EXPECT_EQ(find_largest_entry(scenario.flows[0]), find_largest_entry(scenario.flows[1]));
 }
 
 TEST(BudgetTest, WarnsAboutTooFewCoresButDoesNotRefuse) {

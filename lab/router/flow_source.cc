@@ -1,25 +1,6 @@
-#include "lab/router/traffic_sources.h"
-
-#include <algorithm>
+#include "lab/router/flow_source.h"
 
 namespace bifrost::lab {
-namespace {
-
-constexpr int kBackgroundDestinationCount = 16;
-constexpr std::array kBackgroundVectors = {
-    wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_ACK,
-    wire::VECTOR_UDP,     wire::VECTOR_UDP,     wire::VECTOR_TCP_SYN, wire::VECTOR_DNS_RESPONSE};
-
-bool is_valid_background(const Scenario& scenario, const LinkSpec& link, const IpAddress& address) {
-  const auto contains_address = [&](const Prefix& prefix) { return prefix.contains(address); };
-  return std::ranges::none_of(scenario.flows, contains_address, &FlowSpec::destination) &&
-         std::ranges::none_of(scenario.alerts, contains_address, &AlertSpec::destination) &&
-         std::ranges::none_of(link.ends, [&](const LinkEnd& end) {
-           return std::ranges::any_of(scenario.get_network(end.asn).prefixes, contains_address);
-         });
-}
-
-}  // namespace
 
 FlowSource::FlowSource(const Scenario& scenario, uint32_t flow_index, uint32_t path_index)
     : flow_(scenario.flows[flow_index]),
@@ -91,35 +72,6 @@ void FlowSource::receive_answer(const Packet& answer, TimePoint now) {
   if (flow_.ack_loss_fraction > 0 && random_.draw_chance(flow_.ack_loss_fraction)) return;
   pending_acks_.emplace_back(now + from_seconds(flow_.client_round_trip_ms / 1000),
                              build_ack(flow_, answer.spec));
-}
-
-BackgroundSource::BackgroundSource(const Scenario& scenario, const LinkSpec& link,
-                                   bool is_from_first_end, double pps)
-    : random_(
-          derive_seed(~scenario.seed, 2 * scenario.link_indexes.at(link.id) + is_from_first_end)),
-      pps_(pps) {
-  for (int index = 0; index < kBackgroundDestinationCount; ++index) {
-    // A log-uniform rank approximates Zipf popularity with exponent 1.
-    const auto rank =
-        static_cast<size_t>(std::pow(scenario.networks.size() + 1, random_.draw_uniform(0, 1)));
-    const NetworkSpec& network = scenario.networks[(rank - 1) % scenario.networks.size()];
-    if (network.prefixes.empty()) continue;
-    const IpAddress address = draw_address(random_.draw_element(network.prefixes), random_);
-    if (is_valid_background(scenario, link, address)) {
-      destinations_.push_back({address, address.get_bit_count()});
-    }
-  }
-  destinations_.push_back(parse_prefix("240.0.0.0/24").value());  // Toward non-members.
-}
-
-void BackgroundSource::append_frames(double elapsed_s, WallTime now, std::string& pcap_stream) {
-  due_count_ += elapsed_s * pps_;
-  while (due_count_ >= 1) {
-    --due_count_;
-    const Prefix& destination = random_.draw_element(destinations_);
-    const Vector vector = random_.draw_element(kBackgroundVectors);
-    append_frame(pcap_stream, draw_packet(destination, vector, {}, random_), now);
-  }
 }
 
 }  // namespace bifrost::lab

@@ -1,4 +1,5 @@
-// Generators of a scenario's packets.
+// The senders on one path of one flow. Their timers use `now`, because scenario time stands still
+// while a lab's daemons start.
 #pragma once
 
 #include <deque>
@@ -12,8 +13,6 @@ struct ConnectionCounts {
   uint64_t completed = 0;
 };
 
-// The senders on one path of one flow. Their timers use `now`, because scenario time stands still
-// while a lab's daemons start.
 class FlowSource {
  public:
   FlowSource(const Scenario& scenario, uint32_t flow_index, uint32_t path_index);
@@ -47,23 +46,6 @@ class FlowSource {
   uint64_t retransmission_index_ = 0;   // The next to reach its first retransmission time.
   std::deque<std::pair<TimePoint, PacketSpec>> pending_acks_;
   ConnectionCounts counts_;
-};
-
-// Generates the background of one direction of one link. It is not forwarded: both ends of a
-// member link generate the same sequence. Its destinations are in other members' prefixes and
-// outside every flow's and alert's destination, so it never adds an entry to the ground truth.
-class BackgroundSource {
- public:
-  BackgroundSource(const Scenario& scenario, const LinkSpec& link, bool is_from_first_end,
-                   double pps);
-
-  void append_frames(double elapsed_s, WallTime now, std::string& pcap_stream);
-
- private:
-  Random random_;
-  double pps_;
-  double due_count_ = 0;
-  std::vector<Prefix> destinations_;
 };
 
 }  // namespace bifrost::lab

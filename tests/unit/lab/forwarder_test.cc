@@ -1,0 +1,192 @@
+#include "lab/router/forwarder.h"
+
+#include <gmock/gmock.h>
+
+namespace bifrost::lab {
+namespace {
+
+// One network. 200 clients per second share the link "edge" with a flood of 4,000 pps.
+class ForwarderTest : public testing::Test {
+ protected:
+  static constexpr Duration kTick = 20ms;
+
+  struct MirroredPacket {
+    PacketSpec spec;
+    double time_s = 0;
+  };
+
+  void add_rule(PacketRate rate, const HeaderPattern& pattern = {},
+                std::optional<ClientClasses> classes = {}) {
+    const TrafficFilter filter{.destination = parse_prefix("198.18.0.1").value(),
+                               .vector = wire::VECTOR_TCP_SYN,
+                               .pattern = pattern};
+    const Rule rule{.match = {{"edge"}, wire::DIRECTION_IN, filter},
+                    .rate = rate,
+                    .expiry = TimePoint(1h),
+                    .classes = std::move(classes)};
+    ASSERT_EQ(rules_.execute_command({1, SocketOperation::kSet, rule}, {}).error, "");
+  }
+
+  // Plays 14 s, and keeps the counts of the last 10.
+  void play() {
+    const Scenario scenario = parse_scenario(document_).value();
+    double now_s = 0;
+    const auto get_mirror = [&](const std::string& link, Direction direction) {
+      return [&, &mirror = mirrors_[{link, direction}]](const Packet& packet) {
+        mirror.push_back({packet.spec, now_s});
+      };
+    };
+    Forwarder forwarder(scenario, Asn{1}, rules_, kTick,
+                        {get_mirror, nullptr, [](const Packet&) {}});
+    Random random(1);
+    for (Duration time = kTick; time <= 14s; time += kTick) {
+      std::vector<Packet> packets;
+      const double previous_s = std::exchange(now_s, to_seconds(time));
+      rules_.advance_time(TimePoint(time));
+      forwarder.generate_packets(previous_s, now_s, TimePoint(time), packets);
+      std::ranges::shuffle(packets, random);
+      for (const Packet& packet : packets) forwarder.forward_packet(packet, now_s, TimePoint(time));
+      if (time == 4s) forwarder.take_counts();
+    }
+    for (const Json& counts : forwarder.take_counts()) counts_[counts["flow"]] = counts;
+  }
+
+  Json& get_clients() { return document_["flows"][0]; }
+  Json& get_flood() { return document_["flows"][1]; }
+
+  double get_rate(const char* flow, const char* key) {
+    return counts_.at(flow).value(key, 0) / 10.0;
+  }
+  double get_success_fraction() {
+    return get_rate("clients", "completed_count") / get_rate("clients", "connection_count");
+  }
+
+  std::vector<MirroredPacket> list_packets(const char* link, Direction direction,
+                                           uint8_t tcp_flags) {
+    std::vector<MirroredPacket> packets = mirrors_.at({link, direction});
+    std::erase_if(packets,
+                  [&](const MirroredPacket& packet) { return packet.spec.tcp_flags != tcp_flags; });
+    return packets;
+  }
+
+  Json document_ = Json::parse(R"({
+    "duration_s": 14, "networks": [{"asn": 1}],
+    "links": [{"id": "edge", "ends": [{"asn": 1}]}, {"id": "victim", "ends": [{"asn": 1}]}],
+    "flows": [{"id": "clients", "destination": "198.18.0.1", "pps": 200,
+               "source_prefixes": ["45.0.0.0/24"], "paths": [{"links": ["edge", "victim"]}]},
+              {"id": "flood", "attack": true, "destination": "198.18.0.1", "pps": 4000,
+               "paths": [{"links": ["edge", "victim"]}]}]})");
+  RuleTable rules_{{}, [](const Json&) {}};
+  std::map<std::pair<std::string, Direction>, std::vector<MirroredPacket>> mirrors_;
+  std::map<std::string, Json> counts_;
+};
+
+TEST_F(ForwarderTest, OnlyClientsCompleteTheirHandshakes) {
+  play();
+  std::set<std::tuple<IpAddress, uint16_t, uint32_t>> syns;
+  for (const auto& [spec, time_s] : list_packets("edge", wire::DIRECTION_IN, kTcpFlagSyn)) {
+    syns.emplace(spec.source, spec.source_port, spec.tcp_sequence + 1);
+  }
+  std::map<std::tuple<IpAddress, uint32_t, uint32_t>, double> answer_times_s;
+  for (const auto& [spec, time_s] :
+       list_packets("edge", wire::DIRECTION_OUT, kTcpFlagSyn | kTcpFlagAck)) {
+    ASSERT_TRUE(syns.contains({spec.destination, spec.destination_port, spec.tcp_acknowledgment}));
+    answer_times_s[{spec.destination, spec.tcp_acknowledgment, spec.tcp_sequence + 1}] = time_s;
+  }
+  EXPECT_EQ(answer_times_s.size(), syns.size());
+  const std::vector<MirroredPacket> acks = list_packets("victim", wire::DIRECTION_OUT, kTcpFlagAck);
+  EXPECT_NEAR(acks.size(), 14 * 200, 10);
+  for (const auto& [spec, time_s] : acks) {
+    ASSERT_NEAR(
+        time_s - answer_times_s.at({spec.source, spec.tcp_sequence, spec.tcp_acknowledgment}), 0.04,
+        1e-6);
+  }
+  EXPECT_EQ(get_success_fraction(), 1);
+  EXPECT_NEAR(get_rate("clients", "offered_count"), 200, 1);
+}
+
+TEST_F(ForwarderTest, OverloadedVictimAnswersAUniformSample) {
+  document_["victim_answer_pps"] = 1000;
+  play();
+  EXPECT_NEAR(get_rate("clients", "answered_count") + get_rate("flood", "answered_count"), 1000,
+              20);
+  const double probability = get_rate("flood", "answered_count") / 4000;
+  EXPECT_NEAR(get_rate("clients", "answered_count") / get_rate("clients", "delivered_count"),
+              probability, 0.02);
+  // The second retransmission comes too late.
+  EXPECT_NEAR(get_success_fraction(), 1 - std::pow(1 - probability, 2), 0.04);
+}
+
+TEST_F(ForwarderTest, UnansweredSynIsRetransmittedAfterOneAndThreeSeconds) {
+  document_["victim_answer_pps"] = 0;
+  get_flood()["pps"] = 0;
+  play();
+  const std::vector<MirroredPacket> syns = list_packets("edge", wire::DIRECTION_IN, kTcpFlagSyn);
+  std::vector<double> delays_s;
+  for (const auto& [spec, time_s] : syns) {
+    if (hash_connection(spec) == hash_connection(syns[0].spec))
+      delays_s.push_back(time_s - syns[0].time_s);
+  }
+  EXPECT_THAT(delays_s, testing::Pointwise(testing::DoubleNear(1e-6), {0.0, 1.0, 3.0}));
+  EXPECT_EQ(get_success_fraction(), 0);
+}
+
+TEST_F(ForwarderTest, HiddenAnswersAndLostAcksDoNotFailConnections) {
+  document_["handshakes"] = false;
+  get_clients()["ack_loss_fraction"] = 0.25;
+  play();
+  EXPECT_TRUE(mirrors_.at({"victim", wire::DIRECTION_IN}).empty());
+  EXPECT_NEAR(list_packets("edge", wire::DIRECTION_IN, kTcpFlagAck).size(), 0.75 * 14 * 200, 100);
+  EXPECT_EQ(get_success_fraction(), 1);
+}
+
+TEST_F(ForwarderTest, PlainRuleDropsClientsAndFloodAlike) {
+  add_rule({100});
+  play();
+  EXPECT_LT(get_success_fraction(), 0.07);
+  const Json& counts = counts_["flood"];
+  EXPECT_EQ(
+      counts["drops"],
+      Json::array({{{"link", "edge"}, {"direction", "in"}, {"count", counts["dropped_count"]}}}));
+  EXPECT_EQ(get_rate("flood", "dropped_count") + get_rate("flood", "delivered_count"),
+            get_rate("flood", "offered_count"));
+}
+
+TEST_F(ForwarderTest, SignatureRuleLeavesThePlainRulesTokensToClients) {
+  get_flood()["headers"]["ttl"] = 250;
+  add_rule({250});
+  add_rule({10}, {.ttls = FieldRange{129, 255}});
+  play();
+  EXPECT_EQ(get_success_fraction(), 1);
+  EXPECT_NEAR(get_rate("flood", "delivered_count"), 10, 1);
+}
+
+TEST_F(ForwarderTest, VerifiedClassPassesKnownSources) {
+  add_rule({10}, {},
+           ClientClasses{.verified_rate = {400},
+                         .verified_sources = {parse_prefix("45.0.0.0/24").value()}});
+  play();
+  EXPECT_EQ(get_rate("clients", "dropped_count"), 0);
+  EXPECT_NEAR(get_rate("flood", "delivered_count"), 10, 1);
+}
+
+TEST_F(ForwarderTest, RetransmittedClassPassesEachClientsSecondSyn) {
+  add_rule({10}, {}, ClientClasses{.retransmitted_rate = {400}});
+  play();
+  EXPECT_EQ(get_success_fraction(), 1);
+  EXPECT_NEAR(get_rate("clients", "offered_count"), 400, 5);
+  EXPECT_NEAR(get_rate("flood", "delivered_count"), 10, 2);
+}
+
+TEST_F(ForwarderTest, FloodThatRepeatsItsSynsFillsTheRetransmittedClass) {
+  get_flood()["retransmits"] = true;
+  add_rule({10}, {}, ClientClasses{.retransmitted_rate = {400}});
+  play();
+  EXPECT_NEAR(get_rate("flood", "offered_count"), 8000, 1);
+  EXPECT_NEAR(get_rate("flood", "delivered_count") + get_rate("clients", "delivered_count"), 410,
+              2);
+  EXPECT_LT(get_success_fraction(), 0.15);
+}
+
+}  // namespace
+}  // namespace bifrost::lab
