@@ -213,14 +213,15 @@ def test_clients_connect_across_routers_until_a_flood_overloads_the_victim(run_l
     assert 0.1 < get_success_fraction(7.5, 10) < 0.3  # Two SYNs, each answered at about 9%.
 
 
-def test_operator_actions_approve_and_revoke_a_lease(run_lab):
+def test_operator_actions_approve_and_revoke_a_lease(start_lab):
     actions = [
         {"at_s": at_s, "action": action, "asn": 64513, "link": "b-edge"}
         for at_s, action in [(8, "approve"), (11, "revoke")]
     ]
     scenario = make_chain(duration_s=13, flows=[make_flood()], alerts=[make_alert()])
     scenario["networks"][1]["policy"] = {"mode": "manual"}
-    lab = run_lab({**scenario, "actions": actions})
+    lab = start_lab({**scenario, "actions": actions})
+    lab.wait_for_event("end")
 
     assert [event["action"] for event in lab.read_history("action")] == ["approve", "revoke"]
     first_rule, *_, last_rule = lab.read_history("rule")
