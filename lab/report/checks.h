@@ -2,7 +2,7 @@
 // docs/promises.md states what they check.
 #pragma once
 
-#include "lab/report/ground_truth.h"
+#include "lab/report/flood_entries.h"
 #include "lab/report/report.h"
 
 namespace bifrost::lab {
@@ -14,7 +14,16 @@ void check_requests(const GroundTruth& truth, Report& report);
 void check_stored_changes(const GroundTruth& truth, Report& report);
 void check_traces(const GroundTruth& truth, Report& report);
 void check_unreached(const GroundTruth& truth, Report& report);
+void summarize_links(const GroundTruth& truth, Report& report);
 void summarize_usage(const GroundTruth& truth, Report& report);
+
+// The parts of check_incidents().
+void check_attribution(const GroundTruth& truth, const OpenIncident& incident,
+                       const std::vector<FloodEntry>& entries, Report& report);
+void check_clients(const GroundTruth& truth, const OpenIncident& incident,
+                   const std::vector<FloodEntry>& entries, Report& report);
+EntryReport check_progress(const GroundTruth& truth, const OpenIncident& incident,
+                           const FloodEntry& entry, Report& report);
 
 // Does nothing if `report` already has that violation.
 template <typename... Arguments>

@@ -13,14 +13,18 @@ std::vector<FaultEffect> list_effects(FaultAction action) {
     case FaultAction::kPartition:
     case FaultAction::kPartitionOutbound:
       return {kDisconnected};
+    case FaultAction::kSlow:
+    case FaultAction::kFullDisk:
+    case FaultAction::kHoldMirror:
+      return {kDisconnected, kNotRecording};
     case FaultAction::kPause:
-      return {kDisconnected, kNotRunning};
+      return {kDisconnected, kNotRecording, kNotRunning};
     case FaultAction::kKill:
     case FaultAction::kPowerLoss:
-      return {kDisconnected, kNotRunning, kMemoryLost};
+      return {kDisconnected, kNotRecording, kNotRunning, kMemoryLost};
     case FaultAction::kWipeDisk:
     case FaultAction::kRestoreOldDisk:
-      return {kDisconnected, kNotRunning, kMemoryLost, kDiskLost};
+      return {kDisconnected, kNotRecording, kNotRunning, kMemoryLost, kDiskLost};
     case FaultAction::kStepClock:
       return {kClockStepped};
   }
@@ -89,17 +93,6 @@ TimeSet FaultTimeline::get_any_manager_uptime(Asn asn) const {
 TimeSet FaultTimeline::get_all_managers_uptime(Asn asn) const {
   TimeSet times = make_time_set();
   for (const NodeId& manager : list_managers(scenario_, asn)) times &= get_uptime(manager);
-  return times;
-}
-
-TimeSet FaultTimeline::find_takeover_times(Asn asn) const {
-  TimeSet times = make_time_set() - get_all_managers_uptime(asn);
-  for (const auto& [outage_times, components] : get_outages()) {
-    if (!components.contains(asn)) continue;
-    const size_t reachable_count =
-        std::ranges::count(components | std::views::values, components.at(asn));
-    if (2 * reachable_count <= scenario_.networks.size()) times += outage_times;
-  }
   return times;
 }
 

@@ -8,7 +8,14 @@
 namespace bifrost::lab {
 
 // Each of the first four effects implies the ones before it.
-enum class FaultEffect { kDisconnected, kNotRunning, kMemoryLost, kDiskLost, kClockStepped };
+enum class FaultEffect {
+  kDisconnected,
+  kNotRunning,
+  kMemoryLost,
+  kDiskLost,
+  kNotRecording,  // A probe misses packets, stamps them late or cannot store them.
+  kClockStepped,
+};
 
 class FaultTimeline {
  public:
@@ -31,9 +38,6 @@ class FaultTimeline {
   TimeSet get_router_uptime(Asn asn) const;
   TimeSet get_any_manager_uptime(Asn asn) const;
   TimeSet get_all_managers_uptime(Asn asn) const;
-  // Returns the times at which the driver of an incident of `asn` may change to a replica with an
-  // old view: one of its managers is down, or it reaches at most half of the networks.
-  TimeSet find_takeover_times(Asn asn) const;
 
   // Returns the times at which each network of some route, ends included, has a manager up.
   TimeSet find_route_times(Asn origin, Asn target) const;

@@ -1,21 +1,13 @@
 #include "lab/report/flood_entries.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "lab/report/distinctions.h"
+#include "lab/report/stored_change.h"
 
 namespace bifrost::lab {
 namespace {
-
-// The flood test needs twice the baseline, and a margin for counting errors.
-constexpr double kBaselineFactor = 3;
-constexpr double kMinEntryShare = 0.01;
-// Below this rate, the evidence window holds too few of an entry's packets to confirm it.
-constexpr double kMinEntryPps = 5;
-constexpr double kRoundingErrorPps = 1e-6;
-
-// The part of the flow's rate that is addressed to the alert's destination.
-double get_matching_pps(const FlowSpec& flow, const AlertSpec& alert) {
-  return std::ldexp(flow.pps, std::min(0, flow.destination.length - alert.destination.length));
-}
 
 // Adds the probes around the networks that packets can leave for `entry.asn` without passing one.
 // Returns those networks.
@@ -51,237 +43,256 @@ bool has_other_way_in(const Scenario& scenario, const FlowSpec& flow,
   });
 }
 
-bool is_first_link(const Scenario& scenario, const Prefix& destination, const std::string& link) {
-  return std::ranges::any_of(scenario.flows, [&](const FlowSpec& flow) {
-    return flow.destination.overlaps(destination) &&
-           std::ranges::any_of(
-               flow.paths, [&](const PathSpec& path) { return path.hops[0].inbound_link == link; });
-  });
+void add_flood(const Scenario& scenario, StreamPart part, FloodEntry& entry) {
+  if (entry.side) {
+    part.side_index = entry.side->direction == "out" ? 1 : 0;
+    entry.required_probes.insert(entry.side->get_probe());
+  }
+  entry.floods.push_back(part);
+  if (scenario.has_probe(entry.asn, entry.link)) return;
+  const std::vector<Asn> networks = add_surrounding_probes(scenario, entry);
+  entry.is_ambiguous |= part.get_flow().distinct_packet_count &&
+                        has_other_way_in(scenario, part.get_flow(), networks, entry.link);
 }
 
-void add_path(const Scenario& scenario, const AlertSpec& alert, const FlowSpec& flow,
-              const PathSpec& path, FloodEntry& entry) {
-  entry.asn = path.hops[0].asn;
-  entry.link = path.hops[0].inbound_link;
-  entry.pps += get_matching_pps(flow, alert) * path.share;
-  entry.start_s = std::min(entry.start_s, flow.start_s);
-  entry.stop_s = std::min(entry.stop_s, flow.stop_s);
-  entry.floods.insert(&flow);
-  entry.may_appear_as_reentry |= has_ambiguous_reentry(scenario, flow);
-  if (const auto side = find_entry_side(scenario, path.hops[0])) {
-    entry.sides.insert(*side);
-    entry.required_probes.insert(side->get_probe());
-  }
-  if (!scenario.has_probe(entry.asn, entry.link)) {
-    const std::vector<Asn> networks = add_surrounding_probes(scenario, entry);
-    entry.is_ambiguous |=
-        flow.distinct_packet_count && has_other_way_in(scenario, flow, networks, entry.link);
-  }
-  for (const Hop& hop : path.hops) {
-    entry.path_networks.insert(hop.asn);
-    for (const LinkSide& side : list_link_sides(hop)) {
-      if (!entry.sides.contains(side)) entry.downstream_sides.insert(side);
-      if (!scenario.has_probe(side.asn, side.link)) continue;
-      entry.path_probes.insert(side.get_probe());
-      if (hop.asn == alert.asn) entry.victim_probes.insert(side.get_probe());
+bool has_history(const GroundTruth& truth, const NodeId& probe, double flood_start_s,
+                 double time_s) {
+  return boost::icl::length(find_recorded_times(truth, probe, flood_start_s, time_s)) >=
+         kMinRecordedSeconds;
+}
+
+// Evaluates the conditions of L4 for one entry, at the end of each second.
+class DueTimeFinder {
+ public:
+  DueTimeFinder(const GroundTruth& truth, const OpenIncident& incident, const FloodEntry& entry)
+      : truth_(truth), incident_(incident), entry_(entry) {
+    for (const StreamPart& part : entry.floods) {
+      victim_probes_.push_back(list_probes(scenario_, *part.stream, incident.alert.asn));
+      all_victim_probes_.insert(victim_probes_.back().begin(), victim_probes_.back().end());
     }
-  }
-}
+    const Selection link_packets = truth.get_traffic().select_packets(entry.filter, *entry.side);
+    legitimate_answers_ = sum_series(select_legitimate(link_packets), &Stream::answered);
+    link_peak_pps_ = find_legitimate_peak(link_packets);
 
-// Flood that is only in transit through a side does not count.
-std::map<LinkSide, double> compute_excess_rates(const GroundTruth& truth, const AlertSpec& alert,
-                                                double time_s) {
-  const Scenario& scenario = truth.get_scenario();
-  std::map<LinkSide, double> rates;
-  for (const bool is_attack : {true, false}) {
-    for (const FlowSpec* flow : list_flows(truth, alert, is_attack, time_s)) {
-      for (const PathSpec& path : flow->paths) {
-        const double pps = get_matching_pps(*flow, alert) * path.share;
-        if (const auto side = find_entry_side(scenario, path.hops[0])) rates[*side] += pps;
-        if (is_attack) continue;
-        for (const Hop& hop : path.hops) {
-          for (const LinkSide& side : list_link_sides(hop)) rates[side] -= kBaselineFactor * pps;
-        }
+    const Selection all_packets = truth.get_traffic().select_packets(entry.filter);
+    destination_peak_pps_ = find_legitimate_peak(all_packets);
+    const auto is_decoy = [&](const StreamPart& part) {
+      return part.get_flow().is_attack && may_have_header_value(truth, part.get_flow());
+    };
+    remaining_counts_ =
+        sum_series(filter_parts(all_packets, std::not_fn(is_decoy)), &Stream::scheduled);
+    decoy_times_ = merge_active_times(filter_parts(incident.packets, [&](const StreamPart& part) {
+      return is_decoy(part) && std::ranges::none_of(entry.floods, [&](const StreamPart& own) {
+               return own.stream->flow == part.stream->flow;
+             });
+    }));
+  }
+
+  DueTimes find_times() const {
+    DueTimes times;
+    for (int second = std::floor(incident_.sent_s - kRetainedSeconds); second < incident_.end_s;
+         ++second) {
+      if (!has_share(second - kEvidenceSeconds, second) ||
+          !has_share(second - kEvidenceSeconds, second + scenario_.name_deadline_s)) {
+        continue;
       }
+      const Evidence evidence = collect_evidence(second);
+      if (evidence.sampled_count + evidence.uploaded_count < kMinEntryPacketCount) continue;
+      const TimeInterval interval(second, second + 1);
+      times.sized += interval;
+      const bool is_labelled = shows_handshakes(evidence, second) || shows_header_value(second);
+      if (is_labelled) times.labelled += interval;
+      if (!is_labelled && !shows_rate(second)) continue;
+      times.due += interval;
+      if (evidence.sampled_count >= kMinEntryPacketCount) times.retained += retain_evidence(second);
     }
+    times.retained += times.due;
+    return times;
   }
-  return rates;
-}
 
-// Uploads do not count, because they give no rate from before the flood.
-bool is_observed(const Scenario& scenario, const PathSpec& path) {
-  return std::ranges::any_of(
-      path.hops, [&](const Hop& hop) { return find_entry_side(scenario, hop).has_value(); });
-}
+ private:
+  // The oldest packet of the evidence must still be in retention at the naming deadline.
+  static constexpr double kRetainedSeconds = kRetentionSeconds - 2 * kEvidenceSeconds;
 
-// Returns by how much the observable traffic of the floods' vectors exceeds twice its legitimate
-// part, with a margin of 10% of that part.
-double compute_total_excess(const GroundTruth& truth, const AlertSpec& alert, double time_s) {
-  const Scenario& scenario = truth.get_scenario();
-  const auto floods = list_flows(truth, alert, /*is_attack=*/true, time_s);
-  double excess_pps = 0;
-  for (const bool is_attack : {true, false}) {
-    for (const FlowSpec* flow : list_flows(truth, alert, is_attack, time_s)) {
-      const auto shares_vector = [&](const FlowSpec* flood) {
-        return does_flow_overlap(*flow, alert.destination, alert.vector.value_or(flood->vector));
-      };
-      if (std::ranges::none_of(floods, shares_vector)) continue;
-      for (const PathSpec& path : flow->paths) {
-        if (!is_observed(scenario, path)) continue;
-        excess_pps += (is_attack ? 1 : -1.1) * get_matching_pps(*flow, alert) * path.share;
-      }
-    }
-  }
-  return excess_pps;
-}
-
-// True if `alert` names no vector, and that of `flood` is too small beside another flood's to be
-// told from legitimate traffic that starts during an incident.
-bool has_minor_vector(const GroundTruth& truth, const AlertSpec& alert, const FlowSpec& flood,
-                      double time_s) {
-  constexpr double kMinPeakFraction = 0.125;  // A tenth, and a margin for counting errors.
-  if (alert.vector) return false;
-  const auto sum_rates = [&](bool is_attack, Vector vector) {
-    double pps = 0;
-    for (const FlowSpec* flow : list_flows(truth, alert, is_attack, time_s)) {
-      if (flow->vector == vector) pps += get_matching_pps(*flow, alert);
-    }
-    return pps;
+  struct Evidence {
+    double sampled_count = 0;   // Past a working probe of the victim.
+    double uploaded_count = 0;  // Of the others.
+    double answered_count = 0;
   };
-  const double excess_pps = sum_rates(true, flood.vector) - sum_rates(false, flood.vector);
-  return std::ranges::any_of(
-      list_flows(truth, alert, /*is_attack=*/true, time_s), [&](const FlowSpec* other) {
-        const double peak_pps = sum_rates(true, other->vector) + sum_rates(false, other->vector);
-        return other->vector != flood.vector && excess_pps <= kMinPeakFraction * peak_pps;
-      });
-}
 
-// Legitimate traffic that stops between the baseline's interval and the deadline may have been
-// rerouted to `entry`. What still enters there at `time_s` is counted as its legitimate rate
-// instead.
-double sum_stopped_rates(const Scenario& scenario, const AlertSpec& alert, const FloodEntry& entry,
-                         double time_s) {
-  constexpr double kBaselineSeconds = 12;  // 10 s that end up to 2 s before the flood's start.
-  const Vector vector = alert.vector.value_or((*entry.floods.begin())->vector);
-  const double deadline_s = std::min(time_s + scenario.name_deadline_s, scenario.duration_s);
-  double pps = 0;
-  for (const FlowSpec& flow : scenario.flows) {
-    if (flow.is_attack || flow.stop_s <= entry.start_s - kBaselineSeconds ||
-        flow.stop_s >= deadline_s || !does_flow_overlap(flow, alert.destination, vector)) {
-      continue;
-    }
-    for (const PathSpec& path : flow.paths) {
-      if (flow.stop_s > time_s && path.hops[0].inbound_link == entry.link) continue;
-      pps += get_matching_pps(flow, alert) * path.share;
-    }
+  double find_legitimate_peak(const Selection& parts) const {
+    return std::max(kMinPeakPps, sum_series(select_legitimate(parts), &Stream::scheduled)
+                                     .find_peak(-kNever, entry_start_s_));
   }
-  return pps;
-}
+
+  bool has_share(double from_s, double to_s) const {
+    const double count = counts_.sum_counts(from_s, to_s);
+    return count > 0 && count >= kMinEntryShare * incident_.flood_counts.sum_counts(from_s, to_s);
+  }
+
+  // Returns since when `probe` has recorded without interruption at `time_s`, or kNever.
+  double find_recording_start(const NodeId& probe, double time_s) const {
+    return std::ceil(find_part_start(
+        make_time_set() - faults_.get_fault_times(probe, FaultEffect::kNotRecording), time_s));
+  }
+
+  Evidence collect_evidence(int second) const {
+    double from_s = std::max(second - kEvidenceSeconds, -scenario_.warm_up_s);
+    for (const NodeId& probe : entry_.required_probes) {
+      from_s = std::max(from_s, find_recording_start(probe, second));
+    }
+    Evidence evidence;
+    for (size_t index = 0; index < entry_.floods.size(); ++index) {
+      const auto& [stream, side_index, fraction] = entry_.floods[index];
+      double sampled_s = kNever;
+      for (const NodeId& probe : victim_probes_[index]) {
+        sampled_s = std::min(sampled_s, std::max(from_s, find_recording_start(probe, second)));
+      }
+      if (sampled_s >= second) {
+        evidence.uploaded_count += fraction * count_uploads(*stream, from_s, second);
+        continue;
+      }
+      // An entry does not shrink by being limited.
+      evidence.sampled_count +=
+          fraction * (stream->delivered.sum_counts(sampled_s, second) +
+                      stream->drops[side_index].sum_counts(sampled_s, second));
+      evidence.answered_count += fraction * stream->answered.sum_counts(sampled_s, second);
+    }
+    return evidence;
+  }
+
+  double count_uploads(const Stream& stream, double from_s, double to_s) const {
+    const auto& uploads = incident_.alert.samples;
+    if (!uploads) return 0;
+    from_s = std::ceil(std::max({from_s, uploads->start_s, incident_.sent_s}));
+    to_s = std::floor(std::min(to_s, uploads->stop_s));
+    const double total_count = delivered_counts_.sum_counts(from_s, to_s);
+    if (from_s >= to_s || total_count == 0) return 0;
+    return stream.delivered.sum_counts(from_s, to_s) *
+           std::min(1.0, uploads->per_s * (to_s - from_s) / total_count);
+  }
+
+  bool shows_handshakes(const Evidence& evidence, int second) const {
+    const double link_count =
+        evidence.answered_count + legitimate_answers_.sum_counts(second - kEvidenceSeconds, second);
+    return evidence.answered_count >= std::max(kMinAnswerCount, kMinAnswerShare * link_count);
+  }
+
+  bool has_earlier_record(int second) const {
+    return find_first_alert_time(scenario_, incident_.filter.destination) <=
+               flood_start_s_ + kMaxUnreportedSeconds &&
+           has_history(truth_, entry_.side->get_probe(), flood_start_s_, second) &&
+           has_victim_history(truth_, entry_.floods, incident_.alert.asn,
+                              incident_.filter.destination, second);
+  }
+
+  bool shows_header_value(int second) const {
+    return entry_.has_header_value && has_earlier_record(second);
+  }
+
+  bool shows_rate(int second) const {
+    const bool has_decoy = overlaps_interval(decoy_times_, second - kFloodlessSeconds,
+                                             second + scenario_.limit_deadline_s);
+    return counts_.get_count(second - 1) >= kFloodPeakFactor * link_peak_pps_ &&
+           (!has_decoy ||
+            remaining_counts_.get_count(second - 1) >= kFloodPeakFactor * destination_peak_pps_) &&
+           has_earlier_record(second);
+  }
+
+  // Samples are lost with their probe's memory, and digests only with its disk or before a seal.
+  TimeSet retain_evidence(int second) const {
+    double lost_s = kNever;
+    for (const NodeId& probe : all_victim_probes_) {
+      lost_s = std::min(lost_s, find_next_fault(probe, FaultEffect::kMemoryLost, second));
+    }
+    for (const NodeId& probe : entry_.required_probes) {
+      if (find_next_fault(probe, FaultEffect::kMemoryLost, second) < second + kSealSeconds)
+        return {};
+      lost_s = std::min(lost_s, find_next_fault(probe, FaultEffect::kDiskLost, second));
+    }
+    if (!has_share(second - kEvidenceSeconds, second + kRetentionSeconds)) return {};
+    return make_time_set(second,
+                         std::min(second + kRetainedSeconds, lost_s - scenario_.name_deadline_s));
+  }
+
+  double find_next_fault(const NodeId& probe, FaultEffect effect, double from_s) const {
+    return find_next_start(faults_.get_fault_times(probe, effect), from_s - kEvidenceSeconds);
+  }
+
+  const GroundTruth& truth_;
+  const OpenIncident& incident_;
+  const FloodEntry& entry_;
+  const Scenario& scenario_ = truth_.get_scenario();
+  const FaultTimeline& faults_ = truth_.get_faults();
+  const double flood_start_s_ = find_flood_start(truth_, incident_.filter.destination);
+  const double entry_start_s_ = merge_active_times(entry_.floods).begin()->lower();
+  const CountSeries counts_ = sum_series(entry_.floods, &Stream::scheduled);
+  const CountSeries delivered_counts_ = sum_series(
+      truth_.get_traffic().select_packets({incident_.filter.destination}), &Stream::delivered);
+  std::vector<std::vector<NodeId>> victim_probes_;  // Indexed like the entry's floods.
+  std::set<NodeId> all_victim_probes_;
+  CountSeries legitimate_answers_;
+  double link_peak_pps_ = 0;
+  double destination_peak_pps_ = 0;
+  TimeSet decoy_times_;           // Of the other floods that have a header value.
+  CountSeries remaining_counts_;  // The destination's traffic without such floods.
+};
 
 }  // namespace
 
-bool resembles_baseline(const GroundTruth& truth, const FlowSpec& flow) {
+OpenIncident::OpenIncident(const GroundTruth& truth, const AlertSpec& spec,
+                           const Json& acknowledgment)
+    : alert(spec),
+      filter(get_alert_filter(spec)),
+      sent_s(acknowledgment.at("t_s")),
+      end_s(truth.get_scenario().duration_s),
+      driven_times((make_time_set(sent_s, acknowledgment.at("request_s")) &
+                    truth.get_faults().get_any_manager_uptime(spec.asn)) +
+                   StoredChange(truth, acknowledgment).find_effective_times(truth.get_outages())),
+      packets(truth.get_traffic().select_packets(filter)),
+      flood_counts(sum_series(select_floods(packets), &Stream::scheduled)) {
+  for (const AlertSpec& other : truth.get_scenario().alerts) {
+    if (!other.close_s || other.asn != spec.asn || other.destination != spec.destination) continue;
+    // A close takes effect at some time between its first attempt and its acknowledgment.
+    const Json* close = truth.find_acknowledgment("close", other);
+    if (&other == &spec || close == nullptr || close->at("response_s") >= sent_s) {
+      end_s = std::min(end_s, *other.close_s);
+    }
+  }
+}
+
+std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const OpenIncident& incident) {
   const Scenario& scenario = truth.get_scenario();
-  constexpr double kMinLevelSeconds = 2.5 - 1e-6;
-  double baseline_pps = 0;
-  std::map<double, double> step_rates_pps;  // By start time.
-  for (const FlowSpec& other : scenario.flows) {
-    if (!does_flow_overlap(other, flow.destination, flow.vector)) continue;
-    const bool is_baseline = !other.is_attack && other.start_s <= flow.start_s;
-    (is_baseline ? baseline_pps : step_rates_pps[other.start_s]) += other.pps;
+  using Key = std::tuple<std::string, std::optional<LinkSide>, Asn, Vector, Prefix, bool>;
+  std::map<Key, FloodEntry> entries;
+  for (const StreamPart& part : select_active(
+           select_floods(incident.packets), incident.sent_s - kRetentionSeconds, incident.end_s)) {
+    const FlowSpec& flow = part.get_flow();
+    const Hop& hop = part.get_hop();
+    FloodEntry entry{hop.asn, hop.inbound_link, find_entry_side(scenario, hop), incident.filter,
+                     has_header_value(truth, flow)};
+    if (entry.filter.vector == wire::VECTOR_ANY) entry.filter.vector = flow.vector;
+    const Key key(entry.link, entry.side, entry.asn, flow.vector, flow.destination,
+                  entry.has_header_value);
+    add_flood(scenario, part, entries.try_emplace(key, std::move(entry)).first->second);
   }
-  if (step_rates_pps.size() < 2) return false;
-  const auto [first_s, first_pps] = *step_rates_pps.begin();
-  const auto [second_s, second_pps] = *std::next(step_rates_pps.begin());
-  const auto precedes_second_step = [&](const AlertSpec& alert) {
-    constexpr double kMaxReplySeconds = 1.1;  // The reply waits up to 1 s for a vector.
-    const Json* event = truth.find_acknowledgment("alert", alert);
-    return event != nullptr && alert.destination.overlaps(flow.destination) &&
-           event->at("request_s") < second_s &&
-           event->at("response_s") < second_s + kMaxReplySeconds;
-  };
-  if (flow.start_s != first_s || flow.stop_s <= second_s || second_s - first_s < kMinLevelSeconds)
-    return false;
-  if (baseline_pps > 0) return first_pps < baseline_pps;
-  return second_pps >= first_pps && std::ranges::none_of(scenario.alerts, precedes_second_step);
+  const auto values = entries | std::views::values;
+  return {values.begin(), values.end()};
 }
 
-std::vector<const FlowSpec*> list_flows(const GroundTruth& truth, const AlertSpec& alert,
-                                        bool is_attack, double time_s) {
-  const Scenario& scenario = truth.get_scenario();
-  std::vector<const FlowSpec*> flows;
-  for (const FlowSpec& flow : scenario.flows) {
-    if (flow.start_s <= time_s && flow.stop_s > time_s &&
-        does_flow_overlap(flow, alert.destination, alert.vector.value_or(wire::VECTOR_ANY)) &&
-        (flow.is_attack && !resembles_baseline(truth, flow)) == is_attack) {
-      flows.push_back(&flow);
-    }
-  }
-  return flows;
+DueTimes find_due_times(const GroundTruth& truth, const OpenIncident& incident,
+                        const FloodEntry& entry) {
+  return DueTimeFinder(truth, incident, entry).find_times();
 }
 
-std::set<NodeId> list_path_probes(const Scenario& scenario, const FlowSpec& flow) {
-  std::set<NodeId> probes;
-  for (const PathSpec& path : flow.paths) {
-    for (const Hop& hop : path.hops) {
-      for (const LinkSide& side : list_link_sides(hop)) {
-        if (scenario.has_probe(side.asn, side.link)) probes.insert(side.get_probe());
-      }
-    }
-  }
-  return probes;
-}
-
-bool has_ambiguous_reentry(const Scenario& scenario, const FlowSpec& flow) {
-  for (const PathSpec& path : flow.paths) {
-    std::set<Asn> networks;
-    for (const Hop& hop : path.hops) networks.insert(hop.asn);
-    const bool has_loop = networks.size() < path.hops.size();
-    for (const Hop& hop : std::span(path.hops).subspan(1)) {
-      if (scenario.get_link(hop.inbound_link).is_edge() &&
-          (flow.distinct_packet_count ||
-           (has_loop && is_first_link(scenario, flow.destination, hop.inbound_link)))) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
-std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const AlertSpec& alert,
-                                           double time_s) {
-  const Scenario& scenario = truth.get_scenario();
-  std::map<std::pair<Asn, std::string>, FloodEntry> entries_by_link;
-  double total_pps = 0;
-  for (const FlowSpec* flow : list_flows(truth, alert, /*is_attack=*/true, time_s)) {
-    total_pps += get_matching_pps(*flow, alert);
-    if (has_minor_vector(truth, alert, *flow, time_s)) continue;
-    for (const PathSpec& path : flow->paths) {
-      add_path(scenario, alert, *flow, path,
-               entries_by_link[{path.hops[0].asn, path.hops[0].inbound_link}]);
-    }
-  }
-  const auto excess_rates = compute_excess_rates(truth, alert, time_s);
-  const double total_excess_pps = compute_total_excess(truth, alert, time_s);
-  double legitimate_pps = 0;
-  for (const FlowSpec* flow : list_flows(truth, alert, /*is_attack=*/false, time_s)) {
-    legitimate_pps += get_matching_pps(*flow, alert);
-  }
-  std::vector<FloodEntry> entries;
-  for (auto& [key, entry] : entries_by_link) {
-    entry.share = entry.pps / total_pps;
-    entry.needs_baseline = entry.pps <= kBaselineFactor * legitimate_pps;
-    double excess_pps = entry.sides.empty() ? entry.pps : 0;
-    for (const LinkSide& side : entry.sides)
-      excess_pps = std::max(excess_pps, excess_rates.at(side));
-    excess_pps = std::min(excess_pps, total_excess_pps) -
-                 kBaselineFactor * sum_stopped_rates(scenario, alert, entry, time_s);
-    entry.is_minor =
-        entry.share < kMinEntryShare || entry.pps < kMinEntryPps ||
-        excess_pps <= alert.request_body.value("tolerated_pps", 0.0) + kRoundingErrorPps;
-    entries.push_back(std::move(entry));
-  }
-  return entries;
+bool has_victim_history(const GroundTruth& truth, const Selection& floods, Asn victim,
+                        const Prefix& destination, double time_s) {
+  const double flood_start_s = find_flood_start(truth, destination);
+  return std::ranges::all_of(floods, [&](const StreamPart& part) {
+    return std::ranges::any_of(
+        list_probes(truth.get_scenario(), *part.stream, victim),
+        [&](const NodeId& probe) { return has_history(truth, probe, flood_start_s, time_s); });
+  });
 }
 
 }  // namespace bifrost::lab

@@ -2,56 +2,37 @@
 
 #include <algorithm>
 
-#include "lab/router/packet.h"
-#include "packet/traffic_filter.h"
+#include "lab/router/rule_table.h"
 
 namespace bifrost::lab {
 namespace {
 
-RuleInterval parse_installation(const Json& event) {
-  const auto find_number = [&](const char* key) {
-    return event.contains(key) ? std::optional(event.at(key).get<uint16_t>()) : std::nullopt;
-  };
-  return {get_link_side(event),
-          get_destination(event),
-          parse_vector(event.at("vector").get<std::string>()).value(),
-          find_number("source_port"),
-          find_number("destination_port"),
-          find_number("upper_layer_length"),
-          event.at("t_s")};
+double sum_rule_rates(const Json& event) {
+  const Json classes = event.value("classes", Json::object());
+  return event.at("rate_pps").get<double>() + classes.value("retransmitted_rate_pps", 0.0) +
+         classes.value("verified_rate_pps", 0.0);
 }
 
-// A rule for one vector counts as a limit on a mixed flood.
-bool does_rule_match(const RuleInterval& rule, const FlowSpec& flow, const Prefix& destination) {
-  if (!rule.destination.contains(destination) && !rule.destination.contains(flow.destination)) {
-    return false;
+std::map<std::string, EventList> index_events(const std::vector<Json>& events) {
+  std::map<std::string, EventList> index;
+  for (const Json& event : events) {
+    const std::string type = event.at("event");
+    index[type].emplace_back(event);
+    if (event.contains("alert")) index[type + ' ' + event.value("alert", "")].emplace_back(event);
   }
-  Random random(0);
-  const TrafficFilter filter{flow.destination, rule.vector, rule.source_port, rule.destination_port,
-                             rule.upper_layer_length};
-  PacketSpec packet = draw_flow_packet(flow, random);
-  // The history does not show the random port of a flow's only packet.
-  if (flow.distinct_packet_count == 1 && rule.source_port) packet.source_port = *rule.source_port;
-  return flow.vector == wire::VECTOR_ANY || filter.matches(build_digest_input(packet));
+  return index;
 }
 
 }  // namespace
 
 GroundTruth::GroundTruth(const Scenario& scenario, const std::vector<Json>& events)
-    : scenario_(scenario), faults_(scenario) {
-  for (const Json& event : events) {
-    const std::string type = event.at("event");
-    events_[type].emplace_back(event);
-    if (event.contains("alert")) events_[type + ' ' + event.value("alert", "")].emplace_back(event);
-  }
+    : scenario_(scenario),
+      events_(index_events(events)),
+      faults_(scenario),
+      outages_(scenario),
+      traffic_(scenario, list_events("traffic")) {
   index_faults();
   index_rules();
-  for (const Json& event : list_events("traffic")) {
-    for (const Json& flow : event.at("flows")) {
-      delivered_counts_[{flow.at("flow"), event.at("start_s").get<int>()}] +=
-          flow.at("delivered_count").get<uint64_t>();
-    }
-  }
 }
 
 void GroundTruth::index_faults() {
@@ -67,35 +48,43 @@ void GroundTruth::index_faults() {
   }
   for (const auto& [index, times] : fault_times) {
     const FaultSpec& fault = scenario_.faults.at(index);
-    for (const NodeId& node : fault.nodes) faults_.add_fault(node, fault.action, times);
+    for (const NodeId& node : fault.nodes) {
+      faults_.add_fault(node, fault.action, times);
+      const bool keeps_working = fault.action == FaultAction::kFullDisk ||
+                                 (fault.action == FaultAction::kSlow && node.role != Role::kProbe);
+      if (!keeps_working) outages_.add_fault(node, fault.action, times);
+    }
   }
-  // A process that a user ended counts as killed for the rest of the run.
-  for (const Json& event : list_events("exit")) {
-    const auto nodes = parse_target(scenario_, event.at("target").get<std::string>());
-    if (nodes) faults_.add_fault(nodes->at(0), FaultAction::kKill, make_time_set(event.at("t_s")));
-  }
-  for (const Json& event : list_events("host_fault")) {
-    faults_.add_host_fault(get_asn(event),
-                           parse_fault_action(event.at("action").get<std::string>()).value(),
-                           make_time_set(event.at("t_s"), event.at("until_s")));
+  for (FaultTimeline* timeline : {&faults_, &outages_}) {
+    // A process that a user ended counts as killed for the rest of the run.
+    for (const Json& event : list_events("exit")) {
+      const auto nodes = parse_target(scenario_, event.at("target").get<std::string>());
+      if (!nodes) continue;
+      timeline->add_fault(nodes->at(0), FaultAction::kKill, make_time_set(event.at("t_s")));
+    }
+    for (const Json& event : list_events("host_fault")) {
+      timeline->add_host_fault(get_asn(event),
+                               parse_fault_action(event.at("action").get<std::string>()).value(),
+                               make_time_set(event.at("t_s"), event.at("until_s")));
+    }
   }
 }
 
 void GroundTruth::index_rules() {
-  std::map<std::string, size_t> indexes;
+  std::map<std::pair<LinkSide, TrafficFilter>, size_t> indexes;
   for (const Json& event : list_events("rule")) {
-    nlohmann::json match = event;  // Sorts the keys.
-    for (const char* key : {"t_s", "unix_s", "action", "rate_pps", "ttl_s"}) match.erase(key);
+    const std::pair match(get_link_side(event), parse_rule_filter(event).value());
     const std::string action = event.at("action");
-    if (action == "install") {
-      indexes[match.dump()] = rules_.size();
-      rules_.push_back(parse_installation(event));
-    }
-    RuleInterval& rule = rules_[indexes.at(match.dump())];
     const double time_s = event.at("t_s");
+    if (action == "install") {
+      indexes[match] = rules_.size();
+      rule_indexes_.emplace(match.first, rules_.size());
+      rules_.push_back({match.first, match.second, time_s});
+    }
+    RuleInterval& rule = rules_[indexes.at(match)];
     if (action == "install" || action == "renew") {
-      rule.updates.push_back(
-          {time_s, time_s + event.at("ttl_s").get<double>(), event.at("rate_pps")});
+      rule.updates.push_back({time_s, time_s + event.at("ttl_s").get<double>(),
+                              sum_rule_rates(event), event.at("rate_pps")});
     } else {
       rule.end_s = time_s;
       // The enforcer also removes an expired lease's rule, just before the router would.
@@ -126,21 +115,24 @@ NodeId GroundTruth::get_manager(const Json& request_event) const {
   return parse_target(scenario_, request_event.at("manager").get<std::string>()).value().front();
 }
 
-TimeSet GroundTruth::find_limited_times(const LinkSide& side, const FlowSpec& flow,
-                                        const Prefix& destination) const {
-  TimeSet times;
-  for (const RuleInterval& rule : rules_) {
-    if (rule.side == side && does_rule_match(rule, flow, destination)) {
-      times += make_time_set(rule.begin_s, rule.end_s);
+std::vector<const RuleInterval*> GroundTruth::list_rules(const Selection& parts,
+                                                         const Prefix& destination) const {
+  std::set<const RuleInterval*> rules;
+  for (const StreamPart& part : parts) {
+    const auto [begin, end] = rule_indexes_.equal_range(part.stream->sides[part.side_index]);
+    for (auto entry = begin; entry != end; ++entry) {
+      const RuleInterval& rule = rules_[entry->second];
+      if (rule.filter.destination.overlaps(destination) &&
+          compute_match_fraction(*part.stream, part.side_index, rule.filter) > 0) {
+        rules.insert(&rule);
+      }
     }
   }
-  return times;
+  return {rules.begin(), rules.end()};
 }
 
 TimeSet GroundTruth::find_full_table_times(Asn asn) const {
-  const NetworkSpec& network = scenario_.get_network(asn);
-  const int max_rules =
-      std::min(network.max_rules, network.policy.value("max_rules", network.max_rules));
+  const int max_rules = get_rule_capacity(scenario_.get_network(asn));
   if (max_rules == 0) return make_time_set();
   TimeMap<int> rule_counts;
   for (const RuleInterval& rule : rules_) {
@@ -154,17 +146,29 @@ TimeSet GroundTruth::find_full_table_times(Asn asn) const {
   return times;
 }
 
-std::optional<double> GroundTruth::measure_delivered_pps(const FlowSpec& flow, double from_s,
-                                                         double to_s) const {
-  // The counts of the scenario's last second may not have been reported.
-  const int begin = std::ceil(std::max(0.0, from_s));
-  const int end = std::floor(std::min(to_s, scenario_.duration_s - 1));
-  if (begin >= end) return std::nullopt;
-  double count = 0;
-  std::for_each(delivered_counts_.lower_bound({flow.id, begin}),
-                delivered_counts_.lower_bound({flow.id, end}),
-                [&](const auto& entry) { count += entry.second; });
-  return count / (end - begin);
+TimeSet GroundTruth::find_revoked_times(const LinkSide& side, const Prefix& destination) const {
+  TimeSet times;
+  for (const Json& event : list_events("action")) {
+    if (event.at("action") == "revoke" && get_asn(event) == side.asn &&
+        event.at("link") == side.link && get_destination(event).overlaps(destination)) {
+      times += make_time_set(event.at("request_s"), find_approval_time(event));
+    }
+  }
+  return times;
+}
+
+double GroundTruth::find_approval_time(const Json& revocation) const {
+  const double revoked_s = revocation.at("request_s");
+  double end_s = kNever;
+  for (const Json& event : list_events("action")) {
+    if (event.at("action") == "approve" && event.at("status") == 200 &&
+        event.at("request_s") >= revoked_s && get_asn(event) == get_asn(revocation) &&
+        event.at("link") == revocation.at("link") &&
+        get_destination(event).overlaps(get_destination(revocation))) {
+      end_s = std::min(end_s, event.at("request_s").get<double>());
+    }
+  }
+  return end_s;
 }
 
 Asn get_asn(const Json& object) {
@@ -183,8 +187,26 @@ std::string format_link_side(const LinkSide& side) {
   return fmt::format("{} link {} ({})", side.asn, side.link, side.direction);
 }
 
-std::array<LinkSide, 2> list_link_sides(const Hop& hop) {
-  return {{{hop.asn, hop.inbound_link, "in"}, {hop.asn, hop.outbound_link, "out"}}};
+std::string format_rule(const RuleInterval& rule) {
+  return fmt::format("the rule of {:.2f} s for {} on {}", rule.begin_s, rule.filter,
+                     format_link_side(rule.side));
+}
+
+TrafficFilter get_alert_filter(const AlertSpec& alert) {
+  Json request = alert.request_body;
+  request.emplace("vector", "any");
+  return parse_rule_filter(request).value();
+}
+
+void visit_listed_entries(const Json& event, const std::function<void(const Json&)>& visit_entry) {
+  const Json& incident = event.at("body");
+  for (const char* list : {"ingress", "reentries", "minor", "undecided"}) {
+    if (incident.contains(list)) std::ranges::for_each(incident.at(list), visit_entry);
+  }
+}
+
+bool is_named(const Json& entry) {
+  return entry.value("verdict", "") == "flood";
 }
 
 std::optional<LinkSide> find_entry_side(const Scenario& scenario, const Hop& hop) {
@@ -194,9 +216,19 @@ std::optional<LinkSide> find_entry_side(const Scenario& scenario, const Hop& hop
   return std::nullopt;
 }
 
+bool is_at_entry(const Scenario& scenario, const StreamPart& part) {
+  const Hop& hop = part.get_hop();
+  return (part.side_index < 2 || scenario.get_link(hop.inbound_link).is_edge()) &&
+         find_entry_side(scenario, hop) == part.stream->sides[part.side_index];
+}
+
 bool may_protect(const NetworkSpec& network, const Prefix& destination) {
   return std::ranges::any_of(network.prefixes,
                              [&](const Prefix& prefix) { return prefix.contains(destination); });
+}
+
+int get_rule_capacity(const NetworkSpec& network) {
+  return std::min(network.max_rules, network.policy.value("max_rules", network.max_rules));
 }
 
 bool has_policy_value(const Json& policy, const char* key, bool value) {
@@ -217,13 +249,6 @@ bool may_refuse_limit(const NetworkSpec& network, const Prefix& destination) {
 bool has_restrictive_policy(const NetworkSpec& network) {
   return network.policy.size() >
          network.policy.count("allow_fallback") + network.policy.count("share_samples");
-}
-
-bool does_flow_overlap(const FlowSpec& flow, const Prefix& destination, Vector vector) {
-  Random random(0);
-  return flow.pps > 0 && flow.destination.overlaps(destination) &&
-         (flow.vector == wire::VECTOR_ANY ||
-          matches_vector(build_digest_input(draw_flow_packet(flow, random)), vector));
 }
 
 }  // namespace bifrost::lab

@@ -1,44 +1,30 @@
 // What really happened in a run, indexed for the checks.
 #pragma once
 
-#include <functional>
-
 #include "lab/report/fault_timeline.h"
+#include "lab/report/traffic_truth.h"
 
 namespace bifrost::lab {
-
-// One direction of one network's end of a link.
-struct LinkSide {
-  Asn asn;
-  std::string link;
-  std::string direction;
-
-  NodeId get_probe() const { return {asn, Role::kProbe, link}; }
-  auto operator<=>(const LinkSide&) const = default;
-};
 
 // An "install" or "renew" at a router.
 struct RuleUpdate {
   double time_s = 0;
   double expiry_s = 0;
-  double rate_pps = 0;
+  double rate_pps = 0;      // Including the client classes.
+  double own_rate_pps = 0;  // Without them.
 };
 
 // One rule at a router, from its installation to its removal or expiry.
 struct RuleInterval {
   LinkSide side;
-  Prefix destination;
-  Vector vector = wire::VECTOR_ANY;
-  std::optional<uint16_t> source_port;
-  std::optional<uint16_t> destination_port;
-  std::optional<uint16_t> upper_layer_length;
+  TrafficFilter filter;
   double begin_s = 0;
   double end_s = kNever;
   bool is_removed = false;  // By the enforcer, before its expiry.
   std::vector<RuleUpdate> updates;
-};
 
-using EventList = std::vector<std::reference_wrapper<const Json>>;
+  TimeSet get_times() const { return make_time_set(begin_s, end_s); }
+};
 
 class GroundTruth {
  public:
@@ -47,6 +33,9 @@ class GroundTruth {
 
   const Scenario& get_scenario() const { return scenario_; }
   const FaultTimeline& get_faults() const { return faults_; }
+  // Omits slow managers and enforcers, and full disks: limits must work in spite of those.
+  const FaultTimeline& get_outages() const { return outages_; }
+  const TrafficTruth& get_traffic() const { return traffic_; }
   const std::vector<RuleInterval>& get_rules() const { return rules_; }
 
   const EventList& list_events(const std::string& type) const;
@@ -55,14 +44,16 @@ class GroundTruth {
   const Json* find_acknowledgment(const std::string& type, const AlertSpec& alert) const;
   NodeId get_manager(const Json& request_event) const;
 
-  // Returns the times at which a rule on `side` matched the packets of `flow` to `destination`.
-  TimeSet find_limited_times(const LinkSide& side, const FlowSpec& flow,
-                             const Prefix& destination) const;
+  // Returns the rules on the side of one of `parts` that match some of its packets to
+  // `destination`.
+  std::vector<const RuleInterval*> list_rules(const Selection& parts,
+                                              const Prefix& destination) const;
   // Returns the times at which the network's router held its own or its policy's max_rules.
   TimeSet find_full_table_times(Asn asn) const;
-  // The mean over the routers' counting intervals that lie within the given one, if there is any.
-  std::optional<double> measure_delivered_pps(const FlowSpec& flow, double from_s,
-                                              double to_s) const;
+  // Returns the times from the operator's revocation of a limit on `side` until its approval.
+  TimeSet find_revoked_times(const LinkSide& side, const Prefix& destination) const;
+  // Returns when an operator lifted the "action" event `revocation`, or kNever.
+  double find_approval_time(const Json& revocation) const;
 
  private:
   void index_faults();
@@ -71,27 +62,34 @@ class GroundTruth {
   const Scenario& scenario_;
   std::map<std::string, EventList> events_;  // By "TYPE", and by "TYPE ALERT".
   FaultTimeline faults_;
+  FaultTimeline outages_;
+  TrafficTruth traffic_;
   std::vector<RuleInterval> rules_;
-  std::map<std::pair<std::string, int>, uint64_t> delivered_counts_;  // By flow and second.
+  std::multimap<LinkSide, size_t> rule_indexes_;
 };
 
 Asn get_asn(const Json& object);
 LinkSide get_link_side(const Json& object);
 Prefix get_destination(const Json& object);
 std::string format_link_side(const LinkSide& side);
+std::string format_rule(const RuleInterval& rule);
+// Returns the packets that `alert` asks about.
+TrafficFilter get_alert_filter(const AlertSpec& alert);
+// Calls `visit_entry` for each entry in the lists of the "incident" event.
+void visit_listed_entries(const Json& event, const std::function<void(const Json&)>& visit_entry);
+bool is_named(const Json& entry);
 
-// Returns the hop's inbound and outbound side.
-std::array<LinkSide, 2> list_link_sides(const Hop& hop);
 // Where packets that enter the alliance at `hop` can be limited: the first side that has a probe.
 std::optional<LinkSide> find_entry_side(const Scenario& scenario, const Hop& hop);
+// True if `part` enters or reenters the alliance at its side, or in its network on unprobed links.
+bool is_at_entry(const Scenario& scenario, const StreamPart& part);
 bool may_protect(const NetworkSpec& network, const Prefix& destination);
+int get_rule_capacity(const NetworkSpec& network);
 // True if `policy` sets `key` to `value`, for all requesters or for some.
 bool has_policy_value(const Json& policy, const char* key, bool value);
 // True if the network's policy may refuse or delay a limit for which it has capacity.
 bool may_refuse_limit(const NetworkSpec& network, const Prefix& destination);
 // True if the network's policy may refuse, delay or loosen a limit.
 bool has_restrictive_policy(const NetworkSpec& network);
-// True if some packet of `flow` has that destination and vector.
-bool does_flow_overlap(const FlowSpec& flow, const Prefix& destination, Vector vector);
 
 }  // namespace bifrost::lab

@@ -1,8 +1,9 @@
-// P3 and the other ways in which a limit ends: no rule outlives its requester, its flood or its
-// incident, and none returns after a close.
+// P3 and the other ways in which a limit ends: no rule outlives its requester, its flood, its
+// incident or its revocation, and none returns after a close.
 #include <algorithm>
 
 #include "lab/report/checks.h"
+#include "lab/report/distinctions.h"
 #include "lab/report/stored_change.h"
 
 namespace bifrost::lab {
@@ -13,19 +14,12 @@ bool is_alert_attempt(const Json& close, const Json& attempt) {
   return attempt.at("path") == "/v1/incidents" && get_asn(attempt) == get_asn(close);
 }
 
-bool has_unprobed_exit(const Scenario& scenario, std::span<const Hop> hops) {
-  return std::ranges::any_of(hops, [&](const Hop& hop) {
-    return scenario.get_link(hop.outbound_link).is_edge() &&
-           !scenario.has_probe(hop.asn, hop.outbound_link);
-  });
-}
-
 class RuleChecker {
  public:
   RuleChecker(const GroundTruth& truth, const RuleInterval& rule, Report& report)
       : truth_(truth), rule_(rule), report_(report) {
     for (const AlertSpec& alert : scenario_.alerts) {
-      if (!alert.destination.overlaps(rule.destination)) continue;
+      if (!alert.destination.overlaps(rule.filter.destination)) continue;
       alerts_.push_back(&alert);
       requesters_.insert(alert.asn);
     }
@@ -33,16 +27,18 @@ class RuleChecker {
 
   void check_rule() const {
     check_lifetime();
+    check_release_after_flood();
     // A history does not show which of several members' leases keeps a shared rule in force.
     if (requesters_.size() != 1) return;
     const Asn requester = *requesters_.begin();
     check_extensions(requester);
-    check_release_after_flood(requester);
-    if (alerts_.size() > 1 || !scenario_.get_network(requester).detector.is_null()) return;
-    if (const Json* close = truth_.find_acknowledgment("close", *alerts_[0]);
-        close != nullptr && !may_have_late_alert(*close)) {
-      check_release_after_close(requester, *close);
-      check_revival(*close);
+    if (!scenario_.get_network(requester).detector.is_null()) return;
+    for (const AlertSpec* alert : alerts_) {
+      const Json* close = truth_.find_acknowledgment("close", *alert);
+      if (close == nullptr || may_have_late_alert(*close)) continue;
+      const TimeSet closed_times = find_closed_times(*close);
+      check_release_after_close(requester, *close, closed_times);
+      if (boost::icl::contains(closed_times, rule_.begin_s)) check_revival(*close);
     }
   }
 
@@ -84,52 +80,93 @@ class RuleChecker {
     }
   }
 
-  // Returns the times at which a flood reached the rule without passing a limit at another entry.
-  TimeSet find_flooded_times() const {
+  // Returns the times at which the rule had something to limit: a flood that no limit upstream had
+  // removed, or more than its rate of traffic that handshakes do not show to be legitimate.
+  TimeSet find_needed_times() const {
+    const Selection parts = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
+    const Selection floods = select_floods(parts);
+    const CountSeries flood_counts = sum_arrivals(floods);
+    const CountSeries sent_counts = sum_series(floods, &Stream::offered);
+    const CountSeries all_counts = sum_arrivals(parts);
+    const bool has_only_clients =
+        rule_.filter.pattern.is_empty() &&
+        truth_.get_faults().get_fault_times(FaultEffect::kDisconnected).empty() &&
+        std::ranges::all_of(select_legitimate(parts), [&](const StreamPart& part) {
+          const FlowSpec& flow = part.get_flow();
+          const Stream& stream = *part.stream;
+          return flow.has_clients() && flow.has_visible_answers && flow.ack_loss_fraction == 0 &&
+                 !list_probes(scenario_, stream, stream.path->hops.back().asn).empty();
+        });
+    const double rate_pps =
+        std::ranges::min(rule_.updates, {}, &RuleUpdate::own_rate_pps).own_rate_pps;
     TimeSet times;
-    for (const FlowSpec& flow : scenario_.flows) {
-      if (!flow.is_attack || !does_flow_overlap(flow, rule_.destination, rule_.vector)) continue;
-      for (const PathSpec& path : flow.paths) {
-        const auto has_rule = [&](const Hop& hop) {
-          return hop.asn == rule_.side.asn && std::ranges::count(list_link_sides(hop), rule_.side);
-        };
-        const auto rule_hop = std::ranges::find_if(path.hops, has_rule);
-        if (rule_hop == path.hops.end()) continue;
-        // Nothing tells repeated packets that left unobserved from copies that enter here first.
-        const bool resembles_entry = flow.distinct_packet_count &&
-                                     has_unprobed_exit(scenario_, {path.hops.begin(), rule_hop});
-        TimeSet path_times = make_time_set(flow.start_s, flow.stop_s);
-        const auto entry = find_entry_side(scenario_, path.hops[0]);
-        if (entry && entry != rule_.side && !resembles_entry) {
-          path_times -= truth_.find_limited_times(*entry, flow, rule_.destination);
-        }
-        times += path_times;
+    for (int second = rule_.begin_s; second < std::min(rule_.end_s, scenario_.duration_s);
+         ++second) {
+      const double flood_count = flood_counts.get_count(second);
+      const double count = all_counts.get_count(second);
+      if ((flood_count > 0 && 2 * flood_count >= sent_counts.get_count(second)) ||
+          (count + compute_counting_error(count) > rate_pps && count > 0 &&
+           (flood_count > 0 || !has_only_clients))) {
+        times += TimeInterval(second, second + 1);
       }
     }
     return times;
   }
 
-  // A takeover restarts the hold time: the new driver cannot rule out a pulse just before it.
-  void check_release_after_flood(Asn requester) const {
-    const TimeSet idle_times =
-        (times_ - find_flooded_times() - faults_.find_takeover_times(requester)) &
-        faults_.find_order_times(requester, rule_.side.asn) &
-        faults_.get_uptime(rule_.side.get_probe());
-    if (const auto start_s = find_window(idle_times, kHoldSeconds + kOrderSeconds)) {
-      add_violation(report_, "release", "{} stayed for {} s without a flood, from {:.2f} s", name_,
-                    kHoldSeconds + kOrderSeconds, *start_s);
+  // A failure may cost time: the hold starts anew when a requester's replica fails or returns.
+  void check_release_after_flood() const {
+    TimeSet idle_times =
+        (times_ - find_needed_times()) & faults_.get_uptime(rule_.side.get_probe());
+    for (const Asn requester : requesters_) {
+      idle_times &= faults_.find_order_times(requester, rule_.side.asn);
+      for (const NodeId& manager : list_managers(scenario_, requester)) {
+        for (const auto& part : faults_.get_fault_times(manager, FaultEffect::kDisconnected)) {
+          for (const double time_s : {part.lower(), part.upper()}) {
+            idle_times -= make_time_set(time_s, time_s + kRecoverySeconds);
+          }
+        }
+      }
+    }
+    check_release(idle_times, kHoldSeconds + kOrderSeconds, "without a flood");
+  }
+
+  // The rule must not last for `deadline_s` of `times` in a row.
+  void check_release(const TimeSet& times, double deadline_s, const char* condition) const {
+    if (const auto start_s = find_window(times, deadline_s)) {
+      add_violation(report_, "release", "{} stayed for {} s {}, from {:.2f} s", name_, deadline_s,
+                    condition, *start_s);
+    } else if (!times.empty() && times.rbegin()->upper() == scenario_.duration_s) {
+      report_.unchecked.push_back({"release", fmt::format("{} is in force {}, from {:.2f} s", name_,
+                                                          condition, times.rbegin()->lower())});
     }
   }
 
-  void check_release_after_close(Asn requester, const Json& close) const {
+  // Returns the times after `close` at which no alert for the rule's destination is open.
+  TimeSet find_closed_times(const Json& close) const {
     const double closed_s = close.at("response_s");
-    const TimeSet closed_times = times_ & make_time_set(closed_s, closed_s + kCloseRetrySeconds) &
-                                 StoredChange(truth_, close).find_effective_times() &
-                                 faults_.find_order_times(requester, rule_.side.asn);
-    if (const auto start_s = find_window(closed_times, kOrderSeconds)) {
-      add_violation(report_, "release", "{} stayed for {} s after its close, from {:.2f} s", name_,
-                    kOrderSeconds, *start_s);
+    const auto get_incident_id = [](const Json& event) { return event.at("body").value("id", ""); };
+    TimeSet times = make_time_set(closed_s);
+    for (const AlertSpec* alert : alerts_) {
+      const Json* opening = truth_.find_acknowledgment("alert", *alert);
+      const bool is_closed =
+          opening != nullptr &&
+          std::ranges::any_of(truth_.list_events("close"), [&](const Json& other) {
+            return other.at("status") == 200 && other.at("response_s") <= closed_s &&
+                   other.at("request_s") >= opening->at("response_s") &&
+                   get_incident_id(other) == get_incident_id(*opening);
+          });
+      if (!is_closed) times -= make_time_set(alert->at_s);
     }
+    return times;
+  }
+
+  void check_release_after_close(Asn requester, const Json& close,
+                                 const TimeSet& closed_times) const {
+    const double closed_s = close.at("response_s");
+    check_release(times_ & closed_times & make_time_set(closed_s, closed_s + kCloseRetrySeconds) &
+                      StoredChange(truth_, close).find_effective_times(faults_) &
+                      faults_.find_order_times(requester, rule_.side.asn),
+                  kOrderSeconds, "after its close");
   }
 
   // True if every replica lost `close` before the rule began, and the enforcer lost the tombstone
@@ -148,7 +185,8 @@ class RuleChecker {
     constexpr double kReplacementSeconds = 0.1;
     for (const RuleInterval& earlier : truth_.get_rules()) {
       if (earlier.is_removed && earlier.side == rule_.side &&
-          earlier.destination == rule_.destination && earlier.end_s >= close.at("request_s") &&
+          earlier.filter.destination == rule_.filter.destination &&
+          earlier.end_s >= close.at("request_s") &&
           earlier.end_s + kReplacementSeconds < rule_.begin_s &&
           !is_close_lost(close, earlier.end_s)) {
         add_violation(report_, "revival", "{} follows the close and a withdrawal at {:.2f} s",
@@ -163,18 +201,66 @@ class RuleChecker {
   const Scenario& scenario_ = truth_.get_scenario();
   const FaultTimeline& faults_ = truth_.get_faults();
   const TimeSet times_ = make_time_set(rule_.begin_s, std::min(rule_.end_s, scenario_.duration_s));
-  const std::string name_ = fmt::format("the rule of {:.2f} s for {} on {}", rule_.begin_s,
-                                        rule_.destination, format_link_side(rule_.side));
+  const std::string name_ = format_rule(rule_);
   std::vector<const AlertSpec*> alerts_;  // Those that may have caused the rule.
   std::set<Asn> requesters_;
 };
+
+// Returns the times at which `revocation` must keep rules off its link.
+TimeSet find_revocation_times(const GroundTruth& truth, const Json& revocation) {
+  constexpr double kReportDelaySeconds = 1;  // The router's event may follow the response.
+  const FaultTimeline& faults = truth.get_faults();
+  const Asn asn = get_asn(revocation);
+  const double revoked_s = revocation.at("response_s");
+  const NetworkSpec& network = truth.get_scenario().get_network(asn);
+  const TimeSet stored_times = StoredChange(truth, revocation).find_effective_times(faults);
+  std::optional<double> start_s = revoked_s + kReportDelaySeconds;
+  if (!revocation.at("body").value("applied", false)) {
+    start_s = find_window(stored_times & faults.get_uptime(get_enforcer(asn)), kOrderSeconds);
+    if (!start_s) return {};
+    *start_s += kOrderSeconds;
+  }
+  double end_s =
+      std::min(truth.find_approval_time(revocation),
+               revoked_s + network.policy.value("revocation_hold_s", kRevocationHoldSeconds) -
+                   kOrderSeconds);
+  // After the enforcer lost its copy, the revocation holds while a replica has one. An incomplete
+  // set of copies may be on the replica that is down.
+  const double lost_s =
+      find_next_start(faults.get_fault_times(get_enforcer(asn), FaultEffect::kDiskLost),
+                      revocation.at("request_s"));
+  if (lost_s < end_s) {
+    const bool has_all_copies =
+        revocation.at("body").value("copy_count", 0) >= network.manager_count;
+    const bool has_copy = StoredChange(truth, revocation).has_copy(truth.get_scenario().duration_s);
+    if (!has_all_copies || !has_copy) end_s = lost_s;
+  }
+  return make_time_set(*start_s, end_s);
+}
+
+void check_revocations(const GroundTruth& truth, Report& report) {
+  for (const Json& event : truth.list_events("action")) {
+    if (event.at("action") != "revoke" || event.at("status") != 200) continue;
+    const TimeSet revoked_times = find_revocation_times(truth, event);
+    for (const RuleInterval& rule : truth.get_rules()) {
+      const TimeSet times = rule.get_times() & revoked_times;
+      if (rule.side.asn != get_asn(event) || rule.side.link != event.at("link") ||
+          !rule.filter.destination.overlaps(get_destination(event)) || times.empty() ||
+          times.begin()->lower() > truth.get_scenario().duration_s) {
+        continue;
+      }
+      add_violation(report, "revocation", "{} was in force at {:.2f} s, after its revocation",
+                    format_rule(rule), times.begin()->lower());
+    }
+  }
+}
 
 void check_active_limits(const GroundTruth& truth, Report& report) {
   // The router and the client may be on hosts whose clocks differ slightly.
   constexpr double kHostSkewSeconds = 0.25;
   std::map<std::pair<LinkSide, Prefix>, double> install_times_s;
   for (const RuleInterval& rule : truth.get_rules()) {
-    install_times_s.try_emplace({rule.side, rule.destination}, rule.begin_s);
+    install_times_s.try_emplace({rule.side, rule.filter.destination}, rule.begin_s);
   }
   for (const Json& event : truth.list_events("incident")) {
     for (const Json& limit : event.at("body").at("limits")) {
@@ -192,6 +278,7 @@ void check_active_limits(const GroundTruth& truth, Report& report) {
 
 void check_leases(const GroundTruth& truth, Report& report) {
   for (const RuleInterval& rule : truth.get_rules()) RuleChecker(truth, rule, report).check_rule();
+  check_revocations(truth, report);
   check_active_limits(truth, report);
 }
 

@@ -1,208 +1,199 @@
-// P2: only links on which a flood enters are named or limited, on enough evidence, for a member
-// that may protect the destination, and at a rate that follows from the link's baseline.
+// P2, L2 and L3: a link is named or limited only where the traffic enters, on enough evidence and
+// for a member that may protect the destination. Legitimate traffic that can be told from a flood
+// is spared, and a rule is no wider than its flood.
 #include <algorithm>
 
 #include "lab/report/checks.h"
-#include "lab/report/flood_entries.h"
+#include "lab/report/distinctions.h"
+#include "lab/report/innocence.h"
 
 namespace bifrost::lab {
 namespace {
 
-// After this long, a fault has left the evidence window and another round has run.
-constexpr double kMaxFaultAgeSeconds =
-    kRecoverySeconds + kEvidenceSeconds + kMaxRoundIntervalSeconds;
-
-// What a link side is to a flood. A later value justifies more than an earlier one.
-enum class Position { kInnocent, kTransit, kReentry, kEntry };
-
-// True if, shortly before `time_s`, something may have kept the packets from being followed through
-// `hops` or limited at the first one.
-bool may_be_obscured(const GroundTruth& truth, std::span<const Hop> hops, Asn victim,
-                     double time_s) {
-  const Scenario& scenario = truth.get_scenario();
-  const FaultTimeline& faults = truth.get_faults();
-  TimeSet times = faults.get_all_managers_uptime(victim) - truth.find_full_table_times(hops[0].asn);
-  for (const Hop& hop : hops) {
-    times &= faults.find_order_times(victim, hop.asn) & faults.get_all_managers_uptime(hop.asn);
-    for (const LinkSide& side : list_link_sides(hop)) {
-      if (!scenario.has_probe(side.asn, side.link)) return true;
-      times &= faults.get_uptime(side.get_probe());
-    }
-  }
-  return has_restrictive_policy(scenario.get_network(hops[0].asn)) ||
-         !covers_interval(times, time_s - kMaxFaultAgeSeconds, time_s);
+// Returns the age limit of the packets on which a decision that takes effect at `time_s` may rest.
+double find_evidence_start(const GroundTruth& truth, double time_s) {
+  const bool may_be_delayed =
+      overlaps_interval(truth.get_faults().get_fault_times(FaultEffect::kDisconnected),
+                        time_s - kOrderSeconds, time_s);
+  return time_s - kFloodlessSeconds - (may_be_delayed ? kOrderSeconds : kRecoverySeconds);
 }
 
-Position find_position(const GroundTruth& truth, const PathSpec& path, const LinkSide& side,
-                       double time_s) {
-  const Scenario& scenario = truth.get_scenario();
-  Position position = Position::kInnocent;
-  for (size_t index = 0; index < path.hops.size(); ++index) {
-    const Hop& hop = path.hops[index];
-    if (hop.asn != side.asn) continue;
-    if (index > 0 && !scenario.get_link(hop.inbound_link).is_edge()) {
-      if (side == list_link_sides(hop)[0]) position = std::max(position, Position::kTransit);
-    } else if (find_entry_side(scenario, hop) == side) {
-      const auto upstream_hops = std::span(path.hops).first(index);
-      if (index == 0 || may_be_obscured(truth, upstream_hops, path.hops.back().asn, time_s)) {
-        return Position::kEntry;
+// `subject` was named or limited at `time_s`, and no flood entered there since `from_s`.
+void check_floodless_link(const GroundTruth& truth, const LinkSide& side,
+                          const TrafficFilter& filter, double from_s, double time_s,
+                          const std::string& subject, Report& report) {
+  if (select_active(select_limitable(truth, side, filter), from_s, time_s).empty()) {
+    const bool is_transit =
+        !select_active(truth.get_traffic().select_packets(filter, side), from_s, time_s).empty();
+    add_violation(report, "P2", "{}, but that traffic {}", subject,
+                  is_transit ? "is only in transit there" : "did not cross the link");
+  } else if (const char* protection = find_protection(truth, side, filter, time_s)) {
+    add_violation(report, "L2", "{}, but the link had no flood and {}", subject, protection);
+  }
+}
+
+class PlacementChecker {
+ public:
+  PlacementChecker(const GroundTruth& truth, const RuleInterval& rule, Report& report)
+      : truth_(truth), rule_(rule), report_(report) {
+    for (const AlertSpec& alert : scenario_.alerts) {
+      if (alert.at_s <= rule.begin_s && alert.destination.overlaps(destination_)) {
+        alerts_.push_back(&alert);
       }
-      position = Position::kReentry;
     }
   }
-  return position;
-}
 
-// Considers the floods that have started by `time_s`.
-Position find_position(const GroundTruth& truth, const LinkSide& side, const Prefix& destination,
-                       Vector vector, double time_s) {
-  Position position = Position::kInnocent;
-  for (const FlowSpec& flow : truth.get_scenario().flows) {
-    if (!flow.is_attack || flow.start_s > time_s) continue;
-    if (!does_flow_overlap(flow, destination, vector)) continue;
-    for (const PathSpec& path : flow.paths) {
-      position = std::max(position, find_position(truth, path, side, time_s));
+  void check_rule() const {
+    check_authority();
+    check_harm();
+    if (has_flood(truth_, rule_.side, rule_.filter, from_s_, rule_.begin_s)) {
+      check_destination();
+      check_vector();
+      return;
     }
-    if (position == Position::kReentry && has_ambiguous_reentry(truth.get_scenario(), flow)) {
-      return Position::kEntry;
-    }
+    ++report_.innocent_limit_count;
+    check_floodless_link(truth_, rule_.side, rule_.filter, from_s_, rule_.begin_s,
+                         name_ + " was installed", report_);
   }
-  return position;
-}
 
-const char* describe_position(Position position) {
-  return position == Position::kReentry   ? "only reenters"
-         : position == Position::kTransit ? "is only in transit"
-                                          : "does not enter";
-}
-
-// True if a flood reaches `rule` from an unlimited first entry that the flood test may spare.
-bool has_minor_first_entry(const GroundTruth& truth, const RuleInterval& rule) {
-  constexpr double kDecisionSeconds = 1;  // From the requester's decision to the installation.
-  const double decided_s = rule.begin_s - kDecisionSeconds;
-  const Scenario& scenario = truth.get_scenario();
-  for (const FlowSpec& flood : scenario.flows) {
-    if (!flood.is_attack || !does_flow_overlap(flood, rule.destination, rule.vector)) continue;
-    const auto is_limited = [&](const LinkSide& side) {
-      return covers_interval(truth.find_limited_times(side, flood, rule.destination), decided_s,
-                             rule.begin_s);
+ private:
+  void check_authority() const {
+    const auto is_requester = [&](const AlertSpec* alert) {
+      return may_protect(scenario_.get_network(alert->asn), destination_);
     };
-    const double flooded_s = std::min(decided_s, std::nextafter(flood.stop_s, 0));
-    for (const AlertSpec& alert : scenario.alerts) {
-      for (const FloodEntry& entry : list_flood_entries(truth, alert, flooded_s)) {
-        if (entry.is_minor && entry.floods.contains(&flood) &&
-            entry.downstream_sides.contains(rule.side) &&
-            std::ranges::none_of(entry.sides, is_limited)) {
-          return true;
+    const auto has_detector = [&](const NetworkSpec& network) {
+      return !network.detector.is_null() && may_protect(network, destination_);
+    };
+    if (std::ranges::none_of(alerts_, is_requester) &&
+        std::ranges::none_of(scenario_.networks, has_detector)) {
+      add_violation(report_, "authority", "{} has no alert from that prefix's member", name_);
+    }
+  }
+
+  void check_harm() const {
+    const Selection legitimate_parts = select_legitimate(parts_);
+    for (const RuleUpdate& update : rule_.updates) {
+      if (update.rate_pps <= 0) {
+        return add_violation(report_, "L3", "{} has a rate of 0 at {:.2f} s", name_, update.time_s);
+      }
+      if (legitimate_parts.empty() || !rule_.filter.pattern.is_empty() ||
+          !rests_on_rates(truth_, parts_, destination_, update.time_s)) {
+        continue;
+      }
+      const double peak_pps = compute_earlier_peak(truth_, legitimate_parts, rule_.side.get_probe(),
+                                                   destination_, update.time_s);
+      if (update.rate_pps + 1 >= peak_pps) continue;
+      return add_violation(
+          report_, "L3",
+          "{} rests on rates and passes {:.0f} pps at {:.2f} s; the link's earlier "
+          "peak is {:.0f} pps",
+          name_, update.rate_pps, update.time_s, peak_pps);
+    }
+  }
+
+  // Counts the host rules that the network would need, with one for each alert within a flood.
+  int count_required_rules() const {
+    std::set<std::tuple<LinkSide, Vector, Prefix>> matches;
+    for (const Stream& stream : truth_.get_traffic().get_streams()) {
+      const FlowSpec& flow = *stream.flow;
+      if (!flow.is_attack || !overlaps_interval(stream.active_times, from_s_, rule_.begin_s))
+        continue;
+      for (size_t index = 0; index < stream.sides.size(); ++index) {
+        if (stream.sides[index].asn != rule_.side.asn ||
+            !is_at_entry(scenario_, {&stream, index})) {
+          continue;
+        }
+        for (const AlertSpec& alert : scenario_.alerts) {
+          if (!alert.destination.overlaps(flow.destination)) continue;
+          matches.emplace(stream.sides[index], flow.vector, alert.destination);
         }
       }
     }
+    return matches.size();
   }
-  return false;
-}
 
-void check_rule_position(const GroundTruth& truth, const RuleInterval& rule, Report& report) {
-  const Position position =
-      find_position(truth, rule.side, rule.destination, rule.vector, rule.begin_s);
-  const Json& policy = truth.get_scenario().get_network(rule.side.asn).policy;
-  if (position == Position::kEntry ||
-      (position == Position::kTransit && has_policy_value(policy, "allow_fallback", true)) ||
-      (position == Position::kReentry && has_minor_first_entry(truth, rule))) {
-    return;
+  double compute_flooded_fraction() const {
+    std::vector<Prefix> prefixes;
+    for (const StreamPart& part :
+         select_active(select_floods(truth_.get_traffic().select_packets(rule_.filter)), from_s_,
+                       rule_.begin_s)) {
+      prefixes.push_back(part.get_flow().destination);
+    }
+    double fraction = 0;
+    for (const Prefix& prefix : normalize_prefixes(std::move(prefixes))) {
+      fraction += std::ldexp(1, destination_.length - prefix.length);
+    }
+    return fraction;
   }
-  ++report.innocent_limit_count;
-  add_violation(report, "P2", "{} was limited at {:.2f} s, but the flood to {} {} there",
-                format_link_side(rule.side), rule.begin_s, rule.destination,
-                describe_position(position));
-}
 
-void check_rule_authority(const Scenario& scenario, const RuleInterval& rule, Report& report) {
-  const auto is_requested_by_alert = [&](const AlertSpec& alert) {
-    return alert.at_s <= rule.begin_s && alert.destination.overlaps(rule.destination) &&
-           may_protect(scenario.get_network(alert.asn), rule.destination);
-  };
-  const auto is_requested_by_detector = [&](const NetworkSpec& network) {
-    return !network.detector.is_null() && may_protect(network, rule.destination);
-  };
-  if (std::ranges::none_of(scenario.alerts, is_requested_by_alert) &&
-      std::ranges::none_of(scenario.networks, is_requested_by_detector)) {
-    add_violation(report, "authority", "{} limited {} without an alert from its member",
-                  format_link_side(rule.side), rule.destination);
+  // A table counts as short of capacity from half full, which leaves room for other requesters.
+  void check_destination() const {
+    const auto contains_rule = [&](const AlertSpec* alert) {
+      return alert->destination.contains(destination_);
+    };
+    if (std::ranges::any_of(alerts_, contains_rule) || compute_flooded_fraction() >= 0.5 ||
+        2 * count_required_rules() >= get_rule_capacity(scenario_.get_network(rule_.side.asn))) {
+      return;
+    }
+    add_violation(report_, "scope", "{} is wider than the flooded and the alerted destinations",
+                  name_);
   }
-}
 
-// The baseline and the peak are estimates, so each counts twice.
-double compute_max_rate(const GroundTruth& truth, const RuleInterval& rule) {
-  const Scenario& scenario = truth.get_scenario();
-  constexpr double kToleratedShare = 0.005;
-  constexpr double kCountingErrorPps = 10;
-  double pps = 0;
-  for (const FlowSpec& flow : scenario.flows) {
-    if (!does_flow_overlap(flow, rule.destination, rule.vector)) continue;
-    pps += kToleratedShare * flow.pps;
-    if (flow.is_attack && !resembles_baseline(truth, flow)) continue;
-    for (const PathSpec& path : flow.paths) {
-      for (const Hop& hop : path.hops) {
-        pps += std::ranges::count(list_link_sides(hop), rule.side) * path.share * flow.pps;
+  // The rule must not match legitimate packets outside the vectors of the link's floods.
+  void check_vector() const {
+    std::set<Vector> vectors;
+    for (const AlertSpec* alert : alerts_) {
+      if (alert->vector) vectors.insert(*alert->vector);
+    }
+    for (const StreamPart& part : select_active(select_floods(parts_), from_s_, rule_.begin_s)) {
+      vectors.insert(part.get_flow().vector);
+    }
+    if (vectors.contains(rule_.filter.vector) || vectors.contains(wire::VECTOR_ANY)) return;
+    const auto is_outside_floods = [&](const StreamPart& part) {
+      return std::ranges::none_of(vectors, [&](Vector vector) {
+        return compute_match_fraction(*part.stream, part.side_index, {destination_, vector}) > 0;
+      });
+    };
+    if (rule_.filter == TrafficFilter{destination_} ||
+        std::ranges::any_of(select_legitimate(parts_), is_outside_floods)) {
+      add_violation(report_, "scope", "{} is wider than the vectors of its floods", name_);
+    }
+  }
+
+  const GroundTruth& truth_;
+  const RuleInterval& rule_;
+  Report& report_;
+  const Scenario& scenario_ = truth_.get_scenario();
+  const Prefix& destination_ = rule_.filter.destination;
+  const std::string name_ = format_rule(rule_);
+  const double from_s_ = find_evidence_start(truth_, rule_.begin_s);
+  const Selection parts_ = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
+  std::vector<const AlertSpec*> alerts_;  // Those that may have caused the rule.
+};
+
+// An incident may go on naming the links that carried its flood, so a name is judged when it first
+// appears, against all traffic since the incident's first alert.
+void check_names(const GroundTruth& truth, const AlertSpec& alert, Report& report) {
+  const TrafficFilter filter = get_alert_filter(alert);
+  const double from_s =
+      find_evidence_start(truth, find_first_alert_time(truth.get_scenario(), alert.destination));
+  std::set<LinkSide> named_sides;
+  for (const Json& event : truth.list_events("incident", alert)) {
+    visit_listed_entries(event, [&](const Json& entry) {
+      if (!is_named(entry)) return;
+      if (entry.at("match_count") < kMinEvidenceCount ||
+          entry.at("false_match_bound") > kMaxFalseMatchBound) {
+        add_violation(report, "P2", "alert {}: {} was named on too little evidence", alert.id,
+                      format_link_side(get_link_side(entry)));
       }
-    }
-  }
-  for (const AlertSpec& alert : scenario.alerts) {
-    if (!alert.destination.overlaps(rule.destination)) continue;
-    pps += alert.request_body.value("tolerated_pps", 0.0);
-  }
-  return std::max(2 * pps + kCountingErrorPps, scenario.get_min_rate_pps());
-}
-
-void check_rule_rate(const GroundTruth& truth, const RuleInterval& rule, Report& report) {
-  const Scenario& scenario = truth.get_scenario();
-  const auto [lowest, highest] = std::ranges::minmax(rule.updates, {}, &RuleUpdate::rate_pps);
-  const double max_pps = has_restrictive_policy(scenario.get_network(rule.side.asn))
-                             ? highest.rate_pps
-                             : compute_max_rate(truth, rule);
-  for (const RuleUpdate& update : {lowest, highest}) {
-    if (update.rate_pps >= 1 && update.rate_pps <= max_pps) continue;
-    add_violation(report, "rate", "{} was limited to {} pps at {:.2f} s; expected 1 to {:.0f} pps",
-                  format_link_side(rule.side), update.rate_pps, update.time_s, max_pps);
-  }
-}
-
-// Returns the time after which the incident of `event` got no more samples of a flood through
-// `side`: its close, or the end of the last such flood.
-double find_last_sample_time(const Scenario& scenario, const Json& event, const LinkSide& side) {
-  const Json& incident = event.at("body");
-  double time_s = -kNever;
-  for (const FlowSpec& flow : scenario.flows) {
-    if (flow.is_attack && flow.destination.overlaps(get_destination(incident)) &&
-        list_path_probes(scenario, flow).contains(side.get_probe())) {
-      time_s = std::max(time_s, flow.stop_s);
-    }
-  }
-  const auto alert = std::ranges::find(scenario.alerts, event.value("alert", ""), &AlertSpec::id);
-  if (alert == scenario.alerts.end() || incident.value("state", "") != "closed") return time_s;
-  return std::min(time_s, alert->close_s.value_or(kNever));
-}
-
-void check_named_entry(const GroundTruth& truth, const Json& event, const Json& ingress,
-                       Report& report) {
-  const Json& incident = event.at("body");
-  const LinkSide side = get_link_side(ingress);
-  const Prefix destination = get_destination(incident);
-  const Vector vector = parse_vector(incident.at("vector").get<std::string>()).value();
-  Position position = find_position(truth, side, destination, vector, event.at("t_s"));
-  if (position == Position::kReentry) {
-    // Without new samples, an entry keeps the kind that the last ones gave it.
-    const double sampled_s = std::min(event.at("t_s").get<double>(),
-                                      find_last_sample_time(truth.get_scenario(), event, side));
-    position = std::max(position, find_position(truth, side, destination, vector, sampled_s));
-  }
-  if (position != Position::kEntry) {
-    add_violation(report, "P2", "{} was named, but the flood to {} {} there",
-                  format_link_side(side), destination, describe_position(position));
-  }
-  if (ingress.at("match_count") < kMinEvidenceCount ||
-      ingress.at("false_match_bound") > kMaxFalseMatchBound) {
-    add_violation(report, "P2", "an entry was named on too little evidence: {}", ingress.dump());
+      const auto [side, is_new] = named_sides.insert(get_link_side(entry));
+      const double time_s = std::min(event.at("t_s").get<double>(), alert.close_s.value_or(kNever));
+      if (!is_new || has_flood(truth, *side, filter, from_s, event.at("t_s"))) return;
+      check_floodless_link(truth, *side, filter, from_s, time_s,
+                           fmt::format("alert {}: {} was named at {:.2f} s", alert.id,
+                                       format_link_side(*side), time_s),
+                           report);
+    });
   }
 }
 
@@ -210,15 +201,9 @@ void check_named_entry(const GroundTruth& truth, const Json& event, const Json& 
 
 void check_placement(const GroundTruth& truth, Report& report) {
   for (const RuleInterval& rule : truth.get_rules()) {
-    check_rule_position(truth, rule, report);
-    check_rule_authority(truth.get_scenario(), rule, report);
-    check_rule_rate(truth, rule, report);
+    PlacementChecker(truth, rule, report).check_rule();
   }
-  for (const Json& event : truth.list_events("incident")) {
-    for (const Json& ingress : event.at("body").at("ingress")) {
-      check_named_entry(truth, event, ingress, report);
-    }
-  }
+  for (const AlertSpec& alert : truth.get_scenario().alerts) check_names(truth, alert, report);
 }
 
 }  // namespace bifrost::lab

@@ -38,11 +38,27 @@ Result<Report> check_history(const Scenario& scenario, const std::vector<Json>& 
     check_unreached(truth, report);
     check_stored_changes(truth, report);
     check_incidents(truth, report);
+    summarize_links(truth, report);
     summarize_usage(truth, report);
     return report;
   } catch (const std::exception& error) {
     return make_input_error("the history does not fit the scenario: {}", error.what());
   }
+}
+
+void BandReport::add_report(const BandReport& other) {
+  due_count += other.due_count;
+  protected_count += other.protected_count;
+  for (const auto kind : {&BandReport::flooded, &BandReport::floodless}) {
+    (this->*kind).entry_count += (other.*kind).entry_count;
+    (this->*kind).limited_count += (other.*kind).limited_count;
+    (this->*kind).packets.offered_count += (other.*kind).packets.offered_count;
+    (this->*kind).packets.lost_count += (other.*kind).packets.lost_count;
+  }
+}
+
+bool Report::is_inconclusive() const {
+  return std::ranges::count(unchecked, "deadline", &Violation::promise) > 0;
 }
 
 std::optional<double> compute_quantile(std::vector<double> values, double fraction) {

@@ -12,14 +12,17 @@ struct Violation {
   bool operator==(const Violation&) const = default;
 };
 
-// A link on which the flood of one alert really enters. Times count from the sending of the alert.
+// A link on which the flood of one alert really enters. Times count from the sending of the alert,
+// or from the entry's start if that is later.
 struct EntryReport {
   Asn asn;
   std::string link;
+  Vector vector = wire::VECTOR_ANY;
   double share = 0;
-  double pps = 0;
+  double pps = 0;  // At its peak.
   // Why the deadlines do not apply, such as "minor" or "unreachable". Empty if they do.
   std::string exemption;
+  bool is_in_band = false;               // Large enough for L4, but none of its conditions holds.
   std::optional<double> reported_share;  // When first named.
   std::optional<double> named_s;
   std::optional<double> limited_s;
@@ -43,6 +46,41 @@ struct IncidentReport {
   std::optional<double> delivered_after_pps;
   std::optional<double> flood_removed_fraction;
   std::optional<double> legitimate_lost_fraction;
+};
+
+struct LossCounts {
+  double offered_count = 0;
+  double lost_count = 0;
+
+  std::optional<double> get_fraction() const {
+    return offered_count > 0 ? std::optional(lost_count / offered_count) : std::nullopt;
+  }
+};
+
+// The traffic of a link while it had a rule. Connections may also fail at the victim.
+struct LinkReport {
+  Asn asn;
+  std::string link;
+  std::string direction;
+  LossCounts flood;
+  LossCounts legitimate;
+  LossCounts connections;
+};
+
+// Entries on which the promises allow any verdict, and what became of their packets.
+struct BandCounts {
+  int entry_count = 0;
+  int limited_count = 0;
+  LossCounts packets;
+};
+
+struct BandReport {
+  int due_count = 0;        // Entries to which L4 applied.
+  int protected_count = 0;  // Entries without a flood that L2 protected throughout.
+  BandCounts flooded;
+  BandCounts floodless;
+
+  void add_report(const BandReport& other);
 };
 
 struct RequestCounts {
@@ -70,13 +108,20 @@ struct UsageReport {
 
 struct Report {
   std::vector<Violation> violations;
+  // Obligations that were still open when the scenario ended before their deadline.
+  std::vector<Violation> unchecked;
   std::vector<IncidentReport> incidents;
-  int innocent_limit_count = 0;
+  std::vector<LinkReport> links;
+  BandReport band;
+  int innocent_limit_count = 0;     // Rules on links without their flood, in the band or not.
   int64_t traced_packet_count = 0;  // In the results of traces and query loads.
   int64_t false_match_count = 0;
   RequestCounts traces;
   RequestCounts queries;
   std::vector<UsageReport> usage;
+
+  // True if an entry that is due still lacks its name or limit, so that the run shows no progress.
+  bool is_inconclusive() const;
 };
 
 // `events` must be ordered by time. Fails if they are not a history of `scenario`.
@@ -90,6 +135,7 @@ std::optional<double> compute_quantile(const std::vector<IncidentReport>& incide
                                        double fraction);
 
 Json convert_report(const Report& report);
+std::string format_band(const BandReport& band);
 std::string format_report(const Report& report);
 
 }  // namespace bifrost::lab

@@ -1,4 +1,7 @@
 // The report as JSON and as text.
+#include <algorithm>
+#include <cmath>
+
 #include "lab/report/report.h"
 
 namespace bifrost::lab {
@@ -14,6 +17,7 @@ Json convert_optional(std::optional<double> value) {
 Json convert_entry(const EntryReport& entry) {
   return {{"asn", entry.asn.value},
           {"link", entry.link},
+          {"vector", to_string(entry.vector)},
           {"share", entry.share},
           {"pps", entry.pps},
           {"exemption", entry.exemption.empty() ? Json() : Json(entry.exemption)},
@@ -38,6 +42,40 @@ Json convert_incident(const IncidentReport& incident) {
           {"flood_removed_fraction", convert_optional(incident.flood_removed_fraction)},
           {"legitimate_lost_fraction", convert_optional(incident.legitimate_lost_fraction)},
           {"entries", entries}};
+}
+
+Json convert_loss(const LossCounts& counts) {
+  return {{"offered_count", std::llround(counts.offered_count)},
+          {"lost_count", std::llround(counts.lost_count)}};
+}
+
+Json convert_link(const LinkReport& link) {
+  return {{"asn", link.asn.value},
+          {"link", link.link},
+          {"direction", link.direction},
+          {"flood", convert_loss(link.flood)},
+          {"legitimate", convert_loss(link.legitimate)},
+          {"connections", convert_loss(link.connections)}};
+}
+
+Json convert_band(const BandReport& band) {
+  const auto convert_kind = [](const BandCounts& counts) {
+    return Json{{"entry_count", counts.entry_count},
+                {"limited_count", counts.limited_count},
+                {"packets", convert_loss(counts.packets)}};
+  };
+  return {{"due_count", band.due_count},
+          {"protected_count", band.protected_count},
+          {"flooded", convert_kind(band.flooded)},
+          {"floodless", convert_kind(band.floodless)}};
+}
+
+Json convert_violations(const std::vector<Violation>& violations) {
+  Json list = Json::array();
+  for (const Violation& violation : violations) {
+    list.push_back({{"promise", violation.promise}, {"message", violation.message}});
+  }
+  return list;
 }
 
 Json convert_counts(const RequestCounts& counts) {
@@ -115,6 +153,18 @@ std::string format_incident(const IncidentReport& incident) {
              format_percentage(incident.legitimate_lost_fraction));
 }
 
+std::string format_link_loss(const LinkReport& link) {
+  return fmt::format("{} link {} dropped {} of its legitimate packets; connections lost: {}\n",
+                     link.asn, link.link, format_percentage(link.legitimate.get_fraction()),
+                     format_percentage(link.connections.get_fraction()));
+}
+
+std::string format_violations(const std::vector<Violation>& violations) {
+  return format_list(violations, kMaxListLength, [](const Violation& violation) {
+    return fmt::format("  [{}] {}\n", violation.promise, violation.message);
+  });
+}
+
 std::string format_counts(const char* title, const RequestCounts& counts) {
   if (counts.sent_count == 0) return "";
   return fmt::format("{}: {} sent, {} answered, {} complete, {} busy\n", title, counts.sent_count,
@@ -135,8 +185,10 @@ Json convert_report(const Report& report) {
   const auto convert_quantile = [&](auto field, double fraction) {
     return convert_optional(compute_quantile(report.incidents, field, fraction));
   };
-  Json json = {{"passed", report.violations.empty()},
-               {"violations", Json::array()},
+  Json json = {{"passed", report.violations.empty() && !report.is_inconclusive()},
+               {"violations", convert_violations(report.violations)},
+               {"unchecked", convert_violations(report.unchecked)},
+               {"band", convert_band(report.band)},
                {"innocent_limit_count", report.innocent_limit_count},
                {"named_p50_s", convert_quantile(&IncidentReport::named_s, 0.5)},
                {"named_p99_s", convert_quantile(&IncidentReport::named_s, 0.99)},
@@ -147,15 +199,24 @@ Json convert_report(const Report& report) {
                {"traces", convert_counts(report.traces)},
                {"queries", convert_counts(report.queries)},
                {"incidents", Json::array()},
+               {"links", Json::array()},
                {"usage", Json::array()}};
   for (const UsageReport& usage : report.usage) json["usage"].push_back(convert_usage(usage));
-  for (const Violation& violation : report.violations) {
-    json["violations"].push_back({{"promise", violation.promise}, {"message", violation.message}});
-  }
+  for (const LinkReport& link : report.links) json["links"].push_back(convert_link(link));
   for (const IncidentReport& incident : report.incidents) {
     json["incidents"].push_back(convert_incident(incident));
   }
   return json;
+}
+
+std::string format_band(const BandReport& band) {
+  return fmt::format(
+      "Entries: {} due under L4, {} protected by L2, and in the band between them\n"
+      "  {} with a flood: {} limited, {} of the flood removed\n"
+      "  {} without one: {} limited, {} of their packets lost\n",
+      band.due_count, band.protected_count, band.flooded.entry_count, band.flooded.limited_count,
+      format_percentage(band.flooded.packets.get_fraction()), band.floodless.entry_count,
+      band.floodless.limited_count, format_percentage(band.floodless.packets.get_fraction()));
 }
 
 std::string format_report(const Report& report) {
@@ -165,12 +226,22 @@ std::string format_report(const Report& report) {
   text += format_list(report.usage, kMaxListLength, format_usage);
   text += format_counts("Traces", report.traces);
   text += format_counts("Load queries", report.queries);
+  std::vector<LinkReport> lossy_links;
+  std::ranges::copy_if(report.links, std::back_inserter(lossy_links),
+                       [](const LinkReport& link) { return link.legitimate.lost_count > 0; });
+  text += format_list(lossy_links, kMaxListLength, format_link_loss);
+  text += format_band(report.band);
   text += fmt::format("Innocent limits: {}\n", report.innocent_limit_count);
-  if (report.violations.empty()) return text + "Passed: no promise or deadline was broken.\n";
-  return text + "Failed:\n" +
-         format_list(report.violations, kMaxListLength, [](const Violation& violation) {
-           return fmt::format("  [{}] {}\n", violation.promise, violation.message);
-         });
+  if (!report.violations.empty()) return text + "Failed:\n" + format_violations(report.violations);
+  if (report.is_inconclusive()) {
+    return text + "Inconclusive: the scenario ended before these deadlines.\n" +
+           format_violations(report.unchecked);
+  }
+  if (!report.unchecked.empty()) {
+    text += fmt::format("Not checked: the release of {} rules, which is due after the end.\n",
+                        report.unchecked.size());
+  }
+  return text + "Passed: no promise or deadline was broken.\n";
 }
 
 }  // namespace bifrost::lab

@@ -19,13 +19,13 @@ StoredChange::StoredChange(const GroundTruth& truth, const Json& acknowledgment)
     TimeSet& times = holding_times_[replica];
     if (replica != receiver_ && !has_all_copies) continue;
     initial_holders_.insert(replica);
-    times = extend_until_fault(replica, kDiskLost, request_s_);
+    times = extend_until_loss(replica, request_s_);
   }
   for (std::map<NodeId, TimeSet> previous; previous != holding_times_;) {
     previous = holding_times_;
     for (auto& [replica, times] : holding_times_) {
       for (const auto& [peer, peer_times] : previous) {
-        times += extend_from_contacts(replica, kDiskLost, peer_times & faults_.get_uptime(peer));
+        times += extend_from_contacts(replica, peer_times & faults_.get_uptime(peer));
       }
     }
   }
@@ -51,33 +51,24 @@ bool StoredChange::has_copy(double time_s) const {
   });
 }
 
-TimeSet StoredChange::find_effective_times() const {
+TimeSet StoredChange::find_effective_times(const FaultTimeline& faults) const {
   TimeSet times;
   for (const auto& [replica, holding_times] : holding_times_) {
-    TimeSet current_times = holding_times_.size() == 1
-                                ? make_time_set()
-                                : extend_until_fault(replica, kMemoryLost, -kNever);
-    if (replica == receiver_) current_times += extend_until_fault(replica, kMemoryLost, request_s_);
-    for (const auto& [peer, peer_times] : holding_times_) {
-      if (peer == replica) continue;
-      current_times += extend_from_contacts(replica, kMemoryLost, faults_.get_uptime(peer));
-    }
-    times += holding_times & current_times & faults_.get_uptime(replica);
+    times += holding_times & faults.get_uptime(replica);
   }
   return times;
 }
 
-TimeSet StoredChange::extend_until_fault(const NodeId& replica, FaultEffect effect,
-                                         double from_s) const {
-  return make_time_set(from_s, find_next_start(faults_.get_fault_times(replica, effect), from_s));
+TimeSet StoredChange::extend_until_loss(const NodeId& replica, double from_s) const {
+  return make_time_set(from_s,
+                       find_next_start(faults_.get_fault_times(replica, kDiskLost), from_s));
 }
 
-TimeSet StoredChange::extend_from_contacts(const NodeId& replica, FaultEffect effect,
-                                           const TimeSet& peer_times) const {
+TimeSet StoredChange::extend_from_contacts(const NodeId& replica, const TimeSet& peer_times) const {
   TimeSet times;
   for (const auto& part : faults_.get_uptime(replica) & peer_times) {
     if (part.upper() - part.lower() < kRecoverySeconds) continue;
-    times += extend_until_fault(replica, effect, part.lower());
+    times += extend_until_loss(replica, part.lower());
   }
   return times;
 }

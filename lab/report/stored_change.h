@@ -9,24 +9,22 @@ namespace bifrost::lab {
 
 class StoredChange {
  public:
-  // `acknowledgment` is a successful "alert" or "close" event.
+  // `acknowledgment` is a successful "alert", "close" or "action" event.
   StoredChange(const GroundTruth& truth, const Json& acknowledgment);
 
   // True if the response in the request event `read` has to reflect the change.
   bool must_be_visible(const Json& read) const;
   // True if some replica must still hold the change at `time_s`.
   bool has_copy(double time_s) const;
-  // Returns the times at which some replica is up, holds the change and may act on it. A restarted
-  // replica may not until it has reached another one.
-  TimeSet find_effective_times() const;
+  // Returns the times at which some replica holds the change and is up according to `faults`.
+  TimeSet find_effective_times(const FaultTimeline& faults) const;
 
  private:
-  // Returns the times from `from_s` until the next fault of `replica` with `effect`.
-  TimeSet extend_until_fault(const NodeId& replica, FaultEffect effect, double from_s) const;
+  // Returns the times from `from_s` until `replica` next loses its disk.
+  TimeSet extend_until_loss(const NodeId& replica, double from_s) const;
   // The same, from each time at which `replica` synchronizes with a peer that is up at
   // `peer_times`.
-  TimeSet extend_from_contacts(const NodeId& replica, FaultEffect effect,
-                               const TimeSet& peer_times) const;
+  TimeSet extend_from_contacts(const NodeId& replica, const TimeSet& peer_times) const;
   bool is_held_by_all_peers(const NodeId& replica, double until_s) const;
 
   const GroundTruth& truth_;

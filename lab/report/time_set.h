@@ -45,6 +45,24 @@ inline std::optional<double> find_window(const TimeSet& times, double length_s) 
   return std::nullopt;
 }
 
+// Returns the first time in `times` for which `condition` holds. Tries the start of each part and
+// the whole seconds within it.
+template <typename Condition>
+std::optional<double> find_first_second(const TimeSet& times, Condition condition) {
+  for (const auto& part : times) {
+    for (double time_s = part.lower(); time_s < part.upper(); time_s = std::floor(time_s) + 1) {
+      if (condition(time_s)) return time_s;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns the start of the part of `times` that contains `time_s`, or kNever.
+inline double find_part_start(const TimeSet& times, double time_s) {
+  const auto part = times.find(time_s);
+  return part == times.end() ? kNever : part->lower();
+}
+
 // Returns the first start of a part of `times` at or after `from_s`, or kNever.
 inline double find_next_start(const TimeSet& times, double from_s) {
   for (const auto& part : times) {

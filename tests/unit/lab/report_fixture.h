@@ -4,10 +4,12 @@
 #include <gmock/gmock.h>
 
 #include "lab/report/report.h"
+#include "tests/support/fluid_traffic.h"
 
 namespace bifrost::lab {
 
 inline constexpr double kForever = 1000;
+inline const std::vector<std::string> kMainPath = {"b-edge", "a-b", "a-victim"};
 
 class ReportTest : public testing::Test {
  protected:
@@ -16,6 +18,7 @@ class ReportTest : public testing::Test {
     add_request("incident", "incident", 8.25, Json::parse(R"({"body": {
       "destination": "198.18.0.1/32", "vector": "tcp_syn", "limits": [], "reentries": [],
       "ingress": [{"asn": 64513, "link": "b-edge", "direction": "in", "share": 1,
+                   "verdict": "flood", "reason": "handshakes_incomplete",
                    "match_count": 64, "false_match_bound": 1e-100}]}})"));
     add_request("trace", "trace", 30, Json::parse(R"({"trace": 0,
       "packets": [{"path": 0, "sent_s": 6, "delivered_s": 6.1}],
@@ -74,7 +77,7 @@ class ReportTest : public testing::Test {
     return scenario_["faults"].back();
   }
 
-  Json& add_flow(double pps, std::initializer_list<std::string> links) {
+  Json& add_flow(double pps, const std::vector<std::string>& links) {
     scenario_["flows"].push_back({{"destination", "198.18.0.1"}, {"pps", pps}});
     scenario_["flows"].back()["paths"][0]["links"] = links;
     return scenario_["flows"].back();
@@ -99,8 +102,9 @@ class ReportTest : public testing::Test {
 
   Report create_report() const {
     std::vector<Json> events(events_.begin(), events_.end());
-    std::ranges::stable_sort(events, {}, [](const Json& event) { return event.value("t_s", 0.0); });
-    return check_history(parse_scenario(scenario_).value(), events).value();
+    const Scenario scenario = parse_scenario(scenario_).value();
+    recompute_traffic(scenario, events);
+    return check_history(scenario, events).value();
   }
 
   std::set<std::string> list_broken_promises() const {

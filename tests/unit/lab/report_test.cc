@@ -115,75 +115,9 @@ TEST_F(ReportTest, DetectsTooManyFalseMatches) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("false_match"));
 }
 
-TEST_F(ReportTest, DetectsInnocentLimits) {
-  for (const Json& change : Json::parse(R"([{"asn": 64512, "link": "a-b"}, {"link": "b-exit"},
-                                            {"direction": "out"}, {"vector": "udp"}])")) {
-    add_rule("innocent", "install", 9).update(change);
-    events_["innocent"]["rate_pps"] = 1;
-    EXPECT_THAT(list_broken_promises(), ElementsAre("P2")) << change;
-    EXPECT_EQ(create_report().innocent_limit_count, 1);
-  }
-}
-
-TEST_F(ReportTest, ReentryMayBeLimitedOnlyIfTheFirstEntryFailed) {
-  add_detour();
-  add_rule("reentry", "install", 9).update({{"asn", 64512}, {"link", "a-edge"}});
-  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
-  add_fault("pause", "manager:64513", 8.6, 10);
-  EXPECT_THAT(list_broken_promises(), IsEmpty());
-  events_["reentry"]["t_s"] = 56;
-  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
-}
-
-TEST_F(ReportTest, ReentryMayBeLimitedButNotNamedBehindAnUnlimitedMinorEntry) {
-  add_detour();
-  add_rule("reentry", "install", 14).update({{"asn", 64512}, {"link", "a-edge"}});
-  Json& legitimate_flow = add_flow(22500, {"b-edge", "a-b", "a-victim"});
-  EXPECT_EQ(create_report().innocent_limit_count, 1);
-  events_.erase("rule");
-  EXPECT_THAT(list_broken_promises(), IsEmpty());
-  events_["incident"]["body"]["ingress"][0].update({{"asn", 64512}, {"link", "a-edge"}});
-  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
-  legitimate_flow["pps"] = 22499;
-  EXPECT_EQ(create_report().innocent_limit_count, 1);
-}
-
-TEST_F(ReportTest, NamedReentryMustHaveBeenObscuredAtTheCloseOrTheEndOfItsFlood) {
-  scenario_["flows"][0]["stop_s"] = kForever;
-  add_detour();
-  add_fault("pause", "probe:b-exit@64513", 9, 10);
-  Json& event = events_["late"] = Json(events_["incident"]);
-  event["t_s"] = 100;
-  event["body"]["ingress"][0].update({{"asn", 64512}, {"link", "a-edge"}});
-  scenario_["alerts"][0]["close_s"] = 54;
-  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
-  event["body"]["state"] = "closed";
-  EXPECT_THAT(list_broken_promises(), IsEmpty());
-  scenario_["alerts"][0]["close_s"] = scenario_["flows"][0]["stop_s"] = 56;
-  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
-  scenario_["flows"][0]["stop_s"] = 54;
-  EXPECT_THAT(list_broken_promises(), IsEmpty());
-}
-
-TEST_F(ReportTest, DetectsAnInnocentNameAndWeakEvidence) {
-  const Json original = events_["incident"];
-  for (const Json& change : Json::parse(R"([{"link": "b-exit"}, {"match_count": 15},
-                                            {"false_match_bound": 1e-12}])")) {
-    (events_["changed"] = original)["body"]["ingress"][0].update(change);
-    EXPECT_THAT(list_broken_promises(), ElementsAre("P2")) << change;
-  }
-}
-
-TEST_F(ReportTest, DetectsARuleBeyondTheRequestersPrefixes) {
-  events_["rule"]["destination"] = "198.18.0.0/21";
-  EXPECT_THAT(list_broken_promises(), ElementsAre("authority"));
-}
-
-TEST_F(ReportTest, DetectsAZeroAndAnIneffectiveRate) {
-  for (const double rate_pps : {0, 5000}) {
-    add_rule("renewal", "renew", 28)["rate_pps"] = rate_pps;
-    EXPECT_THAT(list_broken_promises(), ElementsAre("rate")) << rate_pps;
-  }
+TEST_F(ReportTest, DetectsAZeroRate) {
+  add_rule("renewal", "renew", 28)["rate_pps"] = 0;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("L3"));
 }
 
 TEST_F(ReportTest, DetectsAnActiveLimitWithoutARule) {
@@ -224,7 +158,9 @@ TEST_F(ReportTest, LeaseMayExpireOnlyIfNoReplicaCouldRenewIt) {
   add_rule("expiry", "expire", 68.5);
   add_fault("kill", "manager:64512/0", 10, kForever);
   EXPECT_THAT(list_broken_promises(), ElementsAre("gap"));
-  add_fault("kill", "manager:64512/1", 31, 32);  // It restarts with a possibly stale history.
+  add_fault("kill", "manager:64512/1", 31, 32);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("gap"));
+  scenario_["faults"][1]["action"] = "wipe_disk";
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
@@ -241,16 +177,38 @@ TEST_F(ReportTest, DetectsALimitThatOutlastsItsFlood) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
-TEST_F(ReportTest, ReentryLimitMayStayOnlyForRepeatedPacketsWithAnUnprobedExit) {
-  add_detour();
+TEST_F(ReportTest, DeadReplicaDelaysAReleaseOnlyOnce) {
+  scenario_["duration_s"] = 90;
+  scenario_["flows"][0]["stop_s"] = 20;
+  add_rule("renewal", "renew", 60);
+  add_fault("kill", "manager:64512/0", 10, kForever);
+  EXPECT_THAT(create_report().unchecked,
+              ElementsAre(testing::Field(&Violation::promise, "release")));
   scenario_["duration_s"] = 100;
-  add_rule("reentry", "install", 9).update({{"asn", 64512}, {"link", "a-edge"}});
-  scenario_["links"][3]["ends"][0]["probe"] = false;
   EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
-  scenario_["flows"][0]["distinct_packet_count"] = 1;
+}
+
+TEST_F(ReportTest, RevocationMustHoldUntilAnApproval) {
+  scenario_["duration_s"] = 70;
+  Json action = {{"action", "revoke"},
+                 {"asn", 64513},
+                 {"manager", "manager:64513/0"},
+                 {"link", "b-edge"},
+                 {"destination", "198.18.0.1/32"},
+                 {"body", {{"copy_count", 2}, {"applied", true}}}};
+  add_request("revocation", "action", 15, action);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("revocation"));
+  add_rule("removal", "remove", 15);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
-  scenario_["links"][3]["ends"][0]["probe"] = true;
-  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
+  add_rule("return", "install", 36);
+  add_fault("wipe_disk", "enforcer:64513", 32, 33);
+  add_fault("wipe_disk", "manager:64513/0", 32, 33);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("revocation"));
+  action["action"] = "approve";
+  add_request("approval", "action", 35, action);
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  events_.erase("return");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
 TEST_F(ReportTest, DetectsALimitThatStaysOrReturnsAfterAClose) {

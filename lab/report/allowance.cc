@@ -1,0 +1,133 @@
+#include "lab/report/allowance.h"
+
+#include <algorithm>
+
+#include "lab/report/distinctions.h"
+
+namespace bifrost::lab {
+namespace {
+
+// Applies to every rate that the daemons estimate from samples.
+constexpr double kEstimateFactor = 1.25;
+// A rule passes twice the link's normal traffic, and so may each of its two client classes.
+constexpr double kNormalFactor = 2;
+constexpr int kLimitsPerClassRule = 3;
+
+// Returns the entry's highest share, in any second, of the floods that the victim can trace.
+double find_max_share(const GroundTruth& truth, const OpenIncident& incident,
+                      const FloodEntry& entry) {
+  const Scenario& scenario = truth.get_scenario();
+  const auto is_traceable = [&](const StreamPart& part) {
+    return scenario.has_probe(part.get_hop().asn, part.get_hop().inbound_link) &&
+           !list_probes(scenario, *part.stream, incident.alert.asn).empty() &&
+           part.get_flow().vector == entry.floods[0].get_flow().vector;
+  };
+  const CountSeries total_counts =
+      sum_series(filter_parts(select_floods(incident.packets), is_traceable), &Stream::scheduled);
+  const CountSeries counts =
+      sum_series(select_floods(truth.get_traffic().select_packets(incident.filter, *entry.side)),
+                 &Stream::scheduled);
+  double share = 0;
+  for (int second = incident.sent_s - kRetentionSeconds; second < incident.end_s; ++second) {
+    share =
+        std::max(share, counts.get_count(second) / std::max(1.0, total_counts.get_count(second)));
+  }
+  return share;
+}
+
+}  // namespace
+
+Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
+                     const FloodEntry& entry, const DueTimes& due_times, const TimeSet& order_times)
+    : incident_(incident) {
+  const Scenario& scenario = truth.get_scenario();
+  const Selection clients =
+      select_legitimate(truth.get_traffic().select_packets(entry.filter, *entry.side));
+  legitimate_counts_ = sum_series(clients, &Stream::offered);
+  const bool has_faults = !truth.get_faults().get_fault_times(FaultEffect::kDisconnected).empty();
+
+  // A limit that rests on rates may pass up to the rate at which L4 demands one.
+  const TimeSet due = due_times.due & make_time_set(incident.sent_s);
+  const bool is_labelled =
+      !has_faults && !due.empty() && boost::icl::contains(due_times.labelled, due.begin()->lower());
+  legitimate_factor_ = is_labelled ? kEstimateFactor * kNormalFactor : kFloodPeakFactor;
+
+  const bool has_usable_signature =
+      entry.has_header_value && scenario.get_network(entry.asn).rule_features == kAllRuleFeatures &&
+      has_victim_history(truth, entry.floods, incident.alert.asn, incident.filter.destination,
+                         incident.end_s);
+  if (!clients.empty() && !has_usable_signature) {
+    const Prefix& destination = entry.floods[0].get_flow().destination;
+    capacity_pps_ = std::ldexp(scenario.victim_answer_pps,
+                               destination.address.get_bit_count() - destination.length);
+    legitimate_factor_ =
+        std::max(legitimate_factor_, kEstimateFactor * kNormalFactor * kLimitsPerClassRule);
+  }
+  margin_pps_ = std::max(kFloodPeakFactor * kMinPeakPps, scenario.get_min_rate_pps());
+  // A share is estimated from samples, and a failed node's entries are missing from the total.
+  if (!has_faults) max_share_ = std::min(1.0, 2 * find_max_share(truth, incident, entry) + 0.05);
+  index_tolerances(truth, order_times);
+}
+
+// A value applies until a later alert's has had the limit deadline to reach the router.
+void Allowance::index_tolerances(const GroundTruth& truth, const TimeSet& order_times) {
+  const Scenario& scenario = truth.get_scenario();
+  const AlertSpec& own_alert = incident_.alert;
+  tolerances_.push_back({std::nullopt, make_time_set()});
+  for (const AlertSpec& alert : scenario.alerts) {
+    if (alert.destination.overlaps(own_alert.destination) &&
+        alert.request_body.contains("tolerated_pps")) {
+      tolerances_.push_back(
+          {alert.request_body.at("tolerated_pps").get<double>(), make_time_set(alert.at_s)});
+    }
+  }
+  // The limits of other incidents may share the rule.
+  if (std::ranges::any_of(scenario.alerts, [&](const AlertSpec& alert) {
+        return alert.destination.overlaps(own_alert.destination) &&
+               (alert.asn != own_alert.asn || get_alert_filter(alert) != incident_.filter);
+      })) {
+    return;
+  }
+  for (const AlertSpec& alert : scenario.alerts) {
+    const Json* acknowledgment = truth.find_acknowledgment("alert", alert);
+    if (acknowledgment == nullptr || alert.destination != own_alert.destination ||
+        alert.at_s < own_alert.at_s || !alert.request_body.contains("tolerated_pps")) {
+      continue;
+    }
+    const auto start_s =
+        find_window(order_times & OpenIncident(truth, alert, *acknowledgment).driven_times &
+                        make_time_set(acknowledgment->at("response_s")),
+                    scenario.limit_deadline_s);
+    if (!start_s) continue;
+    for (Tolerance& tolerance : tolerances_) {
+      if (tolerance.times.begin()->lower() >= alert.at_s) continue;
+      tolerance.times -= make_time_set(*start_s + scenario.limit_deadline_s);
+    }
+  }
+}
+
+double Allowance::compute_max_pps(double time_s, size_t rule_count) const {
+  const double flood_pps = incident_.flood_counts.find_peak(-kNever, time_s);
+  const double default_pps =
+      std::max(capacity_pps_,
+               kDefaultToleratedShare *
+                   std::max(flood_pps, incident_.alert.request_body.value("observed_pps", 0.0)));
+  double tolerated_pps = 0;
+  for (const Tolerance& tolerance : tolerances_) {
+    if (!boost::icl::contains(tolerance.times, time_s)) continue;
+    tolerated_pps = std::max(tolerated_pps, tolerance.pps.value_or(default_pps));
+  }
+  return legitimate_factor_ * legitimate_counts_.find_peak(-kNever, time_s) +
+         rule_count * margin_pps_ + kEstimateFactor * max_share_ * tolerated_pps;
+}
+
+// An entry's share of the tolerated rate may be off by a factor of 2.
+bool Allowance::is_tolerated(double time_s) const {
+  const double flood_pps = incident_.flood_counts.get_count(std::floor(time_s));
+  return std::ranges::any_of(tolerances_, [&](const Tolerance& tolerance) {
+    return tolerance.pps && 2 * *tolerance.pps >= flood_pps &&
+           boost::icl::contains(tolerance.times, time_s);
+  });
+}
+
+}  // namespace bifrost::lab

@@ -1,0 +1,37 @@
+// How much of an entry's flood a limit may pass and still count as a limit.
+#pragma once
+
+#include "lab/report/flood_entries.h"
+
+namespace bifrost::lab {
+
+class Allowance {
+ public:
+  // `order_times` are those at which the victim can change the entry's limits.
+  Allowance(const GroundTruth& truth, const OpenIncident& incident, const FloodEntry& entry,
+            const DueTimes& due_times, const TimeSet& order_times);
+
+  // Returns the most that may pass at `time_s`, with `rule_count` rules in force.
+  double compute_max_pps(double time_s, size_t rule_count) const;
+  // True if an operator's tolerated_pps may cover the entry, so that it needs no limit.
+  bool is_tolerated(double time_s) const;
+
+ private:
+  // One alert's tolerated_pps, for as long as a limit may follow it.
+  struct Tolerance {
+    std::optional<double> pps;  // Absent for the default.
+    TimeSet times;
+  };
+
+  void index_tolerances(const GroundTruth& truth, const TimeSet& order_times);
+
+  const OpenIncident& incident_;
+  std::vector<Tolerance> tolerances_;
+  CountSeries legitimate_counts_;  // On the entry's link.
+  double legitimate_factor_ = 0;
+  double margin_pps_ = 0;    // For each rule.
+  double capacity_pps_ = 0;  // What the victim can serve, if a limit may pass that much.
+  double max_share_ = 1;     // Of the tolerated rate.
+};
+
+}  // namespace bifrost::lab

@@ -1,0 +1,158 @@
+// A limit spares the clients on its link where a signature or a class can tell them from the flood.
+// Also measures what each link's limits dropped.
+#include <algorithm>
+
+#include "lab/report/checks.h"
+#include "lab/report/distinctions.h"
+
+namespace bifrost::lab {
+namespace {
+
+constexpr RuleFeatures kClassFeatures = kFeatureVerifiedClass | kFeatureRetransmittedClass;
+
+// Counts the /24s or /48s that the flow's sources come from.
+double count_source_networks(const FlowSpec& flow) {
+  if (flow.source_pool) {
+    return flow.source_pool->unseen_fraction > 0 ? kNever : flow.source_pool->prefix_count;
+  }
+  double count = flow.source_prefixes.empty() ? kNever : 0;
+  for (const Prefix& prefix : flow.source_prefixes) {
+    count += std::ldexp(1, std::max(0, (prefix.address.is_ipv6 ? 48 : 24) - prefix.length));
+  }
+  return count;
+}
+
+class ClientChecker {
+ public:
+  ClientChecker(const GroundTruth& truth, const OpenIncident& incident, const LinkSide& side)
+      : truth_(truth), incident_(incident), side_(side) {}
+
+  void check_link(Report& report) const {
+    if (floods_.empty() ||
+        !has_victim_history(truth_, parts_, incident_.alert.asn, destination_, incident_.end_s)) {
+      return;
+    }
+    // The first rules may come before the evidence for better ones.
+    const double from_s =
+        std::ceil(std::max(incident_.sent_s, find_last_flood_start())) + kEvidenceSeconds;
+    const double to_s = std::min<double>(incident_.end_s, truth_.get_traffic().get_counted_end());
+    double sent_count = 0;
+    double lost_count = 0;
+    const char* layer = nullptr;
+    for (const StreamPart& part : select_legitimate(parts_)) {
+      const char* part_layer = find_layer(part);
+      if (part_layer == nullptr) continue;
+      layer = part_layer;
+      const Stream& stream = *part.stream;
+      // A client that gets a retransmission through is not lost.
+      const double count = stream.scheduled.sum_counts(from_s, to_s);
+      sent_count += count;
+      lost_count +=
+          std::clamp(count - stream.delivered.sum_counts(from_s, to_s), 0.0,
+                     std::max(0.0, stream.drops[part.side_index].sum_counts(from_s, to_s)));
+    }
+    const double max_count = kMaxClientLoss * sent_count;
+    if (from_s + kEvidenceSeconds / 2 > to_s ||
+        lost_count <= max_count + compute_counting_error(max_count)) {
+      return;
+    }
+    add_violation(
+        report, "clients",
+        "alert {}: {} dropped {:.1f}% of its legitimate traffic from {:.2f} s, although {}",
+        incident_.alert.id, format_link_side(side_), 100 * lost_count / sent_count, from_s, layer);
+  }
+
+ private:
+  double find_last_flood_start() const {
+    double start_s = -kNever;
+    for (const StreamPart& part : floods_) start_s = std::max(start_s, part.get_flow().start_s);
+    return start_s;
+  }
+
+  // Returns what tells `client` from every flood on the link, if the router can enforce it.
+  const char* find_layer(const StreamPart& client) const {
+    const FlowSpec& flow = client.get_flow();
+    const auto holds_for_floods = [&](const auto& condition) {
+      return std::ranges::all_of(floods_, condition, &StreamPart::get_flow);
+    };
+    const RuleFeatures features = truth_.get_scenario().get_network(side_.asn).rule_features;
+    if (flow.start_s > flood_start_s_ - kMinRecordedSeconds && !flow.predates_probes)
+      return nullptr;
+    if (features == kAllRuleFeatures &&
+        holds_for_floods([&](const FlowSpec& flood) { return has_header_value(truth_, flood); })) {
+      return "the flood has a header value that it lacks";
+    }
+    // A class passes twice the normal traffic.
+    const CountSeries counts = sum_series(select_legitimate(parts_), &Stream::scheduled);
+    if ((features & kClassFeatures) != kClassFeatures || !flow.has_clients() ||
+        !flow.has_visible_answers || flow.ack_loss_fraction > kMaxCompleteAckLoss ||
+        counts.find_peak(flood_start_s_) >
+            1.5 * counts.find_peak(flood_start_s_ - 1, flood_start_s_) ||
+        !holds_for_floods([](const FlowSpec& flood) {
+          return flood.vector == wire::VECTOR_TCP_SYN && flood.has_visible_answers;
+        })) {
+      return nullptr;
+    }
+    if (flow.retransmits && holds_for_floods([](const FlowSpec& flood) {
+          return !flood.retransmits && !flood.distinct_packet_count;
+        })) {
+      return "only its clients retransmit";
+    }
+    // With ten connections from each source network, hardly any is still unverified.
+    const bool is_verified = client.stream->scheduled.sum_counts(-kNever, flood_start_s_) >=
+                             10 * count_source_networks(flow);
+    const bool has_random_sources = holds_for_floods(
+        [](const FlowSpec& flood) { return flood.source_prefixes.empty() && !flood.source_pool; });
+    return is_verified && has_random_sources ? "its sources had completed handshakes before"
+                                             : nullptr;
+  }
+
+  const GroundTruth& truth_;
+  const OpenIncident& incident_;
+  const LinkSide& side_;
+  const Prefix& destination_ = incident_.filter.destination;
+  const double flood_start_s_ = find_flood_start(truth_, destination_);
+  const Selection parts_ = truth_.get_traffic().select_packets({destination_}, side_);
+  const Selection floods_ =
+      select_active(select_floods(parts_), incident_.sent_s - kRetentionSeconds, incident_.end_s);
+};
+
+}  // namespace
+
+void check_clients(const GroundTruth& truth, const OpenIncident& incident,
+                   const std::vector<FloodEntry>& entries, Report& report) {
+  std::set<LinkSide> sides;
+  for (const FloodEntry& entry : entries) {
+    if (entry.side && sides.insert(*entry.side).second) {
+      ClientChecker(truth, incident, *entry.side).check_link(report);
+    }
+  }
+}
+
+void summarize_links(const GroundTruth& truth, Report& report) {
+  std::map<LinkSide, TimeSet> limited_times;
+  for (const RuleInterval& rule : truth.get_rules()) limited_times[rule.side] += rule.get_times();
+  std::map<LinkSide, LinkReport> links;
+  const TimeSet counted_times = make_time_set(0, truth.get_traffic().get_counted_end());
+  for (const Stream& stream : truth.get_traffic().get_streams()) {
+    for (size_t index = 0; index < stream.sides.size(); ++index) {
+      const LinkSide& side = stream.sides[index];
+      const auto times = limited_times.find(side);
+      if (times == limited_times.end()) continue;
+      LinkReport& link =
+          links.try_emplace(side, LinkReport{side.asn, side.link, side.direction}).first->second;
+      LossCounts& counts = stream.flow->is_attack ? link.flood : link.legitimate;
+      const CountSeries arrivals = sum_arrivals({{&stream, index}});
+      for (const auto& part : times->second& counted_times) {
+        counts.offered_count += arrivals.sum_counts(part.lower(), part.upper());
+        link.connections.offered_count += stream.connections.sum_counts(part.lower(), part.upper());
+        link.connections.lost_count +=
+            stream.failed_connections.sum_counts(part.lower(), part.upper());
+      }
+      counts.lost_count += stream.drops[index].sum_counts();
+    }
+  }
+  for (auto& [side, link] : links) report.links.push_back(std::move(link));
+}
+
+}  // namespace bifrost::lab

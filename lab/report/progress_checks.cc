@@ -1,0 +1,289 @@
+// L4: each entry that is due is named and limited in time, by rules that remove its flood, and
+// stays limited while the flood lasts.
+#include <algorithm>
+
+#include "lab/report/allowance.h"
+#include "lab/report/checks.h"
+#include "lab/report/distinctions.h"
+
+namespace bifrost::lab {
+namespace {
+
+constexpr double kPollIntervalSeconds = 1;
+// A flood lasts through a pause that its limit must outlast.
+constexpr double kMaxPauseSeconds = kHoldSeconds - kOrderSeconds;
+
+class ProgressChecker {
+ public:
+  // Requires `entry.side`.
+  ProgressChecker(const GroundTruth& truth, const OpenIncident& incident, const FloodEntry& entry,
+                  Report& report)
+      : truth_(truth), incident_(incident), entry_(entry), report_(report) {
+    for (const RuleInterval* rule : rules_) limited_times_ += rule->get_times();
+  }
+
+  void check_entry(EntryReport& result) const {
+    const double start_s = std::max(incident_.sent_s, active_times_.begin()->lower());
+    const double named_s = find_naming_time(result);
+    if (named_s < kNever) result.named_s = std::max(0.0, named_s - start_s);
+    if (const TimeSet times = limited_times_ & make_time_set(start_s, incident_.end_s);
+        !times.empty()) {
+      result.limited_s = times.begin()->lower() - start_s;
+    }
+    if (entry_.is_ambiguous) return;
+    const bool is_due = boost::icl::intersects(due_times_.retained, open_times_);
+    result.is_in_band = !is_due && boost::icl::intersects(due_times_.sized, open_times_);
+    if (!is_due) {
+      result.exemption = result.is_in_band ? "band" : "minor";
+      return;
+    }
+    const Outcome naming = check_naming(named_s);
+    const Outcome limiting = may_refuse_ ? Outcome::kMet : check_limiting();
+    check_rate();
+    for (const auto& part : limited_times_) check_lapse(part.upper());
+    const Outcome outcome = std::max(naming, limiting);
+    const bool is_handled = result.named_s && result.limited_s;
+    result.exemption = is_handled || outcome == Outcome::kBroken ? ""
+                       : outcome == Outcome::kUnchecked          ? "unchecked"
+                                                                 : explain_miss();
+  }
+
+ private:
+  enum class Outcome { kMet, kUnchecked, kBroken };
+
+  double find_naming_time(EntryReport& result) const {
+    double named_s = kNever;
+    for (const Json& event : truth_.list_events("incident", alert_)) {
+      visit_listed_entries(event, [&](const Json& listed) {
+        if (named_s < kNever || !is_named(listed) || get_link_side(listed) != side_) return;
+        named_s = event.at("t_s");
+        result.reported_share = listed.at("share");
+      });
+      if (named_s < kNever) break;
+    }
+    return named_s;
+  }
+
+  // Returns the times at which the victim can sample the entry's packets and ask its probes.
+  TimeSet find_reachable_times(const FaultTimeline& faults) const {
+    TimeSet times =
+        open_times_ & incident_.driven_times & faults.get_any_manager_uptime(alert_.asn);
+    for (const StreamPart& part : entry_.floods) {
+      TimeSet sampled_times;
+      if (alert_.samples) sampled_times = make_time_set(-kNever, alert_.samples->stop_s);
+      for (const NodeId& probe : list_probes(scenario_, *part.stream, alert_.asn)) {
+        sampled_times += faults.get_uptime(probe);
+      }
+      // A path that the victim never observes adds nothing to the evidence.
+      if (!sampled_times.empty()) times &= sampled_times;
+      for (const Hop& hop : part.stream->path->hops) times &= faults.get_router_uptime(hop.asn);
+    }
+    for (const NodeId& probe : entry_.required_probes) {
+      times &= faults.get_uptime(probe) & faults.find_route_times(alert_.asn, probe.asn);
+    }
+    return times;
+  }
+
+  // `waiting` is an interval in which the entry is reachable and lacks its name or limit, and the
+  // deadline runs from `start_s` within it.
+  Outcome check_deadline(const TimeInterval& waiting, double start_s, double deadline_s,
+                         const char* verb) const {
+    if (start_s + deadline_s <= waiting.upper()) {
+      add_violation(report_, "deadline", "{} was due from {:.2f} s, but not {} within {} s", name_,
+                    start_s, verb, deadline_s);
+      return Outcome::kBroken;
+    }
+    if (waiting.upper() < scenario_.duration_s) return Outcome::kMet;
+    report_.unchecked.push_back(
+        {"deadline", fmt::format("{} was due from {:.2f} s and is not {}; the deadline is {:.2f} s",
+                                 name_, start_s, verb, start_s + deadline_s)});
+    return Outcome::kUnchecked;
+  }
+
+  Outcome check_naming(double read_s) const {
+    // The client sees a name up to a poll interval late. A rule that the router got within that
+    // interval dates it better, because only a named entry is limited.
+    const double named_s =
+        std::min(read_s, find_next_start(limited_times_, read_s - kPollIntervalSeconds));
+    for (const auto& waiting : find_reachable_times(truth_.get_faults()) - make_time_set(named_s)) {
+      const TimeSet due_times = due_times_.retained & waiting;
+      if (due_times.empty()) continue;
+      const Outcome outcome =
+          check_deadline(waiting, due_times.begin()->lower(), scenario_.name_deadline_s, "named");
+      if (outcome != Outcome::kMet) return outcome;
+    }
+    return Outcome::kMet;
+  }
+
+  // True if a limit that is ordered from `time_s` on has a flood to remove.
+  bool needs_limit(double time_s, const TimeInterval& waiting) const {
+    const double named_s = time_s + scenario_.name_deadline_s;
+    const bool lasts =
+        named_s < waiting.upper()
+            ? boost::icl::intersects(
+                  active_times_,
+                  TimeInterval(named_s, std::min(waiting.upper(), time_s + kMaxPauseSeconds)))
+            : overlaps_interval(active_times_, waiting.upper() - 1, waiting.upper());
+    if (!lasts || allowance_.is_tolerated(time_s) ||
+        allowance_.is_tolerated(std::min(waiting.upper(), time_s + scenario_.limit_deadline_s))) {
+      return false;
+    }
+    // A rule that had nothing to drop ends, and need not return.
+    return !overlaps_interval(limited_times_, incident_.sent_s, time_s) ||
+           offered_counts_.get_count(std::floor(time_s)) > allowance_.compute_max_pps(time_s, 1);
+  }
+
+  Outcome check_limiting() const {
+    const TimeSet waiting_times = (find_reachable_times(truth_.get_outages()) & order_times_) -
+                                  full_table_times_ - revoked_times_ - limited_times_;
+    for (const auto& waiting : waiting_times) {
+      const auto start_s =
+          find_first_second(due_times_.due & active_times_ & waiting,
+                            [&](double time_s) { return needs_limit(time_s, waiting); });
+      if (!start_s) continue;
+      const Outcome outcome =
+          check_deadline(waiting, *start_s, scenario_.limit_deadline_s, "limited");
+      if (outcome != Outcome::kMet) return outcome;
+    }
+    return Outcome::kMet;
+  }
+
+  const char* explain_miss() const {
+    if (may_refuse_ || !revoked_times_.empty()) return "policy";
+    if (boost::icl::intersects(full_table_times_, open_times_)) return "capacity";
+    if (allowance_.is_tolerated(incident_.sent_s)) return "tolerated";
+    return boost::icl::contains(find_reachable_times(truth_.get_faults()) & order_times_,
+                                open_times_)
+               ? "short_flood"
+               : "unreachable";
+  }
+
+  // Measures what the router passed, so that patterns and classes count by their effect.
+  void check_rate() const {
+    if (has_restrictive_policy(scenario_.get_network(entry_.asn))) return;
+    const TimeSet due_times = due_times_.due & open_times_;
+    if (due_times.empty()) return;
+    CountSeries passed_counts = offered_counts_;
+    passed_counts.add_series(sum_drops(entry_.floods), -1);
+    // A flood of several vectors needs several rules, which need not come at once.
+    const TimeSet times =
+        (limited_times_ & find_reachable_times(truth_.get_faults()) & order_times_ &
+         make_time_set(due_times.begin()->lower(), truth_.get_traffic().get_counted_end())) -
+        full_table_times_ - revoked_times_;
+    for (const auto& part : times) {
+      for (double from_s = std::ceil(part.lower()) + 1; from_s + kEvidenceSeconds <= part.upper();
+           from_s += kEvidenceSeconds / 2) {
+        const double to_s = from_s + kEvidenceSeconds;
+        const double passed_pps = passed_counts.sum_counts(from_s, to_s) / kEvidenceSeconds;
+        const size_t rule_count = std::ranges::count_if(rules_, [&](const RuleInterval* rule) {
+          return rule->begin_s < to_s && rule->end_s > from_s;
+        });
+        const double max_pps = std::max(allowance_.compute_max_pps(from_s, rule_count),
+                                        allowance_.compute_max_pps(to_s, rule_count));
+        if (passed_pps <= max_pps) continue;
+        return add_violation(
+            report_, "rate",
+            "{} passed {:.0f} pps of its flood from {:.2f} s; expected at most {:.0f}", name_,
+            passed_pps, from_s, max_pps);
+      }
+    }
+  }
+
+  // True if the flood runs at `end_s`, or resumes after a short pause and before the next limit.
+  bool is_flood_exposed(double end_s) const {
+    const TimeSet earlier_times = active_times_ & make_time_set(-kNever, end_s);
+    if (earlier_times.empty()) return false;
+    const double until_s = std::min({earlier_times.rbegin()->upper() + kMaxPauseSeconds,
+                                     find_next_start(limited_times_, end_s), incident_.end_s});
+    return boost::icl::intersects(active_times_, make_time_set(end_s, until_s));
+  }
+
+  // A rule without a pattern also ends when the handshakes that pass it complete.
+  bool has_only_clients(const RuleInterval& rule) const {
+    return rule.filter.pattern.is_empty() && !boost::icl::contains(active_times_, rule.end_s) &&
+           std::ranges::any_of(truth_.get_traffic().select_packets(rule.filter, side_),
+                               [&](const StreamPart& part) {
+                                 return part.get_flow().has_clients() &&
+                                        part.get_flow().has_visible_answers &&
+                                        boost::icl::contains(part.stream->active_times, rule.end_s);
+                               });
+  }
+
+  bool may_end(const RuleInterval& rule) const {
+    const double end_s = rule.end_s;
+    const double held_s = end_s - kMaxPauseSeconds;
+    const double flood_count = offered_counts_.sum_counts(held_s, end_s);
+    // It may belong to an incident that was closed before this alert.
+    if (rule.begin_s < incident_.sent_s && has_earlier_close(rule)) return true;
+    if (!overlaps_interval(due_times_.due, -kNever, end_s) ||
+        flood_count < kMinEntryShare * incident_.flood_counts.sum_counts(held_s, end_s) ||
+        offered_counts_.find_peak(held_s, end_s) <= rule.updates.back().rate_pps ||
+        overlaps_interval(revoked_times_, rule.begin_s, end_s) || allowance_.is_tolerated(end_s)) {
+      return true;
+    }
+    if (rule.is_removed) {
+      return overlaps_interval(full_table_times_, rule.begin_s, end_s) || has_only_clients(rule);
+    }
+    const TimeSet renewable_times = make_time_set(end_s - kLeaseSeconds + kRenewalSeconds, end_s) &
+                                    order_times_ & incident_.driven_times;
+    return !find_window(renewable_times, kOrderSeconds);
+  }
+
+  bool has_earlier_close(const RuleInterval& rule) const {
+    return std::ranges::any_of(scenario_.alerts, [&](const AlertSpec& other) {
+      return other.destination.overlaps(rule.filter.destination) && other.close_s &&
+             *other.close_s <= rule.end_s && *other.close_s + kLeaseSeconds >= rule.end_s;
+    });
+  }
+
+  void check_lapse(double end_s) const {
+    if (!boost::icl::contains(open_times_, end_s) || !is_flood_exposed(end_s)) return;
+    const RuleInterval& rule = **std::ranges::find(rules_, end_s, &RuleInterval::end_s);
+    if (may_end(rule)) return;
+    add_violation(report_, "gap", "{} lost its limit by {} at {:.2f} s, while the flood lasted",
+                  name_, rule.is_removed ? "removal" : "expiry", end_s);
+  }
+
+  const GroundTruth& truth_;
+  const OpenIncident& incident_;
+  const FloodEntry& entry_;
+  Report& report_;
+  const Scenario& scenario_ = truth_.get_scenario();
+  const AlertSpec& alert_ = incident_.alert;
+  const LinkSide& side_ = *entry_.side;
+  const std::string name_ = fmt::format("alert {}: {} on {} link {}", alert_.id,
+                                        to_string(entry_.filter.vector), entry_.asn, entry_.link);
+  const TimeSet open_times_ = make_time_set(incident_.sent_s, incident_.end_s);
+  const TimeSet active_times_ = merge_active_times(entry_.floods);
+  const CountSeries offered_counts_ = sum_series(entry_.floods, &Stream::offered);
+  const DueTimes due_times_ = find_due_times(truth_, incident_, entry_);
+  const TimeSet order_times_ = truth_.get_outages().find_order_times(alert_.asn, entry_.asn);
+  const TimeSet full_table_times_ = truth_.find_full_table_times(entry_.asn);
+  const TimeSet revoked_times_ = truth_.find_revoked_times(side_, alert_.destination);
+  const bool may_refuse_ = may_refuse_limit(scenario_.get_network(entry_.asn), alert_.destination);
+  const Allowance allowance_{truth_, incident_, entry_, due_times_,
+                             truth_.get_faults().find_order_times(alert_.asn, entry_.asn)};
+  const std::vector<const RuleInterval*> rules_ =
+      truth_.list_rules(entry_.floods, alert_.destination);
+  TimeSet limited_times_;
+};
+
+}  // namespace
+
+EntryReport check_progress(const GroundTruth& truth, const OpenIncident& incident,
+                           const FloodEntry& entry, Report& report) {
+  const double from_s = incident.sent_s - kRetentionSeconds;
+  const CountSeries counts = sum_series(entry.floods, &Stream::scheduled);
+  const double flood_count = incident.flood_counts.sum_counts(from_s, incident.end_s);
+  EntryReport result{
+      .asn = entry.asn,
+      .link = entry.link,
+      .vector = entry.filter.vector,
+      .share = counts.sum_counts(from_s, incident.end_s) / std::max(1.0, flood_count),
+      .pps = counts.find_peak(from_s, incident.end_s),
+      .exemption = "unprobed"};
+  if (entry.side) ProgressChecker(truth, incident, entry, report).check_entry(result);
+  return result;
+}
+
+}  // namespace bifrost::lab
