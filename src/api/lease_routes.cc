@@ -31,7 +31,8 @@ Result<> list_leases(Manager& manager, const ApiCall& call) {
 }
 
 Result<> approve_lease(Manager& manager, const ApiCall& call) {
-  manager.get_orders().approve_lease(call.id, call.token.name, make_decision_callback(call));
+  manager.get_orders().approve_lease(call.id, std::nullopt, call.token.name,
+                                     make_decision_callback(call));
   return {};
 }
 

@@ -28,22 +28,33 @@ void report_failure(std::string_view cause) {
 
 }  // namespace
 
-wire::StoredDecisions DecisionFile::read_decisions() const {
+std::optional<wire::StoredDecisions> parse_decision_file(std::string_view content) {
+  const std::string payload(content.substr(std::min(kChecksumSize, content.size())));
+  wire::StoredDecisions decisions;
+  if (prepend_checksum(payload) == content && decisions.ParseFromString(payload)) return decisions;
+  return std::nullopt;
+}
+
+std::string format_decision_file(const wire::StoredDecisions& decisions) {
+  return prepend_checksum(decisions.SerializeAsString());
+}
+
+std::optional<wire::StoredDecisions> DecisionFile::read_decisions() const {
   const Result<std::string> content = read_file(path_);
   if (!content) {
     if (content.error().code != ErrorCode::kNotFound) report_failure(content.error().message);
-    return {};
+    return std::nullopt;
   }
-  const std::string payload = content->substr(std::min(kChecksumSize, content->size()));
-  wire::StoredDecisions decisions;
-  if (prepend_checksum(payload) == *content && decisions.ParseFromString(payload)) return decisions;
-  report_failure(path_.native() + " is corrupt");
-  return {};
+  auto decisions = parse_decision_file(*content);
+  if (!decisions) report_failure(path_.native() + " is corrupt");
+  return decisions;
 }
 
-void DecisionFile::write_decisions(const wire::StoredDecisions& decisions) {
+void DecisionFile::write_decisions(const wire::StoredDecisions& decisions,
+                                   std::function<void(bool is_stored)> on_done) {
   const std::lock_guard lock(mutex_);
-  unwritten_content_ = prepend_checksum(decisions.SerializeAsString());
+  unwritten_content_ = format_decision_file(decisions);
+  on_written_ = std::move(on_done);
   content_changed_.notify_one();
   if (!writer_.joinable()) writer_ = std::jthread(std::bind_front(&DecisionFile::run_writer, this));
 }
@@ -53,10 +64,11 @@ void DecisionFile::run_writer(const std::stop_token& stop_token) {
   while (
       content_changed_.wait(lock, stop_token, [this] { return unwritten_content_.has_value(); })) {
     const std::string content = *std::exchange(unwritten_content_, std::nullopt);
+    const auto on_done = std::exchange(on_written_, nullptr);
     lock.unlock();
-    if (const Result<> result = write_file_atomically(path_, content, 0600); !result) {
-      report_failure(result.error().message);
-    }
+    const Result<> result = write_file_atomically(path_, content, 0600);
+    if (!result) report_failure(result.error().message);
+    if (on_done) on_done(result.has_value());
     lock.lock();
   }
 }

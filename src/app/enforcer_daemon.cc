@@ -40,8 +40,13 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
       [&](const auto& settings) { return create_data_plane(loop, settings); }, config.data_plane);
   DecisionFile decision_file(config.node.data_directory / "decisions");
   EnforcerService service(loop, runtime->get_transport(), *data_plane, config.max_rules);
-  service.attach_decision_storage(decision_file.read_decisions(),
-                                  std::bind_front(&DecisionFile::write_decisions, &decision_file));
+  service.attach_decision_storage(
+      decision_file.read_decisions(),
+      [&](const wire::StoredDecisions& decisions, const DecisionKeeper::StoreCallback& on_done) {
+        decision_file.write_decisions(decisions, [&loop, on_done](bool is_stored) {
+          loop.post(std::bind_front(on_done, is_stored));
+        });
+      });
   runtime->add_health_check([&] { return service.check_health(); });
   runtime->run();
   return {};

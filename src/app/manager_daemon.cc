@@ -25,7 +25,7 @@ Result<> reload_settings(const std::filesystem::path& config_path, Manager& mana
 }
 
 Result<> check_history(const EventLog& log) {
-  if (log.get_state() != HistoryState::kPossiblyStale) return {};
+  if (log.has_caught_up() || log.is_starting()) return {};
   return make_error(ErrorCode::kUnavailable,
                     "no other replica has answered since this manager started");
 }

@@ -117,6 +117,9 @@ void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
                           event.incident().writer_clock()});
     open_ids_.erase(record.id);
   };
+  if (primary.closure && order < primary.closure->order) {
+    closings_.erase({primary.closure->order, primary.id});
+  }
   close_record(primary);
   for (const std::string& id : event.incident().closed().merged_incident_ids()) {
     close_record(get_record(id));

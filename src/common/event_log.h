@@ -11,10 +11,9 @@
 namespace bifrost {
 
 enum class HistoryState {
-  kCatchingUp,  // Stored incidents must be neither served nor acted on. Lasts a few seconds at
-                // most.
-  // No other replica has answered since this process started, so the disk may be old. New alerts
-  // are accepted, and the history is shown as possibly stale.
+  kCatchingUp,  // After a start, a pause or a reconnection. Stored incidents must not be served.
+  // Another replica is unreachable or holds events that this one could not store, so it may have
+  // acknowledged changes that this one lacks.
   kPossiblyStale,
   kCurrent,
 };
@@ -36,6 +35,11 @@ class EventLog {
   virtual void subscribe(EventHandler handler) = 0;
 
   virtual HistoryState get_state() const = 0;
+  // False until this process has copied another replica's events, because its disk may be old or
+  // empty. True for a member's only replica.
+  virtual bool has_caught_up() const = 0;
+  // True until the first catch-up has succeeded or timed out.
+  bool is_starting() const { return !has_caught_up() && get_state() == HistoryState::kCatchingUp; }
 };
 
 }  // namespace bifrost

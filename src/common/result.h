@@ -19,6 +19,7 @@ enum class ErrorCode {
   kTimeout,
   kCorrupt,
   kIo,
+  kConflict,
 };
 
 struct Error {

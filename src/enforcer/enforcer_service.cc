@@ -4,12 +4,16 @@
 
 #include <algorithm>
 
+#include "common/fault_counter.h"
+
 namespace bifrost {
 namespace {
 
 constexpr Duration kConfirmationTimeout = 500ms;
 constexpr Duration kStartupTimeout = 2s;
 constexpr Duration kSendRetryInterval = 1s;
+constexpr const char* kMissingDecisionsDetail =
+    "a disk was lost, and a manager replica that is unreachable may hold a revocation";
 
 NonceKey generate_nonce_key(EventLoop& loop) {
   NonceKey key{};
@@ -68,30 +72,16 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
   });
 }
 
-void EnforcerService::attach_decision_storage(
-    const wire::StoredDecisions& stored, std::function<void(const wire::StoredDecisions&)> store) {
-  const int64_t now_ms = to_milliseconds(loop_.wall_now().time_since_epoch());
-  const int64_t age_ms = now_ms - std::clamp(stored.unix_ms(), now_ms - UINT32_MAX, now_ms);
-  auto decisions = stored.decisions();
-  for (wire::Decision& decision : decisions) {
-    decision.set_hold_ms(std::max<int64_t>(0, decision.hold_ms() - age_ms));
-  }
-  table_.apply_decisions(decisions, loop_.now());
-  store_decisions_ = std::move(store);
-}
-
 void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerRequest& request) {
   const TimePoint now = loop_.now();
   table_.expire_leases(now);
-  if (table_.apply_decisions(request.decisions(), now) && store_decisions_) {
-    auto decisions = table_.get_decisions().list_decisions(now);
-    for (wire::Decision& decision : decisions) decision.clear_operator_close();
-    wire::StoredDecisions stored;
-    stored.mutable_decisions()->Assign(decisions.begin(), decisions.end());
-    stored.set_unix_ms(to_milliseconds(loop_.wall_now().time_since_epoch()));
-    store_decisions_(stored);
-  }
+  std::ranges::move(keeper_.apply_request(request), std::back_inserter(unsent_decisions_));
+  release_held_grants(now);
   for (const wire::LeaseCommand& command : request.commands()) {
+    if (command.awaits_storage()) {
+      confirm_storage(sender, command.command_id());
+      continue;
+    }
     CommandOutcome outcome = execute_command(command, now);
     PendingUpdate::WaitingCommand waiting{sender, command.command_id(), std::move(outcome.status)};
     if (outcome.rule_match) {
@@ -102,6 +92,17 @@ void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerR
     }
   }
   process_changes();
+}
+
+void EnforcerService::confirm_storage(const NodeId& manager, uint64_t command_id) {
+  keeper_.confirm_storage([this, manager, command_id](bool is_stored) {
+    const auto entry = managers_.find(manager);
+    if (entry == managers_.end()) return;
+    auto& result = *entry->second.unsent_response.add_results();
+    result.set_command_id(command_id);
+    result.set_is_stored(is_stored);
+    schedule_processing();
+  });
 }
 
 EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::LeaseCommand& command,
@@ -141,9 +142,33 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
     validated.verified_sources = std::move(*sources);
   }
   const bool is_new = table_.find_lease(lease->id) == nullptr;
+  hold_grant(validated);
   if (auto final_status = table_.grant_lease(validated, now)) return {std::move(*final_status)};
+  keeper_.record_lease();
   if (is_new) spdlog::info("granted {}", *lease);
   return {to_wire(*lease, wire::LEASE_STATE_EXPIRED), table_.get_rule_match(*lease)};
+}
+
+// A rule that outlasted the enforcer's restart is renewed as usual.
+void EnforcerService::hold_grant(LeaseGrant& grant) {
+  const std::string& lease_id = grant.lease.id;
+  if (keeper_.is_complete() || grant.mode != wire::POLICY_MODE_AUTOMATIC) return;
+  const auto status = table_.find_status(lease_id, loop_.now());
+  if (status && has_rule(status->state())) return;
+  static FaultCounter counter("held_leases_total",
+                              "Orders that needed approval because a revocation may be missing");
+  counter.record(loop_, "{} needs approval: {}", grant.lease, kMissingDecisionsDetail);
+  held_grants_.insert_or_assign(lease_id, grant);
+  grant.mode = wire::POLICY_MODE_MANUAL;
+}
+
+// A grant whose nonce has expired is refused here, and takes effect with its next renewal.
+void EnforcerService::release_held_grants(TimePoint now) {
+  std::erase_if(held_grants_, [&](auto& entry) {
+    if (table_.find_lease(entry.first) == nullptr) return true;
+    if (keeper_.is_complete()) table_.grant_lease(entry.second, now);
+    return keeper_.is_complete();
+  });
 }
 
 EnforcerService::CommandOutcome EnforcerService::withdraw_lease(
@@ -216,6 +241,9 @@ void EnforcerService::publish_updates(TimePoint now) {
     }
     entry = pending_updates_.erase(entry);
   }
+  for (wire::Decision& decision : std::exchange(unsent_decisions_, {})) {
+    *changes.add_decisions() = std::move(decision);
+  }
   if (!startup_deadline_) send_to_managers(changes, now);
 }
 
@@ -230,8 +258,10 @@ void EnforcerService::add_result(const PendingUpdate::WaitingCommand& command, b
 
 void EnforcerService::send_to_managers(const wire::EnforcerStatus& changes, TimePoint now) {
   const bool is_ready = changes.is_data_plane_ready();
-  const bool has_changes =
-      std::exchange(was_data_plane_ready_, is_ready) != is_ready || !changes.leases().empty();
+  const bool has_changes = std::exchange(was_data_plane_ready_, is_ready) != is_ready ||
+                           !changes.leases().empty() || !changes.decisions().empty() ||
+                           was_complete_ != keeper_.is_complete();
+  was_complete_ = keeper_.is_complete();
   const auto auditor = std::ranges::max_element(managers_, {}, [this](const auto& manager) {
     const auto peer = transport_.get_peer_status(manager.first);
     return peer && peer->is_responsive;
@@ -243,6 +273,9 @@ void EnforcerService::send_to_managers(const wire::EnforcerStatus& changes, Time
     status.set_is_auditor(node == auditor->first);
     if (manager.needs_whole_table) {
       status.set_nonce_key(nonce_key_.data(), nonce_key_.size());
+      for (wire::Decision& decision : keeper_.list_shared_decisions()) {
+        *status.add_decisions() = std::move(decision);
+      }
       for (const std::string& lease_id : table_.list_lease_ids()) {
         *status.add_leases() = *find_status(lease_id, now);
       }
@@ -263,6 +296,7 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   status.set_max_rule_count(table_.get_options().max_rules);
   status.set_rule_count(table_.get_rule_count());
   status.set_rule_features(synchronizer_.get_features());
+  status.set_may_lack_decisions(!keeper_.is_complete());
   status.set_is_router_wide(traits_.is_router_wide);
   status.set_is_data_plane_ready(synchronizer_.get_readiness().has_value());
   return status;
@@ -271,6 +305,7 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
 std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string& lease_id,
                                                               TimePoint now) const {
   std::optional<wire::LeaseStatus> status = table_.find_status(lease_id, now);
+  if (status && held_grants_.contains(lease_id)) status->set_detail(kMissingDecisionsDetail);
   if (!status || !has_rule(status->state())) return status;
   const Lease& lease = *table_.find_lease(lease_id);
   const RuleMatch match = table_.get_rule_match(lease);

@@ -12,6 +12,7 @@
 #include "common/metrics.h"
 #include "common/transport.h"
 #include "dataplane/data_plane.h"
+#include "enforcer/decision_keeper.h"
 #include "enforcer/rule_synchronizer.h"
 #include "lease/lease_table.h"
 #include "lease/nonce.h"
@@ -22,10 +23,11 @@ class EnforcerService {
  public:
   EnforcerService(EventLoop& loop, Transport& transport, DataPlane& data_plane, size_t max_rules);
 
-  // Applies `stored`, and passes all decisions to `store` whenever an operator's is added or a
-  // close ends a lease. Call before the loop runs.
-  void attach_decision_storage(const wire::StoredDecisions& stored,
-                               std::function<void(const wire::StoredDecisions&)> store);
+  // Applies `stored`, which is absent for a missing or corrupt file. Call before the loop runs.
+  void attach_decision_storage(const std::optional<wire::StoredDecisions>& stored,
+                               DecisionKeeper::StoreFunction store) {
+    keeper_.attach_storage(stored, std::move(store));
+  }
 
   // Fails while the data plane is unavailable.
   Result<> check_health() const { return synchronizer_.get_readiness(); }
@@ -55,6 +57,9 @@ class EnforcerService {
   void handle_request(const NodeId& sender, const wire::EnforcerRequest& request);
   CommandOutcome execute_command(const wire::LeaseCommand& command, TimePoint now);
   CommandOutcome grant_lease(const wire::LeaseCommand::Grant& grant, TimePoint now);
+  void hold_grant(LeaseGrant& grant);
+  void release_held_grants(TimePoint now);
+  void confirm_storage(const NodeId& manager, uint64_t command_id);
   CommandOutcome withdraw_lease(const wire::LeaseCommand::Withdrawal& withdrawal, TimePoint now);
 
   // Coalesces the data plane's events of one loop iteration.
@@ -76,8 +81,12 @@ class EnforcerService {
   NonceKey nonce_key_;
   // Until then, or until the data plane is ready, the table is incomplete and is not published.
   std::optional<TimePoint> startup_deadline_;
-  std::function<void(const wire::StoredDecisions&)> store_decisions_;
   LeaseTable table_;
+  DecisionKeeper keeper_{loop_, transport_.get_local_node().asn, table_};
+  std::vector<wire::Decision> unsent_decisions_;
+  // Grants that await approval only because the decisions may be incomplete, by lease id.
+  std::map<std::string, LeaseGrant> held_grants_;
+  bool was_complete_ = false;
   RuleSynchronizer synchronizer_;
   std::map<NodeId, Manager> managers_;
   std::map<RuleMatch, PendingUpdate> pending_updates_;

@@ -72,6 +72,8 @@ HttpResponse make_error_response(const Error& error) {
       return make_error_response(403, "forbidden", error.message);
     case ErrorCode::kNotFound:
       return make_error_response(404, "not_found", error.message);
+    case ErrorCode::kConflict:
+      return make_error_response(409, "conflict", error.message);
     case ErrorCode::kTooLarge:
       return make_error_response(413, "too_large", error.message);
     case ErrorCode::kBusy:

@@ -27,10 +27,10 @@ std::optional<TrafficFilter> IncidentAggregator::find_dense_aggregate(
                                        std::bind_front(&IncidentAggregator::is_allowed, this));
 }
 
-std::vector<TrafficFilter> IncidentAggregator::find_capacity_aggregates() const {
+std::vector<TrafficFilter> IncidentAggregator::find_capacity_aggregates() {
+  if (clock_.now() < next_capacity_check_time_) return {};
   std::set<Asn> full_members;
   for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
-    if (incident->is_aggregate && incident->is_newer_than(kAggregateSettleTime, clock_)) return {};
     const IncidentReplica* replica = supervisor_.find_replica(incident->id);
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     for (const auto& lease : replica->get_reported_findings().limits()) {
@@ -40,7 +40,9 @@ std::vector<TrafficFilter> IncidentAggregator::find_capacity_aggregates() const 
   }
   for (const Asn asn : full_members) {
     std::vector<TrafficFilter> filters = fit_member_capacity(asn, find_candidates());
-    if (!filters.empty()) return filters;
+    if (filters.empty()) continue;
+    next_capacity_check_time_ = clock_.now() + kAggregateSettleTime;
+    return filters;
   }
   return {};
 }
@@ -52,6 +54,11 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
   bool holds_rule = false;
   for (const IncidentRecord* incident : candidates) {
     const IncidentReplica* replica = supervisor_.find_replica(incident->id);
+    // Another replica's aggregate may be about to free the rules of its hosts.
+    if (incident->is_aggregate && !incident->is_local &&
+        incident->is_newer_than(kAggregateSettleTime, clock_)) {
+      return {};
+    }
     if (replica == nullptr) continue;
     bool is_refused = false;
     bool has_rule = false;

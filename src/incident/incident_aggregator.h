@@ -22,7 +22,7 @@ class IncidentAggregator {
   std::optional<TrafficFilter> find_dense_aggregate(const IncidentRecord& incident) const;
   // Returns the filters of aggregates that make room at a member that refused a rule of an incident
   // that this replica drives.
-  std::vector<TrafficFilter> find_capacity_aggregates() const;
+  std::vector<TrafficFilter> find_capacity_aggregates();
   // True for an aggregate without a flood and without a lease.
   bool has_ended(const IncidentRecord& incident) const;
 
@@ -37,6 +37,7 @@ class IncidentAggregator {
   Asn local_asn_;
   const IncidentCatalog& catalog_;
   const IncidentSupervisor& supervisor_;
+  TimePoint next_capacity_check_time_ = TimePoint::min();
 };
 
 }  // namespace bifrost

@@ -19,6 +19,15 @@ constexpr Duration kResumeSettleTime = 500ms;
 constexpr Duration kTakeoverStagger = 1s;
 constexpr size_t kMaxForwardedSampleCount = 8192;
 constexpr size_t kMaxRatePointCount = 900;
+// A process whose timers are this late needs seconds for one round.
+constexpr Duration kMinSlowSchedulingDelay = 200ms;
+// Replicas that share an overloaded machine differ by less, and a takeover would only add load.
+constexpr int kSlownessRatio = 4;
+
+bool is_much_slower(Duration scheduling_delay, Duration other_delay) {
+  return scheduling_delay >= kMinSlowSchedulingDelay &&
+         scheduling_delay > kSlownessRatio * other_delay;
+}
 
 }  // namespace
 
@@ -62,8 +71,12 @@ bool IncidentReplica::is_driven_remotely(const TrafficFilter& filter) const {
   return has_healthy_remote_driver() && from_wire(report_.filter()) == filter;
 }
 
+bool IncidentReplica::is_slow(const wire::DriverReport& report) const {
+  return is_much_slower(1ms * report.scheduling_delay_ms(), loop_.get_scheduling_delay());
+}
+
 bool IncidentReplica::has_healthy_remote_driver() const {
-  return !driver_ && !report_.is_impaired() && has_recent_report() &&
+  return !driver_ && !report_.is_impaired() && !is_slow(report_) && has_recent_report() &&
          replicas_.is_responsive(driver_name_);
 }
 
@@ -107,6 +120,7 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
     counter.Increment();
     spdlog::warn("incident {}: taking over from replica {}, which {}", id_, driver_name_,
                  report_.is_impaired()                   ? "is impaired"
+                 : is_slow(report_)                      ? "is short of CPU time"
                  : replicas_.is_responsive(driver_name_) ? "sends no reports"
                                                          : "is unresponsive");
   }
@@ -129,10 +143,14 @@ void IncidentReplica::stop_driving() {
 void IncidentReplica::handle_report(const std::string& sender, wire::DriverReport report) {
   discard_stale_driver();
   if (driver_) {
+    const bool is_sender_faster =
+        is_much_slower(loop_.get_scheduling_delay(), 1ms * report.scheduling_delay_ms());
+    const bool is_sender_preferred =
+        report_.is_impaired() ||
+        (!is_slow(report) && (is_sender_faster || !report_.has_completed_round() ||
+                              replicas_.precedes_local(sender, id_)));
     const bool steps_down = report.has_completed_round() && !report.is_impaired() &&
-                            replicas_.is_responsive(sender) &&
-                            (report_.is_impaired() || !report_.has_completed_round() ||
-                             replicas_.precedes_local(sender, id_));
+                            replicas_.is_responsive(sender) && is_sender_preferred;
     if (!steps_down) return;
     spdlog::info("incident {}: replica {} continues as the driver", id_, sender);
     stop_driving();
@@ -157,6 +175,7 @@ void IncidentReplica::send_report() {
   message.set_incident_id(id_);
   *message.mutable_report() = build_driver_report(*driver_, report_.is_impaired());
   *message.mutable_report()->mutable_filter() = to_wire(driver_->get_settings().filter);
+  message.mutable_report()->set_scheduling_delay_ms(to_milliseconds(loop_.get_scheduling_delay()));
   // An isolated replica resumes soon after it meets the others, but a catch-up may last minutes.
   if (!callbacks_.is_suspended() || !replicas_.has_responsive_replica()) active_time_ = loop_.now();
   if (loop_.now() - active_time_ > kReportTimeout + replicas_.get_overload_allowance()) {

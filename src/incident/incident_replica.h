@@ -1,8 +1,9 @@
 // One replica's part in one incident: it is either the driver or a standby.
 //
 // The driver reports its findings to the standbys, which serve them and continue from them. When
-// the driver is silent or impaired, the standbys take over in rendezvous order. Of two healthy
-// drivers, the one that has not completed a round steps down, or else the one that ranks later.
+// the driver is silent, impaired or much slower than they are, the standbys take over in rendezvous
+// order. Of two healthy drivers, the one that has not completed a round steps down, or else the one
+// that ranks later.
 #pragma once
 
 #include <deque>
@@ -50,6 +51,7 @@ class IncidentReplica {
 
  private:
   bool has_recent_report() const;
+  bool is_slow(const wire::DriverReport& report) const;
   bool has_healthy_remote_driver() const;
   bool is_takeover_due();
   void discard_stale_driver();

@@ -17,6 +17,8 @@ constexpr size_t kMaxLinkOverrideCount = 1024;
 constexpr Duration kUpdateInterval = 200ms;
 constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
+// A close normally reaches the log before its order reaches the enforcers.
+constexpr Duration kCloseReplicationTimeout = 3s;
 constexpr Duration kIdleTimeout = 15min;
 
 wire::Event make_event(wire::IncidentEvent change, const std::string& actor) {
@@ -35,11 +37,12 @@ Result<> validate_rate(std::string_view name, std::optional<PacketRate> rate) {
 
 IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog& log,
                                  const RosterHolder& roster, Requester& requester,
-                                 ProbeClient& probes)
+                                 ProbeClient& probes, ClosePredicate is_closed)
     : loop_(loop),
       transport_(transport),
       log_(log),
       roster_(roster),
+      is_closed_(std::move(is_closed)),
       local_asn_(transport.get_local_node().asn),
       supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_, [this] {
         if (pending_alerts_.empty()) return;
@@ -54,7 +57,7 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
 }
 
 void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
-  if (log_.get_state() == HistoryState::kCurrent) catalog_.mark_history_verified();
+  update_history();
   if (const Result<> validity = validate_alert(alert); !validity) {
     return post_result(std::move(on_done), tl::unexpected(validity.error()));
   }
@@ -241,6 +244,32 @@ void IncidentService::record_duplicate(const std::string& id, const std::string&
   record_system_change(std::move(change));
 }
 
+// The enforcers' record stands in for a close that the log lacks. While the stored close may still
+// arrive, the record is applied in memory only. If no replica holds one, its writer's disk failed.
+void IncidentService::update_history() {
+  if (log_.has_caught_up()) catalog_.mark_history_verified();
+  if (is_catching_up()) return;
+  const bool is_current = log_.get_state() == HistoryState::kCurrent;
+  auto close_times = std::exchange(unstored_close_times_, {});
+  for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
+    if (!is_closed_(incident->id)) continue;
+    const auto close_time = close_times.try_emplace(incident->id, loop_.now()).first;
+    if (is_current && loop_.now() - close_time->second < kCloseReplicationTimeout) {
+      unstored_close_times_.insert(*close_time);
+      continue;
+    }
+    static FaultCounter counter("incident_closes_from_enforcers_total",
+                                "Closes that this replica learned from an enforcer's record.");
+    counter.record(loop_, "incident {}: another replica has closed it", incident->id);
+    wire::Event event = make_event(build_close(*incident), kSystemActor);
+    event.set_unix_ms(to_unix_ms(loop_.wall_now()));
+    // A merged incident may be newer than the close. The others have records of their own.
+    event.mutable_incident()->mutable_closed()->clear_merged_incident_ids();
+    catalog_.apply_event(event);
+    if (is_current) log_.append(std::move(event), nullptr);
+  }
+}
+
 // A sender that gets no answer repeats its alert at another replica, where the incident may be
 // closed before the first record arrives.
 void IncidentService::close_duplicates() {
@@ -280,13 +309,22 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
   if ((*incident)->closure) {
     return post_result(std::move(on_done), IncidentChange{build_view(**incident, false)});
   }
-  const std::string& closed_id = (*incident)->id;
+  const std::string closed_id = (*incident)->id;
   if (actor != kSystemActor) pending_close_times_.emplace(closed_id, loop_.now());
-  record_decision(build_close(**incident), actor,
-                  [this, closed_id, on_done = std::move(on_done)](Result<IncidentChange> result) {
-                    pending_close_times_.erase(closed_id);
-                    if (on_done) on_done(std::move(result));
-                  });
+  const wire::IncidentEvent change = build_close(**incident);
+  record_decision(change, actor, [=, this](Result<IncidentChange> result) {
+    if (!result) {
+      wire::Event event = make_event(change, actor);
+      event.set_unix_ms(to_unix_ms(loop_.wall_now()));
+      handle_event(event);
+      result = make_error(ErrorCode::kUnavailable,
+                          "the limits of incident {} are being withdrawn, but this replica could "
+                          "not store the close: {}",
+                          closed_id, result.error().message);
+    }
+    pending_close_times_.erase(closed_id);
+    if (on_done) on_done(std::move(result));
+  });
 }
 
 void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
@@ -443,7 +481,7 @@ void IncidentService::schedule_update(Duration delay) {
 void IncidentService::update_incidents() {
   static auto& open_gauge = get_gauge("incidents_open", "Open incidents.");
   update_time_.reset();
-  if (log_.get_state() == HistoryState::kCurrent) catalog_.mark_history_verified();
+  update_history();
   close_duplicates();
   supervisor_.update_replicas();
   reply_to_alerts();

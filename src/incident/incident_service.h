@@ -22,16 +22,20 @@ class IncidentService {
   // Runs exactly once, never during the call, and after the change is durable.
   using ChangeCallback = std::function<void(Result<IncidentChange>)>;
 
+  // True if the member's enforcers have recorded the close of the incident with this id.
+  using ClosePredicate = std::function<bool(const std::string& id)>;
+
   // Subscribes to `log` and handles IncidentSync messages. Construct before the loop runs.
   IncidentService(EventLoop& loop, Transport& transport, EventLog& log, const RosterHolder& roster,
-                  Requester& requester, ProbeClient& probes);
+                  Requester& requester, ProbeClient& probes, ClosePredicate is_closed);
 
   // Idempotent. Errors: kInvalidArgument, kForbidden (a prefix that this member may not protect),
   // kBusy (too many active incidents) and those of the log. `on_done` may be null.
   void submit_alert(const Alert& alert, ChangeCallback on_done);
 
   // Each of these fails with kNotFound for an unknown `id`.
-  // Idempotent. Closes the merged incidents too, and withdraws the limits at every member.
+  // Idempotent. Closes the merged incidents too, and withdraws the limits at every member, even if
+  // the disk fails.
   void close_incident(const std::string& id, const std::string& actor, ChangeCallback on_done);
   void set_tolerated_rate(const std::string& id, PacketRate rate, const std::string& actor,
                           ChangeCallback on_done);
@@ -90,6 +94,7 @@ class IncidentService {
   void reply_to_alerts();
   void record_refusal(const std::string& id);
   void record_duplicate(const std::string& id, const std::string& original_id);
+  void update_history();
   void close_duplicates();
   wire::IncidentEvent build_close(const IncidentRecord& incident) const;
 
@@ -112,6 +117,7 @@ class IncidentService {
   Transport& transport_;
   EventLog& log_;
   const RosterHolder& roster_;
+  ClosePredicate is_closed_;
   Asn local_asn_;
   IncidentCatalog catalog_;
   IncidentSupervisor supervisor_;
@@ -121,6 +127,8 @@ class IncidentService {
   std::map<std::string, UnstoredOpening> unstored_openings_;
   std::vector<PendingAlert> pending_alerts_;
   std::map<std::string, TimePoint> pending_close_times_;  // Operators' closes being stored, by id.
+  // Since when the enforcers have had a close that the current log lacks, by incident id.
+  std::map<std::string, TimePoint> unstored_close_times_;
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;

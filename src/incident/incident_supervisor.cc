@@ -53,7 +53,11 @@ void IncidentSupervisor::update_replicas() {
     if (replica.has_completed_round() && is_isolated(incident->id)) {
       reconnection_deadline_ = loop_.now() + kReplicaSettleTime;
     }
-    if (catalog_.is_verified(*incident) && (!is_catching_up || replica.get_driver() != nullptr)) {
+    // A replica that cannot catch up resumes its stored incidents, because every enforcer rejects
+    // the orders of a closed one. The sender of a refused alert has used another replica.
+    const bool may_resume =
+        catalog_.is_verified(*incident) || !catalog_.has_only_refused_alerts(*incident);
+    if (replica.get_driver() != nullptr || (may_resume && !is_catching_up)) {
       replica.update_role(build_settings(*incident), false);
     }
   }

@@ -47,11 +47,21 @@ bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) 
   const Key key{lease->requester, decision.logical_time(), action, lease->id};
   const Scope scope{*lease, now + std::chrono::milliseconds(decision.hold_ms())};
   if (!operator_decisions_.emplace(key, scope).second) return false;
+  latest_logical_time_ = std::max(latest_logical_time_, key.logical_time);
   if (operator_decisions_.size() > kMaxOperatorDecisionCount) {
     operator_decisions_.erase(std::ranges::min_element(
         operator_decisions_, {}, [](const auto& entry) { return entry.first.logical_time; }));
   }
   return true;
+}
+
+bool DecisionTable::contains(const wire::Decision& decision) const {
+  const Asn requester{decision.lease().requester_asn()};
+  if (decision.action() == wire::LEASE_ACTION_INCIDENT_CLOSED) {
+    return is_closed(requester, decision.lease().incident_id());
+  }
+  return operator_decisions_.contains(
+      {requester, decision.logical_time(), decision.action(), decision.lease().lease_id()});
 }
 
 bool DecisionTable::add_closed_incident(const Incident& incident,
@@ -72,19 +82,21 @@ bool DecisionTable::add_closed_incident(const Incident& incident,
 }
 
 LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const {
-  if (closed_incidents_.contains({lease.requester, lease.incident_id})) {
-    return LeaseVerdict::kIncidentClosed;
-  }
+  if (is_closed(lease.requester, lease.incident_id)) return LeaseVerdict::kIncidentClosed;
   bool needs_approval = false;
+  bool is_lifted = false;
   for (auto entry = operator_decisions_.lower_bound(Key{lease.requester, UINT64_MAX});
        entry != operator_decisions_.end() && entry->first.requester == lease.requester; ++entry) {
     const auto& [key, scope] = *entry;
+    const bool is_same_incident = scope.lease.incident_id == lease.incident_id;
+    is_lifted |= key.action == wire::LEASE_ACTION_APPROVED && is_same_incident &&
+                 is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease);
     if (!is_in_scope(lease, key.action, scope.lease)) continue;
     if (key.action == wire::LEASE_ACTION_APPROVED) {
       return needs_approval ? LeaseVerdict::kNeedsApproval : LeaseVerdict::kApproved;
     }
-    if (scope.lease.incident_id == lease.incident_id) return LeaseVerdict::kRevoked;
-    needs_approval = needs_approval || now < scope.hold_end;
+    if (is_same_incident && !is_lifted) return LeaseVerdict::kRevoked;
+    needs_approval |= !is_same_incident && now < scope.hold_end;
   }
   return needs_approval ? LeaseVerdict::kNeedsApproval : LeaseVerdict::kUndecided;
 }
@@ -93,8 +105,7 @@ bool DecisionTable::has_close_after(Asn requester, const TimedFilter& alert) con
   for (auto entry = closed_incidents_.lower_bound({requester, ""});
        entry != closed_incidents_.end() && entry->first.first == requester; ++entry) {
     const std::optional<TimedFilter>& close = entry->second;
-    if (close && close->time > alert.time && close->filter.vector == alert.filter.vector &&
-        contains_filter(close->filter, alert.filter)) {
+    if (close && close->time > alert.time && contains_filter(close->filter, alert.filter)) {
       return true;
     }
   }

@@ -8,7 +8,8 @@
 //   incident_closed  the same incident
 //
 // The latest operator decision whose scope contains a lease governs it, in whatever order the
-// decisions were added. The table is bounded and evicts its oldest entries.
+// decisions were added. An approval also lifts its incident's earlier revocations for every filter
+// with an overlapping destination on its link. The table is bounded and evicts its oldest entries.
 #pragma once
 
 #include <deque>
@@ -33,6 +34,12 @@ class DecisionTable {
  public:
   // Ignores a decision that is malformed or already present, and then returns false.
   bool add_decision(const wire::Decision& decision, TimePoint now);
+  bool contains(const wire::Decision& decision) const;
+  bool is_closed(Asn requester, const std::string& incident_id) const {
+    return closed_incidents_.contains({requester, incident_id});
+  }
+  // Of all operator decisions that were added; 0 for none.
+  uint64_t get_latest_logical_time() const { return latest_logical_time_; }
   LeaseVerdict get_verdict(const Lease& lease, TimePoint now) const;
   // True if an operator of `requester` closed an incident that covers `alert`, after `alert.time`.
   bool has_close_after(Asn requester, const TimedFilter& alert) const;
@@ -58,6 +65,7 @@ class DecisionTable {
   std::map<Key, Scope, std::greater<>> operator_decisions_;
   std::map<Incident, std::optional<TimedFilter>> closed_incidents_;  // With the operator's close.
   std::deque<Incident> closing_order_;
+  uint64_t latest_logical_time_ = 0;
 };
 
 // Returns the final status of `lease` if `verdict` ends it.

@@ -26,12 +26,11 @@ auto make_unavailable_error(const std::string& enforcer_name) {
 // Command ids start at a random value, because an enforcer may still answer the commands of this
 // manager's previous process.
 EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vector<Link>& links,
-                           ChangeHandler on_change, std::function<void()> on_connected)
+                           Callbacks callbacks)
     : loop_(loop),
       transport_(transport),
       links_(links),
-      on_change_(std::move(on_change)),
-      on_connected_(std::move(on_connected)),
+      callbacks_(std::move(callbacks)),
       next_command_id_(loop.generate_random()) {
   for (const Link& link : links_) {
     if (link.enforcer_name.empty()) continue;
@@ -67,6 +66,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
     enforcer.needs_all_decisions = true;
     schedule_send(enforcer, 0s);
   }
+  merge_decisions(enforcer, status, is_whole_table);
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
   enforcer.view.is_router_wide = status.is_router_wide();
   enforcer.view.rule_features = status.rule_features();
@@ -76,9 +76,15 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   const TimePoint now = loop_.now();
   const TimePoint status_time =
       transport_.get_peer_status(enforcer.node)->to_local_time(status.time_ns());
-  for (const wire::LeaseStatus& lease_status : status.leases()) {
+  for (wire::LeaseStatus lease_status : status.leases()) {
     const Result<Lease> lease = from_wire(lease_status);
     if (!lease) continue;
+    // The audit record of an ended lease keeps its last count.
+    if (const auto copy = enforcer.leases.find(lease->id);
+        !is_live(lease_status.state()) && copy != enforcer.leases.end() &&
+        copy->second.status.has_dropped_packet_count()) {
+      lease_status.set_dropped_packet_count(copy->second.status.dropped_packet_count());
+    }
     lost_leases.erase(lease->id);
     if (is_live(lease_status.state())) {
       LeaseCopy& copy = enforcer.leases[lease->id] = {
@@ -90,18 +96,35 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
     } else {
       enforcer.leases.erase(lease->id);
     }
-    on_change_(lease_status, status.is_auditor());
+    callbacks_.on_change(lease_status, status.is_auditor());
   }
   std::erase_if(enforcer.leases, [&](const auto& entry) {
     return entry.second.expiry <= now && !is_live(entry.second.status.state());
   });
   for (const auto& [lease_id, copy] : lost_leases) {
     if (!is_live(copy.status.state())) continue;
-    on_change_(to_wire(copy.lease, wire::LEASE_STATE_EXPIRED,
-                       "ended while the enforcer was not connected"),
-               status.is_auditor());
+    callbacks_.on_change(to_wire(copy.lease, wire::LEASE_STATE_EXPIRED,
+                                 "ended while the enforcer was not connected"),
+                         status.is_auditor());
   }
-  if (is_whole_table) on_connected_();
+  if (is_whole_table) callbacks_.on_connected();
+}
+
+void EnforcerPool::merge_decisions(Enforcer& enforcer, const wire::EnforcerStatus& status,
+                                   bool is_whole_table) {
+  for (const wire::Decision& decision : status.decisions()) {
+    if (add_decision(decision) && !decision.actor().empty()) callbacks_.on_decision(decision);
+  }
+  enforcer.view.may_lack_decisions = status.may_lack_decisions();
+  enforcer.has_sent_complete_decisions |= !status.may_lack_decisions();
+  if (is_whole_table) schedule_history(enforcer);
+}
+
+void EnforcerPool::schedule_history(Enforcer& enforcer) {
+  if (!enforcer.view.is_connected || !enforcer.view.may_lack_decisions) return;
+  schedule_send(enforcer, 0s);
+  enforcer.history_timer =
+      loop_.schedule(kSendRetryInterval, [this, &enforcer] { schedule_history(enforcer); });
 }
 
 void EnforcerPool::handle_response(Enforcer& enforcer, wire::EnforcerResponse& response) {
@@ -186,6 +209,22 @@ void EnforcerPool::confirm_decisions(std::function<void(bool is_confirmed)> on_d
       });
 }
 
+void EnforcerPool::confirm_storage(const std::set<std::string>& names,
+                                   std::function<void(bool)> on_done) {
+  wire::LeaseCommand command;
+  command.set_is_barrier(true);
+  command.set_awaits_storage(true);
+  collect_results<CommandResult>(
+      names.size(),
+      [&](size_t index, auto on_result) {
+        send_command(*std::next(names.begin(), index), command, std::move(on_result));
+      },
+      [on_done = std::move(on_done)](const std::vector<CommandResult>& results) {
+        on_done(std::ranges::all_of(
+            results, [](const CommandResult& result) { return result && result->is_stored(); }));
+      });
+}
+
 LeaseVerdict EnforcerPool::get_verdict(const Lease& lease) const {
   return decisions_.get_verdict(lease, loop_.now());
 }
@@ -203,7 +242,12 @@ void EnforcerPool::send_request(Enforcer& enforcer) {
     const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
     request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
   }
-  if (request.decisions().empty() && request.commands().empty()) return;
+  if (request.decisions().empty() && request.commands().empty() &&
+      !enforcer.view.may_lack_decisions) {
+    return;
+  }
+  request.set_history(enforcer.has_sent_complete_decisions ? wire::DECISION_HISTORY_COMPLETE
+                                                           : callbacks_.get_history());
   if (transport_.send(enforcer.node, message)) return;
 
   spdlog::warn("the send queue to {} is full", enforcer.node);

@@ -1,9 +1,11 @@
 // A manager's connections to its own enforcers. It keeps a copy of each lease table, creates
 // nonces, batches commands, and gives every enforcer all known decisions before any command.
+// It also merges the enforcers' decisions, which another replica may have made.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "common/event_loop.h"
@@ -19,13 +21,19 @@ class EnforcerPool {
  public:
   using CommandResult = Result<wire::EnforcerResponse::CommandResult>;
   using CommandCallback = std::function<void(CommandResult result)>;
-  // `is_auditor` is true at one of the member's replicas.
-  using ChangeHandler = std::function<void(const wire::LeaseStatus& status, bool is_auditor)>;
   using LeasePredicate = std::function<bool(const Lease& lease, wire::LeaseState state)>;
 
-  // `on_connected` runs when an enforcer has sent its whole table.
+  struct Callbacks {
+    // `is_auditor` is true at one of the member's replicas.
+    std::function<void(const wire::LeaseStatus& status, bool is_auditor)> on_change;
+    std::function<void()> on_connected;  // An enforcer has sent its whole table.
+    // An enforcer has passed on a decision that another replica has just made.
+    std::function<void(const wire::Decision& decision)> on_decision;
+    std::function<wire::DecisionHistory()> get_history;  // Of the event log alone.
+  };
+
   EnforcerPool(EventLoop& loop, Transport& transport, const std::vector<Link>& links,
-               ChangeHandler on_change, std::function<void()> on_connected);
+               Callbacks callbacks);
 
   // `on_done` runs once; during the call if the enforcer is not connected.
   void send_command(const std::string& enforcer_name, wire::LeaseCommand command,
@@ -34,7 +42,10 @@ class EnforcerPool {
   bool add_decision(const wire::Decision& decision);
   // Passes true to `on_done` if every enforcer has applied all decisions that were added so far.
   void confirm_decisions(std::function<void(bool is_confirmed)> on_done);
+  // Passes true to `on_done` if each enforcer in `names` has those decisions on its disk.
+  void confirm_storage(const std::set<std::string>& names, std::function<void(bool)> on_done);
   LeaseVerdict get_verdict(const Lease& lease) const;
+  const DecisionTable& get_decisions() const { return decisions_; }
 
   // Empty when no enforcer is connected.
   std::string create_nonce(Asn requester) const;
@@ -72,10 +83,15 @@ class EnforcerPool {
     wire::EnforcerRequest unsent_request;
     size_t unsent_command_bytes = 0;
     bool needs_all_decisions = false;
+    bool has_sent_complete_decisions = false;  // At least once since this process started.
     Timer send_timer;
+    Timer history_timer;
   };
 
   void handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status);
+  void merge_decisions(Enforcer& enforcer, const wire::EnforcerStatus& status, bool is_whole_table);
+  // Repeats the state of the history for as long as the enforcer may lack decisions.
+  void schedule_history(Enforcer& enforcer);
   void handle_response(Enforcer& enforcer, wire::EnforcerResponse& response);
   void handle_disconnection(Enforcer& enforcer);
   void schedule_send(Enforcer& enforcer, Duration delay);
@@ -89,8 +105,7 @@ class EnforcerPool {
   EventLoop& loop_;
   Transport& transport_;
   const std::vector<Link>& links_;
-  ChangeHandler on_change_;
-  std::function<void()> on_connected_;
+  Callbacks callbacks_;
   DecisionTable decisions_;
   std::map<std::string, Enforcer> enforcers_;
   uint64_t next_command_id_;

@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "common/text.h"
 #include "lease/collect_results.h"
+#include "lease/decision_log.h"
 #include "lease/enforcer_pool.h"
 #include "lease/evidence_checker.h"
 #include "lease/lease_audit.h"
@@ -55,8 +56,23 @@ wire::Answer make_busy_answer() {
 
 void set_final_state(std::vector<wire::LeaseStatus>& leases, LeaseVerdict verdict) {
   for (wire::LeaseStatus& status : leases) {
-    if (const auto lease = from_wire(status)) status = *get_final_status(*lease, verdict);
+    const auto lease = from_wire(status);
+    if (!lease) continue;
+    const wire::LeaseStatus previous = std::exchange(status, *get_final_status(*lease, verdict));
+    if (previous.has_dropped_packet_count()) {
+      status.set_dropped_packet_count(previous.dropped_packet_count());
+    }
   }
+}
+
+bool is_lifted(const wire::LeaseStatus& status, const EnforcerPool& enforcers) {
+  if (status.state() != wire::LEASE_STATE_REVOKED) return false;
+  const Result<Lease> lease = from_wire(status);
+  return lease && enforcers.get_verdict(*lease) == LeaseVerdict::kApproved;
+}
+
+void mark_lifted(wire::LeaseStatus& status) {
+  status.set_detail("the revocation is lifted; the rule returns with the requester's next order");
 }
 
 wire::Event make_event(wire::LeaseAction action, const std::vector<wire::LeaseStatus>& leases,
@@ -79,13 +95,19 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
       links_(probes.get_links()),
       policy_(std::move(policy)),
       evidence_(std::make_unique<EvidenceChecker>(loop, probes)),
-      audit_(std::make_unique<LeaseAudit>(loop, event_log)) {
+      audit_(std::make_unique<LeaseAudit>(loop, event_log)),
+      decision_log_(std::make_unique<DecisionLog>(loop, event_log)),
+      replay_timer_(loop.schedule(0s, [this] { is_replaying_ = false; })) {
   enforcers_ = std::make_unique<EnforcerPool>(
       loop, transport, links_,
-      [this](const wire::LeaseStatus& status, bool is_auditor) {
-        if (!is_live(status.state()) && is_auditor) audit_->record_outcome(status);
-      },
-      [this] { terminate_forbidden_leases(); });
+      EnforcerPool::Callbacks{
+          .on_change =
+              [this](const wire::LeaseStatus& status, bool is_auditor) {
+                if (!is_live(status.state()) && is_auditor) audit_->record_outcome(status);
+              },
+          .on_connected = [this] { terminate_forbidden_leases(); },
+          .on_decision = std::bind_front(&DecisionLog::expect_decision, decision_log_.get()),
+          .get_history = [this] { return get_history(); }});
   event_log_.subscribe([this](const wire::Event& event) { apply_event(event); });
   roster_.subscribe([this] { terminate_forbidden_leases(); });
 }
@@ -111,7 +133,7 @@ void OrderService::handle_order(const IncomingRequest& request, ReplyFunction re
 
 // A long catch-up would outlast the leases. The busy answer sends an order to another replica.
 void OrderService::process_waiting_orders(TimePoint deadline) {
-  const bool is_catching_up = event_log_.get_state() == HistoryState::kCatchingUp;
+  const bool is_catching_up = event_log_.is_starting();
   if (is_catching_up && loop_.now() < deadline) {
     catch_up_timer_ =
         loop_.schedule(kCatchUpPollInterval, [=, this] { process_waiting_orders(deadline); });
@@ -176,15 +198,26 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   if (limit.evidence().ages_ms().empty() || enforcers_->find_live_lease(lease->id)) {
     return grant_lease(*lease, std::move(command), on_done);
   }
+  // A burst of orders that cannot succeed must not use up the evaluations.
+  if (order.withdrawn_lease_ids().empty() && lacks_rule_capacity(*lease)) {
+    return on_done(make_refusal(*lease, wire::REFUSAL_CAPACITY, "all rules are in use"));
+  }
   command.mutable_grant()->set_has_evidence(true);
-  const Member* local_member = roster->find_member(local_asn_);
-  const size_t replica_count = local_member == nullptr ? 0 : local_member->managers.size();
-  evidence_->check_evidence(*lease, limit.evidence(), request.reference,
-                            std::max<size_t>(1, replica_count),
+  evidence_->check_evidence(*lease, limit.evidence(), request.reference, get_replica_count(),
                             [this, command, on_done](const auto& confirmed) {
                               if (!confirmed) return on_done(confirmed.error());
                               grant_lease(*confirmed, command, on_done);
                             });
+}
+
+bool OrderService::lacks_rule_capacity(const Lease& lease) const {
+  const EnforcerView enforcer = get_link_enforcer(lease.match.link);
+  const auto may_share_rule = [&](const Lease& other, wire::LeaseState state) {
+    return has_rule(state) && other.match.filter.destination == lease.match.filter.destination;
+  };
+  return enforcer.rule_count >= enforcer.max_rule_count &&
+         policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_AUTOMATIC &&
+         enforcers_->list_leases(may_share_rule).empty();
 }
 
 void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
@@ -323,6 +356,9 @@ std::vector<wire::LeaseStatus> OrderService::list_ended_leases() const {
   std::erase_if(leases, [this](const wire::LeaseStatus& status) {
     return enforcers_->find_live_lease(status.lease_id()).has_value();
   });
+  for (wire::LeaseStatus& status : leases) {
+    if (is_lifted(status, *enforcers_)) mark_lifted(status);
+  }
   return leases;
 }
 
@@ -334,18 +370,36 @@ EnforcerView OrderService::get_link_enforcer(const LinkId& link) const {
   return enforcers_->get_link_enforcer(link);
 }
 
-Result<wire::LeaseStatus> OrderService::find_live_or_revoked_lease(
-    const std::string& lease_id) const {
-  if (auto status = enforcers_->find_live_lease(lease_id)) return std::move(*status);
-  const wire::LeaseStatus* ended = audit_->find_status(lease_id);
-  if (ended != nullptr && ended->state() == wire::LEASE_STATE_REVOKED) return *ended;
-  return make_error(ErrorCode::kNotFound, "there is no lease {}", quote_text(lease_id));
+bool OrderService::is_closed(const std::string& incident_id) const {
+  return enforcers_->get_decisions().is_closed(local_asn_, incident_id);
 }
 
-void OrderService::approve_lease(const std::string& lease_id, const std::string& actor,
-                                 DecisionCallback on_done) {
+// The enforcer may not have confirmed a revocation yet, and the log may not have stored it.
+Result<wire::LeaseStatus> OrderService::find_live_or_revoked_lease(
+    const std::string& lease_id) const {
+  auto leases = enforcers_->list_leases(
+      [&](const Lease& lease, wire::LeaseState /*state*/) { return lease.id == lease_id; });
+  const wire::LeaseStatus* ended = audit_->find_status(lease_id);
+  if (ended != nullptr && ended->state() == wire::LEASE_STATE_REVOKED) leases.push_back(*ended);
+  if (leases.empty()) {
+    return make_error(ErrorCode::kNotFound, "there is no lease {}", quote_text(lease_id));
+  }
+  BIFROST_ASSIGN(const Lease lease, from_wire(leases.front()));
+  if (enforcers_->get_verdict(lease) == LeaseVerdict::kRevoked) {
+    set_final_state(leases, LeaseVerdict::kRevoked);
+  }
+  return leases.front();
+}
+
+void OrderService::approve_lease(const std::string& lease_id,
+                                 std::optional<wire::LeaseState> expected_state,
+                                 const std::string& actor, DecisionCallback on_done) {
   const auto status = find_live_or_revoked_lease(lease_id);
   if (!status) return on_done(tl::make_unexpected(status.error()));
+  if (expected_state && status->state() != *expected_state && !has_rule(status->state())) {
+    return on_done(make_error(ErrorCode::kConflict, "lease {} is now {}, not {}", lease_id,
+                              to_string(status->state()), to_string(*expected_state)));
+  }
   if (status->state() == wire::LEASE_STATE_DRY_RUN) {
     return on_done(make_input_error("lease {} is in dry run; change the policy mode for {}",
                                     lease_id, Asn{status->requester_asn()}));
@@ -381,14 +435,62 @@ void OrderService::record_decision(wire::LeaseAction action, std::vector<wire::L
   if (action != wire::LEASE_ACTION_APPROVED) set_final_state(leases, LeaseVerdict::kRevoked);
   spdlog::info("decision {} by {} for {} leases", get_action_name(action), quote_text(actor),
                leases.size());
-  event_log_.append(make_event(action, leases, actor),
-                    [this, leases, on_done = std::move(on_done)](const Result<int>& copy_count) {
-                      if (!copy_count) return on_done(tl::make_unexpected(copy_count.error()));
-                      inspect_leases(leases, [copy_count, on_done](DecisionOutcome outcome) {
-                        outcome.copy_count = *copy_count;
-                        on_done(std::move(outcome));
-                      });
-                    });
+  // The wall clock orders decisions of replicas that do not know of each other.
+  wire::Event event = make_event(action, leases, actor);
+  event.set_unix_ms(to_unix_ms(loop_.wall_now()));
+  event.set_decision_time(
+      std::max<uint64_t>(enforcers_->get_decisions().get_latest_logical_time() + 1,
+                         std::max<int64_t>(0, event.unix_ms())));
+  std::vector<wire::Decision> decisions = list_decisions(event);
+  std::set<std::string> holders;
+  for (wire::Decision& decision : decisions) {
+    const wire::LeaseStatus& status = decision.lease();
+    holders.insert(enforcers_->find_enforcer(status.lease_id(), status.limit().link()));
+    decision.set_actor(actor);
+    enforcers_->add_decision(decision);
+  }
+  decision_log_->append_decisions(
+      decisions, std::move(event), [=, this](const Result<int>& copies) {
+        enforcers_->confirm_storage(holders, [=, this](bool is_stored) {
+          inspect_leases(leases, [=, this](DecisionOutcome outcome) {
+            outcome.copy_count = copies.value_or(0);
+            outcome.is_stored_by_enforcer = is_stored && !holders.empty();
+            for (wire::LeaseStatus& status : outcome.leases) {
+              if (is_lifted(status, *enforcers_)) mark_lifted(status);
+            }
+            on_done(check_durability(outcome, copies).map([&] { return std::move(outcome); }));
+          });
+        });
+      });
+}
+
+Result<> OrderService::check_durability(const DecisionOutcome& outcome,
+                                        const Result<int>& copy_count) const {
+  const size_t required_count = outcome.is_applied ? 1 : std::min<size_t>(2, get_replica_count());
+  if (outcome.is_stored_by_enforcer || std::cmp_greater_equal(outcome.copy_count, required_count)) {
+    return {};
+  }
+  static FaultCounter counter("unconfirmed_decisions_total",
+                              "Operator decisions that too few nodes have stored.");
+  const auto error = make_error(
+      ErrorCode::kUnavailable,
+      "the decision {}, but {}; it may be lost if a node fails, so repeat the request later",
+      outcome.is_applied ? "is in force" : "has not reached the router",
+      copy_count ? "only this manager has stored it"
+                 : "no disk has stored it (" + copy_count.error().message + ")");
+  counter.record(loop_, "{}", error.value().message);
+  return error;
+}
+
+size_t OrderService::get_replica_count() const {
+  const auto roster = roster_.get();
+  const Member* member = roster->find_member(local_asn_);
+  return std::max<size_t>(1, member == nullptr ? 0 : member->managers.size());
+}
+
+wire::DecisionHistory OrderService::get_history() const {
+  if (event_log_.has_caught_up()) return wire::DECISION_HISTORY_COMPLETE;
+  return has_stored_events_ ? wire::DECISION_HISTORY_STORED : wire::DECISION_HISTORY_EMPTY;
 }
 
 void OrderService::inspect_leases(const std::vector<wire::LeaseStatus>& leases,
@@ -414,19 +516,29 @@ void OrderService::inspect_leases(const std::vector<wire::LeaseStatus>& leases,
 }
 
 void OrderService::apply_event(const wire::Event& event) {
-  if (!event.has_lease()) return;
+  has_stored_events_ |= is_replaying_;
+  for (const wire::Decision& decision : list_decisions(event)) {
+    enforcers_->add_decision(decision);
+    decision_log_->confirm_decision(decision);
+  }
+}
+
+std::vector<wire::Decision> OrderService::list_decisions(const wire::Event& event) const {
+  if (event.lease().action() < wire::LEASE_ACTION_APPROVED) return {};
   // A stored event has only a wall-clock time. From here on the hold runs on the monotonic clock.
   const int64_t hold_ms = to_milliseconds(policy_.revocation_hold);
   const int64_t now_ms = to_milliseconds(loop_.wall_now().time_since_epoch());
   const int64_t age_ms = now_ms - std::clamp(event.unix_ms(), now_ms - hold_ms, now_ms);
   wire::Decision decision;
   decision.set_action(event.lease().action());
-  decision.set_logical_time(event.logical_time());
+  decision.set_logical_time(event.decision_time() != 0 ? event.decision_time()
+                                                       : event.logical_time());
   decision.set_hold_ms(hold_ms - age_ms);
+  std::vector<wire::Decision> decisions;
   for (const wire::LeaseStatus& status : event.lease().leases()) {
-    *decision.mutable_lease() = status;
-    enforcers_->add_decision(decision);
+    *decisions.emplace_back(decision).mutable_lease() = status;
   }
+  return decisions;
 }
 
 void OrderService::set_policy(Policy policy) {

@@ -20,6 +20,7 @@
 
 namespace bifrost {
 
+class DecisionLog;
 class EnforcerPool;
 class EvidenceChecker;
 class LeaseAudit;
@@ -28,6 +29,7 @@ struct Lease;
 struct DecisionOutcome {
   std::vector<wire::LeaseStatus> leases;  // The affected leases, after the decision.
   int copy_count = 0;                     // Replicas that hold the decision durably.
+  bool is_stored_by_enforcer = false;
   // False if an enforcer or a data plane has not confirmed yet. It applies the decision when it
   // becomes reachable.
   bool is_applied = true;
@@ -35,7 +37,8 @@ struct DecisionOutcome {
 
 class OrderService {
  public:
-  // Runs exactly once, possibly during the call. An unknown lease is kNotFound.
+  // Runs exactly once, possibly during the call. An unknown lease is kNotFound. A decision takes
+  // effect at once. It is kUnavailable if one failed node could still undo it.
   using DecisionCallback = std::function<void(Result<DecisionOutcome> outcome)>;
 
   // The enforcers are those that probes.get_links() names. Construct before the loop runs.
@@ -53,10 +56,13 @@ class OrderService {
   std::vector<EnforcerView> list_enforcers() const;
   // Returns a default view, which has no rule features, if the link has no enforcer.
   EnforcerView get_link_enforcer(const LinkId& link) const;
+  // True if this replica or one of its enforcers has received the close of an own incident.
+  bool is_closed(const std::string& incident_id) const;
 
-  // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument.
-  void approve_lease(const std::string& lease_id, const std::string& actor,
-                     DecisionCallback on_done);
+  // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument. Fails
+  // with kConflict if the lease is no longer in `expected_state`, unless it has a rule now.
+  void approve_lease(const std::string& lease_id, std::optional<wire::LeaseState> expected_state,
+                     const std::string& actor, DecisionCallback on_done);
   void revoke_lease(const std::string& lease_id, const std::string& actor,
                     DecisionCallback on_done);
   void revoke_all_leases(const std::string& actor, DecisionCallback on_done);
@@ -72,6 +78,7 @@ class OrderService {
   void process_order(const IncomingRequest& request, ReplyFunction reply);
   void handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
                     const StatusCallback& on_done);
+  bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
   void record_outcome(const wire::LeaseStatus& status);
   void withdraw_lease(const IncomingRequest& request, const std::string& lease_id,
@@ -81,9 +88,13 @@ class OrderService {
   Result<wire::LeaseStatus> find_live_or_revoked_lease(const std::string& lease_id) const;
   void record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,
                        const std::string& actor, DecisionCallback on_done);
+  Result<> check_durability(const DecisionOutcome& outcome, const Result<int>& copy_count) const;
+  size_t get_replica_count() const;
+  wire::DecisionHistory get_history() const;
   void inspect_leases(const std::vector<wire::LeaseStatus>& leases,
                       std::function<void(DecisionOutcome)> on_done);
   void apply_event(const wire::Event& event);
+  std::vector<wire::Decision> list_decisions(const wire::Event& event) const;
   void terminate_forbidden_leases();
 
   EventLoop& loop_;
@@ -95,7 +106,11 @@ class OrderService {
   std::unique_ptr<EvidenceChecker> evidence_;
   std::unique_ptr<LeaseAudit> audit_;
   std::unique_ptr<EnforcerPool> enforcers_;
-  // Orders wait while the event log catches up, because it may lack a revocation.
+  std::unique_ptr<DecisionLog> decision_log_;
+  bool is_replaying_ = true;  // The loop has not run yet.
+  bool has_stored_events_ = false;
+  Timer replay_timer_;
+  // Orders wait for the event log's first catch-up, because it may lack a revocation.
   std::vector<std::pair<IncomingRequest, ReplyFunction>> waiting_orders_;
   Timer catch_up_timer_;
 };

@@ -21,7 +21,7 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
       traces_(environment.loop, requester_, capture_clock_, environment.roster,
               environment.transport.get_local_node().asn),
       incidents_(environment.loop, environment.transport, log_, environment.roster, requester_,
-                 probes_) {
+                 probes_, std::bind_front(&OrderService::is_closed, &orders_)) {
   delegation_.set_handler(wire::Request::kQuery,
                           [this](const IncomingRequest& request, ReplyFunction reply) {
                             request.request->query().sampled_links().empty()

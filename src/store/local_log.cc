@@ -119,7 +119,9 @@ void LocalLog::start_commit() {
       if (submission.is_local) {
         event.set_writer_id(writer_id_);
         event.set_sequence(positions.get_sequence(writer_id_) + 1);
-        event.set_logical_time(++logical_time_);
+        // A replica of release 0.3.0 orders its own later decisions by logical_time.
+        logical_time_ = std::max(logical_time_ + 1, event.decision_time());
+        event.set_logical_time(logical_time_);
       }
       submission.last_sequence = event.sequence();
       if (event.sequence() != positions.get_sequence(event.writer_id()) + 1) continue;

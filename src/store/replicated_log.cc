@@ -10,10 +10,12 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kTickInterval = 250ms;
-// After a longer pause, another replica may have acknowledged events without this one.
-constexpr Duration kMaxPause = 900ms;
 // How long an append waits for a connected replica's disk, and a catch-up for a silent replica.
 constexpr Duration kReplicaTimeout = 2s;
+// After a longer pause or lag, another replica may soon acknowledge events without this one.
+constexpr Duration kMaxPause = kReplicaTimeout * 3 / 4;
+// With a longer one, the transport reports a silent replica only after kReplicaTimeout.
+constexpr Duration kMaxOverloadAllowance = 700ms;
 constexpr uint64_t kBatchBeingRead = UINT64_MAX;
 
 }  // namespace
@@ -47,7 +49,15 @@ Result<> ReplicatedLog::start() {
 HistoryState ReplicatedLog::get_state() const {
   const bool was_paused = !replicas_.empty() && loop_.now() - last_activity_time_ > kMaxPause;
   if (is_catching_up_ || was_paused) return HistoryState::kCatchingUp;
-  return has_caught_up_ ? HistoryState::kCurrent : HistoryState::kPossiblyStale;
+  const bool may_be_stale = std::ranges::any_of(
+      replicas_, [&](const auto& entry) { return may_be_ahead(entry.first, entry.second); });
+  return may_be_stale ? HistoryState::kPossiblyStale : HistoryState::kCurrent;
+}
+
+bool ReplicatedLog::may_be_ahead(const NodeId& peer, const Replica& replica) const {
+  const auto status = transport_.get_peer_status(peer);
+  return !status || !status->is_responsive || status->overload_allowance > kMaxOverloadAllowance ||
+         !replica.is_matched || (replica.lead && loop_.now() - replica.lead->second > kMaxPause);
 }
 
 void ReplicatedLog::append(wire::Event event, AppendCallback on_done) {
@@ -66,7 +76,9 @@ void ReplicatedLog::handle_tick() {
   tick_timer_ = loop_.schedule_coalesced(kTickInterval, [this] { handle_tick(); });
   handle_progress();
   // Repeats what a full send queue or a failed write at the replica interrupted.
-  for (const auto& [peer, replica] : replicas_) {
+  for (auto& [peer, replica] : replicas_) {
+    // A silent replica may acknowledge events alone, so its positions must be compared again.
+    if (!is_reachable(peer) && replica.is_matched) reset_comparison(replica);
     const bool is_waiting = !replica.catch_up_target || replica.batch_sync_number != 0;
     if (is_waiting && is_reachable(peer)) send_sync(peer, true);
   }
@@ -79,19 +91,30 @@ void ReplicatedLog::detect_pause() {
 
 void ReplicatedLog::begin_catch_up() {
   is_catching_up_ = true;
-  catch_up_sync_number_ = sync_number_ + 1;
   catch_up_deadline_ = loop_.now() + kReplicaTimeout;
   for (auto& [peer, replica] : replicas_) {
-    replica.catch_up_target.reset();
+    reset_comparison(replica);
     send_sync(peer, true);
   }
+}
+
+void ReplicatedLog::reset_comparison(Replica& replica) const {
+  replica.catch_up_sync_number = sync_number_ + 1;
+  replica.catch_up_target.reset();
+  replica.is_matched = false;
 }
 
 void ReplicatedLog::update_state() {
   size_t matched_count = 0;
   bool is_waiting = false;
-  for (const auto& [peer, replica] : replicas_) {
-    if (replica.catch_up_target && local_log_.get_positions().includes(*replica.catch_up_target)) {
+  const LogPositions& positions = local_log_.get_positions();
+  for (auto& [peer, replica] : replicas_) {
+    if (replica.lead && positions.includes(replica.lead->first)) replica.lead.reset();
+    if (!replica.lead && replica.positions && !positions.includes(*replica.positions)) {
+      replica.lead = {*replica.positions, loop_.now()};
+    }
+    replica.is_matched = replica.catch_up_target && positions.includes(*replica.catch_up_target);
+    if (replica.is_matched) {
       ++matched_count;
     } else if (!has_caught_up_ || transport_.get_peer_status(peer)) {
       is_waiting = true;  // After a start, a replica may not have connected yet.
@@ -127,7 +150,7 @@ void ReplicatedLog::handle_sync(const NodeId& sender, wire::ReplicaSync& message
   const uint64_t echoed_number =
       message.echoed_writer_id() == local_log_.get_writer_id() ? message.echoed_sync_number() : 0;
   if (echoed_number >= replica.batch_sync_number) replica.batch_sync_number = 0;
-  if (echoed_number >= catch_up_sync_number_ && !replica.catch_up_target) {
+  if (echoed_number >= replica.catch_up_sync_number && !replica.catch_up_target) {
     replica.catch_up_target = replica.positions;
   }
 

@@ -1,7 +1,8 @@
 // Copies the event log between a member's manager replicas, with no leader. Each replica tells the
 // others its positions, and they send what it lacks. A replica cannot tell an old disk from a
 // current one, so it compares positions with the others after every start and every pause before
-// it reports its history as current.
+// it reports its history as current. A replica acknowledges an event alone after a timeout, so the
+// history stays current only while every other replica responds and is not ahead for that long.
 #pragma once
 
 #include <list>
@@ -28,6 +29,7 @@ class ReplicatedLog final : public EventLog {
   void append(wire::Event event, AppendCallback on_done) override;
   void subscribe(EventHandler handler) override { local_log_.subscribe(std::move(handler)); }
   HistoryState get_state() const override;
+  bool has_caught_up() const override { return has_caught_up_; }
 
   // The audit log: up to `max_count` events before `end` (default: the newest), newest first.
   void read_backward(EventOrder end, size_t max_count, LocalLog::EventPredicate predicate,
@@ -39,8 +41,12 @@ class ReplicatedLog final : public EventLog {
   // Describes one connection, and is reset with it.
   struct Replica {
     std::optional<LogPositions> positions;
-    // Its positions in the first message that it sent after the catch-up began.
+    // Its positions in the first message that echoes `catch_up_sync_number` or a later one.
     std::optional<LogPositions> catch_up_target;
+    uint64_t catch_up_sync_number = 1;
+    // Its earliest positions that the local log does not include yet, and when they arrived.
+    std::optional<std::pair<LogPositions, TimePoint>> lead;
+    bool is_matched = false;  // The local log includes `catch_up_target`.
     uint64_t writer_id = 0;
     uint64_t received_sync_number = 0;
     // Of its batch that is being stored; 0 for none. Echoing it early would cause a retransmission.
@@ -57,6 +63,7 @@ class ReplicatedLog final : public EventLog {
   void handle_tick();
   void detect_pause();
   void begin_catch_up();
+  void reset_comparison(Replica& replica) const;
   void update_state();
   void handle_connection_change(const NodeId& peer, bool is_connected);
   void handle_sync(const NodeId& sender, wire::ReplicaSync& message);
@@ -64,6 +71,7 @@ class ReplicatedLog final : public EventLog {
   void send_missing_events(const NodeId& peer);
   void handle_progress();
   void acknowledge_appends();
+  bool may_be_ahead(const NodeId& peer, const Replica& replica) const;
   bool is_reachable(const NodeId& peer) const;
 
   EventLoop& loop_;
@@ -75,7 +83,6 @@ class ReplicatedLog final : public EventLog {
 
   bool is_catching_up_ = true;
   bool has_caught_up_ = false;  // At least once since this process started.
-  uint64_t catch_up_sync_number_ = 0;
   TimePoint catch_up_deadline_;
   TimePoint last_activity_time_;
   Timer tick_timer_;

@@ -176,15 +176,15 @@ EnforcerProcess::EnforcerProcess(World& world, Host& host, lab::RuleTable& route
       data_plane_(loop, [&] { return std::make_unique<RouterStream>(world, loop, router); }),
       service_(loop, transport, data_plane_, world.scenario.get_network(host.node.asn).max_rules) {
   // As in the daemon, the write is asynchronous, so a kill can lose it.
-  service_.attach_decision_storage(host.disk.decisions,
-                                   [this, &host](const wire::StoredDecisions& decisions) {
-                                     loop.run_blocking(
-                                         [&host, decisions] {
-                                           if (host.full_disk_count == 0)
-                                             host.disk.decisions = decisions;
-                                         },
-                                         nullptr);
-                                   });
+  service_.attach_decision_storage(
+      host.disk.decisions, [this, &host](const wire::StoredDecisions& decisions, auto on_done) {
+        const bool has_space = host.full_disk_count == 0;
+        loop.run_blocking(
+            [&host, decisions, has_space] {
+              if (has_space) host.disk.decisions = decisions;
+            },
+            std::bind_front(on_done, has_space));
+      });
 }
 
 }  // namespace bifrost::simulation

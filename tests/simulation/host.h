@@ -10,7 +10,7 @@ namespace bifrost::simulation {
 struct Disk {
   MemoryEventStorage events;
   MemoryFileSystem segments;
-  wire::StoredDecisions decisions;
+  std::optional<wire::StoredDecisions> decisions;
 };
 
 struct Host;

@@ -23,14 +23,21 @@ class MemoryEventLog final : public EventLog {
       event.set_unix_ms(to_milliseconds(loop_.wall_now().time_since_epoch()));
       events.push_back(event);
       for (const auto& handler : handlers_) handler(event);
-      if (on_done) on_done(1);
+      if (on_done) on_done(copy_count);
     });
+  }
+  void replay(const std::vector<wire::Event>& stored_events) {
+    for (const wire::Event& event : stored_events) {
+      for (const auto& handler : handlers_) handler(event);
+    }
   }
   void subscribe(EventHandler handler) override { handlers_.push_back(std::move(handler)); }
   HistoryState get_state() const override { return state; }
+  bool has_caught_up() const override { return state == HistoryState::kCurrent; }
 
   std::vector<wire::Event> events;
   HistoryState state = HistoryState::kCurrent;
+  int copy_count = 1;
   bool is_full = false;
 
  private:

@@ -16,18 +16,19 @@ TEST(DecisionFileTest, ReturnsTheLastWriteAndIgnoresAMissingOrCorruptFile) {
   const auto path = directory.get_path() / "decisions";
   {
     DecisionFile file(path);
-    wire::StoredDecisions stored = file.read_decisions();
+    EXPECT_FALSE(file.read_decisions());
+    wire::StoredDecisions stored;
     for (int logical_time = 1; logical_time <= 20; ++logical_time) {
       stored.add_decisions()->set_logical_time(logical_time);
       file.write_decisions(stored);
     }
   }
-  EXPECT_EQ(DecisionFile(path).read_decisions().decisions_size(), 20);
+  EXPECT_EQ(DecisionFile(path).read_decisions()->decisions_size(), 20);
 
   std::string content = read_file(path).value();
   content.back() ^= 1;
   ASSERT_TRUE(write_file_atomically(path, content));
-  EXPECT_EQ(DecisionFile(path).read_decisions().decisions_size(), 0);
+  EXPECT_FALSE(DecisionFile(path).read_decisions());
   EXPECT_EQ(errors.get_increase(), 1);
 }
 
@@ -39,14 +40,14 @@ TEST(DecisionFileTest, RejectsEveryTruncationAndBitFlip) {
     wire::StoredDecisions stored;
     for (const uint64_t time : logical_times) stored.add_decisions()->set_logical_time(time);
     DecisionFile(path).write_decisions(stored);
-    RC_ASSERT(DecisionFile(path).read_decisions().SerializeAsString() ==
+    RC_ASSERT(DecisionFile(path).read_decisions()->SerializeAsString() ==
               stored.SerializeAsString());
     std::string content = read_file(path).value();
     offset %= content.size();
     content[offset] ^= static_cast<char>(1 << bit % 8);
     if (is_truncated) content.resize(offset);
     RC_ASSERT(write_file_atomically(path, content).has_value());
-    RC_ASSERT(DecisionFile(path).read_decisions().decisions().empty());
+    RC_ASSERT(!DecisionFile(path).read_decisions());
   }));
 }
 

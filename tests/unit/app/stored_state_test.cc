@@ -87,7 +87,7 @@ TEST_F(StoredStateTest, ManagerServesAuditRecordsAndEndedLeases) {
 }
 
 TEST_F(StoredStateTest, EnforcerAppliesDecisions) {
-  const auto stored = DecisionFile(directory_.get_path() / "decisions").read_decisions();
+  const auto stored = DecisionFile(directory_.get_path() / "decisions").read_decisions().value();
   LeaseTable table({});
   table.apply_decisions(stored.decisions(), loop_.now());
   std::map<std::string, LeaseVerdict> verdicts;

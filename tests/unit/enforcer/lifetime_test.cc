@@ -73,7 +73,7 @@ TEST_F(LifetimeTest, ClosedIncidentStaysClosedAcrossEnforcerRestart) {
   EXPECT_EQ(place_order(make_close()).state(), wire::LEASE_STATE_WITHDRAWN);
   EXPECT_EQ(count_rules(), 0);
   kill_enforcer();
-  stored_decisions_.Clear();
+  stored_decisions_.reset();
   start_enforcer();
   replica_index_ = 1;
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_WITHDRAWN);
@@ -100,7 +100,7 @@ TEST_F(LifetimeTest, CloseWithoutKnownLeaseNeedsConfirmationByEnforcer) {
   EXPECT_TRUE(send_order(make_close()).has_busy_retry_after_ms());
   start_enforcer();
   EXPECT_TRUE(send_order(make_close()).has_order());
-  EXPECT_TRUE(stored_decisions_.decisions().empty());
+  EXPECT_TRUE(stored_decisions_->decisions().empty());
 }
 
 class OperatorCloseTest : public MemberFixture {

@@ -85,7 +85,10 @@ class MemberFixture : public testing::Test {
   void start_enforcer(const std::vector<size_t>& reachable_replicas = {0, 1}) {
     enforcer_.emplace(loop_, network_.get_transport(enforcer_node_), router_, max_rules_);
     enforcer_->attach_decision_storage(
-        stored_decisions_, [this](const auto& decisions) { stored_decisions_ = decisions; });
+        stored_decisions_, [this](const auto& decisions, const auto& on_done) {
+          if (!is_enforcer_disk_full_) stored_decisions_ = decisions;
+          write_timer_ = loop_.schedule(1ms, std::bind_front(on_done, !is_enforcer_disk_full_));
+        });
     for (const size_t index : reachable_replicas) {
       network_.connect(replicas_[index].node, enforcer_node_);
     }
@@ -95,6 +98,7 @@ class MemberFixture : public testing::Test {
   void kill_enforcer() {
     for (Replica& replica : replicas_) network_.disconnect(replica.node, enforcer_node_);
     router_.detach_enforcer();
+    write_timer_.cancel();
     enforcer_.reset();
     network_.remove_node(enforcer_node_);
   }
@@ -167,9 +171,11 @@ class MemberFixture : public testing::Test {
     return send_order(order).order().leases().at(0);
   }
 
-  Result<DecisionOutcome> approve_lease(const wire::LeaseStatus& lease) {
-    return wait_for_result<Result<DecisionOutcome>>(
-        [&](auto on_done) { get_service().approve_lease(lease.lease_id(), "noc", on_done); });
+  Result<DecisionOutcome> approve_lease(const wire::LeaseStatus& lease,
+                                        std::optional<wire::LeaseState> expected_state = {}) {
+    return wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
+      get_service().approve_lease(lease.lease_id(), expected_state, "noc", on_done);
+    });
   }
 
   Result<DecisionOutcome> revoke_lease(const wire::LeaseStatus& lease) {
@@ -201,7 +207,9 @@ class MemberFixture : public testing::Test {
   size_t max_rules_ = 10;
   NodeId enforcer_node_{kIngress, Role::kEnforcer, "0"};
   std::optional<EnforcerService> enforcer_;
-  wire::StoredDecisions stored_decisions_;
+  std::optional<wire::StoredDecisions> stored_decisions_;
+  bool is_enforcer_disk_full_ = false;
+  Timer write_timer_;
   std::array<Replica, 2> replicas_ = {{{{kIngress, Role::kManager, "0"}, MemoryEventLog(loop_)},
                                        {{kIngress, Role::kManager, "1"}, MemoryEventLog(loop_)}}};
   // These apply to the following orders and decisions.

@@ -105,6 +105,7 @@ TEST_F(PolicyTest, RevocationWhileTheEnforcerIsDownAppliesAtItsRestart) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
   kill_enforcer();
+  replicas_[0].log.copy_count = 2;
   EXPECT_FALSE(revoke_lease(lease).value().is_applied);
   EXPECT_FALSE(revoke_all_leases());
   start_enforcer();
@@ -175,7 +176,7 @@ TEST_F(PolicyTest, OldEnforcerDiskDoesNotUndoALaterDecision) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
   ASSERT_TRUE(revoke_lease(lease));
-  const wire::StoredDecisions old_decisions = stored_decisions_;
+  const auto old_decisions = stored_decisions_;
   ASSERT_TRUE(approve_lease(lease));
   kill_enforcer();
   stored_decisions_ = old_decisions;
@@ -183,13 +184,12 @@ TEST_F(PolicyTest, OldEnforcerDiskDoesNotUndoALaterDecision) {
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
 }
 
-TEST_F(PolicyTest, FullDiskLosesTheAuditRecordAndFailsDecisionsButNotOrders) {
+TEST_F(PolicyTest, FullDiskLosesTheAuditRecordButFailsNoOrder) {
   const CounterWatcher lost_records("lease_audit_records_lost_total", {{"cause", "storage"}});
   start_member();
   replicas_[0].log.is_full = true;
   const wire::LeaseStatus lease = place_order(make_order());
   EXPECT_EQ(lease.state(), wire::LEASE_STATE_ACTIVE);
-  EXPECT_EQ(revoke_lease(lease).error().code, ErrorCode::kIo);
   EXPECT_EQ(lost_records.get_increase(), 1);
 }
 

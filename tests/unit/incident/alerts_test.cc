@@ -91,14 +91,17 @@ TEST_F(AlertTest, HostAlertBurstFitsRuleCapacity) {
     run_for(4ms);
   }
   run_for(5s);
-  EXPECT_EQ(get_limited_destinations(), (Names{"198.18.0.0/22", "198.18.9.9/32"}));
-  EXPECT_EQ(get_service().list_incidents().size(), 2);
+  // These hold exactly the flooded hosts.
+  EXPECT_EQ(get_limited_destinations(),
+            (Names{"198.18.0.0/23", "198.18.2.0/24", "198.18.3.0/25", "198.18.3.128/26",
+                   "198.18.3.192/27", "198.18.3.224/29", "198.18.9.9/32"}));
+  EXPECT_EQ(get_service().list_incidents().size(), 7);
   EXPECT_LT(measure_delivered_pps(carpet_flood, 2s), 200);
 
   id_ = submit_alert(make_alert("198.18.2.7"))->incident.id;
   ASSERT_TRUE(close_incident());
   run_for(200ms);
-  EXPECT_EQ(get_rules().size(), 1);
+  EXPECT_EQ(get_rules().size(), 6);
 }
 
 TEST_F(AlertTest, OnlyClosestHostsAreAggregatedForLackOfCapacity) {

@@ -76,8 +76,29 @@ TEST_F(ReplicatedLogTest, IsPossiblyStaleUntilAnotherReplicaAnswers) {
   EXPECT_EQ(first_.log.get_state(), HistoryState::kCurrent);
   disconnect();
   loop_.run_for(5s);
-  EXPECT_EQ(first_.log.get_state(), HistoryState::kCurrent);
+  EXPECT_EQ(first_.log.get_state(), HistoryState::kPossiblyStale);
   EXPECT_GT(timeouts.get_increase(), 0);
+}
+
+TEST_F(ReplicatedLogTest, IsPossiblyStaleDuringPartition) {
+  connect();
+  disconnect();
+  EXPECT_EQ(first_.log.get_state(), HistoryState::kPossiblyStale);
+  EXPECT_TRUE(first_.log.has_caught_up());
+  connect();
+  EXPECT_EQ(first_.log.get_state(), HistoryState::kCurrent);
+}
+
+TEST_F(ReplicatedLogTest, ReplicaWithFullDiskIsPossiblyStaleBeforeEventIsAcknowledged) {
+  connect();
+  second_.storage.is_full = true;
+  first_.append("a");
+  while (first_.copy_counts.empty()) loop_.run_for(10ms);
+  EXPECT_EQ(first_.log.get_state(), HistoryState::kCurrent);
+  EXPECT_EQ(second_.log.get_state(), HistoryState::kPossiblyStale);
+  second_.storage.is_full = false;
+  loop_.run_for(1s);
+  EXPECT_EQ(second_.log.get_state(), HistoryState::kCurrent);
 }
 
 TEST_F(ReplicatedLogTest, EmptyReplicaIsNotCurrentBeforeItHasEveryEvent) {

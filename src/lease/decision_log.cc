@@ -1,0 +1,55 @@
+#include "lease/decision_log.h"
+
+#include "common/fault_counter.h"
+
+namespace bifrost {
+namespace {
+
+// Longer than a replica waits for the others' disks.
+constexpr Duration kDecisionRetryDelay = 3s;
+constexpr size_t kMaxMissingDecisionCount = 20'000;
+
+}  // namespace
+
+void DecisionLog::append_decisions(const std::vector<wire::Decision>& decisions, wire::Event event,
+                                   EventLog::AppendCallback on_done) {
+  event_log_.append(std::move(event),
+                    [this, decisions, on_done = std::move(on_done)](const Result<int>& copy_count) {
+                      if (!copy_count) {
+                        for (const wire::Decision& decision : decisions) expect_decision(decision);
+                      }
+                      if (on_done) on_done(copy_count);
+                    });
+}
+
+void DecisionLog::expect_decision(const wire::Decision& decision) {
+  if (missing_.size() >= kMaxMissingDecisionCount) return;
+  if (missing_.empty()) {
+    retry_timer_ = loop_.schedule(kDecisionRetryDelay, [this] { append_missing_decisions(); });
+  }
+  missing_.try_emplace(get_key(decision), decision, loop_.now() + kDecisionRetryDelay);
+}
+
+void DecisionLog::append_missing_decisions() {
+  static FaultCounter counter("decision_rewrites_total",
+                              "Writes of operator decisions that the event log lacked.");
+  for (auto entry = missing_.begin(); entry != missing_.end();) {
+    if (entry->second.retry_time > loop_.now()) {
+      ++entry;
+      continue;
+    }
+    const wire::Decision decision = std::move(missing_.extract(entry++).mapped().decision);
+    counter.record(loop_, "the event log lacks a decision on lease {}; writing it",
+                   decision.lease().lease_id());
+    wire::Event event;
+    event.set_actor(decision.actor());
+    event.set_decision_time(decision.logical_time());
+    event.mutable_lease()->set_action(decision.action());
+    *event.mutable_lease()->add_leases() = decision.lease();
+    append_decisions({decision}, std::move(event), nullptr);
+  }
+  if (missing_.empty()) return;
+  retry_timer_ = loop_.schedule(kDecisionRetryDelay, [this] { append_missing_decisions(); });
+}
+
+}  // namespace bifrost

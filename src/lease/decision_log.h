@@ -1,0 +1,45 @@
+// Keeps operators' decisions in the event log. A decision takes effect before it is stored, so that
+// a full or stalled disk cannot keep a rule in force. One that the log lacks, because a write
+// failed here or at the replica that accepted it, is written again until the log has it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "common/event_log.h"
+#include "common/event_loop.h"
+#include "proto/enforcer.pb.h"
+
+namespace bifrost {
+
+class DecisionLog {
+ public:
+  DecisionLog(EventLoop& loop, EventLog& event_log) : loop_(loop), event_log_(event_log) {}
+
+  // `decisions` differ only in their leases. `event` is their audit record.
+  void append_decisions(const std::vector<wire::Decision>& decisions, wire::Event event,
+                        EventLog::AppendCallback on_done);
+  // For a decision that an enforcer passed on. The log normally receives it from its replica.
+  void expect_decision(const wire::Decision& decision);
+  // For a decision that the log has delivered.
+  void confirm_decision(const wire::Decision& decision) { missing_.erase(get_key(decision)); }
+
+ private:
+  using Key = std::pair<uint64_t, std::string>;  // Logical time and lease id.
+  struct MissingDecision {
+    wire::Decision decision;
+    TimePoint retry_time;
+  };
+
+  static Key get_key(const wire::Decision& decision) {
+    return {decision.logical_time(), decision.lease().lease_id()};
+  }
+  void append_missing_decisions();
+
+  EventLoop& loop_;
+  EventLog& event_log_;
+  std::map<Key, MissingDecision> missing_;
+  Timer retry_timer_;
+};
+
+}  // namespace bifrost

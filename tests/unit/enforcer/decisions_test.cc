@@ -1,0 +1,166 @@
+// Operator decisions under lost disks, full disks and unreachable replicas. The fixture's event
+// logs do not replicate, so the replicas share only what the enforcer passes on.
+#include <list>
+
+#include "tests/support/counter_watcher.h"
+#include "tests/unit/enforcer/member_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class DecisionsTest : public MemberFixture {
+ protected:
+  // Restarts the enforcer and replica 0. Replica 1 stays unreachable.
+  void restart_without_second_replica(bool keeps_manager_disk, bool keeps_enforcer_disk) {
+    kill_enforcer();
+    if (!keeps_enforcer_disk) stored_decisions_.reset();
+    MemoryEventLog& log = restarted_logs_.emplace_back(loop_);
+    log.state = HistoryState::kPossiblyStale;
+    network_.remove_node(replicas_[0].node);
+    replicas_[0].service = std::make_unique<OrderService>(
+        loop_, network_.get_transport(replicas_[0].node), log, roster_, probes_, policy_);
+    if (keeps_manager_disk) log.replay(replicas_[0].log.events);
+    loop_.run_for(10s);
+    start_enforcer({0});
+  }
+
+  wire::LeaseStatus place_revoked_lease() {
+    start_member();
+    wire::LeaseStatus lease = place_order(make_order());
+    EXPECT_TRUE(revoke_lease(lease).value().is_stored_by_enforcer);
+    return lease;
+  }
+
+  wire::LeaseState order_limit(const std::string& destination = "198.18.0.1") {
+    return place_order(make_order(destination)).state();
+  }
+
+  std::list<MemoryEventLog> restarted_logs_;
+};
+
+TEST_F(DecisionsTest, EmptyDisksGrantNothingUntilAReplicaWithHistoryConnects) {
+  const CounterWatcher held_leases("held_leases_total");
+  place_revoked_lease();
+  restart_without_second_replica(false, false);
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_EQ(held_leases.get_increase(), 2);
+
+  // The file that was written meanwhile is no vote.
+  restart_without_second_replica(true, true);
+  EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_EQ(count_rules(), 0);
+
+  network_.connect(replicas_[1].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(get_only_rule().match.filter.destination, *parse_prefix("198.18.0.2"));
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(DecisionsTest, OperatorMayApproveWhileDecisionsMayBeMissing) {
+  start_member();
+  restart_without_second_replica(false, false);
+  EXPECT_TRUE(get_service().list_enforcers().at(0).may_lack_decisions);
+  EXPECT_TRUE(approve_lease(place_order(make_order())));
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(DecisionsTest, TwoDisksAreAQuorum) {
+  place_revoked_lease();
+  restart_without_second_replica(true, true);
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_REVOKED);
+  EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(DecisionsTest, EnforcersDiskAloneIsNoQuorum) {
+  place_revoked_lease();
+  restart_without_second_replica(false, true);
+  EXPECT_EQ(order_limit("198.18.0.2"), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
+TEST_F(DecisionsTest, RevocationAtOneReplicaSurvivesLossOfItAndOfEnforcersDisk) {
+  const wire::LeaseStatus lease = place_revoked_lease();
+  kill_enforcer();
+  stored_decisions_.reset();
+  start_enforcer({1});
+  replica_index_ = 1;
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_REVOKED);
+  ASSERT_TRUE(approve_lease(lease));
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(DecisionsTest, SingleCopyIsNotAcknowledgedWithoutEnforcer) {
+  const CounterWatcher unconfirmed("unconfirmed_decisions_total");
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  kill_enforcer();
+  EXPECT_EQ(revoke_lease(lease).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(unconfirmed.get_increase(), 1);
+  start_enforcer();
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(DecisionsTest, RevocationWithFullDiskIsAuditedByOtherReplica) {
+  const CounterWatcher rewrites("decision_rewrites_total");
+  replicas_[0].log.is_full = true;
+  place_revoked_lease();
+  EXPECT_EQ(count_rules(), 0);
+  loop_.run_for(4s);
+  EXPECT_EQ(replicas_[1].log.events.back().actor(), "noc");
+  EXPECT_EQ(replicas_[1].log.events.back().lease().action(), wire::LEASE_ACTION_REVOKED);
+  EXPECT_EQ(rewrites.get_increase(), 2);
+}
+
+TEST_F(DecisionsTest, RevocationRemovesRuleWhenEveryDiskIsFullAndIsStoredLater) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  replicas_[0].log.is_full = replicas_[1].log.is_full = is_enforcer_disk_full_ = true;
+  EXPECT_EQ(revoke_lease(lease).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(count_rules(), 0);
+  loop_.run_for(10s);
+  replicas_[0].log.is_full = false;
+  loop_.run_for(4s);
+  EXPECT_EQ(replicas_[0].log.events.back().lease().action(), wire::LEASE_ACTION_REVOKED);
+}
+
+TEST_F(DecisionsTest, LatestDecisionWinsAcrossReplicasAndClockSteps) {
+  const wire::LeaseStatus lease = place_revoked_lease();
+  for (int round = 0; round < 4; ++round) {
+    loop_.step_wall_clock(-1h);
+    replica_index_ = round % 2;
+    ASSERT_TRUE(approve_lease(lease));
+    EXPECT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
+    replica_index_ = round / 2;
+    ASSERT_TRUE(revoke_lease(lease));
+    EXPECT_EQ(count_rules(), 0);
+  }
+}
+
+TEST_F(DecisionsTest, ApprovalLiftsRevocationForChangedFilter) {
+  ASSERT_TRUE(approve_lease(place_revoked_lease()));
+  wire::Order order = make_order();
+  get_limit(order).mutable_filter()->set_vector(wire::VECTOR_ANY);
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(DecisionsTest, ConditionalApprovalFailsAfterColleaguesRevocation) {
+  policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
+  const wire::LeaseStatus lease = place_revoked_lease();
+  replica_index_ = 1;
+  EXPECT_EQ(approve_lease(lease, wire::LEASE_STATE_AWAITING_APPROVAL).error().code,
+            ErrorCode::kConflict);
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_REVOKED);
+  EXPECT_TRUE(approve_lease(lease, wire::LEASE_STATE_REVOKED));
+  EXPECT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(DecisionsTest, OrderBeyondCapacityUsesNoEvaluation) {
+  max_rules_ = 1;
+  start_member();
+  place_order(make_order());
+  EXPECT_EQ(place_order(make_order("198.18.0.2")).refusal(), wire::REFUSAL_CAPACITY);
+  EXPECT_EQ(probes_.evaluation_count, 1);
+}
+
+}  // namespace
+}  // namespace bifrost
