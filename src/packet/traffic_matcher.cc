@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "packet/intrinsics.h"
 
@@ -60,15 +61,20 @@ template <size_t kHalfCount, size_t kInputCount>
 template <size_t kHalfCount>
 [[BIFROST_AVX2_TARGET]] MatchCount count_matches_avx2(const WordRanges& ranges,
                                                       std::span<const DigestInput> inputs,
-                                                      const uint8_t* ttls) {
+                                                      const uint8_t* ttls, FieldRange ttl_range) {
   const __m128i zero{};
+  const __m128i min_ttl = _mm_set1_epi8(char(ttl_range.min));
+  const __m128i max_ttl = _mm_set1_epi8(char(ttl_range.max));
   __m128i sums{};  // The packet count and the TTL sum.
   for (size_t index = 0; index < inputs.size(); index += kMatchGroupSize) {
     const __m256i failures = find_failures<kHalfCount, kMatchGroupSize>(ranges, &inputs[index]);
     const __m128i matches = _mm_cmpeq_epi16(
         _mm256_castsi256_si128(failures) | _mm256_extracti128_si256(failures, 1), zero);
-    const __m128i terms = _mm_unpacklo_epi64(_mm_set1_epi8(1), _mm_loadu_si64(ttls + index));
-    sums += _mm_sad_epu8(terms & _mm_packs_epi16(matches, matches), zero);
+    const __m128i group_ttls = _mm_broadcastq_epi64(_mm_loadu_si64(ttls + index));
+    const __m128i ttl_matches = _mm_cmpeq_epi8(
+        _mm_subs_epu8(min_ttl, group_ttls) | _mm_subs_epu8(group_ttls, max_ttl), zero);
+    const __m128i terms = _mm_unpacklo_epi64(_mm_set1_epi8(1), group_ttls);
+    sums += _mm_sad_epu8(terms & ttl_matches & _mm_packs_epi16(matches, matches), zero);
   }
   return {static_cast<uint32_t>(sums[0]), static_cast<uint32_t>(sums[1])};
 }
@@ -78,7 +84,9 @@ template <size_t kHalfCount>
 }  // namespace
 
 TrafficMatcher::TrafficMatcher(const TrafficFilter& filter, InstructionSet instruction_set)
-    : instruction_set_(instruction_set), is_ipv6_(filter.destination.address.is_ipv6) {
+    : instruction_set_(instruction_set),
+      is_ipv6_(filter.destination.address.is_ipv6),
+      ttls_(filter.pattern.ttls.value_or(FieldRange{0, UINT8_MAX})) {
   const auto& [address, length] = filter.destination;
   require_bits(0, address.is_ipv6 ? 6 : 4);
   const size_t address_offset =
@@ -94,6 +102,7 @@ TrafficMatcher::TrafficMatcher(const TrafficFilter& filter, InstructionSet instr
     require_u16(DigestInput::kLengthOffset, *filter.upper_layer_length);
   }
   require_ports_and_flags(filter, vector);
+  require_pattern(filter);
   if (vector.requires_fragment) {
     require_any_bit(DigestInput::kFragmentFieldOffset,
                     DigestInput::kMoreFragmentsFlag | DigestInput::kFragmentOffsetMask);
@@ -105,14 +114,17 @@ MatchCount TrafficMatcher::count_matches(std::span<const DigestInput> inputs,
   MatchCount count;
   size_t index = 0;
 #ifdef __x86_64__
-  if (instruction_set_ >= InstructionSet::kAvx2 && inputs.size() >= kMatchGroupSize) {
+  if (instruction_set_ >= InstructionSet::kAvx2 && inputs.size() >= kMatchGroupSize &&
+      !residual_pattern_) {
     index = inputs.size() / kMatchGroupSize * kMatchGroupSize;
-    count = is_ipv6_ ? count_matches_avx2<2>(ranges_, inputs.first(index), ttls)
-                     : count_matches_avx2<1>(ranges_, inputs.first(index), ttls);
+    count = is_ipv6_ ? count_matches_avx2<2>(ranges_, inputs.first(index), ttls, ttls_)
+                     : count_matches_avx2<1>(ranges_, inputs.first(index), ttls, ttls_);
   }
 #endif
   for (; index < inputs.size(); ++index) {
-    const uint32_t match_count = is_within_ranges(ranges_, inputs[index]) ? 1 : 0;
+    const bool is_match = is_within_ranges(ranges_, inputs[index]) && ttls_.contains(ttls[index]) &&
+                          (!residual_pattern_ || residual_pattern_->matches(inputs[index]));
+    const uint32_t match_count = is_match ? 1 : 0;
     count.packet_count += match_count;
     count.ttl_sum += match_count * ttls[index];
   }
@@ -131,6 +143,29 @@ void TrafficMatcher::require_ports_and_flags(const TrafficFilter& filter,
   if (source_port) require_u16(kHeaderOffset, *source_port);
   if (filter.destination_port) require_u16(kHeaderOffset + 2, *filter.destination_port);
   require_bits(kHeaderOffset + 13, vector.tcp_flags_value, vector.tcp_flags_mask);
+}
+
+void TrafficMatcher::require_pattern(const TrafficFilter& filter) {
+  HeaderPattern residual = filter.pattern;
+  residual.ttls.reset();
+  if (const auto protocol = std::exchange(residual.protocol, {})) {
+    require_bits(DigestInput::kProtocolOffset, *protocol);
+  }
+  // A vector's condition on the flags implies a TCP header up to them, and zero padding fails a
+  // condition on a field whose last byte is not 0.
+  const VectorDefinition vector = get_vector_definition(filter.vector, is_ipv6_);
+  if (vector.tcp_flags_mask != 0) {
+    constexpr size_t kFlagsOffset = DigestInput::kUpperLayerOffset + 13;
+    if (residual.tcp_flags &&
+        (*residual.tcp_flags & vector.tcp_flags_mask) == vector.tcp_flags_value) {
+      require_bits(kFlagsOffset, *std::exchange(residual.tcp_flags, {}));
+    }
+    if (residual.tcp_window) {
+      require_u16(kFlagsOffset + 1, *residual.tcp_window);
+      if (*residual.tcp_window % 256 != 0) residual.tcp_window.reset();
+    }
+  }
+  if (!residual.is_empty()) residual_pattern_ = std::move(residual);
 }
 
 void TrafficMatcher::require_bits(size_t offset, uint8_t value, uint8_t mask) {

@@ -36,8 +36,8 @@ class TrafficMatcher {
   explicit TrafficMatcher(const TrafficFilter& filter,
                           InstructionSet instruction_set = detect_instruction_set());
 
-  // Counts the results of parse_packet() for which TrafficFilter::matches() holds. `ttls` has one
-  // element per input.
+  // Counts the results of parse_packet() for which TrafficFilter::matches_with_ttl() holds. `ttls`
+  // has one element per input.
   MatchCount count_matches(std::span<const DigestInput> inputs, const uint8_t* ttls) const;
 
  private:
@@ -47,9 +47,14 @@ class TrafficMatcher {
   void require_any_bit(size_t offset, uint16_t mask);
   void require_ports_and_flags(const TrafficFilter& filter, const VectorDefinition& vector);
 
+  void require_pattern(const TrafficFilter& filter);
+
   InstructionSet instruction_set_;
   bool is_ipv6_;
   WordRanges ranges_;
+  FieldRange ttls_;
+  // The conditions that `ranges_` cannot express, tested only on the inputs that pass it.
+  std::optional<HeaderPattern> residual_pattern_;
 };
 
 }  // namespace bifrost

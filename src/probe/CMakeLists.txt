@@ -1,1 +1,1 @@
-bifrost_add_module(probe bifrost_capture bifrost_digest bifrost_evidence)
+bifrost_add_module(probe bifrost_capture bifrost_digest bifrost_evidence bifrost_trace)

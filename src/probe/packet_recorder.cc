@@ -6,9 +6,9 @@ PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
                                std::span<const Direction> directions)
     : clock_(loop) {
   for (const Direction direction : directions) {
-    recordings_[direction].emplace(Recording{store.add_writer(direction),
-                                             RateSampler(loop.generate_random()),
-                                             SampleRing(loop.generate_random())});
+    recordings_[direction].emplace(
+        Recording{store.add_writer(direction), RateSampler(loop.generate_random()),
+                  SampleRing(loop.generate_random()), HandshakeRecorder(loop.generate_random())});
   }
 }
 
@@ -19,8 +19,14 @@ void PacketRecorder::record_packets(Direction direction, const PacketBatch& batc
   recording.new_packet_count += batch.packet_count;
   recording.rate_sampler.add_packets(batch);
   recording.filter_counter.add_packets(batch);
+  if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
+  const TimePoint now = clock_.now();
+  const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
   if (recording.sample_ring.is_sampling()) {
-    recording.sample_ring.add_packets(batch, drained_through_, clock_.now());
+    recording.sample_ring.add_packets(batch, now, max_read_delay_ms);
+  }
+  if (recording.handshake_recorder.is_recording()) {
+    recording.handshake_recorder.add_packets(batch, now, max_read_delay_ms);
   }
 }
 

@@ -1,5 +1,5 @@
-// Everything that a probe does per packet: digests, the rate sample, watch counts and the sample
-// ring. This is the only state that a capture thread shares with the event loop's thread.
+// Everything that a probe does per packet: digests, the rate sample, watch counts, samples and
+// handshakes. This is the only state that a capture thread shares with the event loop's thread.
 #pragma once
 
 #include <mutex>
@@ -9,6 +9,7 @@
 #include "capture/capture_input.h"
 #include "digest/digest_store.h"
 #include "probe/filter_counter.h"
+#include "probe/handshake_recorder.h"
 #include "probe/rate_sample.h"
 #include "probe/sample_ring.h"
 
@@ -19,6 +20,7 @@ struct Recording {
   DigestWriter& writer;
   RateSampler rate_sampler;
   SampleRing sample_ring;
+  HandshakeRecorder handshake_recorder;
   FilterCounter filter_counter;
   uint64_t new_packet_count = 0;
 };

@@ -8,39 +8,80 @@ namespace {
 constexpr Duration kMaxSampleTimeout = 10s;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kRequestedPrefixLifetime = 30s;
-// Keeps the packets that arrive between two requests of one incident.
-constexpr Duration kMinRetention = 4s;
+// Keeps the packets between two requests of one incident, and those that a profile has yet to
+// learn.
+constexpr Duration kMinRetention = 8s;
+
+std::shared_ptr<const PrefixIndex> make_index_or_null(std::span<const Prefix> prefixes) {
+  return prefixes.empty() ? nullptr : make_prefix_set(to_address_ranges(prefixes));
+}
 
 }  // namespace
 
+PacketSampler::PacketSampler(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
+                             Duration history, Duration max_mirror_delay)
+    : loop_(loop),
+      recorders_(recorders),
+      samples_own_prefixes_(history > 0s),
+      retention_(std::max(history, kMinRetention)),
+      max_mirror_delay_(max_mirror_delay),
+      handshakes_(loop, store, recorders, max_mirror_delay, retention_),
+      slice_start_(loop.now()) {}
+
 void PacketSampler::set_own_prefixes(std::vector<Prefix> prefixes) {
   own_prefixes_ = std::move(prefixes);
-  update_destinations(wire::DIRECTION_OUT);
+  update_destinations();
+}
+
+bool PacketSampler::is_own_prefix(const Prefix& destination) const {
+  return std::ranges::any_of(own_prefixes_,
+                             [&](const Prefix& prefix) { return prefix.contains(destination); });
 }
 
 void PacketSampler::start_slice() {
-  has_samples_ = false;
   const TimePoint now = loop_.now();
+  const Duration duration = now - std::exchange(slice_start_, now);
+  size_t expired_count = 0;
   for (const Direction direction : kDirections) {
-    const size_t expired_count =
-        std::erase_if(requested_prefixes_[direction],
-                      [&](const auto& entry) { return entry.second.expiry < now; });
-    if (expired_count > 0) update_destinations(direction);
+    expired_count += std::erase_if(requested_prefixes_[direction],
+                                   [&](const auto& entry) { return entry.second.expiry < now; });
+    std::vector<RetainedSample> samples;
     recorders_.visit_recordings(direction, [&](Recording& recording) {
-      recording.sample_ring.start_slice(now - std::max(history_, kMinRetention));
-      has_samples_ |= recording.sample_ring.has_samples();
+      const std::vector<RetainedSample> slice = recording.sample_ring.take_slice();
+      samples.insert(samples.end(), slice.begin(), slice.end());
     });
+    histories_[direction].add_slice(std::move(samples), duration);
+    histories_[direction].expire_samples(now, retention_);
   }
+  if (expired_count > 0) update_destinations();
+  handshakes_.update_trackers();
 }
 
-void PacketSampler::update_destinations(Direction direction) {
-  std::vector<Prefix> prefixes;
-  if (direction == wire::DIRECTION_OUT && history_ > 0s) prefixes = own_prefixes_;
-  for (const auto& [prefix, request] : requested_prefixes_[direction]) prefixes.push_back(prefix);
-  const auto destinations = prefixes.empty() ? nullptr : std::make_shared<PrefixIndex>(prefixes);
-  recorders_.visit_recordings(direction, [&](Recording& recording) {
-    recording.sample_ring.set_destinations(destinations);
-  });
+bool PacketSampler::has_recent_samples() const {
+  return histories_[wire::DIRECTION_OUT].has_samples_since(loop_.now() -
+                                                           SampleHistory::kUnthinnedDuration);
+}
+
+void PacketSampler::update_destinations() {
+  const std::vector<Prefix> permanent =
+      samples_own_prefixes_ ? own_prefixes_ : std::vector<Prefix>();
+  const auto permanent_index = make_index_or_null(permanent);
+  std::vector<Prefix> servers = permanent;
+  for (const Direction direction : kDirections) {
+    std::vector<Prefix> prefixes = permanent;
+    for (const auto& [prefix, request] : requested_prefixes_[direction]) {
+      const bool is_own = is_own_prefix(prefix);
+      if (is_own && samples_own_prefixes_) continue;
+      prefixes.push_back(prefix);
+      if (is_own) servers.push_back(prefix);
+    }
+    const auto destinations =
+        prefixes == permanent ? permanent_index : make_index_or_null(prefixes);
+    recorders_.visit_recordings(direction, [&](Recording& recording) {
+      recording.sample_ring.set_destinations(destinations);
+    });
+  }
+  handshakes_.set_servers(servers == permanent ? permanent_index : make_index_or_null(servers));
 }
 
 Result<> PacketSampler::draw_samples(SampleQuery query, Callback on_done) {
@@ -54,7 +95,9 @@ Result<> PacketSampler::draw_samples(SampleQuery query, Callback on_done) {
   }
   RequestedPrefix& prefix = prefixes[query.filter.destination];
   prefix.expiry = loop_.now() + kRequestedPrefixLifetime;
-  if (is_new) update_destinations(query.direction);
+  if (is_new && !(samples_own_prefixes_ && is_own_prefix(query.filter.destination))) {
+    update_destinations();
+  }
 
   // A manager continues at the last reference time, translated to its clock and back. The error of
   // that must neither repeat nor skip packets.
@@ -74,38 +117,30 @@ void PacketSampler::poll_query(std::list<PendingQuery>::iterator pending) {
   const SampleQuery& query = pending->query;
   const TimePoint now = loop_.now();
   // A younger sample would make every probe wait for its mirror delay before answering.
-  const TimePoint end = std::clamp(query.after.time, now - max_mirror_delay_, now);
-  SampleCandidates candidates;
-  recorders_.visit_recordings(query.direction, [&](const Recording& recording) {
-    recording.sample_ring.find_samples(query.filter, query.after.time, end, candidates);
-  });
-  candidates.select_samples(query.max_count);
-  if (candidates.samples.size() < query.min_count && now < pending->deadline) {
+  const TimePoint latest_end = std::clamp(query.after.time, now - max_mirror_delay_, now);
+  const bool has_ended = query.before && *query.before <= latest_end;
+  DrawnSamples drawn{query.after.time, has_ended ? *query.before : latest_end};
+  if (query.max_count > 0) {
+    SampleCandidates candidates(query.max_count);
+    visit_samples(query.direction, drawn.start, drawn.end, [&](const RetainedSample& retained) {
+      if (retained.matches(query.filter)) candidates.add_sample(retained);
+    });
+    drawn.samples = candidates.take_samples();
+    drawn.offered_count = std::llround(candidates.get_offered_count());
+  }
+  if (drawn.samples.size() < query.min_count && !has_ended && now < pending->deadline) {
     pending->timer = loop_.schedule(std::min(kPollInterval, pending->deadline - now),
                                     [this, pending] { poll_query(pending); });
     return;
   }
   std::map<Prefix, RequestedPrefix>& prefixes = requested_prefixes_[query.direction];
-  if (const auto prefix = prefixes.find(query.filter.destination); prefix != prefixes.end()) {
-    prefix->second.last_reference_time = end;
+  const auto prefix = prefixes.find(query.filter.destination);
+  if (prefix != prefixes.end() && !has_ended && query.max_count > 0) {
+    prefix->second.last_reference_time = drawn.end;
   }
   const Callback on_done = std::move(pending->on_done);
   pending_queries_.erase(pending);
-  on_done(encode_samples(candidates, end));
-}
-
-DrawnSamples PacketSampler::encode_samples(const SampleCandidates& candidates,
-                                           TimePoint reference_time) const {
-  std::vector<Sample> samples;
-  samples.reserve(candidates.samples.size());
-  uint32_t max_read_delay_ms = 0;
-  for (const RetainedSample& retained : candidates.samples) {
-    samples.push_back(retained.sample);
-    max_read_delay_ms = std::max(max_read_delay_ms, retained.max_read_delay_ms);
-  }
-  const Duration window_before = kMaxPathDelay + max_mirror_delay_ + 1ms * max_read_delay_ms;
-  return {reference_time, encode_sample_batch(samples, reference_time, window_before, 0s),
-          uint64_t(std::llround(candidates.offered_count))};
+  on_done(drawn);
 }
 
 }  // namespace bifrost

@@ -1,12 +1,14 @@
-// Draws uniform samples from the recorders' sample rings. Outbound packets toward the member's own
-// prefixes are always in the rings. For anything else, the first request starts the sampling.
+// Draws uniform samples of the packets of the last minute. Packets toward the member's own prefixes
+// are always sampled, in both directions. For anything else, the first request starts the sampling.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "probe/handshake_monitor.h"
 #include "probe/recorder_group.h"
 
 namespace bifrost {
@@ -15,14 +17,16 @@ struct SampleQuery {
   TrafficFilter filter;
   Direction direction = wire::DIRECTION_OUT;
   TimeEstimate after;
+  std::optional<TimePoint> before;
   size_t min_count = 0;
   size_t max_count = 0;
   Duration timeout{};
 };
 
 struct DrawnSamples {
-  TimePoint reference_time;  // End of the sampled interval.
-  wire::SampleBatch samples;
+  TimePoint start;
+  TimePoint end;
+  std::vector<RetainedSample> samples;
   uint64_t offered_count = 0;
 };
 
@@ -31,26 +35,36 @@ class PacketSampler {
   static constexpr size_t kMaxPendingQueryCount = 256;
   static constexpr size_t kMaxRequestedPrefixCount = 1024;
 
-  using Callback = std::function<void(DrawnSamples)>;
+  using Callback = std::function<void(const DrawnSamples&)>;
 
   // With a `history` of 0, the own prefixes too are sampled only on request.
-  PacketSampler(EventLoop& loop, RecorderGroup& recorders, Duration history,
-                Duration max_mirror_delay)
-      : loop_(loop),
-        recorders_(recorders),
-        history_(history),
-        max_mirror_delay_(max_mirror_delay) {}
+  PacketSampler(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
+                Duration history, Duration max_mirror_delay);
 
   void set_own_prefixes(std::vector<Prefix> prefixes);
+  bool is_own_prefix(const Prefix& destination) const;
 
-  // Call four times a second, or at least once a second while has_samples() is false.
+  // Call four times a second, or at least once a second while has_recent_samples() is false.
   void start_slice();
-  // As of the last start_slice().
-  bool has_samples() const { return has_samples_; }
+  bool has_recent_samples() const;
 
   // On success, `on_done` runs once, when there are `min_count` samples or at the timeout, possibly
   // during this call. Fails with kBusy at the limits above.
   Result<> draw_samples(SampleQuery query, Callback on_done);
+
+  // Calls visit(const RetainedSample&) for each sample that was recorded in (start, end].
+  void visit_samples(Direction direction, TimePoint start, TimePoint end, const auto& visit) const {
+    histories_[direction].visit_samples(start, end, visit);
+    if (end < slice_start_) return;
+    recorders_.visit_recordings(direction, [&](const Recording& recording) {
+      for (const RetainedSample& retained : recording.sample_ring.get_samples()) {
+        if (start < retained.sample.time && retained.sample.time <= end) visit(retained);
+      }
+    });
+  }
+  Duration get_retention() const { return retention_; }
+  // The handshakes of the own prefixes that are sampled.
+  HandshakeMonitor& get_handshakes() { return handshakes_; }
 
  private:
   struct PendingQuery {
@@ -64,17 +78,19 @@ class PacketSampler {
     TimePoint last_reference_time;
   };
 
-  void update_destinations(Direction direction);
+  void update_destinations();
   void poll_query(std::list<PendingQuery>::iterator pending);
-  DrawnSamples encode_samples(const SampleCandidates& candidates, TimePoint reference_time) const;
 
   EventLoop& loop_;
   RecorderGroup& recorders_;
-  bool has_samples_ = false;
-  const Duration history_;
+  const bool samples_own_prefixes_;
+  const Duration retention_;
   const Duration max_mirror_delay_;
+  HandshakeMonitor handshakes_;
+  TimePoint slice_start_;
   std::vector<Prefix> own_prefixes_;
-  std::array<std::map<Prefix, RequestedPrefix>, 2> requested_prefixes_;  // Indexed by Direction.
+  std::array<SampleHistory, 2> histories_;  // These arrays are indexed by Direction.
+  std::array<std::map<Prefix, RequestedPrefix>, 2> requested_prefixes_;
   std::list<PendingQuery> pending_queries_;
 };
 

@@ -6,10 +6,9 @@
 namespace bifrost {
 
 IpAddress to_address(AddressKey key) {
-  IpAddress address{.is_ipv6 = key >> 32 != kIpv4KeyBase >> 32};
+  IpAddress address{.is_ipv6 = is_ipv6_key(key)};
   if (address.is_ipv6) {
-    store_big_u64(&address.bytes[0], uint64_t(key >> 64));
-    store_big_u64(&address.bytes[8], uint64_t(key));
+    store_address_key(address.bytes.data(), key);
   } else {
     store_big_u32(&address.bytes[0], uint32_t(key));
   }
@@ -22,12 +21,46 @@ AddressRange to_address_range(const Prefix& prefix) {
   return {first, host_bit_count == 0 ? first : first | ~AddressKey{0} >> (128 - host_bit_count)};
 }
 
-PrefixIndex::PrefixIndex(std::span<const Prefix> prefixes) : interval_starts_{0} {
-  for (const Prefix& prefix : prefixes) {
-    const AddressRange range = to_address_range(prefix);
+std::vector<AddressRange> to_address_ranges(std::span<const Prefix> prefixes) {
+  std::vector<AddressRange> ranges(prefixes.size());
+  std::ranges::transform(prefixes, ranges.begin(), to_address_range);
+  return ranges;
+}
+
+AddressRange get_subnet_range(AddressKey address) {
+  const AddressKey host_mask = (AddressKey{1} << (is_ipv6_key(address) ? 80 : 8)) - 1;
+  return {address & ~host_mask, address | host_mask};
+}
+
+std::string encode_address_range(const AddressRange& range) {
+  std::array<uint8_t, 2 * sizeof(AddressKey)> bytes{};
+  store_address_key(&bytes[0], range.first);
+  store_address_key(&bytes[sizeof(AddressKey)], range.last);
+  return std::string(to_string_view(bytes));
+}
+
+Result<AddressRange> decode_address_range(const std::string& bytes) {
+  if (bytes.size() == 2 * sizeof(AddressKey)) {
+    const uint8_t* data = to_byte_span(bytes).data();
+    const AddressRange range{load_address_key(data, true),
+                             load_address_key(data + sizeof(AddressKey), true)};
+    if (range.first <= range.last) return range;
+  }
+  return make_error(ErrorCode::kCorrupt, "an address range of {} bytes is invalid", bytes.size());
+}
+
+std::shared_ptr<const PrefixIndex> make_prefix_set(std::vector<AddressRange> ranges) {
+  std::ranges::sort(ranges);
+  ranges.erase(std::ranges::unique(ranges).begin(), ranges.end());
+  return std::make_shared<PrefixIndex>(std::move(ranges));
+}
+
+PrefixIndex::PrefixIndex(std::vector<AddressRange> ranges)
+    : ranges_(std::move(ranges)), interval_starts_{0} {
+  for (const AddressRange& range : ranges_) {
     interval_starts_.push_back(range.first);
     interval_starts_.push_back(range.last + 1);  // Wraps to 0 at the end of the address space.
-    const int shift = prefix.address.is_ipv6 ? 80 : 8;
+    const int shift = is_ipv6_key(range.first) ? 80 : 8;
     const auto last_offset =
         std::min<AddressKey>((range.last - range.first) >> shift, kSubnetCount - 1);
     for (size_t offset = 0; offset <= last_offset; ++offset) {
@@ -38,8 +71,8 @@ PrefixIndex::PrefixIndex(std::span<const Prefix> prefixes) : interval_starts_{0}
   interval_starts_.erase(std::ranges::unique(interval_starts_).begin(), interval_starts_.end());
 
   std::vector<std::pair<size_t, uint32_t>> memberships;  // Interval index and prefix index.
-  for (uint32_t index = 0; index < prefixes.size(); ++index) {
-    const AddressRange range = to_address_range(prefixes[index]);
+  for (uint32_t index = 0; index < ranges_.size(); ++index) {
+    const AddressRange& range = ranges_[index];
     const size_t last_interval = find_interval(range.last);
     for (size_t interval = find_interval(range.first); interval <= last_interval; ++interval) {
       memberships.emplace_back(interval, index);

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -19,10 +20,24 @@ inline AddressKey load_address_key(const uint8_t* bytes, bool is_ipv6) {
                  : kIpv4KeyBase | load_big_u32(bytes);
 }
 
+inline void store_address_key(uint8_t* bytes, AddressKey key) {
+  store_big_u64(bytes, uint64_t(key >> 64));
+  store_big_u64(bytes + 8, uint64_t(key));
+}
+
 inline AddressKey get_destination_key(const DigestInput& input) {
   return input.is_ipv6()
              ? load_address_key(&input.bytes[DigestInput::kIpv6DestinationOffset], true)
              : load_address_key(&input.bytes[DigestInput::kIpv4DestinationOffset], false);
+}
+
+inline AddressKey get_source_key(const DigestInput& input) {
+  return input.is_ipv6() ? load_address_key(&input.bytes[DigestInput::kIpv6SourceOffset], true)
+                         : load_address_key(&input.bytes[DigestInput::kIpv4SourceOffset], false);
+}
+
+inline bool is_ipv6_key(AddressKey key) {
+  return key >> 32 != kIpv4KeyBase >> 32;
 }
 
 IpAddress to_address(AddressKey key);
@@ -30,19 +45,36 @@ IpAddress to_address(AddressKey key);
 struct AddressRange {
   AddressKey first = 0;
   AddressKey last = 0;
+
+  bool contains(const AddressRange& other) const {
+    return first <= other.first && other.last <= last;
+  }
   auto operator<=>(const AddressRange&) const = default;
 };
 
 AddressRange to_address_range(const Prefix& prefix);
+std::vector<AddressRange> to_address_ranges(std::span<const Prefix> prefixes);
+// Returns the /24 or /48 of `address`.
+AddressRange get_subnet_range(AddressKey address);
+
+std::string encode_address_range(const AddressRange& range);
+Result<AddressRange> decode_address_range(const std::string& bytes);
 
 // Immutable, so threads may share it.
 class PrefixIndex {
  public:
-  explicit PrefixIndex(std::span<const Prefix> prefixes = {});
+  explicit PrefixIndex(std::vector<AddressRange> ranges);
+  explicit PrefixIndex(std::span<const Prefix> prefixes = {})
+      : PrefixIndex(to_address_ranges(prefixes)) {}
+
+  std::span<const AddressRange> get_ranges() const { return ranges_; }
 
   // One bit test that excludes most other destinations.
   bool may_contain(const DigestInput& input) const {
     return subnets_[input.get_destination_subnet_key() % kSubnetCount];
+  }
+  bool may_contain(AddressKey address) const {
+    return subnets_[size_t(address >> (is_ipv6_key(address) ? 80 : 8)) % kSubnetCount];
   }
 
   // Returns the indexes of all prefixes that contain `address`.
@@ -54,6 +86,7 @@ class PrefixIndex {
 
   size_t find_interval(AddressKey address) const;
 
+  std::vector<AddressRange> ranges_;
   std::bitset<kSubnetCount> subnets_;  // By the last 16 bits of the /24 or /48.
   // The prefixes' ends divide the address space into intervals. Interval i is contained in the
   // prefixes prefix_indexes_[offsets_[i]] up to prefix_indexes_[offsets_[i + 1]].
@@ -61,5 +94,8 @@ class PrefixIndex {
   std::vector<uint32_t> offsets_;
   std::vector<uint32_t> prefix_indexes_;
 };
+
+// The result's ranges are sorted and distinct.
+std::shared_ptr<const PrefixIndex> make_prefix_set(std::vector<AddressRange> ranges);
 
 }  // namespace bifrost

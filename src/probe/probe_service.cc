@@ -4,6 +4,7 @@
 
 #include "common/protocol_limits.h"
 #include "probe/search_answers.h"
+#include "trace/validation.h"
 
 namespace bifrost {
 namespace {
@@ -43,16 +44,6 @@ double get_covered_fraction(std::vector<CoverageGap> gaps, TimePoint start, Time
   return to_seconds(covered + (end - position)) / to_seconds(end - start);
 }
 
-void add_vector_baselines(const RateTable& table, TrafficFilter filter, TimePoint now,
-                          wire::SampleResponse& response) {
-  const TimePoint end = now - 1ms * response.rates().onset_age_ms() - kMaxPathDelay;
-  for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
-    filter.vector = static_cast<Vector>(vector);
-    response.add_vector_baseline_pps(
-        table.find_baseline(filter, end).value_or(Baseline{}).rate.pps);
-  }
-}
-
 }  // namespace
 
 ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& store,
@@ -66,7 +57,11 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       recorders_(loop, store),
       searcher_(loop, store, recorders_, options.max_mirror_delay),
       monitor_(loop, store, recorders_, options.rate_file_system),
-      sampler_(loop, recorders_, options.sample_history, options.max_mirror_delay),
+      sampler_(loop, store, recorders_, options.sample_history, options.max_mirror_delay),
+      profiles_(loop, monitor_.get_ceilings(), sampler_, sampler_.get_handshakes(),
+                options.rate_file_system),
+      sample_responder_(monitor_, sampler_, profiles_, options.max_mirror_delay),
+      learns_profiles_(options.sample_history > 0s),
       // The random phase staggers the syncs of probes that share a disk.
       next_rotation_time_(loop.now() +
                           Duration(loop.generate_random() % kRotationInterval.count())),
@@ -140,16 +135,17 @@ void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
   }
   own_prefixes_ = *own_prefixes;
   sampler_.set_own_prefixes(*own_prefixes);
+  if (learns_profiles_) profiles_.set_own_prefixes(*own_prefixes);
   monitor_.set_protected_prefixes(*protected_prefixes);
 }
 
 Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest& request) {
   const TimeEstimate reference =
       transport_.get_peer_status(manager)->to_local_time(request.reference());
-  std::optional<TrafficFilter> filter;
+  std::vector<TrafficFilter> filters;
   std::optional<TimeEstimate> onset;
   if (request.has_watch()) {
-    BIFROST_ASSIGN(filter, from_wire(request.watch().filter()));
+    BIFROST_ASSIGN(filters, decode_watched_filters(request.watch()));
   }
   if (request.watch().has_onset_age_ms()) {
     const auto age_ms = int64_t(std::min<uint64_t>(request.watch().onset_age_ms(), kMaxOnsetAgeMs));
@@ -159,11 +155,11 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
                                  reference,
                                  1ms * request.timeout_ms(),
                                  {kDirections.begin(), kDirections.end()}},
-                                [this, manager, filter, onset,
+                                [this, manager, filters = std::move(filters), onset,
                                  request_id = request.request_id()](const SearchResult& search) {
                                   Envelope message;
                                   *message.mutable_lookup_response() =
-                                      build_lookup_response(search, filter, onset);
+                                      build_lookup_response(search, filters, onset);
                                   message.mutable_lookup_response()->set_request_id(request_id);
                                   transport_.send(manager, message);
                                   lookup_counter_.Increment();
@@ -171,25 +167,29 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
 }
 
 wire::LookupResponse ProbeService::build_lookup_response(
-    const SearchResult& search, const std::optional<TrafficFilter>& watched_filter,
+    const SearchResult& search, std::span<const TrafficFilter> watched_filters,
     const std::optional<TimeEstimate>& onset) {
+  const bool has_watch = !watched_filters.empty();
+  if (has_watch) monitor_.watch_filters(watched_filters);
   wire::LookupResponse response;
   for (const DirectionSearchResult& result : search.directions) {
-    wire::DirectionResult message =
-        encode_direction_result(search, result, watched_filter.has_value());
-    if (watched_filter) {
-      *message.mutable_rates() = monitor_.report_rates(*watched_filter, result.direction, onset);
-      if (result.has_identical_matches) start_fast_rotation(result.direction);
+    wire::DirectionResult message = encode_direction_result(search, result, has_watch);
+    bool has_traffic = false;
+    for (const TrafficFilter& filter : watched_filters) {
+      wire::RateReport& rates =
+          message.has_rates() ? *message.add_further_rates() : *message.mutable_rates();
+      rates = monitor_.report_rates(filter, result.direction, search.reference.time, onset);
+      has_traffic |= rates.peak_pps() > 0 || rates.offered_pps() > 0 || rates.baseline_pps() > 0;
     }
-    const bool has_traffic = message.rates().peak_pps() > 0 || message.rates().baseline_pps() > 0;
+    if (has_watch && result.has_identical_matches) start_fast_rotation(result.direction);
     if (message.matches().empty() && !message.has_unknown() && !has_traffic) continue;
-    if (watched_filter) {
+    if (has_watch) {
       *message.mutable_rates()->mutable_series() =
-          monitor_.report_series(*watched_filter, result.direction, search.reference.time);
+          monitor_.report_series(watched_filters[0], result.direction, search.reference.time);
     }
-    if (watched_filter && !search.samples.empty()) {
+    if (has_watch && !search.samples.empty()) {
       message.set_window_expected_false_matches(searcher_.get_window_false_matches(
-          search, result.direction, watched_filter->destination));
+          search, result.direction, watched_filters[0].destination));
     }
     *response.add_results() = std::move(message);
   }
@@ -217,33 +217,13 @@ Result<> ProbeService::handle_summary_request(const NodeId& manager,
 Result<> ProbeService::handle_sample_request(const NodeId& manager,
                                              const wire::SampleRequest& request) {
   BIFROST_TRY(validate_direction(request.direction()));
-  BIFROST_ASSIGN(const TrafficFilter filter, from_wire(request.filter()));
-  const PeerStatus peer = *transport_.get_peer_status(manager);
-  const SampleQuery query{.filter = filter,
-                          .direction = request.direction(),
-                          .after = {peer.to_local_time(request.after_ns()), peer.clock_error},
-                          .min_count = request.min_count(),
-                          .max_count = request.max_count(),
-                          .timeout = 1ms * request.timeout_ms()};
-  return sampler_.draw_samples(query, [this, manager, filter, request](DrawnSamples drawn) {
-    Envelope message;
-    wire::SampleResponse& response = *message.mutable_sample_response();
-    response.set_request_id(request.request_id());
-    *response.mutable_reference() = to_wire(TimeEstimate{drawn.reference_time});
-    *response.mutable_samples() = std::move(drawn.samples);
-    response.set_offered_count(drawn.offered_count);
-    *response.mutable_rates() = monitor_.report_rates(filter, request.direction(), std::nullopt);
-    const RateTable& table = monitor_.get_rate_table(request.direction());
-    if (request.include_history()) {
-      const TimePoint end = std::min(monitor_.get_table_end(), drawn.reference_time);
-      const std::vector<float> history = table.get_history(filter, end);
-      response.mutable_history_pps()->Assign(history.begin(), history.end());
-      response.set_history_age_ms(to_milliseconds(drawn.reference_time - end));
-      if (filter.vector == wire::VECTOR_ANY)
-        add_vector_baselines(table, filter, loop_.now(), response);
-    }
-    transport_.send(manager, message);
-  });
+  return sample_responder_.handle_request(request, *transport_.get_peer_status(manager),
+                                          [this, manager](wire::SampleResponse response) {
+                                            Envelope message;
+                                            *message.mutable_sample_response() =
+                                                std::move(response);
+                                            transport_.send(manager, message);
+                                          });
 }
 
 Result<> ProbeService::handle_evidence_request(const NodeId& manager,
@@ -275,6 +255,10 @@ void ProbeService::run_tick() {
   recorders_.synchronize_inputs();
   monitor_.close_slice();
   sampler_.start_slice();
+  for (const Direction direction : kDirections) {
+    profiles_.learn_seconds(direction, monitor_.take_seconds(direction));
+  }
+  profiles_.write_if_due();
   const TimePoint now = loop_.now();
   // One tick after a rotation, its sync has usually finished.
   if (std::exchange(has_new_rotation_, false)) send_status_if_due();
@@ -288,7 +272,7 @@ void ProbeService::run_tick() {
     has_new_rotation_ = true;
   }
   const Duration interval =
-      monitor_.is_quiet() && !sampler_.has_samples() ? kRotationInterval : kTickInterval;
+      monitor_.is_quiet() && !sampler_.has_recent_samples() ? kRotationInterval : kTickInterval;
   const Duration delay = (next_rotation_time_ - now - 1ns) % interval + 1ns;
   tick_timer_ =
       loop_.schedule(std::max<Duration>(now + delay - loop_.now(), 0s), [this] { run_tick(); });

@@ -13,8 +13,7 @@
 #include "common/transport.h"
 #include "probe/digest_searcher.h"
 #include "probe/flood_detector.h"
-#include "probe/packet_sampler.h"
-#include "probe/traffic_monitor.h"
+#include "probe/sample_responder.h"
 
 namespace bifrost {
 
@@ -23,10 +22,10 @@ struct ProbeOptions {
   Duration max_mirror_delay = 50ms;
   // Managers get a status this often, and when the seal acknowledgment or an input's state changes.
   Duration status_interval = 1s;
-  // How long samples of outbound packets toward the member's own prefixes are kept in memory.
-  Duration sample_history = 4s;
+  // How long samples of packets toward the member's own prefixes are kept in memory.
+  Duration sample_history = 60s;
   DetectorOptions detector;
-  std::shared_ptr<FileSystem> rate_file_system;                       // For the RateArchive.
+  std::shared_ptr<FileSystem> rate_file_system;                       // For ceilings and profiles.
   std::function<void(wire::ProbeStatus& status)> add_input_problems;  // Optional.
 };
 
@@ -48,7 +47,7 @@ class ProbeService {
   Result<> handle_sample_request(const NodeId& manager, const wire::SampleRequest& request);
   Result<> handle_evidence_request(const NodeId& manager, const wire::EvidenceRequest& request);
   wire::LookupResponse build_lookup_response(const SearchResult& search,
-                                             const std::optional<TrafficFilter>& watched_filter,
+                                             std::span<const TrafficFilter> watched_filters,
                                              const std::optional<TimeEstimate>& onset);
   // Answers a request that failed with `is_busy`, because an empty response means "not seen".
   template <typename Response>
@@ -74,6 +73,9 @@ class ProbeService {
   DigestSearcher searcher_;
   TrafficMonitor monitor_;
   PacketSampler sampler_;
+  ProfileKeeper profiles_;
+  SampleResponder sample_responder_;
+  const bool learns_profiles_;
   std::array<std::optional<FloodDetector>, 2> detectors_;  // These arrays are indexed by Direction.
   std::array<std::optional<TimePoint>, 2> fast_rotation_ends_;
   std::array<Timer, 2> fast_rotation_timers_;

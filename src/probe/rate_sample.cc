@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxSampledCount = 4096;
 constexpr double kTargetSampledCount = 3072;
+constexpr double kStandardErrorCount = 4;
 
 RateEntry make_entry(const DigestInput& input, uint8_t ttl, double weight) {
   RateEntry entry{.destination = get_destination_key(input),
@@ -33,9 +34,20 @@ bool matches_entry(const TrafficFilter& filter, const RateEntry& entry) {
 
 }  // namespace
 
+// Solves bound - count = kStandardErrorCount * sqrt(bound * (resolution - 1)).
+double compute_max_count(double count, double resolution) {
+  const double offset = kStandardErrorCount * kStandardErrorCount * (resolution - 1) / 2;
+  return count + offset + std::sqrt(offset * (2 * count + offset));
+}
+
+double compute_min_count(double count, double variance) {
+  return std::max(count - kStandardErrorCount * std::sqrt(variance), 0.0);
+}
+
 void RateSample::merge(const RateSample& other) {
   entries_.insert(entries_.end(), other.entries_.begin(), other.entries_.end());
   resolution_ = std::max(resolution_, other.resolution_);
+  link_packet_count_ += other.link_packet_count_;
 }
 
 void RateSample::compact(size_t max_entry_count, const PrefixIndex* destinations,
@@ -119,7 +131,7 @@ void RateSampler::add_packets(const PacketBatch& batch) {
 
 RateSample RateSampler::take_sample() {
   const size_t entry_count = entries_.size();
-  RateSample sample(std::exchange(entries_, {}), weight_);
+  RateSample sample(std::exchange(entries_, {}), weight_, double(packet_count_));
   entries_.reserve(entry_count + entry_count / 4);
   weight_ = std::max(1.0, double(std::exchange(packet_count_, 0)) / kTargetSampledCount);
   skip_count_ = random_.generate_skip_count(1 / weight_);

@@ -27,6 +27,11 @@ struct TrafficCount {
   }
 };
 
+// Bounds on the true packet count behind the estimate `count`, at 4 standard errors. `resolution`
+// is the weight of one sampled packet.
+double compute_max_count(double count, double resolution);
+double compute_min_count(double count, double variance);
+
 // Packets with one destination and one set of vectors. The ports, length and TTL are those of one
 // of them, chosen uniformly.
 struct RateEntry {
@@ -46,8 +51,10 @@ struct RateEntry {
 class RateSample {
  public:
   RateSample() = default;
-  RateSample(std::vector<RateEntry> entries, double resolution)
-      : entries_(std::move(entries)), resolution_(resolution) {}
+  RateSample(std::vector<RateEntry> entries, double resolution, double link_packet_count = 0)
+      : entries_(std::move(entries)),
+        resolution_(resolution),
+        link_packet_count_(link_packet_count) {}
 
   void merge(const RateSample& other);
 
@@ -64,6 +71,8 @@ class RateSample {
   bool empty() const { return entries_.empty(); }
   // Traffic with fewer packets than this may have no entry.
   double get_resolution() const { return resolution_; }
+  // Includes the destinations that compact() dropped.
+  double get_link_packet_count() const { return link_packet_count_; }
 
  private:
   void combine_entries(SamplingRandom& random);
@@ -71,6 +80,7 @@ class RateSample {
 
   std::vector<RateEntry> entries_;
   double resolution_ = 1;
+  double link_packet_count_ = 0;
 };
 
 // Draws a RateSample on a capture thread. It touches only the packets that it chooses.

@@ -3,6 +3,7 @@
 // second old, and old ones cost little memory.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -13,6 +14,9 @@
 namespace bifrost {
 
 inline constexpr Duration kRateHistoryDuration = 15min;
+
+// Just under a second, because timer jitter must not add a slice to one.
+inline constexpr Duration kMinSecondDuration = 900ms;
 
 struct RateMeasurement {
   TrafficCount count;
@@ -34,7 +38,9 @@ struct RateSlice {
   RateSample sample;
   bool has_gap = false;    // A large part of the traffic may be missing.
   bool has_stall = false;  // Packets may be counted in a later slice than that of their arrival.
+  Duration backlog{};      // Its packets may have arrived this long before `start`.
 
+  bool is_complete() const { return !has_gap && !has_stall; }
   RateMeasurement measure_rate(const TrafficFilter& filter) const {
     return {sample.count_packets(filter), end - start};
   }
@@ -56,6 +62,11 @@ class RateTable {
 
   // The newest slices that together span at least `duration`, oldest first.
   std::span<const RateSlice> get_recent_slices(Duration duration) const;
+
+  // The slices that end after `time`, oldest first.
+  std::span<const RateSlice> get_slices_since(TimePoint time) const {
+    return {std::ranges::upper_bound(slices_, time, {}, &RateSlice::end), slices_.end()};
+  }
 
   // Measures less than one second, or up to 3 s but not before `onset` if packets are few.
   RateMeasurement measure_current_rate(const TrafficFilter& filter,

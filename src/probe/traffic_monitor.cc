@@ -2,25 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/fault_counter.h"
 #include "common/protocol_limits.h"
 #include "evidence/onset.h"
 
 namespace bifrost {
 namespace {
 
-constexpr Duration kMinSliceDuration = 100ms;
+constexpr Duration kMinSliceDuration = 20ms;
+// A report includes the packets of all but this much time.
+constexpr Duration kMaxReportDelay = 250ms;
+constexpr Duration kMaxNegligibleLag = 100ms;
 // Beyond these, the probe or its input has stalled.
 constexpr Duration kMaxLiveSliceDuration = 2s;
 constexpr Duration kMaxInputLag = 300ms;
-constexpr Duration kExactWindow = 1900ms;
 constexpr Duration kSustainedWindow = 9900ms;
-// Mirrored traffic arrives in bursts, so a shorter count is noisy however many packets it has.
-constexpr Duration kMinExactWindow = 450ms;
 // Two onsets that are closer than this are estimates of the same one.
 constexpr Duration kOnsetTolerance = 500ms;
 // Onsets come from histories of whole seconds.
 constexpr Duration kMaxOnsetError = 1s;
-constexpr Duration kPeakCacheLifetime = 10s;
 constexpr PacketRate kMaxQuietRate{500};
 constexpr double kMaxNegligibleLoss = 0.1;
 
@@ -34,6 +34,11 @@ RateMeasurement sum_measurements(std::span<const RateMeasurement> measurements, 
   return total;
 }
 
+CountedSlice estimate_slice(const RateSlice& slice, const TrafficFilter& filter) {
+  return {slice.start, slice.end, slice.backlog, slice.sample.count_packets(filter),
+          slice.sample.get_resolution()};
+}
+
 }  // namespace
 
 TrafficMonitor::TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
@@ -42,7 +47,8 @@ TrafficMonitor::TrafficMonitor(EventLoop& loop, const DigestStore& store, Record
       store_(store),
       recorders_(recorders),
       links_{make_link_traffic(wire::DIRECTION_IN), make_link_traffic(wire::DIRECTION_OUT)},
-      archive_(loop, std::move(rate_file_system)),
+      archive_(loop, rate_file_system),
+      ceilings_(loop, std::move(rate_file_system)),
       start_time_(loop.now()),
       slice_start_(start_time_) {}
 
@@ -53,7 +59,8 @@ TrafficMonitor::LinkTraffic TrafficMonitor::make_link_traffic(Direction directio
 }
 
 void TrafficMonitor::set_protected_prefixes(std::span<const Prefix> prefixes) {
-  protected_prefixes_ = std::make_unique<PrefixIndex>(prefixes);
+  protected_prefixes_ = make_prefix_set(to_address_ranges(prefixes));
+  ceilings_.set_protected_prefixes(protected_prefixes_);
 }
 
 bool TrafficMonitor::is_quiet() const {
@@ -66,11 +73,18 @@ void TrafficMonitor::close_slice() {
   for (const Direction direction : kDirections) add_table_slice(direction, now);
   const TimePoint slice_start = std::exchange(slice_start_, now);
   archive_.write_slices();
+  ceilings_.write_if_due();
 
   collect_counts(
       std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry < now; }) > 0);
   for (auto& [filter, watch] : watches_) {
-    for (WatchedTraffic& traffic : watch.directions) {
+    for (const Direction direction : kDirections) {
+      WatchedTraffic& traffic = watch.directions[direction];
+      const RateSlice& slice = get_rate_table(direction).get_slices_since(slice_start).back();
+      const bool is_exact = watch.start <= slice_start || !filter.pattern.is_empty();
+      traffic.rate.add_slice(is_exact ? CountedSlice{std::max(slice_start, watch.start), now,
+                                                     slice.backlog, traffic.open_count, 1, true}
+                                      : estimate_slice(slice, filter));
       if (watch.counted_since <= slice_start) {
         std::vector<ExactCount>& counts = traffic.series_counts;
         if (counts.size() == kMaxSeriesSliceCount) counts.erase(counts.begin());
@@ -102,11 +116,15 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   slice.has_gap = lost_s > kMaxNegligibleLoss * duration_s;
 
   LinkTraffic& link = links_[direction];
-  const bool was_stalled = std::exchange(
-      link.is_stalled, now - recorders_.get_drained_through(direction) > kMaxInputLag);
-  slice.has_stall = was_stalled || link.is_stalled || now - slice_start_ > kMaxLiveSliceDuration;
+  const Duration start_lag =
+      std::exchange(link.input_lag, now - recorders_.get_drained_through(direction));
+  if (start_lag > kMaxNegligibleLag) slice.backlog = start_lag;
+  slice.has_stall = std::max(start_lag, link.input_lag) > kMaxInputLag ||
+                    now - slice_start_ > kMaxLiveSliceDuration;
   link.table.add_slice(std::move(slice), protected_prefixes_.get());
   archive_.add_slice(direction, link.table.get_recent_slices(1ns).back());
+  std::ranges::move(ceilings_.learn_seconds(direction, link.table),
+                    std::back_inserter(link.new_seconds));
   link.packet_counter.Increment(double(packet_count));
   link.rate.pps =
       std::lerp(link.rate.pps, double(packet_count) / duration_s, std::min(2 * duration_s, 1.0));
@@ -116,8 +134,12 @@ void TrafficMonitor::collect_counts(bool have_watches_changed) {
   const std::shared_ptr<const FilterSet> previous = counted_filters_;
   if (have_watches_changed) {
     std::vector<TrafficFilter> filters;
-    filters.reserve(watches_.size());
-    for (const auto& [filter, watch] : watches_) filters.push_back(filter);
+    std::vector<AddressRange> destinations;
+    for (const auto& [filter, watch] : watches_) {
+      filters.push_back(filter);
+      destinations.push_back(to_address_range(filter.destination));
+    }
+    ceilings_.set_watched_ranges(RangeSet(std::move(destinations)));
     counted_filters_ = filters.empty() ? nullptr : std::make_shared<FilterSet>(std::move(filters));
     get_gauge("probe_watches", "Filters that are counted exactly.").Set(double(watches_.size()));
   }
@@ -137,58 +159,75 @@ void TrafficMonitor::collect_counts(bool have_watches_changed) {
   }
 }
 
-void TrafficMonitor::add_watch(const TrafficFilter& filter) {
-  close_slice();  // The first report should include the latest packets.
-  if (watches_.size() == kMaxWatchCount) {
-    get_counter("probe_refused_watches_total",
-                "Reports estimated because the watch table was full.")
-        .Increment();
-    return;
+// The rate table has no sources or TCP fields, so a filter with a pattern starts without a history.
+TrafficMonitor::Watch TrafficMonitor::make_watch(const TrafficFilter& filter) const {
+  Watch watch{.start = loop_.now(), .counted_since = loop_.now()};
+  if (!filter.pattern.is_empty()) return watch;
+  for (const Direction direction : kDirections) {
+    for (const RateSlice& slice : get_rate_table(direction).get_recent_slices(kRetentionWindow)) {
+      watch.directions[direction].rate.add_slice(estimate_slice(slice, filter));
+    }
   }
-  watches_[filter].counted_since = loop_.now();
-  collect_counts(true);
-  if (watches_.size() == kMaxWatchCount) {
-    spdlog::warn("the limit of {} watches is reached; further rates are estimates", kMaxWatchCount);
+  return watch;
+}
+
+void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters) {
+  const auto is_watched = [&](const TrafficFilter& filter) { return watches_.contains(filter); };
+  if (!std::ranges::all_of(filters, is_watched) || loop_.now() - slice_start_ > kMaxReportDelay) {
+    close_slice();
   }
+  const size_t previous_count = watches_.size();
+  for (const TrafficFilter& filter : filters) {
+    auto watch = watches_.find(filter);
+    if (watch == watches_.end() && watches_.size() == kMaxWatchCount) {
+      static FaultCounter counter("probe_refused_watches_total",
+                                  "Reports estimated because the watch table was full.");
+      counter.record(loop_, "the limit of {} watches is reached; {} is not counted exactly",
+                     kMaxWatchCount, filter);
+      continue;
+    }
+    if (watch == watches_.end()) watch = watches_.emplace(filter, make_watch(filter)).first;
+    watch->second.expiry = loop_.now() + kWatchLifetime;
+  }
+  if (watches_.size() != previous_count) collect_counts(true);
+}
+
+Duration TrafficMonitor::get_counted_time(Direction direction, TimePoint start) const {
+  start = std::max(start, slice_start_ - kRetentionWindow);
+  Duration total{};
+  for (const RateSlice& slice : get_rate_table(direction).get_slices_since(start)) {
+    if (slice.is_complete()) total += slice.end - std::max(slice.start, start);
+  }
+  return total;
 }
 
 wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direction direction,
+                                              TimePoint reference_time,
                                               const std::optional<TimeEstimate>& onset) {
-  if (!watches_.contains(filter)) add_watch(filter);
-  Watch temporary_watch;
+  std::optional<Watch> refused_watch;
   const auto entry = watches_.find(filter);
-  Watch& watch = entry != watches_.end() ? entry->second : temporary_watch;
-  watch.expiry = loop_.now() + kWatchLifetime;
+  Watch& watch =
+      entry != watches_.end() ? entry->second : refused_watch.emplace(make_watch(filter));
   WatchedTraffic& traffic = watch.directions[direction];
-  const RateTable& table = get_rate_table(direction);
-
-  RateMeasurement offered = sum_measurements(traffic.exact_slices, kExactWindow);
-  bool is_exact = offered.duration >= kExactWindow;
-  if (!is_exact) {
-    const RateMeasurement estimate =
-        table.measure_current_rate(filter, onset ? std::optional(onset->time) : std::nullopt);
-    is_exact = offered.duration >= kMinExactWindow &&
-               offered.count.observed_count > estimate.count.observed_count;
-    if (!is_exact) offered = estimate;
-  }
-  if (onset) update_baseline(filter, table, *onset, traffic);
-  update_peak(filter, table, offered.get_rate(), traffic);
-
   wire::RateReport report;
-  report.set_offered_pps(offered.get_rate().pps);
-  report.set_observed_packet_count(offered.count.observed_count);
-  report.set_is_exact(is_exact);
-  report.set_mean_ttl(offered.count.ttl_sum / std::max(offered.count.packet_count, 1.0));
+  traffic.rate.fill_report(reference_time, report);
+  report.set_counted_ms(to_milliseconds(
+      get_counted_time(direction, filter.pattern.is_empty() ? TimePoint::min() : watch.start)));
+  if (const auto ceilings = ceilings_.get_table(direction).find_ceilings(filter.destination)) {
+    report.set_ceiling_pps((*ceilings)[filter.vector]);
+  }
+  if (!filter.pattern.is_empty()) return report;
+
+  if (onset) update_baseline(filter, get_rate_table(direction), *onset, traffic);
   const RateMeasurement sustained = sum_measurements(traffic.exact_slices, kSustainedWindow);
   report.set_sustained_packet_count(sustained.count.observed_count);
   report.set_sustained_duration_ms(to_milliseconds(sustained.duration));
-  report.set_peak_pps(traffic.peak_rate.pps);
   if (traffic.baseline) {
     report.set_baseline_pps(traffic.baseline->rate.pps);
     report.set_baseline_resolution_pps(traffic.baseline->resolution.pps);
     report.set_baseline_duration_ms(to_milliseconds(traffic.baseline->duration));
   }
-  if (traffic.peak_rate.pps > 0) report_rise(filter, direction, report);
+  if (report.peak_pps() > 0) report_rise(filter, direction, report);
   return report;
 }
 
@@ -248,16 +287,6 @@ void TrafficMonitor::update_baseline(const TrafficFilter& filter, const RateTabl
     traffic.baseline = baseline;
     traffic.baseline_end = end;
   }
-}
-
-void TrafficMonitor::update_peak(const TrafficFilter& filter, const RateTable& table,
-                                 PacketRate current_rate, WatchedTraffic& traffic) const {
-  if (loop_.now() >= traffic.peak_expiry) {
-    const std::vector<float> history = table.get_history(filter, slice_start_, kRetentionWindow);
-    traffic.peak_rate = {history.empty() ? 0 : std::ranges::max(history)};
-    traffic.peak_expiry = loop_.now() + kPeakCacheLifetime;
-  }
-  traffic.peak_rate = std::max(traffic.peak_rate, current_rate);
 }
 
 }  // namespace bifrost

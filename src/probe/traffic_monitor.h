@@ -8,6 +8,8 @@
 #include <optional>
 
 #include "common/metrics.h"
+#include "probe/ceiling_keeper.h"
+#include "probe/filter_rate.h"
 #include "probe/rate_archive.h"
 #include "probe/rate_table.h"
 #include "probe/recorder_group.h"
@@ -17,7 +19,7 @@ namespace bifrost {
 
 class TrafficMonitor {
  public:
-  static constexpr size_t kMaxWatchCount = 1024;
+  static constexpr size_t kMaxWatchCount = 4096;
   static constexpr Duration kWatchLifetime = 90s;
 
   TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
@@ -30,14 +32,21 @@ class TrafficMonitor {
   // synchronize_inputs().
   void close_slice();
 
-  // Starts or renews the watch of `filter`. With kMaxWatchCount other watches, the report is an
-  // estimate and nothing is kept. `onset` is the start of the flood at the victim.
+  // Starts or renews the watches. Beyond kMaxWatchCount, a filter's reports remain estimates.
+  void watch_filters(std::span<const TrafficFilter> filters);
+  // `onset` is the start of the flood at the victim.
   wire::RateReport report_rates(const TrafficFilter& filter, Direction direction,
-                                const std::optional<TimeEstimate>& onset);
+                                TimePoint reference_time,
+                                const std::optional<TimeEstimate>& onset = {});
   wire::RateSeries report_series(const TrafficFilter& filter, Direction direction,
                                  TimePoint reference_time) const;
 
   const RateTable& get_rate_table(Direction direction) const { return links_[direction].table; }
+  const CeilingKeeper& get_ceilings() const { return ceilings_; }
+  // Returns the seconds that the ceilings have learned since the last call.
+  std::vector<RecordedSecond> take_seconds(Direction direction) {
+    return std::exchange(links_[direction].new_seconds, {});
+  }
   TimePoint get_table_end() const { return slice_start_; }
   // Of all packets, smoothed over about a second.
   PacketRate get_link_rate(Direction direction) const { return links_[direction].rate; }
@@ -50,7 +59,8 @@ class TrafficMonitor {
     RateTable table;
     prometheus::Counter& packet_counter;
     PacketRate rate;
-    bool is_stalled = false;  // At the end of the last slice.
+    Duration input_lag{};  // At the end of the last slice.
+    std::vector<RecordedSecond> new_seconds;
   };
   struct WatchedTraffic {
     TrafficCount open_count;
@@ -59,17 +69,18 @@ class TrafficMonitor {
     std::optional<Baseline> baseline;
     std::optional<TimePoint> baseline_onset;  // The latest one requested.
     TimePoint baseline_end;                   // Of the time in which `baseline` was measured.
-    PacketRate peak_rate;
-    TimePoint peak_expiry;
+    FilterRate rate;
   };
   struct Watch {
+    TimePoint start;
     TimePoint counted_since;
     TimePoint expiry;
     std::array<WatchedTraffic, 2> directions;
   };
 
   LinkTraffic make_link_traffic(Direction direction);
-  void add_watch(const TrafficFilter& filter);
+  Watch make_watch(const TrafficFilter& filter) const;
+  Duration get_counted_time(Direction direction, TimePoint start) const;
   void add_table_slice(Direction direction, TimePoint now);
   // Moves the recorders' counts to the watches, and makes the recorders count the current watches.
   void collect_counts(bool have_watches_changed);
@@ -77,15 +88,14 @@ class TrafficMonitor {
                        const TimeEstimate& onset, WatchedTraffic& traffic) const;
   void report_rise(const TrafficFilter& filter, Direction direction,
                    wire::RateReport& report) const;
-  void update_peak(const TrafficFilter& filter, const RateTable& table, PacketRate current_rate,
-                   WatchedTraffic& traffic) const;
 
   EventLoop& loop_;
   const DigestStore& store_;
   RecorderGroup& recorders_;
   std::array<LinkTraffic, 2> links_;  // Indexed by Direction.
   RateArchive archive_;
-  std::unique_ptr<PrefixIndex> protected_prefixes_;
+  CeilingKeeper ceilings_;
+  std::shared_ptr<const PrefixIndex> protected_prefixes_;
   const TimePoint start_time_;
   TimePoint slice_start_;
   std::map<TrafficFilter, Watch> watches_;

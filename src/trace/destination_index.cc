@@ -79,7 +79,10 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
   if (query.has_watch()) {
     const Prefix prefix = *from_wire(get_destination(query.watch().filter()));
     if (!set_watched_slots(prefix, scope)) return std::nullopt;
-    scope.traffic_start = std::min(scope.start, earliest - kEvidenceWindow);
+    // Leases are renewed from the peak of the retention window, which may be an earlier pulse.
+    const bool needs_peak = samples.empty() || !query.watch().further_filters().empty();
+    scope.traffic_start =
+        std::min(scope.start, earliest - (needs_peak ? kRetentionWindow : kEvidenceWindow));
   }
   // A later end would make every probe wait for its mirror delay, which rates do not need.
   if (!samples.empty()) {

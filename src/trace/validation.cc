@@ -46,9 +46,10 @@ Result<> validate_query(const wire::Query& query, const Member& origin) {
   BIFROST_TRY(validate_samples(query.samples(), origin));
   BIFROST_TRY(validate_sampled_links(query));
   if (!query.has_watch()) return {};
-  BIFROST_ASSIGN(const TrafficFilter filter, from_wire(query.watch().filter()));
-  if (!origin.may_protect(filter.destination)) {
-    return make_error(ErrorCode::kForbidden, "{} may not watch {}", origin.asn, filter.destination);
+  BIFROST_ASSIGN(const auto filters, decode_watched_filters(query.watch()));
+  const Prefix& destination = filters.front().destination;
+  if (!origin.may_protect(destination)) {
+    return make_error(ErrorCode::kForbidden, "{} may not watch {}", origin.asn, destination);
   }
   return {};
 }
@@ -61,17 +62,31 @@ bool is_valid_gap(const wire::Gap& gap) {
          is_valid_age(gap.end_age_ms()) && gap.lost_fraction() >= 0 && gap.lost_fraction() <= 1;
 }
 
-Result<> validate_direction_result(const wire::DirectionResult& result, size_t sample_count) {
-  if (!wire::Direction_IsValid(result.direction())) return make_input_error("invalid direction");
-  for (const double value :
-       {result.expected_false_matches(), result.window_expected_false_matches(),
-        result.rates().offered_pps(), result.rates().baseline_pps(), result.rates().mean_ttl(),
-        result.rates().baseline_resolution_pps(), result.rates().peak_pps(),
-        result.rates().pre_onset_pps()}) {
+Result<> validate_quantities(std::initializer_list<double> values) {
+  for (const double value : values) {
     if (!std::isfinite(value) || value < 0) {
       return make_input_error("rate or false-match count {} is negative or not finite", value);
     }
   }
+  return {};
+}
+
+Result<> validate_rates(const wire::RateReport& rates) {
+  return validate_quantities({rates.offered_pps(), rates.mean_ttl(), rates.peak_pps(),
+                              rates.ceiling_pps(), rates.baseline_pps(),
+                              rates.baseline_resolution_pps(), rates.pre_onset_pps()});
+}
+
+Result<> validate_direction_result(const wire::DirectionResult& result, size_t sample_count) {
+  if (!wire::Direction_IsValid(result.direction())) return make_input_error("invalid direction");
+  BIFROST_TRY(validate_quantities(
+      {result.expected_false_matches(), result.window_expected_false_matches()}));
+  BIFROST_TRY(validate_rates(result.rates()));
+  if (result.further_rates_size() > kMaxFurtherFilterCount) {
+    return make_input_error("{} further rates exceed the limit of {}", result.further_rates_size(),
+                            kMaxFurtherFilterCount);
+  }
+  for (const wire::RateReport& rates : result.further_rates()) BIFROST_TRY(validate_rates(rates));
   if (!std::ranges::all_of(result.gaps(), is_valid_gap)) return make_input_error("invalid gap");
   for (const wire::BucketMatches& matches : result.matches()) {
     BIFROST_TRY(decode_index_set(matches.samples(), sample_count));
@@ -98,6 +113,23 @@ Result<> validate_link_result(const wire::LinkResult& link, size_t sample_count)
 }
 
 }  // namespace
+
+Result<std::vector<TrafficFilter>> decode_watched_filters(const wire::Watch& watch) {
+  if (watch.further_filters_size() > kMaxFurtherFilterCount) {
+    return make_input_error("{} further filters exceed the limit of {}",
+                            watch.further_filters_size(), kMaxFurtherFilterCount);
+  }
+  std::vector<TrafficFilter> filters(1);
+  BIFROST_ASSIGN(filters.front(), from_wire(watch.filter()));
+  for (const wire::TrafficFilter& message : watch.further_filters()) {
+    BIFROST_ASSIGN(filters.emplace_back(), from_wire(message));
+    if (!filters.front().destination.contains(filters.back().destination)) {
+      return make_input_error("the further filter's destination {} is outside {}",
+                              filters.back().destination, filters.front().destination);
+    }
+  }
+  return filters;
+}
 
 Result<> validate_request(const wire::Request& request, Asn origin, const Roster& roster) {
   const Member* member = roster.find_member(origin);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/result.h"
+#include "packet/traffic_filter.h"
 #include "roster/signature.h"
 #include "trace/request_handler.h"
 
@@ -20,6 +21,9 @@ struct VerifiedRequest : IncomingRequest {
   std::string hash;
   wire::Priority priority = wire::PRIORITY_TRACE;  // From get_effective_priority().
 };
+
+// Returns the watch's filter and then its further filters.
+Result<std::vector<TrafficFilter>> decode_watched_filters(const wire::Watch& watch);
 
 // Requires a body, and that a query's samples and watch lie in the prefixes of `origin`.
 Result<> validate_request(const wire::Request& request, Asn origin, const Roster& roster);

@@ -76,23 +76,38 @@ TEST(TrafficMatcherTest, EqualsItsFilter) {
   const auto choose_field = [&] {
     return choose(std::initializer_list<std::optional<uint16_t>>{{}, {}, {}, {}, 0, 20, 53});
   };
+  const auto choose_pattern = [&] {
+    HeaderPattern pattern;
+    const auto is_chosen = [&] { return random() % 10 == 0; };
+    if (is_chosen()) pattern.protocol = choose({kProtocolTcp, kProtocolUdp});
+    if (is_chosen()) pattern.upper_layer_lengths = {8, choose({uint16_t{19}, uint16_t{300}})};
+    if (is_chosen()) pattern.tcp_flags = choose({kTcpFlagSyn, kTcpFlagAck});
+    if (is_chosen()) pattern.tcp_window = choose({0, 0xff00, 0xffff});
+    if (is_chosen()) pattern.ttls = {64, choose({uint16_t{64}, uint16_t{200}})};
+    if (is_chosen()) pattern.sources = {make_prefix(choose_address(), 30)};
+    return pattern;
+  };
   int match_count = 0;
   // The latest inputs: two vector groups and a remainder.
   std::vector<DigestInput> inputs(19, build_digest_input({}));
   std::vector<uint8_t> ttls(inputs.size());
-  for (int index = 0; index < 200'000; ++index) {
+  for (int index = 0; index < 300'000; ++index) {
     const IpAddress address = choose_address();
     const TrafficFilter filter{make_prefix(address, random() % (address.get_bit_count() + 1)),
                                static_cast<Vector>(random() % wire::Vector_ARRAYSIZE),
-                               choose_field(), choose_field(), choose_field()};
+                               choose_field(),
+                               choose_field(),
+                               choose_field(),
+                               choose_pattern()};
     if (!validate_filter(filter)) continue;
-    const PacketSpec spec{.destination = choose_address(),
+    const PacketSpec spec{.source = choose_address(),
+                          .destination = choose_address(),
                           .protocol = static_cast<uint8_t>(choose({1, 6, 6, 17, 58})),
                           .fragment_offset = static_cast<uint16_t>(choose({0, 0, 256})),
                           .has_more_fragments = choose({false, true}),
                           .source_port = choose_field().value_or(53),
                           .destination_port = choose_field().value_or(0),
-                          .tcp_flags = static_cast<uint8_t>(random())};
+                          .tcp_flags = choose({kTcpFlagSyn, static_cast<uint8_t>(random())})};
     std::string frame = build_frame(spec, LinkType::kRawIp);
     // Shortens some IPv4 packets to a partial upper-layer header.
     if (!spec.destination.is_ipv6 && random() % 4 == 0) frame[3] -= random() % (frame[3] - 19);
@@ -101,7 +116,7 @@ TEST(TrafficMatcherTest, EqualsItsFilter) {
     ttls[index % inputs.size()] = index;
     MatchCount expected;
     for (size_t row = 0; row < inputs.size(); ++row) {
-      if (!filter.matches(inputs[row])) continue;
+      if (!filter.matches_with_ttl(inputs[row], ttls[row])) continue;
       ++expected.packet_count;
       expected.ttl_sum += ttls[row];
     }

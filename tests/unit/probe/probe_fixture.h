@@ -37,6 +37,10 @@ class ProbeTest : public testing::Test {
     Direction direction = kOut;
     uint32_t host_count = 1;  // Destinations, consecutive from that of `spec`.
     bool has_identical_packets = false;
+    bool has_random_ports = false;
+    double answered_share = 0;   // Of the SYNs. Each then has a random source port.
+    double completed_share = 0;  // Of the answered SYNs.
+    Duration ack_delay = 40ms;
     double due_packet_count = 0;
   };
 
@@ -74,6 +78,9 @@ class ProbeTest : public testing::Test {
     loop_.run_for(2s);
   }
 
+  // Call before start_probe().
+  Flow& add_initial_flow(const Flow& flow) { return flows_.emplace_back(flow); }
+
   Flow& add_flow(const Flow& flow) {
     drain_flows();
     return flows_.emplace_back(flow);
@@ -86,9 +93,48 @@ class ProbeTest : public testing::Test {
       flow.due_packet_count += flow.pps * elapsed_s;
       const auto count = size_t(flow.due_packet_count);
       flow.due_packet_count -= double(count);
-      record_packets(flow, count);
+      answer_syns(flow, record_packets(flow, count));
+    }
+    for (; !due_acks_.empty() && due_acks_.begin()->first <= loop_.now();
+         due_acks_.erase(due_acks_.begin())) {
+      record_samples(due_acks_.begin()->second.first, due_acks_.begin()->second.second);
     }
     sink_->mark_drained(loop_.now());
+  }
+
+  // Returns the SYN-ACK for `syn`.
+  static PacketSpec make_answer(const DigestInput& syn, uint32_t sequence) {
+    return {.source = syn.get_destination(),
+            .destination = syn.get_source(),
+            .source_port = *syn.get_destination_port(),
+            .destination_port = *syn.get_source_port(),
+            .tcp_sequence = sequence,
+            .tcp_acknowledgment = load_big_u32(&syn.bytes[DigestInput::kUpperLayerOffset + 4]) + 1,
+            .tcp_flags = kTcpFlagSyn | kTcpFlagAck};
+  }
+
+  // Returns the ACK for the SYN-ACK `answer`.
+  static PacketSpec make_ack(const PacketSpec& answer) {
+    PacketSpec ack = make_answer(build_digest_input(answer), answer.tcp_acknowledgment);
+    ack.tcp_flags = kTcpFlagAck;
+    return ack;
+  }
+
+  void answer_syns(const Flow& flow, std::span<const Sample> syns) {
+    if (flow.answered_share == 0) return;
+    const auto is_drawn = [&](double share) {
+      return loop_.generate_random() % 10'000 < share * 1e4;
+    };
+    std::vector<Sample> answers;
+    std::vector<Sample> acks;
+    for (const Sample& syn : syns) {
+      if (!is_drawn(flow.answered_share)) continue;
+      const PacketSpec answer = make_answer(syn.input, loop_.generate_random());
+      answers.push_back({build_digest_input(answer)});
+      if (is_drawn(flow.completed_share)) acks.push_back({build_digest_input(make_ack(answer))});
+    }
+    record_samples(answers, flow.direction == kOut ? kIn : kOut);
+    due_acks_.emplace(loop_.now() + flow.ack_delay, std::pair(std::move(acks), flow.direction));
   }
 
   std::vector<Sample> generate_packets(const Flow& flow, size_t count) {
@@ -96,6 +142,8 @@ class ProbeTest : public testing::Test {
     for (size_t i = 0; i < count; ++i) {
       PacketSpec spec = flow.spec;
       if (!flow.has_identical_packets) spec.tcp_sequence = spec.identification = ++packet_number_;
+      if (flow.has_random_ports || flow.answered_share > 0)
+        spec.source_port = loop_.generate_random();
       uint8_t* host = &spec.destination.bytes[spec.destination.get_bytes().size() - 4];
       store_big_u32(host, load_big_u32(host) + loop_.generate_random() % flow.host_count);
       samples.push_back({build_digest_input(spec), loop_.now()});
@@ -164,6 +212,25 @@ class ProbeTest : public testing::Test {
     return look_up({}, kOut, filter, onset).rates();
   }
 
+  wire::SampleRequest make_sample_request(const TrafficFilter& filter, Duration max_age,
+                                          Direction direction = kOut) {
+    wire::SampleRequest request;
+    *request.mutable_filter() = to_wire(filter);
+    request.set_direction(direction);
+    request.set_after_ns((loop_.now() - max_age).time_since_epoch().count());
+    request.set_max_count(4096);
+    request.set_max_handshake_count(4096);
+    request.set_max_profile_count(512);
+    request.set_max_verified_source_count(16);
+    return request;
+  }
+
+  wire::SampleResponse call_sampler(const wire::SampleRequest& request) {
+    wire::Envelope message;
+    *message.mutable_sample_request() = request;
+    return call_probe(message, wire::Envelope::kSampleResponse).sample_response();
+  }
+
   static size_t count_matches(const wire::DirectionResult& result) {
     std::set<uint32_t> matched;
     for (const wire::BucketMatches& bucket : result.matches()) {
@@ -183,7 +250,8 @@ class ProbeTest : public testing::Test {
   NodeId probe_{Asn{64512}, Role::kProbe, "a-victim"};
   std::shared_ptr<MemoryFileSystem> disk_ = std::make_shared<MemoryFileSystem>();
   DigestStoreOptions store_options_{.boot_id = "boot"};
-  ProbeOptions options_;
+  std::shared_ptr<MemoryFileSystem> rate_disk_ = std::make_shared<MemoryFileSystem>();
+  ProbeOptions options_{.rate_file_system = rate_disk_};
   std::unique_ptr<DigestStore> store_;
   std::optional<ProbeService> service_;
   PacketSink* sink_ = nullptr;
@@ -193,6 +261,7 @@ class ProbeTest : public testing::Test {
 
  private:
   std::list<Flow> flows_;
+  std::multimap<TimePoint, std::pair<std::vector<Sample>, Direction>> due_acks_;
   TimePoint last_drain_time_;
   uint32_t packet_number_ = 0;
 };

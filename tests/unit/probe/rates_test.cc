@@ -94,6 +94,95 @@ TEST_F(RatesTest, ReportsThePeakOfAFloodThatEnded) {
   EXPECT_NEAR(report.peak_pps(), 2000, 20);
 }
 
+TEST_F(RatesTest, PeakHasItsAgeAndExpiresAfterAMinute) {
+  loop_.run_for(60s);
+  Flow& flow = add_flow({make_spec(kVictim), 2000});
+  loop_.run_for(1s);
+  drain_flows();
+  flow.pps = 10;
+  loop_.run_for(30s);
+  const wire::RateReport report = watch_rates(make_filter(kVictim));
+  EXPECT_NEAR(report.peak_age_ms(), 30'000, 1000);
+  EXPECT_EQ(report.counted_ms(), 60'000);
+  loop_.run_for(32s);
+  EXPECT_NEAR(watch_rates(make_filter(kVictim)).peak_pps(), 10, 2);
+}
+
+TEST_F(RatesTest, PeakIncludesAFloodYoungerThanASecond) {
+  loop_.run_for(10s);
+  add_flow({make_spec(kVictim), 5000});
+  loop_.run_for(200ms);
+  EXPECT_NEAR(watch_rates(make_filter(kVictim)).peak_pps(), 1000, 50);
+}
+
+TEST_F(RatesTest, BacklogOfAStallDoesNotInflateThePeak) {
+  add_flow({make_spec(kVictim), 1000});
+  watch_rates(make_filter(kVictim));
+  loop_.run_for(60s);
+  is_input_stalled_ = true;
+  loop_.run_for(4s);
+  is_input_stalled_ = false;
+  loop_.run_for(3s);
+  for (const auto* destination : {"198.18.0.1", "198.18.0.0/24"}) {
+    const wire::RateReport report = watch_rates(make_filter(destination));
+    EXPECT_NEAR(report.peak_pps(), 1000, 100);
+    EXPECT_NEAR(report.counted_ms(), 56'000, 1200);
+  }
+}
+
+TEST_F(RatesTest, SamplingErrorDoesNotLiftThePeakOfAQuietHostAboveItsCeiling) {
+  add_flow({make_spec(kVictim), 5});
+  start_probe();
+  loop_.run_for(70s);
+  add_flow({make_spec("198.18.0.2"), 1'000'000});
+  loop_.run_for(3s);
+  const wire::RateReport report = watch_rates(make_filter(kVictim));
+  EXPECT_LT(report.peak_pps(), 8);
+  EXPECT_GT(report.ceiling_pps(), 20);
+}
+
+TEST_F(RatesTest, CountsFurtherFiltersWithPatterns) {
+  PacketSpec spec = make_spec(kVictim);
+  add_flow({spec, 300});
+  spec.tcp_window = 512;
+  add_flow({spec, 2000});
+  loop_.run_for(5s);
+  const auto look_up_further_rates = [&] {
+    wire::Envelope message = build_lookup({});
+    wire::Watch& watch = *message.mutable_lookup_request()->mutable_watch();
+    TrafficFilter filter = make_filter(kVictim);
+    *watch.mutable_filter() = to_wire(make_filter("198.18.0.0/24", wire::VECTOR_ANY));
+    *watch.add_further_filters() = to_wire(filter);
+    filter.pattern.tcp_window = 512;
+    *watch.add_further_filters() = to_wire(filter);
+    filter.pattern.ttls = {61, 255};
+    *watch.add_further_filters() = to_wire(filter);
+    return call_probe(message, wire::Envelope::kLookupResponse)
+        .lookup_response()
+        .results(0)
+        .further_rates();
+  };
+  auto rates = look_up_further_rates();
+  ASSERT_EQ(rates.size(), 3);
+  EXPECT_NEAR(rates[0].peak_pps(), 2300, 10);
+  EXPECT_EQ(rates[1].counted_ms(), 0);
+  loop_.run_for(3s);
+  rates = look_up_further_rates();
+  EXPECT_NEAR(rates[1].peak_pps(), 2000, 10);
+  EXPECT_NEAR(rates[1].offered_pps(), 2000, 10);
+  EXPECT_NEAR(rates[1].counted_ms(), 3000, 260);
+  EXPECT_EQ(rates[1].ceiling_pps(), rates[0].ceiling_pps());
+  EXPECT_EQ(rates[2].peak_pps(), 0);
+}
+
+TEST_F(RatesTest, RefusesAFurtherFilterOutsideTheWatch) {
+  wire::Envelope message = build_lookup({});
+  wire::Watch& watch = *message.mutable_lookup_request()->mutable_watch();
+  *watch.mutable_filter() = to_wire(make_filter(kVictim));
+  *watch.add_further_filters() = to_wire(make_filter("198.18.0.0/24"));
+  EXPECT_TRUE(call_probe(message, wire::Envelope::kLookupResponse).lookup_response().is_busy());
+}
+
 TEST_F(RatesTest, EstimatesAFloodSpreadOverMoreHostsThanTheTableHolds) {
   add_flow({make_spec("198.18.0.0"), 40'000, kOut, 1 << 16});
   loop_.run_for(2s);

@@ -71,11 +71,27 @@ TEST_F(SamplingTest, ConsecutiveRequestsNeitherRepeatNorSkipPackets) {
   EXPECT_NEAR(inputs.size(), 3000, 1);
 }
 
-TEST_F(SamplingTest, SamplesInboundPacketsOnlyFromTheRequestOnward) {
-  add_flow({make_spec(kVictim), 1000, kIn});
+TEST_F(SamplingTest, FindsAPulseAnywhereInTheLastMinute) {
+  Flow& pulse = add_flow({make_spec(kVictim), 45'000, kIn});
+  loop_.run_for(5s);
+  pulse.pps = 10;
+  loop_.run_for(54s);
+  wire::SampleRequest request = make_sample_request(make_filter(kVictim), 58s, kIn);
+  const TimePoint end = loop_.now() - 55s;
+  request.set_before_ns(end.time_since_epoch().count());
+  const wire::SampleResponse response = call_sampler(request);
+  EXPECT_EQ(get_reference_time(response), end);
+  EXPECT_GT(response.samples().ages_ms_size(), 3500);
+  EXPECT_EQ(response.ttls(), std::string(response.samples().ages_ms_size(), 60));
+  EXPECT_LE(std::ranges::max(response.samples().ages_ms()), 3000);
+  EXPECT_NEAR(response.offered_count(), 135'000, 10'000);
+}
+
+TEST_F(SamplingTest, SamplesForeignPrefixesOnlyFromTheRequestOnward) {
+  add_flow({make_spec("198.19.0.1"), 1000, kIn});
   loop_.run_for(5s);
   const TimePoint start = loop_.now();
-  const auto response = request_samples(kVictim, start - 3s, 1000, kIn);
+  const auto response = request_samples("198.19.0.1", start - 3s, 1000, kIn);
   EXPECT_GE(response.samples().ages_ms_size(), 1000);
   EXPECT_NEAR(to_seconds(loop_.now() - start), 1, 0.3);
 }

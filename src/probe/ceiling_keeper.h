@@ -1,0 +1,52 @@
+// Feeds the ceilings of both directions from the rate tables, and keeps them on disk.
+#pragma once
+
+#include <vector>
+
+#include "probe/ceiling_table.h"
+#include "probe/rate_table.h"
+#include "probe/snapshot_file.h"
+
+namespace bifrost {
+
+inline constexpr SnapshotFormat kCeilingFormat{"ceilings", "BFRSTCL1"};
+
+// About one second without a gap or a stall.
+struct RecordedSecond {
+  TimePoint start;
+  TimePoint end;
+  RangeSet exceeded_ranges;  // Destinations that were above a ceiling.
+};
+
+class CeilingKeeper {
+ public:
+  // Reads the stored ceilings, which blocks. With a null `file_system`, nothing is stored.
+  CeilingKeeper(EventLoop& loop, std::shared_ptr<FileSystem> file_system);
+
+  void set_protected_prefixes(const std::shared_ptr<const PrefixIndex>& prefixes);
+  void set_watched_ranges(RangeSet ranges);
+  const RangeSet& get_watched_ranges() const { return watched_; }
+
+  // Learns from the seconds that `rates` has gained since the last call, and returns them. Until
+  // the protected prefixes are known, the seconds wait in `rates`.
+  std::vector<RecordedSecond> learn_seconds(Direction direction, const RateTable& rates);
+  void write_if_due();
+
+  const CeilingTable& get_table(Direction direction) const { return tables_[direction]; }
+
+ private:
+  Result<> restore_tables(const wire::StoredCeilings& message);
+  bool is_dominated_by_incidents(const RateSample& sample) const;
+
+  EventLoop& loop_;
+  SnapshotFile file_;
+  SamplingRandom random_;
+  std::shared_ptr<const PrefixIndex> prefixes_;
+  RangeSet watched_;
+  std::array<CeilingTable, 2> tables_;  // These arrays are indexed by Direction.
+  std::array<TimePoint, 2> learned_through_;
+  uint64_t written_version_ = 0;
+  TimePoint write_time_;
+};
+
+}  // namespace bifrost

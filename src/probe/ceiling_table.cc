@@ -1,0 +1,315 @@
+#include "probe/ceiling_table.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+#include "common/metrics.h"
+
+namespace bifrost {
+namespace {
+
+const float kMaxMinuteGrowth = std::exp2(1.0F / 10);
+const float kMaxMinuteDecay = std::exp2(-1.0F / 120);
+
+struct RangeCount {
+  AddressRange range;
+  VectorRates packet_counts{};
+};
+
+float compute_ceiling(double peak_pps) {
+  return float(2 * peak_pps + CeilingTable::kMarginPps);
+}
+
+void raise_rates(VectorRates& rates, const VectorRates& minimums) {
+  std::ranges::transform(rates, minimums, rates.begin(), std::ranges::max);
+}
+
+bool are_rates_within(const VectorRates& rates, const VectorRates& maximums) {
+  return std::ranges::equal(rates, maximums, std::less_equal());
+}
+
+// Returns the counts of each host, subnet and protected prefix that has traffic.
+std::vector<RangeCount> count_by_range(const RateSample& sample, const PrefixIndex& prefixes) {
+  std::vector<RangeCount> hosts;
+  std::vector<RangeCount> subnets;
+  std::map<AddressRange, RangeCount> protected_counts;
+  for (const RateEntry& entry : sample.get_entries()) {
+    const std::span<const uint32_t> indexes = prefixes.find_prefixes(entry.destination);
+    if (indexes.empty()) continue;
+    const auto add_entry = [&](RangeCount& count) {
+      for (uint16_t mask = entry.vector_mask; mask != 0; mask &= mask - 1) {
+        count.packet_counts[std::countr_zero(mask)] += entry.packet_count;
+      }
+    };
+    const AddressRange host{entry.destination, entry.destination};
+    const AddressRange subnet = get_subnet_range(entry.destination);
+    add_entry(!hosts.empty() && hosts.back().range == host ? hosts.back()
+                                                           : hosts.emplace_back(RangeCount{host}));
+    if (subnets.empty() || subnets.back().range != subnet) subnets.push_back({subnet});
+    add_entry(subnets.back());
+    for (const uint32_t index : indexes) {
+      const AddressRange& range = prefixes.get_ranges()[index];
+      if (range == host || range == subnet) continue;
+      add_entry(protected_counts.try_emplace(range, RangeCount{range}).first->second);
+    }
+  }
+  hosts.insert(hosts.end(), subnets.begin(), subnets.end());
+  for (const auto& [range, count] : protected_counts) hosts.push_back(count);
+  return hosts;
+}
+
+Result<VectorRates> decode_ceilings(const wire::StoredCeilings::Entry& message) {
+  VectorRates ceilings;
+  const auto is_valid = [](float pps) { return pps >= CeilingTable::kMarginPps && pps < 1e20; };
+  if (std::cmp_not_equal(message.ceilings_pps_size(), ceilings.size()) ||
+      !std::ranges::all_of(message.ceilings_pps(), is_valid)) {
+    return make_error(ErrorCode::kCorrupt, "ceilings_pps has a wrong size or an invalid rate");
+  }
+  std::ranges::copy(message.ceilings_pps(), ceilings.begin());
+  return ceilings;
+}
+
+}  // namespace
+
+void CeilingTable::set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes) {
+  std::vector<AddressRange> added_ranges;
+  for (const AddressRange& range : prefixes->get_ranges()) {
+    if (!prefixes_ || !std::ranges::binary_search(prefixes_->get_ranges(), range)) {
+      added_ranges.push_back(range);
+    }
+  }
+  prefixes_ = std::move(prefixes);
+  if (added_ranges.empty()) return;
+  unlearned_.insert(RangeSet(std::move(added_ranges)));
+  learning_time_ = {};
+}
+
+void CeilingTable::restart_learning() {
+  unlearned_ = RangeSet({prefixes_->get_ranges().begin(), prefixes_->get_ranges().end()});
+  learning_time_ = {};
+}
+
+void CeilingTable::set_watched_ranges(const RangeSet& ranges) {
+  watched_ = ranges;
+  open_watched_.insert(ranges);
+  if (learning_time_ > 0s) interrupted_.insert(ranges);
+}
+
+RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration) {
+  const double duration_s = to_seconds(duration);
+  const double resolution = sample.get_resolution();
+  const auto unseen_pps = float(compute_max_count(0, resolution) / duration_s);
+  open_unseen_pps_ = std::max(open_unseen_pps_, unseen_pps);
+  const bool is_learning_second = learning_time_ > 0s || is_learning();
+  if (is_learning_second) {
+    if (learning_time_ == 0s) interrupted_ = watched_;
+    for (Entry& entry : defaults_) {
+      for (float& pps : entry.ceilings) pps = std::max(pps, compute_ceiling(unseen_pps));
+    }
+  }
+
+  std::vector<AddressRange> exceeded_ranges;
+  for (const auto& [range, packet_counts] : count_by_range(sample, *prefixes_)) {
+    if (watched_.overlaps(range)) continue;
+    Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
+    const bool is_unlearned = unlearned_.overlaps(range);
+    bool is_exceeded = false;
+    for (size_t vector = 0; vector < packet_counts.size(); ++vector) {
+      const double count = packet_counts[vector];
+      const double max_pps =
+          count > 0 ? compute_max_count(count, resolution) / duration_s : unseen_pps;
+      float& ceiling = entry.ceilings[vector];
+      entry.open_peaks[vector] = std::max(entry.open_peaks[vector], float(max_pps));
+      if (is_unlearned) ceiling = std::max(ceiling, compute_ceiling(max_pps));
+      is_exceeded |= count > ceiling * duration_s &&
+                     compute_min_count(count, count * (resolution - 1)) > ceiling * duration_s;
+    }
+    if (is_exceeded) exceeded_ranges.push_back(range);
+  }
+  if (entries_.size() > kMaxEntryCount) evict_entries();
+
+  if (is_learning_second && (learning_time_ += duration) >= kLearningTime) finish_learning_period();
+  if ((minute_time_ += duration) >= 1min) finish_minute();
+  return RangeSet(std::move(exceeded_ranges));
+}
+
+void CeilingTable::finish_learning_period() {
+  std::vector<AddressRange> remaining_ranges;
+  const RangeSet interrupted = unlearned_.intersect(interrupted_);
+  std::ranges::copy(interrupted.get_ranges(), std::back_inserter(remaining_ranges));
+  // A part of a protected prefix also waits for that prefix, whose ceiling is learned with it.
+  for (const AddressRange& range : unlearned_.get_ranges()) {
+    for (const uint32_t index : prefixes_->find_prefixes(range.first)) {
+      const AddressRange& prefix = prefixes_->get_ranges()[index];
+      if (!range.contains(prefix) && interrupted_.overlaps(prefix)) {
+        remaining_ranges.push_back(range);
+      }
+    }
+  }
+  unlearned_ = RangeSet(std::move(remaining_ranges));
+  // These may hold the seconds that led up to the watch.
+  std::erase_if(entries_, [&](const auto& entry) { return interrupted.overlaps(entry.first); });
+  interrupted_ = {};
+  learning_time_ = {};
+  ++version_;
+}
+
+void CeilingTable::finish_minute() {
+  bool has_changed = false;
+  const auto apply_peaks = [&](Entry& entry, bool is_watched) {
+    for (size_t vector = 0; vector < entry.ceilings.size() && !is_watched; ++vector) {
+      float& ceiling = entry.ceilings[vector];
+      const float target =
+          compute_ceiling(std::max(entry.closed_peaks[vector], closed_unseen_pps_));
+      has_changed |= target != ceiling;
+      ceiling = std::clamp(target, ceiling * kMaxMinuteDecay, ceiling * kMaxMinuteGrowth);
+    }
+    entry.closed_peaks = std::exchange(entry.open_peaks, {});
+  };
+  for (Entry& entry : defaults_) apply_peaks(entry, !has_closed_minute_);
+  closed_watched_.insert(open_watched_);
+  for (auto& [range, entry] : entries_) {
+    apply_peaks(entry, !has_closed_minute_ || closed_watched_.overlaps(range));
+  }
+  std::erase_if(entries_, [&](const auto& item) {
+    const auto& [range, entry] = item;
+    const Entry& default_entry = defaults_[get_level(range)];
+    return entry.ceilings == default_entry.ceilings &&
+           are_rates_within(entry.closed_peaks, default_entry.closed_peaks);
+  });
+  closed_watched_ = std::exchange(open_watched_, watched_);
+  closed_unseen_pps_ = std::exchange(open_unseen_pps_, 0);
+  has_closed_minute_ = true;
+  minute_time_ = {};
+  if (has_changed) ++version_;
+}
+
+// The lowest ceilings go first, so that a flood on many hosts evicts only its own new entries.
+void CeilingTable::evict_entries() {
+  using Rank = std::pair<float, float>;
+  std::vector<std::pair<Rank, std::map<AddressRange, Entry>::iterator>> candidates;
+  for (auto item = entries_.begin(); item != entries_.end(); ++item) {
+    const Entry& entry = item->second;
+    const float peak_pps =
+        std::max(entry.open_peaks[wire::VECTOR_ANY], entry.closed_peaks[wire::VECTOR_ANY]);
+    candidates.emplace_back(Rank(entry.ceilings[wire::VECTOR_ANY], peak_pps), item);
+  }
+  const size_t evicted_count = entries_.size() - kMaxEntryCount / 2;
+  std::ranges::nth_element(candidates, candidates.begin() + ptrdiff_t(evicted_count), {},
+                           [](const auto& candidate) { return candidate.first; });
+  for (const auto& [rank, item] : std::span(candidates).first(evicted_count)) {
+    Entry& default_entry = defaults_[get_level(item->first)];
+    raise_rates(default_entry.ceilings, item->second.ceilings);
+    if (!open_watched_.overlaps(item->first)) {
+      raise_rates(default_entry.open_peaks, item->second.open_peaks);
+      raise_rates(default_entry.closed_peaks, item->second.closed_peaks);
+    }
+    entries_.erase(item);
+  }
+  get_counter("probe_evicted_ceilings_total", "Ceilings that were merged into the default one.")
+      .Increment(double(evicted_count));
+}
+
+CeilingTable::Level CeilingTable::get_level(const AddressRange& range) {
+  if (range.first == range.last) return kHost;
+  return range == get_subnet_range(range.first) ? kSubnet : kProtectedPrefix;
+}
+
+const CeilingTable::Entry& CeilingTable::get_entry(const AddressRange& range) const {
+  const auto item = entries_.find(range);
+  return item != entries_.end() ? item->second : defaults_[get_level(range)];
+}
+
+// Returns the smallest host, subnet or protected prefix that contains a protected `range`.
+std::optional<AddressRange> CeilingTable::find_enclosing_range(const AddressRange& range) const {
+  std::optional<AddressRange> smallest;
+  for (const uint32_t index : prefixes_->find_prefixes(range.first)) {
+    const AddressRange& prefix = prefixes_->get_ranges()[index];
+    if (prefix.contains(range) && (!smallest || smallest->contains(prefix))) smallest = prefix;
+  }
+  if (!smallest) return std::nullopt;
+  if (range.first == range.last) return range;
+  const AddressRange subnet = get_subnet_range(range.first);
+  return subnet.contains(range) && smallest->contains(subnet) ? subnet : smallest;
+}
+
+// The peak of a prefix is at most the sum of its parts' peaks.
+VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
+  const AddressRange subnet = get_subnet_range(range.first);
+  const Level level = subnet.contains(range) ? kHost : kSubnet;
+  const AddressKey part_size = level == kHost ? 1 : subnet.last - subnet.first + 1;
+  double default_count = double((range.last - range.first) / part_size) + 1;
+  VectorRates sums = Entry().ceilings;
+  const auto add_parts = [&](const Entry& entry, double count) {
+    for (size_t vector = 0; vector < sums.size(); ++vector) {
+      sums[vector] += float(std::min(count * (entry.ceilings[vector] - kMarginPps), 1e30));
+    }
+  };
+  for (auto item = entries_.lower_bound({range.first, range.first});
+       item != entries_.end() && item->first.first <= range.last; ++item) {
+    if (get_level(item->first) != level) continue;
+    add_parts(item->second, 1);
+    --default_count;
+  }
+  add_parts(defaults_[level], std::max(default_count, 0.0));
+  return sums;
+}
+
+std::optional<VectorRates> CeilingTable::find_ceilings(const Prefix& destination) const {
+  const AddressRange range = to_address_range(destination);
+  if (!prefixes_ || unlearned_.overlaps(range)) return std::nullopt;
+  const std::optional<AddressRange> enclosing = find_enclosing_range(range);
+  if (!enclosing) return std::nullopt;
+  if (enclosing == range) return get_entry(range).ceilings;
+  VectorRates ceilings = sum_ceilings(range);
+  if (!unlearned_.overlaps(*enclosing)) {
+    std::ranges::transform(ceilings, get_entry(*enclosing).ceilings, ceilings.begin(),
+                           std::ranges::min);
+  }
+  return ceilings;
+}
+
+wire::StoredCeilings::Table CeilingTable::encode() const {
+  wire::StoredCeilings::Table message;
+  for (const auto& [range, entry] : entries_) {
+    if (entry.ceilings == defaults_[get_level(range)].ceilings) continue;
+    wire::StoredCeilings::Entry& stored = *message.add_entries();
+    stored.set_range(encode_address_range(range));
+    stored.mutable_ceilings_pps()->Assign(entry.ceilings.begin(), entry.ceilings.end());
+  }
+  for (const Entry& entry : defaults_) {
+    message.add_defaults()->mutable_ceilings_pps()->Assign(entry.ceilings.begin(),
+                                                           entry.ceilings.end());
+  }
+  for (const AddressRange& range : unlearned_.get_ranges()) {
+    message.add_unlearned_ranges(encode_address_range(range));
+  }
+  return message;
+}
+
+Result<CeilingTable> CeilingTable::decode(const wire::StoredCeilings::Table& message,
+                                          std::shared_ptr<const PrefixIndex> prefixes) {
+  if (message.defaults_size() != kLevelCount ||
+      std::cmp_greater(message.entries_size(), kMaxEntryCount)) {
+    return make_error(ErrorCode::kCorrupt, "a table has {} defaults and {} entries",
+                      message.defaults_size(), message.entries_size());
+  }
+  CeilingTable table;
+  table.prefixes_ = std::move(prefixes);
+  for (int level = 0; level < kLevelCount; ++level) {
+    BIFROST_ASSIGN(table.defaults_[level].ceilings, decode_ceilings(message.defaults(level)));
+  }
+  for (const wire::StoredCeilings::Entry& stored : message.entries()) {
+    BIFROST_ASSIGN(const AddressRange range, decode_address_range(stored.range()));
+    BIFROST_ASSIGN(table.entries_[range].ceilings, decode_ceilings(stored));
+  }
+  std::vector<AddressRange> unlearned_ranges;
+  for (const std::string& bytes : message.unlearned_ranges()) {
+    BIFROST_ASSIGN(unlearned_ranges.emplace_back(), decode_address_range(bytes));
+  }
+  table.unlearned_ = RangeSet(std::move(unlearned_ranges));
+  return table;
+}
+
+}  // namespace bifrost

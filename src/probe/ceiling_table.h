@@ -1,0 +1,93 @@
+// The rate that a destination's normal traffic stays under on one direction of one link, for each
+// vector: twice the peak second of each minute plus a margin. It doubles in 10 minutes at most, so
+// that a flood cannot raise it much, and halves in 2 hours at most.
+//
+// Each host, each /24 or /48 and each protected prefix has its own ceiling. Those without an entry
+// share a default, which covers whatever sampling missed or eviction removed, so that both can only
+// raise a ceiling.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "common/clock.h"
+#include "probe/range_set.h"
+#include "probe/rate_sample.h"
+#include "proto/probe_state.pb.h"
+
+namespace bifrost {
+
+using VectorRates = std::array<float, wire::Vector_ARRAYSIZE>;  // Packets/s, indexed by Vector.
+
+class CeilingTable {
+ public:
+  static constexpr size_t kMaxEntryCount = 16384;
+  static constexpr float kMarginPps = 20;
+  // Learning ends with the second that reaches this, so it uses at most the first 5 s.
+  static constexpr Duration kLearningTime = 3900ms;
+
+  // Destinations that were not protected before have no ceiling until they are learned.
+  void set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes);
+  // Withholds every ceiling until it also covers the traffic of the next seconds.
+  void restart_learning();
+
+  // Sets the destinations with an open incident. Their ceilings, and those of the prefixes that
+  // contain them, ignore the traffic from at least a minute earlier until the incident ends.
+  void set_watched_ranges(const RangeSet& ranges);
+
+  // Adds about one second without a gap or a stall. `sample` is compacted. Returns the unwatched
+  // destinations that exceeded a ceiling. Requires protected prefixes.
+  RangeSet add_second(const RateSample& sample, Duration duration);
+
+  // Returns nullopt unless `destination` is protected and learned.
+  std::optional<VectorRates> find_ceilings(const Prefix& destination) const;
+  const RangeSet& get_unlearned_ranges() const { return unlearned_; }
+  bool is_learning() const { return unlearned_.intersect(watched_) != unlearned_; }
+  size_t get_entry_count() const { return entries_.size(); }
+  // Changes whenever a learning period ends or a minute changes a ceiling.
+  uint64_t get_version() const { return version_; }
+
+  wire::StoredCeilings::Table encode() const;
+  // `prefixes` are those of the table that was encoded.
+  static Result<CeilingTable> decode(const wire::StoredCeilings::Table& message,
+                                     std::shared_ptr<const PrefixIndex> prefixes);
+
+ private:
+  enum Level { kHost, kSubnet, kProtectedPrefix, kLevelCount };
+  struct Entry {
+    Entry() { ceilings.fill(kMarginPps); }
+
+    VectorRates ceilings;
+    VectorRates open_peaks{};
+    // A minute's peaks apply a minute later, when it is known that they led up to no incident.
+    VectorRates closed_peaks{};
+  };
+
+  static Level get_level(const AddressRange& range);
+  const Entry& get_entry(const AddressRange& range) const;
+  std::optional<AddressRange> find_enclosing_range(const AddressRange& range) const;
+  VectorRates sum_ceilings(const AddressRange& range) const;
+  void finish_learning_period();
+  void finish_minute();
+  void evict_entries();
+
+  std::shared_ptr<const PrefixIndex> prefixes_;
+  std::map<AddressRange, Entry> entries_;
+  std::array<Entry, kLevelCount> defaults_;
+  // The highest rate that may have left no sample, in the open and the closed minute.
+  float open_unseen_pps_ = 0;
+  float closed_unseen_pps_ = 0;
+  Duration minute_time_{};
+  bool has_closed_minute_ = false;
+  RangeSet watched_;
+  RangeSet open_watched_;
+  RangeSet closed_watched_;
+  RangeSet unlearned_;
+  RangeSet interrupted_;  // Not recorded for the whole of the current learning period.
+  Duration learning_time_{};
+  uint64_t version_ = 0;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,78 @@
+#include "probe/filter_rate.h"
+
+#include <ranges>
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+// A slow filter needs more than a second's packets for its mean TTL.
+constexpr Duration kMeanTtlWindow = 3s;
+// Mirrored packets arrive in bursts, so the count of a shorter time gives no rate.
+constexpr double kMinOfferedSeconds = 0.2;
+
+// Consecutive slices that end with the newest one.
+struct SliceSum {
+  TrafficCount count;
+  double variance = 0;
+  Duration duration{};
+  Duration backlog{};
+  bool is_exact = true;
+
+  void add_earlier_slice(const CountedSlice& slice) {
+    count += slice.count;
+    variance += slice.count.packet_count * (slice.resolution - 1);
+    duration += slice.end - slice.start;
+    backlog = slice.backlog;
+    is_exact &= slice.is_exact;
+  }
+  double get_arrival_seconds() const { return to_seconds(duration + backlog); }
+  // A shorter time has no more packets than the second that contains it.
+  double get_min_peak_pps() const {
+    return compute_min_count(count.packet_count, variance) /
+           (duration < kMinSecondDuration ? std::max(get_arrival_seconds(), 1.0)
+                                          : get_arrival_seconds());
+  }
+};
+
+}  // namespace
+
+void FilterRate::add_slice(const CountedSlice& slice) {
+  std::erase_if(slices_,
+                [&](const CountedSlice& old) { return old.end <= slice.end - kMeanTtlWindow; });
+  slices_.push_back(slice);
+  SliceSum sum;
+  double pps = 0;
+  for (const CountedSlice& earlier : std::views::reverse(slices_)) {
+    sum.add_earlier_slice(earlier);
+    pps = std::max(pps, sum.get_min_peak_pps());
+    if (sum.duration >= kMinSecondDuration) break;
+  }
+  std::erase_if(peaks_, [&](const Peak& peak) {
+    return peak.pps <= pps || peak.end <= slice.end - kRetentionWindow;
+  });
+  if (pps > 0) peaks_.push_back({slice.end, pps});
+}
+
+void FilterRate::fill_report(TimePoint reference_time, wire::RateReport& report) const {
+  SliceSum second;
+  TrafficCount total;
+  for (const CountedSlice& slice : std::views::reverse(slices_)) {
+    if (second.duration < kMinSecondDuration) second.add_earlier_slice(slice);
+    total += slice.count;
+  }
+  if (second.duration > 0s) {
+    report.set_offered_pps(second.count.packet_count /
+                           std::max(second.get_arrival_seconds(), kMinOfferedSeconds));
+    report.set_observed_packet_count(second.count.observed_count);
+    report.set_is_exact(second.is_exact);
+    report.set_mean_ttl(total.ttl_sum / std::max(total.packet_count, 1.0));
+  }
+  if (peaks_.empty()) return;
+  report.set_peak_pps(peaks_.front().pps);
+  report.set_peak_age_ms(
+      to_milliseconds(std::max<Duration>(reference_time - peaks_.front().end, 0s)));
+}
+
+}  // namespace bifrost

@@ -1,0 +1,40 @@
+// The current rate and the peak second of one filter on one direction of a link. The peak decides
+// whether a link exceeds its ceiling and whether a lease is renewed, so it is a lower bound: no
+// backlog, short slice or sampling error inflates it.
+#pragma once
+
+#include <vector>
+
+#include "probe/rate_table.h"
+#include "proto/probe.pb.h"
+
+namespace bifrost {
+
+struct CountedSlice {
+  TimePoint start;
+  TimePoint end;
+  Duration backlog{};  // As in RateSlice.
+  TrafficCount count;
+  double resolution = 1;  // Of the sample behind `count`.
+  bool is_exact = false;
+};
+
+class FilterRate {
+ public:
+  // `slice` starts where the last one ended.
+  void add_slice(const CountedSlice& slice);
+
+  // Sets the fields from offered_pps to mean_ttl, peak_pps and peak_age_ms.
+  void fill_report(TimePoint reference_time, wire::RateReport& report) const;
+
+ private:
+  struct Peak {
+    TimePoint end;
+    double pps = 0;
+  };
+
+  std::vector<CountedSlice> slices_;  // The last seconds, oldest first.
+  std::vector<Peak> peaks_;           // Each is newer and lower than the one before it.
+};
+
+}  // namespace bifrost

@@ -1,0 +1,100 @@
+#include "probe/handshake_monitor.h"
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+// An update reads every buffered ACK.
+constexpr Duration kMinTrackerInterval = 20ms;
+// The highest of 60 estimates exceeds their mean by about this many standard errors.
+constexpr double kPeakErrorCount = 2;
+
+}  // namespace
+
+HandshakeMonitor::HandshakeMonitor(EventLoop& loop, const DigestStore& store,
+                                   RecorderGroup& recorders, Duration max_mirror_delay,
+                                   Duration retention)
+    : loop_(loop),
+      store_(store),
+      recorders_(recorders),
+      hash_(loop.generate_random()),
+      trackers_{HandshakeTracker(hash_, loop.generate_random(), max_mirror_delay, retention),
+                HandshakeTracker(hash_, loop.generate_random(), max_mirror_delay, retention)} {}
+
+void HandshakeMonitor::set_servers(const std::shared_ptr<const PrefixIndex>& servers) {
+  const bool was_tracking = std::exchange(is_tracking_, servers != nullptr);
+  for (const Direction direction : kDirections) {
+    recorders_.visit_recordings(direction, [&](Recording& recording) {
+      recording.handshake_recorder.set_servers(servers, hash_);
+    });
+    if (was_tracking || !is_tracking_) continue;
+    const TimePoint now = loop_.now();
+    trackers_[direction].add_input(
+        {now, now, {}, {{wire::GAP_REASON_NOT_RECORDING, now - kRetentionWindow, now}}});
+  }
+}
+
+void HandshakeMonitor::update_trackers() {
+  const TimePoint now = loop_.now();
+  const Duration duration = now - update_time_;
+  if (duration < kMinTrackerInterval) return;
+  update_time_ = now;
+  const TimePoint drained_through = std::min(recorders_.get_drained_through(wire::DIRECTION_IN),
+                                             recorders_.get_drained_through(wire::DIRECTION_OUT));
+  std::array<HandshakeInput, 2> inputs{{{now, drained_through}, {now, drained_through}}};
+  for (const Direction direction : kDirections) {
+    HandshakeInput& reverse_input = inputs[1 - direction];
+    recorders_.visit_recordings(direction, [&](Recording& recording) {
+      HandshakeSegments segments = recording.handshake_recorder.take_segments(
+          duration, trackers_[direction].take_syn_buffer());
+      reverse_input.segments.push_back(
+          {.answers = std::exchange(segments.answers, {}),
+           .max_answer_rank = std::exchange(segments.max_answer_rank, UINT32_MAX)});
+      inputs[direction].segments.push_back(std::move(segments));
+    });
+    const Duration age = std::min(duration + HandshakeTracker::kLifetime, kRetentionWindow);
+    for (const CoverageGap& gap : store_.get_gaps(direction, now - age, now)) {
+      for (HandshakeInput& input : inputs) input.gaps.push_back(gap);
+    }
+  }
+  for (const Direction direction : kDirections) {
+    trackers_[direction].add_input(std::move(inputs[direction]));
+  }
+}
+
+HandshakeRates HandshakeMonitor::measure_rates(const Prefix& destination, Direction direction,
+                                               TimePoint start, TimePoint end) const {
+  struct SecondCount {
+    double count = 0;
+    double variance = 0;
+  };
+  const HandshakeTracker& tracker = trackers_[direction];
+  const AddressRange range = to_address_range(destination);
+  const TimePoint known_through = tracker.get_known_through();
+  std::array<SecondCount, kRetentionWindow / 1s> seconds{};
+  HandshakeRates rates;
+  tracker.visit_handshakes(known_through - kRetentionWindow, known_through,
+                           [&](const RetainedSample& syn) {
+                             const AddressKey server = get_destination_key(syn.sample.input);
+                             if (!range.contains({server, server})) return;
+                             const double weight = 1 / syn.probability;
+                             SecondCount& second = seconds[(known_through - syn.sample.time) / 1s];
+                             second.count += weight;
+                             second.variance += weight * (weight - 1);
+                             if (syn.sample.time <= start || syn.sample.time > end) return;
+                             rates.answered_pps += weight;
+                             if (syn.is_completed) rates.completed_pps += weight;
+                           });
+  const double known_s = to_seconds(tracker.get_known_time(start, end));
+  for (double* pps : {&rates.answered_pps, &rates.completed_pps}) {
+    *pps = known_s > 0 ? *pps / std::max(known_s, to_seconds(kMinTrackerInterval)) : 0;
+  }
+  for (const auto& [count, variance] : seconds) {
+    rates.peak_answered_pps =
+        std::max(rates.peak_answered_pps, count - kPeakErrorCount * std::sqrt(variance));
+  }
+  return rates;
+}
+
+}  // namespace bifrost

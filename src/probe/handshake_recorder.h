@@ -1,0 +1,97 @@
+// Buffers, on a capture thread, the TCP segments of one direction that may belong to a handshake
+// with a server in the member's own prefixes. A HandshakeTracker joins the two directions later.
+//
+// Each kind of segment has a budget. SYNs are sampled independently. SYN-ACKs and ACKs are sampled
+// by a keyed hash of their flow, so that both directions and all threads keep the same flows.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "packet/packet_parser.h"
+#include "probe/prefix_index.h"
+#include "probe/sample_history.h"
+#include "probe/sampling_random.h"
+
+namespace bifrost {
+
+// The upper half is a hash of the addresses and ports, called the flow's rank. The lower half also
+// covers a sequence number.
+using SegmentKey = uint64_t;
+
+inline uint32_t get_flow_rank(SegmentKey key) {
+  return uint32_t(key >> 32);
+}
+
+class SegmentHash {
+ public:
+  explicit SegmentHash(uint64_t seed);
+
+  // Equals AnswerRecord::syn_key if the server acknowledges the SYN and `data_size` bytes.
+  SegmentKey get_syn_key(const DigestInput& syn, uint32_t data_size) const;
+  // `is_from_client` selects the order of the addresses and ports, so both directions agree.
+  SegmentKey get_key(const DigestInput& input, bool is_from_client, uint32_t number) const;
+
+ private:
+  std::array<uint64_t, 5> secrets_{};
+};
+
+struct AnswerRecord {
+  AddressKey server = 0;
+  uint64_t client_network = 0;  // See get_network_number().
+  SegmentKey syn_key = 0;
+  SegmentKey ack_key = 0;  // Of the ACK that completes the handshake.
+  TimePoint time;
+};
+
+// Returns the leading 24 or 48 bits of an address.
+inline uint64_t get_network_number(AddressKey address) {
+  return is_ipv6_key(address) ? uint64_t(address >> 80) : uint32_t(address) >> 8;
+}
+
+// The segments of one time slice.
+struct HandshakeSegments {
+  std::vector<RetainedSample> syns;  // Oldest first. `rank` and `probability` are not set.
+  uint32_t syn_stride = 1;           // One SYN in this many is kept.
+  std::vector<AnswerRecord> answers;
+  std::vector<SegmentKey> acks;
+  uint32_t max_answer_rank = UINT32_MAX;  // Flows with a higher rank are omitted.
+  uint32_t max_ack_rank = UINT32_MAX;
+};
+
+class HandshakeRecorder {
+ public:
+  static constexpr double kMaxSynPps = 1 << 19;
+  static constexpr double kMaxAnswerPps = 1 << 15;
+  static constexpr double kMaxAckPps = 1 << 19;
+
+  explicit HandshakeRecorder(uint64_t seed) : random_(seed), hash_(0) {}
+
+  // Null `servers` stop the recording. All recorders of a probe need the same `hash`.
+  void set_servers(std::shared_ptr<const PrefixIndex> servers, const SegmentHash& hash) {
+    servers_ = std::move(servers);
+    hash_ = hash;
+  }
+  bool is_recording() const { return servers_ != nullptr; }
+
+  // Requires is_recording(). The packets arrived within `max_read_delay_ms` before `now`.
+  void add_packets(const PacketBatch& batch, TimePoint now, uint32_t max_read_delay_ms);
+
+  // Returns the segments since the last call, which was `duration` ago. The next slice reuses the
+  // memory of `syn_buffer`.
+  HandshakeSegments take_segments(Duration duration, std::vector<RetainedSample> syn_buffer);
+
+ private:
+  void add_syns(const PacketBatch& batch, TimePoint now, uint32_t max_read_delay_ms);
+  void add_answer(const DigestInput& input, TimePoint now);
+  void add_ack(const DigestInput& input);
+  uint32_t generate_skip_count();
+
+  SamplingRandom random_;
+  SegmentHash hash_;
+  std::shared_ptr<const PrefixIndex> servers_;
+  HandshakeSegments segments_;
+  size_t skip_count_ = 0;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,195 @@
+#include "probe/handshake_tracker.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace bifrost {
+namespace {
+
+// Buffers wait this long for a lagging input. Beyond that, the lag counts as a gap.
+constexpr Duration kMaxHandshakeInputLag = 1s;
+// A smaller loss of ACKs is also common upstream of the probe.
+constexpr double kMaxIgnoredLoss = 0.02;
+constexpr double kTimeoutQuantile = 0.99;
+constexpr uint32_t kMaxDelaySampleCount = 4096;
+constexpr Duration kMinArchivedDuration = 200ms;
+
+// TCP Fast Open: the server may acknowledge the SYN's data too.
+uint32_t get_syn_data_size(const DigestInput& syn) {
+  const int header_size = syn.bytes[DigestInput::kUpperLayerOffset + 12] / 16 * 4;
+  return std::max(syn.get_upper_layer_length() - header_size, 0);
+}
+
+}  // namespace
+
+HandshakeTracker::HandshakeTracker(const SegmentHash& hash, uint64_t seed,
+                                   Duration max_mirror_delay, Duration retention)
+    : hash_(hash),
+      random_(seed),
+      max_mirror_delay_(max_mirror_delay),
+      retention_(retention),
+      timeout_(kMinAckTimeout + max_mirror_delay) {}
+
+void HandshakeTracker::add_input(HandshakeInput input) {
+  if (!start_time_) start_time_ = archived_through_ = settled_through_ = input.now;
+  add_gaps(input);
+  for (HandshakeSegments& segments : input.segments) {
+    const uint32_t max_rank = std::min(segments.max_answer_rank, segments.max_ack_rank);
+    if (max_rank != UINT32_MAX) rank_limits_.push_back({input.now, max_rank});
+    for (const AnswerRecord& answer : std::exchange(segments.answers, {})) add_answer(answer);
+    if (segments.syns.empty() && segments.acks.empty()) continue;
+    batches_.push_back({input.now, std::move(segments)});
+  }
+  // An ACK may have been read before its SYN-ACK, so those of earlier batches are tried again.
+  for (const Batch& batch : batches_) match_acks(batch.segments.acks);
+  settled_through_ =
+      std::max({settled_through_, input.drained_through, input.now - kMaxHandshakeInputLag});
+  update_timeout();
+
+  uint32_t max_rank = UINT32_MAX;
+  for (const RankLimit& limit : rank_limits_) max_rank = std::min(max_rank, limit.max_rank);
+  for (Batch& batch : batches_) join_syns(batch, max_rank);
+  const TimePoint joined_through = settled_through_ - kMinAckTimeout - max_mirror_delay_;
+  for (Batch& batch : batches_) {
+    if (batch.end <= joined_through) syn_buffer_ = std::move(batch.segments.syns);
+  }
+  std::erase_if(batches_, [&](const Batch& batch) { return batch.end <= joined_through; });
+  std::erase_if(rank_limits_, [&](const RankLimit& limit) {
+    return limit.end < joined_through - max_mirror_delay_ - 1s;
+  });
+
+  for (Handshake& handshake : recent_) {
+    // A flow whose ACK may not have been recorded has no outcome, completed or not.
+    if (get_flow_rank(handshake.syn_key) > max_rank) handshake.answer_time = TimePoint::max();
+    if (handshake.syn.is_completed) continue;
+    const auto connection = connections_.find(handshake.syn_key);
+    handshake.syn.is_completed =
+        connection != connections_.end() && connection->second.is_completed;
+  }
+  archive_handshakes();
+  history_.expire_samples(input.now, retention_);
+}
+
+void HandshakeTracker::add_gaps(const HandshakeInput& input) {
+  if (input.now - input.drained_through > kMaxHandshakeInputLag) {
+    gaps_.add_gap({wire::GAP_REASON_STALLED, input.drained_through, input.now});
+  }
+  for (const CoverageGap& gap : input.gaps) {
+    if (gap.lost_fraction > kMaxIgnoredLoss) gaps_.add_gap(gap);
+  }
+  gaps_.remove_gaps_before(input.now - retention_);
+  recent_gaps_ = gaps_.get_gaps(archived_through_ - max_mirror_delay_, TimePoint::max());
+}
+
+void HandshakeTracker::add_answer(const AnswerRecord& answer) {
+  Connection& connection = connections_[answer.syn_key];
+  connection.client = {answer.server, answer.client_network};
+  connection.answer_time = std::max(connection.answer_time, answer.time);
+  ++connection.unclaimed_answer_count;
+  if (!connection.is_completed) awaited_acks_[answer.ack_key] = answer.syn_key;
+  expiries_.push_back({answer.time, answer.syn_key, answer.ack_key});
+}
+
+void HandshakeTracker::match_acks(std::span<const SegmentKey> acks) {
+  if (awaited_acks_.empty()) return;
+  for (const SegmentKey key : acks) {
+    const auto awaited = awaited_acks_.find(key);
+    if (awaited == awaited_acks_.end()) continue;
+    const auto entry = connections_.find(awaited->second);
+    awaited_acks_.erase(awaited);
+    if (entry == connections_.end()) continue;
+    Connection& connection = entry->second;
+    if (std::exchange(connection.is_completed, true)) continue;
+    clients_.push_back(connection.client);
+    record_ack_delay(settled_through_ - connection.answer_time);
+  }
+}
+
+// `delay` is the age at which the ACK was last known to be missing.
+void HandshakeTracker::record_ack_delay(Duration delay) {
+  const auto bin = size_t(std::max<Duration>(delay, 0s) / kDelayBinWidth);
+  if (bin < delay_counts_.size()) ++delay_counts_[bin];
+}
+
+void HandshakeTracker::update_timeout() {
+  const uint32_t total = std::reduce(delay_counts_.begin(), delay_counts_.end());
+  int bin_count = 0;
+  for (uint32_t sum = 0; sum < total * kTimeoutQuantile;) sum += delay_counts_[bin_count++];
+  timeout_ = std::max(kMinAckTimeout, bin_count * kDelayBinWidth) + max_mirror_delay_;
+  if (total <= kMaxDelaySampleCount) return;
+  for (uint32_t& count : delay_counts_) count /= 2;
+}
+
+void HandshakeTracker::join_syns(Batch& batch, uint32_t max_rank) {
+  const std::vector<RetainedSample>& syns = batch.segments.syns;
+  const TimePoint end = settled_through_ - kMinAckTimeout - max_mirror_delay_;
+  const auto probability = float((max_rank + 1.0) * 0x1p-32 / batch.segments.syn_stride);
+  for (; batch.joined_count < syns.size(); ++batch.joined_count) {
+    const RetainedSample& syn = syns[batch.joined_count];
+    if (syn.sample.time > end) return;
+    if (connections_.empty()) continue;
+    auto entry = connections_.find(hash_.get_syn_key(syn.sample.input, 0));
+    if (const uint32_t size = get_syn_data_size(syn.sample.input);
+        size > 0 && entry == connections_.end()) {
+      entry = connections_.find(hash_.get_syn_key(syn.sample.input, size));
+    }
+    if (entry == connections_.end() || get_flow_rank(entry->first) > max_rank ||
+        entry->second.unclaimed_answer_count == 0) {
+      continue;
+    }
+    --entry->second.unclaimed_answer_count;
+    Handshake& handshake = recent_.emplace_back(
+        Handshake{syn, entry->first, std::max(syn.sample.time, entry->second.answer_time)});
+    handshake.syn.probability = probability;
+    handshake.syn.rank = float(random_.generate_fraction() * probability);
+  }
+}
+
+void HandshakeTracker::archive_handshakes() {
+  const TimePoint end = settled_through_ - kLifetime - max_mirror_delay_;
+  if (end - archived_through_ < kMinArchivedDuration) return;
+  std::vector<RetainedSample> samples;
+  std::erase_if(recent_, [&](const Handshake& handshake) {
+    if (handshake.syn.sample.time > end) return false;
+    if (is_known(handshake)) samples.push_back(handshake.syn);
+    return true;
+  });
+  history_.add_slice(std::move(samples), end - std::exchange(archived_through_, end));
+
+  std::erase_if(expiries_, [&](const Expiry& expiry) {
+    if (expiry.answer_time > end) return false;
+    const auto entry = connections_.find(expiry.syn_key);
+    const bool is_latest = entry == connections_.end() || entry->second.answer_time <= end;
+    if (is_latest) connections_.erase(expiry.syn_key);
+    awaited_acks_.erase(expiry.ack_key);
+    return true;
+  });
+  if (!is_idle()) return;
+  // Releases the memory that a flood left.
+  connections_.rehash(0);
+  awaited_acks_.rehash(0);
+  expiries_.shrink_to_fit();
+  recent_.shrink_to_fit();
+}
+
+bool HandshakeTracker::is_known(const Handshake& handshake) const {
+  const TimePoint start = handshake.syn.sample.time - max_mirror_delay_;
+  return handshake.answer_time <= get_known_through() &&
+         std::ranges::none_of(recent_gaps_, [&](const CoverageGap& gap) {
+           return gap.end >= start && gap.start <= handshake.answer_time + timeout_;
+         });
+}
+
+Duration HandshakeTracker::get_known_time(TimePoint start, TimePoint end) const {
+  if (!start_time_) return {};
+  start = std::max({start, *start_time_, settled_through_ - retention_});
+  end = std::min(end, get_known_through());
+  Duration known{};
+  for (const CoverageGap& gap : gaps_.get_gaps(start - max_mirror_delay_, end + timeout_)) {
+    known += std::max<Duration>(gap.start - timeout_ - start, 0s);
+    start = std::max(start, gap.end + max_mirror_delay_);
+  }
+  return known + std::max<Duration>(end - start, 0s);
+}
+
+}  // namespace bifrost

@@ -1,0 +1,120 @@
+// Tells, for the SYNs that the member's own servers answered on one link, whether an ACK with the
+// right number followed. A forger cannot know that number. The SYNs and ACKs cross the link in the
+// tracker's direction and the SYN-ACKs in the other one; they may be read in any order.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+#include <vector>
+
+#include "digest/coverage.h"
+#include "probe/handshake_recorder.h"
+
+namespace bifrost {
+
+struct VerifiedClient {
+  AddressKey server = 0;
+  uint64_t network = 0;  // See get_network_number().
+};
+
+// What the recorders of both directions hold for one tracker.
+struct HandshakeInput {
+  TimePoint now;
+  TimePoint drained_through;                // Of the slower direction.
+  std::vector<HandshakeSegments> segments;  // One per recorder, with the reverse one's answers.
+  std::vector<CoverageGap> gaps;            // Of both directions, for at least kLifetime.
+};
+
+class HandshakeTracker {
+ public:
+  // An ACK may complete a handshake this late, after two retransmissions.
+  static constexpr Duration kLifetime = 4s;
+  // An outcome is known after the mirror delay and this much, or longer while clients are slower.
+  static constexpr Duration kMinAckTimeout = 200ms;
+
+  HandshakeTracker(const SegmentHash& hash, uint64_t seed, Duration max_mirror_delay,
+                   Duration retention);
+
+  void add_input(HandshakeInput input);
+  bool is_idle() const { return batches_.empty() && expiries_.empty() && recent_.empty(); }
+  // Returns the memory of a processed batch, for a recorder to reuse.
+  std::vector<RetainedSample> take_syn_buffer() { return std::exchange(syn_buffer_, {}); }
+  // Returns the clients that completed a handshake since the last call.
+  std::vector<VerifiedClient> take_verified_clients() { return std::exchange(clients_, {}); }
+
+  // Calls visit(const RetainedSample&) for each sampled SYN of (start, end] with a known outcome.
+  void visit_handshakes(TimePoint start, TimePoint end, const auto& visit) const {
+    history_.visit_samples(start, end, visit);
+    for (const Handshake& handshake : recent_) {
+      const TimePoint time = handshake.syn.sample.time;
+      if (start < time && time <= end && is_known(handshake)) visit(handshake.syn);
+    }
+  }
+  // The outcomes of later SYNs are not known yet.
+  TimePoint get_known_through() const { return settled_through_ - timeout_; }
+  // Returns the part of [start, end] whose outcomes are known and retained.
+  Duration get_known_time(TimePoint start, TimePoint end) const;
+
+ private:
+  // All answers to one SYN and its retransmissions.
+  struct Connection {
+    VerifiedClient client;
+    TimePoint answer_time;  // Of the latest answer.
+    uint32_t unclaimed_answer_count = 0;
+    bool is_completed = false;
+  };
+  struct Expiry {
+    TimePoint answer_time;
+    SegmentKey syn_key;
+    SegmentKey ack_key;
+  };
+  struct Batch {
+    TimePoint end;
+    HandshakeSegments segments;
+    size_t joined_count = 0;  // Of the SYNs.
+  };
+  struct Handshake {
+    RetainedSample syn;
+    SegmentKey syn_key;
+    TimePoint answer_time;
+  };
+  struct RankLimit {
+    TimePoint end;
+    uint32_t max_rank;
+  };
+
+  void add_gaps(const HandshakeInput& input);
+  void add_answer(const AnswerRecord& answer);
+  void match_acks(std::span<const SegmentKey> acks);
+  void record_ack_delay(Duration delay);
+  void update_timeout();
+  void join_syns(Batch& batch, uint32_t max_rank);
+  void archive_handshakes();
+  bool is_known(const Handshake& handshake) const;
+
+  static constexpr Duration kDelayBinWidth = 50ms;
+
+  SegmentHash hash_;
+  SamplingRandom random_;
+  Duration max_mirror_delay_;
+  Duration retention_;
+  Duration timeout_;
+  std::optional<TimePoint> start_time_;
+  TimePoint settled_through_;  // Both directions are read, or have a gap, up to here.
+  TimePoint archived_through_;
+  Coverage gaps_;
+  std::vector<CoverageGap> recent_gaps_;
+  std::vector<RankLimit> rank_limits_;
+  std::vector<Batch> batches_;
+  std::vector<RetainedSample> syn_buffer_;
+  boost::unordered_flat_map<SegmentKey, Connection> connections_;   // By the SYN's key.
+  boost::unordered_flat_map<SegmentKey, SegmentKey> awaited_acks_;  // To the SYN's key.
+  std::vector<Expiry> expiries_;
+  std::vector<Handshake> recent_;  // An ACK may still complete these.
+  SampleHistory history_;
+  std::vector<VerifiedClient> clients_;
+  // Recent completions by their delay. A delay beyond the last bin is that of a retransmission.
+  std::array<uint32_t, 18> delay_counts_{};
+};
+
+}  // namespace bifrost

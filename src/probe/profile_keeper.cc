@@ -1,0 +1,107 @@
+#include "probe/profile_keeper.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kLearningDelay = 5s;
+constexpr Duration kInitialLearningTime = CeilingTable::kLearningTime;
+// Between these, the interval is the learned time, so a crash loses at most half of a profile.
+constexpr Duration kMinProfileWriteInterval = 5s;
+constexpr Duration kMaxProfileWriteInterval = 5min;
+
+}  // namespace
+
+ProfileKeeper::ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings,
+                             const PacketSampler& sampler, HandshakeMonitor& handshakes,
+                             std::shared_ptr<FileSystem> file_system)
+    : loop_(loop),
+      ceilings_(ceilings),
+      sampler_(sampler),
+      handshakes_(handshakes),
+      file_(loop, std::move(file_system), kProfileFormat),
+      tables_{ProfileTable(loop.generate_random()), ProfileTable(loop.generate_random())} {
+  wire::StoredProfiles message;
+  file_.read_latest(message, [&] { return restore_tables(message); });
+}
+
+Result<> ProfileKeeper::restore_tables(const wire::StoredProfiles& message) {
+  if (std::cmp_not_equal(message.tables_size(), tables_.size())) {
+    return make_error(ErrorCode::kCorrupt, "the table count is {}", message.tables_size());
+  }
+  BIFROST_ASSIGN(auto inbound, ProfileTable::decode(message.tables(0), loop_.generate_random()));
+  BIFROST_ASSIGN(auto outbound, ProfileTable::decode(message.tables(1), loop_.generate_random()));
+  tables_ = {std::move(inbound), std::move(outbound)};
+  write_time_ = loop_.now();
+  return {};
+}
+
+void ProfileKeeper::set_own_prefixes(std::span<const Prefix> prefixes) {
+  own_ranges_ = RangeSet(to_address_ranges(prefixes));
+  if (!start_time_) start_time_ = loop_.now();
+}
+
+void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecond> seconds) {
+  if (!start_time_) return;
+  ProfileTable& table = tables_[direction];
+  HandshakeTracker& tracker = handshakes_.get_tracker(direction);
+  const TimePoint known_through = tracker.get_known_through();
+  tracker.visit_handshakes(std::exchange(marked_through_[direction], known_through), known_through,
+                           [&](const RetainedSample& syn) {
+                             table.mark_answering(get_destination_key(syn.sample.input));
+                           });
+  table.add_verified_clients(tracker.take_verified_clients());
+
+  std::vector<RecordedSecond>& pending = pending_seconds_[direction];
+  std::ranges::move(seconds, std::back_inserter(pending));
+  const TimePoint now = loop_.now();
+  std::erase_if(pending, [&](const RecordedSecond& second) {
+    return second.end <= *start_time_ || second.start < now - sampler_.get_retention();
+  });
+  if (ceilings_.get_table(direction).is_learning() && table.get_learned_time() == 0s) return;
+  while (!pending.empty()) {
+    const bool is_initial = table.get_learned_time() + 500ms < kInitialLearningTime;
+    if (pending.front().end > (is_initial ? known_through : now - kLearningDelay)) break;
+    learn_second(direction, pending);
+    pending.erase(pending.begin());
+  }
+}
+
+// Learns the first of `seconds`. A flood may begin in its last instants, so the next one must be
+// within the ceilings too.
+void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSecond> seconds) {
+  const TimePoint start = std::max(seconds[0].start, *start_time_);
+  const TimePoint end = seconds[0].end;
+  ProfileSecond second{.duration = end - start, .excluded_ranges = ceilings_.get_watched_ranges()};
+  second.excluded_ranges.insert(ceilings_.get_table(direction).get_unlearned_ranges());
+  for (const RecordedSecond& recorded : seconds.first(std::min<size_t>(seconds.size(), 2))) {
+    second.excluded_ranges.insert(recorded.exceeded_ranges);
+  }
+  second.excluded_ranges = second.excluded_ranges.intersect(own_ranges_);
+  sampler_.visit_samples(direction, start, end, [&](const RetainedSample& packet) {
+    if (own_ranges_.contains(get_destination_key(packet.sample.input))) {
+      second.packets.push_back(packet);
+    }
+  });
+  handshakes_.get_tracker(direction).visit_handshakes(
+      start, end, [&](const RetainedSample& syn) { second.handshakes.push_back(syn); });
+  tables_[direction].add_second(second);
+}
+
+void ProfileKeeper::write_if_due() {
+  const Duration learned_time =
+      std::max(tables_[0].get_learned_time(), tables_[1].get_learned_time());
+  const Duration interval =
+      std::clamp(learned_time, kMinProfileWriteInterval, kMaxProfileWriteInterval);
+  // Silence is not worth a sync until it has lasted.
+  const bool is_silent = tables_[0].empty() && tables_[1].empty();
+  if (!start_time_ || !file_.is_writable() || learned_time == 0s ||
+      (write_time_ && loop_.now() - *write_time_ < (is_silent ? 1h : interval))) {
+    return;
+  }
+  write_time_ = loop_.now();
+  wire::StoredProfiles message;
+  for (const ProfileTable& table : tables_) *message.add_tables() = table.encode();
+  file_.start_write(message);
+}
+
+}  // namespace bifrost

@@ -1,0 +1,46 @@
+// Feeds the profiles of both directions with the seconds that held no flood, and keeps them on
+// disk. A second is learned 5 s later, when its handshakes are settled and an incident that it led
+// up to has usually opened. Only the first seconds of an empty profile are learned at once.
+#pragma once
+
+#include "probe/ceiling_keeper.h"
+#include "probe/packet_sampler.h"
+#include "probe/profile_table.h"
+
+namespace bifrost {
+
+inline constexpr SnapshotFormat kProfileFormat{"profiles", "BFRSTPF1"};
+
+class ProfileKeeper {
+ public:
+  // Reads the stored profiles, which blocks. With a null `file_system`, nothing is stored.
+  ProfileKeeper(EventLoop& loop, const CeilingKeeper& ceilings, const PacketSampler& sampler,
+                HandshakeMonitor& handshakes, std::shared_ptr<FileSystem> file_system);
+
+  // Samples of the own prefixes exist from the first call onward.
+  void set_own_prefixes(std::span<const Prefix> prefixes);
+
+  // `seconds` are those that the ceilings have learned since the last call.
+  void learn_seconds(Direction direction, std::vector<RecordedSecond> seconds);
+  void write_if_due();
+
+  ProfileTable& get_table(Direction direction) { return tables_[direction]; }
+
+ private:
+  Result<> restore_tables(const wire::StoredProfiles& message);
+  void learn_second(Direction direction, std::span<const RecordedSecond> seconds);
+
+  EventLoop& loop_;
+  const CeilingKeeper& ceilings_;
+  const PacketSampler& sampler_;
+  HandshakeMonitor& handshakes_;
+  SnapshotFile file_;
+  RangeSet own_ranges_;
+  std::optional<TimePoint> start_time_;
+  std::array<ProfileTable, 2> tables_;  // These arrays are indexed by Direction.
+  std::array<std::vector<RecordedSecond>, 2> pending_seconds_;
+  std::array<TimePoint, 2> marked_through_;
+  std::optional<TimePoint> write_time_;
+};
+
+}  // namespace bifrost

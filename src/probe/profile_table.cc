@@ -1,0 +1,393 @@
+#include "probe/profile_table.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "common/metrics.h"
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+constexpr double kMaxLearnedSeconds = 4 * 3600;
+// After this many normal seconds with SYNs and no answer, the answers take another link.
+constexpr uint32_t kMaxUnansweredSecondCount = 600;
+constexpr size_t kNetworkOffset = DigestInput::kIpv4SourceOffset;
+constexpr size_t kHeaderSize = DigestInput::kIpv4Size;
+
+size_t get_network_size(bool is_ipv6) {
+  return is_ipv6 ? 6 : 3;
+}
+
+ProfileSample make_profile_sample(const RetainedSample& retained) {
+  const DigestInput& input = retained.sample.input;
+  ProfileSample sample{.packet_count = 1 / retained.probability, .ttl = retained.ttl};
+  const auto keep_bytes = [&](size_t offset, size_t size) {
+    std::memcpy(&sample.header[offset], &input.bytes[offset], size);
+  };
+  keep_bytes(0, 4);
+  keep_bytes(DigestInput::kFragmentFieldOffset, 2);
+  std::memcpy(&sample.header[kNetworkOffset], input.get_source().bytes.data(),
+              get_network_size(input.is_ipv6()));
+  if (input.get_source_port()) keep_bytes(DigestInput::kUpperLayerOffset, 4);
+  if (input.get_tcp_flags()) keep_bytes(DigestInput::kUpperLayerOffset + 12, 4);
+  return sample;
+}
+
+DigestInput restore_input(const ProfileSample& sample, AddressKey destination) {
+  DigestInput input;
+  std::ranges::copy(sample.header, input.bytes.begin());
+  input.bytes[0] = is_ipv6_key(destination) ? 6 : 4;
+  if (input.is_ipv6()) {
+    std::swap_ranges(&input.bytes[kNetworkOffset], &input.bytes[DigestInput::kUpperLayerOffset],
+                     &input.bytes[DigestInput::kIpv6SourceOffset]);
+    store_address_key(&input.bytes[DigestInput::kIpv6DestinationOffset], destination);
+  } else {
+    store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], uint32_t(destination));
+  }
+  return input;
+}
+
+// Systematic threshold sampling. Returns new weights with the same sum and expected values, of
+// which at most `max_count` are not 0.
+std::vector<double> resample_weights(std::vector<double> weights, size_t max_count,
+                                     SamplingRandom& random) {
+  if (weights.size() <= max_count) return weights;
+  std::vector<double> sorted = weights;
+  std::ranges::sort(sorted, std::greater());
+  double remaining = std::reduce(sorted.begin(), sorted.end());
+  size_t large_count = 0;
+  while (large_count + 1 < max_count &&
+         sorted[large_count] * double(max_count - large_count) > remaining) {
+    remaining -= sorted[large_count++];
+  }
+  const double threshold = remaining / double(max_count - large_count);
+  double position = random.generate_fraction() * threshold;
+  size_t kept_count = 0;
+  for (double& weight : weights) {
+    if (weight <= threshold) {
+      position += weight;
+      weight = position >= threshold ? threshold : 0;
+      position -= weight;
+    }
+    if (weight > 0 && ++kept_count > max_count) weight = 0;
+  }
+  return weights;
+}
+
+template <typename Weighted>
+void resample(std::vector<Weighted>& samples, size_t max_count, SamplingRandom& random) {
+  if (samples.size() <= max_count) return;
+  std::vector<double> weights;
+  weights.reserve(samples.size());
+  for (const Weighted& sample : samples) weights.push_back(sample.packet_count);
+  weights = resample_weights(std::move(weights), max_count, random);
+  for (size_t index = 0; index < samples.size(); ++index) {
+    samples[index].packet_count = float(weights[index]);
+  }
+  std::erase_if(samples, [](const Weighted& sample) { return sample.packet_count == 0; });
+}
+
+// Returns the networks with their counts, most frequent first.
+std::vector<std::pair<uint64_t, float>> rank_sources(const auto& counts, size_t max_count) {
+  std::vector<std::pair<uint64_t, float>> ranked(counts.begin(), counts.end());
+  std::ranges::sort(ranked, {},
+                    [](const auto& entry) { return std::pair(-entry.second, entry.first); });
+  ranked.resize(std::min(ranked.size(), max_count));
+  return ranked;
+}
+
+bool is_valid_count(float count) {
+  return count >= 0 && count < 1e20;
+}
+
+}  // namespace
+
+void ProfileTable::add_second(const ProfileSecond& second) {
+  std::set<AddressKey> syn_destinations;
+  const auto find_learning_host = [&](const RetainedSample& retained) -> Host* {
+    const AddressKey destination = get_destination_key(retained.sample.input);
+    return second.excluded_ranges.contains(destination) ? nullptr : &hosts_[destination];
+  };
+  for (const RetainedSample& handshake : second.handshakes) {
+    mark_answering(get_destination_key(handshake.sample.input));
+    Host* host = find_learning_host(handshake);
+    if (host == nullptr || !handshake.is_completed) continue;
+    host->completed_count += 1 / handshake.probability;
+    add_packet(*host, handshake);
+  }
+  for (const RetainedSample& packet : second.packets) {
+    Host* host = find_learning_host(packet);
+    if (host == nullptr) continue;
+    if (!host->answers_syns || !matches_vector(packet.sample.input, wire::VECTOR_TCP_SYN)) {
+      add_packet(*host, packet);
+    } else if (syn_destinations.insert(get_destination_key(packet.sample.input)).second) {
+      host->answers_syns = ++host->unanswered_second_count < kMaxUnansweredSecondCount;
+    }
+  }
+  learned_s_ += to_seconds(second.duration);
+  skip_hosts(second);
+  if (learned_s_ > kMaxLearnedSeconds) halve_counts();
+  limit_hosts();
+  limit_samples();
+}
+
+void ProfileTable::add_packet(Host& host, const RetainedSample& retained) {
+  std::vector<ProfileSample>& stratum = host.strata[get_vector_mask(retained.sample.input)];
+  stratum.push_back(make_profile_sample(retained));
+  ++sample_count_;
+  if (stratum.size() < 2 * kMaxStratumSampleCount) return;
+  sample_count_ -= stratum.size();
+  resample(stratum, kMaxStratumSampleCount, random_);
+  sample_count_ += stratum.size();
+}
+
+void ProfileTable::skip_hosts(const ProfileSecond& second) {
+  for (const AddressRange& range : second.excluded_ranges.get_ranges()) {
+    if (range.first == range.last) hosts_.try_emplace(range.first);
+    for (auto host = hosts_.lower_bound(range.first);
+         host != hosts_.end() && host->first <= range.last; ++host) {
+      host->second.skipped_s += to_seconds(second.duration);
+    }
+  }
+}
+
+void ProfileTable::mark_answering(AddressKey server) {
+  Host& host = hosts_[server];
+  host.answers_syns = true;
+  host.unanswered_second_count = 0;
+}
+
+void ProfileTable::add_verified_clients(std::span<const VerifiedClient> clients) {
+  for (const VerifiedClient& client : clients) {
+    const auto [entry, is_new] = hosts_[client.server].source_counts.try_emplace(client.network, 0);
+    ++entry->second;
+    source_count_ += is_new ? 1 : 0;
+  }
+  limit_hosts();
+  limit_sources();
+}
+
+void ProfileTable::halve_counts() {
+  learned_s_ /= 2;
+  for (auto& [address, host] : hosts_) {
+    // A host that was excluded for most of the time keeps the little that it has learned.
+    const double host_s = 2 * learned_s_ - host.skipped_s;
+    const auto factor = float(host_s > learned_s_ ? learned_s_ / host_s : 1);
+    host.skipped_s = learned_s_ - host_s * factor;
+    host.completed_count *= factor;
+    for (auto& [mask, stratum] : host.strata) {
+      for (ProfileSample& sample : stratum) sample.packet_count *= factor;
+    }
+    for (auto& [network, count] : host.source_counts) count /= 2;
+  }
+}
+
+// The hosts that remain stand for the evicted ones, so a prefix keeps its rate.
+void ProfileTable::limit_hosts() {
+  if (hosts_.size() <= kMaxHostCount) return;
+  has_evicted_hosts_ = true;
+  std::vector<double> weights;
+  for (const auto& [address, host] : hosts_) {
+    double& weight = weights.emplace_back(1 + host.source_counts.size());
+    for (const auto& [mask, stratum] : host.strata) {
+      for (const ProfileSample& sample : stratum) weight += sample.packet_count;
+    }
+  }
+  const std::vector<double> new_weights = resample_weights(weights, kMaxHostCount / 2, random_);
+  auto entry = hosts_.begin();
+  for (size_t index = 0; index < weights.size(); ++index) {
+    Host& host = entry->second;
+    const auto factor = float(new_weights[index] / weights[index]);
+    host.completed_count *= factor;
+    for (auto& [mask, stratum] : host.strata) {
+      for (ProfileSample& sample : stratum) sample.packet_count *= factor;
+      if (factor == 0) sample_count_ -= stratum.size();
+    }
+    if (factor == 0) source_count_ -= host.source_counts.size();
+    entry = factor == 0 ? hosts_.erase(entry) : std::next(entry);
+  }
+  get_counter("probe_evicted_profiles_total", "Hosts whose profile was dropped to bound memory.")
+      .Increment(double(weights.size() - hosts_.size()));
+}
+
+void ProfileTable::limit_samples() {
+  if (sample_count_ <= kMaxSampleCount) return;
+  std::vector<size_t> counts;
+  for (const auto& [address, host] : hosts_) {
+    for (const auto& [mask, stratum] : host.strata) counts.push_back(stratum.size());
+  }
+  const size_t share = std::max<size_t>(find_fair_share(counts, kMaxSampleCount / 2), 1);
+  sample_count_ = 0;
+  for (auto& [address, host] : hosts_) {
+    for (auto& [mask, stratum] : host.strata) {
+      resample(stratum, share, random_);
+      stratum.shrink_to_fit();
+      sample_count_ += stratum.size();
+    }
+  }
+}
+
+void ProfileTable::limit_sources() {
+  if (source_count_ <= kMaxSourceCount) return;
+  std::vector<size_t> counts;
+  for (const auto& [address, host] : hosts_) counts.push_back(host.source_counts.size());
+  const size_t share = find_fair_share(counts, kMaxSourceCount / 2);
+  source_count_ = 0;
+  for (auto& [address, host] : hosts_) {
+    if (host.source_counts.size() > share) {
+      const auto ranked = rank_sources(host.source_counts, share);
+      host.source_counts = decltype(host.source_counts)(ranked.begin(), ranked.end());
+    }
+    source_count_ += host.source_counts.size();
+  }
+}
+
+double ProfileTable::get_learned_seconds(const Host& host) const {
+  return std::max(learned_s_ - host.skipped_s, 0.0);
+}
+
+Duration ProfileTable::get_learned_time(const Prefix& destination) const {
+  const auto hosts = find_hosts(to_address_range(destination));
+  // After an eviction, a missing host may not have been silent.
+  if (hosts.empty()) return has_evicted_hosts_ ? 0s : get_learned_time();
+  double seconds = 0;
+  for (const auto& [address, host] : hosts) seconds = std::max(seconds, get_learned_seconds(host));
+  return from_seconds(seconds);
+}
+
+wire::NormalProfile ProfileTable::build_profile(const Prefix& destination, size_t max_count) {
+  struct AddressedSample : ProfileSample {
+    AddressKey destination = 0;
+  };
+  const auto hosts = find_hosts(to_address_range(destination));
+  std::map<uint16_t, std::vector<AddressedSample>> strata;  // packet_count holds a rate.
+  for (const auto& [address, host] : hosts) {
+    const auto duration_s = float(std::max(get_learned_seconds(host), 0.5));
+    for (const auto& [mask, stratum] : host.strata) {
+      for (const ProfileSample& sample : stratum) {
+        strata[mask].push_back(
+            {{sample.header, sample.packet_count / duration_s, sample.ttl}, address});
+      }
+    }
+  }
+  std::vector<size_t> counts;
+  for (const auto& [mask, stratum] : strata) counts.push_back(stratum.size());
+  const size_t share = std::max<size_t>(find_fair_share(counts, max_count), 1);
+
+  wire::NormalProfile profile;
+  std::vector<Sample> samples;
+  for (auto& [mask, stratum] : strata) {
+    resample(stratum, share, random_);
+    for (const AddressedSample& sample : stratum) {
+      if (samples.size() == max_count) break;
+      samples.push_back({restore_input(sample, sample.destination)});
+      profile.mutable_ttls()->push_back(char(sample.ttl));
+      profile.add_weights_pps(sample.packet_count);
+    }
+  }
+  *profile.mutable_samples() = encode_sample_batch(samples, {}, 0s, 0s);
+  profile.set_learned_ms(to_milliseconds(get_learned_time(destination)));
+  return profile;
+}
+
+std::vector<Prefix> ProfileTable::list_verified_sources(const Prefix& destination,
+                                                        size_t max_count) const {
+  boost::unordered_flat_map<uint64_t, float> counts;
+  for (const auto& [address, host] : find_hosts(to_address_range(destination))) {
+    for (const auto& [network, count] : host.source_counts) counts[network] += count;
+  }
+  const bool is_ipv6 = destination.address.is_ipv6;
+  const int length = int(8 * get_network_size(is_ipv6));
+  std::vector<Prefix> networks;
+  for (const auto& [network, count] : rank_sources(counts, max_count)) {
+    IpAddress address{.is_ipv6 = is_ipv6};
+    store_big_u64(address.bytes.data(), network << (64 - length));
+    networks.push_back({address, length});
+  }
+  return networks;
+}
+
+bool ProfileTable::are_answers_visible(const Prefix& destination) const {
+  return std::ranges::any_of(find_hosts(to_address_range(destination)),
+                             [](const auto& entry) { return entry.second.answers_syns; });
+}
+
+double ProfileTable::get_completed_pps(const Prefix& destination) const {
+  double pps = 0;
+  for (const auto& [address, host] : find_hosts(to_address_range(destination))) {
+    pps += host.completed_count / std::max(get_learned_seconds(host), 0.5);
+  }
+  return pps;
+}
+
+wire::StoredProfiles::Table ProfileTable::encode() const {
+  wire::StoredProfiles::Table message;
+  message.set_learned_s(float(learned_s_));
+  message.set_has_evicted_hosts(has_evicted_hosts_);
+  for (const auto& [address, host] : hosts_) {
+    wire::StoredProfiles::Host& stored = *message.add_hosts();
+    std::array<uint8_t, sizeof(AddressKey)> bytes{};
+    store_address_key(bytes.data(), address);
+    stored.set_address(bytes.data(), bytes.size());
+    stored.set_skipped_s(float(host.skipped_s));
+    stored.set_completed_count(host.completed_count);
+    stored.set_answers_syns(host.answers_syns);
+    for (const auto& [mask, stratum] : host.strata) {
+      for (const ProfileSample& sample : stratum) {
+        stored.mutable_headers()->append(to_string_view(sample.header));
+        stored.mutable_ttls()->push_back(char(sample.ttl));
+        stored.add_packet_counts(sample.packet_count);
+      }
+    }
+    for (const auto& [network, count] : rank_sources(host.source_counts, SIZE_MAX)) {
+      stored.add_source_networks(network);
+      stored.add_source_counts(count);
+    }
+  }
+  return message;
+}
+
+Result<ProfileTable> ProfileTable::decode(const wire::StoredProfiles::Table& message,
+                                          uint64_t seed) {
+  if (!(message.learned_s() >= 0 && message.learned_s() <= kMaxLearnedSeconds)) {
+    return make_error(ErrorCode::kCorrupt, "learned_s is {}", message.learned_s());
+  }
+  ProfileTable table(seed);
+  table.learned_s_ = message.learned_s();
+  table.has_evicted_hosts_ = message.has_evicted_hosts();
+  for (const wire::StoredProfiles::Host& stored : message.hosts()) {
+    const size_t count = stored.ttls().size();
+    if (stored.address().size() != sizeof(AddressKey) ||
+        stored.headers().size() != count * kHeaderSize ||
+        std::cmp_not_equal(stored.packet_counts_size(), count) ||
+        stored.source_networks_size() != stored.source_counts_size() ||
+        !is_valid_count(stored.skipped_s()) || !is_valid_count(stored.completed_count()) ||
+        !std::ranges::all_of(stored.packet_counts(), is_valid_count) ||
+        !std::ranges::all_of(stored.source_counts(), is_valid_count)) {
+      return make_error(ErrorCode::kCorrupt, "a host has a field of a wrong size or a bad count");
+    }
+    const AddressKey address = load_address_key(to_byte_span(stored.address()).data(), true);
+    Host& host = table.hosts_[address];
+    host.skipped_s = stored.skipped_s();
+    host.completed_count = stored.completed_count();
+    host.answers_syns = stored.answers_syns();
+    for (size_t index = 0; index < count; ++index) {
+      ProfileSample sample{.packet_count = stored.packet_counts(int(index)),
+                           .ttl = uint8_t(stored.ttls()[index])};
+      std::memcpy(sample.header.data(), &stored.headers()[index * kHeaderSize], kHeaderSize);
+      host.strata[get_vector_mask(restore_input(sample, address))].push_back(sample);
+    }
+    table.sample_count_ += count;
+    for (int index = 0; index < stored.source_counts_size(); ++index) {
+      table.source_count_ +=
+          host.source_counts.emplace(stored.source_networks(index), stored.source_counts(index))
+              .second;
+    }
+  }
+  return table;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,89 @@
+// The normal traffic toward the member's own hosts on one direction of a link: a weighted sample of
+// headers for each host and set of vectors, and the networks of clients that completed a handshake.
+// Every host and vector set gets the same share of the memory, so quiet ones stay represented.
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "probe/handshake_tracker.h"
+#include "probe/range_set.h"
+#include "proto/probe_state.pb.h"
+
+namespace bifrost {
+
+// The first half of a digest input, with the source's /24 or /48 in the place of the addresses.
+// Identification, sequence numbers, checksums and payload are zero.
+struct ProfileSample {
+  std::array<uint8_t, DigestInput::kIpv4Size> header{};
+  float packet_count = 0;  // That the sample stands for.
+  uint8_t ttl = 0;
+};
+
+// One second's samples of the traffic toward the own prefixes.
+struct ProfileSecond {
+  Duration duration{};
+  std::vector<RetainedSample> packets;
+  std::vector<RetainedSample> handshakes;
+  RangeSet excluded_ranges;  // Their profiles do not change, and do not count this time.
+};
+
+class ProfileTable {
+ public:
+  static constexpr size_t kMaxHostCount = 4096;
+  static constexpr size_t kMaxSampleCount = 32768;
+  static constexpr size_t kMaxStratumSampleCount = 1024;
+  static constexpr size_t kMaxSourceCount = 65536;
+
+  explicit ProfileTable(uint64_t seed) : random_(seed) {}
+
+  void add_second(const ProfileSecond& second);
+  // These two also apply during incidents.
+  void add_verified_clients(std::span<const VerifiedClient> clients);
+  void mark_answering(AddressKey server);
+
+  Duration get_learned_time() const { return from_seconds(learned_s_); }
+  Duration get_learned_time(const Prefix& destination) const;
+  // Sets all fields but ceilings_pps.
+  wire::NormalProfile build_profile(const Prefix& destination, size_t max_count);
+  std::vector<Prefix> list_verified_sources(const Prefix& destination, size_t max_count) const;
+  bool are_answers_visible(const Prefix& destination) const;
+  double get_completed_pps(const Prefix& destination) const;
+  bool empty() const { return hosts_.empty(); }
+
+  wire::StoredProfiles::Table encode() const;
+  static Result<ProfileTable> decode(const wire::StoredProfiles::Table& message, uint64_t seed);
+
+ private:
+  struct Host {
+    std::map<uint16_t, std::vector<ProfileSample>> strata;  // By vector mask.
+    boost::unordered_flat_map<uint64_t, float> source_counts;
+    double skipped_s = 0;  // The part of learned_s_ in which this host was excluded.
+    float completed_count = 0;
+    bool answers_syns = false;
+    uint32_t unanswered_second_count = 0;  // Normal seconds with SYNs since the last answer.
+  };
+
+  auto find_hosts(const AddressRange& range) const {
+    return std::ranges::subrange(hosts_.lower_bound(range.first), hosts_.upper_bound(range.last));
+  }
+  double get_learned_seconds(const Host& host) const;
+  void add_packet(Host& host, const RetainedSample& retained);
+  void skip_hosts(const ProfileSecond& second);
+  void halve_counts();
+  void limit_hosts();
+  void limit_samples();
+  void limit_sources();
+
+  SamplingRandom random_;
+  std::map<AddressKey, Host> hosts_;
+  double learned_s_ = 0;  // Halved with all counts, so that old traffic fades.
+  size_t sample_count_ = 0;
+  size_t source_count_ = 0;
+  bool has_evicted_hosts_ = false;
+};
+
+}  // namespace bifrost

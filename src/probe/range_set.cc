@@ -1,0 +1,41 @@
+#include "probe/range_set.h"
+
+#include <algorithm>
+
+namespace bifrost {
+
+RangeSet::RangeSet(std::vector<AddressRange> ranges) {
+  std::ranges::sort(ranges);
+  for (const AddressRange& range : ranges) {
+    if (ranges_.empty() || ranges_.back().last < range.first) {
+      ranges_.push_back(range);
+    } else {
+      ranges_.back().last = std::max(ranges_.back().last, range.last);
+    }
+  }
+}
+
+void RangeSet::insert(const RangeSet& other) {
+  if (other.empty() || other == *this) return;
+  ranges_.insert(ranges_.end(), other.ranges_.begin(), other.ranges_.end());
+  *this = RangeSet(std::move(ranges_));
+}
+
+RangeSet RangeSet::intersect(const RangeSet& other) const {
+  RangeSet result;
+  for (const AddressRange& range : ranges_) {
+    auto next = std::ranges::lower_bound(other.ranges_, range.first, {}, &AddressRange::last);
+    for (; next != other.ranges_.end() && next->first <= range.last; ++next) {
+      result.ranges_.push_back(
+          {std::max(range.first, next->first), std::min(range.last, next->last)});
+    }
+  }
+  return result;
+}
+
+bool RangeSet::overlaps(const AddressRange& range) const {
+  const auto next = std::ranges::lower_bound(ranges_, range.first, {}, &AddressRange::last);
+  return next != ranges_.end() && next->first <= range.last;
+}
+
+}  // namespace bifrost

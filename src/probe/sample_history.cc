@@ -1,0 +1,81 @@
+#include "probe/sample_history.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+namespace bifrost {
+
+void SampleCandidates::add_sample(const RetainedSample& retained) {
+  offered_count_ += 1 / retained.probability;
+  max_rank_ = std::min(max_rank_, retained.probability);
+  if (retained.rank > max_rank_ || max_count_ == 0) return;
+  samples_.push_back(retained);
+  if (samples_.size() > 4 * max_count_) remove_excess_samples();
+}
+
+void SampleCandidates::remove_excess_samples() {
+  std::erase_if(samples_,
+                [&](const RetainedSample& retained) { return retained.rank > max_rank_; });
+  if (samples_.size() <= max_count_) return;
+  std::ranges::nth_element(samples_, samples_.begin() + ptrdiff_t(max_count_), {},
+                           &RetainedSample::rank);
+  max_rank_ = samples_[max_count_].rank;
+  samples_.resize(max_count_);
+}
+
+std::vector<RetainedSample> SampleCandidates::take_samples() {
+  remove_excess_samples();
+  std::ranges::sort(samples_, {}, &RetainedSample::rank);
+  return std::move(samples_);
+}
+
+size_t find_fair_share(std::span<const size_t> counts, size_t capacity) {
+  std::vector<size_t> sorted(counts.begin(), counts.end());
+  std::ranges::sort(sorted);
+  for (size_t index = 0; index < sorted.size(); ++index) {
+    const size_t share = capacity / (sorted.size() - index);
+    if (sorted[index] > share) return share;
+    capacity -= sorted[index];
+  }
+  return SIZE_MAX;
+}
+
+void SampleHistory::add_slice(std::vector<RetainedSample> samples, Duration duration) {
+  if (samples.empty()) return;
+  const auto [first, last] = std::ranges::minmax(
+      samples, {}, [](const RetainedSample& retained) { return retained.sample.time; });
+  slices_.push_back({first.sample.time, last.sample.time, duration, std::move(samples)});
+}
+
+void SampleHistory::expire_samples(TimePoint now, Duration retention) {
+  std::erase_if(slices_, [&](const Slice& slice) { return slice.last_time < now - retention; });
+  for (Slice& slice : slices_) {
+    if (!slice.is_thinned && slice.last_time < now - kUnthinnedDuration) thin_slice(slice);
+  }
+}
+
+void SampleHistory::thin_slice(Slice& slice) {
+  slice.is_thinned = true;
+  const double duration_s = std::clamp(to_seconds(slice.duration), 0.1, 2.0);
+  const auto max_share = size_t(kThinnedPartitionPps * duration_s);
+  if (slice.samples.size() > max_share) {
+    std::array<size_t, kSamplePartitionCount> counts{};
+    for (const RetainedSample& retained : slice.samples) {
+      ++counts[get_sample_partition(retained.sample.input)];
+    }
+    const size_t share =
+        std::min(find_fair_share(counts, size_t(kThinnedTotalPps * duration_s)), max_share);
+    for (RetainedSample& retained : slice.samples) {
+      const size_t count = counts[get_sample_partition(retained.sample.input)];
+      if (count > share) retained.probability *= float(share) / float(count);
+    }
+    std::erase_if(slice.samples, [](const RetainedSample& retained) {
+      return retained.rank > retained.probability;
+    });
+  }
+  slice.samples.shrink_to_fit();
+}
+
+}  // namespace bifrost

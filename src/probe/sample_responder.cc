@@ -1,0 +1,128 @@
+#include "probe/sample_responder.h"
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+void add_history(const TrafficMonitor& monitor, TrafficFilter filter, Direction direction,
+                 TimePoint reference_time, wire::SampleResponse& response) {
+  const RateTable& table = monitor.get_rate_table(direction);
+  const TimePoint end = std::min(monitor.get_table_end(), reference_time);
+  const std::vector<float> history = table.get_history(filter, end);
+  response.mutable_history_pps()->Assign(history.begin(), history.end());
+  response.set_history_age_ms(to_milliseconds(reference_time - end));
+  if (filter.vector != wire::VECTOR_ANY) return;
+  const TimePoint onset = reference_time - 1ms * response.rates().onset_age_ms() - kMaxPathDelay;
+  for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
+    filter.vector = static_cast<Vector>(vector);
+    response.add_vector_baseline_pps(
+        table.find_baseline(filter, onset).value_or(Baseline{}).rate.pps);
+  }
+}
+
+}  // namespace
+
+void SampleResponder::encode_samples(std::span<const RetainedSample> samples,
+                                     TimePoint reference_time, auto& message) const {
+  std::vector<Sample> inputs;
+  inputs.reserve(samples.size());
+  uint32_t max_read_delay_ms = 0;
+  for (const RetainedSample& retained : samples) {
+    inputs.push_back(retained.sample);
+    message.mutable_ttls()->push_back(char(retained.ttl));
+    max_read_delay_ms = std::max(max_read_delay_ms, retained.max_read_delay_ms);
+  }
+  const Duration window_before = kMaxPathDelay + max_mirror_delay_ + 1ms * max_read_delay_ms;
+  *message.mutable_samples() = encode_sample_batch(inputs, reference_time, window_before, 0s);
+}
+
+Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
+                                         const PeerStatus& manager, Callback on_done) {
+  BIFROST_ASSIGN(const TrafficFilter filter, from_wire(request.filter()));
+  SampleQuery query{.filter = filter,
+                    .direction = request.direction(),
+                    .after = {manager.to_local_time(request.after_ns()), manager.clock_error},
+                    .min_count = request.min_count(),
+                    .max_count = request.max_count(),
+                    .timeout = 1ms * request.timeout_ms()};
+  if (request.has_before_ns()) query.before = manager.to_local_time(request.before_ns());
+  std::optional<TimePoint> handshake_start;
+  if (request.has_handshakes_after_ns()) {
+    handshake_start = manager.to_local_time(request.handshakes_after_ns());
+  }
+  return sampler_.draw_samples(query, [this, filter, request, handshake_start,
+                                       on_done = std::move(on_done)](const DrawnSamples& drawn) {
+    const Direction direction = request.direction();
+    wire::SampleResponse response;
+    response.set_request_id(request.request_id());
+    *response.mutable_reference() = to_wire(TimeEstimate{drawn.end});
+    encode_samples(drawn.samples, drawn.end, response);
+    response.set_offered_count(drawn.offered_count);
+    monitor_.watch_filters({&filter, 1});
+    *response.mutable_rates() = monitor_.report_rates(filter, direction, drawn.end);
+    if (request.include_history()) add_history(monitor_, filter, direction, drawn.end, response);
+    if (!sampler_.is_own_prefix(filter.destination)) return on_done(std::move(response));
+
+    if (request.max_handshake_count() > 0) {
+      *response.mutable_handshakes() =
+          build_handshake_report(filter, direction, handshake_start.value_or(drawn.start),
+                                 drawn.end, request.max_handshake_count());
+    }
+    if (request.max_profile_count() > 0) {
+      *response.mutable_profile() =
+          build_profile(filter.destination, direction, request.max_profile_count());
+    }
+    if (request.max_verified_source_count() > 0) {
+      *response.mutable_verified_sources() =
+          encode_source_networks(profiles_.get_table(direction).list_verified_sources(
+              filter.destination,
+              std::min<size_t>(request.max_verified_source_count(), kMaxVerifiedSourceCount)));
+    }
+    on_done(std::move(response));
+  });
+}
+
+wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilter& filter,
+                                                              Direction direction, TimePoint start,
+                                                              TimePoint end, size_t max_count) {
+  HandshakeMonitor& handshakes = sampler_.get_handshakes();
+  handshakes.update_trackers();
+  SampleCandidates candidates(std::min(max_count, kMaxSamplesPerQuery));
+  handshakes.get_tracker(direction).visit_handshakes(start, end, [&](const RetainedSample& syn) {
+    if (syn.matches(filter)) candidates.add_sample(syn);
+  });
+  const std::vector<RetainedSample> samples = candidates.take_samples();
+  wire::HandshakeReport report;
+  encode_samples(samples, end, report);
+  std::vector<uint32_t> completed_indexes;
+  for (uint32_t index = 0; index < samples.size(); ++index) {
+    if (samples[index].is_completed) completed_indexes.push_back(index);
+  }
+  *report.mutable_completed() = encode_index_set(completed_indexes);
+
+  const Prefix& destination = filter.destination;
+  const HandshakeRates rates = handshakes.measure_rates(destination, direction, start, end);
+  report.set_answered_pps(rates.answered_pps);
+  report.set_completed_pps(rates.completed_pps);
+  report.set_peak_answered_pps(rates.peak_answered_pps);
+  const ProfileTable& profile = profiles_.get_table(direction);
+  report.set_are_answers_visible(!samples.empty() || rates.peak_answered_pps > 0 ||
+                                 profile.are_answers_visible(destination));
+  if (find_ceilings(destination, direction) && profile.get_learned_time(destination) > 0s) {
+    report.set_usual_completed_pps(profile.get_completed_pps(destination));
+  }
+  return report;
+}
+
+wire::NormalProfile SampleResponder::build_profile(const Prefix& destination, Direction direction,
+                                                   size_t max_count) {
+  const std::optional<VectorRates> ceilings = find_ceilings(destination, direction);
+  if (!ceilings) return {};
+  wire::NormalProfile profile = profiles_.get_table(direction).build_profile(
+      destination, std::min(max_count, kMaxSamplesPerQuery));
+  profile.mutable_ceilings_pps()->Assign(ceilings->begin(), ceilings->end());
+  return profile;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,222 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "tests/support/counter_watcher.h"
+#include "tests/unit/probe/probe_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class CeilingTest : public ProbeTest {
+ protected:
+  void SetUp() override {}
+
+  // Starts a watch. Returns -1 if the ceiling is unknown.
+  double query_ceiling(std::string_view destination, Vector vector = wire::VECTOR_TCP_SYN) {
+    const wire::RateReport rates =
+        call_sampler(make_sample_request(make_filter(destination, vector), 0s)).rates();
+    return rates.has_ceiling_pps() ? rates.ceiling_pps() : -1;
+  }
+
+  // Starts the probe with `flow`, and runs for 5 s in all.
+  Flow& learn_flow(const Flow& flow) {
+    Flow& added = add_initial_flow(flow);
+    start_probe();
+    loop_.run_for(2990ms);
+    return added;
+  }
+};
+
+TEST_F(CeilingTest, IsKnownAfterFiveSecondsPerVectorAndPrefix) {
+  add_initial_flow({make_spec("198.18.1.0"), 400, kOut, 512});
+  add_initial_flow({make_spec("2001:db8:7::", wire::VECTOR_UDP), 300, kOut, 1 << 20});
+  learn_flow({make_spec(kVictim), 100});
+  EXPECT_NEAR(query_ceiling(kVictim), 220, 4);
+  EXPECT_EQ(query_ceiling(kVictim, wire::VECTOR_UDP), 20);
+  EXPECT_EQ(query_ceiling("198.18.9.9"), 20);
+  EXPECT_NEAR(query_ceiling("198.18.0.0/25"), 220, 4);
+  EXPECT_NEAR(query_ceiling("198.18.1.0/24"), 450, 50);
+  EXPECT_NEAR(query_ceiling("198.18.0.0/22"), 1020, 6);
+  EXPECT_NEAR(query_ceiling("2001:db8:7::/48", wire::VECTOR_UDP), 620, 4);
+  EXPECT_NEAR(query_ceiling("2001:db8:7::/64", wire::VECTOR_ANY), 620, 4);
+  EXPECT_EQ(query_ceiling("198.19.0.1"), -1);
+}
+
+TEST_F(CeilingTest, FloodAfterFiveSecondsRaisesItOnlyAtTheSlewLimit) {
+  Flow& flow = learn_flow({make_spec(kVictim), 10});
+  drain_flows();
+  flow.pps = 400;
+  loop_.run_for(11min + 10s);
+  EXPECT_NEAR(query_ceiling(kVictim), 80, 5);
+}
+
+TEST_F(CeilingTest, IncidentAndTheMinuteBeforeItDoNotRaiseIt) {
+  Flow& flow = learn_flow({make_spec(kVictim), 10});
+  loop_.run_for(200s);
+  flow.pps = 400;
+  loop_.run_for(55s);
+  const double ceiling = query_ceiling(kVictim);
+  for (int minute = 0; minute < 10; ++minute) {
+    loop_.run_for(1min);
+    ASSERT_EQ(query_ceiling(kVictim), ceiling);
+  }
+  flow.pps = 10;
+  loop_.run_for(5min);
+  EXPECT_NEAR(query_ceiling(kVictim), 40, 3);
+  EXPECT_NEAR(query_ceiling("198.18.0.0/16"), 40, 3);
+}
+
+TEST_F(CeilingTest, StaysUnknownWhileAnIncidentPredatesIt) {
+  Flow& flow = add_initial_flow({make_spec(kVictim), 400});
+  start_probe();
+  EXPECT_EQ(query_ceiling(kVictim), -1);
+  loop_.run_for(20s);
+  EXPECT_EQ(query_ceiling(kVictim), -1);
+  EXPECT_EQ(query_ceiling("198.18.0.2"), 20);
+  flow.pps = 10;
+  loop_.run_for(TrafficMonitor::kWatchLifetime + 12s);
+  EXPECT_NEAR(query_ceiling(kVictim), 40, 3);
+  EXPECT_NEAR(query_ceiling("198.18.0.0/24"), 40, 3);
+}
+
+TEST_F(CeilingTest, SkipsGapsAndStalls) {
+  learn_flow({make_spec(kVictim), 100});
+  for (int index = 0; index < 60; ++index) {
+    is_input_stalled_ = true;
+    loop_.run_for(5s);
+    is_input_stalled_ = false;
+    loop_.run_for(5s);
+  }
+  EXPECT_NEAR(query_ceiling(kVictim), 220, 4);
+}
+
+TEST_F(CeilingTest, SurvivesARestartAndADamagedFile) {
+  Flow& flow = learn_flow({make_spec(kVictim), 10});
+  flow.pps = 400;
+  loop_.run_for(3min);
+  const double ceiling = query_ceiling(kVictim);
+  rate_disk_->lose_power();
+  start_probe(500ms);
+  EXPECT_EQ(query_ceiling(kVictim), ceiling);
+
+  const CounterWatcher damaged_files("digest_degraded_total", {{"cause", "damaged_rates"}});
+  rate_disk_->files.at(list_snapshots(*rate_disk_, kCeilingFormat).back().name).content[30] ^= 1;
+  start_probe();
+  EXPECT_NEAR(query_ceiling(kVictim), ceiling / 1.072, 0.1);
+  EXPECT_EQ(damaged_files.get_increase(), 1);
+}
+
+TEST_F(CeilingTest, OldDiskMustCoverTheCurrentTrafficFirst) {
+  Flow& flow = learn_flow({make_spec(kVictim), 10});
+  flow.pps = 400;
+  start_probe(2h);
+  loop_.run_for(3s);
+  EXPECT_NEAR(query_ceiling(kVictim), 820, 5);
+}
+
+TEST_F(CeilingTest, IsWrittenAgainAfterAFullDisk) {
+  const CounterWatcher failed_writes("digest_degraded_total", {{"cause", "rate_write_failed"}});
+  rate_disk_->free_bytes = 10;
+  learn_flow({make_spec(kVictim), 100});
+  loop_.run_for(30s);
+  rate_disk_->free_bytes = SIZE_MAX;
+  loop_.run_for(15s);
+  start_probe();
+  EXPECT_NEAR(query_ceiling(kVictim), 220, 4);
+  EXPECT_GT(failed_writes.get_increase(), 0);
+}
+
+class CeilingTableTest : public testing::Test {
+ protected:
+  static constexpr AddressKey kFirstHost = kIpv4KeyBase | 0x0a000000;
+
+  CeilingTableTest() { set_prefixes({"10.0.0.0/8"}); }
+
+  void set_prefixes(std::initializer_list<std::string_view> texts) {
+    std::vector<AddressRange> ranges;
+    for (const auto text : texts) ranges.push_back(to_address_range(*parse_prefix(text)));
+    table_.set_protected_prefixes(make_prefix_set(ranges));
+  }
+
+  // `rates` maps offsets from kFirstHost to packets/s.
+  void add_seconds(const std::map<uint32_t, float>& rates, int count,
+                   size_t max_entry_count = 1 << 20) {
+    for (int index = 0; index < count; ++index) {
+      std::vector<RateEntry> entries;
+      for (const auto& [offset, pps] : rates) {
+        entries.push_back(
+            {.destination = kFirstHost + offset, .packet_count = pps, .vector_mask = 1});
+      }
+      RateSample sample(std::move(entries), 1);
+      sample.compact(max_entry_count, nullptr, random_);
+      table_.add_second(sample, 1s);
+    }
+  }
+
+  double get_ceiling(uint32_t offset, int length = 32) const {
+    const auto ceilings =
+        table_.find_ceilings(make_prefix(to_address(kFirstHost + offset), length));
+    return ceilings ? ceilings->front() : -1;
+  }
+
+  CeilingTable table_;
+  SamplingRandom random_{1};
+};
+
+TEST_F(CeilingTableTest, HalvesInTwoHoursDownToTheMargin) {
+  add_seconds({{1, 90}}, 120);
+  add_seconds({}, 2 * 3600 + 60);
+  EXPECT_NEAR(get_ceiling(1), 100, 1);
+  add_seconds({}, 5 * 3600);
+  EXPECT_EQ(get_ceiling(1), CeilingTable::kMarginPps);
+  EXPECT_EQ(table_.get_entry_count(), 0);
+}
+
+TEST_F(CeilingTableTest, LearnsAPrefixThatJoinsLater) {
+  add_seconds({{1, 90}}, 10);
+  set_prefixes({"10.0.0.0/8", "11.0.0.0/24"});
+  EXPECT_EQ(get_ceiling(1 << 24), -1);
+  add_seconds({{1, 9000}, {1 << 24, 500}}, 4);
+  EXPECT_EQ(get_ceiling(1 << 24), 1020);
+  EXPECT_EQ(get_ceiling(1), 200);
+}
+
+TEST_F(CeilingTableTest, FloodOnManyHostsEvictsNoLearnedCeiling) {
+  const CounterWatcher evictions("probe_evicted_ceilings_total");
+  add_seconds({{1, 90}}, 5);
+  std::map<uint32_t, float> rates;
+  for (uint32_t host = 2; host < 40'000; ++host) rates[host] = 1000;
+  add_seconds(rates, 2);
+  EXPECT_GT(evictions.get_increase(), 0);
+  EXPECT_LE(table_.get_entry_count(), CeilingTable::kMaxEntryCount);
+  EXPECT_EQ(get_ceiling(1), 200);
+  EXPECT_EQ(get_ceiling(2), 20);
+}
+
+TEST_F(CeilingTableTest, NeitherSamplingNorEvictionLowersACeiling) {
+  std::map<uint32_t, float> rates;
+  for (uint32_t rank = 1; rank <= 30'000; ++rank) rates[rank * 7919 % 100'003] = 1e5F / float(rank);
+  for (const size_t max_entry_count : {1024, 30'000}) {
+    table_ = {};
+    set_prefixes({"10.0.0.0/8"});
+    add_seconds(rates, 4, max_entry_count);
+    for (const int length : {32, 28, 24, 22, 8}) {
+      std::map<uint32_t, double> sums;
+      for (const auto& [offset, pps] : rates) sums[offset >> (32 - length) << (32 - length)] += pps;
+      for (const auto& [offset, pps] : sums) ASSERT_GE(get_ceiling(offset, length), 2 * pps);
+    }
+  }
+}
+
+RC_GTEST_FIXTURE_PROP(CeilingTableTest, ObeysTheSlewLimits, (const std::vector<uint16_t>& rates)) {
+  add_seconds({{1, 50}}, 60);
+  for (const uint16_t pps : rates) {
+    const double previous = get_ceiling(1);
+    add_seconds({{1, pps}}, 60);
+    RC_ASSERT(get_ceiling(1) <= previous * std::exp2(1.001 / 10));
+    RC_ASSERT(get_ceiling(1) >= previous * std::exp2(-1.001 / 120));
+  }
+}
+
+}  // namespace
+}  // namespace bifrost

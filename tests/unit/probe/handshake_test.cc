@@ -1,0 +1,179 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "tests/unit/probe/probe_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class HandshakeTest : public ProbeTest {
+ protected:
+  struct Outcomes {
+    size_t answered_count = 0;
+    size_t completed_count = 0;
+    bool operator==(const Outcomes&) const = default;
+  };
+
+  HandshakeTest() { syn_.source = *parse_address("203.0.113.7"); }
+
+  wire::HandshakeReport request_report(Duration max_age = 30s, Direction direction = kOut) {
+    const TrafficFilter filter{{syn_.destination, syn_.destination.get_bit_count()}};
+    return call_sampler(make_sample_request(filter, max_age, direction)).handshakes();
+  }
+
+  static Outcomes count_outcomes(const wire::HandshakeReport& report) {
+    const size_t count = report.samples().ages_ms_size();
+    return {count, decode_index_set(report.completed(), count).value().size()};
+  }
+
+  Outcomes request_outcomes(Duration delay = 300ms) {
+    loop_.run_for(delay);
+    return count_outcomes(request_report());
+  }
+
+  void record_spec(const PacketSpec& spec, Direction direction = kOut) {
+    record_samples(std::array{Sample{build_digest_input(spec)}}, direction);
+  }
+
+  // Records the SYN and an answer, which it returns.
+  PacketSpec record_answered_syn(uint32_t sequence = 1000) {
+    record_spec(syn_);
+    const PacketSpec answer = make_answer(build_digest_input(syn_), sequence);
+    record_spec(answer, kIn);
+    return answer;
+  }
+
+  PacketSpec syn_ = make_spec(kVictim);
+};
+
+RC_GTEST_FIXTURE_PROP(HandshakeTest, JoinsSegmentsReadInAnyOrder, (bool is_ipv6, uint32_t number)) {
+  start_probe();
+  if (is_ipv6) syn_ = make_spec("2001:db8::1");
+  syn_.source.bytes[1] = 1;
+  syn_.tcp_sequence = number;
+  const PacketSpec answer = make_answer(build_digest_input(syn_), ~number);
+  const std::array<PacketSpec, 3> specs = {syn_, answer, make_ack(answer)};
+  for (size_t index = 0; index < specs.size(); ++index) {
+    loop_.post_after(1ms * *rc::gen::inRange(1, 51),
+                     [&, index] { record_spec(specs[index], index == 1 ? kIn : kOut); });
+  }
+  for (int poll = 0; poll < 12; ++poll) {
+    const Outcomes outcomes = request_outcomes(25ms);
+    RC_ASSERT(outcomes.answered_count == outcomes.completed_count);
+  }
+  RC_ASSERT(request_outcomes(50ms) == Outcomes(1, 1));
+}
+
+TEST_F(HandshakeTest, OnlyTheRightNumberCompletes) {
+  const PacketSpec ack = make_ack(record_answered_syn());
+  PacketSpec wrong = ack;
+  ++wrong.tcp_acknowledgment;
+  record_spec(wrong);
+  wrong = ack;
+  wrong.tcp_flags |= kTcpFlagRst;
+  record_spec(wrong);
+  EXPECT_EQ(request_outcomes(200ms), Outcomes(0, 0));
+  EXPECT_EQ(request_outcomes(60ms), Outcomes(1, 0));
+
+  PacketSpec data = ack;
+  data.tcp_sequence += 1400;
+  data.payload_size = 100;
+  record_spec(data);
+  EXPECT_EQ(request_outcomes(), Outcomes(1, 1));
+  EXPECT_EQ(request_outcomes(20s), Outcomes(1, 1));
+}
+
+TEST_F(HandshakeTest, RetransmissionsShareOneOutcome) {
+  record_answered_syn(1000);
+  loop_.run_for(1s);
+  const PacketSpec answer = record_answered_syn(2000);
+  record_spec(make_ack(answer));
+  loop_.run_for(1s);
+  record_spec(answer, kIn);
+  record_answered_syn(2000);
+  EXPECT_EQ(request_outcomes(), Outcomes(3, 3));
+}
+
+TEST_F(HandshakeTest, AnswerMayAcknowledgeTheDataOfTheSyn) {
+  syn_.payload_size = 200;
+  record_spec(syn_);
+  PacketSpec answer = make_answer(build_digest_input(syn_), 7);
+  answer.tcp_acknowledgment += 200;
+  record_spec(answer, kIn);
+  record_spec(make_ack(answer));
+  EXPECT_EQ(request_outcomes(), Outcomes(1, 1));
+}
+
+TEST_F(HandshakeTest, UnansweredSynHasNoOutcome) {
+  record_packets(syn_flow_, 100);
+  EXPECT_EQ(request_outcomes(), Outcomes(0, 0));
+  EXPECT_FALSE(request_report().are_answers_visible());
+}
+
+TEST_F(HandshakeTest, OutcomesNearAGapOrAStallAreUnknown) {
+  record_answered_syn();
+  loop_.run_for(100ms);
+  sink_->report_gap(kOut, {wire::GAP_REASON_CAPTURE_DROPS, loop_.now() - 10ms, loop_.now()});
+  EXPECT_EQ(request_outcomes(1s), Outcomes(0, 0));
+  ++syn_.source_port;
+  record_answered_syn();
+  is_input_stalled_ = true;
+  EXPECT_EQ(request_outcomes(3s), Outcomes(0, 0));
+  is_input_stalled_ = false;
+  EXPECT_EQ(request_outcomes(10s), Outcomes(0, 0));
+}
+
+TEST_F(HandshakeTest, WaitsLongerWhileClientsAreSlow) {
+  add_flow(
+      {.spec = syn_, .pps = 1000, .answered_share = 1, .completed_share = 1, .ack_delay = 550ms});
+  for (int poll = 0; poll < 40; ++poll) {
+    const Outcomes outcomes = request_outcomes(50ms);
+    if (poll <= 20) continue;
+    ASSERT_GE(outcomes.completed_count, outcomes.answered_count * 0.99);
+  }
+}
+
+TEST_F(HandshakeTest, ReportsRatesAndAnUnbiasedSampleInEitherDirection) {
+  for (const Direction direction : kDirections) {
+    Flow& flood =
+        add_flow({.spec = syn_, .pps = 40'000, .direction = direction, .answered_share = 0.1});
+    Flow& clients = add_flow({.spec = syn_,
+                              .pps = 1000,
+                              .direction = direction,
+                              .answered_share = 1,
+                              .completed_share = 1});
+    loop_.run_for(5s);
+    flood.pps = clients.pps = 0;
+    wire::HandshakeReport report = request_report(3s, direction);
+    EXPECT_NEAR(report.answered_pps(), 5000, 600);
+    EXPECT_NEAR(report.completed_pps(), 1000, 120);
+    EXPECT_TRUE(report.are_answers_visible());
+    loop_.run_for(50s);
+    report = request_report(54s, direction);
+    const Outcomes outcomes = count_outcomes(report);
+    EXPECT_EQ(outcomes.answered_count, 4096);
+    EXPECT_NEAR(outcomes.completed_count, 4096 * 0.2, 100);
+    EXPECT_NEAR(report.peak_answered_pps(), 5000, 600);
+  }
+}
+
+TEST_F(HandshakeTest, ThinningKeepsEveryOutcomeRight) {
+  add_flow({.spec = syn_, .pps = 900'000, .answered_share = 0.06});
+  add_flow({.spec = make_spec("198.18.0.2", wire::VECTOR_TCP_ACK),
+            .pps = 900'000,
+            .has_random_ports = true});
+  syn_.tcp_window = 1;
+  add_flow({.spec = syn_, .pps = 10'000, .answered_share = 1, .completed_share = 1});
+  loop_.run_for(2s);
+  const wire::HandshakeReport report = request_report();
+  const SampleBatchView samples = SampleBatchView::create(report.samples()).value();
+  std::vector<uint32_t> client_indexes;
+  for (uint32_t index = 0; index < samples.size(); ++index) {
+    if (samples.get_input(index).get_tcp_window() == 1) client_indexes.push_back(index);
+  }
+  EXPECT_NEAR(client_indexes.size(), 4096 / 6.4, 100);
+  EXPECT_EQ(decode_index_set(report.completed(), samples.size()).value(), client_indexes);
+}
+
+}  // namespace
+}  // namespace bifrost

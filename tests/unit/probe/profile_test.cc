@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include "tests/support/counter_watcher.h"
+#include "tests/unit/probe/probe_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class ProfileTest : public ProbeTest {
+ protected:
+  static constexpr uint16_t kFloodWindow = 512;
+
+  void SetUp() override {}
+
+  static Flow make_clients(double pps, std::string_view source = "203.0.113.7") {
+    Flow flow{.spec = make_spec(kVictim), .pps = pps, .answered_share = 1, .completed_share = 1};
+    flow.spec.source = *parse_address(source);
+    return flow;
+  }
+
+  static Flow make_flood(double pps, double answered_share = 0) {
+    Flow flow{.spec = make_spec(kVictim), .pps = pps, .answered_share = answered_share};
+    flow.spec.tcp_window = kFloodWindow;
+    return flow;
+  }
+
+  wire::SampleResponse request_profile(std::string_view destination = kVictim) {
+    return call_sampler(make_sample_request(make_filter(destination), 1s));
+  }
+
+  static double sum_rates(const wire::NormalProfile& profile, const TrafficFilter& filter) {
+    const SampleBatchView samples = SampleBatchView::create(profile.samples()).value();
+    double pps = 0;
+    for (size_t index = 0; index < samples.size(); ++index) {
+      if (filter.matches_with_ttl(samples.get_input(index), profile.ttls().at(index))) {
+        pps += profile.weights_pps(int(index));
+      }
+    }
+    return pps;
+  }
+
+  static double sum_flood_rates(const wire::NormalProfile& profile) {
+    TrafficFilter filter = make_filter(kVictim);
+    filter.pattern.tcp_window = kFloodWindow;
+    return sum_rates(profile, filter);
+  }
+};
+
+TEST_F(ProfileTest, IsUsableAfterFiveSecondsAndRepresentsQuietVectors) {
+  add_initial_flow(make_clients(200));
+  add_initial_flow({make_spec(kVictim, wire::VECTOR_UDP), 3000});
+  add_initial_flow({make_spec(kVictim, wire::VECTOR_ICMP), 2});
+  start_probe();
+  loop_.run_for(2990ms);
+  const wire::SampleResponse response = request_profile();
+  const wire::NormalProfile& profile = response.profile();
+  EXPECT_GE(profile.learned_ms(), 3000);
+  EXPECT_LE(profile.weights_pps_size(), 512);
+  EXPECT_NEAR(sum_rates(profile, make_filter(kVictim)), 200, 15);
+  EXPECT_NEAR(sum_rates(profile, make_filter(kVictim, wire::VECTOR_UDP)), 3000, 200);
+  EXPECT_NEAR(sum_rates(profile, make_filter(kVictim, wire::VECTOR_ICMP)), 2, 0.5);
+  EXPECT_NEAR(profile.ceilings_pps().at(wire::VECTOR_TCP_SYN), 420, 5);
+  EXPECT_NEAR(response.handshakes().usual_completed_pps(), 200, 15);
+}
+
+TEST_F(ProfileTest, HoldsNoHostAddressSequenceNumberOrPayload) {
+  PacketSpec spec = make_spec("2001:db8::1", wire::VECTOR_UDP);
+  spec.source = *parse_address("2001:db8:5:6::7");
+  spec.payload_size = 100;
+  spec.payload_prefix = UINT64_MAX;
+  add_initial_flow({spec, 10});
+  start_probe();
+  loop_.run_for(4s);
+  const wire::NormalProfile profile = request_profile("2001:db8::/64").profile();
+  spec.source = *parse_address("2001:db8:5::");
+  DigestInput expected = build_digest_input(spec);
+  std::fill_n(&expected.bytes[DigestInput::kUpperLayerOffset + 4], 12, 0);
+  EXPECT_EQ(SampleBatchView::create(profile.samples())->get_input(0), expected);
+}
+
+TEST_F(ProfileTest, LearnsNothingAboveTheCeilingOrFromAnIncident) {
+  add_initial_flow({make_spec(kVictim), 100});
+  start_probe();
+  loop_.run_for(20s);
+  Flow& flood = add_flow(make_flood(1000));
+  loop_.run_for(20s);
+  drain_flows();
+  flood.pps = 0;
+  loop_.run_for(20s);
+  flood.pps = 50;
+  loop_.run_for(4s);
+  request_profile();
+  loop_.run_for(60s);
+  const wire::NormalProfile profile = request_profile().profile();
+  EXPECT_EQ(sum_flood_rates(profile), 0);
+  EXPECT_NEAR(sum_rates(profile, make_filter(kVictim)), 100, 3);
+  EXPECT_NEAR(profile.learned_ms(), 39'000, 3000);
+}
+
+TEST_F(ProfileTest, LearnsOnlyCompletedSynsOfAFloodThatPredatesTheProbe) {
+  add_initial_flow(make_clients(100));
+  add_initial_flow(make_flood(3000, 0.5));
+  start_probe();
+  loop_.run_for(20s);
+  const wire::NormalProfile profile = request_profile().profile();
+  EXPECT_EQ(sum_flood_rates(profile), 0);
+  EXPECT_NEAR(sum_rates(profile, make_filter(kVictim)), 100, 5);
+}
+
+TEST_F(ProfileTest, SurvivesARestartAndVerifiesSourcesDuringAnIncident) {
+  Flow& clients = add_initial_flow(make_clients(100));
+  start_probe();
+  loop_.run_for(20s);
+  clients.answered_share = 0;
+  add_flow(make_flood(3000));
+  rate_disk_->lose_power();
+  start_probe();
+  wire::SampleResponse response = request_profile();
+  EXPECT_NEAR(sum_rates(response.profile(), make_filter(kVictim)), 100, 5);
+  EXPECT_TRUE(response.handshakes().are_answers_visible());
+
+  add_flow(make_clients(5, "192.0.2.200"));
+  add_flow(make_flood(100, 1));
+  loop_.run_for(2s);
+  EXPECT_THAT(decode_source_networks(request_profile().verified_sources()).value(),
+              testing::ElementsAre(*parse_prefix("203.0.113.0/24"), *parse_prefix("192.0.2.0/24")));
+}
+
+TEST_F(ProfileTest, ForgetsAnswersThatMovedToAnotherLink) {
+  Flow& clients = add_initial_flow(make_clients(5));
+  start_probe();
+  loop_.run_for(20s);
+  clients.answered_share = 0;
+  loop_.run_for(11min);
+  EXPECT_FALSE(request_profile().handshakes().are_answers_visible());
+}
+
+TEST_F(ProfileTest, StaysBoundedAndUnbiasedAtAMillionDestinations) {
+  const CounterWatcher evictions("probe_evicted_profiles_total");
+  ProfileTable table(1);
+  DigestInput input = build_digest_input(make_spec("10.0.0.0"));
+  for (uint32_t host = 0; host < 1'000'000;) {
+    ProfileSecond second{1s};
+    std::vector<VerifiedClient> clients;
+    for (const uint32_t end = host + 20'000; host < end; ++host) {
+      store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], 0x0a000000 + host);
+      second.packets.push_back({{input}});
+      if (host % 10 == 0) clients.push_back({kIpv4KeyBase | 0x0a000001, host});
+    }
+    table.add_second(second);
+    table.add_verified_clients(clients);
+  }
+  const wire::StoredProfiles::Table stored = table.encode();
+  EXPECT_LE(stored.hosts_size(), ProfileTable::kMaxHostCount);
+  EXPECT_LT(stored.ByteSizeLong(), 2'500'000);
+  EXPECT_GT(evictions.get_increase(), 0);
+  const TrafficFilter filter = make_filter("10.0.0.0/8");
+  EXPECT_NEAR(sum_rates(table.build_profile(filter.destination, 512), filter), 20'000, 2000);
+}
+
+}  // namespace
+}  // namespace bifrost
