@@ -74,18 +74,22 @@ HandshakeRates HandshakeMonitor::measure_rates(const Prefix& destination, Direct
   const TimePoint known_through = tracker.get_known_through();
   std::array<SecondCount, kRetentionWindow / 1s> seconds{};
   HandshakeRates rates;
-  tracker.visit_handshakes(known_through - kRetentionWindow, known_through,
-                           [&](const RetainedSample& syn) {
-                             const AddressKey server = get_destination_key(syn.sample.input);
-                             if (!range.contains({server, server})) return;
-                             const double weight = 1 / syn.probability;
-                             SecondCount& second = seconds[(known_through - syn.sample.time) / 1s];
-                             second.count += weight;
-                             second.variance += weight * (weight - 1);
-                             if (syn.sample.time <= start || syn.sample.time > end) return;
-                             rates.answered_pps += weight;
-                             if (syn.is_completed) rates.completed_pps += weight;
-                           });
+  tracker.visit_handshakes(
+      known_through - kRetentionWindow, known_through, [&](const RetainedSample& syn) {
+        const AddressKey server = get_destination_key(syn.sample.input);
+        if (!range.contains({server, server})) return;
+        const double weight = 1 / syn.probability;
+        // Packets that were read together are spread over the time in which they arrived.
+        const double age_s = to_seconds(known_through - syn.sample.time) +
+                             syn.max_read_delay_ms * 1e-3 * syn.rank / syn.probability;
+        if (age_s < double(seconds.size())) {
+          seconds[size_t(age_s)].count += weight;
+          seconds[size_t(age_s)].variance += weight * (weight - 1);
+        }
+        if (syn.sample.time <= start || syn.sample.time > end) return;
+        rates.answered_pps += weight;
+        if (syn.is_completed) rates.completed_pps += weight;
+      });
   const double known_s = to_seconds(tracker.get_known_time(start, end));
   for (double* pps : {&rates.answered_pps, &rates.completed_pps}) {
     *pps = known_s > 0 ? *pps / std::max(known_s, to_seconds(kMinTrackerInterval)) : 0;

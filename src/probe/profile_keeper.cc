@@ -66,8 +66,8 @@ void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecon
   }
 }
 
-// Learns the first of `seconds`. A flood may begin in its last instants, so the next one must be
-// within the ceilings too.
+// Learns the first of `seconds`. A second may hold the start or the end of a flood without
+// exceeding a ceiling, so its neighbors must be within the ceilings too.
 void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSecond> seconds) {
   const TimePoint start = std::max(seconds[0].start, *start_time_);
   const TimePoint end = seconds[0].end;
@@ -76,6 +76,8 @@ void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSe
   for (const RecordedSecond& recorded : seconds.first(std::min<size_t>(seconds.size(), 2))) {
     second.excluded_ranges.insert(recorded.exceeded_ranges);
   }
+  second.excluded_ranges.insert(
+      std::exchange(last_exceeded_[direction], seconds[0].exceeded_ranges));
   second.excluded_ranges = second.excluded_ranges.intersect(own_ranges_);
   sampler_.visit_samples(direction, start, end, [&](const RetainedSample& packet) {
     if (own_ranges_.contains(get_destination_key(packet.sample.input))) {

@@ -39,6 +39,7 @@ class ProfileKeeper {
   std::optional<TimePoint> start_time_;
   std::array<ProfileTable, 2> tables_;  // These arrays are indexed by Direction.
   std::array<std::vector<RecordedSecond>, 2> pending_seconds_;
+  std::array<RangeSet, 2> last_exceeded_;
   std::array<TimePoint, 2> marked_through_;
   std::optional<TimePoint> write_time_;
 };

@@ -171,7 +171,8 @@ TEST_F(HandshakeTest, ThinningKeepsEveryOutcomeRight) {
   for (uint32_t index = 0; index < samples.size(); ++index) {
     if (samples.get_input(index).get_tcp_window() == 1) client_indexes.push_back(index);
   }
-  EXPECT_NEAR(client_indexes.size(), 4096 / 6.4, 100);
+  EXPECT_GT(samples.size(), 1000);
+  EXPECT_NEAR(client_indexes.size(), samples.size() / 6.4, 80);
   EXPECT_EQ(decode_index_set(report.completed(), samples.size()).value(), client_indexes);
 }
 

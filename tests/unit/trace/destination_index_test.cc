@@ -21,7 +21,7 @@ DestinationIndex::Verdict check_dense_link(const IpAddress& destination, const P
   wire::SummaryResponse summary;
   summary.add_buckets()->mutable_network_slots()->add_deltas(get_network_slot(input));
   DestinationIndex index;
-  index.add_summary(summary, TimePoint(-20s), TimePoint());
+  index.add_summary(summary, TimePoint(-70s), TimePoint());
   wire::Query query;
   *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{watched});
   const auto scope = get_query_scope(query, {});
@@ -44,6 +44,17 @@ TEST(DestinationIndexTest, ExcludesOtherNetworksOnDenseLink) {
   for (const char* prefix : {"3fff::1", "3fff::/48", "3fff::/29"}) {
     EXPECT_EQ(check_dense_link(*parse_address("2001:db8::1"), *parse_prefix(prefix)), kAbsent);
   }
+}
+
+TEST(DestinationIndexTest, RatePollReachesALinkWhoseLastPulseIsAMinuteOld) {
+  wire::SummaryResponse summary;
+  summary.add_buckets()->set_end_age_ms(59'000);
+  summary.mutable_buckets(0)->set_start_age_ms(60'000);
+  DestinationIndex index;
+  index.add_summary(summary, TimePoint(-70s), TimePoint());
+  wire::Query query;
+  *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("10.1.0.1")});
+  EXPECT_EQ(index.check_scope(*get_query_scope(query, {})), kPossible);
 }
 
 TEST(DestinationIndexTest, EvictedBucketsAreUncovered) {
