@@ -36,6 +36,7 @@ struct PeerStatus {
   // The silence that a shortage of CPU time at either end can explain; otherwise 0. Add it to each
   // timeout that declares the peer failed, because a failover would add load.
   Duration overload_allowance{};
+  Duration reply_age{};  // Of the latest heartbeat reply.
 
   // Both saturate, so they are safe on any value that a peer sends.
   TimePoint to_local_time(int64_t peer_time_ns) const;

@@ -201,7 +201,10 @@ void IncidentService::reply_to_alerts() {
     const Duration age = loop_.now() - alert.arrival_time;
     const bool is_isolated = supervisor_.is_isolated(incident.id);
     if (!alert.copy_count) {
-      alert.on_done(tl::unexpected(alert.copy_count.error()));
+      alert.on_done(make_error(ErrorCode::kUnavailable,
+                               "incident {} is being handled, but this replica could not store it "
+                               "({}); send the alert to another replica",
+                               incident.id, alert.copy_count.error().message));
     } else if (unstored_openings_.contains(alert.id) ||
                ((incident.id != alert.id || age >= kIsolationTimeout) && is_catching_up()) ||
                (alert.awaits_vector && age < kInferenceTimeout && !incident.closure &&

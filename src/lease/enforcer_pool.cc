@@ -265,11 +265,11 @@ std::optional<TimePoint> EnforcerPool::get_enforcer_time(const Enforcer& enforce
   return loop_.now() + peer->clock_offset - peer->clock_error;
 }
 
-std::string EnforcerPool::create_nonce(Asn requester) const {
+std::string EnforcerPool::create_nonce(Asn requester, Duration age) const {
   std::string nonce;
   for (const auto& [name, enforcer] : enforcers_) {
     if (const auto time = get_enforcer_time(enforcer)) {
-      nonce += bifrost::create_nonce(enforcer.nonce_key, requester, *time);
+      nonce += bifrost::create_nonce(enforcer.nonce_key, requester, *time - age);
     }
   }
   return nonce;

@@ -47,8 +47,8 @@ class EnforcerPool {
   LeaseVerdict get_verdict(const Lease& lease) const;
   const DecisionTable& get_decisions() const { return decisions_; }
 
-  // Empty when no enforcer is connected.
-  std::string create_nonce(Asn requester) const;
+  // For the instant `age` ago. Empty when no enforcer is connected.
+  std::string create_nonce(Asn requester, Duration age = {}) const;
   // Fails with kUnavailable if the enforcer is not connected, and kTimeout for a stale nonce.
   Result<> check_nonce(const std::string& enforcer_name, Asn requester,
                        std::string_view nonce) const;

@@ -318,6 +318,10 @@ wire::Answer OrderService::build_answer(Asn origin, std::vector<wire::LeaseStatu
   return answer;
 }
 
+std::string OrderService::create_nonce(Asn requester, Duration age) const {
+  return enforcers_->create_nonce(requester, age);
+}
+
 wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& watched) const {
   const RequesterPolicy& policy = policy_.get_requester_policy(origin);
   wire::EnforcementReport report;

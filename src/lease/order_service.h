@@ -48,6 +48,8 @@ class OrderService {
 
   void handle_order(const IncomingRequest& request, ReplyFunction reply);
   wire::EnforcementReport build_report(Asn origin, const Prefix& watched) const;
+  // For the instant `age` ago. Empty when no enforcer is connected.
+  std::string create_nonce(Asn requester, Duration age) const;
 
   // Leases that are pending, active, announced, awaiting approval or in dry run.
   std::vector<wire::LeaseStatus> list_leases() const;

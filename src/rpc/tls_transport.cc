@@ -91,6 +91,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     PeerStatus status =
         peer->second.connection->get_peer_clock().get_estimate(now, loop_.wall_now());
     status.is_responsive = get_overdue_time(peer->second, now) <= Duration(0);
+    status.reply_age = now - peer->second.last_reply_time.value_or(now);
     status.overload_allowance = get_overload_allowance(*peer->second.connection);
     return status;
   }

@@ -83,7 +83,7 @@ LocalLog::LocalLog(EventLoop& loop, EventStorage& storage)
 
 Result<> LocalLog::replay() {
   return storage_.scan_all([this](const wire::Event& event) {
-    publish(event);
+    record_stored_event(event);
     return true;
   });
 }
@@ -135,11 +135,14 @@ void LocalLog::start_commit() {
 
 void LocalLog::finish_commit(const Commit& commit) {
   if (commit.result) {
-    for (const wire::Event& event : commit.events) publish(event);
+    for (const wire::Event& event : commit.events) record_stored_event(event);
   } else {
     spdlog::error("cannot store {} events: {}", commit.events.size(),
                   commit.result.error().message);
     get_counter("store_write_errors_total", "Failed commits to the event log.").Increment();
+    for (const wire::Event& event : commit.events) {
+      if (event.writer_id() != writer_id_) publish_event(event);
+    }
   }
   for (const Submission& submission : commit.submissions) {
     submission.on_done(commit.result.map([&] { return submission.last_sequence; }));
@@ -148,9 +151,15 @@ void LocalLog::finish_commit(const Commit& commit) {
   if (is_committing_) start_commit();
 }
 
-void LocalLog::publish(const wire::Event& event) {
+void LocalLog::record_stored_event(const wire::Event& event) {
   positions_.set_sequence(event.writer_id(), event.sequence());
   first_logical_times_.try_emplace(event.writer_id(), event.logical_time());
+  publish_event(event);
+}
+
+void LocalLog::publish_event(const wire::Event& event) {
+  if (event.sequence() <= published_positions_.get_sequence(event.writer_id())) return;
+  published_positions_.set_sequence(event.writer_id(), event.sequence());
   logical_time_ = std::max(logical_time_, event.logical_time());
   for (const auto& handler : handlers_) handler(event);
 }

@@ -1,5 +1,6 @@
 // One replica's part of the event log: it numbers new events, commits them in groups off the loop's
-// thread, and passes each event to the subscribers once it is durable.
+// thread, and passes each event to the subscribers once it is durable here or, if the local disk
+// fails, at the replica that sent it.
 #pragma once
 
 #include <map>
@@ -70,7 +71,8 @@ class LocalLog {
   void submit(Submission submission);
   void start_commit();
   void finish_commit(const Commit& commit);
-  void publish(const wire::Event& event);
+  void record_stored_event(const wire::Event& event);
+  void publish_event(const wire::Event& event);
   void continue_search(const std::shared_ptr<Search>& search);
   void run_read(std::function<Result<>(std::vector<wire::Event>&)> read, ReadCallback on_done);
 
@@ -79,6 +81,7 @@ class LocalLog {
   const uint64_t writer_id_;
   uint64_t logical_time_ = 0;
   LogPositions positions_;
+  LogPositions published_positions_;
   std::map<uint64_t, uint64_t> first_logical_times_;  // By writer id.
   std::vector<EventLog::EventHandler> handlers_;
   std::vector<Submission> queue_;

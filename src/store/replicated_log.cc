@@ -14,8 +14,6 @@ constexpr Duration kTickInterval = 250ms;
 constexpr Duration kReplicaTimeout = 2s;
 // After a longer pause or lag, another replica may soon acknowledge events without this one.
 constexpr Duration kMaxPause = kReplicaTimeout * 3 / 4;
-// With a longer one, the transport reports a silent replica only after kReplicaTimeout.
-constexpr Duration kMaxOverloadAllowance = 700ms;
 constexpr uint64_t kBatchBeingRead = UINT64_MAX;
 
 }  // namespace
@@ -56,7 +54,7 @@ HistoryState ReplicatedLog::get_state() const {
 
 bool ReplicatedLog::may_be_ahead(const NodeId& peer, const Replica& replica) const {
   const auto status = transport_.get_peer_status(peer);
-  return !status || !status->is_responsive || status->overload_allowance > kMaxOverloadAllowance ||
+  return !status || !status->is_responsive || status->reply_age > kMaxPause ||
          !replica.is_matched || (replica.lead && loop_.now() - replica.lead->second > kMaxPause);
 }
 

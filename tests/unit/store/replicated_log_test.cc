@@ -96,9 +96,11 @@ TEST_F(ReplicatedLogTest, ReplicaWithFullDiskIsPossiblyStaleBeforeEventIsAcknowl
   while (first_.copy_counts.empty()) loop_.run_for(10ms);
   EXPECT_EQ(first_.log.get_state(), HistoryState::kCurrent);
   EXPECT_EQ(second_.log.get_state(), HistoryState::kPossiblyStale);
+  EXPECT_THAT(second_.actors, ElementsAre("a"));
   second_.storage.is_full = false;
   loop_.run_for(1s);
   EXPECT_EQ(second_.log.get_state(), HistoryState::kCurrent);
+  EXPECT_THAT(second_.actors, ElementsAre("a"));
 }
 
 TEST_F(ReplicatedLogTest, EmptyReplicaIsNotCurrentBeforeItHasEveryEvent) {
