@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/alternatives/filters.h"
+#include "bench/clients/clients.h"
 #include "bench/history.h"
 #include "bench/incident.h"
 #include "bench/ingest.h"
@@ -21,6 +22,7 @@ int main(int argc, char** argv) {
                "bifrost-bench");
   app.require_subcommand(1);
   bifrost::bench::add_incident_benchmark(app);
+  bifrost::bench::add_clients_benchmark(app);
   bifrost::bench::add_ingest_benchmark(app);
   bifrost::bench::add_probe_benchmark(app);
   bifrost::bench::add_trace_benchmark(app);

@@ -1,0 +1,42 @@
+// One combination of back end, address family, flood and victim.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/clock.h"
+
+namespace bifrost::bench {
+
+enum class FloodHeaders {
+  kFixed,     // One window and TTL, and no options.
+  kCopied,    // The headers of recent clients' SYNs, TTL included.
+  kRepeated,  // The same, and each SYN is sent again after 1 s.
+  kCapture,   // A capture file, in a loop.
+};
+
+enum class FloodSources { kRandom, kInternal, kClientPrefixes, kClientAddresses };
+
+struct Cell {
+  std::string name;
+  bool uses_xdp = false;
+  bool is_ipv6 = false;
+  FloodHeaders headers = FloodHeaders::kFixed;
+  FloodSources sources = FloodSources::kRandom;
+  std::filesystem::path capture_file;
+  bool has_finite_victim = false;  // Otherwise it answers every SYN, with cookies.
+};
+
+struct CellOptions {
+  double flood_pps = 20'000;
+  double client_rate = 250;  // Connections per second.
+  double warm_up_s = 15;
+  double unlimited_s = 4;  // Duration of the measurement before the alert.
+  double settling_s = 3;   // From the alert to the next measurement.
+  double limited_s = 8;
+  uint64_t seed = 0;
+};
+
+inline constexpr Duration kClientTimeout = 3s;
+
+}  // namespace bifrost::bench

@@ -1,0 +1,222 @@
+#include "bench/clients/clients.h"
+
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "bench/clients/traffic_mixer.h"
+#include "tests/support/temporary_directory.h"
+
+namespace bifrost::bench {
+namespace {
+
+struct ClientsBenchmarkOptions {
+  CellOptions cell{.seed = std::random_device{}()};
+  std::vector<std::string> patterns;
+  std::vector<std::filesystem::path> capture_files;
+  unsigned job_count = std::max(2U, std::thread::hardware_concurrency() / 2);
+  std::filesystem::path output_directory;
+};
+
+std::vector<Cell> list_cells(const std::vector<std::filesystem::path>& capture_files) {
+  using enum FloodHeaders;
+  using enum FloodSources;
+  const std::vector<std::tuple<const char*, FloodHeaders, FloodSources>> floods = {
+      {"fixed-random", kFixed, kRandom},
+      {"fixed-internal", kFixed, kInternal},
+      {"fixed-prefixes", kFixed, kClientPrefixes},
+      {"copied-random", kCopied, kRandom},
+      {"copied-internal", kCopied, kInternal},
+      {"copied-prefixes", kCopied, kClientPrefixes},
+      {"repeated-addresses", kRepeated, kClientAddresses}};
+  std::vector<Cell> cells;
+  for (const bool uses_xdp : {false, true}) {
+    const char* back_end = uses_xdp ? "xdp" : "nftables";
+    for (const auto& [flood, headers, sources] : floods) {
+      for (const bool is_ipv6 : {false, true}) {
+        for (const bool is_finite : {true, false}) {
+          const std::string name = fmt::format("{}-ipv{}-{}-{}", back_end, is_ipv6 ? 6 : 4, flood,
+                                               is_finite ? "finite" : "cookies");
+          cells.push_back({name, uses_xdp, is_ipv6, headers, sources, {}, is_finite});
+        }
+      }
+    }
+    for (const std::filesystem::path& file : capture_files) {
+      cells.push_back({.name = fmt::format("{}-ipv4-capture-{}", back_end, file.stem().native()),
+                       .uses_xdp = uses_xdp,
+                       .headers = kCapture,
+                       .capture_file = file});
+    }
+  }
+  return cells;
+}
+
+double get_success_fraction(const ClientCounts& counts) {
+  return round_for_report(1.0 * counts.success_count / std::max(1, counts.attempt_count));
+}
+
+// Returns the targets that the figures in `report` miss.
+std::vector<std::string> list_misses(const Cell& cell, const Report& report) {
+  std::vector<std::string> misses;
+  const auto require_range = [&](const char* field, double min, double max) {
+    if (report.at(field) < min || report.at(field) > max) misses.emplace_back(field);
+  };
+  require_range("all_clients_with", report.at("all_clients_without").get<double>() - 0.02, 1);
+  require_range("innocent_limit_count", 0, 0);
+  if (cell.headers == FloodHeaders::kCapture) {
+    require_range("flood_removed", 0.97, 1);
+    for (const char* field : {"tcp_lost", "quic_lost", "dns_lost"}) require_range(field, 0, 0.01);
+  } else if (cell.headers != FloodHeaders::kRepeated) {
+    require_range("clients_with", 0.95, 1);
+    require_range("flood_removed", 0.95, 1);
+  }
+  return misses;
+}
+
+Result<Report> build_cell_report(const Cell& cell, const CellOptions& options,
+                                 const Testbed& testbed, const TrafficMixer& mixer,
+                                 const nlohmann::json& leases) {
+  BIFROST_ASSIGN(const auto delivered_counts, testbed.read_delivered_counts());
+  const PhaseCounts& without = mixer.get_counts(kWithoutLimits);
+  const PhaseCounts& with = mixer.get_counts(kWithLimits);
+  const auto get_lost_fraction = [&](Phase phase, TrafficKind kind) {
+    const uint64_t sent_count = mixer.get_counts(phase).sent_counts[kind];
+    const double lost_count = sent_count - delivered_counts.at(get_dscp(phase, kind));
+    return round_for_report(lost_count / std::max<uint64_t>(1, sent_count));
+  };
+  if (const double loss = get_lost_fraction(kWithoutLimits, kFlood); loss > 0.01) {
+    return make_error(ErrorCode::kIo, "the testbed lost {} of the flood without any limit", loss);
+  }
+  Report report = {
+      {"cell", cell.name},
+      {"clients_without", get_success_fraction(without.flooded_link_clients)},
+      {"clients_with", get_success_fraction(with.flooded_link_clients)},
+      {"all_clients_without", get_success_fraction(without.all_clients)},
+      {"all_clients_with", get_success_fraction(with.all_clients)},
+      {"flood_removed", get_lost_fraction(kWithLimits, kFlood)},
+      {"tcp_lost", get_lost_fraction(kWithLimits, kTcp)},
+      {"quic_lost", get_lost_fraction(kWithLimits, kQuic)},
+      {"dns_lost", get_lost_fraction(kWithLimits, kDns)},
+      {"flood_pps", std::lround(with.sent_counts[kFlood] / options.limited_s)},
+      {"limit_count", leases.size()},
+      {"innocent_limit_count", std::ranges::count_if(leases, [](const nlohmann::json& lease) {
+         return lease.at("link") != "transit";
+       })}};
+  report["misses"] = list_misses(cell, report);
+  return report;
+}
+
+Result<Report> run_cell(const Cell& cell, const CellOptions& options,
+                        const std::filesystem::path& directory) {
+  Testbed testbed(cell, options, directory);
+  BIFROST_TRY(testbed.start());
+  TrafficMixer mixer(cell, options, testbed);
+  BIFROST_TRY(mixer.start());
+  BIFROST_TRY(mixer.play_traffic(from_seconds(options.warm_up_s), kUnmeasured, false));
+  BIFROST_TRY(mixer.play_traffic(500ms, kUnmeasured, true));
+  BIFROST_TRY(mixer.play_traffic(from_seconds(options.unlimited_s), kWithoutLimits, true));
+  BIFROST_TRY(mixer.play_traffic(kClientTimeout, kUnmeasured, true));
+
+  // API calls use other threads, so that the traffic has no gap.
+  auto alert = std::async(std::launch::async, [&] { return testbed.send_alert(); });
+  BIFROST_TRY(mixer.play_traffic(from_seconds(options.settling_s), kUnmeasured, true));
+  BIFROST_ASSIGN(const std::string incident_id, alert.get());
+  BIFROST_TRY(mixer.play_traffic(from_seconds(options.limited_s), kWithLimits, true));
+  BIFROST_TRY(mixer.play_traffic(kClientTimeout + 100ms, kUnmeasured, true));
+
+  BIFROST_TRY(testbed.check_daemons());
+  BIFROST_ASSIGN(const auto incident, testbed.fetch_incident(incident_id));
+  BIFROST_ASSIGN(const auto leases, testbed.fetch_ingress_leases());
+  BIFROST_TRY(write_file_atomically(directory / "incident.json", incident.dump(1)));
+  BIFROST_TRY(write_file_atomically(directory / "leases.json", leases.dump(1)));
+  return build_cell_report(cell, options, testbed, mixer, leases);
+}
+
+// A pattern selects the cells whose names contain each of its comma-separated words.
+bool is_selected(const Cell& cell, const std::vector<std::string>& patterns) {
+  return patterns.empty() || std::ranges::any_of(patterns, [&](const std::string& pattern) {
+           return std::ranges::all_of(
+               CLI::detail::split(pattern, ','),
+               [&](const std::string& word) { return cell.name.find(word) != std::string::npos; });
+         });
+}
+
+Result<Report> run_clients_benchmark(const ClientsBenchmarkOptions& options) {
+  std::vector<Cell> cells = list_cells(options.capture_files);
+  std::erase_if(cells, [&](const Cell& cell) { return !is_selected(cell, options.patterns); });
+  if (cells.empty()) return make_input_error("--cells selects no cell");
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  const TemporaryDirectory temporary_directory;
+  const std::filesystem::path directory = std::filesystem::absolute(
+      options.output_directory.empty() ? temporary_directory.get_path() : options.output_directory);
+
+  std::vector<Result<Report>> results(cells.size());
+  std::atomic<size_t> next_index = 0;
+  const auto run_cells = [&] {
+    for (size_t index = 0; (index = next_index++) < cells.size();) {
+      CellOptions cell_options = options.cell;
+      cell_options.seed += index;
+      const Cell& cell = cells[index];
+      const Result<Report>& result = results[index] =
+          run_cell(cell, cell_options, directory / cell.name);
+      fmt::print(stderr, "{}\n",
+                 result ? result->dump() : cell.name + ": " + result.error().message);
+    }
+  };
+  {
+    std::vector<std::jthread> threads(options.job_count);
+    for (std::jthread& thread : threads) thread = std::jthread(run_cells);
+  }
+
+  Report report = {{"seed", options.cell.seed}, {"missed_cells", Report::array()}};
+  for (const Result<Report>& result : results) {
+    BIFROST_TRY(result);
+    if (!result->at("misses").empty()) report["missed_cells"].push_back(result->at("cell"));
+    report["cells"].push_back(*result);
+  }
+  return report;
+}
+
+}  // namespace
+
+void add_clients_benchmark(CLI::App& app) {
+  const auto options = std::make_shared<ClientsBenchmarkOptions>();
+  CLI::App& command = add_benchmark(
+      app, "clients", "TCP clients on a flooded link, without and with limits (needs root)",
+      [options] { return run_clients_benchmark(*options); });
+  command.option_defaults()->always_capture_default();
+  command
+      .add_option("--cells", options->patterns,
+                  "Runs the cells whose names have all words of a pattern, such as xdp,ipv6,copied")
+      ->default_str("all");
+  command.add_option("--captures", options->capture_files, "Floods to replay, as further cells")
+      ->check(CLI::ExistingFile)
+      ->default_str("none");
+  command.add_option("--jobs", options->job_count, "Cells that run at once")
+      ->check(CLI::Range(1, 64));
+  CellOptions& cell = options->cell;
+  command.add_option("--flood-pps", cell.flood_pps, "A finite victim serves a quarter of it")
+      ->check(CLI::Range(100.0, 200'000.0));
+  command.add_option("--client-rate", cell.client_rate, "Connections per second")
+      ->check(CLI::Range(10.0, 2000.0));
+  for (const auto& [name, value, description] :
+       {std::tuple("--warm-up-s", &cell.warm_up_s, "Time before the flood"),
+        std::tuple("--unlimited-s", &cell.unlimited_s, "Measurement before the alert"),
+        std::tuple("--settling-s", &cell.settling_s, "Time from the alert to the next measurement"),
+        std::tuple("--limited-s", &cell.limited_s, "Measurement with limits")}) {
+    command.add_option(name, *value, description)->check(CLI::Range(0.1, 600.0));
+  }
+  command.add_option("--seed", cell.seed, "Seed of the first cell")->default_str("random");
+  command
+      .add_option("--output-directory", options->output_directory,
+                  "Keeps each cell's logs, incident and leases in this empty directory")
+      ->check(CLI::ExistingDirectory);
+}
+
+}  // namespace bifrost::bench
