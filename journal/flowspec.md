@@ -20,6 +20,28 @@ speaker needs only OPEN, KEEPALIVE, NOTIFICATION and outgoing UPDATE.
 The fragment vector needs two bits. "Is a fragment" covers only later fragments, so the rule matches
 that bit or "first fragment".
 
+## Patterns and verified sources
+
+| Question | Choice | Reason |
+|---|---|---|
+| Excluded sources | A route without an action | The complement of 16 /24s takes up to 384 prefixes, each with a fraction of the rate |
+| Rate of each source prefix | An equal share | A signature matches almost no client, and the full rate on 16 routes would pass 16 times the order |
+| Rate of each verified network | The class's rate over its rank, rounded down to a power of two | An equal share of 5,000 pps over 200 routes is 25 pps, which starves a network with a third of the clients. Rank r carries at most 1/r. The price is that a flood from exactly those networks passes 7.6 times the rate |
+| Budget | Required routes count against `max_rules`; verified ones take what remains | A client list must never keep out a limit |
+| Two rules that need one route | One table keyed by the encoded route; the lowest rate wins | Withdrawing either would otherwise remove both |
+
+These are arguments, not measurements: no router here enforces FlowSpec.
+
+## Sessions
+
+A default hold time of 30 s would satisfy a router's minimum of 20 s, but would triple the time for
+which a frozen enforcer's rules last everywhere. The speaker offers 9 s, and 30 s to a router that
+refuses it; leases are clamped for 30 s.
+
+Parsing the extended OPEN of RFC 9072 was not enough. With `extended-optional-parameters`, FRR 8.4
+consumes the marker octet whether or not it is there, and rejects an ordinary OPEN. The speaker now
+uses the encoding that the router used in the previous attempt.
+
 ## How it was checked
 
 The full texts of RFC 8955 and 8956 were not available here. The encoding was compared with BIRD

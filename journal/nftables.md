@@ -51,6 +51,46 @@ end. Beyond that it would need a verdict map and a listing of counters only.
 - Linking libnftables and its dependencies costs each `bifrost` process 124 KiB of private memory.
   That did not justify loading it at run time.
 
+## Retransmitted SYNs
+
+nftables cannot compare times, so two sets with timeouts stand in: a SYN is a retransmission if it is
+in `seen` (3.2 s) but not in `recent` (0.5 s). The sets belong to the rule. Shared sets would bound
+memory better, but one flood would fill them for every victim, and of two overlapping rules the
+second would find each retransmission already in `recent`.
+
+| Key | Outcome with nftables 1.0.6 |
+|---|---|
+| The five fields, `typeof` | Works, but once the set has elements every listing aborts on an assertion in `mergesort.c`, the operator's `nft list ruleset` too |
+| The five fields, with the sequence number typed as `mark` | Rejected as a type mismatch |
+| `jhash`, set `typeof jhash` | Works, but the text listing stops at the type |
+| `jhash`, set `typeof numgen` | Chosen. It lists and reloads. A full set of a million takes 0.02% of a flood for retransmissions |
+
+I expected terse output to make `list table` fast. It only hides the elements: `list table`,
+`list chain` and `list counter` still fetch them, and only `list ruleset` does not. That command reads
+the router's other tables too, so it is used only after a start and while a rule has classes. It also
+omits the gates' elements, so a gate is now read once, by the process that adopts it.
+
+Three runs, load average 8, in ms:
+
+| Operation | Time |
+|---|---|
+| `list table` after 300,000 SYNs | 2,727 to 3,240 |
+| The enforcer's listing, same state | 1.1 to 1.2 |
+| Renew, same state | 1.1 to 2.6 |
+| Load 4,096 verified networks | 24 to 26 |
+| List 200 plain rules; 1,000 | 42 to 47; 276 to 459 |
+| Adopt 200 rules after a restart; 1,000 | 63 to 69; 362 to 634 |
+
+Each renewal used to rewrite the limit, which refilled its burst. The token buckets now have a chain of
+their own, which changes only with a rate.
+
+## Outbound fragments
+
+Connection tracking reassembles in prerouting and fragments again after postrouting, so an outbound
+`fragment` limit saw no fragment, and lengths and rates applied to whole datagrams. Matching in
+prerouting with `fib daddr oifname` would guess wrong under policy routing, ECMP and NAT. All outbound
+rules now use the netdev egress hook, which sees what is on the link.
+
 ## Result
 
 On four Linux routers, a 4,000 pps SYN flood with sources in the victim's prefix was detected, traced

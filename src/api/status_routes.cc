@@ -33,6 +33,7 @@ Json convert_enforcer(const EnforcerView& enforcer) {
   return {{"name", enforcer.name},
           {"connected", enforcer.is_connected},
           {"data_plane_ready", enforcer.is_data_plane_ready},
+          {"warnings", enforcer.warnings},
           {"router_wide", enforcer.is_router_wide},
           {"rule_count", enforcer.rule_count},
           {"max_rule_count", enforcer.max_rule_count}};

@@ -6,6 +6,7 @@
 
 #include "common/files.h"
 #include "common/text.h"
+#include "common/text.h"
 
 namespace bifrost {
 namespace {
@@ -22,9 +23,7 @@ std::array<uint8_t, 32> hash_token(std::string_view token) {
 }  // namespace
 
 Result<std::string> parse_token(std::string_view text) {
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
-  text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
-  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  text = trim_file_text(text);
   const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
   if (text.size() < kMinTokenLength || !std::ranges::all_of(text, is_visible)) {
     return make_input_error("a token must be at least {} ASCII characters without whitespace",

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/files.h"
+#include "common/text.h"
 #include "lease/policy.h"
 
 namespace bifrost {
@@ -11,8 +13,9 @@ namespace {
 constexpr uint32_t kMaxNftablesRuleCount = 1000;
 constexpr int kMaxVlanId = 4094;
 constexpr uint16_t kBgpPort = 179;
-// With a longer hold time, P3 would leave less than the default lease lifetime.
-constexpr int kMaxHoldTimeSeconds = 30;
+// A router with TTL security (RFC 5082) expects it, and the others ignore it.
+constexpr int kBgpTtl = 255;
+constexpr size_t kMaxPasswordFileBytes = 4096;
 
 SocketDataPlaneConfig read_socket_config(const TomlTable& table) {
   const Endpoint address = table.get("address", parse_endpoint);
@@ -46,6 +49,7 @@ NftablesConfig read_nftables_config(const TomlTable& table) {
   NftablesConfig config;
   config.table = table.get_optional("table", parse_table_name).value_or(config.table);
   config.interfaces = read_links(table, read_interface);
+  config.max_tracked_syns = table.get_integer("max_tracked_syns", 1000, 100'000'000, config.max_tracked_syns);
   return config;
 }
 
@@ -76,20 +80,41 @@ Result<Endpoint> parse_router_address(std::string_view text) {
   return address ? Endpoint{to_string(*address), kBgpPort} : parse_endpoint(text);
 }
 
-FlowSpecConfig read_flowspec_config(const TomlTable& table, Asn member_asn) {
-  FlowSpecConfig config;
+Result<std::string> read_bgp_password(const std::filesystem::path& path) {
+  BIFROST_ASSIGN(const std::string content, read_file(path, kMaxPasswordFileBytes));
+  const std::string_view password = trim_file_text(content);
+  if (password.empty() || password.size() > kMaxTcpPasswordLength ||
+      password.find_first_of("\r\n") != std::string_view::npos) {
+    return make_input_error("{} must hold one line of 1 to {} bytes", path.string(), kMaxTcpPasswordLength);
+  }
+  return std::string(password);
+}
+
+TcpConnectOptions read_bgp_tcp_options(const TomlTable& entry) {
+  TcpConnectOptions options{entry.get_optional("source_address", parse_address), kBgpTtl};
+  if (entry.get_bool("ttl_security", false)) options.min_received_ttl = kBgpTtl;
+  if (!entry.contains("password_file")) return options;
+  const Result<std::string> password = read_bgp_password(entry.get_path("password_file"));
+  if (!password) entry.reject_value("password_file", password.error().message);
+  options.md5_password = password.value_or("");
+  return options;
+}
+
+FlowSpecConfig read_flowspec_config(const TomlTable& table, Asn member_asn, size_t max_rules) {
+  FlowSpecConfig config{.routes = {.max_route_count = max_rules}};
   config.local_asn = table.get_optional("local_asn", parse_asn).value_or(member_asn);
   config.router_id = table.get("router_id", parse_router_id);
   config.hold_time = std::chrono::seconds(
-      table.get_integer("hold_time_s", 3, kMaxHoldTimeSeconds, config.hold_time.count()));
-  config.uses_packet_rate =
+      table.get_integer("hold_time_s", 3, config.max_hold_time.count(), config.hold_time.count()));
+  if (table.contains("hold_time_s")) config.max_hold_time = config.hold_time;
+  config.routes.uses_packet_rate =
       table.get_choice("rate_unit", {"bytes", "packets"}, "bytes") == "packets";
-  config.packet_size_bytes =
-      table.get_integer("packet_size_bytes", 20, UINT16_MAX, config.packet_size_bytes);
+  config.routes.packet_size_bytes =
+      table.get_integer("packet_size_bytes", 20, UINT16_MAX, config.routes.packet_size_bytes);
   for (const TomlTable& entry : table.get_tables("routers")) {
     BgpRouter router{entry.get("address", parse_router_address),
                      entry.get_optional("asn", parse_asn).value_or(member_asn),
-                     entry.get_optional("source_address", parse_address)};
+read_bgp_tcp_options(entry)};
     if (std::ranges::count(config.routers, router.address, &BgpRouter::address) > 0) {
       entry.reject_value("address", fmt::format("router {} is listed twice", router.address));
     }
@@ -114,7 +139,7 @@ Result<EnforcerConfig> read_enforcer_config(const TomlTable& root) {
   } else if (type == "nftables") {
     config.data_plane = read_nftables_config(table);
   } else if (type == "flowspec") {
-    config.data_plane = read_flowspec_config(table, config.node.id.asn);
+    config.data_plane = read_flowspec_config(table, config.node.id.asn, config.max_rules);
   } else {
     config.data_plane = read_socket_config(table);
   }

@@ -21,7 +21,7 @@ std::unique_ptr<DataPlane> create_data_plane(AsioLoop& loop, const NftablesConfi
 
 std::unique_ptr<DataPlane> create_data_plane(AsioLoop& loop, const FlowSpecConfig& config) {
   return std::make_unique<FlowSpecDataPlane>(loop, config, [&loop](const BgpRouter& router) {
-    return connect_tcp(loop, router.address, router.source_address);
+    return connect_tcp(loop, router.address, router.tcp);
   });
 }
 

@@ -163,6 +163,9 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
   Check enforcers("enforcers", results);
   if (status.at("enforcers").empty()) enforcers.report(Severity::kWarning, "none is configured");
   for (const Json& enforcer : status.at("enforcers")) {
+    for (const std::string& warning : enforcer.value("warnings", std::vector<std::string>())) {
+      enforcers.report(Severity::kWarning, "enforcer {}: {}", get_text(enforcer, "name"), warning);
+    }
     if (enforcer.at("connected") && enforcer.at("data_plane_ready")) continue;
     enforcers.report(Severity::kError, "enforcer {} cannot program its data plane; see its log",
                      get_text(enforcer, "name"));

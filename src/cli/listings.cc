@@ -60,8 +60,9 @@ Section describe_enforcers(const Json& enforcers) {
       section.rows.push_back({enforcer.at("name"), "DISCONNECTED", "-"});
       continue;
     }
+    const char* state = enforcer.value("warnings", Json()).empty() ? "connected" : "DEGRADED";
     section.rows.push_back(
-        {enforcer.at("name"), enforcer.at("data_plane_ready") ? "connected" : "DATA PLANE DOWN",
+        {enforcer.at("name"), enforcer.at("data_plane_ready") ? state : "DATA PLANE DOWN",
          enforcer.at("rule_count").dump() + " of " + enforcer.at("max_rule_count").dump()});
   }
   return section;

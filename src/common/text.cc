@@ -12,6 +12,13 @@ std::string normalize_text(std::string_view text) {
   return boost::to_lower_copy(boost::trim_copy(std::string(text)));
 }
 
+std::string_view trim_file_text(std::string_view text) {
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  return text;
+}
+
 std::optional<uint64_t> parse_unsigned(std::string_view text, uint64_t max_value) {
   uint64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);

@@ -11,6 +11,9 @@ namespace bifrost {
 // Removes surrounding whitespace and converts ASCII letters to lower case.
 std::string normalize_text(std::string_view text);
 
+// Removes a byte order mark and surrounding whitespace from a file that holds one value.
+std::string_view trim_file_text(std::string_view text);
+
 // Returns nullopt unless all of `text` is a decimal number of at most `max_value`.
 std::optional<uint64_t> parse_unsigned(std::string_view text, uint64_t max_value);
 

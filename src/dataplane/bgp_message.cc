@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <vector>
 
 namespace bifrost {
 namespace {
@@ -19,18 +20,18 @@ constexpr uint8_t kFlowSpecSafi = 133;
 
 constexpr uint8_t kHeaderError = 1;
 enum HeaderError : uint8_t { kNotSynchronized = 1, kBadLength, kBadType };
-constexpr uint8_t kOpenError = 2;
 enum OpenError : uint8_t {
   kMalformedOpen = 0,
   kUnsupportedVersion = 1,
   kBadPeerAsn = 2,
   kBadRouterId = 3,
   kUnsupportedParameter = 4,
-  kUnacceptableHoldTime = 6,
+  kUnacceptableHoldTime = kBgpUnacceptableHoldTime,
   kUnsupportedCapability = 7,
 };
 
 constexpr uint8_t kCapabilitiesParameter = 2;
+constexpr uint8_t kExtendedLengthParameter = 255;
 constexpr uint8_t kMultiprotocolCapability = 1;
 constexpr uint8_t kFourOctetAsnCapability = 65;
 
@@ -52,6 +53,7 @@ constexpr uint16_t kPacketRateAction = 0x800c;
 
 enum Component : uint8_t {
   kDestinationPrefix = 1,
+  kSourcePrefix = 2,
   kProtocol = 3,
   kDestinationPortComponent = 5,
   kSourcePortComponent = 6,
@@ -63,6 +65,8 @@ constexpr uint8_t kEndOfList = 0x80;
 constexpr uint8_t kAnd = 0x40;
 constexpr uint8_t kTwoOctetValue = 0x10;
 constexpr uint8_t kEqual = 0x01;
+constexpr uint8_t kGreater = 0x02;
+constexpr uint8_t kLess = 0x04;
 constexpr uint8_t kAllBitsSet = 0x01;  // Without it, a bitmask operator matches any set bit.
 constexpr uint8_t kNot = 0x02;
 constexpr uint8_t kFirstOrLaterFragment = 0x06;
@@ -84,8 +88,8 @@ uint32_t decode_integer(std::string_view bytes) {
 }
 
 // Every value of this speaker is shorter than 240 octets.
-std::string prepend_length(const std::string& value) {
-  return encode_integer(value.size(), 1) + value;
+std::string prepend_length(const std::string& value, size_t length_size = 1) {
+  return encode_integer(value.size(), length_size) + value;
 }
 
 std::string encode_attribute(Attribute attribute, const std::string& value) {
@@ -124,25 +128,77 @@ std::string encode_capabilities(const BgpOpen& open) {
   return capabilities;
 }
 
+struct FlowTerm {
+  uint8_t operation = 0;
+  uint16_t value = 0;
+};
+
+// A packet must meet all terms.
+std::string encode_component(Component component, const std::vector<FlowTerm>& terms) {
+  std::string bytes = terms.empty() ? "" : encode_octets({component});
+  for (const FlowTerm& term : terms) {
+    const bool is_wide = term.value > UINT8_MAX;
+    bytes += encode_octets({term.operation | (is_wide ? kTwoOctetValue : 0) |
+                            (&term == &terms.front() ? 0 : kAnd) |
+                            (&term == &terms.back() ? kEndOfList : 0)});
+    bytes += encode_integer(term.value, is_wide ? 2 : 1);
+  }
+  return bytes;
+}
+
 std::string encode_equality(Component component, std::optional<uint16_t> value) {
-  if (!value) return "";
-  const bool is_wide = *value > UINT8_MAX;
-  return encode_octets({component, kEndOfList | kEqual | (is_wide ? kTwoOctetValue : 0)}) +
-         encode_integer(*value, is_wide ? 2 : 1);
+  return value ? encode_component(component, {{kEqual, *value}}) : "";
+}
+
+std::string encode_prefix(Component component, const Prefix& prefix) {
+  std::string bytes = encode_octets({component, prefix.length});
+  if (prefix.address.is_ipv6) bytes += encode_octets({0});  // Offset of the pattern.
+  return bytes.append(to_string_view(prefix.address.get_bytes().first((prefix.length + 7) / 8)));
+}
+
+// Routers prefer the lower encoding. The vector's terms come first, and only the last term has the
+// high bit set, so a route with exact flags precedes the route of its vector.
+std::string encode_tcp_flags(const VectorDefinition& vector, std::optional<uint8_t> exact_flags) {
+  std::vector<FlowTerm> terms;
+  const auto add_terms = [&](uint8_t mask, uint8_t set_flags) {
+    const uint8_t clear_flags = mask & ~set_flags;
+    if (set_flags != 0) terms.push_back({kAllBitsSet, set_flags});
+    if (clear_flags != 0) terms.push_back({kNot, clear_flags});
+  };
+  add_terms(vector.tcp_flags_mask, vector.tcp_flags_value);
+  if (exact_flags) add_terms(UINT8_MAX, *exact_flags);
+  return encode_component(kTcpFlags, terms);
+}
+
+std::string encode_packet_length(const TrafficFilter& filter) {
+  std::vector<FlowTerm> terms;
+  const auto add_term = [&](uint8_t operation, int length) {
+    const int packet_length = std::min<int>(length + get_assumed_header_size(filter), UINT16_MAX);
+    terms.push_back({operation, static_cast<uint16_t>(packet_length)});
+  };
+  if (filter.upper_layer_length) add_term(kEqual, *filter.upper_layer_length);
+  if (const auto& lengths = filter.pattern.upper_layer_lengths) {
+    add_term(kGreater | kEqual, lengths->min);
+    add_term(kLess | kEqual, lengths->max);
+  }
+  return encode_component(kPacketLength, terms);
 }
 
 auto reject_open(OpenError subcode, std::string description, std::string data = {}) {
   return tl::make_unexpected(
-      BgpNotification{kOpenError, subcode, std::move(description), std::move(data)});
+      BgpNotification{kBgpOpenError, subcode, std::move(description), std::move(data)});
 }
 
 // Removes a (type, length, value) triple from the front of `input`.
-std::optional<std::pair<uint8_t, std::string_view>> take_triple(std::string_view& input) {
-  const ByteSpan bytes = to_byte_span(input);
-  if (bytes.size() < 2 || bytes.size() - 2 < bytes[1]) return std::nullopt;
-  const std::string_view value = input.substr(2, bytes[1]);
-  input.remove_prefix(2 + value.size());
-  return std::pair(bytes[0], value);
+std::optional<std::pair<uint8_t, std::string_view>> take_triple(std::string_view& input,
+                                                                size_t length_size = 1) {
+  const size_t header_size = 1 + length_size;
+  if (input.size() < header_size) return std::nullopt;
+  const size_t length = decode_integer(input.substr(1, length_size));
+  if (input.size() - header_size < length) return std::nullopt;
+  const std::pair triple(static_cast<uint8_t>(input[0]), input.substr(header_size, length));
+  input.remove_prefix(header_size + length);
+  return triple;
 }
 
 BgpResult<void> parse_capabilities(std::string_view input, BgpOpen& open) {
@@ -191,8 +247,17 @@ BgpResult<std::optional<BgpMessage>> parse_bgp_message(std::string_view input) {
 }
 
 BgpResult<BgpOpen> parse_bgp_open(std::string_view body) {
-  if (body.size() < kOpenFixedSize ||
-      body.size() != kOpenFixedSize + decode_integer(body.substr(kOpenFixedSize - 1, 1))) {
+  if (body.size() < kOpenFixedSize) return reject_open(kMalformedOpen, "the OPEN is truncated");
+  std::string_view parameters = body.substr(kOpenFixedSize);
+  size_t declared_size = decode_integer(body.substr(kOpenFixedSize - 1, 1));
+  // RFC 9072: this marker announces two-octet lengths, for the whole field and for each parameter.
+  const bool is_extended = declared_size != 0 && parameters.size() >= 3 &&
+                           decode_integer(parameters.substr(0, 1)) == kExtendedLengthParameter;
+  if (is_extended) {
+    declared_size = decode_integer(parameters.substr(1, 2));
+    parameters.remove_prefix(3);
+  }
+  if (parameters.size() != declared_size) {
     return reject_open(kMalformedOpen, "the OPEN's parameter length is wrong");
   }
   if (body[0] != kVersion) {
@@ -200,13 +265,14 @@ BgpResult<BgpOpen> parse_bgp_open(std::string_view body) {
   }
   BgpOpen open{.asn = Asn{decode_integer(body.substr(1, 2))},
                .hold_time = std::chrono::seconds(decode_integer(body.substr(3, 2))),
-               .router_id = decode_integer(body.substr(5, 4))};
+               .router_id = decode_integer(body.substr(5, 4)),
+               .has_extended_lengths = is_extended};
   if (open.hold_time < 3s) {
     return reject_open(kUnacceptableHoldTime,
                        fmt::format("the hold time of {} s is below 3 s", open.hold_time.count()));
   }
-  for (std::string_view parameters = body.substr(kOpenFixedSize); !parameters.empty();) {
-    const auto parameter = take_triple(parameters);
+  while (!parameters.empty()) {
+    const auto parameter = take_triple(parameters, is_extended ? 2 : 1);
     if (!parameter) return reject_open(kMalformedOpen, "an optional parameter is truncated");
     if (parameter->first != kCapabilitiesParameter) {
       return reject_open(kUnsupportedParameter,
@@ -240,12 +306,16 @@ BgpResult<void> check_bgp_peer(const BgpOpen& local, const BgpOpen& peer, Asn ex
 
 std::string encode_bgp_open(const BgpOpen& open) {
   const uint32_t short_asn = open.asn.value > UINT16_MAX ? kTransitionAsn : open.asn.value;
-  const std::string parameters =
-      encode_octets({kCapabilitiesParameter}) + prepend_length(encode_capabilities(open));
-  return encode_message(BgpMessageType::kOpen,
-                        encode_octets({kVersion}) + encode_integer(short_asn, 2) +
-                            encode_integer(open.hold_time.count(), 2) +
-                            encode_integer(open.router_id, 4) + prepend_length(parameters));
+  const size_t length_size = open.has_extended_lengths ? 2 : 1;
+  const std::string parameters = encode_octets({kCapabilitiesParameter}) +
+                                 prepend_length(encode_capabilities(open), length_size);
+  const std::string marker =
+      open.has_extended_lengths ? encode_octets({UINT8_MAX, kExtendedLengthParameter}) : "";
+  return encode_message(BgpMessageType::kOpen, encode_octets({kVersion}) +
+                                                   encode_integer(short_asn, 2) +
+                                                   encode_integer(open.hold_time.count(), 2) +
+                                                   encode_integer(open.router_id, 4) + marker +
+                                                   prepend_length(parameters, length_size));
 }
 
 std::string encode_bgp_keepalive() {
@@ -263,38 +333,26 @@ int get_assumed_header_size(const TrafficFilter& filter) {
   return filter.vector == wire::VECTOR_FRAGMENT ? 48 : 40;
 }
 
-std::string encode_flow_nlri(const TrafficFilter& filter) {
-  const Prefix& destination = filter.destination;
-  const auto vector = get_vector_definition(filter.vector, destination.address.is_ipv6);
+FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source) {
+  const bool is_ipv6 = filter.destination.address.is_ipv6;
+  const auto vector = get_vector_definition(filter.vector, is_ipv6);
   // Components must be in increasing order of type.
-  std::string nlri = encode_octets({kDestinationPrefix, destination.length});
-  if (destination.address.is_ipv6) nlri += encode_octets({0});  // Offset of the pattern.
-  nlri += to_string_view(destination.address.get_bytes().first((destination.length + 7) / 8));
-  nlri += encode_equality(kProtocol, vector.protocol);
+  std::string nlri = encode_prefix(kDestinationPrefix, filter.destination);
+  if (source) nlri += encode_prefix(kSourcePrefix, *source);
+  nlri += encode_equality(kProtocol, vector.protocol ? vector.protocol : filter.pattern.protocol);
   nlri += encode_equality(kDestinationPortComponent, filter.destination_port);
   nlri += encode_equality(kSourcePortComponent,
                           filter.source_port ? filter.source_port : vector.source_port);
-  if (vector.tcp_flags_mask != 0) {
-    const int clear_flags = vector.tcp_flags_mask & ~vector.tcp_flags_value;
-    nlri += encode_octets(
-        {kTcpFlags, kAllBitsSet | (clear_flags == 0 ? kEndOfList : 0), vector.tcp_flags_value});
-    if (clear_flags != 0) nlri += encode_octets({kEndOfList | kAnd | kNot, clear_flags});
-  }
-  if (filter.upper_layer_length) {
-    const int packet_length = *filter.upper_layer_length + get_assumed_header_size(filter);
-    nlri += encode_equality(kPacketLength, std::min<int>(packet_length, UINT16_MAX));
-  }
-  if (vector.requires_fragment)
-    nlri += encode_octets({kFragment, kEndOfList, kFirstOrLaterFragment});
-  return prepend_length(nlri);
+  nlri += encode_tcp_flags(vector, filter.pattern.tcp_flags);
+  nlri += encode_packet_length(filter);
+  if (vector.requires_fragment) nlri += encode_component(kFragment, {{0, kFirstOrLaterFragment}});
+  return {is_ipv6, prepend_length(nlri)};
 }
 
-std::string encode_flow_announcement(const TrafficFilter& filter, FlowRate rate,
-                                     const BgpPath& path) {
+std::string encode_flow_announcement(const FlowNlri& nlri, FlowAction action, const BgpPath& path) {
   // This attribute comes first (RFC 7606). It has an empty next hop and a reserved octet.
   std::string attributes = encode_attribute(
-      kReachableNlri, encode_afi(filter.destination.address.is_ipv6) +
-                          encode_octets({kFlowSpecSafi, 0, 0}) + encode_flow_nlri(filter));
+      kReachableNlri, encode_afi(nlri.is_ipv6) + encode_octets({kFlowSpecSafi, 0, 0}) + nlri.bytes);
   attributes += encode_attribute(kOrigin, encode_octets({0}));
   if (path.external_local_asn) {
     attributes += encode_attribute(
@@ -305,17 +363,17 @@ std::string encode_flow_announcement(const TrafficFilter& filter, FlowRate rate,
     attributes += encode_attribute(kLocalPreference, encode_integer(kDefaultLocalPreference, 4));
   }
   attributes += encode_attribute(kCommunities, encode_integer(kNoAdvertiseCommunity, 4));
+  if (!action) return encode_update(attributes);
   attributes += encode_attribute(
       kExtendedCommunities,
-      encode_integer(rate.is_packet_rate ? kPacketRateAction : kByteRateAction, 2) +
-          encode_integer(0, 2) + encode_integer(std::bit_cast<uint32_t>(rate.units_per_s), 4));
+      encode_integer(action->is_packet_rate ? kPacketRateAction : kByteRateAction, 2) +
+          encode_integer(0, 2) + encode_integer(std::bit_cast<uint32_t>(action->units_per_s), 4));
   return encode_update(attributes);
 }
 
-std::string encode_flow_withdrawal(const TrafficFilter& filter) {
+std::string encode_flow_withdrawal(const FlowNlri& nlri) {
   return encode_update(encode_attribute(
-      kUnreachableNlri, encode_afi(filter.destination.address.is_ipv6) +
-                            encode_octets({kFlowSpecSafi}) + encode_flow_nlri(filter)));
+      kUnreachableNlri, encode_afi(nlri.is_ipv6) + encode_octets({kFlowSpecSafi}) + nlri.bytes));
 }
 
 }  // namespace bifrost

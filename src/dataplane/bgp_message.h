@@ -27,6 +27,9 @@ struct BgpMessage {
   size_t size = 0;  // Including the header.
 };
 
+inline constexpr uint8_t kBgpOpenError = 2;
+inline constexpr uint8_t kBgpUnacceptableHoldTime = 6;
+
 struct BgpNotification {
   uint8_t code = 0;
   uint8_t subcode = 0;
@@ -44,6 +47,7 @@ struct BgpOpen {
   bool has_four_octet_asn = false;
   bool has_ipv4_flowspec = false;
   bool has_ipv6_flowspec = false;
+  bool has_extended_lengths = false;  // The encoding of RFC 9072.
   bool operator==(const BgpOpen&) const = default;
 };
 
@@ -58,10 +62,22 @@ struct FlowRate {
   bool operator==(const FlowRate&) const = default;
 };
 
+// A filter in its wire format. Routers treat equal ones as the same route.
+struct FlowNlri {
+  bool is_ipv6 = false;
+  std::string bytes;
+  auto operator<=>(const FlowNlri&) const = default;
+};
+
+// Without a rate, a route exempts its packets from the routes that it precedes.
+using FlowAction = std::optional<FlowRate>;
+
 // Returns the first message of `input`, or nullopt if it is incomplete.
 BgpResult<std::optional<BgpMessage>> parse_bgp_message(std::string_view input);
 // Also rejects a hold time of 0, with which a frozen speaker's rules would never expire.
 BgpResult<BgpOpen> parse_bgp_open(std::string_view body);
+// The description gives the error in words. Requires the body of a parsed message.
+BgpNotification parse_bgp_notification(std::string_view body);
 // Checks that a session between the two speakers can carry rules.
 BgpResult<void> check_bgp_peer(const BgpOpen& local, const BgpOpen& peer, Asn expected_asn);
 
@@ -70,10 +86,10 @@ std::string encode_bgp_open(const BgpOpen& open);
 std::string encode_bgp_keepalive();
 std::string encode_bgp_notification(const BgpNotification& notification);
 
-std::string encode_flow_nlri(const TrafficFilter& filter);
-std::string encode_flow_announcement(const TrafficFilter& filter, FlowRate rate,
-                                     const BgpPath& path);
-std::string encode_flow_withdrawal(const TrafficFilter& filter);
+// `source` replaces the pattern's two lists. FlowSpec has no TTL and no TCP window.
+FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source = {});
+std::string encode_flow_announcement(const FlowNlri& nlri, FlowAction action, const BgpPath& path);
+std::string encode_flow_withdrawal(const FlowNlri& nlri);
 
 // Size of the IP headers that are assumed for packets that match `filter`.
 int get_assumed_header_size(const TrafficFilter& filter);

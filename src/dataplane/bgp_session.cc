@@ -11,10 +11,11 @@ constexpr uint8_t kStateMachineError = 5;
 
 }  // namespace
 
-BgpSession::BgpSession(EventLoop& loop, BgpOpen local_open, BgpRouter router,
-                       StreamFactory create_stream, StateHandler on_change)
+BgpSession::BgpSession(EventLoop& loop, BgpOpen local_open, std::chrono::seconds max_hold_time,
+                       BgpRouter router, StreamFactory create_stream, StateHandler on_change)
     : loop_(loop),
       local_open_(local_open),
+      max_hold_time_(max_hold_time),
       router_(std::move(router)),
       create_stream_(std::move(create_stream)),
       on_change_(std::move(on_change)),
@@ -27,6 +28,8 @@ void BgpSession::connect_to_router() {
   stream_ = create_stream_(router_);
   stream_->start({.on_data = [this](std::string_view input) { return handle_input(input); },
                   .on_closed = [this](const Error& cause) { close_session(cause.message); }});
+  // FRR, when it is configured to send extended lengths, cannot parse an OPEN without them.
+  local_open_.has_extended_lengths = std::exchange(peer_open_, {}).has_extended_lengths;
   stream_->write(encode_bgp_open(local_open_));
   state_ = State::kOpenSent;
   hold_time_ = local_open_.hold_time;
@@ -35,9 +38,8 @@ void BgpSession::connect_to_router() {
 }
 
 void BgpSession::close_session(const std::string& cause) {
-  const Result<> state =
-      make_error(ErrorCode::kUnavailable, "no BGP session with {}: {}", router_.address, cause);
-  if (std::exchange(last_failure_, cause) != cause) spdlog::warn("{}", state.error().message);
+  if (std::exchange(last_failure_, cause) != cause) spdlog::warn("{}", describe_failure());
+  const Result<> state = make_error(ErrorCode::kUnavailable, "{}", describe_failure());
   state_ = State::kIdle;
   established_gauge_.Set(0);
   stream_.reset();
@@ -45,6 +47,11 @@ void BgpSession::close_session(const std::string& cause) {
   keepalive_timer_.cancel();
   reconnect_timer_ = loop_.schedule(kReconnectDelay, [this] { connect_to_router(); });
   on_change_(*this, state);
+}
+
+std::string BgpSession::describe_failure() const {
+  return fmt::format("no BGP session with {}: {}", router_.address,
+                     last_failure_.empty() ? "connecting" : last_failure_);
 }
 
 void BgpSession::send_notification(const BgpNotification& notification) {
@@ -68,8 +75,11 @@ size_t BgpSession::handle_input(std::string_view input) {
 
 BgpResult<void> BgpSession::handle_message(const BgpMessage& message) {
   if (message.type == BgpMessageType::kNotification) {
-    const ByteSpan body = to_byte_span(message.body);
-    close_session(fmt::format("the router sent error code {}, subcode {}", body[0], body[1]));
+    const BgpNotification notification = parse_bgp_notification(message.body);
+    if (notification.code == kBgpOpenError && notification.subcode == kBgpUnacceptableHoldTime) {
+      local_open_.hold_time = max_hold_time_;
+    }
+    close_session(notification.description);
     return {};
   }
   if (state_ == State::kOpenSent && message.type == BgpMessageType::kOpen) {
@@ -114,20 +124,20 @@ void BgpSession::restart_hold_timer() {
       hold_time_, [this] { send_notification({kHoldTimerExpired, 0, "the hold timer expired"}); });
 }
 
-bool BgpSession::can_announce(const TrafficFilter& filter) const {
-  return is_established() && (filter.destination.address.is_ipv6 ? peer_open_.has_ipv6_flowspec
-                                                                 : peer_open_.has_ipv4_flowspec);
+bool BgpSession::can_announce(bool is_ipv6) const {
+  return is_established() &&
+         (is_ipv6 ? peer_open_.has_ipv6_flowspec : peer_open_.has_ipv4_flowspec);
 }
 
-void BgpSession::announce_flow(const TrafficFilter& filter, FlowRate rate) {
-  if (!can_announce(filter)) return;
+void BgpSession::announce_flow(const FlowNlri& nlri, FlowAction action) {
+  if (!can_announce(nlri.is_ipv6)) return;
   BgpPath path{.has_four_octet_asn = peer_open_.has_four_octet_asn};
   if (router_.asn != local_open_.asn) path.external_local_asn = local_open_.asn;
-  stream_->write(encode_flow_announcement(filter, rate, path));
+  stream_->write(encode_flow_announcement(nlri, action, path));
 }
 
-void BgpSession::withdraw_flow(const TrafficFilter& filter) {
-  if (can_announce(filter)) stream_->write(encode_flow_withdrawal(filter));
+void BgpSession::withdraw_flow(const FlowNlri& nlri) {
+  if (can_announce(nlri.is_ipv6)) stream_->write(encode_flow_withdrawal(nlri));
 }
 
 }  // namespace bifrost

@@ -15,7 +15,7 @@ namespace bifrost {
 struct BgpRouter {
   Endpoint address;
   Asn asn;
-  std::optional<IpAddress> source_address;
+  TcpConnectOptions tcp;
 };
 
 class BgpSession {
@@ -24,16 +24,19 @@ class BgpSession {
   // Receives success when the session is established, and the cause when it or an attempt ends.
   using StateHandler = std::function<void(BgpSession& session, const Result<>& state)>;
 
-  BgpSession(EventLoop& loop, BgpOpen local_open, BgpRouter router, StreamFactory create_stream,
-             StateHandler on_change);
+  // Offers `max_hold_time` once the router has refused the hold time of `local_open`.
+  BgpSession(EventLoop& loop, BgpOpen local_open, std::chrono::seconds max_hold_time,
+             BgpRouter router, StreamFactory create_stream, StateHandler on_change);
 
   bool is_established() const { return state_ == State::kEstablished; }
-  // True if the session is established with the address family of `filter`.
-  bool can_announce(const TrafficFilter& filter) const;
+  // Requires that the session is not established.
+  std::string describe_failure() const;
+  // True if the session is established with that address family.
+  bool can_announce(bool is_ipv6) const;
 
-  // Both do nothing unless can_announce(filter).
-  void announce_flow(const TrafficFilter& filter, FlowRate rate);
-  void withdraw_flow(const TrafficFilter& filter);
+  // Both do nothing unless the session can announce the route.
+  void announce_flow(const FlowNlri& nlri, FlowAction action);
+  void withdraw_flow(const FlowNlri& nlri);
 
  private:
   enum class State { kIdle, kOpenSent, kOpenConfirm, kEstablished };
@@ -48,6 +51,7 @@ class BgpSession {
 
   EventLoop& loop_;
   BgpOpen local_open_;
+  std::chrono::seconds max_hold_time_;
   BgpRouter router_;
   StreamFactory create_stream_;
   StateHandler on_change_;

@@ -35,6 +35,9 @@ class DataPlane {
   virtual DataPlaneTraits get_traits() const = 0;
   // Call once. The back end starts unavailable, and recovers from failures by itself.
   virtual void start(AvailabilityHandler on_change) = 0;
+  // Describes the parts that do not work although the back end is available. When the result
+  // changes, the back end reports its availability again.
+  virtual std::vector<std::string> list_warnings() const { return {}; }
 
   // Replaces the rule with the same match without a gap.
   virtual void set_rule(const Rule& rule, Callback on_done) = 0;

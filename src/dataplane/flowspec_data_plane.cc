@@ -7,15 +7,26 @@ namespace {
 
 // Allowance for a router to act on an expired hold timer and to update its hardware.
 constexpr Duration kRouterRemovalDelay = 20s;
-// A TCP header with the usual options of a SYN.
-constexpr int kTcpControlSegmentSize = 40;
+
+void announce_changes(BgpSession& session, const FlowRoutes& previous, const FlowRoutes& routes) {
+  for (const bool is_limit : {false, true}) {
+    for (const auto& [nlri, action] : routes) {
+      const auto entry = previous.find(nlri);
+      if (action.has_value() == is_limit && (entry == previous.end() || entry->second != action)) {
+        session.announce_flow(nlri, action);
+      }
+    }
+  }
+}
 
 }  // namespace
 
 DataPlaneTraits FlowSpecDataPlane::get_traits() const {
   return {.is_router_wide = true,
           .confirms_rules = false,
-          .removal_delay = config_.hold_time + kRouterRemovalDelay};
+          .removal_delay = config_.max_hold_time + kRouterRemovalDelay,
+          .features = kFlowSpecFeatures,
+          .get_rule_cost = count_required_routes};
 }
 
 void FlowSpecDataPlane::start(AvailabilityHandler on_change) {
@@ -27,34 +38,47 @@ void FlowSpecDataPlane::start(AvailabilityHandler on_change) {
                      .has_ipv4_flowspec = true,
                      .has_ipv6_flowspec = true};
   for (const BgpRouter& router : config_.routers) {
-    sessions_.emplace_back(loop_, open, router, create_stream_,
+    sessions_.emplace_back(loop_, open, config_.max_hold_time, router, create_stream_,
                            std::bind_front(&FlowSpecDataPlane::handle_session_change, this));
   }
 }
 
 void FlowSpecDataPlane::handle_session_change(BgpSession& session, const Result<>& state) {
-  for (const auto& [match, rule] : rules_) {
-    if (rule.expiry > loop_.now()) session.announce_flow(match.filter, get_flow_rate(rule));
-  }
-  const auto established_count = std::ranges::count_if(sessions_, &BgpSession::is_established);
-  if (established_count == 0) {
+  if (std::ranges::none_of(sessions_, &BgpSession::is_established)) {
     rules_.clear();
+    routes_.clear();
     callbacks_.clear();
+    return on_change_(state);
   }
-  if (established_count == (state ? 1 : 0)) on_change_(state);
+  if (state) {
+    // After a freeze, this can run before the enforcer has removed the expired rules.
+    are_routes_stale_ |= std::erase_if(rules_, [this](const auto& entry) {
+                           return entry.second.expiry <= loop_.now();
+                         }) > 0;
+    update_routes(&session);
+    announce_changes(session, {}, routes_);
+  }
+  if (std::vector warnings = list_warnings(); state || warnings != reported_warnings_) {
+    reported_warnings_ = std::move(warnings);
+    on_change_({});
+  }
+}
+
+std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
+  std::vector<std::string> warnings;
+  for (const BgpSession& session : sessions_) {
+    if (!session.is_established()) warnings.push_back(session.describe_failure());
+  }
+  return warnings;
 }
 
 void FlowSpecDataPlane::set_rule(const Rule& rule, Callback on_done) {
   const TrafficFilter& filter = rule.match.filter;
   Result<> result;
   if (can_announce(filter)) {
-    const FlowRate rate = get_flow_rate(rule);
     const auto previous = rules_.find(rule.match);
-    // A new session did not get the previous rule if it had expired.
-    if (previous == rules_.end() || previous->second.expiry <= loop_.now() ||
-        get_flow_rate(previous->second) != rate) {
-      for (BgpSession& session : sessions_) session.announce_flow(filter, rate);
-    }
+    are_routes_stale_ |= previous == rules_.end() || previous->second.rate != rule.rate ||
+                         previous->second.classes != rule.classes;
     rules_[rule.match] = rule;
   } else {
     result = make_error(ErrorCode::kUnavailable, "no router accepts {} FlowSpec",
@@ -64,13 +88,14 @@ void FlowSpecDataPlane::set_rule(const Rule& rule, Callback on_done) {
 }
 
 void FlowSpecDataPlane::remove_rule(const RuleMatch& match, Callback on_done) {
-  for (BgpSession& session : sessions_) session.withdraw_flow(match.filter);
-  rules_.erase(match);
+  are_routes_stale_ |= rules_.erase(match) > 0;
   post_callback([on_done = std::move(on_done)] { on_done({}); });
 }
 
 void FlowSpecDataPlane::list_rules(ListCallback on_done) {
-  std::erase_if(rules_, [this](const auto& entry) { return !can_announce(entry.first.filter); });
+  are_routes_stale_ |= std::erase_if(rules_, [this](const auto& entry) {
+                         return !can_announce(entry.first.filter);
+                       }) > 0;
   std::vector<Rule> rules;
   rules.reserve(rules_.size());
   for (const auto& [match, rule] : rules_) rules.push_back(rule);
@@ -78,27 +103,36 @@ void FlowSpecDataPlane::list_rules(ListCallback on_done) {
 }
 
 bool FlowSpecDataPlane::can_announce(const TrafficFilter& filter) const {
-  return std::ranges::any_of(sessions_,
-                             [&](const auto& session) { return session.can_announce(filter); });
+  return std::ranges::any_of(sessions_, [&](const auto& session) {
+    return session.can_announce(filter.destination.address.is_ipv6);
+  });
 }
 
-FlowRate FlowSpecDataPlane::get_flow_rate(const Rule& rule) const {
-  // A router may round a fraction down to 0, which discards every packet.
-  const double rate_pps = std::max(1.0, rule.rate.pps);
-  if (config_.uses_packet_rate) return {static_cast<float>(rate_pps), true};
-  const TrafficFilter& filter = rule.match.filter;
-  const uint8_t tcp_flags = get_vector_definition(filter.vector, false).tcp_flags_value;
-  int packet_size = config_.packet_size_bytes;
-  if (filter.upper_layer_length || (tcp_flags & (kTcpFlagSyn | kTcpFlagRst)) != 0) {
-    packet_size = get_assumed_header_size(filter) +
-                  filter.upper_layer_length.value_or(kTcpControlSegmentSize);
+// An exemption is announced before its limit and withdrawn after it, so no rule is ever wider than
+// its filter. A new route precedes the withdrawal of the one that it replaces, if both fit.
+void FlowSpecDataPlane::update_routes(const BgpSession* skipped_session) {
+  if (!std::exchange(are_routes_stale_, false)) return;
+  const FlowRoutes previous = std::exchange(routes_, build_flow_routes(rules_, config_.routes));
+  std::vector<FlowNlri> withdrawals;
+  for (const bool is_limit : {true, false}) {
+    for (const auto& [nlri, action] : previous) {
+      if (action.has_value() == is_limit && !routes_.contains(nlri)) withdrawals.push_back(nlri);
+    }
   }
-  return {static_cast<float>(rate_pps * packet_size), false};
+  const bool announces_first =
+      routes_.size() + withdrawals.size() <= config_.routes.max_route_count;
+  for (BgpSession& session : sessions_) {
+    if (&session == skipped_session) continue;
+    if (announces_first) announce_changes(session, previous, routes_);
+    for (const FlowNlri& nlri : withdrawals) session.withdraw_flow(nlri);
+    if (!announces_first) announce_changes(session, previous, routes_);
+  }
 }
 
 void FlowSpecDataPlane::post_callback(std::function<void()> callback) {
   if (callbacks_.empty()) {
     callback_timer_ = loop_.schedule(0s, [this] {
+      update_routes();
       for (const auto& queued_callback : std::exchange(callbacks_, {})) queued_callback();
     });
   }

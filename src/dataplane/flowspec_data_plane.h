@@ -8,6 +8,7 @@
 
 #include "dataplane/bgp_session.h"
 #include "dataplane/data_plane.h"
+#include "dataplane/flowspec_routes.h"
 
 namespace bifrost {
 
@@ -15,9 +16,10 @@ struct FlowSpecConfig {
   Asn local_asn;
   uint32_t router_id = 0;
   std::chrono::seconds hold_time = 9s;
-  bool uses_packet_rate = false;
-  // Converts a packet rate to a byte rate when the filter does not imply a size.
-  int packet_size_bytes = 1500;
+  // For a router that refuses `hold_time`. With more, P3 would leave less than the default lease
+  // lifetime.
+  std::chrono::seconds max_hold_time = 30s;
+  FlowRouteOptions routes;
   std::vector<BgpRouter> routers;
 };
 
@@ -28,6 +30,7 @@ class FlowSpecDataPlane final : public DataPlane {
 
   DataPlaneTraits get_traits() const override;
   void start(AvailabilityHandler on_change) override;
+  std::vector<std::string> list_warnings() const override;
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
@@ -35,7 +38,7 @@ class FlowSpecDataPlane final : public DataPlane {
  private:
   void handle_session_change(BgpSession& session, const Result<>& state);
   bool can_announce(const TrafficFilter& filter) const;
-  FlowRate get_flow_rate(const Rule& rule) const;
+  void update_routes(const BgpSession* skipped_session = nullptr);
   void post_callback(std::function<void()> callback);
 
   EventLoop& loop_;
@@ -44,6 +47,9 @@ class FlowSpecDataPlane final : public DataPlane {
   AvailabilityHandler on_change_;
   std::list<BgpSession> sessions_;
   std::map<RuleMatch, Rule> rules_;
+  FlowRoutes routes_;  // What every established session has announced, of its address families.
+  std::vector<std::string> reported_warnings_;
+  bool are_routes_stale_ = false;
   std::vector<std::function<void()>> callbacks_;
   Timer callback_timer_;
 };

@@ -24,8 +24,8 @@ std::string_view find_attribute(std::string_view attributes, uint16_t type) {
   return {};
 }
 
-// Returns the attributes of the kernel's reply to RTM_GETLINK.
-Result<std::string> query_link_attributes(const std::string& name) {
+// Returns the kernel's reply to RTM_GETLINK.
+Result<std::string> query_link(const std::string& name) {
   const int index = static_cast<int>(if_nametoindex(name.c_str()));
   if (index == 0) return make_error(ErrorCode::kNotFound, "interface {} does not exist", name);
   const struct {
@@ -39,21 +39,27 @@ Result<std::string> query_link_attributes(const std::string& name) {
   std::string reply(32 << 10, '\0');
   // The kernel replies during send().
   const ssize_t size = recv(netlink.get(), reply.data(), reply.size(), MSG_DONTWAIT);
-  nlmsghdr header{};
-  std::memcpy(&header, reply.data(), sizeof(header));
-  if (std::cmp_less(size, sizeof(request)) || header.nlmsg_type != RTM_NEWLINK) {
-    return make_error(ErrorCode::kIo, "the kernel did not describe interface {}", name);
-  }
-  return reply.substr(sizeof(request), size - sizeof(request));
+  reply.resize(std::max<ssize_t>(size, 0));
+  return reply;
 }
 
 }  // namespace
 
+Result<std::string_view> parse_master_kind(std::string_view reply) {
+  constexpr size_t kAttributesOffset = sizeof(nlmsghdr) + sizeof(ifinfomsg);
+  nlmsghdr header{};
+  if (reply.size() >= kAttributesOffset) std::memcpy(&header, reply.data(), sizeof(header));
+  if (header.nlmsg_type != RTM_NEWLINK) {
+    return make_error(ErrorCode::kIo, "the kernel did not describe the interface");
+  }
+  const std::string_view kind = find_attribute(
+      find_attribute(reply.substr(kAttributesOffset), IFLA_LINKINFO), IFLA_INFO_SLAVE_KIND);
+  return kind.substr(0, kind.find('\0'));
+}
+
 Result<> check_routed_interface(const std::string& name) {
-  BIFROST_ASSIGN(const std::string attributes, query_link_attributes(name));
-  std::string_view kind =
-      find_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_SLAVE_KIND);
-  kind = kind.substr(0, kind.find('\0'));
+  BIFROST_ASSIGN(const std::string reply, query_link(name));
+  BIFROST_ASSIGN(const std::string_view kind, parse_master_kind(reply));
   if (kind.empty() || kind == "vrf") return {};
   return make_input_error("interface {0} is a {1} port; configure the {1} interface instead", name,
                           kind);

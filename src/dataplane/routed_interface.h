@@ -3,10 +3,15 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
 #include "common/result.h"
 
 namespace bifrost {
+
+// Returns the kind of the interface's master, such as "bond", or "" if it has none. `reply` is the
+// kernel's reply to RTM_GETLINK.
+Result<std::string_view> parse_master_kind(std::string_view reply);
 
 // Fails unless the interface exists in this network namespace and has no master other than a VRF.
 Result<> check_routed_interface(const std::string& name);

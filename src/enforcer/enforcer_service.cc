@@ -258,9 +258,11 @@ void EnforcerService::add_result(const PendingUpdate::WaitingCommand& command, b
 
 void EnforcerService::send_to_managers(const wire::EnforcerStatus& changes, TimePoint now) {
   const bool is_ready = changes.is_data_plane_ready();
+  const std::vector<std::string> warnings(changes.warnings().begin(), changes.warnings().end());
+  const bool has_new_warnings = std::exchange(published_warnings_, warnings) != warnings;
   const bool has_changes = std::exchange(was_data_plane_ready_, is_ready) != is_ready ||
                            !changes.leases().empty() || !changes.decisions().empty() ||
-                           was_complete_ != keeper_.is_complete();
+                           was_complete_ != keeper_.is_complete() || has_new_warnings;
   was_complete_ = keeper_.is_complete();
   const auto auditor = std::ranges::max_element(managers_, {}, [this](const auto& manager) {
     const auto peer = transport_.get_peer_status(manager.first);
@@ -297,6 +299,7 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   status.set_rule_count(table_.get_rule_count());
   status.set_rule_features(synchronizer_.get_features());
   status.set_may_lack_decisions(!keeper_.is_complete());
+  for (const std::string& warning : synchronizer_.list_warnings()) status.add_warnings(warning);
   status.set_is_router_wide(traits_.is_router_wide);
   status.set_is_data_plane_ready(synchronizer_.get_readiness().has_value());
   return status;

@@ -91,6 +91,7 @@ class EnforcerService {
   std::map<NodeId, Manager> managers_;
   std::map<RuleMatch, PendingUpdate> pending_updates_;
   bool was_data_plane_ready_ = false;
+  std::vector<std::string> published_warnings_;
   bool is_processing_scheduled_ = false;
   Timer wakeup_timer_;
   prometheus::Gauge& rule_gauge_;

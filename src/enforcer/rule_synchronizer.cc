@@ -67,7 +67,7 @@ void RuleSynchronizer::handle_availability(const Result<>& availability) {
   if (was_ready || readiness_.error().message != message) spdlog::warn("{}", message);
   readiness_ = make_error(ErrorCode::kUnavailable, "{}", message);
   listing_timer_.cancel();
-  if (!was_ready) return;
+  if (!was_ready) return on_event_();  // The warnings may have changed.
 
   count_failure("outage");
   installed_rules_.clear();

@@ -27,6 +27,7 @@ class RuleSynchronizer {
   // Fails until the data plane is available and has been listed.
   const Result<>& get_readiness() const { return readiness_; }
   RuleFeatures get_features() const { return data_plane_.get_traits().features; }
+  std::vector<std::string> list_warnings() const { return data_plane_.list_warnings(); }
   bool is_in_flight(const RuleMatch& match) const { return in_flight_matches_.contains(match); }
   // Returns null unless the data plane has confirmed a rule for `match`.
   const Rule* find_installed_rule(const RuleMatch& match) const;

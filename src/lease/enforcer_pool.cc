@@ -70,6 +70,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
   enforcer.view.is_router_wide = status.is_router_wide();
   enforcer.view.rule_features = status.rule_features();
+  enforcer.view.warnings.assign(status.warnings().begin(), status.warnings().end());
   enforcer.view.rule_count = status.rule_count();
   enforcer.view.max_rule_count = status.max_rule_count();
 
@@ -138,6 +139,7 @@ void EnforcerPool::handle_response(Enforcer& enforcer, wire::EnforcerResponse& r
 void EnforcerPool::handle_disconnection(Enforcer& enforcer) {
   enforcer.view.is_connected = false;
   enforcer.view.is_data_plane_ready = false;
+  enforcer.view.warnings.clear();
   enforcer.unsent_request.Clear();
   enforcer.send_timer.cancel();
   for (auto& [lease_id, copy] : enforcer.leases) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace bifrost {
 
@@ -14,7 +15,8 @@ struct EnforcerView {
   bool is_router_wide = false;
   uint32_t rule_count = 0;
   uint32_t max_rule_count = 0;
-  uint32_t rule_features = 0;  // See RuleFeatures in lease/rule.h.
+  uint32_t rule_features = 0;         // See RuleFeatures in lease/rule.h.
+  std::vector<std::string> warnings;  // About its data plane.
 };
 
 }  // namespace bifrost

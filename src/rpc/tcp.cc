@@ -1,10 +1,13 @@
 #include "rpc/tcp.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/unicast.hpp>
+#include <cstring>
 #include <list>
 
 #include "common/metrics.h"
@@ -37,15 +40,42 @@ void grow_receive_buffer(AnySocket& socket) {
   socket.set_option(Socket::receive_low_watermark(1));
 }
 
+template <typename Value>
+void set_native_option(Socket& socket, int level, int name, const Value& value) {
+  if (setsockopt(socket.native_handle(), level, name, &value, sizeof(value)) != 0) {
+    throw boost::system::system_error(errno, boost::system::system_category());
+  }
+}
+
+void apply_connect_options(Socket& socket, const tcp::endpoint& peer,
+                           const TcpConnectOptions& options) {
+  if (options.source_address) {
+    socket.bind({asio::ip::make_address(to_string(*options.source_address)), 0});
+  }
+  if (options.ttl) socket.set_option(asio::ip::unicast::hops(*options.ttl));
+  if (options.min_received_ttl) {
+    const bool is_ipv6 = peer.address().is_v6();
+    set_native_option(socket, is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP,
+                      is_ipv6 ? IPV6_MINHOPCOUNT : IP_MINTTL, *options.min_received_ttl);
+  }
+  if (options.md5_password.empty()) return;
+  static_assert(kMaxTcpPasswordLength == TCP_MD5SIG_MAXKEYLEN);
+  tcp_md5sig key{};
+  std::memcpy(&key.tcpm_addr, peer.data(), peer.size());
+  key.tcpm_keylen = std::min(options.md5_password.size(), kMaxTcpPasswordLength);
+  std::memcpy(key.tcpm_key, options.md5_password.data(), key.tcpm_keylen);
+  set_native_option(socket, IPPROTO_TCP, TCP_MD5SIG, key);
+}
+
 // Pending operations share ownership, so this outlives the TcpStream that closes it.
 class StreamState : public std::enable_shared_from_this<StreamState> {
  public:
   StreamState(AsioLoop& loop, Socket socket) : loop_(loop), socket_(std::move(socket)) {}
-  StreamState(AsioLoop& loop, Endpoint target, const std::optional<IpAddress>& source_address)
+  StreamState(AsioLoop& loop, Endpoint target, TcpConnectOptions options)
       : loop_(loop),
         socket_(loop.get_io_context()),
         target_(std::move(target)),
-        source_address_(source_address) {}
+        options_(std::move(options)) {}
 
   void start(TcpStream::Handlers handlers) {
     handlers_ = std::move(handlers);
@@ -122,7 +152,7 @@ class StreamState : public std::enable_shared_from_this<StreamState> {
     try {
       socket_.open(candidate.protocol());
       grow_receive_buffer(socket_);
-      if (source_address_) socket_.bind({asio::ip::make_address(to_string(*source_address_)), 0});
+      apply_connect_options(socket_, candidate, options_);
     } catch (const boost::system::system_error& error) {
       return connect_next_candidate(error.code());
     }
@@ -198,7 +228,7 @@ class StreamState : public std::enable_shared_from_this<StreamState> {
   AsioLoop& loop_;
   Socket socket_;
   std::optional<Endpoint> target_;  // Absent for an accepted stream.
-  std::optional<IpAddress> source_address_;
+  TcpConnectOptions options_;
   std::list<tcp::endpoint> candidates_;
   Timer connect_timer_;
   TcpStream::Handlers handlers_;
@@ -284,9 +314,9 @@ class AsioListener final : public TcpListener {
 }  // namespace
 
 std::unique_ptr<TcpStream> connect_tcp(AsioLoop& loop, const Endpoint& endpoint,
-                                       const std::optional<IpAddress>& source_address) {
+                                       TcpConnectOptions options) {
   return std::make_unique<AsioStream>(
-      std::make_shared<StreamState>(loop, endpoint, source_address));
+      std::make_shared<StreamState>(loop, endpoint, std::move(options)));
 }
 
 Result<std::unique_ptr<TcpListener>> listen_tcp(AsioLoop& loop, const Endpoint& endpoint,

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "common/address.h"
@@ -52,9 +53,18 @@ class TcpListener {
   virtual Endpoint get_endpoint() const = 0;
 };
 
+struct TcpConnectOptions {
+  std::optional<IpAddress> source_address;
+  std::optional<int> ttl;
+  std::optional<int> min_received_ttl;  // RFC 5082.
+  std::string md5_password;             // RFC 2385; empty for none.
+};
+
+inline constexpr size_t kMaxTcpPasswordLength = 80;
+
 // The connection attempt begins with start() and tries each address of the host for 2 s.
 std::unique_ptr<TcpStream> connect_tcp(AsioLoop& loop, const Endpoint& endpoint,
-                                       const std::optional<IpAddress>& source_address = {});
+                                       TcpConnectOptions options = {});
 
 Result<std::unique_ptr<TcpListener>> listen_tcp(AsioLoop& loop, const Endpoint& endpoint,
                                                 TcpListener::AcceptHandler on_accept);

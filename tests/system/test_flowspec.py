@@ -1,11 +1,10 @@
-"""The FlowSpec back end against BIRD 2, in a network namespace that has only loopback."""
+"""The FlowSpec back end against BIRD 2 and FRR, in a network namespace that has only loopback."""
 
-import re
-import struct
 import time
 
 import pytest
 
+from support.bgp_routers import Bird, Frr
 from support.enforcement import (
     INGRESS_ASN,
     kill_victim_probes,
@@ -14,29 +13,9 @@ from support.enforcement import (
     wait_for_leases,
 )
 from support.lab import wait_until
-from support.scenarios import VICTIM_ASN
+from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
 
 HOLD_TIME_S = 9
-# BIRD offers both kinds of graceful restart, so the tests show that the speaker declines them.
-BIRD_CONFIG = """
-log stderr all;
-router id 192.0.2.1;
-flow4 table flows4;
-flow6 table flows6;
-protocol device {}
-protocol bgp bifrost {
-    local 127.0.0.1 port %(port)d as %(asn)d;
-    neighbor 127.0.0.2 as %(speaker_asn)d;
-    multihop;
-    passive;
-    strict bind;
-    graceful restart on;
-    long lived graceful restart on;
-    error wait time 1, 1;
-    flow4 { table flows4; import all; export none; };
-    flow6 { table flows6; import all; export none; };
-}
-"""
 # Each vector's protocol for IPv4 and IPv6, and its other components as BIRD prints them.
 VECTOR_COMPONENTS = {
     "tcp_syn": ((6, 6), "tcp flags 0x2/0x2 && 0x0/0x10"),
@@ -49,30 +28,6 @@ VECTOR_COMPONENTS = {
     "icmp": ((1, 58),),
     "any": (None,),
 }
-
-
-class Bird:
-    def __init__(self, namespace, directory, **settings):
-        self.namespace = namespace
-        self.control_socket = directory / "bird.ctl"
-        directory.mkdir()
-        (directory / "bird.conf").write_text(BIRD_CONFIG % settings)
-        command = ["bird", "-f", "-c", directory / "bird.conf", "-s", self.control_socket]
-        namespace.start(command, directory / "bird.log")
-        wait_until(lambda: "Started" in (directory / "bird.log").read_text())
-
-    def list_flows(self):
-        """Maps each route's set of components to its action's type and rate."""
-        output = self.namespace.run(["birdc", "-s", self.control_socket, "show route all"])
-        pattern = r"flow[46] \{ (.*?); \}.*?ext_community: \(generic, 0x(\w{4})0000, 0x(\w{8})\)"
-        return {
-            frozenset(components.split("; ")): (action, struct.unpack("!f", bytes.fromhex(rate))[0])
-            for components, action, rate in re.findall(pattern, output, re.DOTALL)
-        }
-
-    def count_routes(self):
-        output = self.namespace.run(["birdc", "-s", self.control_socket, "show route"])
-        return len(re.findall(r"flow[46] \{", output))
 
 
 def get_expected_flow(lease, rate_unit):
@@ -136,3 +91,42 @@ def test_routers_hold_rules_only_while_the_enforcer_runs(
     wait_for_routes(17)
     print(f"gone in {recovery_time - fault_time:.2f} s,", end=" ")
     print(f"announced again in {time.monotonic() - recovery_time:.2f} s")
+
+
+def test_sessions_work_with_common_router_settings(isolated_namespace, start_lab, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("bgp")
+    (directory / "password").write_bytes(b"example\r\n")
+    password = f', password_file = "{directory}/password"'
+    cases = [
+        (Frr, "neighbor 127.0.0.2 password example", password),
+        (Frr, "neighbor 127.0.0.2 ttl-security hops 1", ", ttl_security = true"),
+        (Frr, "bgp minimum-holdtime 20", ""),
+        (Frr, "neighbor 127.0.0.2 extended-optional-parameters", ""),
+        (Bird, 'password "example";', password),
+        (Bird, "ttl security on;", ""),
+        # The speaker must not get these two sessions.
+        (Bird, "", ", ttl_security = true"),
+        (Frr, "bgp minimum-holdtime 60", ""),
+    ]
+    routers, entries = [], []
+    for port, (router_type, option, setting) in enumerate(cases, 1790):
+        settings = {"port": port, "asn": 64600, "speaker_asn": INGRESS_ASN, "option": option}
+        routers.append(router_type(isolated_namespace, directory / str(port), **settings))
+        entries.append(
+            f'{{address = "127.0.0.1:{port}", source_address = "127.0.0.2", asn = 64600{setting}}}'
+        )
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert()]))
+    manager = lab.get_manager(INGRESS_ASN)
+    settings = f'type = "flowspec"\nrouter_id = "192.0.2.2"\nrouters = [{", ".join(entries)}]'
+    replace_data_plane(lab.get_enforcer(INGRESS_ASN), settings)
+
+    for router, case in zip(routers[:-2], cases):
+        wait_until(router.count_routes, description=f"a route at {case}")
+
+    def get_warnings():
+        return manager.get("/v1/status")["enforcers"][0]["warnings"]
+
+    wait_until(lambda: len(get_warnings()) == 2)
+    warnings = get_warnings()
+    assert "127.0.0.1:1796" in warnings[0] and "unacceptable hold time" in warnings[1]
+    assert [router.count_routes() for router in routers[-2:]] == [0, 0]

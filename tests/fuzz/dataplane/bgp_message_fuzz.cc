@@ -7,6 +7,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view input = to_string_view({data, size});
   const auto message = parse_bgp_message(input);
   if (message && *message && (*message)->size > size) std::abort();
+  if (message && *message && (*message)->type == BgpMessageType::kNotification &&
+      parse_bgp_notification((*message)->body).description.find('\n') != std::string::npos) {
+    std::abort();
+  }
   if (const auto open = parse_bgp_open(input)) {
     const std::string encoded = encode_bgp_open(*open);
     if (open->hold_time == 0s ||

@@ -64,6 +64,24 @@ TEST(EnforcerConfigTest, FlowSpecDefaultsToInternalSessionOnPort179) {
   EXPECT_EQ(config.local_asn, Asn{64512});
 }
 
+TEST(EnforcerConfigTest, ReadsBgpPasswordAndKeepsAnExplicitHoldTime) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "password";
+  const std::string text = fmt::format(
+      "type = 'flowspec'\nrouter_id = '192.0.2.9'\nhold_time_s = 12\nmax_rules = 10\n"
+      "routers = [{{address = '::1', password_file = '{}'}}]", path.string());
+  EXPECT_THAT(get_error(parse_data_plane(text)), HasSubstr(".toml:11"));
+  for (const std::string& content : {std::string("\n"), std::string("a\nb"), std::string(81, 'a')}) {
+    ASSERT_TRUE(write_file_atomically(path, content));
+    EXPECT_THAT(get_error(parse_data_plane(text)), HasSubstr("one line of 1 to 80 bytes"));
+  }
+  ASSERT_TRUE(write_file_atomically(path, "\xEF\xBB\xBFtwo Words\r\n"));
+  const auto config = std::get<FlowSpecConfig>(parse_data_plane(text).value().data_plane);
+  EXPECT_EQ(config.routers.at(0).tcp.md5_password, "two Words");
+  EXPECT_EQ(config.max_hold_time, 12s);
+  EXPECT_EQ(config.routes.max_route_count, 10);
+}
+
 TEST(EnforcerConfigTest, RejectsIncompleteAndUnsafeSettings) {
   const std::string flowspec = "type = 'flowspec'\nrouter_id = '192.0.2.9'\n";
   EXPECT_THAT(get_error(parse_data_plane(flowspec + "hold_time_s = 0")), HasSubstr(".toml:9"));

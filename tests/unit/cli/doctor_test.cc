@@ -35,6 +35,12 @@ TEST(DoctorTest, ReportsProbeAndDataPlaneProblems) {
                                                    reports(Severity::kError, "enforcer 0")));
 }
 
+TEST(DoctorTest, ReportsRouterThatIsDownAlthoughTheDataPlaneIsReady) {
+  const Json status = Json::parse(R"({"probes": [], "enforcers": [
+    {"name": "0", "connected": true, "data_plane_ready": true, "warnings": ["no BGP session"]}]})");
+  EXPECT_THAT(diagnose_status(status).back(), reports(Severity::kWarning, "0: no BGP session"));
+}
+
 TEST(DoctorTest, ReportsNeighborThatMissedPacket) {
   const Json trace = Json::parse(R"({"complete": true, "unreached": [], "packets": [{}], "links": [
     {"asn": 1, "link": "victim", "direction": "out"},

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "dataplane/flowspec_data_plane.h"
 #include "tests/support/counter_watcher.h"
@@ -16,6 +16,10 @@ std::string format_hex(std::string_view bytes) {
   return fmt::format("{:02x}", fmt::join(to_byte_span(bytes), " "));
 }
 
+std::string format_hex(const FlowNlri& nlri) {
+  return format_hex(nlri.bytes);
+}
+
 TEST(BgpMessageTest, EncodesFlowComponentsInTypeOrder) {
   EXPECT_EQ(
       format_hex(encode_flow_nlri({*parse_prefix("192.0.2.0/24"), wire::VECTOR_TCP_SYN, {}, 25})),
@@ -27,9 +31,41 @@ TEST(BgpMessageTest, EncodesFlowComponentsInTypeOrder) {
             "09 01 20 c0 00 02 01 0c 80 06");
 }
 
+TEST(BgpMessageTest, EncodesPatternSoThatItPrecedesItsVector) {
+  TrafficFilter filter{*parse_prefix("192.0.2.0/24"), wire::VECTOR_TCP_SYN};
+  const std::string plain = encode_flow_nlri(filter).bytes;
+  filter.pattern.tcp_flags = 0xc2;
+  EXPECT_LT(encode_flow_nlri(filter).bytes.substr(1), plain.substr(1));
+  filter.pattern.upper_layer_lengths = {20, 300};
+  EXPECT_EQ(format_hex(encode_flow_nlri(filter, *parse_prefix("10.128.0.0/9"))),
+            "1b 01 18 c0 00 02 02 09 0a 80 03 81 06 09 01 02 42 10 41 c2 c2 3d 0a 03 28 d5 01 40");
+  EXPECT_EQ(format_hex(encode_flow_nlri({.destination = *parse_prefix("2001:db8::/32"),
+                                         .pattern = {.protocol = kProtocolTcp, .tcp_flags = 0}},
+                                        *parse_prefix("fc00::/7"))),
+            "11 01 20 00 20 01 0d b8 02 07 00 fc 03 81 06 09 82 ff");
+}
+
+TEST(BgpMessageTest, ParsesOpenWithExtendedParameterLengths) {
+  using namespace std::string_view_literals;
+  const std::string_view body =
+      "\x04\xfc\x00\x00\x5a\0\0\0\x02\xff\xff\x00\x09\x02\x00\x06\x01\x04\x00\x02\x00\x85"sv;
+  EXPECT_EQ(parse_bgp_open(body).value(), (BgpOpen{kAsn, 90s, 2, false, false, true, true}));
+  for (size_t size = 0; size < body.size(); ++size)
+    EXPECT_FALSE(parse_bgp_open(body.substr(0, size)));
+}
+
+TEST(BgpMessageTest, DescribesNotificationsInWords) {
+  EXPECT_EQ(parse_bgp_notification("\x06\x02\x04work").description,
+            "the router sent notification 6/2, cease: administrative shutdown \"work\"");
+  EXPECT_EQ(parse_bgp_notification("\x03\x63").description,
+            "the router sent notification 3/99, UPDATE message error");
+  EXPECT_EQ(parse_bgp_notification("\x63\x01").description, "the router sent notification 99/1");
+}
+
 TEST(BgpMessageTest, OpenRoundTripsAndTruncationsNeverParse) {
-  EXPECT_TRUE(rc::check([](uint32_t asn, uint8_t hold_time_s, bool has_ipv4, bool has_ipv6) {
-    const BgpOpen open{Asn{asn}, 3s + 1s * hold_time_s, asn, true, has_ipv4, has_ipv6};
+  EXPECT_TRUE(rc::check([](uint32_t asn, uint8_t hold_time_s, bool has_ipv4, bool has_ipv6,
+                           bool is_extended) {
+    const BgpOpen open{Asn{asn}, 3s + 1s * hold_time_s, asn, true, has_ipv4, has_ipv6, is_extended};
     const std::string bytes = encode_bgp_open(open);
     const std::string_view body = parse_bgp_message(bytes).value().value().body;
     RC_ASSERT(parse_bgp_open(body).value() == open);
@@ -43,7 +79,10 @@ TEST(BgpMessageTest, OpenRoundTripsAndTruncationsNeverParse) {
 class FlowSpecTest : public testing::Test {
  protected:
   void SetUp() override {
-    data_plane_.start([this](const Result<>& state) { is_available_ = state.has_value(); });
+    data_plane_.start([this](const Result<>& state) {
+      is_available_ = state.has_value();
+      warnings_ = data_plane_.list_warnings();
+    });
   }
 
   // Returns what the speaker sends once the session is established.
@@ -70,13 +109,15 @@ class FlowSpecTest : public testing::Test {
        .routers = {{{"router", 0}, kAsn}, {{"router", 1}, kAsn}}},
       [this](const BgpRouter& router) { return routers_[router.address.port].accept_stream(); }};
   bool is_available_ = false;
+  std::vector<std::string> warnings_;
 };
 
 TEST_F(FlowSpecTest, AnnouncesEachRuleOncePerSession) {
   establish_session(routers_[0]);
   ASSERT_TRUE(is_available_);
   const Rule rule = make_rule("198.18.0.1", loop_.now() + 60s);
-  const std::string announcement = encode_flow_announcement(rule.match.filter, {225 * 60}, {});
+  const std::string announcement =
+      encode_flow_announcement(encode_flow_nlri(rule.match.filter), FlowRate{225 * 60}, {});
   EXPECT_TRUE(set_rule(rule));
   EXPECT_TRUE(set_rule(rule));
   EXPECT_EQ(routers_[0].take_received_bytes(), announcement);
@@ -85,10 +126,49 @@ TEST_F(FlowSpecTest, AnnouncesEachRuleOncePerSession) {
   routers_[0].close_connection();
   EXPECT_TRUE(is_available_);
   data_plane_.remove_rule(rule.match, [](const Result<>& result) { EXPECT_TRUE(result); });
-  EXPECT_EQ(routers_[1].take_received_bytes(), encode_flow_withdrawal(rule.match.filter));
+  loop_.run_for(1ms);
+  EXPECT_EQ(routers_[1].take_received_bytes(),
+            encode_flow_withdrawal(encode_flow_nlri(rule.match.filter)));
   loop_.run_for(1s);
   EXPECT_EQ(establish_session(routers_[0]), "");
   EXPECT_EQ(get_gauge("bgp_session_established", "", {{"router", "router:0"}}).Value(), 1);
+}
+
+TEST_F(FlowSpecTest, ExemptionOutlastsItsLimit) {
+  establish_session(routers_[0]);
+  Rule rule = make_rule("198.18.0.1", loop_.now() + 60s);
+  rule.match.filter.pattern.excluded_sources = {*parse_prefix("192.0.2.0/24")};
+  const FlowNlri limit = encode_flow_nlri(rule.match.filter);
+  const FlowNlri exemption = encode_flow_nlri(rule.match.filter, *parse_prefix("192.0.2.0/24"));
+  set_rule(rule);
+  EXPECT_EQ(routers_[0].take_received_bytes(),
+            encode_flow_announcement(exemption, {}, {}) +
+                encode_flow_announcement(limit, FlowRate{225 * 60}, {}));
+  data_plane_.remove_rule(rule.match, [](const Result<>&) {});
+  loop_.run_for(1ms);
+  EXPECT_EQ(routers_[0].take_received_bytes(),
+            encode_flow_withdrawal(limit) + encode_flow_withdrawal(exemption));
+}
+
+TEST_F(FlowSpecTest, NewSessionGetsNoExpiredRule) {
+  establish_session(routers_[0]);
+  set_rule(make_rule("198.18.0.1", loop_.now() + 1s));
+  loop_.run_for(1s);
+  EXPECT_EQ(establish_session(routers_[1]), "");
+}
+
+TEST_F(FlowSpecTest, WarnsOfRefusedHoldTimeAndThenOffersTheLongest) {
+  establish_session(routers_[0]);
+  routers_[1].send_bytes(encode_bgp_notification({kBgpOpenError, kBgpUnacceptableHoldTime}));
+  EXPECT_TRUE(is_available_);
+  EXPECT_THAT(warnings_,
+              testing::ElementsAre(testing::ContainsRegex("router:1.*unacceptable hold time")));
+  loop_.run_for(1s);
+  const std::string open = routers_[1].take_received_bytes();
+  EXPECT_EQ(parse_bgp_open(parse_bgp_message(open).value().value().body).value().hold_time, 30s);
+  EXPECT_GT(data_plane_.get_traits().removal_delay, 30s);
+  establish_session(routers_[1]);
+  EXPECT_TRUE(warnings_.empty());
 }
 
 TEST_F(FlowSpecTest, FailsRuleOfFamilyThatNoRouterAccepts) {

@@ -1,0 +1,113 @@
+#include "dataplane/flowspec_routes.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace bifrost {
+namespace {
+
+// A TCP header with the usual options of a SYN.
+constexpr int kTcpControlSegmentSize = 40;
+
+bool is_covered(const Prefix& prefix, const std::vector<Prefix>& prefixes) {
+  return std::ranges::any_of(prefixes, [&](const Prefix& outer) { return outer.contains(prefix); });
+}
+
+// A route without a source stands for every source.
+std::vector<std::optional<Prefix>> list_limited_sources(const HeaderPattern& pattern) {
+  if (pattern.sources.empty()) return {std::nullopt};
+  std::vector<std::optional<Prefix>> sources;
+  for (const Prefix& source : pattern.sources) {
+    if (!is_covered(source, pattern.excluded_sources)) sources.emplace_back(source);
+  }
+  return sources;
+}
+
+// True if a route for `prefix` would precede one of the pattern's limited routes.
+bool refines_limited_source(const Prefix& prefix, const HeaderPattern& pattern) {
+  return pattern.sources.empty() ||
+         (is_covered(prefix, pattern.sources) && std::ranges::count(pattern.sources, prefix) == 0);
+}
+
+std::vector<Prefix> list_exempt_sources(const HeaderPattern& pattern) {
+  std::vector<Prefix> sources = pattern.excluded_sources;
+  std::erase_if(sources,
+                [&](const Prefix& source) { return !refines_limited_source(source, pattern); });
+  return sources;
+}
+
+// An estimate that is too small would limit below the rule's rate, so this is the largest size.
+int get_packet_size(const TrafficFilter& filter, const FlowRouteOptions& options) {
+  const int header_size = get_assumed_header_size(filter);
+  if (filter.upper_layer_length) return header_size + *filter.upper_layer_length;
+  const uint8_t tcp_flags = filter.pattern.tcp_flags.value_or(
+      get_vector_definition(filter.vector, false).tcp_flags_value);
+  const int size = (tcp_flags & (kTcpFlagSyn | kTcpFlagRst)) != 0
+                       ? header_size + kTcpControlSegmentSize
+                       : options.packet_size_bytes;
+  const std::optional<FieldRange>& lengths = filter.pattern.upper_layer_lengths;
+  return lengths ? std::clamp(size, header_size + lengths->min, header_size + lengths->max) : size;
+}
+
+FlowRate to_flow_rate(double rate_pps, const TrafficFilter& filter,
+                      const FlowRouteOptions& options) {
+  const int units_per_packet = options.uses_packet_rate ? 1 : get_packet_size(filter, options);
+  // A router may round a fraction down to 0, which discards every packet.
+  return {static_cast<float>(std::max(1.0, rate_pps) * units_per_packet), options.uses_packet_rate};
+}
+
+void add_required_routes(const Rule& rule, const FlowRouteOptions& options, FlowRoutes& routes) {
+  const TrafficFilter& filter = rule.match.filter;
+  const auto sources = list_limited_sources(filter.pattern);
+  for (const std::optional<Prefix>& source : sources) {
+    const FlowRate rate = to_flow_rate(rule.rate.pps / sources.size(), filter, options);
+    FlowAction& action = routes[encode_flow_nlri(filter, source)];
+    if (!action || rate.units_per_s < action->units_per_s) action = rate;
+  }
+  for (const Prefix& source : list_exempt_sources(filter.pattern)) {
+    routes.try_emplace(encode_flow_nlri(filter, source));
+  }
+}
+
+// `index` is a position in the verified sources. Ranks count in powers of two, so that small
+// changes of the order change no route.
+void add_verified_route(const Rule& rule, size_t index, const FlowRouteOptions& options,
+                        FlowRoutes& routes) {
+  const TrafficFilter& filter = rule.match.filter;
+  const Prefix& network = rule.classes.value().verified_sources[index];
+  if (!refines_limited_source(network, filter.pattern) ||
+      is_covered(network, filter.pattern.excluded_sources)) {
+    return;
+  }
+  const double rate_pps = rule.classes.value().verified_rate.pps / std::bit_floor(index + 1);
+  routes.try_emplace(encode_flow_nlri(filter, network), to_flow_rate(rate_pps, filter, options));
+}
+
+}  // namespace
+
+size_t count_required_routes(const TrafficFilter& filter) {
+  return std::max<size_t>(
+      1, list_limited_sources(filter.pattern).size() + list_exempt_sources(filter.pattern).size());
+}
+
+FlowRoutes build_flow_routes(const std::map<RuleMatch, Rule>& rules,
+                             const FlowRouteOptions& options) {
+  FlowRoutes routes;
+  std::vector<const Rule*> classified_rules;
+  for (const auto& [match, rule] : rules) {
+    add_required_routes(rule, options, routes);
+    if (rule.classes && rule.classes->verified_rate.pps > 0) classified_rules.push_back(&rule);
+  }
+  for (size_t index = 0; !classified_rules.empty(); ++index) {
+    std::erase_if(classified_rules, [&](const Rule* rule) {
+      return index >= rule->classes->verified_sources.size();
+    });
+    for (const Rule* rule : classified_rules) {
+      if (routes.size() >= options.max_route_count) return routes;
+      add_verified_route(*rule, index, options, routes);
+    }
+  }
+  return routes;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,88 @@
+#include "dataplane/flowspec_routes.h"
+
+#include <gtest/gtest.h>
+
+#include "packet/packet_builder.h"
+#include "tests/unit/dataplane/test_rules.h"
+
+namespace bifrost {
+namespace {
+
+Prefix make_test_network(int index, int length = 24) {
+  return make_prefix(*parse_address(fmt::format("10.0.{}.0", index)), length);
+}
+
+// Returns the action of the route with the longest source prefix that contains `network`.
+FlowAction find_route_action(const FlowRoutes& routes, const TrafficFilter& filter,
+                             const Prefix& network) {
+  for (int length = network.length; length >= -1; --length) {
+    const auto source =
+        length < 0 ? std::nullopt : std::optional(make_prefix(network.address, length));
+    const auto route = routes.find(encode_flow_nlri(filter, source));
+    if (route != routes.end()) return route->second;
+  }
+  return std::nullopt;
+}
+
+TEST(FlowRoutesTest, LimitsExactlyTheSourcesOfThePattern) {
+  const auto generate_prefixes = [] {
+    std::vector<Prefix> prefixes(*rc::gen::inRange(0, 5));
+    for (Prefix& prefix : prefixes) {
+      prefix = make_test_network(*rc::gen::arbitrary<uint8_t>() % 16,
+                                 21 + *rc::gen::arbitrary<uint8_t>() % 4);
+    }
+    return normalize_prefixes(prefixes);
+  };
+  EXPECT_TRUE(rc::check([&] {
+    Rule rule = make_rule("198.18.0.1", {});
+    TrafficFilter& filter = rule.match.filter;
+    filter.pattern = {generate_prefixes(), generate_prefixes()};
+    RC_ASSERT(build_flow_routes({{rule.match, rule}}, {}).size() <= count_required_routes(filter));
+    rule.classes = {{}, {1000}, {make_test_network(3), make_test_network(8)}};
+    const FlowRoutes routes = build_flow_routes({{rule.match, rule}}, {});
+    for (int index = 0; index < 16; ++index) {
+      const Prefix network = make_test_network(index);
+      RC_ASSERT(find_route_action(routes, filter, network).has_value() ==
+                filter.matches(build_digest_input({network.address, filter.destination.address})));
+    }
+  }));
+}
+
+TEST(FlowRoutesTest, VerifiedNetworksShareTheRemainingBudget) {
+  std::map<RuleMatch, Rule> rules;
+  for (const char* destination : {"198.18.0.1", "198.18.0.2"}) {
+    Rule rule = make_rule(destination, {});
+    ClientClasses& classes = rule.classes.emplace(ClientClasses{{}, {1000}});
+    for (int index = 9; index > 0; --index)
+      classes.verified_sources.push_back(make_test_network(index));
+    rules[rule.match] = rule;
+  }
+  const FlowRoutes routes =
+      build_flow_routes(rules, {.max_route_count = 10, .uses_packet_rate = true});
+  EXPECT_EQ(routes.size(), 10);
+  for (const auto& [match, rule] : rules) {
+    std::vector<float> rates;
+    for (int index = 9; index > 4; --index) {
+      rates.push_back(
+          find_route_action(routes, match.filter, make_test_network(index)).value().units_per_s);
+    }
+    EXPECT_EQ(rates, (std::vector<float>{1000, 500, 500, 250, 225}));
+  }
+}
+
+TEST(FlowRoutesTest, SharedRouteHasTheLowestRate) {
+  Rule split = make_rule("198.18.0.1", {});
+  Rule single = split;
+  Rule exempting = split;
+  split.match.filter.pattern.sources = {make_test_network(1), make_test_network(3),
+                                        make_test_network(5)};
+  single.match.filter.pattern.sources = {make_test_network(1)};
+  exempting.match.filter.pattern.excluded_sources = {make_test_network(1)};
+  const FlowRoutes routes = build_flow_routes(
+      {{split.match, split}, {single.match, single}, {exempting.match, exempting}}, {});
+  EXPECT_EQ(routes.size(), 4);
+  EXPECT_EQ(find_route_action(routes, split.match.filter, make_test_network(1)), FlowRate{75 * 60});
+}
+
+}  // namespace
+}  // namespace bifrost
