@@ -1,0 +1,315 @@
+#include "profile/flood_signature.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+
+namespace bifrost {
+namespace {
+
+constexpr size_t kMaxConditionCount = 4;
+// A less portable field must gain this much more than an earlier one.
+constexpr double kMinGainRatio = 1.03;
+// Once a signature is precise enough, a further condition must keep this part of its traffic.
+constexpr double kMinKeptFraction = 0.99;
+// A source prefix needs this part of the traffic. Random sources give a /16 far less.
+constexpr double kMinPrefixFraction = 0.01;
+constexpr size_t kMinPrefixPacketCount = 8;
+// Forged packets from an internal prefix must outweigh its normal ones by this factor.
+constexpr double kMinInternalSurplus = 8;
+
+// In order of preference. FlowSpec lacks the last two.
+enum class Field : uint8_t {
+  kSourcePort,
+  kProtocol,
+  kLength,
+  kDestinationPort,
+  kFlags,
+  kMinLength,
+  kWindow,
+  kTtlBand,
+};
+constexpr std::array kFields = {Field::kSourcePort,      Field::kProtocol, Field::kLength,
+                                Field::kDestinationPort, Field::kFlags,    Field::kMinLength,
+                                Field::kWindow,          Field::kTtlBand};
+// The victim sees a lower TTL than the entry does, so only the initial value is usable.
+constexpr std::array<FieldRange, 3> kTtlBands = {{{0, 64}, {65, 128}, {129, 255}}};
+
+struct Condition {
+  Field field = Field::kSourcePort;
+  uint16_t value = 0;
+};
+
+bool can_add_field(const TrafficFilter& filter, Field field) {
+  const VectorDefinition vector =
+      get_vector_definition(filter.vector, filter.destination.address.is_ipv6);
+  const HeaderPattern& pattern = filter.pattern;
+  const bool is_tcp = vector.protocol == kProtocolTcp || pattern.protocol == kProtocolTcp;
+  switch (field) {
+    case Field::kSourcePort:
+      return has_ports(filter.vector) && !filter.source_port && !vector.source_port;
+    case Field::kDestinationPort:
+      return has_ports(filter.vector) && !filter.destination_port;
+    case Field::kProtocol:
+      return !vector.protocol && !pattern.protocol;
+    case Field::kLength:
+    case Field::kMinLength:
+      return !filter.upper_layer_length && !pattern.upper_layer_lengths;
+    case Field::kFlags:
+      return is_tcp && !pattern.tcp_flags;
+    case Field::kWindow:
+      return is_tcp && !pattern.tcp_window;
+    case Field::kTtlBand:
+      return !pattern.ttls;
+  }
+  return false;
+}
+
+std::optional<uint16_t> get_field(const ObservedPacket& packet, Field field) {
+  switch (field) {
+    case Field::kSourcePort:
+      return packet.input.get_source_port();
+    case Field::kDestinationPort:
+      return packet.input.get_destination_port();
+    case Field::kProtocol:
+      return packet.input.get_protocol();
+    case Field::kLength:
+    case Field::kMinLength:
+      return packet.input.get_upper_layer_length();
+    case Field::kFlags:
+      return packet.input.get_tcp_flags();
+    case Field::kWindow:
+      return packet.input.get_tcp_window();
+    case Field::kTtlBand:
+      if (!packet.ttl) return std::nullopt;
+      return std::ranges::count_if(kTtlBands, [&](auto band) { return band.max < *packet.ttl; });
+  }
+  return std::nullopt;
+}
+
+TrafficFilter add_condition(TrafficFilter filter, const Condition& condition) {
+  const uint16_t value = condition.value;
+  switch (condition.field) {
+    case Field::kSourcePort:
+      filter.source_port = value;
+      break;
+    case Field::kDestinationPort:
+      filter.destination_port = value;
+      break;
+    case Field::kProtocol:
+      filter.pattern.protocol = value;
+      break;
+    case Field::kLength:
+      filter.upper_layer_length = value;
+      break;
+    case Field::kMinLength:
+      filter.pattern.upper_layer_lengths = {value, UINT16_MAX};
+      break;
+    case Field::kFlags:
+      filter.pattern.tcp_flags = value;
+      break;
+    case Field::kWindow:
+      filter.pattern.tcp_window = value;
+      break;
+    case Field::kTtlBand:
+      filter.pattern.ttls = kTtlBands.at(value);
+      break;
+  }
+  return filter;
+}
+
+// The parts of the traffic and of the normal packets that a filter matches.
+struct Coverage {
+  double traffic = 0;
+  double normal = 0;
+};
+
+class HeaderSearch {
+ public:
+  HeaderSearch(const PacketPointers& traffic, const PacketPointers& normal)
+      : traffic_(traffic),
+        normal_(normal),
+        traffic_weight_(sum_weights(traffic)),
+        normal_count_(static_cast<double>(normal.size())) {}
+
+  std::optional<TrafficFilter> narrow_filter(TrafficFilter filter) {
+    for (size_t count = 0; count < kMaxConditionCount && !normal_.empty(); ++count) {
+      const std::optional<Condition> condition = select_condition(filter);
+      if (!condition) break;
+      filter = add_condition(std::move(filter), *condition);
+      traffic_ = select_packets(traffic_, filter);
+      normal_ = select_packets(normal_, filter);
+    }
+    return is_precise() ? std::optional(filter) : std::nullopt;
+  }
+
+ private:
+  bool is_precise() const {
+    return static_cast<double>(normal_.size()) <= kMaxNormalFraction * normal_count_;
+  }
+
+  // One unseen normal packet is assumed, so that a rare value does not look perfect.
+  double compute_log_precision(const Coverage& coverage) const {
+    return std::log(coverage.traffic / (coverage.traffic + coverage.normal + 1 / normal_count_));
+  }
+
+  // Maximizes FOIL's gain: the traffic that is kept, times the rise in log precision.
+  std::optional<Condition> select_condition(const TrafficFilter& filter) const {
+    const Coverage current{sum_weights(traffic_) / traffic_weight_,
+                           static_cast<double>(normal_.size()) / normal_count_};
+    const double min_traffic = is_precise() ? kMinKeptFraction * current.traffic : 0;
+    std::optional<Condition> best_condition;
+    double best_gain = 0;
+    for (const Field field : kFields) {
+      if (!can_add_field(filter, field)) continue;
+      double min_gain = best_gain * kMinGainRatio;
+      for (const auto& [value, coverage] : measure_values(field)) {
+        if (coverage.traffic <= min_traffic) continue;
+        const double gain =
+            coverage.traffic * (compute_log_precision(coverage) - compute_log_precision(current));
+        if (gain <= min_gain) continue;
+        best_condition = {field, value};
+        best_gain = min_gain = gain;
+      }
+    }
+    return best_condition;
+  }
+
+  std::map<uint16_t, Coverage> measure_values(Field field) const {
+    std::map<uint16_t, Coverage> values;
+    for (const ObservedPacket* packet : traffic_) {
+      if (const auto value = get_field(*packet, field)) {
+        values[*value].traffic += packet->weight_pps / traffic_weight_;
+      }
+    }
+    for (const ObservedPacket* packet : normal_) {
+      if (const auto value = get_field(*packet, field)) values[*value].normal += 1 / normal_count_;
+    }
+    if (field != Field::kMinLength) return values;
+    Coverage total;
+    for (auto entry = values.rbegin(); entry != values.rend(); ++entry) {
+      total = {total.traffic + entry->second.traffic, total.normal + entry->second.normal};
+      entry->second = total;
+    }
+    return values;
+  }
+
+  PacketPointers traffic_;
+  PacketPointers normal_;
+  const double traffic_weight_;
+  const double normal_count_;
+};
+
+struct WeightedSource {
+  IpAddress address;
+  double weight = 0;
+};
+
+struct WeightedPrefix {
+  Prefix prefix;
+  double weight = 0;
+};
+
+std::vector<WeightedSource> sort_sources(const PacketPointers& packets) {
+  std::vector<WeightedSource> sources;
+  sources.reserve(packets.size());
+  for (const ObservedPacket* packet : packets) {
+    sources.push_back({packet->input.get_source(), packet->weight_pps});
+  }
+  std::ranges::sort(sources, {}, &WeightedSource::address);
+  return sources;
+}
+
+// `sources` is sorted.
+std::span<const WeightedSource> select_sources(std::span<const WeightedSource> sources,
+                                               const Prefix& prefix) {
+  const auto begin =
+      std::ranges::lower_bound(sources, prefix.address, {}, &WeightedSource::address);
+  return {begin, std::partition_point(begin, sources.end(), [&](const WeightedSource& source) {
+            return prefix.contains(source.address);
+          })};
+}
+
+double sum_source_weights(std::span<const WeightedSource> sources) {
+  double sum = 0;
+  for (const WeightedSource& source : sources) sum += source.weight;
+  return sum;
+}
+
+// Descends the binary trie of `sources` to the prefixes that are long enough and have no `normal`.
+void find_dense_prefixes(std::span<const WeightedSource> sources,
+                         std::span<const WeightedSource> normal, double min_weight,
+                         std::vector<WeightedPrefix>& prefixes) {
+  for (std::vector stack{sources}; !stack.empty();) {
+    const std::span<const WeightedSource> node = stack.back();
+    stack.pop_back();
+    const double weight = sum_source_weights(node);
+    if (node.size() < kMinPrefixPacketCount || weight < min_weight) continue;
+    const int bit_count = node.front().address.get_bit_count();
+    const Prefix prefix =
+        find_common_prefix({node.front().address, bit_count}, {node.back().address, bit_count});
+    const int min_length = prefix.address.is_ipv6 ? 32 : 16;
+    // A normal source anywhere in the /24 or /48 has neighbors that the profile has not seen.
+    const Prefix network = get_source_network(prefix.address);
+    if (prefix.length >= min_length &&
+        select_sources(normal, prefix.length > network.length ? network : prefix).empty()) {
+      prefixes.push_back({prefix, weight});
+    } else if (prefix.length < network.length) {
+      const size_t lower_count = select_sources(node, {prefix.address, prefix.length + 1}).size();
+      stack.push_back(node.first(lower_count));
+      stack.push_back(node.subspan(lower_count));
+    }
+  }
+}
+
+}  // namespace
+
+double sum_weights(const PacketPointers& packets) {
+  double sum = 0;
+  for (const ObservedPacket* packet : packets) sum += packet->weight_pps;
+  return sum;
+}
+
+PacketPointers select_packets(const PacketPointers& packets, const TrafficFilter& filter) {
+  PacketPointers selected;
+  std::ranges::copy_if(packets, std::back_inserter(selected),
+                       [&](const ObservedPacket* packet) { return packet->fits(filter); });
+  return selected;
+}
+
+std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
+                                                   const PacketPointers& traffic,
+                                                   const PacketPointers& normal) {
+  return HeaderSearch(traffic, normal).narrow_filter(base);
+}
+
+std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
+                                                   const PacketPointers& traffic,
+                                                   const PacketPointers& normal,
+                                                   std::span<const Prefix> internal_prefixes) {
+  const std::vector<WeightedSource> sources = sort_sources(traffic);
+  const std::vector<WeightedSource> normal_sources = sort_sources(normal);
+  const double min_weight = kMinPrefixFraction * sum_source_weights(sources);
+  std::vector<WeightedPrefix> candidates;
+  for (const Prefix& prefix : internal_prefixes) {
+    const auto internal = select_sources(sources, prefix);
+    const double weight = sum_source_weights(internal);
+    if (internal.size() >= kMinPrefixPacketCount && weight >= min_weight &&
+        weight > kMinInternalSurplus * sum_source_weights(select_sources(normal_sources, prefix))) {
+      candidates.push_back({prefix, weight});
+    }
+  }
+  find_dense_prefixes(sources, normal_sources, min_weight, candidates);
+  std::ranges::stable_sort(candidates, std::greater{}, &WeightedPrefix::weight);
+  TrafficFilter signature = base;
+  std::vector<Prefix>& prefixes = signature.pattern.sources;
+  for (const WeightedPrefix& candidate : candidates) {
+    if (prefixes.size() == HeaderPattern::kMaxSourceCount) break;
+    prefixes.push_back(candidate.prefix);
+    prefixes = normalize_prefixes(std::move(prefixes));
+  }
+  return prefixes.empty() ? std::nullopt : std::optional(signature);
+}
+
+}  // namespace bifrost

@@ -1,0 +1,37 @@
+// Finds what a flood's packets have in common and normal packets lack: a conjunction of header
+// fields or source prefixes. The search only proposes; label_samples() decides whether the
+// difference is more than chance. See journal/signatures.md.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "profile/observed_packet.h"
+
+namespace bifrost {
+
+using PacketPointers = std::vector<const ObservedPacket*>;
+
+// A signature may match this part of the normal packets.
+inline constexpr double kMaxNormalFraction = 0.005;
+
+// Narrows `base` by header fields, so that it keeps as much of `traffic` as the greedy search can
+// and almost none of `normal`. All packets must fit `base`. Of equally good conditions it takes the
+// one that more back ends support. Without normal packets the result is `base`.
+std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
+                                                   const PacketPointers& traffic,
+                                                   const PacketPointers& normal);
+
+// Narrows `base` to the few long prefixes in which sources of `traffic` concentrate and `normal`
+// has none. The complement of the normal sources is never a result, because many real clients are
+// new. `internal_prefixes` are candidates at any length, and even with normal sources: whether a
+// packet from one is forged depends on the link where it enters.
+std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
+                                                   const PacketPointers& traffic,
+                                                   const PacketPointers& normal,
+                                                   std::span<const Prefix> internal_prefixes);
+
+double sum_weights(const PacketPointers& packets);
+PacketPointers select_packets(const PacketPointers& packets, const TrafficFilter& filter);
+
+}  // namespace bifrost

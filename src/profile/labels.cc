@@ -1,0 +1,307 @@
+#include "profile/labels.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "profile/flood_signature.h"
+
+namespace bifrost {
+namespace {
+
+// A packet's vector is the first of these that it fits.
+constexpr std::array kVectorOrder = {wire::VECTOR_FRAGMENT,    wire::VECTOR_TCP_SYN,
+                                     wire::VECTOR_TCP_SYN_ACK, wire::VECTOR_TCP_RST,
+                                     wire::VECTOR_TCP_ACK,     wire::VECTOR_DNS_RESPONSE,
+                                     wire::VECTOR_UDP,         wire::VECTOR_ICMP};
+constexpr size_t kMaxOtherProtocolCount = 4;
+constexpr size_t kMaxSignatureCount = kMaxGroupCount - kVectorOrder.size() - kMaxOtherProtocolCount;
+constexpr size_t kMaxSearchedSampleCount = 1024;
+// A ceiling is twice the peak, so traffic below this many ceilings can be a crowd of 8 times it.
+constexpr double kCrowdCeilingFactor = 4;
+// If a signature were normal, the profile would have this many packets of it. It then has none
+// with probability 1e-7.
+constexpr double kMinExpectedNormalCount = 16;
+constexpr double kNormalCountFactor = 4;
+// A count of n is at most n plus this, at 95% confidence for n = 0.
+constexpr double kCountMargin = 3;
+
+size_t count_handshakes(const PacketPointers& packets, Handshake handshake) {
+  return std::ranges::count(packets, handshake, &ObservedPacket::handshake);
+}
+
+// One host's transfer has constant ports and lengths too, but it is not a spoofed flood.
+bool has_many_sources(const PacketPointers& packets) {
+  std::set<IpAddress> sources;
+  return std::ranges::any_of(packets, [&](const ObservedPacket* packet) {
+    sources.insert(packet->input.get_source());
+    return sources.size() >= kMinGroupSampleCount / 2;
+  });
+}
+
+PacketPointers thin_packets(const PacketPointers& packets) {
+  PacketPointers thinned;
+  const size_t count = std::min(packets.size(), kMaxSearchedSampleCount);
+  thinned.reserve(count);
+  for (size_t index = 0; index < count; ++index) {
+    thinned.push_back(packets[index * packets.size() / count]);
+  }
+  return thinned;
+}
+
+// Returns the filter of the packet's vector, or of its protocol if it has no vector.
+TrafficFilter get_plain_filter(TrafficFilter filter, const DigestInput& input) {
+  if (filter.vector != wire::VECTOR_ANY) return filter;
+  const uint16_t mask = get_vector_mask(input);
+  const auto* vector =
+      std::ranges::find_if(kVectorOrder, [&](Vector each) { return (mask >> each & 1) != 0; });
+  if (vector != kVectorOrder.end()) {
+    filter.vector = *vector;
+  } else {
+    filter.pattern.protocol = input.get_protocol();
+    filter.pattern.tcp_flags = input.get_tcp_flags();
+  }
+  return filter;
+}
+
+// The same for a filter that may be narrower.
+TrafficFilter get_plain_filter(TrafficFilter filter, const TrafficFilter& narrowed) {
+  if (filter.vector != wire::VECTOR_ANY) return filter;
+  filter.vector = narrowed.vector;
+  if (narrowed.vector == wire::VECTOR_ANY) {
+    filter.pattern.protocol = narrowed.pattern.protocol;
+    filter.pattern.tcp_flags = narrowed.pattern.tcp_flags;
+  }
+  return filter;
+}
+
+// Groups the samples of one vector.
+class VectorLabeller {
+ public:
+  VectorLabeller(const LabelInput& input, const TrafficFilter& filter, PacketPointers samples)
+      : input_(input), plain_{.filter = filter, .plain_filter = filter}, rest_(std::move(samples)) {
+    const NormalTraffic& normal = input.normal;
+    if (normal.ceilings_pps) plain_.ceiling_pps = (*normal.ceilings_pps)[filter.vector];
+    plain_.uses_handshakes = filter.vector == wire::VECTOR_TCP_SYN && normal.are_answers_visible;
+    for (const ObservedPacket& packet : normal.packets) {
+      if (packet.fits(filter)) profile_.push_back(&packet);
+    }
+    normal_ = profile_;
+    for (const ObservedPacket* packet : rest_) {
+      if (packet->handshake == Handshake::kComplete) normal_.push_back(packet);
+    }
+    plain_.may_hide_clients =
+        !normal_.empty() && normal_.size() - profile_.size() < kMinGroupSampleCount;
+    // A crowd's connections bring their ACKs and resets.
+    follows_crowd_ = normal.has_crowd && (filter.vector == wire::VECTOR_TCP_ACK ||
+                                          filter.vector == wire::VECTOR_TCP_RST);
+  }
+
+  // A limited signature stays a group, because the victim receives too little of it to find it
+  // again.
+  void add_limited_traffic(const LimitedTraffic& limited) {
+    if (limited.filter != plain_.filter || (normal_.empty() && can_lack_vector())) {
+      add_signature(limited.filter);
+    } else {
+      dropped_pps_ += limited.dropped_pps;
+    }
+  }
+
+  bool find_signature() {
+    if (rest_.size() < kMinGroupSampleCount || (normal_.empty() && !can_lack_vector()))
+      return false;
+    const PacketPointers traffic = thin_packets(rest_);
+    const PacketPointers normal = thin_packets(normal_);
+    std::optional<TrafficFilter> best;
+    double best_weight = 0;
+    for (const auto& candidate :
+         {find_header_signature(plain_.filter, traffic, normal),
+          find_source_signature(plain_.filter, rest_, normal_, input_.normal.internal_prefixes)}) {
+      if (!candidate) continue;
+      const PacketPointers matched = select_packets(rest_, *candidate);
+      if (sum_weights(matched) > best_weight && is_flood_signature(*candidate, matched)) {
+        best = candidate;
+        best_weight = sum_weights(matched);
+      }
+    }
+    if (best) add_signature(*best);
+    return best.has_value();
+  }
+
+  const std::vector<TrafficGroup>& get_signatures() const { return signatures_; }
+  double get_rest_pps() const { return sum_weights(rest_) + dropped_pps_; }
+
+  // True if handshakes or a signature show a flood, so that rates need not.
+  bool has_labelled_flood() const {
+    return !signatures_.empty() ||
+           count_handshakes(rest_, Handshake::kIncomplete) >
+               count_handshakes(rest_, Handshake::kComplete) + kMinGroupSampleCount;
+  }
+
+  // Returns the group of the remaining packets, unless a signature is the whole vector.
+  std::optional<TrafficGroup> build_plain_group(bool has_labelled_flood) const {
+    if (std::ranges::count(signatures_, plain_.filter, &TrafficGroup::filter) > 0) {
+      return std::nullopt;
+    }
+    TrafficGroup group = plain_;
+    // An alert that names the vector is itself the sign that the vector floods.
+    const bool is_named = input_.filter.vector != wire::VECTOR_ANY;
+    const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor : 1;
+    if (input_.has_rates && plain_.ceiling_pps) {
+      group.is_outside_flood = (has_labelled_flood || !is_named) &&
+                               get_rest_pps() <= ceiling_factor * *plain_.ceiling_pps;
+    } else {
+      group.is_outside_flood = has_labelled_flood;
+    }
+    group.uses_rate_test = !group.is_outside_flood && !group.uses_handshakes && !follows_crowd_;
+    return group;
+  }
+
+ private:
+  // True if the profile's lack of this vector means that the vector is not normal.
+  bool can_lack_vector() const {
+    return !input_.normal.packets.empty() && !plain_.uses_handshakes && !follows_crowd_;
+  }
+
+  bool exceeds_ceiling(const PacketPointers& packets, double factor) const {
+    return input_.has_rates && plain_.ceiling_pps &&
+           sum_weights(packets) > factor * *plain_.ceiling_pps;
+  }
+
+  bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched) const {
+    if (matched.size() < kMinGroupSampleCount) return false;
+    const bool exceeds_crowd =
+        !follows_crowd_ && !plain_.uses_handshakes && exceeds_ceiling(matched, kCrowdCeilingFactor);
+    const bool fails_handshakes =
+        count_handshakes(matched, Handshake::kIncomplete) >=
+        kMinGroupSampleCount + kNormalCountFactor * count_handshakes(matched, Handshake::kComplete);
+    // New clients come from new prefixes, so the profile's lack of a source proves nothing.
+    if (!signature.pattern.sources.empty()) return exceeds_crowd || fails_handshakes;
+    if (!exceeds_crowd && !fails_handshakes && !has_many_sources(matched)) return false;
+    const double fraction = sum_weights(matched) / sum_weights(rest_);
+    const auto normal_count = static_cast<double>(select_packets(normal_, signature).size());
+    if (fraction * static_cast<double>(normal_.size()) >=
+        kMinExpectedNormalCount + kNormalCountFactor * normal_count) {
+      return true;
+    }
+    // A rare vector has too few packets in the profile for that test, but also a low ceiling.
+    return normal_count == 0 && fraction >= 0.5 && can_lack_vector() && exceeds_ceiling(matched, 1);
+  }
+
+  void add_signature(const TrafficFilter& signature) {
+    TrafficGroup& group = signatures_.emplace_back(plain_);
+    group.filter = signature;
+    group.is_signature = true;
+    group.normal_pps = sum_weights(select_packets(profile_, signature));
+    const size_t matched_count = select_packets(normal_, signature).size();
+    group.normal_ratio = (static_cast<double>(matched_count) + kCountMargin) /
+                         (static_cast<double>(normal_.size() - matched_count) + kCountMargin);
+    std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(signature); });
+  }
+
+  const LabelInput& input_;
+  TrafficGroup plain_;
+  PacketPointers rest_;  // The samples that no signature matches.
+  PacketPointers profile_;
+  PacketPointers normal_;  // The profile and the completed handshakes.
+  std::vector<TrafficGroup> signatures_;
+  double dropped_pps_ = 0;
+  bool follows_crowd_ = false;
+};
+
+// Returns a labeller for each vector that has samples or a limit, in the order of kVectorOrder.
+std::vector<VectorLabeller> create_labellers(const LabelInput& input) {
+  std::map<TrafficFilter, PacketPointers> samples;
+  std::map<TrafficFilter, std::vector<const LimitedTraffic*>> limits;
+  for (const ObservedPacket& packet : input.samples) {
+    if (packet.fits(input.filter)) {
+      samples[get_plain_filter(input.filter, packet.input)].push_back(&packet);
+    }
+  }
+  for (const LimitedTraffic& limited : input.limited) {
+    const TrafficFilter filter = get_plain_filter(input.filter, limited.filter);
+    // A limit on all vectors, or for a part of the destination, is not one of this incident's
+    // groups.
+    if (limited.filter.destination != filter.destination ||
+        limited.filter.vector != filter.vector ||
+        limited.filter.pattern.excluded_sources != filter.pattern.excluded_sources ||
+        (filter.vector == wire::VECTOR_ANY && !filter.pattern.protocol)) {
+      continue;
+    }
+    limits[filter].push_back(&limited);
+    samples.try_emplace(filter);
+  }
+  std::vector<std::pair<TrafficFilter, PacketPointers>> vectors(samples.begin(), samples.end());
+  std::ranges::stable_sort(vectors, {}, [](const auto& element) {
+    return std::pair(std::ranges::find(kVectorOrder, element.first.vector) - kVectorOrder.begin(),
+                     -std::ssize(element.second));
+  });
+  std::vector<VectorLabeller> labellers;
+  size_t other_protocol_count = 0;
+  for (auto& [filter, packets] : vectors) {
+    if (filter.vector == wire::VECTOR_ANY && ++other_protocol_count > kMaxOtherProtocolCount) break;
+    VectorLabeller& labeller = labellers.emplace_back(input, filter, std::move(packets));
+    // The whole vector comes last, so that it does not take the packets of narrower filters.
+    std::ranges::stable_partition(limits[filter], [&plain = filter](const LimitedTraffic* limited) {
+      return limited->filter != plain;
+    });
+    for (const LimitedTraffic* limited : limits[filter]) labeller.add_limited_traffic(*limited);
+  }
+  return labellers;
+}
+
+}  // namespace
+
+std::vector<TrafficGroup> label_samples(const LabelInput& input) {
+  std::vector<VectorLabeller> labellers = create_labellers(input);
+  std::vector<VectorLabeller*> searched;
+  size_t signature_count = 0;
+  for (VectorLabeller& labeller : labellers) {
+    searched.push_back(&labeller);
+    signature_count += labeller.get_signatures().size();
+  }
+  // The largest remaining traffic gets the next signature.
+  while (!searched.empty() && signature_count < kMaxSignatureCount) {
+    const auto largest = std::ranges::max_element(searched, {}, &VectorLabeller::get_rest_pps);
+    if ((*largest)->find_signature()) {
+      ++signature_count;
+    } else {
+      searched.erase(largest);
+    }
+  }
+  const bool has_labelled_flood =
+      std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
+  std::vector<TrafficGroup> groups;
+  size_t free_signature_count = kMaxSignatureCount;
+  for (const VectorLabeller& labeller : labellers) {
+    for (const TrafficGroup& signature : labeller.get_signatures()) {
+      if (free_signature_count == 0) break;
+      --free_signature_count;
+      groups.push_back(signature);
+    }
+    std::optional<TrafficGroup> plain = labeller.build_plain_group(has_labelled_flood);
+    if (!plain) continue;
+    plain->is_overlapped = std::ranges::any_of(groups, [&](const TrafficGroup& earlier) {
+      return may_overlap(plain->filter, earlier.filter);
+    });
+    groups.push_back(std::move(*plain));
+  }
+  return groups;
+}
+
+std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
+                                 const ObservedPacket& packet) {
+  const auto group = std::ranges::find_if(
+      groups, [&](const TrafficGroup& each) { return packet.fits(each.filter); });
+  return group == groups.end() ? std::nullopt : std::optional<size_t>(group - groups.begin());
+}
+
+bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other) {
+  if (filter.vector == other.vector) {
+    return filter.vector != wire::VECTOR_ANY || filter.pattern.protocol == other.pattern.protocol;
+  }
+  return filter.vector == wire::VECTOR_UDP &&
+         (other.vector == wire::VECTOR_DNS_RESPONSE || other.vector == wire::VECTOR_FRAGMENT);
+}
+
+}  // namespace bifrost

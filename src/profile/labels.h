@@ -1,0 +1,71 @@
+// The first of the three functions that decide on a limit: the victim sorts its samples into
+// groups, each of which one rule can match. A sample is suspect if its handshake is incomplete or
+// its group is a flood signature, normal if its handshake is complete, and otherwise unknown.
+// docs/evidence.md gives the rules.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "profile/observed_packet.h"
+
+namespace bifrost {
+
+// Fewer samples say nothing about a group or a signature. P2 needs as many matches.
+inline constexpr size_t kMinGroupSampleCount = 16;
+inline constexpr size_t kMaxGroupCount = 24;
+
+// What the destination's probes know about its traffic without a flood.
+struct NormalTraffic {
+  std::vector<ObservedPacket> packets;  // Of all vectors. Without any, they label nothing.
+  std::optional<std::array<double, wire::Vector_ARRAYSIZE>> ceilings_pps;
+  bool are_answers_visible = false;
+  bool has_crowd = false;                 // Clearly more handshakes complete than usual.
+  std::vector<Prefix> internal_prefixes;  // Of the destination's member.
+};
+
+// A filter that the incident limits now, and therefore hides from the victim.
+struct LimitedTraffic {
+  TrafficFilter filter;
+  double dropped_pps = 0;  // Without the packets of narrower filters.
+};
+
+struct TrafficGroup {
+  TrafficFilter filter;
+  TrafficFilter plain_filter;  // The whole vector. Equals `filter` unless a signature narrows it.
+  bool is_signature = false;
+  // For a signature: its rate in normal traffic, and an upper bound on the ratio of the normal
+  // packets that it matches to the vector's other ones.
+  double normal_pps = 0;
+  double normal_ratio = 0;
+  // The rest applies to `plain_filter`.
+  std::optional<double> ceiling_pps;  // The destination's.
+  bool uses_handshakes = false;
+  bool uses_rate_test = false;
+  bool is_outside_flood = false;  // The flood has a signature or a vector that this group lacks.
+  bool may_hide_clients = false;  // Too few handshakes completed to show the clients' links.
+  bool is_overlapped = false;     // `filter` also matches packets of an earlier group.
+
+  bool operator==(const TrafficGroup&) const = default;
+};
+
+struct LabelInput {
+  TrafficFilter filter;  // The incident's. With VECTOR_ANY, each vector is judged separately.
+  std::span<const ObservedPacket> samples;
+  bool has_rates = true;  // Otherwise the weights are only relative.
+  const NormalTraffic& normal;
+  std::span<const LimitedTraffic> limited;
+};
+
+// Returns at most kMaxGroupCount groups. A packet belongs to the first one that it fits, if any.
+std::vector<TrafficGroup> label_samples(const LabelInput& input);
+
+std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
+                                 const ObservedPacket& packet);
+
+// True if `other`, an earlier group's filter, may match packets that `filter` matches.
+bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other);
+
+}  // namespace bifrost

@@ -1,0 +1,25 @@
+// One sampled packet toward a destination, as the destination's own probes saw it.
+#pragma once
+
+#include <optional>
+
+#include "packet/traffic_filter.h"
+
+namespace bifrost {
+
+// Known only for a SYN that the destination answered.
+enum class Handshake : uint8_t { kUnknown, kComplete, kIncomplete };
+
+struct ObservedPacket {
+  DigestInput input;
+  std::optional<uint8_t> ttl;  // Absent in an uploaded sample.
+  Handshake handshake = Handshake::kUnknown;
+  double weight_pps = 0;  // The part of the traffic's rate that it stands for.
+
+  bool fits(const TrafficFilter& filter) const {
+    return ttl ? filter.matches_with_ttl(input, *ttl)
+               : !filter.pattern.ttls && filter.matches(input);
+  }
+};
+
+}  // namespace bifrost

@@ -1,0 +1,194 @@
+#include "profile/labels.h"
+
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <random>
+
+#include "packet/packet_builder.h"
+
+namespace bifrost {
+namespace {
+
+using PacketEditor = std::function<void(PacketSpec&)>;
+
+class LabelsTest : public testing::Test {
+ protected:
+  // A client from one of 200 networks, with one of three fingerprints.
+  PacketSpec draw_client(Vector vector) {
+    constexpr std::array<uint16_t, 3> kWindows = {64240, 65535, 8192};
+    PacketSpec spec{.destination = filter_.destination.address};
+    spec.source.bytes = {23, 40, uint8_t(random_() % 200), uint8_t(random_())};
+    spec.source_port = 1024 + random_() % 60000;
+    spec.destination_port = 443;
+    spec.tcp_window = kWindows.at(random_() % kWindows.size());
+    spec.ttl = spec.tcp_window == 8192 ? 115 : 52;
+    spec.tcp_sequence = random_();
+    spec.payload_size = vector == wire::VECTOR_TCP_SYN ? 0 : 30 + random_() % 200;
+    apply_vector(vector, spec);
+    if (vector == wire::VECTOR_TCP_SYN) spec.tcp_mss = 1460;
+    return spec;
+  }
+
+  void add_packets(std::vector<ObservedPacket>& packets, Vector vector, double pps, size_t count,
+                   const PacketEditor& edit = {}, Handshake handshake = Handshake::kUnknown) {
+    for (size_t index = 0; index < count; ++index) {
+      PacketSpec spec = draw_client(vector);
+      if (edit) edit(spec);
+      packets.push_back({build_digest_input(spec), spec.ttl, handshake, pps / count});
+    }
+  }
+
+  void add_clients(Vector vector, double pps) {
+    add_packets(normal_.packets, vector, pps, 256);
+    add_packets(samples_, vector, pps, pps / 4);
+    (*normal_.ceilings_pps)[vector] += 2 * pps;
+  }
+
+  // Its sources are random unless `edit` sets them.
+  void add_flood(Vector vector, double pps, const PacketEditor& edit = {},
+                 Handshake handshake = Handshake::kUnknown) {
+    const auto edit_flood = [&](PacketSpec& spec) {
+      for (size_t index = 0; index < 4; ++index) spec.source.bytes.at(index) = random_();
+      if (edit) edit(spec);
+    };
+    add_packets(samples_, vector, pps, pps / 4, edit_flood, handshake);
+  }
+
+  std::vector<TrafficGroup> get_groups() const {
+    return label_samples(
+        {.filter = filter_, .samples = samples_, .normal = normal_, .limited = limited_});
+  }
+
+  // Returns the signatures, and then the groups with the rate test.
+  std::vector<std::string> describe_groups() const {
+    std::vector<std::string> descriptions;
+    for (const TrafficGroup& group : get_groups()) {
+      std::string text = to_string(group.filter);
+      text.erase(text.find(" to "), std::string_view(" to 198.18.0.1/32").size());
+      if (group.is_signature) descriptions.push_back(text);
+      if (group.uses_rate_test) descriptions.push_back("rate of " + text);
+    }
+    return descriptions;
+  }
+
+  void reset_traffic() {
+    samples_.clear();
+    normal_ = {.ceilings_pps = {{20, 20, 20, 20, 20, 20, 20, 20, 20}}};
+  }
+  void SetUp() override { reset_traffic(); }
+
+  std::mt19937_64 random_{7};
+  TrafficFilter filter_{*parse_prefix("198.18.0.1"), wire::VECTOR_TCP_SYN};
+  NormalTraffic normal_;
+  std::vector<ObservedPacket> samples_;
+  std::vector<LimitedTraffic> limited_;
+};
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST_F(LabelsTest, FixedFingerprintGivesMostPortableSignature) {
+  add_clients(wire::VECTOR_TCP_SYN, 400);
+  add_flood(wire::VECTOR_TCP_SYN, 8000, [](PacketSpec& spec) {
+    spec.tcp_mss = 0;
+    spec.tcp_window = 512;
+    spec.ttl = 240;
+  });
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, length 20"));
+}
+
+TEST_F(LabelsTest, CombinationOfNormalValuesIsSignature) {
+  add_clients(wire::VECTOR_TCP_SYN, 400);
+  add_flood(wire::VECTOR_TCP_SYN, 8000, [](PacketSpec& spec) {
+    spec.tcp_window = 8192;
+    spec.ttl = 52;
+  });
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, window 8192, TTL 0-64"));
+}
+
+TEST_F(LabelsTest, CopiesAndCrowdsNeverGiveSignature) {
+  for (int trial = 0; trial < 200; ++trial) {
+    reset_traffic();
+    add_clients(trial % 2 == 0 ? wire::VECTOR_TCP_SYN : wire::VECTOR_UDP, 200);
+    filter_.vector = trial % 2 == 0 ? wire::VECTOR_TCP_SYN : wire::VECTOR_UDP;
+    add_flood(filter_.vector, 4000);
+    // A crowd from a new prefix, within 8 times the earlier peak.
+    add_flood(filter_.vector, 1200,
+              [](PacketSpec& spec) { spec.source.bytes[0] = spec.source.bytes[1] = 9; });
+    ASSERT_THAT(describe_groups(), ElementsAre(testing::StartsWith("rate of")));
+  }
+}
+
+TEST_F(LabelsTest, EmptyProfileLabelsNothing) {
+  add_flood(wire::VECTOR_TCP_SYN, 8000, [](PacketSpec& spec) { spec.tcp_mss = 0; });
+  EXPECT_THAT(describe_groups(), ElementsAre("rate of tcp_syn"));
+}
+
+TEST_F(LabelsTest, VisibleAnswersTurnRateTestOff) {
+  normal_.are_answers_visible = true;
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_flood(wire::VECTOR_TCP_SYN, 8000);
+  EXPECT_THAT(describe_groups(), IsEmpty());
+}
+
+TEST_F(LabelsTest, ForgedInternalSourcesAreSignatureDespiteInternalClients) {
+  normal_.are_answers_visible = true;
+  normal_.internal_prefixes = {*parse_prefix("23.40.0.0/14")};
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_flood(
+      wire::VECTOR_TCP_SYN, 8000,
+      [](PacketSpec& spec) {
+        spec.source.bytes[0] = 23;
+        spec.source.bytes[1] = 40 + spec.source.bytes[1] % 4;
+      },
+      Handshake::kIncomplete);
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, from 23.40.0.0/14"));
+  EXPECT_NEAR(get_groups()[0].normal_pps, 100, 1);
+}
+
+TEST_F(LabelsTest, AlertWithoutVectorGivesGroupForEachFloodingVector) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_ACK, 400);
+  add_clients(wire::VECTOR_UDP, 400);
+  add_clients(wire::VECTOR_DNS_RESPONSE, 100);
+  add_flood(wire::VECTOR_UDP, 6000, [](PacketSpec& spec) { spec.source_port = 123; });
+  add_flood(wire::VECTOR_DNS_RESPONSE, 3000, [](PacketSpec& spec) { spec.payload_size += 1000; });
+  add_flood(wire::VECTOR_ICMP, 300);
+  add_flood(wire::VECTOR_UDP, 300, [](PacketSpec& spec) { spec.protocol = 47; });
+  EXPECT_THAT(describe_groups(), ElementsAre("dns_response, length 1038-65535",
+                                             "udp, source port 123", "icmp", "any, protocol 47"));
+}
+
+TEST_F(LabelsTest, TransferOfOneHostIsNoSignature) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_ACK, 2000);
+  add_packets(samples_, wire::VECTOR_TCP_ACK, 1500, 400, [](PacketSpec& spec) {
+    spec.source.bytes = {45, 12, 0, 1};
+    spec.source_port = 50000;
+    spec.payload_size = 1400;
+  });
+  EXPECT_THAT(describe_groups(), IsEmpty());
+}
+
+TEST_F(LabelsTest, AcknowledgmentsOfCrowdAreNotJudgedByRate) {
+  filter_.vector = wire::VECTOR_ANY;
+  normal_.are_answers_visible = normal_.has_crowd = true;
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_flood(wire::VECTOR_TCP_SYN, 3000, {}, Handshake::kComplete);
+  add_flood(wire::VECTOR_TCP_ACK, 3000);
+  EXPECT_THAT(describe_groups(), IsEmpty());
+}
+
+TEST_F(LabelsTest, LimitedSignatureKeepsRateTestOffUntilRestExceedsFourCeilings) {
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  limited_.push_back({filter_});
+  limited_[0].filter.upper_layer_length = 20;
+  add_flood(wire::VECTOR_TCP_SYN, 700);
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, length 20"));
+  limited_.push_back({filter_, 200});
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, length 20", "rate of tcp_syn"));
+}
+
+}  // namespace
+}  // namespace bifrost
