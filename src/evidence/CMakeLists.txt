@@ -1,1 +1,1 @@
-bifrost_add_module(evidence bifrost_packet)
+bifrost_add_module(evidence bifrost_profile)

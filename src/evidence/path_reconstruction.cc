@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <limits>
 
 #include "evidence/path_gaps.h"
 #include "evidence/repeat_index.h"
@@ -16,16 +15,7 @@ using SampleEntries = std::map<EntryKey, Asn>;
 
 // Zero if the link's current rate includes no packet.
 double get_mean_ttl(const LinkObservation* link) {
-  return link->rates ? link->rates->mean_ttl() : 0;
-}
-
-double get_offered_pps(const LinkObservation* link) {
-  return link->rates ? link->rates->offered_pps() : 0;
-}
-
-// The rates of a flood that is younger than the probes' averages cannot be compared between links.
-bool is_rising(const LinkObservation* link) {
-  return link->rates && link->rates->has_onset_age_ms() && 1ms * link->rates->onset_age_ms() < 2s;
+  return link->rates.empty() ? 0 : link->rates.front().mean_ttl();
 }
 
 // Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for an
@@ -46,13 +36,6 @@ struct PathStart {
   }
 };
 
-// Only TTLs make a start that leads to an exit a reentry. An estimated mean rests on few packets,
-// and an outbound link can wait for an exact one.
-bool is_ordered_by_estimate(const PathStart& start) {
-  return start.kind == EntryKind::kReentry && start.leads_to_exit && !start.match->is_inbound() &&
-         get_offered_pps(start.match) > 0 && !start.match->rates->is_exact();
-}
-
 class SamplePath {
  public:
   SamplePath(const SampleGraph& graph, const Matches& matches, const RepeatIndex& repeats,
@@ -69,8 +52,7 @@ class SamplePath {
     }
     for (const Asn asn : gaps_.possible_starts) add_outbound_starts(asn);
     if (starts_.size() > 1) {
-      mark_reentries();
-      std::erase_if(starts_, is_ordered_by_estimate);
+      if (!is_repeated_) mark_reentries();
       remove_explained_boundaries();
     }
     SampleEntries entries;
@@ -182,7 +164,7 @@ class SamplePath {
     const std::map<Asn, PathNode>& nodes = graph_.get_nodes();
     return std::ranges::any_of(nodes, [&](const auto& element) {
       const auto& [asn, node] = element;
-      if (is_repeated_ || !node.is_credible()) return false;
+      if (!node.is_credible()) return false;
       const bool is_dropped_inbound = gaps_.possible_ends.contains(asn) &&
                                       (node.get_departure_count() == 0 ||
                                        !graph_.has_unobserved_edge(asn, wire::DIRECTION_OUT));
@@ -190,7 +172,8 @@ class SamplePath {
     });
   }
 
-  // Each exit makes one of the starts a reentry: those furthest downstream.
+  // Each exit makes one of the starts a reentry: those furthest downstream. The matches of
+  // copies cannot be ordered, so all of their starts count as first entries.
   void mark_reentries() {
     size_t exit_count = 0;
     std::set<Asn> exit_members;
@@ -208,50 +191,10 @@ class SamplePath {
       return graph_.get_nodes().at(start.match->link.asn).may_be_noise() ||
              (start.kind == EntryKind::kBoundary && !start.leads_to_exit);
     });
-    if (awaits_ttl()) return starts_.clear();
     std::ranges::stable_sort(starts_, {}, &PathStart::get_upstream_rank);
-    // Copies of another flood that join the path further downstream do not affect its starts.
-    const bool has_copies = std::ranges::any_of(starts_, [&](const PathStart& start) {
-      return repeats_.carries_repeats(start.match->link);
-    });
-    const double max_reentry_pps =
-        has_copies ? get_max_reentry_pps() : std::numeric_limits<double>::infinity();
-    double min_reentry_pps = 0;
-    for (size_t index = 0; exit_count > 0 && index + 1 < starts_.size(); ++index) {
-      if (has_copies && precedes_exits(starts_[index].match)) continue;
-      if (starts_[index].match->is_inbound() && !is_rising(starts_[index].match)) {
-        const double pps = get_offered_pps(starts_[index].match);
-        // A larger entry may receive the exits' copies too, so another one needs half their rate.
-        if (pps > max_reentry_pps) min_reentry_pps = max_reentry_pps / 4;
-        if (pps > max_reentry_pps || pps < min_reentry_pps) continue;
-      }
-      --exit_count;
+    for (size_t index = 0; index < exit_count && index + 1 < starts_.size(); ++index) {
       if (starts_[index].kind == EntryKind::kIngress) starts_[index].kind = EntryKind::kReentry;
     }
-  }
-
-  // Copies match at every entry, so only rates show that an exit cannot feed one of them.
-  double get_max_reentry_pps() const {
-    double exit_pps = 0;
-    for (const LinkObservation* exit : list_exits()) exit_pps += get_offered_pps(exit);
-    return 2 * exit_pps;
-  }
-
-  // Copies that reenter cannot have gained TTL since their exit.
-  bool precedes_exits(const LinkObservation* start) const {
-    return std::ranges::all_of(list_exits(), [&](const LinkObservation* exit) {
-      return get_mean_ttl(exit) > 0 && estimate_entry_ttl(start) > get_mean_ttl(exit) + 0.85;
-    });
-  }
-
-  Matches list_exits() const {
-    Matches exits;
-    for (const LinkObservation* match : matches_) {
-      const bool is_delivery = match->link.asn == graph_.get_origin() &&
-                               graph_.get_nodes().at(match->link.asn).exit_count == 1;
-      if (match->is_edge() && !match->is_inbound() && !is_delivery) exits.push_back(match);
-    }
-    return exits;
   }
 
   // Returns `members` and the nodes from which the sample may have reached them.
@@ -271,24 +214,6 @@ class SamplePath {
       if (gaps_.forwarders.contains(asn)) add_members(gaps_.forwarders.at(asn));
     }
     return members;
-  }
-
-  // True if only TTLs can order the starts, and a later round will have one that this round lacks.
-  // A new flood is in a probe's digests before it is in its rates.
-  bool awaits_ttl() const {
-    size_t candidate_count = 0;
-    size_t measured_count = 0;
-    size_t ended_count = 0;
-    for (const PathStart& start : starts_) {
-      if (!start.leads_to_exit) continue;
-      ++candidate_count;
-      if (get_mean_ttl(start.match) > 0) {
-        ++measured_count;
-      } else if (start.match->rates && start.match->rates->peak_pps() > 0) {
-        ++ended_count;
-      }
-    }
-    return candidate_count > std::max({size_t{1}, measured_count, ended_count});
   }
 
   // A boundary is explained by an ingress or by a boundary further upstream.

@@ -23,7 +23,6 @@ RepeatIndex::RepeatIndex(const RoundResult& round) {
           repeated_count < kMinRepeatedFraction * link.matched_samples.size()) {
         continue;
       }
-      links_.insert(link.link);
       receivers_.insert(link.is_inbound() ? asn : link.peer_asn);
       for (const uint32_t sample : link.matched_samples) may_be_repeated_[sample] = true;
     }

@@ -16,13 +16,11 @@ class RepeatIndex {
   explicit RepeatIndex(const RoundResult& round);
 
   bool may_be_repeated(uint32_t sample) const { return may_be_repeated_[sample]; }
-  bool carries_repeats(const DirectedLink& link) const { return links_.contains(link); }
   // True if repeated packets matched on a link into `asn`, at either end.
   bool receives_repeats(Asn asn) const { return receivers_.contains(asn); }
 
  private:
   std::vector<bool> may_be_repeated_;
-  std::set<DirectedLink> links_;
   std::set<Asn> receivers_;
 };
 

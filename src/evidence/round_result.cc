@@ -15,25 +15,10 @@ std::vector<uint32_t> decode_indexes(const wire::IndexSet& indexes, size_t sampl
   return decode_index_set(indexes, sample_count).value_or(std::vector<uint32_t>{});
 }
 
-std::vector<TimeInterval> decode_bucket_intervals(const wire::DirectionResult& result,
-                                                  TimePoint reference_time) {
-  std::vector<TimeInterval> intervals;
-  for (const wire::BucketMatches& bucket : result.matches()) {
-    if (bucket.start_age_ms() < bucket.end_age_ms() || !result.rates().has_series()) return {};
-    intervals.push_back(
-        {reference_time - 1ms * bucket.start_age_ms(), reference_time - 1ms * bucket.end_age_ms()});
-  }
-  return intervals;
-}
-
-Duration get_distance(const TimeInterval& interval, TimePoint time) {
-  return std::max(interval.start - time, time - interval.end);
-}
-
 }  // namespace
 
-RoundResult::RoundResult(Asn origin, WeightedSamples samples, Duration sampled_duration)
-    : origin_(origin), samples_(std::move(samples)), sampled_duration_(sampled_duration) {
+RoundResult::RoundResult(Asn origin, WeightedSamples samples)
+    : origin_(origin), samples_(std::move(samples)) {
   boost::unordered_flat_map<uint64_t, uint32_t> first_indexes;
   first_indexes.reserve(samples_.samples.size());
   std::vector<uint32_t> equal_counts(samples_.samples.size());
@@ -47,8 +32,7 @@ RoundResult::RoundResult(Asn origin, WeightedSamples samples, Duration sampled_d
   }
 }
 
-void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer,
-                             TimePoint reference_time) {
+void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
   MemberObservation member{.has_unprobed_edge_links = answer.has_unprobed_edge_links()};
   for (const uint32_t peer : answer.unprobed_peer_asns()) member.unprobed_peers.insert(Asn{peer});
   for (const wire::ParallelLink& link : answer.parallel_links()) {
@@ -62,14 +46,13 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer,
           .kind = link.kind(),
           .peer_asn = Asn{link.peer_asn()},
           .unknown_samples = decode_indexes(result.unknown(), get_sample_count()),
-          .bucket_intervals = decode_bucket_intervals(result, reference_time),
           .expected_false_matches = result.expected_false_matches(),
           .window_expected_false_matches = result.window_expected_false_matches(),
           .has_gap = !result.gaps().empty(),
       });
       if (result.has_rates()) {
-        observation.rates = result.rates();
-        observation.rate_series = RateSeries(result.rates(), reference_time);
+        observation.rates.push_back(result.rates());
+        std::ranges::copy(result.further_rates(), std::back_inserter(observation.rates));
       }
       decode_matches(result, kMaxTrialsPerAnswer / answer.links_size() / link.results_size(),
                      observation);
@@ -82,21 +65,13 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
                                  LinkObservation& observation) {
   if (result.matches().empty()) return;
   max_trial_count = std::min(max_trial_count, kMaxTrialsPerSample * get_sample_count());
-  const std::vector<TimeInterval>& intervals = observation.bucket_intervals;
-  std::vector<int> nearest_buckets(get_sample_count(), -1);
+  std::vector<bool> is_matched(get_sample_count());
   std::vector<int> last_bucket_indexes(get_sample_count(), -1);
   for (int bucket_index = 0; bucket_index < result.matches_size(); ++bucket_index) {
     const wire::BucketMatches& bucket = result.matches(bucket_index);
     for (const uint32_t sample : decode_indexes(bucket.samples(), get_sample_count())) {
-      if (const int previous = std::exchange(nearest_buckets[sample], bucket_index);
-          previous >= 0) {
-        is_repeated_[first_equal_samples_[sample]] = true;
-        const TimePoint time = samples_.samples[sample].time;
-        if (!intervals.empty() &&
-            get_distance(intervals[previous], time) < get_distance(intervals[bucket_index], time)) {
-          nearest_buckets[sample] = previous;
-        }
-      }
+      if (is_matched[sample]) is_repeated_[first_equal_samples_[sample]] = true;
+      is_matched[sample] = true;
       int& last_bucket_index = last_bucket_indexes[first_equal_samples_[sample]];
       if (std::exchange(last_bucket_index, bucket_index) != bucket_index &&
           observation.matched_trials.size() < max_trial_count) {
@@ -104,10 +79,8 @@ void RoundResult::decode_matches(const wire::DirectionResult& result, size_t max
       }
     }
   }
-  for (uint32_t sample = 0; sample < nearest_buckets.size(); ++sample) {
-    if (nearest_buckets[sample] < 0) continue;
-    observation.matched_samples.push_back(sample);
-    if (!intervals.empty()) observation.bucket_indexes.push_back(nearest_buckets[sample]);
+  for (uint32_t sample = 0; sample < is_matched.size(); ++sample) {
+    if (is_matched[sample]) observation.matched_samples.push_back(sample);
   }
 }
 

@@ -8,7 +8,6 @@
 
 #include "common/enum_names.h"
 #include "common/identifiers.h"
-#include "evidence/rate_series.h"
 #include "evidence/sample_set.h"
 #include "proto/query.pb.h"
 
@@ -21,6 +20,11 @@ struct DirectedLink {
   Direction direction = wire::DIRECTION_IN;
   auto operator<=>(const DirectedLink&) const = default;
 };
+
+template <typename Message>
+DirectedLink get_directed_link(const Message& message) {
+  return {Asn{message.asn()}, LinkId{message.link()}, message.direction()};
+}
 
 // A digest input that matched a bucket.
 struct MatchedTrial {
@@ -36,15 +40,13 @@ struct LinkObservation {
   std::vector<uint32_t> matched_samples;  // Sorted, like unknown_samples.
   std::vector<uint32_t> unknown_samples;
   std::vector<MatchedTrial> matched_trials;
-  std::vector<TimeInterval> bucket_intervals;  // Empty if the probe does not report them.
-  // For each matched sample, the index of the matching bucket that is nearest to its timestamp.
-  std::vector<uint32_t> bucket_indexes;
   double expected_false_matches = 0;         // Of this round's trials.
   double window_expected_false_matches = 0;  // Of every trial that the probe counted.
   bool has_gap = false;
-  std::optional<wire::RateReport> rates;
-  RateSeries rate_series;
+  // Of the watch's filter, and then of its further filters. Empty if the probe did not answer.
+  std::vector<wire::RateReport> rates;
 
+  double get_offered_pps() const { return rates.empty() ? 0 : rates.front().offered_pps(); }
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
   bool is_inbound() const { return link.direction == wire::DIRECTION_IN; }
   bool is_peer_link(Direction direction, Asn peer) const {
@@ -64,17 +66,14 @@ struct MemberObservation {
 
 class RoundResult {
  public:
-  // `sampled_duration` is the time in which the victim received the packets that `samples`
-  // represent. It is zero if the weights are only relative.
-  RoundResult(Asn origin, WeightedSamples samples, Duration sampled_duration);
+  RoundResult(Asn origin, WeightedSamples samples);
 
-  // `answer` must have passed validate_query_answer(). `reference_time` is that of its query.
-  void add_answer(Asn responder, const wire::QueryAnswer& answer, TimePoint reference_time = {});
+  // `answer` must have passed validate_query_answer().
+  void add_answer(Asn responder, const wire::QueryAnswer& answer);
 
   Asn get_origin() const { return origin_; }
   const WeightedSamples& get_samples() const { return samples_; }
   size_t get_sample_count() const { return input_hashes_.size(); }
-  Duration get_sampled_duration() const { return sampled_duration_; }
   // One per sample. A collision can only lower a match count.
   const std::vector<uint64_t>& get_input_hashes() const { return input_hashes_; }
   // True if the sample's input matched in several buckets of one link, or occurs more often than
@@ -97,7 +96,6 @@ class RoundResult {
 
   Asn origin_;
   WeightedSamples samples_;
-  Duration sampled_duration_;
   std::vector<uint64_t> input_hashes_;
   std::vector<uint32_t> first_equal_samples_;  // Index of the first sample with the same input.
   std::vector<bool> is_repeated_;              // By the index of the first sample with that input.

@@ -23,9 +23,24 @@ wire::SampleBatch SampleSet::encode_batch(TimePoint reference_time) const {
   return encode_sample_batch(samples, reference_time, error_before + kMaxPathDelay, error_after);
 }
 
-void WeightedSamples::add_sample(const Sample& sample, double weight) {
+void WeightedSamples::add_sample(const Sample& sample, const SampleDetail& detail) {
   samples.push_back(sample);
-  weights.push_back(weight);
+  details.push_back(detail);
+}
+
+Duration WeightedSamples::get_backlog_duration() const {
+  constexpr Duration kMaxLiveError = 500ms;
+  return std::max(error_before - kMaxLiveError, Duration::zero());
+}
+
+double get_pps_per_packet(std::span<const WeightedSamples* const> batches) {
+  Duration duration{};
+  Duration backlog_duration{};
+  for (const WeightedSamples* batch : batches) {
+    duration += batch->duration;
+    backlog_duration = std::max(backlog_duration, batch->get_backlog_duration());
+  }
+  return duration > Duration::zero() ? 1 / to_seconds(duration + backlog_duration) : 0;
 }
 
 WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_count) {
@@ -42,15 +57,16 @@ WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_
   }
   if (largest_count <= max_repeat_count) return samples;
 
-  WeightedSamples limited;
+  WeightedSamples limited{.duration = samples.duration};
   limited.widen_errors(samples);
   for (size_t index = 0; index < samples.samples.size(); ++index) {
     Repeats& repeats = inputs[samples.samples[index].input];
-    repeats.pending_weight += samples.weights[index];
+    repeats.pending_weight += samples.details[index].weight;
     repeats.credit += max_repeat_count;
     if (repeats.credit < repeats.total_count) continue;
     repeats.credit -= repeats.total_count;
-    limited.add_sample(samples.samples[index], std::exchange(repeats.pending_weight, 0));
+    limited.add_sample(samples.samples[index], samples.details[index]);
+    limited.details.back().weight = std::exchange(repeats.pending_weight, 0);
   }
   return limited;
 }

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <algorithm>
-#include <numeric>
 #include <vector>
 
 #include "packet/sample_batch.h"
+#include "profile/observed_packet.h"
 
 namespace bifrost {
 
@@ -29,12 +29,33 @@ struct SampleSet {
   wire::SampleBatch encode_batch(TimePoint reference_time) const;
 };
 
-struct WeightedSamples : SampleSet {
-  std::vector<double> weights;  // The number of packets that each sample represents.
-
-  void add_sample(const Sample& sample, double weight);
-  double get_total_weight() const { return std::accumulate(weights.begin(), weights.end(), 0.0); }
+// What the victim knows about a sample besides its digest input.
+struct SampleDetail {
+  double weight = 1;  // The number of packets that it represents.
+  std::optional<uint8_t> ttl;
+  Handshake handshake = Handshake::kUnknown;
+  // With a known handshake: the SYNs that it represents if only such samples are counted.
+  double handshake_weight = 0;
 };
+
+struct WeightedSamples : SampleSet {
+  std::vector<SampleDetail> details;  // One per sample.
+  // The time in which the victim received the represented packets. Zero if the weights are only
+  // relative, as for uploads.
+  Duration duration{};
+
+  void add_sample(const Sample& sample, const SampleDetail& detail = {});
+  // `pps_per_packet` converts the weight to a rate.
+  ObservedPacket get_packet(size_t index, double pps_per_packet = 1) const {
+    const SampleDetail& detail = details[index];
+    return {samples[index].input, detail.ttl, detail.handshake, detail.weight * pps_per_packet};
+  }
+  // A stalled probe reads a backlog at once, but its packets took longer to arrive.
+  Duration get_backlog_duration() const;
+};
+
+// Returns the factor from the weights in `batches` to rates, or 0 if they are only relative.
+double get_pps_per_packet(std::span<const WeightedSamples* const> batches);
 
 // Keeps at most `max_repeat_count` samples of each digest input, evenly spaced in the order of
 // `samples`, and preserves the input's total weight.

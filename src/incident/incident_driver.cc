@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <ranges>
 
 #include "common/metrics.h"
-#include "incident/limit_planner.h"
+#include "common/protocol_limits.h"
 #include "incident/link_sample_request.h"
+#include "lease/limit_request.h"
+#include "trace/validation.h"
 
 namespace bifrost {
 namespace {
@@ -15,14 +18,15 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kSuspendedRetryDelay = 20ms;
 constexpr Duration kMinEvaluationInterval = from_seconds(3600 / kMaxEvaluationsPerHour);
 constexpr uint64_t kMinDiscoveryRoundCount = 4;
-// These are sent again once the vector is known, and every lookup raises the required evidence.
-constexpr size_t kMaxPreviewSampleCount = 512;
-// In a driver's first rounds every suspect is new, and rates may include the victim's whole subnet.
-constexpr Duration kSuspectSettleTime = 2s;
-// Bound the rounds that erratic rates, a flapping member or made-up links can cause.
+// Further repeats of one packet add little evidence but match in every bucket of every link.
+constexpr size_t kMaxRepeatsPerRound = 32;
+// Bound the rounds that erratic rates or a flapping member can cause.
 constexpr double kBackoffResetBurst = 3;
-constexpr double kBackoffResetsPerSecond = 1.0 / 30;
-constexpr Duration kMaxLinkSampleAge = 3s;
+constexpr double kBackoffResetsPerSecond = 1.0 / 10;
+// Half of the smallest entry that must be found.
+constexpr double kMinSoughtFraction = 0.005;
+constexpr double kRiseDeviations = 4;
+constexpr Duration kYoungFloodAge = 1s;
 
 }  // namespace
 
@@ -32,15 +36,12 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
       loop_(environment.loop),
       offered_samples_(offered_samples),
       callbacks_(std::move(callbacks)),
-      monitor_(loop_, environment.probes, settings.filter),
-      entries_(settings.filter, victim_),
-      leases_(loop_, environment.requester, settings.id, settings.filter,
+      leases_(loop_, environment.requester,
               [this] {
                 reconcile_limits();
                 callbacks_.on_findings();
               }),
-      reset_budget_(kBackoffResetBurst, loop_.now()),
-      last_activity_time_(loop_.now()) {
+      reset_budget_(kBackoffResetBurst, loop_.now()) {
   for (const Link& link : environment.probes.get_links()) has_probes_ |= link.probe.has_value();
   update_settings(std::move(settings));
   schedule_step(loop_.now());
@@ -49,22 +50,20 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
 void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
                                       std::vector<UnreachedMember> unreached,
                                       TimePoint report_time) {
-  entries_.inherit_findings(findings, report_time, loop_.now());
+  record_.inherit_findings(findings);
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
-  adopt_leases();
   rounds_.inherit_state(findings, std::move(unreached));
-  tracker_.inherit_rate(findings.delivered_pps());
+  victim_.offered_pps = findings.delivered_pps();
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
-  const bool has_new_id = settings.id != settings_.id;
+  const bool has_new_scope =
+      settings.filter != settings_.filter || settings.exempt_sources != settings_.exempt_sources;
   settings_ = std::move(settings);
-  std::set<std::string> ids = settings_.merged_ids;
-  ids.insert(settings_.id);
-  leases_.set_merged_ids(std::move(ids));
-  leases_.set_latest_alert_time(settings_.latest_alert_time);
-  tracker_.apply_settings(has_new_id);
-  update_profile();
+  leases_.apply_settings(settings_);
+  if (!has_new_scope) return;
+  own_stream_.schedule.reset_backoff();
+  own_stream_.schedule.request_round();
 }
 
 void IncidentDriver::notify_samples_offered() {
@@ -72,15 +71,26 @@ void IncidentDriver::notify_samples_offered() {
 }
 
 wire::IncidentFindings IncidentDriver::get_findings() const {
+  const TimePoint now = loop_.now();
   wire::IncidentFindings findings;
-  entries_.add_entries(findings, loop_.now());
+  record_.add_to_findings(
+      [&](const DirectedLink& link) {
+        return counts_.find_count(link, settings_.filter, now).value_or(LinkCount{}).offered_pps;
+      },
+      findings);
   leases_.add_limits(findings);
-  const double legitimate_pps = std::min(victim_.delivered_pps, victim_.profile.baseline_pps);
-  findings.set_offered_pps(
-      std::max(victim_.delivered_pps, entries_.get_flood_pps() + legitimate_pps));
-  findings.set_is_flooded(entries_.get_flood_pps() > 0 || tracker_.receives_flood());
-  findings.set_delivered_pps(victim_.delivered_pps);
-  findings.set_tolerated_pps(victim_.tolerated_pps);
+  findings.set_offered_pps(victim_.offered_pps + leases_.estimate_dropped_pps());
+  findings.set_delivered_pps(victim_.offered_pps);
+  // The victim's mean still includes packets from before a new limit, which count as dropped too.
+  const FloodFigures figures = get_figures();
+  findings.set_offered_pps(std::min(findings.offered_pps(), figures.flood_pps));
+  findings.set_tolerated_pps(
+      figures.tolerated_pps.value_or(kDefaultToleratedFraction * figures.flood_pps));
+  if (profile_.completed_pps) findings.set_handshakes_per_s(*profile_.completed_pps);
+  if (profile_.usual_completed_pps) {
+    findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);
+  }
+  findings.set_is_flooded(flood_time_ > now - kEvidenceWindow);
   findings.set_round_count(rounds_.get_round_count());
   findings.set_used_sample_count(rounds_.get_sample_count());
   findings.set_unused_sample_count(offered_samples_.get_unused_count());
@@ -104,10 +114,10 @@ void IncidentDriver::run_step() {
 
   SampleStream& stream =
       *std::ranges::min(streams_, {}, [&](const auto* each) { return get_due_time(*each); });
-  const size_t entry_member_count = get_entry_members().size();
+  const size_t limited_member_count = get_limited_members().size();
   const TimePoint status_round_time =
-      entry_member_count == 0 ? TimePoint::max()
-                              : last_round_time_ + get_status_interval(entry_member_count);
+      limited_member_count == 0 ? TimePoint::max()
+                                : last_round_time_ + get_status_interval(limited_member_count);
   const TimePoint round_time =
       std::max({next_evaluation_time_, sampling_deadline_,
                 rounds_.get_pacer().get_earliest_round_time(), get_due_time(stream)});
@@ -120,161 +130,210 @@ void IncidentDriver::run_step() {
   if (now >= status_round_time) return start_status_round();
   if (now >= next_poll_time_) {
     next_poll_time_ = now + kPollInterval;
-    if (!own_stream_.is_collecting) measure_victim(0);
+    if (!monitor_.is_measuring()) measure_victim(nullptr);
   }
   schedule_step(std::min({round_time, status_round_time, next_poll_time_}));
 }
 
 void IncidentDriver::advance_stream(SampleStream& stream) {
-  if (const auto batch = std::exchange(stream.unsent_batch, std::nullopt)) {
-    return start_round(stream, *batch);
+  if (const auto samples = std::exchange(stream.unsent_samples, std::nullopt)) {
+    return start_round(stream, *samples);
   }
   switch (stream.source) {
     case SampleSource::kVictim:
+    case SampleSource::kPeak:
       // A frozen probe delays the samples, so the other streams wait only this long for their turn.
       sampling_deadline_ = loop_.now() + kPollInterval;
-      measure_victim(stream.schedule.get_sample_count(is_urgent()));
+      measure_victim(&stream);
       return schedule_step(sampling_deadline_);
     case SampleSource::kOffered:
-      return start_offered_round();
+      offered_samples_.remove_unusable(settings_.filter, loop_.now());
+      if (offered_samples_.get_size() == 0) return schedule_step(loop_.now());
+      return start_round(stream, offered_samples_.take_samples(
+                                     stream.schedule.get_sample_count(is_urgent(stream))));
     case SampleSource::kLinks:
-      sample_hidden_links();
+      sample_hiding_links();
       return schedule_step(loop_.now());
   }
 }
 
 bool IncidentDriver::is_urgent() const {
-  // A limit further downstream hides a flood whose first entry is still to be found, and the
-  // victim's baseline hides a small flood that enters on a reentry's link.
-  const bool has_unexplained_flood =
-      std::ranges::any_of(entries_.get_entries() | std::views::values, [](const Entry& entry) {
-        return (entry.kind == EntryKind::kBoundary && entry.is_flooding()) ||
-               (entry.kind == EntryKind::kReentry && entry.has_excess &&
-                entry.state == LimitState::kIdle);
-      });
   const bool may_have_unknown_leases =
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
-  return entries_.get_entries().empty() || has_unexplained_flood || may_have_unknown_leases ||
-         tracker_.receives_excess() || leases_.lacks_evidence() ||
-         suspects_.has_undecided_links() || !suspects_.find_return_links().empty() ||
-         (!tracker_.is_measurement_complete() && suspects_.has_suspects());
+  return !record_.has_named_entry() || has_unexplained_flood_ || may_have_unknown_leases ||
+         leases_.lacks_evidence() || rise_time_ > loop_.now() - kEvidenceWindow;
 }
 
-bool IncidentDriver::needs_offered_samples() const {
-  return entries_.get_entries().empty() || !tracker_.is_measurement_complete() ||
-         victim_.delivered_pps == 0 || suspects_.has_suspects();
+bool IncidentDriver::is_urgent(const SampleStream& stream) const {
+  if (stream.source != SampleSource::kOffered) return is_urgent();
+  return !record_.has_named_entry() || !victim_.is_complete || victim_.offered_pps == 0;
+}
+
+// The alert may have come between two pulses, or after the flood.
+bool IncidentDriver::has_unsampled_peak() const {
+  const bool is_traced = !peak_stream_.window.get_rounds().empty() && get_unreached().empty();
+  return !is_traced && victim_.peak_time < start_time_ - kMaxSampledDuration / 2 &&
+         victim_.peak_time > loop_.now() - kMaxFloodSampleAge &&
+         victim_.peak_pps > 2 * victim_.offered_pps;
 }
 
 TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
-  if (stream.unsent_batch) return TimePoint::min();
-  if (stream.is_collecting) return TimePoint::max();
-  const auto get_time = [&](bool is_stream_urgent) {
-    return stream.schedule.get_due_time(is_stream_urgent, get_member_count());
-  };
-  if (stream.source == SampleSource::kVictim) return get_time(is_urgent());
-  if (stream.source == SampleSource::kOffered) {
-    return offered_samples_.get_size() == 0 ? TimePoint::max() : get_time(needs_offered_samples());
+  if (stream.unsent_samples) return TimePoint::min();
+  bool has_samples = !stream.is_collecting;
+  switch (stream.source) {
+    case SampleSource::kVictim:
+      has_samples = !monitor_.is_measuring();
+      break;
+    case SampleSource::kOffered:
+      has_samples = offered_samples_.get_size() > 0;
+      break;
+    case SampleSource::kPeak:
+      has_samples = !monitor_.is_measuring() && has_unsampled_peak();
+      break;
+    case SampleSource::kLinks:
+      has_samples = has_samples && !list_hiding_links().empty();
+      break;
   }
-  return suspects_.select_sampled_links(environment_.local_asn, is_sole_protector_).empty()
-             ? TimePoint::max()
-             : get_time(true);
+  return has_samples ? stream.schedule.get_due_time(is_urgent(stream), get_member_count())
+                     : TimePoint::max();
 }
 
-std::set<Asn> IncidentDriver::get_entry_members() const {
+std::set<Asn> IncidentDriver::get_limited_members() const {
   std::set<Asn> members;
-  for (const auto& [link, entry] : entries_.get_entries()) {
-    if (entry.last_flood_time <= loop_.now() - kLimitHoldTime) continue;
-    members.insert(link.asn);
-    for (const auto& [exit, rate] : entry.exit_rates) members.insert(exit.asn);
-  }
   for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
   return members;
 }
 
-void IncidentDriver::measure_victim(size_t sample_count) {
-  MeasurementRequest request{.max_sample_count = sample_count,
-                             .includes_history = sample_count > 0 && profiler_.needs_history()};
+// A limit that is not on a first entry drops the packets of the entries behind it.
+std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
+  std::vector<DirectedLink> links;
+  for (const auto& [key, lease] : leases_.get_leases()) {
+    const bool is_first_entry = key.link.direction == wire::DIRECTION_IN &&
+                                lease.requested.placement() == wire::PLACEMENT_INGRESS;
+    if (lease.is_in_force() && !is_first_entry && links.size() < kMaxSampledLinkCount &&
+        (key.link.asn == environment_.local_asn || leases_.shares_samples(key.link.asn)) &&
+        (links.empty() || links.back() != key.link)) {
+      links.push_back(key.link);
+    }
+  }
+  return links;
+}
+
+// Without a `stream`, measures only the rate.
+void IncidentDriver::measure_victim(SampleStream* stream) {
+  MeasurementRequest request{.filter = settings_.filter};
+  if (stream != nullptr) request.max_sample_count = stream->schedule.get_sample_count(is_urgent());
+  // A flood that has only just begun shows in the newest handshakes, which a later round omits.
+  if (stream == &own_stream_ && !record_.has_named_entry() && profile_.normal.are_answers_visible &&
+      loop_.now() < start_time_ + kYoungFloodAge) {
+    monitor_.restart_sampling();
+    own_stream_.window = {};
+  }
+  if (stream == &peak_stream_) request.end_time = victim_.peak_time + 1s;
   for (const auto& [key, lease] : leases_.get_leases()) {
     if (key.link.asn == environment_.local_asn && key.link.direction == wire::DIRECTION_IN &&
         lease.is_in_force()) {
       request.limited_links.insert(key.link.id);
     }
   }
-  own_stream_.is_collecting = true;
   monitor_.measure_traffic(std::move(request),
-                           [this, sample_count](const Measurement& measurement) {
-                             handle_measurement(measurement, sample_count > 0);
-                           });
+                           std::bind_front(&IncidentDriver::handle_measurement, this, stream));
 }
 
-void IncidentDriver::handle_measurement(const Measurement& measurement, bool starts_round) {
+void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measurement) {
+  next_poll_time_ = loop_.now() + kPollInterval;
+  sampling_deadline_ = TimePoint::min();
+  has_reachable_probe_ = measurement.is_available;
+  if (stream != nullptr) stream->unsent_samples = std::exchange(measurement.samples, {});
+  // A gap at the victim leaves its profile as it was, so that it does not turn the rate test on.
+  if (auto profile = std::exchange(measurement.profile, std::nullopt);
+      profile && stream == &own_stream_) {
+    profile->normal.are_answers_visible |= profile_.normal.are_answers_visible;
+    profile_ = std::move(*profile);
+    if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
+      profile_.normal.internal_prefixes = member->prefixes;
+    }
+    leases_.set_verified_sources(profile_.verified_sources);
+  }
+  detect_rise(measurement);
+  victim_ = std::move(measurement);
+  resume_steps();
+}
+
+// A new entry, a pulse or a changed signature shows first as a rise at the victim.
+void IncidentDriver::detect_rise(const Measurement& measurement) {
+  const double pps = measurement.offered_pps;
+  const double lowest_pps = std::min(lowest_victim_pps_.value_or(pps), pps);
+  const FloodFigures figures = get_figures();
+  const double noise_pps =
+      kRiseDeviations * pps / std::sqrt(std::max(1.0, measurement.packet_count));
+  lowest_victim_pps_ = lowest_pps;
+  if (pps - lowest_pps <=
+      std::max({figures.get_negligible_pps(), noise_pps, kMinSoughtFraction * figures.flood_pps})) {
+    return;
+  }
+  lowest_victim_pps_ = pps;
   const TimePoint now = loop_.now();
-  next_poll_time_ = now + kPollInterval;
-  tracker_.record_measurement(measurement, !starts_round);
-  update_profile();
-  if (tracker_.receives_flood()) last_activity_time_ = now;
-  // An overloaded alliance has erratic rates, and most members may then seem to be down.
-  if (tracker_.take_rate_rise() && (is_impaired_ != true || take_reset_token())) {
+  const bool is_new_rise = std::exchange(rise_time_, now) < now - kMaxSampledDuration;
+  if (is_new_rise && reset_budget_.take_token(kBackoffResetsPerSecond, now)) {
     own_stream_.schedule.reset_backoff();
   }
-
-  own_stream_.is_collecting = false;
-  sampling_deadline_ = TimePoint::min();
-  resume_steps();
-  if (!starts_round) return;
-  own_stream_.unsent_batch = {measurement.samples, measurement.sampled_duration};
 }
 
-void IncidentDriver::update_profile() {
-  tracker_.update_profile();
-}
-
-void IncidentDriver::sample_hidden_links() {
+void IncidentDriver::sample_hiding_links() {
   static auto& counter = get_counter("incident_link_sample_requests_total",
                                      "Requests for samples of links whose flood is hidden.");
   counter.Increment();
   link_stream_.is_collecting = true;
-  request_link_samples(
-      loop_, environment_.requester,
-      {settings_.id, settings_.filter,
-       suspects_.select_sampled_links(environment_.local_asn, is_sole_protector_),
-       std::min(loop_.now() - link_sample_time_, kMaxLinkSampleAge)},
-      guard_.wrap_callback(std::bind_front(&IncidentDriver::handle_link_samples, this)));
+  const auto handle_samples = [this](const WeightedSamples& samples) {
+    link_sample_time_ = loop_.now();
+    link_stream_.is_collecting = false;
+    if (samples.samples.empty()) {
+      link_stream_.schedule.record_round(loop_.now());
+    } else {
+      link_stream_.unsent_samples = samples;
+    }
+    resume_steps();
+  };
+  request_link_samples(loop_, environment_.requester,
+                       {settings_.id, settings_.filter, list_hiding_links(),
+                        std::min(loop_.now() - link_sample_time_, kMaxSampledDuration)},
+                       guard_.wrap_callback(handle_samples));
 }
 
-void IncidentDriver::handle_link_samples(const WeightedSamples& samples) {
-  link_sample_time_ = loop_.now();
-  link_stream_.is_collecting = false;
-  resume_steps();
-  if (!samples.samples.empty() && !settings_.is_vector_pending) {
-    link_stream_.unsent_batch = {samples};
-    return;
+void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& batch) {
+  // Each round of the peak samples the same packets again.
+  if (&stream == &peak_stream_) stream.window = {};
+  const WeightedSamples samples = limit_repeats(batch, kMaxRepeatsPerRound);
+  TrafficFilter filter = settings_.filter;
+  filter.pattern.excluded_sources = settings_.exempt_sources;
+  stream.update_groups(samples, filter, profile_.normal,
+                       list_limited_traffic(leases_, counts_, own_stream_.groups, loop_.now()));
+  RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
+  if (&stream == &own_stream_ && may_send_limit_request()) {
+    request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
+    if (const auto alert = leases_.encode_latest_alert()) {
+      *request.limit_request->mutable_latest_alert() = *alert;
+    }
   }
-  link_stream_.schedule.record_round(loop_.now());
-}
-
-void IncidentDriver::start_offered_round() {
-  offered_samples_.remove_unusable(settings_.filter, loop_.now());
-  if (offered_samples_.get_size() == 0) return schedule_step(loop_.now());
-  if (settings_.is_vector_pending) {
-    return start_round(offered_stream_,
-                       {OfferedSampleQueue(offered_samples_).take_samples(kMaxPreviewSampleCount)});
-  }
-  const size_t sample_count = offered_stream_.schedule.get_sample_count(needs_offered_samples());
-  start_round(offered_stream_, {offered_samples_.take_samples(sample_count)});
-}
-
-void IncidentDriver::start_round(SampleStream& stream, const SampleStream::Batch& batch) {
   rounds_.start_round(
-      build_request(needs_priority(stream)), batch.samples, batch.sampled_duration,
+      std::move(request), samples,
       std::bind_front(&IncidentDriver::handle_round_outcome, this, std::ref(stream)));
   record_round_start(stream);
+}
+
+// A member that decides by itself knows neither a close nor the operator's choices.
+bool IncidentDriver::may_send_limit_request() const {
+  return !callbacks_.may_lack_close() &&
+         std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {
+           return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED;
+         });
 }
 
 bool IncidentDriver::resume_round() {
   SampleStream& stream = *latest_stream_;
   const bool is_resumed = rounds_.resume_round(
-      build_request(needs_priority(stream)),
+      build_request(is_urgent(stream) && stream.schedule.expects_progress()),
       std::bind_front(&IncidentDriver::handle_round_outcome, this, std::ref(stream)));
   if (is_resumed) record_round_start(stream);
   return is_resumed;
@@ -283,21 +342,31 @@ bool IncidentDriver::resume_round() {
 void IncidentDriver::start_status_round() {
   // Renewals depend on status rounds, so overload must not shed them first.
   RoundRequest request = build_request(true);
-  request.members = get_entry_members();
+  request.members = get_limited_members();
   last_round_time_ = loop_.now();
   rounds_.send_status_query(std::move(request),
                             std::bind_front(&IncidentDriver::handle_status_outcome, this));
 }
 
 RoundRequest IncidentDriver::build_request(bool has_priority) const {
-  return {.incident_id = settings_.id,
+  std::vector<TrafficFilter> filters{settings_.filter};
+  const auto add_filter = [&](const TrafficFilter& filter) {
+    if (filters.size() <= kMaxFurtherFilterCount && std::ranges::count(filters, filter) == 0 &&
+        settings_.filter.destination.contains(filter.destination)) {
+      filters.push_back(filter);
+    }
+  };
+  for (const SampleStream* stream : streams_) {
+    for (const TrafficGroup& group : stream->groups) {
+      if (group.is_signature || group.uses_handshakes || !group.is_outside_flood) {
+        add_filter(group.filter);
+      }
+    }
+  }
+  for (const LeaseKey& key : leases_.get_leases() | std::views::keys) add_filter(key.rule);
+  return {.incident_id = leases_.get_incident_id(),
           .priority = has_priority ? wire::PRIORITY_FIRST_ROUND : wire::PRIORITY_LATER_ROUND,
-          .filter = settings_.filter,
-          .onset = victim_.profile.onset};
-}
-
-bool IncidentDriver::needs_priority(const SampleStream& stream) const {
-  return is_urgent() && stream.schedule.expects_progress();
+          .filters = std::move(filters)};
 }
 
 void IncidentDriver::record_round_start(SampleStream& stream) {
@@ -311,29 +380,23 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
   record_reports(outcome);
   leases_.set_min_order_timeout(rounds_.get_pacer().get_min_timeout());
   // A second driver would add to the congestion that makes probes and members time out.
-  is_impaired_ =
-      !rounds_.get_pacer().is_congested() &&
-      ((has_probes_ && !tracker_.has_reachable_probe()) || !rounds_.has_reached_majority());
+  is_impaired_ = !rounds_.get_pacer().is_congested() &&
+                 ((has_probes_ && !has_reachable_probe_) || !rounds_.has_reached_majority());
   if (outcome.result->get_sample_count() > 0 && !outcome.reports.empty()) {
-    stream.tally.add_round(outcome.result);
-    stream.has_new_evidence = true;
+    stream.window.add_round(outcome.result);
   }
-  if (profiler_.record_round(*outcome.result, outcome.start_time, loop_.now(), settings_)) {
-    update_profile();
-    for (SampleStream* each : streams_) evaluate_evidence(*each, outcome);
-  } else {
-    defer_evidence(stream, outcome);
+  stream.update_entries();
+  if (reconcile_limits()) {
+    stream.schedule.reset_backoff();
+  } else if (!outcome.is_update && record_.has_named_entry()) {
+    next_evaluation_time_ = std::max(
+        next_evaluation_time_, outcome.start_time + get_min_repeat_interval(get_member_count()));
   }
-  update_profile();
-  const bool has_recovery = rounds_.take_recovery();
-  if (stream.source == SampleSource::kVictim) {
-    update_suspects(outcome);
-  } else if (has_recovery) {
-    request_round_after_recovery();
-  }
-  finish_outcome(outcome);
-  if (!outcome.is_update && rounds_.get_round_count() == 1 &&
-      outcome.query_time == outcome.start_time) {
+  record_.record_path(stream);
+  callbacks_.on_findings();
+  if (outcome.is_update) return;
+  schedule_step(loop_.now());
+  if (rounds_.get_round_count() == 1 && outcome.query_time == outcome.start_time) {
     spdlog::info("incident {}: first round of {} samples: answers took {} ms and evaluation {} ms",
                  settings_.id, outcome.result->get_sample_count(),
                  to_milliseconds(outcome.end_time - outcome.start_time),
@@ -343,107 +406,57 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
 
 void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
   record_reports(outcome);
-  if (rounds_.take_recovery()) request_round_after_recovery();
-  finish_outcome(outcome);
-}
-
-// The member may have a hidden entry, and only a round of the victim's own samples finds suspects.
-void IncidentDriver::request_round_after_recovery() {
-  if (recovery_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
-    own_stream_.schedule.request_round();
-    if (!rounds_.get_pacer().is_congested()) own_stream_.schedule.reset_backoff();
-  }
+  reconcile_limits();
+  callbacks_.on_findings();
+  if (!outcome.is_update) schedule_step(loop_.now());
 }
 
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   for (const auto& [asn, report] : outcome.reports) {
     leases_.record_report(asn, report, outcome.query_time);
   }
-  adopt_leases();
-  entries_.record_rates(*outcome.result, outcome.start_time);
-}
-
-// For a round that showed no flood, or that lacks the baselines of the present onset.
-void IncidentDriver::defer_evidence(SampleStream& stream, const RoundOutcome& outcome) {
-  if (!profiler_.get_profile().onset) {
-    stream.has_new_evidence = false;
-  } else if (stream.source == SampleSource::kOffered && !settings_.is_vector_pending) {
-    // The link of a flood that has ended reports its baseline only with a match, so the samples
-    // are sent again, now with the onset.
-    if (std::exchange(requeued_round_time_, outcome.start_time) != outcome.start_time) {
-      offered_samples_.add_samples(outcome.result->get_samples());
-    }
-    stream = {SampleSource::kOffered};
-  } else {
-    own_stream_.schedule.reset_backoff();
-  }
-}
-
-void IncidentDriver::finish_outcome(const RoundOutcome& outcome) {
-  reconcile_limits();
-  callbacks_.on_findings();
-  if (!outcome.is_update) schedule_step(loop_.now());
-}
-
-void IncidentDriver::evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome) {
-  if (!std::exchange(stream.has_new_evidence, false) || settings_.is_vector_pending) return;
-  const EvidenceOutcome evidence =
-      entries_.record_evidence(stream.tally, *outcome.result, outcome.start_time, stream.source);
-  if (!evidence.has_changed) {
-    if (outcome.is_update || entries_.get_entries().empty()) return;
-    next_evaluation_time_ = std::max(
-        next_evaluation_time_, outcome.start_time + get_min_repeat_interval(get_member_count()));
+  counts_.record_outcome(outcome);
+  // The member that has recovered may have an entry.
+  if (!rounds_.take_recovery() || !reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
     return;
   }
-  if (std::ranges::count(entries_.get_entries() | std::views::values, EntryKind::kIngress,
-                         &Entry::kind) > 0)
-    profiler_.record_naming();
-  stream.schedule.reset_backoff();
-  if (evidence.explains_flood && stream.source != SampleSource::kLinks) {
-    const TimePoint limit_time = loop_.now() + (outcome.last_answer_time - outcome.query_time) / 2;
-    own_stream_.schedule.postpone_round(limit_time);
-    offered_stream_.schedule.postpone_round(limit_time);
+  for (SampleStream* stream : {&own_stream_, &link_stream_}) {
+    stream->schedule.request_round();
+    if (!rounds_.get_pacer().is_congested()) stream->schedule.reset_backoff();
   }
 }
 
-// A new suspect means that a flood has moved or that its entry has become reachable.
-void IncidentDriver::update_suspects(const RoundOutcome& outcome) {
-  if (outcome.start_time < suspects_time_ || !profiler_.shows_flood()) return;
-  suspects_time_ = outcome.start_time;
-  is_sole_protector_ = environment_.roster.get()->is_sole_protector(environment_.local_asn,
-                                                                    settings_.filter.destination);
-  const bool is_settled = outcome.start_time >= start_time_ + kSuspectSettleTime;
-  if (suspects_.record_round(*outcome.result, tracker_.is_measurement_complete(), is_settled) &&
-      is_settled && take_reset_token()) {
-    for (SampleStream* stream : streams_) stream->schedule.reset_backoff();
-  }
+FloodFigures IncidentDriver::get_figures() const {
+  const auto get_pps = [](const std::optional<PacketRate>& rate) {
+    return rate ? std::optional(rate->pps) : std::nullopt;
+  };
+  const double victim_pps = std::max(victim_.peak_pps, victim_.offered_pps);
+  const double observed_pps = victim_pps > 0 ? 0 : get_pps(settings_.observed_rate).value_or(0);
+  return {.victim_pps = victim_pps,
+          .flood_pps = std::max({victim_pps, leases_.sum_peak_pps(), observed_pps}),
+          .tolerated_pps = get_pps(settings_.tolerated_rate),
+          .capacity_pps = get_pps(settings_.capacity),
+          .answered_pps = profile_.peak_answered_pps};
 }
 
-bool IncidentDriver::take_reset_token() {
-  return reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now());
-}
-
-void IncidentDriver::adopt_leases() {
+// Returns true if an entry is newly named.
+bool IncidentDriver::reconcile_limits() {
+  const TimePoint now = loop_.now();
   leases_.expire_leases();
-  for (const auto& [key, lease] : leases_.get_leases()) {
-    if (lease.is_held()) entries_.adopt_lease(key.link, key.rule, *lease.status, loop_.now());
+  for (SampleStream* stream : streams_) {
+    if (stream->window.remove_rounds_before(now - kRetentionWindow)) stream->update_entries();
   }
-}
-
-void IncidentDriver::reconcile_limits() {
-  if (callbacks_.is_suspended()) return;
-  leases_.expire_leases();
-  DesiredLimits limits = plan_limits(entries_, leases_, victim_.tolerated_pps, loop_.now());
-  for (const DirectedLink& link : suspects_.find_return_links()) {
-    if (const auto limit = limits.find(link); limit != limits.end()) {
-      limit->second.rate_pps = std::max(limit->second.rate_pps, kMinUnsampledLimitPps);
-    }
+  const FloodFigures figures = get_figures();
+  const LimitPlan plan = plan_limits({settings_, streams_, counts_, leases_, figures, now});
+  has_unexplained_flood_ = plan.unexplained_pps > std::max(figures.get_negligible_pps(),
+                                                           kMinSoughtFraction * figures.flood_pps);
+  for (const DesiredLimit& limit : plan.limits | std::views::values) {
+    flood_time_ = std::max(flood_time_, limit.flood_time);
+    last_activity_time_ = now;
   }
-  if (!limits.empty()) last_activity_time_ = loop_.now();
-  if (callbacks_.may_lack_close()) {
-    for (auto& [link, limit] : limits) limit.rule.reset();
-  }
-  leases_.send_orders(limits);
+  const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);
+  if (!callbacks_.is_suspended()) leases_.send_orders(plan.limits, !callbacks_.may_lack_close());
+  return has_new_name;
 }
 
 }  // namespace bifrost

@@ -1,19 +1,17 @@
-// Drives one open incident: measures at the victim, queries the alliance, names the entries and
-// keeps their limits in force. One round is awaited at a time. Two drivers of the
-// same incident are harmless, because queries are reads and orders are idempotent.
+// Drives one open incident: measures at the victim, queries the alliance, and reconciles the leases
+// with what the latest observations call for. It keeps no conclusions, so a takeover needs only the
+// stored alert. One round is awaited at a time. Two drivers of the same incident are harmless,
+// because queries are reads and orders are idempotent.
 #pragma once
 
 #include <functional>
 
 #include "common/token_bucket.h"
-#include "incident/entry_table.h"
+#include "incident/entry_record.h"
 #include "incident/incident_view.h"
-#include "incident/lease_controller.h"
 #include "incident/offered_sample_queue.h"
 #include "incident/round_sender.h"
-#include "incident/sample_stream.h"
-#include "incident/suspect_links.h"
-#include "incident/victim_tracker.h"
+#include "incident/victim_monitor.h"
 #include "roster/roster.h"
 
 namespace bifrost {
@@ -43,8 +41,7 @@ class IncidentDriver {
   // Continues from the previous driver's last report. Call before the driver starts.
   void inherit_findings(const wire::IncidentFindings& findings,
                         std::vector<UnreachedMember> unreached, TimePoint report_time);
-  // `settings` must have the same filter and is_vector_pending as before. Its id changes after a
-  // merge.
+  // The destination must stay the same. The id changes after a merge.
   void update_settings(IncidentSettings settings);
   void set_callbacks(DriverCallbacks callbacks) { callbacks_ = std::move(callbacks); }
   void notify_samples_offered();
@@ -52,14 +49,11 @@ class IncidentDriver {
   const IncidentSettings& get_settings() const { return settings_; }
   wire::IncidentFindings get_findings() const;
   const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_unreached(); }
-  const FloodProfile* get_final_profile() const {
-    return profiler_.is_final() ? &victim_.profile : nullptr;
-  }
   // Absent until the first round. True if this replica reaches no probe or a minority of members.
   std::optional<bool> is_impaired() const { return is_impaired_; }
   // False if the member has probes, and neither they nor another member answered the last time.
   bool has_contact() const {
-    return !has_probes_ || tracker_.has_reachable_probe() || rounds_.has_remote_answer();
+    return !has_probes_ || has_reachable_probe_ || rounds_.has_remote_answer();
   }
   // The last time at which there was a flood or a lease.
   TimePoint get_last_activity_time() const { return last_activity_time_; }
@@ -70,75 +64,73 @@ class IncidentDriver {
   void run_step();
   void advance_stream(SampleStream& stream);
   bool is_urgent() const;
-  bool needs_offered_samples() const;
+  bool is_urgent(const SampleStream& stream) const;
+  bool has_unsampled_peak() const;
   TimePoint get_due_time(const SampleStream& stream) const;
   size_t get_member_count() const { return environment_.roster.get()->get_members().size(); }
-  std::set<Asn> get_entry_members() const;
+  std::set<Asn> get_limited_members() const;
+  std::vector<DirectedLink> list_hiding_links() const;
 
-  void measure_victim(size_t sample_count);
-  void handle_measurement(const Measurement& measurement, bool starts_round);
-  void update_profile();
+  void measure_victim(SampleStream* stream);
+  void handle_measurement(SampleStream* stream, Measurement measurement);
+  void detect_rise(const Measurement& measurement);
+  void sample_hiding_links();
 
-  void start_offered_round();
-  void sample_hidden_links();
-  void handle_link_samples(const WeightedSamples& samples);
-  void start_round(SampleStream& stream, const SampleStream::Batch& batch);
+  void start_round(SampleStream& stream, const WeightedSamples& batch);
   bool resume_round();
   void start_status_round();
   RoundRequest build_request(bool has_priority) const;
-  bool needs_priority(const SampleStream& stream) const;
+  bool may_send_limit_request() const;
   void record_round_start(SampleStream& stream);
 
   void handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome);
   void handle_status_outcome(const RoundOutcome& outcome);
   void record_reports(const RoundOutcome& outcome);
-  void defer_evidence(SampleStream& stream, const RoundOutcome& outcome);
-  void finish_outcome(const RoundOutcome& outcome);
-  void evaluate_evidence(SampleStream& stream, const RoundOutcome& outcome);
-  void update_suspects(const RoundOutcome& outcome);
-  void request_round_after_recovery();
-  bool take_reset_token();
-  void adopt_leases();
-  void reconcile_limits();
+  FloodFigures get_figures() const;
+  bool reconcile_limits();
 
   DriverEnvironment environment_;
   EventLoop& loop_;
   IncidentSettings settings_;
   OfferedSampleQueue& offered_samples_;
   DriverCallbacks callbacks_;
+  const TimePoint start_time_ = loop_.now();
 
-  VictimMonitor monitor_;
-  VictimTracker tracker_{settings_, entries_};
-  FloodProfiler& profiler_ = tracker_.get_profiler();
-  const VictimState& victim_ = tracker_.get_state();
-  bool has_probes_ = false;
-  bool is_sole_protector_ = false;
-
+  // The observations.
+  VictimMonitor monitor_{loop_, environment_.probes};
+  Measurement victim_;  // The latest one that a probe answered, without samples.
+  VictimProfile profile_;
   SampleStream own_stream_{SampleSource::kVictim};
   SampleStream offered_stream_{SampleSource::kOffered};
+  SampleStream peak_stream_{SampleSource::kPeak};
   SampleStream link_stream_{SampleSource::kLinks, RoundSchedule(kLinkRoundBackoffFactor)};
   // Of streams that are due at the same time, the first one goes first.
-  const std::array<SampleStream*, 3> streams_{&own_stream_, &offered_stream_, &link_stream_};
-  SampleStream* latest_stream_ = &own_stream_;
+  const std::array<SampleStream*, 4> streams_{&own_stream_, &offered_stream_, &peak_stream_,
+                                              &link_stream_};
+  LinkCounts counts_;
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
-  EntryTable entries_;
   LeaseController leases_;
-  SuspectLinks suspects_{victim_, entries_, leases_};
-  TokenBucket reset_budget_;
-  TokenBucket recovery_budget_ = reset_budget_;
-  const TimePoint start_time_ = loop_.now();
-  TimePoint suspects_time_ = start_time_;  // Earlier rounds do not update `suspects_`.
-  TimePoint link_sample_time_ = start_time_;
-  std::optional<bool> is_impaired_;
+  EntryRecord record_;
 
+  // When to send what.
+  SampleStream* latest_stream_ = &own_stream_;
+  bool has_unexplained_flood_ = true;
+  std::optional<double> lowest_victim_pps_;  // Since the latest rise.
+  TimePoint rise_time_ = TimePoint::min();
+  TokenBucket reset_budget_;
+  TimePoint link_sample_time_ = start_time_;
   TimePoint next_poll_time_;
   TimePoint next_evaluation_time_;
   TimePoint last_round_time_;
-  TimePoint requeued_round_time_;
-  TimePoint last_activity_time_;
   TimePoint sampling_deadline_ = TimePoint::min();
   bool is_awaiting_reply_ = false;
   Timer step_timer_;
+
+  bool has_probes_ = false;
+  bool has_reachable_probe_ = false;
+  std::optional<bool> is_impaired_;
+  TimePoint last_activity_time_ = start_time_;
+  TimePoint flood_time_ = TimePoint::min();
   CallbackGuard guard_;
 };
 

@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "common/text.h"
+#include "lease/lease.h"
 
 namespace bifrost {
 namespace {
@@ -28,6 +29,8 @@ constexpr Duration kMinRateChangeInterval = 2s;
 // Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
 constexpr int kAlertAgeDriftDivisor = 500;
 constexpr size_t kInitialEvidenceCount = 64;
+constexpr size_t kMaxEvidenceCount = 1024;
+constexpr int kMaxTimeoutExponent = 2;
 constexpr size_t kMaxLeasesPerMember = 1024;
 
 template <typename Leases, typename Value, typename Projection>
@@ -40,24 +43,32 @@ auto find_leases(Leases& leases, const DirectedLink& first_link, const Value& va
 }
 
 template <typename Leases>
-auto find_link_leases(Leases& leases, const DirectedLink& link) {
-  return find_leases(leases, link, link, std::identity{});
-}
-
-template <typename Leases>
 auto find_member_leases(Leases& leases, Asn asn) {
   return find_leases(leases, {.asn = asn}, asn, &DirectedLink::asn);
 }
 
-bool is_refused_for(const TrackedLease& lease, wire::Refusal refusal) {
-  return lease.status && lease.status->state() == wire::LEASE_STATE_REFUSED &&
-         lease.status->refusal() == refusal;
+// The clients' rate is an estimate, so a class is lowered only with a renewal.
+bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
+  const wire::Limit& requested = lease.requested;
+  const auto [low_pps, high_pps] = std::minmax({requested.rate_pps(), limit.rate_pps()});
+  return high_pps > kMinRateChangeFactor * low_pps + 1 ||
+         limit.classes().verified_pps() >
+             kMinRateChangeFactor * requested.classes().verified_pps() + 1 ||
+         limit.classes().retransmitted_pps() >
+             kMinRateChangeFactor * requested.classes().retransmitted_pps() + 1 ||
+         requested.placement() != limit.placement();
 }
 
-bool needs_update(const TrackedLease& lease, const DesiredLimit& limit) {
-  const auto [low_pps, high_pps] = std::minmax({lease.requested.rate_pps(), limit.rate_pps});
-  return lease.is_held() && (high_pps > kMinRateChangeFactor * low_pps ||
-                             lease.requested.placement() != limit.placement);
+template <typename Function>
+double sum_link_maxima(const LeaseController::Leases& leases, Function get_pps) {
+  std::map<std::pair<DirectedLink, Vector>, double> maxima;
+  for (const auto& [key, lease] : leases) {
+    double& max_pps = maxima[{key.link, key.rule.vector}];
+    if (lease.count) max_pps = std::max(max_pps, get_pps(lease, *lease.count));
+  }
+  double sum_pps = 0;
+  for (const double pps : maxima | std::views::values) sum_pps += pps;
+  return sum_pps;
 }
 
 }  // namespace
@@ -78,15 +89,22 @@ bool TrackedLease::is_declined() const {
                     status->refusal() >= wire::REFUSAL_CAPACITY);
 }
 
-LeaseController::LeaseController(EventLoop& loop, Requester& requester, std::string incident_id,
-                                 const TrafficFilter& filter, std::function<void()> on_change)
-    : loop_(loop),
-      requester_(requester),
-      incident_id_(std::move(incident_id)),
-      filter_(filter),
-      on_change_(std::move(on_change)) {}
+bool TrackedLease::is_refused_for(wire::Refusal refusal) const {
+  return status && status->state() == wire::LEASE_STATE_REFUSED && status->refusal() == refusal;
+}
 
-void LeaseController::set_latest_alert_time(std::optional<TimePoint> time) {
+double TrackedLease::get_total_pps() const {
+  return requested.rate_pps() + requested.classes().verified_pps() +
+         requested.classes().retransmitted_pps();
+}
+
+void LeaseController::apply_settings(const IncidentSettings& settings) {
+  // A new lease keeps the first id, so that a merge does not order the limits again.
+  if (incident_id_.empty()) incident_id_ = settings.id;
+  filter_ = settings.filter;
+  merged_ids_ = settings.merged_ids;
+  merged_ids_.insert(settings.id);
+  const std::optional<TimePoint>& time = settings.latest_alert_time;
   if (std::exchange(latest_alert_time_, time) >= time) return;
   // A new alert must not wait for the backoff of the orders that a close has rejected.
   for (auto& [key, lease] : leases_) {
@@ -94,6 +112,20 @@ void LeaseController::set_latest_alert_time(std::optional<TimePoint> time) {
       lease.failure_count = 0;
     }
   }
+}
+
+std::optional<wire::AgedFilter> LeaseController::encode_latest_alert() const {
+  if (!latest_alert_time_) return std::nullopt;
+  const Duration age = loop_.now() - *latest_alert_time_;
+  wire::AgedFilter alert;
+  *alert.mutable_filter() = to_wire(filter_);
+  alert.set_age_ms(
+      std::min<int64_t>(to_milliseconds(age - age / kAlertAgeDriftDivisor), UINT32_MAX));
+  return alert;
+}
+
+TrackedLease& LeaseController::track_lease(const LeaseKey& key) {
+  return leases_.try_emplace(key, TrackedLease{.state_time = loop_.now()}).first->second;
 }
 
 bool LeaseController::is_own_id(const std::string& incident_id) const {
@@ -107,7 +139,8 @@ std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseSta
       !wire::Direction_IsValid(limit.direction())) {
     return std::nullopt;
   }
-  const bool is_covered = filter_ == TrafficFilter{filter_.destination, rule->vector} &&
+  const bool is_covered = (filter_ == TrafficFilter{filter_.destination, rule->vector} ||
+                           filter_ == TrafficFilter{filter_.destination}) &&
                           filter_.destination.contains(rule->destination);
   if (!is_covered && !is_own_id(status.incident_id())) return std::nullopt;
   return LeaseKey{{asn, LinkId{limit.link()}, limit.direction()}, *rule, status.incident_id()};
@@ -116,20 +149,27 @@ std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseSta
 void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus& status,
                                     TimePoint time) {
   const double rate_pps = status.limit().rate_pps();
-  if (!wire::LeaseState_IsValid(status.state()) || !std::isfinite(rate_pps) || rate_pps < 0) return;
+  const wire::ClassRates& classes = status.limit().classes();
+  const auto is_rate = [](double pps) { return std::isfinite(pps) && pps >= 0; };
+  if (!wire::LeaseState_IsValid(status.state()) || !is_rate(rate_pps) ||
+      !is_rate(classes.verified_pps()) || !is_rate(classes.retransmitted_pps())) {
+    return;
+  }
   if (!leases_.contains(key) &&
       std::cmp_greater_equal(std::ranges::distance(find_member_leases(leases_, key.link.asn)),
                              kMaxLeasesPerMember)) {
     return;
   }
-  TrackedLease& lease = leases_[key];
+  TrackedLease& lease = track_lease(key);
   const bool was_held = lease.is_held();
+  const bool was_in_force = lease.is_in_force();
   if (!lease.status || lease.status->state() != status.state()) {
     spdlog::info("incident {}: limit of {:.0f} pps at {} link {} is {}{}", incident_id_, rate_pps,
                  key.link.asn, key.link.id, to_string(status.state()),
                  status.detail().empty() ? "" : ": " + quote_text(status.detail()));
   }
   lease.status = status;
+  if (lease.is_in_force() != was_in_force) lease.state_time = loop_.now();
   const TimePoint assumed_expiry_time = lease.expiry_time;
   lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
                                                 kMaxRuleLifetime);
@@ -138,7 +178,7 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
       lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
   if (!was_held) {
     lease.next_order_time = renewal_time;
-    if (lease.requested.link().empty()) lease.requested = status.limit();
+    if (lease.last_order_time < time) lease.requested = status.limit();
   } else if (lease.expiry_time < assumed_expiry_time - kOrderTimeout) {
     // An inherited expiry is too late by the time that the report waited at a paused replica.
     lease.next_order_time = std::min(lease.next_order_time, renewal_time);
@@ -151,19 +191,21 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   if (member.nonce_time > query_time) return;
   if (!report.nonce().empty()) member.nonce = report.nonce();
   member.nonce_time = query_time;
-  member.allows_fallback = report.allows_fallback();
+  member.report = report;
+  member.report.clear_leases();
   const bool may_be_outdated =
       member.has_order_in_flight || member.last_answer_time > query_time - kMaxReportLag;
 
   std::set<LeaseKey> reported_keys;
   for (const wire::LeaseStatus& status : report.leases()) {
     const auto key = parse_key(asn, status);
-    if (!key || (may_be_outdated && leases_.contains(*key))) continue;
+    if (!key) continue;
+    if (may_be_outdated && leases_.contains(*key) && leases_.at(*key).status) continue;
     reported_keys.insert(*key);
     if (const auto known = leases_.find(*key);
         known != leases_.end() && known->second.status &&
         known->second.status->dropped_packet_count() < status.dropped_packet_count()) {
-      known->second.last_drop_time = query_time;
+      known->second.drop_time = query_time;
     }
     record_status(*key, status, query_time);
   }
@@ -182,36 +224,53 @@ void LeaseController::inherit_lease(const wire::IncidentFindings::Lease& lease,
                                     TimePoint report_time) {
   if (const auto key = parse_key(Asn{lease.asn()}, lease.status())) {
     record_status(*key, lease.status(), report_time);
+    // A pulse may have passed since the report, so only a recent one continues the hold time.
+    if (leases_.contains(*key) && report_time > loop_.now() - kEvidenceWindow) {
+      leases_.at(*key).flood_time = report_time - 1ms * lease.flood_age_ms();
+    }
   }
 }
 
 void LeaseController::expire_leases() {
   for (auto& [key, lease] : leases_) {
     if (!lease.is_held() || lease.expiry_time > loop_.now()) continue;
+    if (lease.is_in_force()) lease.state_time = loop_.now();
     lease.status->set_state(wire::LEASE_STATE_EXPIRED);
   }
 }
 
-void LeaseController::send_orders(const DesiredLimits& desired) {
-  std::map<DirectedLink, LeaseKey> primary_keys;
-  for (const auto& [link, limit] : desired) {
-    if (limit.rule) primary_keys.emplace(link, select_primary_lease(link, *limit.rule));
+void LeaseController::send_orders(const DesiredLimits& desired, bool may_create) {
+  std::map<LimitKey, LeaseKey> primary_keys;
+  for (const auto& [key, limit] : desired) {
+    const bool is_held =
+        std::ranges::any_of(find_link_leases(key.link), [&key = key](const auto& element) {
+          return element.first.rule == key.rule && element.second.is_held();
+        });
+    if (is_held || (may_create && limit.evidence != nullptr)) {
+      primary_keys.emplace(key, select_primary_lease(key));
+    }
   }
-  const auto find_value = [](const auto& values, const DirectedLink& link) {
-    const auto found = values.find(link);
+  const auto find_value = [](const auto& values, const LeaseKey& key) {
+    const auto found = values.find({key.link, key.rule});
     return found == values.end() ? nullptr : &found->second;
   };
   std::erase_if(leases_, [&](const auto& element) {
     const auto& [key, lease] = element;
-    const LeaseKey* primary_key = find_value(primary_keys, key.link);
+    const LeaseKey* primary_key = find_value(primary_keys, key);
     return !lease.is_held() && !members_[key.link.asn].has_order_in_flight &&
            (primary_key == nullptr || *primary_key != key);
   });
 
   std::map<std::pair<Asn, std::string>, OrderPlan> plans;
-  for (const auto& [key, lease] : leases_) {
-    const Action action = select_action(key, lease, find_value(desired, key.link),
-                                        find_value(primary_keys, key.link));
+  for (auto& [key, lease] : leases_) {
+    const DesiredLimit* limit = find_value(desired, key);
+    if (limit != nullptr) {
+      lease.flood_time = std::max(lease.flood_time, limit->flood_time);
+      lease.count = limit->count;
+      lease.legitimate_loss = limit->legitimate_loss;
+      if (lease.count) lease.count_time = lease.count->time;
+    }
+    const Action action = select_action(key, lease, limit, find_value(primary_keys, key));
     if (action == Action::kNone) continue;
     OrderPlan& plan = plans[{key.link.asn, key.incident_id}];
     (action == Action::kOrder ? plan.limits : plan.withdrawals).push_back(key);
@@ -224,12 +283,15 @@ void LeaseController::send_orders(const DesiredLimits& desired) {
   }
 }
 
-LeaseKey LeaseController::select_primary_lease(const DirectedLink& link,
-                                               const TrafficFilter& rule) {
-  for (const auto& [key, lease] : find_link_leases(leases_, link)) {
-    if (key.rule == rule && (lease.is_held() || lease.is_declined())) return key;
+LeaseKey LeaseController::select_primary_lease(const LimitKey& limit_key) {
+  for (const auto is_selected : {&TrackedLease::is_held, &TrackedLease::is_declined}) {
+    for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
+      if (key.rule == limit_key.rule && (lease.*is_selected)()) return key;
+    }
   }
-  return leases_.try_emplace({link, rule, incident_id_}).first->first;
+  const LeaseKey key{limit_key.link, limit_key.rule, incident_id_};
+  track_lease(key);
+  return key;
 }
 
 LeaseController::Action LeaseController::select_action(const LeaseKey& key,
@@ -241,7 +303,7 @@ LeaseController::Action LeaseController::select_action(const LeaseKey& key,
   bool is_obsolete = limit == nullptr;
   if (primary_key != nullptr && !is_primary) {
     const TrackedLease& primary = leases_.at(*primary_key);
-    is_obsolete = primary.is_in_force() || is_refused_for(primary, wire::REFUSAL_CAPACITY) ||
+    is_obsolete = primary.is_in_force() || primary.is_refused_for(wire::REFUSAL_CAPACITY) ||
                   (primary.is_held() && !lease.is_in_force());
   }
   if (is_obsolete) {
@@ -251,7 +313,7 @@ LeaseController::Action LeaseController::select_action(const LeaseKey& key,
   if (!lease.is_held()) {
     const bool has_ended = lease.status && lease.status->state() >= wire::LEASE_STATE_WITHDRAWN;
     is_due = is_primary && (is_due || (has_ended && lease.failure_count == 0));
-  } else if (is_primary && needs_update(lease, *limit)) {
+  } else if (is_primary && needs_update(lease, limit->limit)) {
     is_due |= now >= lease.last_order_time + kMinRateChangeInterval;
   }
   return is_due ? Action::kOrder : Action::kNone;
@@ -260,8 +322,11 @@ LeaseController::Action LeaseController::select_action(const LeaseKey& key,
 void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
                                  const DesiredLimits& desired) {
   const TimePoint now = loop_.now();
+  const auto get_limit = [&](const LeaseKey& key) -> const DesiredLimit& {
+    return desired.at({key.link, key.rule});
+  };
   std::ranges::stable_sort(plan.limits, std::greater<>{},
-                           [&](const LeaseKey& key) { return desired.at(key.link).offered_pps; });
+                           [&](const LeaseKey& key) { return get_limit(key).get_peak_pps(); });
   wire::Request request;
   request.set_priority(wire::PRIORITY_ORDER);
   request.set_incident_id(incident_id);
@@ -269,14 +334,13 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_incident_id(incident_id);
   order.set_target_asn(asn.value);
   order.set_nonce(members_[asn].nonce);
-  if (latest_alert_time_) {
-    const Duration age = now - *latest_alert_time_;
-    *order.mutable_latest_alert()->mutable_filter() = to_wire(filter_);
-    order.mutable_latest_alert()->set_age_ms(
-        std::min<int64_t>(to_milliseconds(age - age / kAlertAgeDriftDivisor), UINT32_MAX));
-  }
+  if (const auto alert = encode_latest_alert()) *order.mutable_latest_alert() = *alert;
   for (const LeaseKey& key : plan.limits) {
-    *order.add_limits() = build_limit_order(key, desired.at(key.link), now);
+    const DesiredLimit& limit = get_limit(key);
+    *order.add_limits() = build_limit_order(key, limit, now);
+    if (limit.limit.classes().verified_pps() > 0 && !verified_sources_.addresses().empty()) {
+      *order.mutable_verified_sources() = verified_sources_;
+    }
   }
   for (const LeaseKey& key : plan.withdrawals) {
     TrackedLease& lease = leases_.at(key);
@@ -288,7 +352,7 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
       std::move(request),
       {.targets = {asn},
        .reference = {now},
-       .timeout = std::max(kOrderTimeout, min_order_timeout_)},
+       .timeout = std::max(kOrderTimeout * (1 << members_[asn].timeout_count), min_order_timeout_)},
       guard_.wrap_callback([this, plan, now](Asn responder, const wire::Answer& answer) {
         handle_answer(responder, plan, answer.order(), now);
       }),
@@ -300,23 +364,15 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
 wire::LimitOrder LeaseController::build_limit_order(const LeaseKey& key, const DesiredLimit& limit,
                                                     TimePoint now) {
   TrackedLease& lease = leases_.at(key);
-  if (limit.rule == key.rule) {
-    lease.requested.set_link(key.link.id.value);
-    lease.requested.set_direction(key.link.direction);
-    *lease.requested.mutable_filter() = to_wire(key.rule);
-    lease.requested.set_rate_pps(limit.rate_pps);
-    lease.requested.set_placement(limit.placement);
-  }
+  lease.requested = limit.limit;
   wire::LimitOrder order;
   order.set_lifetime_ms(to_milliseconds(kDefaultLeaseLifetime));
-  *order.mutable_limit() = lease.requested;
-  if (!lease.is_held()) {
-    SampleSet evidence = *limit.evidence;
-    std::erase_if(evidence.samples,
-                  [&](const Sample& sample) { return !key.rule.matches(sample.input); });
-    if (lease.failure_count == 0) {
-      evidence.samples = select_evenly(evidence.samples, kInitialEvidenceCount);
-    }
+  set_ordered_limit(order, lease.requested);
+  if (!lease.is_held() && limit.evidence != nullptr) {
+    SampleSet evidence{select_evenly(limit.evidence->samples, lease.failure_count == 0
+                                                                  ? kInitialEvidenceCount
+                                                                  : kMaxEvidenceCount)};
+    evidence.widen_errors(*limit.evidence);
     *order.mutable_evidence() = evidence.encode_batch(now);
   }
   // The order counts as failed until its answer says otherwise.
@@ -330,6 +386,7 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
                                     TimePoint order_time) {
   MemberState& member = members_[asn];
   member.last_answer_time = loop_.now();
+  if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
   if (!answer.nonce().empty()) member.nonce = answer.nonce();
   if (std::cmp_not_equal(answer.leases_size(), plan.limits.size() + plan.withdrawals.size())) {
     return;
@@ -360,8 +417,11 @@ void LeaseController::record_order_result(const LeaseKey& key, wire::LeaseStatus
     lease.failure_count = 0;
     lease.next_order_time = order_time + std::clamp((lease.expiry_time - order_time) / 3,
                                                     Duration(1s), kLeaseRenewalInterval);
-  } else if (lease.is_declined() && status.refusal() != wire::REFUSAL_CAPACITY) {
-    lease.next_order_time = order_time + kDeclinedRetryDelay;
+  } else if (lease.is_declined()) {
+    // An approval or a free rule can end these at any time.
+    const bool is_transient =
+        status.state() == wire::LEASE_STATE_REVOKED || status.refusal() == wire::REFUSAL_CAPACITY;
+    lease.next_order_time = order_time + (is_transient ? kMaxRetryDelay : kDeclinedRetryDelay);
   }
 }
 
@@ -372,6 +432,10 @@ void LeaseController::handle_completion(Asn asn, const OrderPlan& plan,
     static auto& counter =
         get_counter("incident_unanswered_orders_total", "Orders that no member answered.");
     counter.Increment();
+    // A slow member must be given the time to finish, or every retry starts over.
+    if (int& count = members_[asn].timeout_count; failure.reason == wire::FAILURE_REASON_TIMEOUT) {
+      count = std::min(count + 1, kMaxTimeoutExponent);
+    }
     spdlog::warn("incident {}: order to {} failed: {} {}", incident_id_, asn,
                  to_string(failure.reason), failure.detail);
     for (const LeaseKey& key : plan.limits) {
@@ -383,22 +447,51 @@ void LeaseController::handle_completion(Asn asn, const OrderPlan& plan,
   on_change_();
 }
 
-const TrackedLease* LeaseController::find_best_lease(const DirectedLink& link) const {
-  const auto leases = find_link_leases(leases_, link);
-  if (leases.empty()) return nullptr;
-  return &std::ranges::max_element(leases, {}, [](const auto& element) {
-            return std::pair(element.second.is_in_force(), element.second.is_held());
-          })->second;
+std::ranges::subrange<LeaseController::Leases::const_iterator> LeaseController::find_link_leases(
+    const DirectedLink& link) const {
+  return find_leases(leases_, link, link, std::identity{});
 }
 
-bool LeaseController::allows_fallback(Asn asn) const {
+const TrackedLease* LeaseController::find_enforced_lease(const LimitKey& limit_key) const {
+  for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
+    if (key.rule == limit_key.rule && lease.is_in_force()) return &lease;
+  }
+  return nullptr;
+}
+
+bool LeaseController::has_unenforced_limit(Asn asn, TimePoint time) const {
+  return std::ranges::any_of(find_member_leases(leases_, asn), [&](const auto& element) {
+    return !element.second.is_in_force() && element.second.state_time <= time;
+  });
+}
+
+const wire::EnforcementReport& LeaseController::get_report(Asn asn) const {
   const auto member = members_.find(asn);
-  return member != members_.end() && member->second.allows_fallback;
+  return member == members_.end() ? wire::EnforcementReport::default_instance()
+                                  : member->second.report;
+}
+
+const wire::RuleSupport& LeaseController::get_rule_support(const DirectedLink& link) const {
+  return find_rule_support(get_report(link.asn), link.id);
+}
+
+double LeaseController::sum_peak_pps() const {
+  return sum_link_maxima(leases_, [](const TrackedLease& lease, const LinkCount& count) {
+    return lease.requested.placement() == wire::PLACEMENT_REENTRY ? 0 : count.peak_pps;
+  });
+}
+
+double LeaseController::estimate_dropped_pps() const {
+  return sum_link_maxima(leases_, [](const TrackedLease& lease, const LinkCount& count) {
+    if (!lease.is_in_force()) return 0.0;
+    const wire::Limit& limit = lease.status->limit();
+    return count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2;
+  });
 }
 
 bool LeaseController::lacks_evidence() const {
   return std::ranges::any_of(leases_ | std::views::values, [](const TrackedLease& lease) {
-    return is_refused_for(lease, wire::REFUSAL_INSUFFICIENT_EVIDENCE);
+    return lease.is_refused_for(wire::REFUSAL_INSUFFICIENT_EVIDENCE);
   });
 }
 
@@ -407,6 +500,11 @@ void LeaseController::add_limits(wire::IncidentFindings& findings) const {
     if (!lease.status && lease.requested.link().empty()) continue;
     wire::IncidentFindings::Lease& limit = *findings.add_limits();
     limit.set_asn(key.link.asn.value);
+    limit.set_flood_age_ms(std::max<int64_t>(0, to_milliseconds(loop_.now() - lease.flood_time)));
+    if (lease.count) limit.set_matched_pps(lease.count->offered_pps);
+    if (lease.legitimate_loss && lease.is_in_force()) {
+      limit.set_legitimate_loss_fraction(*lease.legitimate_loss);
+    }
     wire::LeaseStatus& status = *limit.mutable_status();
     if (lease.status) {
       status = *lease.status;

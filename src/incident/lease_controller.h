@@ -5,27 +5,36 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "common/callback_guard.h"
 #include "common/event_loop.h"
-#include "evidence/round_result.h"
-#include "packet/traffic_filter.h"
+#include "incident/incident_settings.h"
+#include "incident/link_counts.h"
 #include "proto/incident.pb.h"
 #include "trace/requester.h"
 
 namespace bifrost {
 
-struct DesiredLimit {
-  // Absent: the link's existing leases are renewed. Otherwise a lease with this rule replaces them.
-  std::optional<TrafficFilter> rule;
-  double rate_pps = 0;
-  wire::Placement placement = wire::PLACEMENT_INGRESS;
-  const SampleSet* evidence = nullptr;
-  double offered_pps = 0;  // Larger entries come first in an order.
+struct LimitKey {
+  DirectedLink link;
+  TrafficFilter rule;
+  auto operator<=>(const LimitKey&) const = default;
 };
 
-using DesiredLimits = std::map<DirectedLink, DesiredLimit>;
+struct DesiredLimit {
+  wire::Limit limit;
+  const SampleSet* evidence = nullptr;      // Without it, an existing lease can only be renewed.
+  TimePoint flood_time = TimePoint::min();  // The latest sign of the flood.
+  std::optional<LinkCount> count;           // Of the rule's match.
+  std::optional<double> legitimate_loss;
+  bool is_manual = false;  // An operator has ordered a limit on the link.
+
+  double get_peak_pps() const { return count ? count->peak_pps : 0; }
+};
+
+using DesiredLimits = std::map<LimitKey, DesiredLimit>;
 
 struct LeaseKey {
   DirectedLink link;
@@ -40,29 +49,42 @@ struct TrackedLease {
   TimePoint last_order_time;
   TimePoint next_order_time;
   TimePoint next_withdrawal_time;
-  std::optional<TimePoint> last_drop_time;  // When the rule's drop counter last changed.
-  wire::Limit requested;                    // The member's policy may grant a higher rate.
+  wire::Limit requested;  // The member's policy may grant a higher rate.
   int failure_count = 0;
+  TimePoint state_time;  // Since when is_in_force() has had its value.
+
+  // The times of observations. A lease that another process ordered starts with its discovery.
+  TimePoint flood_time = state_time;
+  TimePoint count_time = state_time;
+  TimePoint drop_time = state_time;  // When the rule's drop counter last changed.
+  std::optional<LinkCount> count;
+  std::optional<double> legitimate_loss;
 
   bool is_in_force() const;
   // The member keeps the lease: it is in force, pending, awaiting approval or in dry run.
   bool is_held() const;
   // The member decided not to enforce the lease, at least for now.
   bool is_declined() const;
+  bool is_refused_for(wire::Refusal refusal) const;
+  double get_total_pps() const;  // With the classes.
 };
 
 class LeaseController {
  public:
+  using Leases = std::map<LeaseKey, TrackedLease>;
+
   // `on_change` runs after the answer to an order, or its failure.
-  LeaseController(EventLoop& loop, Requester& requester, std::string incident_id,
-                  const TrafficFilter& filter, std::function<void()> on_change);
+  LeaseController(EventLoop& loop, Requester& requester, std::function<void()> on_change)
+      : loop_(loop), requester_(requester), on_change_(std::move(on_change)) {}
 
   // The leases of merged incidents belong to this incident too, as do all that its filter covers:
   // their incident is a duplicate that this replica has not heard of.
-  void set_merged_ids(std::set<std::string> merged_ids) { merged_ids_ = std::move(merged_ids); }
-
-  // With a `time`, members reject new leases if an operator has closed a duplicate since then.
-  void set_latest_alert_time(std::optional<TimePoint> time);
+  void apply_settings(const IncidentSettings& settings);
+  void set_verified_sources(std::span<const Prefix> sources) {
+    verified_sources_ = encode_source_networks(sources);
+  }
+  // With this, members reject new leases if an operator has closed a duplicate since the alert.
+  std::optional<wire::AgedFilter> encode_latest_alert() const;
 
   // Extends the timeout of later orders, for an alliance that answers slowly.
   void set_min_order_timeout(Duration timeout) { min_order_timeout_ = timeout; }
@@ -74,12 +96,22 @@ class LeaseController {
 
   void expire_leases();
   // Orders, renews and withdraws what is due.
-  void send_orders(const DesiredLimits& desired);
+  void send_orders(const DesiredLimits& desired, bool may_create);
 
-  const std::map<LeaseKey, TrackedLease>& get_leases() const { return leases_; }
-  // Returns the lease of `link` that is closest to being in force, or null.
-  const TrackedLease* find_best_lease(const DirectedLink& link) const;
-  bool allows_fallback(Asn asn) const;
+  // The id of new leases.
+  const std::string& get_incident_id() const { return incident_id_; }
+  const Leases& get_leases() const { return leases_; }
+  std::ranges::subrange<Leases::const_iterator> find_link_leases(const DirectedLink& link) const;
+  // Returns null unless a lease with this rule is in force.
+  const TrackedLease* find_enforced_lease(const LimitKey& key) const;
+  // True if a limit at `asn` has been desired but not in force since `time`.
+  bool has_unenforced_limit(Asn asn, TimePoint time) const;
+  bool allows_fallback(Asn asn) const { return get_report(asn).allows_fallback(); }
+  bool shares_samples(Asn asn) const { return get_report(asn).shares_samples(); }
+  const wire::RuleSupport& get_rule_support(const DirectedLink& link) const;
+  // These sum over the links, of which each counts with its largest match.
+  double sum_peak_pps() const;
+  double estimate_dropped_pps() const;
   // True if a member refused an order for lack of evidence, so that new samples are needed.
   bool lacks_evidence() const;
   void add_limits(wire::IncidentFindings& findings) const;
@@ -90,7 +122,8 @@ class LeaseController {
     std::optional<TimePoint> nonce_time;  // No later than the nonce's issue.
     std::optional<TimePoint> last_answer_time;
     TimePoint next_order_time = TimePoint::min();
-    bool allows_fallback = false;
+    wire::EnforcementReport report;  // Without the leases.
+    int timeout_count = 0;           // Of consecutive orders.
     bool has_order_in_flight = false;
   };
 
@@ -102,10 +135,12 @@ class LeaseController {
 
   enum class Action { kNone, kOrder, kWithdraw };
 
+  const wire::EnforcementReport& get_report(Asn asn) const;
+  TrackedLease& track_lease(const LeaseKey& key);
   bool is_own_id(const std::string& incident_id) const;
   std::optional<LeaseKey> parse_key(Asn asn, const wire::LeaseStatus& status) const;
   void record_status(const LeaseKey& key, const wire::LeaseStatus& status, TimePoint time);
-  LeaseKey select_primary_lease(const DirectedLink& link, const TrafficFilter& rule);
+  LeaseKey select_primary_lease(const LimitKey& limit_key);
   Action select_action(const LeaseKey& key, const TrackedLease& lease, const DesiredLimit* limit,
                        const LeaseKey* primary_key) const;
   void send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
@@ -126,7 +161,8 @@ class LeaseController {
   std::optional<TimePoint> latest_alert_time_;
   std::function<void()> on_change_;
   std::map<Asn, MemberState> members_;
-  std::map<LeaseKey, TrackedLease> leases_;
+  wire::SourceNetworks verified_sources_;
+  Leases leases_;
   CallbackGuard guard_;
 };
 

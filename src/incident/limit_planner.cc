@@ -1,164 +1,458 @@
 #include "incident/limit_planner.h"
 
-#include <cmath>
+#include <ranges>
 
 #include "common/protocol_limits.h"
-#include "incident/entry_kinds.h"
-#include "incident/first_entries.h"
+#include "lease/limit_request.h"
 
 namespace bifrost {
 namespace {
 
+using LinkOverride = wire::IncidentEvent::LinkOverride;
+
+// A fallback waits this long for the real entry to be found or limited.
+constexpr Duration kFallbackDelay = 5s;
 // Applies when neither the link's probe nor the rule's drop counter shows whether the flood lasts.
 constexpr Duration kUnobservedHoldTime = 10min;
-constexpr double kMinLimitPps = 1;
+// A limit downstream of other entries passes at least this, so that the victim can sample them.
+constexpr double kMinDownstreamLimitPps = 10;
+// Counts of different filters can be subtracted once they cover the same time.
+constexpr Duration kMinComparableDuration = 2s;
+// The victim receiving this multiple of a rule's rate shows that the flood evades the rule.
+constexpr double kMinEvasionFactor = 4;
 
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;
   return kind == EntryKind::kReentry ? wire::PLACEMENT_REENTRY : wire::PLACEMENT_FALLBACK;
 }
 
+// Such a link also carries packets that entered the alliance elsewhere.
+bool has_transit(const DirectedLink& link, wire::Placement placement) {
+  return link.direction == wire::DIRECTION_OUT || placement == wire::PLACEMENT_FALLBACK;
+}
+
+int get_rank(wire::Verdict verdict) {
+  return verdict == wire::VERDICT_FLOOD ? 2 : verdict == wire::VERDICT_UNDECIDED ? 1 : 0;
+}
+
+// Returns the count of `group` on `link`, without the packets of the earlier groups.
+std::optional<LinkCount> count_group(const LinkCounts& counts, const DirectedLink& link,
+                                     std::span<const TrafficGroup> groups,
+                                     const TrafficGroup& group, TimePoint now) {
+  std::optional<LinkCount> count = counts.find_count(link, group.filter, now);
+  if (!count || !group.is_overlapped) return count;
+  for (const TrafficGroup& earlier : groups.first(&group - groups.data())) {
+    if (!may_overlap(group.filter, earlier.filter)) continue;
+    const std::optional<LinkCount> part = counts.find_count(link, earlier.filter, now);
+    const bool is_comparable = part && part->counted_duration >= kMinComparableDuration;
+    count->offered_pps = is_comparable ? std::max(0.0, count->offered_pps - part->offered_pps) : 0;
+  }
+  count->peak_pps = count->offered_pps;
+  count->peak_time = count->time;
+  return count;
+}
+
+double estimate_legitimate_loss(const LinkTraffic& traffic, const TrafficGroup& group,
+                                const LimitDecision& decision) {
+  const double passed_pps = decision.rate_pps + decision.retransmitted_pps;
+  if (traffic.offered_pps <= passed_pps) return 0;
+  const double dropped_fraction = 1 - passed_pps / traffic.offered_pps;
+  if (decision.filter == group.filter && group.is_signature) {
+    // A ceiling is twice the normal peak.
+    const double normal_pps = std::max(group.ceiling_pps.value_or(0) / 2, group.normal_pps);
+    return normal_pps > 0 ? dropped_fraction * group.normal_pps / normal_pps : 0;
+  }
+  // Clients get through by retransmitting, unless the flood fills that class.
+  const bool spares_clients = decision.retransmitted_pps > 0
+                                  ? traffic.delivered_pps < passed_pps / 2 + traffic.client_pps
+                                  : group.uses_handshakes && traffic.complete_count == 0;
+  return spares_clients ? 0 : dropped_fraction;
+}
+
+// One group on one link.
+struct Judgement {
+  const TrafficGroup* group = nullptr;
+  LinkTraffic traffic;
+  std::optional<LinkCount> count;
+  LimitDecision decision;
+  wire::Placement placement = wire::PLACEMENT_INGRESS;
+  const SampleSet* evidence = nullptr;
+  TimePoint flood_time = TimePoint::min();  // With a flood verdict: the latest sign of the flood.
+};
+
 class LimitPlanner {
  public:
-  LimitPlanner(EntryTable& table, const LeaseController& leases, TimePoint now)
-      : table_(table), leases_(leases), now_(now) {}
+  explicit LimitPlanner(const PlanInput& input) : input_(input), now_(input.now) {}
 
-  DesiredLimits plan_limits(double tolerated_pps) {
-    EntryMap& entries = table_.get_entries();
-    for (auto& [link, entry] : entries) {
-      record_drops(link, entry);
-      update_excess(link, entry);
+  LimitPlan plan_limits() {
+    for (const SampleStream* stream : input_.streams) judge_stream(*stream);
+    for (const auto& [key, lease] : input_.leases.get_leases()) {
+      if (lease.is_held()) keep_limit({key.link, key.rule}, lease);
     }
-    update_kinds_from_rates(entries);
-    std::vector<DirectedLink> links;
-    // The other kinds depend on the states of their first entries.
-    for (const bool is_ingress : {true, false}) {
-      for (auto& [link, entry] : entries) {
-        if ((entry.kind == EntryKind::kIngress) != is_ingress) continue;
-        const bool is_needed = needs_limit(link, entry);
-        update_state(link, entry, is_needed);
-        if (is_needed) links.push_back(link);
-      }
-    }
-    return assign_rates(links, tolerated_pps);
+    for (const auto& [key, judgement] : judgements_) create_limit(key, judgement);
+    for (const LinkOverride& choice : input_.settings.link_overrides) order_limit(choice);
+    std::erase_if(plan_.limits, [&](const auto& element) {
+      return get_mode(element.first.link) == LinkOverride::MODE_LIFTED ||
+             is_replaced(element.first);
+    });
+    measure_unexplained_traffic();
+    return std::move(plan_);
   }
 
  private:
-  bool has_lease(const DirectedLink& link) const {
-    const TrackedLease* lease = leases_.find_best_lease(link);
-    return lease != nullptr && lease->is_held();
+  const LinkOverride* find_override(const DirectedLink& link) const {
+    const auto& choices = input_.settings.link_overrides;
+    const auto choice = std::ranges::find(choices, link, get_directed_link<LinkOverride>);
+    return choice == choices.end() ? nullptr : &*choice;
   }
 
-  bool has_recent_flood(const DirectedLink& link, const Entry& entry) const {
-    if (!has_lease(link)) return entry.last_flood_time > now_ - kEvidenceWindow;
-    const bool is_unobserved =
-        entry.is_rate_unknown && !leases_.find_best_lease(link)->last_drop_time;
-    return entry.last_flood_time > now_ - (is_unobserved ? kUnobservedHoldTime : kLimitHoldTime);
+  LinkOverride::Mode get_mode(const DirectedLink& link) const {
+    const LinkOverride* choice = find_override(link);
+    return choice == nullptr ? LinkOverride::MODE_AUTOMATIC : choice->mode();
   }
 
-  // The rule's drop counter stands in for a probe that is down. A limit also drops bursts of
-  // legitimate traffic, so a short gap does not make an idle link count as flooding.
-  void record_drops(const DirectedLink& link, Entry& entry) const {
-    if (!entry.is_rate_unknown || !has_lease(link)) return;
-    const std::optional<TimePoint> drop_time = leases_.find_best_lease(link)->last_drop_time;
-    if (entry.is_flooding() || drop_time > entry.rate_time + kEvidenceWindow) {
-      entry.last_flood_time = std::max(entry.last_flood_time, drop_time);
+  bool may_limit(const ConfirmedEntry& entry) const {
+    const DirectedLink& link = entry.key.link;
+    if (entry.key.kind <= EntryKind::kReentry) return true;
+    if (link.direction != wire::DIRECTION_IN || !input_.leases.allows_fallback(link.asn) ||
+        !entry.is_in_latest_round) {
+      return false;
     }
+    return entry.key.kind == EntryKind::kBoundary
+               ? entry.confirmed_duration >= kFallbackDelay
+               : input_.leases.has_unenforced_limit(entry.upstream_asn, now_ - kFallbackDelay);
   }
 
-  void update_state(const DirectedLink& link, Entry& entry, bool is_limit_needed) const {
-    const TrackedLease* lease = leases_.find_best_lease(link);
-    const LimitState state = select_state(link, entry, lease, is_limit_needed);
-    if (std::exchange(entry.state, state) != state) entry.state_time = now_;
-    entry.granted_pps = entry.is_limited() ? lease->status->limit().rate_pps() : 0;
-  }
-
-  LimitState select_state(const DirectedLink& link, const Entry& entry, const TrackedLease* lease,
-                          bool is_limit_needed) const {
-    using enum LimitState;
-    if (lease != nullptr && lease->is_in_force()) return kLimited;
-    if (!is_limit_needed) {
-      const bool has_hold_ended = entry.last_flood_time < entry.rate_time - kLimitHoldTime &&
-                                  entry.rate_time != TimePoint{};
-      return has_hold_ended && link.direction == wire::DIRECTION_OUT &&
-                     entry.kind == EntryKind::kIngress
-                 ? kRetired
-                 : kIdle;
+  // The sources' samples are taken at different points of the path, and each may miss some.
+  double get_own_fraction(const DirectedLink& link) const {
+    std::optional<double> fraction;
+    for (const SampleStream* stream : input_.streams) {
+      const auto found = stream->found.own_fractions.find(link);
+      if (found == stream->found.own_fractions.end()) continue;
+      fraction = std::max(fraction.value_or(0), found->second);
     }
-    const bool is_overdue = entry.state == kOrdered && now_ >= entry.state_time + kGracePeriod;
-    return entry.state == kBlocked || is_overdue || (lease != nullptr && lease->is_declined())
-               ? kBlocked
-               : kOrdered;
+    return fraction.value_or(1);
   }
 
-  void update_excess(const DirectedLink& link, Entry& entry) const {
-    // An outbound link that stands in for an unprobed reentry may also carry another flood in
-    // transit. Behind its own limit, the samples no longer show the reentry's part.
-    const double pps = link.direction == wire::DIRECTION_OUT && !has_lease(link)
-                           ? entry.get_offered_pps()
-                           : entry.link_pps;
-    const double remainder_pps =
-        bound_remainder_pps(entry, get_upstream_state(table_.get_entries(), entry));
-    const bool has_excess =
-        entry.is_flooding() && pps > table_.get_threshold_pps(link) + remainder_pps;
-    if (has_excess && !entry.has_excess) entry.excess_start_time = entry.rate_time;
-    if (!has_excess && entry.has_excess) entry.excess_end_time = entry.rate_time;
-    entry.has_excess = has_excess;
-  }
-
-  bool needs_limit(const DirectedLink& link, const Entry& entry) const {
-    if (!has_recent_flood(link, entry)) return false;
-    if (entry.kind == EntryKind::kIngress) return true;
-    const UpstreamState upstream = get_upstream_state(table_.get_entries(), entry);
-    if (has_lease(link)) {
-      return !is_relieved(entry, upstream) || entry.is_in_hold_time();
+  // FlowSpec counts IP options in a packet's length, so a flood can evade a rule with a length.
+  bool is_evaded(const DirectedLink& link, const TrafficGroup& group,
+                 const LinkTraffic& traffic) const {
+    if (!input_.leases.get_rule_support(link).is_router_wide() ||
+        (!group.filter.upper_layer_length && !group.filter.pattern.upper_layer_lengths)) {
+      return false;
     }
-    if (!entry.has_excess || entry.is_rate_unknown) return false;
-    const bool has_grace_ended = get_steady_duration(entry, upstream) >= kGracePeriod;
-    if (entry.kind == EntryKind::kReentry) return upstream.has_blocked_entry || has_grace_ended;
-    return has_grace_ended && link.direction == wire::DIRECTION_IN &&
-           leases_.allows_fallback(link.asn) &&
-           (entry.kind == EntryKind::kBoundary || upstream.has_blocked_entry);
+    const TrackedLease* lease = input_.leases.find_enforced_lease({link, group.filter});
+    const bool passes_rule = lease != nullptr &&
+                             lease->state_time < now_ - kEvidenceWindow - kFallbackDelay &&
+                             traffic.delivered_pps > kMinEvasionFactor * lease->get_total_pps() &&
+                             traffic.delivered_pps > traffic.offered_pps / 2;
+    return passes_rule || input_.leases.find_enforced_lease({link, group.plain_filter}) != nullptr;
   }
 
-  DesiredLimits assign_rates(const std::vector<DirectedLink>& links, double tolerated_pps) {
-    std::vector<double> demands_pps;
-    for (const DirectedLink& link : links) {
-      // Between pulses an entry keeps its rate, and therefore its share.
-      Entry& entry = table_.get_entries().at(link);
-      if (entry.is_flooding()) {
-        entry.demand_pps = std::max(0.0, entry.link_pps - table_.get_threshold_pps(link));
+  Judgement judge_group(const DirectedLink& link, std::span<const TrafficGroup> groups,
+                        const TrafficGroup& group, LinkTraffic traffic, double own_fraction) const {
+    Judgement judgement{&group, traffic, count_group(input_.counts, link, groups, group, now_)};
+    if (std::optional<LinkCount>& count = judgement.count) {
+      judgement.traffic.offered_pps = count->offered_pps *= own_fraction;
+      judgement.traffic.peak_pps = count->peak_pps *= own_fraction;
+      judgement.traffic.ceiling_pps = count->ceiling_pps;
+    }
+    RuleLayers layers = get_rule_layers(group, input_.leases.get_rule_support(link).features());
+    if (group.is_signature && is_evaded(link, group, judgement.traffic)) {
+      layers.has_signature = false;
+    }
+    judgement.decision = decide_limit(judgement.traffic, group, input_.figures, layers);
+    return judgement;
+  }
+
+  // The counts of a link with transit change with that transit before its samples do. They keep a
+  // limit, but a new one rests on the entry's own samples.
+  double get_count_fraction(const ConfirmedEntry& entry, const TrafficFilter& filter) const {
+    const DirectedLink& link = entry.key.link;
+    if (!has_transit(link, get_placement(entry.key.kind))) return 1;
+    const bool is_relayed =
+        entry.key.kind == EntryKind::kReentry || entry.key.kind == EntryKind::kAdjacent;
+    const double own_fraction = is_relayed ? 1 : get_own_fraction(link);
+    if (input_.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
+    const std::optional<LinkCount> count = input_.counts.find_count(link, filter, now_);
+    if (entry.delivered_pps > 0 || !count || count->peak_pps == 0) return 0;
+    return std::min(own_fraction * count->offered_pps, entry.max_own_pps) / count->peak_pps;
+  }
+
+  TimePoint get_flood_time(const Judgement& judgement, const GroupEvidence& evidence) const {
+    if (judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE) {
+      return evidence.newest_incomplete_time;
+    }
+    const std::optional<LinkCount>& count = judgement.count;
+    if (judgement.decision.reason == wire::VERDICT_REASON_ABOVE_CEILING && count) {
+      const double ceiling_pps =
+          count->ceiling_pps.value_or(judgement.group->ceiling_pps.value_or(0));
+      if (count->offered_pps > ceiling_pps) return count->time;
+      if (count->peak_pps > ceiling_pps) return count->peak_time;
+    }
+    return evidence.samples.get_newest_time();
+  }
+
+  void judge_stream(const SampleStream& stream) {
+    // Uploads have no rate of their own, so their entries' counts give the scale.
+    double counted_pps = 0;
+    double counted_fraction = 0;
+    for (const ConfirmedEntry& entry : stream.found.entries) {
+      const auto count = input_.counts.find_count(entry.key.link, input_.settings.filter, now_);
+      if (!count || count->peak_pps == 0 || count->counted_duration < now_ - entry.oldest_time ||
+          has_transit(entry.key.link, get_placement(entry.key.kind))) {
+        continue;
       }
-      demands_pps.push_back(entry.demand_pps);
+      counted_pps += count->peak_pps;
+      counted_fraction += entry.sample_fraction;
     }
-    const std::vector<double> shares = allocate_fair_shares(demands_pps, tolerated_pps);
-    DesiredLimits limits;
-    for (size_t index = 0; index < links.size(); ++index) {
-      const DirectedLink& link = links[index];
-      Entry& entry = table_.get_entries().at(link);
-      if (entry.is_flooding() || entry.limit_pps == 0) {
-        entry.limit_pps =
-            std::max(kMinLimitPps, std::round(table_.get_baseline_pps(link) + shares[index]));
-      }
-      if (entry.kind != EntryKind::kIngress && entry.is_rate_unknown) {
-        entry.limit_pps = std::max(entry.limit_pps, kMinUnsampledLimitPps);
-      }
-      limits[link] = {entry.rule, entry.limit_pps, get_placement(entry.kind), &entry.evidence,
-                      entry.link_pps};
-    }
-    return limits;
+    const double total_pps = counted_fraction > 0 ? counted_pps / counted_fraction
+                                                  : std::max(input_.figures.flood_pps, 1.0);
+    for (const ConfirmedEntry& entry : stream.found.entries) judge_entry(stream, entry, total_pps);
   }
 
-  EntryTable& table_;
-  const LeaseController& leases_;
-  TimePoint now_;
+  void judge_entry(const SampleStream& stream, const ConfirmedEntry& entry, double total_pps) {
+    const DirectedLink& link = entry.key.link;
+    const bool is_limit_allowed = may_limit(entry);
+    if (entry.key.kind == EntryKind::kAdjacent && !is_limit_allowed) return;
+    JudgedEntry judged{.kind = entry.key.kind,
+                       .upstream_asn = entry.upstream_asn,
+                       .confirmation = entry.confirmation};
+    double dropped_pps = 0;
+    std::pair<int, uint32_t> best_rank{-1, 0};
+    for (size_t index = 0; index < entry.groups.size(); ++index) {
+      const GroupEvidence& evidence = entry.groups[index];
+      if (evidence.traffic.sample_count == 0) continue;
+      const TrafficGroup& group = stream.found_groups[index];
+      Judgement judgement = judge_group(link, stream.found_groups, group, evidence.traffic,
+                                        get_count_fraction(entry, group.filter));
+      const LinkTraffic& traffic = judgement.traffic;
+      const LimitDecision& decision = judgement.decision;
+      judgement.placement = get_placement(entry.key.kind);
+      judgement.evidence = &evidence.samples;
+      if (decision.is_flood()) {
+        judgement.flood_time = get_flood_time(judgement, evidence);
+        plan_.vectors.insert(group.filter.vector);
+      }
+      judged.normal_count += traffic.complete_count;
+      judged.suspect_count += group.is_signature ? traffic.sample_count - traffic.complete_count
+                                                 : traffic.incomplete_count;
+      const TrackedLease* lease = input_.leases.find_enforced_lease({link, decision.filter});
+      if (lease != nullptr && lease->state_time < entry.newest_time) {
+        dropped_pps += std::max(0.0, traffic.offered_pps - traffic.delivered_pps);
+      }
+      const std::pair rank(
+          traffic.sample_count >= kMinGroupSampleCount ? get_rank(decision.verdict) : -1,
+          traffic.sample_count);
+      if (rank > best_rank) {
+        best_rank = rank;
+        judged.verdict = decision.verdict;
+        judged.reason = decision.reason;
+        judged.ceiling_pps = traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
+      }
+      if (is_limit_allowed) add_judgement({link, decision.filter}, std::move(judgement));
+    }
+    judged.rate_pps = entry.delivered_pps > 0 ? entry.delivered_pps + dropped_pps
+                                              : entry.sample_fraction * total_pps;
+    const bool is_listed = entry.key.kind <= EntryKind::kReentry ||
+                           (entry.key.kind == EntryKind::kBoundary && entry.is_in_latest_round);
+    if (is_listed) add_entry(link, judged);
+  }
+
+  // A flood in any stream counts. Otherwise the earliest stream that can decide does.
+  void add_entry(const DirectedLink& link, const JudgedEntry& judged) {
+    const auto get_precedence = [](const JudgedEntry& entry) {
+      return std::tuple(entry.verdict == wire::VERDICT_FLOOD, -static_cast<int>(entry.kind),
+                        entry.verdict != wire::VERDICT_UNDECIDED);
+    };
+    JudgedEntry& entry = plan_.entries.try_emplace(link, judged).first->second;
+    if (get_precedence(judged) > get_precedence(entry)) entry = judged;
+  }
+
+  void add_judgement(const LimitKey& key, Judgement judgement) {
+    const auto [known, is_new] = judgements_.try_emplace(key, judgement);
+    Judgement& best = known->second;
+    if (is_new || !judgement.decision.is_flood()) return;
+    if (best.decision.is_flood()) {
+      best.flood_time = std::max(best.flood_time, judgement.flood_time);
+    } else {
+      best = std::move(judgement);
+    }
+  }
+
+  DesiredLimit build_limit(const LimitKey& key, const Judgement& judgement) const {
+    DesiredLimit desired{.limit = build_wire_limit(key.link.id, key.link.direction,
+                                                   judgement.decision, judgement.placement),
+                         .evidence = judgement.evidence,
+                         .flood_time = judgement.flood_time,
+                         .legitimate_loss = estimate_legitimate_loss(
+                             judgement.traffic, *judgement.group, judgement.decision)};
+    if (has_transit(key.link, judgement.placement) ||
+        judgement.placement == wire::PLACEMENT_REENTRY) {
+      desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
+    }
+    if (const LinkOverride* choice = find_override(key.link);
+        choice != nullptr && choice->has_rate_pps()) {
+      desired.limit.set_rate_pps(choice->rate_pps());
+    }
+    desired.count = input_.counts.find_count(key.link, key.rule, now_);
+    return desired;
+  }
+
+  void create_limit(const LimitKey& key, const Judgement& judgement) {
+    if (judgement.flood_time < now_ - kMaxFloodSampleAge) return;
+    plan_.limits.try_emplace(key, build_limit(key, judgement));
+  }
+
+  // Returns the judgement of a lease's traffic, by counts alone if the link has too few samples.
+  std::optional<Judgement> judge_lease(const LimitKey& key, const TrackedLease& lease) const {
+    if (const auto known = judgements_.find(key); known != judgements_.end()) return known->second;
+    const std::vector<TrafficGroup>& groups = input_.streams.front()->groups;
+    const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
+    if (group == groups.end()) return std::nullopt;
+    const wire::Placement placement = lease.requested.placement();
+    Judgement judgement =
+        judge_group(key.link, groups, *group, {},
+                    has_transit(key.link, placement) ? get_own_fraction(key.link) : 1);
+    judgement.placement = placement;
+    return judgement.decision.filter == key.rule ? std::optional(judgement) : std::nullopt;
+  }
+
+  // Clients can exceed a limit too, but then the handshakes that pass it complete.
+  static bool passes_only_clients(const Judgement& judgement) {
+    return judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_COMPLETE &&
+           (!judgement.decision.has_classes() || judgement.traffic.incomplete_count == 0);
+  }
+
+  // A limit also drops bursts of legitimate traffic, so its drops during a short gap mean nothing.
+  TimePoint infer_unobserved_flood_time(const TrackedLease& lease) const {
+    const bool was_flooding = lease.flood_time >= lease.count_time - kEvidenceWindow;
+    if (!lease.status->has_dropped_packet_count()) {
+      return was_flooding ? std::min(now_, lease.count_time + kUnobservedHoldTime)
+                          : TimePoint::min();
+    }
+    return was_flooding || lease.drop_time > lease.count_time + kEvidenceWindow ? lease.drop_time
+                                                                                : TimePoint::min();
+  }
+
+  void keep_limit(const LimitKey& key, const TrackedLease& lease) {
+    const std::optional<Judgement> judgement = judge_lease(key, lease);
+    DesiredLimit desired{.limit = lease.requested,
+                         .count = input_.counts.find_count(key.link, key.rule, now_)};
+    std::optional<LinkCount> count = desired.count;
+    double threshold_pps = lease.get_total_pps();
+    if (judgement) {
+      desired = build_limit(key, *judgement);
+      count = judgement->count;
+      threshold_pps = judgement->decision.flood_threshold_pps;
+    }
+    // Without a count, the link's share of the flood is unknown.
+    if (!count) desired.limit = lease.requested;
+    TimePoint& flood_time = desired.flood_time;
+    flood_time = std::max(flood_time, lease.flood_time);
+    if (!count) {
+      flood_time = std::max(flood_time, infer_unobserved_flood_time(lease));
+    } else if (count->peak_pps > threshold_pps && !(judgement && passes_only_clients(*judgement))) {
+      flood_time =
+          std::max(flood_time, count->offered_pps > threshold_pps ? count->time : count->peak_time);
+    }
+    desired.is_manual = get_mode(key.link) != LinkOverride::MODE_AUTOMATIC;
+    if (flood_time > now_ - kLimitHoldTime || get_mode(key.link) == LinkOverride::MODE_PINNED) {
+      plan_.limits.insert_or_assign(key, std::move(desired));
+    }
+  }
+
+  // An operator's order applies to the link's largest group, unless the link has a limit.
+  void order_limit(const LinkOverride& choice) {
+    const DirectedLink link = get_directed_link(choice);
+    const bool is_pinned = choice.mode() == LinkOverride::MODE_PINNED;
+    if ((!is_pinned && choice.mode() != LinkOverride::MODE_ORDERED) || has_limit(link)) return;
+    const std::pair<const LimitKey, Judgement>* largest = nullptr;
+    for (auto element = judgements_.lower_bound({link});
+         element != judgements_.end() && element->first.link == link; ++element) {
+      if (largest == nullptr ||
+          element->second.traffic.sample_count > largest->second.traffic.sample_count) {
+        largest = &*element;
+      }
+    }
+    if (largest == nullptr) return;
+    DesiredLimit desired = build_limit(largest->first, largest->second);
+    desired.flood_time = now_;
+    if (is_pinned || largest->second.traffic.get_rate_pps() > desired.limit.rate_pps()) {
+      plan_.limits.emplace(largest->first, std::move(desired));
+    }
+  }
+
+  bool has_limit(const DirectedLink& link) const {
+    const auto limit = plan_.limits.lower_bound({link});
+    return limit != plan_.limits.end() && limit->first.link == link;
+  }
+
+  // A host's rule stays until the rule of its aggregate is in force, or needs its capacity.
+  bool is_replaced(const LimitKey& key) const {
+    const Prefix& destination = input_.settings.filter.destination;
+    if (key.rule.destination == destination) return false;
+    return std::ranges::any_of(input_.leases.find_link_leases(key.link), [&](const auto& element) {
+      const auto& [other, lease] = element;
+      return other.rule.destination == destination && other.rule.vector == key.rule.vector &&
+             (lease.is_in_force() || lease.is_refused_for(wire::REFUSAL_CAPACITY));
+    });
+  }
+
+  static double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {
+    const uint32_t labelled_count = traffic.complete_count + traffic.incomplete_count;
+    if (group.is_signature) return traffic.delivered_pps;
+    if (labelled_count > 0)
+      return traffic.delivered_pps * traffic.incomplete_count / labelled_count;
+    return group.is_outside_flood && !group.uses_handshakes ? 0 : traffic.delivered_pps;
+  }
+
+  void measure_unexplained_traffic() {
+    const SampleStream& stream = *input_.streams.front();
+    for (size_t index = 0; index < stream.found.totals.size(); ++index) {
+      const TrafficGroup& group = stream.found_groups[index];
+      double suspect_pps = get_suspect_pps(stream.found.totals[index], group);
+      for (const ConfirmedEntry& entry : stream.found.entries) {
+        if (entry.key.kind != EntryKind::kIngress) continue;
+        const auto judged = plan_.entries.find(entry.key.link);
+        if (judged->second.verdict == wire::VERDICT_UNDECIDED && !has_limit(entry.key.link))
+          continue;
+        suspect_pps -= get_suspect_pps(entry.groups[index].traffic, group);
+      }
+      plan_.unexplained_pps += std::max(0.0, suspect_pps);
+    }
+  }
+
+  const PlanInput& input_;
+  const TimePoint now_;
+  std::map<LimitKey, Judgement> judgements_;
+  LimitPlan plan_;
 };
 
 }  // namespace
 
-DesiredLimits plan_limits(EntryTable& table, const LeaseController& leases, double tolerated_pps,
-                          TimePoint now) {
-  return LimitPlanner(table, leases, now).plan_limits(tolerated_pps);
+LimitPlan plan_limits(const PlanInput& input) {
+  return LimitPlanner(input).plan_limits();
+}
+
+std::vector<LimitedTraffic> list_limited_traffic(const LeaseController& leases,
+                                                 const LinkCounts& counts,
+                                                 std::span<const TrafficGroup> groups,
+                                                 TimePoint now) {
+  std::map<TrafficFilter, double> dropped_rates;
+  for (const auto& [key, lease] : leases.get_leases()) {
+    double& dropped_pps = dropped_rates[key.rule];
+    const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
+    if (!lease.is_in_force()) continue;
+    const std::optional<LinkCount> count = group == groups.end()
+                                               ? counts.find_count(key.link, key.rule, now)
+                                               : count_group(counts, key.link, groups, *group, now);
+    if (count) dropped_pps += std::max(0.0, count->peak_pps - lease.status->limit().rate_pps());
+  }
+  std::vector<LimitedTraffic> limited;
+  limited.reserve(dropped_rates.size());
+  for (const auto& [filter, dropped_pps] : dropped_rates) limited.push_back({filter, dropped_pps});
+  return limited;
 }
 
 }  // namespace bifrost

@@ -1,29 +1,54 @@
-// Decides which entries are limited, and to what rate.
-//
-// An ingress is limited while it floods and for 60 s longer, which covers pulses. A link further
-// downstream is limited only while the flood passes the first entry: a reentry as soon as the first
-// entry cannot be limited, and otherwise, like a fallback, after a grace period of 5 s. Its limit
-// ends once its own probe's rates show that the first entries' limits have relieved it.
-//
-//   kIdle    -> kOrdered:  the link needs a limit.
-//   kOrdered -> kBlocked:  the member declines it, or the grace period passes.
-//   any      -> kLimited:  a lease is in force.
-//   kLimited -> kOrdered:  the lease ends, but is still needed.
-//   any      -> kIdle:     no lease is in force or needed.
-//   kIdle    -> kRetired:  an outbound ingress had no flood for the hold time.
-//   kRetired -> kIdle:     the entry table names it again.
+// Derives an incident's verdicts and desired limits from its current observations and settings.
+// Samples create limits, and counts keep them. Nothing here is stored between calls.
 #pragma once
 
-#include "incident/entry_table.h"
+#include "incident/incident_settings.h"
 #include "incident/lease_controller.h"
+#include "incident/link_counts.h"
+#include "incident/sample_stream.h"
 
 namespace bifrost {
 
-// A limit passes this rate while only the victim's samples can show the first entry in front of it.
-inline constexpr double kMinUnsampledLimitPps = 10;
+// Older samples create no limit, and a limit ends this long after its flood.
+inline constexpr Duration kMaxFloodSampleAge = 55s;
+inline constexpr Duration kLimitHoldTime = 65s;
 
-// The result refers to the evidence in `table`.
-DesiredLimits plan_limits(EntryTable& table, const LeaseController& leases, double tolerated_pps,
-                          TimePoint now);
+struct JudgedEntry {
+  EntryKind kind = EntryKind::kIngress;
+  Asn upstream_asn;
+  Confirmation confirmation;
+  wire::Verdict verdict = wire::VERDICT_UNDECIDED;
+  wire::VerdictReason reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
+  double rate_pps = 0;  // Before any limit. The basis of the entry's share.
+  std::optional<double> ceiling_pps;
+  uint32_t suspect_count = 0;
+  uint32_t normal_count = 0;
+};
+
+struct LimitPlan {
+  std::map<DirectedLink, JudgedEntry> entries;
+  DesiredLimits limits;
+  std::set<Vector> vectors;  // Of the flood.
+  // The victim's suspect traffic that is from no limited or legitimate entry.
+  double unexplained_pps = 0;
+};
+
+struct PlanInput {
+  const IncidentSettings& settings;
+  std::span<SampleStream* const> streams;  // The victim's own is first.
+  const LinkCounts& counts;
+  const LeaseController& leases;
+  FloodFigures figures;
+  TimePoint now;
+};
+
+// The limits point to samples in `input.streams`.
+LimitPlan plan_limits(const PlanInput& input);
+
+// Returns each filter that has a lease, with what its rules drop.
+std::vector<LimitedTraffic> list_limited_traffic(const LeaseController& leases,
+                                                 const LinkCounts& counts,
+                                                 std::span<const TrafficGroup> groups,
+                                                 TimePoint now);
 
 }  // namespace bifrost

@@ -28,7 +28,7 @@ struct LinkSampleCollector {
     for (const Sample& sample :
          samples.select_new_inputs(select_evenly(batch->get_samples(now), max_count))) {
       if (sample.time >= oldest_time && request.filter.matches(sample.input)) {
-        samples.add_sample(sample, 1);
+        samples.add_sample(sample);
       }
     }
     samples.widen_errors(

@@ -53,7 +53,7 @@ WeightedSamples OfferedSampleQueue::take_samples(size_t max_count) {
   std::deque<Sample> remaining;
   for (size_t index = 0; index < samples_.size(); ++index) {
     if (taken.samples.size() < selected.size() && selected[taken.samples.size()] == index) {
-      taken.add_sample(samples_[index], 1);
+      taken.add_sample(samples_[index]);
     } else {
       remaining.push_back(samples_[index]);
     }
@@ -65,7 +65,7 @@ WeightedSamples OfferedSampleQueue::take_samples(size_t max_count) {
 
 WeightedSamples OfferedSampleQueue::get_samples() const {
   WeightedSamples samples{errors_};
-  for (const Sample& sample : samples_) samples.add_sample(sample, 1);
+  for (const Sample& sample : samples_) samples.add_sample(sample);
   return samples;
 }
 

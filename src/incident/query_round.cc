@@ -39,9 +39,11 @@ class QueryRound {
         pending_members_(std::move(request.members)),
         awaited_members_(pending_members_),
         start_wall_time_(loop.wall_now()),
-        outcome_{.query_time = loop.now(),
-                 .deadline = loop.now() + std::max(timeout_, get_min_lifetime(member_count_)),
-                 .result = std::move(result)},
+        outcome_{
+            .query_time = loop.now(),
+            .deadline = loop.now() + std::max(timeout_, get_min_lifetime(member_count_)),
+            .filters = std::make_shared<std::vector<TrafficFilter>>(std::move(request.filters)),
+            .result = std::move(result)},
         on_outcome_(std::move(on_outcome)) {
     outcome_.start_time = outcome_.last_answer_time = outcome_.query_time;
     for (const Asn asn : request.silent_members) awaited_members_.erase(asn);
@@ -132,7 +134,7 @@ class QueryRound {
     outcome_.end_time = loop_.now();
     outcome_.reports.clear();
     for (auto& [responder, answer] : std::exchange(answers_, {})) {
-      outcome_.result->add_answer(responder, answer, outcome_.query_time);
+      outcome_.result->add_answer(responder, answer);
       tracker_.add_answer(responder, answer, start_wall_time_);
       outcome_.reports[responder] = std::move(*answer.mutable_enforcement());
     }
@@ -173,10 +175,11 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   message.set_incident_id(request.incident_id);
   wire::Query& query = *message.mutable_query();
   *query.mutable_samples() = result->get_samples().encode_batch(now);
-  *query.mutable_watch()->mutable_filter() = to_wire(request.filter);
-  if (request.onset) {
-    query.mutable_watch()->set_onset_age_ms(to_milliseconds(now - std::min(now, *request.onset)));
+  *query.mutable_watch()->mutable_filter() = to_wire(request.filters.front());
+  for (const TrafficFilter& filter : std::span(request.filters).subspan(1)) {
+    *query.mutable_watch()->add_further_filters() = to_wire(filter);
   }
+  if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);
   RequestOptions options{.reference = {now}};
   if (!request.is_alliance_wide) {
     options.targets.assign(request.members.begin(), request.members.end());

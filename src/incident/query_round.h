@@ -21,6 +21,7 @@ struct RoundOutcome {
   TimePoint last_answer_time;
   TimePoint end_time;
   TimePoint deadline;
+  std::shared_ptr<const std::vector<TrafficFilter>> filters;  // As in the request.
   std::shared_ptr<RoundResult> result;
   std::map<Asn, wire::EnforcementReport> reports;  // Of the answers since the previous outcome.
   std::vector<UnreachedMember> unreached;          // Includes the overdue members.
@@ -35,8 +36,8 @@ struct RoundOutcome {
 struct RoundRequest {
   std::string incident_id;
   wire::Priority priority = wire::PRIORITY_LATER_ROUND;
-  TrafficFilter filter;
-  std::optional<TimePoint> onset;
+  std::vector<TrafficFilter> filters;  // To be counted. The incident's own is first.
+  std::optional<wire::LimitRequest> limit_request;
   std::set<Asn> members;
   bool is_alliance_wide = false;  // `members` is the whole roster.
   std::set<Asn> silent_members;   // Not waited for.

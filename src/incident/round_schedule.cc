@@ -14,7 +14,6 @@ constexpr int kLargeRoundCount = 3;
 
 constexpr Duration kMinUrgentInterval = 100ms;
 constexpr Duration kMaxUrgentInterval = 4s;
-constexpr int kSettledBackoffExponent = 8;  // 2.6 s; a probe averages rates over 2 s.
 constexpr int kMaxBackoffExponent = 16;
 
 }  // namespace
@@ -42,11 +41,6 @@ void RoundSchedule::record_round(TimePoint start_time) {
   last_round_time_ = start_time;
   is_round_requested_ = false;
   backoff_exponent_ = std::min(backoff_exponent_ + 1, kMaxBackoffExponent);
-}
-
-void RoundSchedule::postpone_round(TimePoint limit_time) {
-  last_round_time_ = limit_time;
-  backoff_exponent_ = std::max(backoff_exponent_, kSettledBackoffExponent);
 }
 
 Duration get_min_repeat_interval(size_t member_count) {

@@ -31,9 +31,6 @@ class RoundSchedule {
   void reset_backoff() { backoff_exponent_ = 0; }
   // Makes one round due now.
   void request_round() { is_round_requested_ = true; }
-  // Call when named entries explain the flood. The next round then waits until the victim's
-  // measured rate shows the effect of their limits, which are expected at `limit_time`.
-  void postpone_round(TimePoint limit_time);
 
  private:
   std::optional<TimePoint> last_round_time_;

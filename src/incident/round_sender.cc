@@ -5,8 +5,6 @@
 namespace bifrost {
 namespace {
 
-// Further repeats of one packet add little evidence but match in every bucket of every link.
-constexpr size_t kMaxRepeatsPerRound = 32;
 // Members with an outage take turns. Those behind one partition recover together.
 constexpr size_t kMaxOutagesPerStatusQuery = 4;
 
@@ -34,11 +32,10 @@ void RoundSender::inherit_state(const wire::IncidentFindings& findings,
 }
 
 void RoundSender::start_round(RoundRequest request, const WeightedSamples& samples,
-                              Duration sampled_duration, OutcomeHandler on_outcome) {
+                              OutcomeHandler on_outcome) {
   static auto& round_counter = get_counter("incident_rounds_total", "Alliance-wide rounds.");
   static auto& sample_counter = get_counter("incident_samples_total", "Samples sent in rounds.");
-  auto result = std::make_shared<RoundResult>(
-      local_asn_, limit_repeats(samples, kMaxRepeatsPerRound), sampled_duration);
+  auto result = std::make_shared<RoundResult>(local_asn_, samples);
   request.is_alliance_wide = true;
   for (const Member& member : roster_.get()->get_members()) {
     request.members.insert(request.members.end(), member.asn);
@@ -61,7 +58,7 @@ bool RoundSender::resume_round(RoundRequest request, OutcomeHandler on_outcome) 
 
 void RoundSender::send_status_query(RoundRequest request, OutcomeHandler on_outcome) {
   if (!pacer_.is_congested()) add_members_with_outage(request.members);
-  send_query(std::move(request), std::make_shared<RoundResult>(local_asn_, WeightedSamples{}, 0s),
+  send_query(std::move(request), std::make_shared<RoundResult>(local_asn_, WeightedSamples{}),
              std::move(on_outcome));
 }
 

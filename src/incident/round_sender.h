@@ -21,9 +21,8 @@ class RoundSender {
   void inherit_state(const wire::IncidentFindings& findings,
                      std::vector<UnreachedMember> unreached);
 
-  // In these three, the caller sets the incident, priority, filter and onset of `request`.
-  void start_round(RoundRequest request, const WeightedSamples& samples, Duration sampled_duration,
-                   OutcomeHandler on_outcome);
+  // In these three, the caller sets the incident, priority, filters and limit request of `request`.
+  void start_round(RoundRequest request, const WeightedSamples& samples, OutcomeHandler on_outcome);
   // Sends the latest round to the members that were late. Returns false if there is no need.
   bool resume_round(RoundRequest request, OutcomeHandler on_outcome);
   // Asks `request.members` for rates, leases and nonces. A few members whose manager or probe was

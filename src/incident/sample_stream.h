@@ -1,25 +1,35 @@
 // The samples of one source. Sources differ in their weights and in who chose them, so each has its
-// own tally and its own schedule of rounds.
+// own labels, evidence window and schedule of rounds.
 #pragma once
 
-#include "incident/entry_table.h"
+#include "evidence/entries.h"
 #include "incident/round_schedule.h"
 
 namespace bifrost {
 
-struct SampleStream {
-  struct Batch {
-    WeightedSamples samples;
-    Duration sampled_duration{};  // Zero if the weights are only relative.
-  };
+// In order of precedence.
+enum class SampleSource {
+  kVictim,   // The victim's probes, now.
+  kOffered,  // Uploads and sFlow.
+  kPeak,     // The victim's probes, at the peak of a flood that paused before the alert.
+  kLinks,    // Limited links that may hide an entry further upstream.
+};
 
+struct SampleStream {
   SampleSource source;
   RoundSchedule schedule;
-  Tally tally{};
-  bool has_new_evidence = false;
+  EvidenceWindow window;
+  std::vector<TrafficGroup> groups;
+  FoundEntries found;  // find_entries() of `window` and `found_groups`.
+  std::vector<TrafficGroup> found_groups;
   // Samples have been requested. The other streams' rounds do not wait for them.
   bool is_collecting = false;
-  std::optional<Batch> unsent_batch;
+  std::optional<WeightedSamples> unsent_samples;
+
+  // Sets `groups` from the window's samples and `samples`, which are about to be sent.
+  void update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
+                     const NormalTraffic& normal, std::span<const LimitedTraffic> limited);
+  void update_entries();
 };
 
 }  // namespace bifrost

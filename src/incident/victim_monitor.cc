@@ -1,115 +1,99 @@
 #include "incident/victim_monitor.h"
 
-#include <cmath>
+#include <ranges>
 
 #include "common/protocol_limits.h"
 
 namespace bifrost {
 namespace {
 
-constexpr Duration kMaxSampleAge = 3s;
 constexpr Duration kProbeTimeout = 1s;
+// The first measurement waits this long for further probes, plus twice the first response's time.
+constexpr Duration kMinStragglerDelay = 30ms;
 // Inbound samples are used if the outbound probes miss more than a fifth of the traffic.
 constexpr double kMinInboundRateRatio = 1.25;
 // Time from a member's inbound probe to its outbound probe.
 constexpr Duration kMaxForwardingDelay = 50ms;
-
-bool is_valid(const wire::SampleResponse& response) {
-  const auto is_finite = [](double value) { return std::isfinite(value); };
-  return SampleBatchView::create(response.samples()) && is_finite(response.rates().offered_pps()) &&
-         std::ranges::all_of(response.history_pps(), is_finite) &&
-         std::ranges::all_of(response.vector_baseline_pps(), is_finite);
-}
-
-TimePoint get_reference_time(const wire::SampleResponse& response) {
-  return TimePoint(Duration(response.reference().time_ns()));
-}
-
-double get_packet_count(const wire::SampleResponse& response) {
-  return std::max<double>(response.offered_count(), response.samples().ages_ms_size());
-}
-
-void add_samples(const wire::SampleResponse& response, size_t max_count, WeightedSamples& output) {
-  const SampleBatchView batch = *SampleBatchView::create(response.samples());
-  const std::vector<Sample> samples =
-      select_evenly(batch.get_samples(get_reference_time(response)), max_count);
-  for (const Sample& sample : samples) {
-    output.add_sample(sample, get_packet_count(response) / samples.size());
-  }
-  const Duration clock_error(response.reference().error_ns());
-  // SampleSet::encode_batch() adds the path delay again.
-  output.widen_errors({.error_before = batch.get_window_before() - kMaxPathDelay + clock_error,
-                       .error_after = batch.get_window_after() + clock_error});
-}
-
-bool has_traffic(const wire::SampleResponse& response) {
-  return response.rates().offered_pps() > 0 || response.offered_count() > 0 ||
-         std::ranges::any_of(response.history_pps(), [](float pps) { return pps > 0; });
-}
-
-// A second is recorded in the sum only if it is recorded in every term.
-void add_history(const wire::SampleResponse& response, Measurement& measurement) {
-  std::vector<double> history{response.rates().offered_pps()};
-  history.insert(history.end(), response.history_pps().begin(), response.history_pps().end());
-  TimePoint end_time =
-      get_reference_time(response) - std::chrono::milliseconds(response.history_age_ms());
-  if (const std::vector<double>& sum = measurement.history_pps; !sum.empty()) {
-    history.resize(std::min(history.size(), sum.size()));
-    for (size_t index = 0; index < history.size(); ++index) {
-      history[index] = std::min(history[index], sum[index]) < 0 ? -1 : history[index] + sum[index];
-    }
-    end_time = std::min(end_time, measurement.history_end_time);
-  }
-  measurement.history_pps = std::move(history);
-  measurement.history_end_time = end_time;
-}
+// A probe answers "not seen" only after its mirror delay, so newer samples would delay the round.
+constexpr Duration kMinSampleAge = 60ms;
+// A slow client's ACK corrects its outcome later. The newest outcomes are therefore a small part of
+// a long interval, but would be all that a sequence of short ones contains.
+constexpr Duration kMinLaterHandshakeAge = 1s;
+constexpr size_t kMaxProfileCount = 2048;
 
 }  // namespace
 
 struct VictimMonitor::Survey {
   std::map<SamplingPoint, wire::SampleResponse> responses;
+  size_t point_count = 0;
   size_t failure_count = 0;
-  RateEstimate rate;
-  double packet_count = 0;
+  double offered_pps = 0;
+  double peak_pps = 0;
+  SurveyCallback on_done;
+  Timer straggler_timer;
 
   void add_response(const SamplingPoint& point, Result<wire::SampleResponse> response) {
-    if (!response || !is_valid(*response)) {
+    if (!response || !is_valid_response(*response)) {
       ++failure_count;
       return;
     }
-    rate.pps += response->rates().offered_pps();
-    rate.packet_count += response->rates().observed_packet_count();
-    packet_count += get_packet_count(*response);
+    offered_pps += response->rates().offered_pps();
+    peak_pps += response->rates().peak_pps();
     responses.emplace(point, std::move(*response));
   }
-};
 
-VictimMonitor::VictimMonitor(EventLoop& loop, ProbeClient& probes, const TrafficFilter& filter)
-    : loop_(loop), probes_(probes), filter_(filter), sampled_through_(loop.now() - kMaxSampleAge) {}
+  void finish() {
+    straggler_timer.cancel();
+    if (on_done) std::exchange(on_done, nullptr)(*this);
+  }
+};
 
 void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done) {
   request_ = std::move(request);
   on_done_ = std::move(on_done);
-  sampled_through_ = std::max(sampled_through_, loop_.now() - kMaxSampleAge);
+  end_time_ = request_.end_time.value_or(loop_.now() - kMinSampleAge);
+  start_time_ = end_time_ - kMaxSampledDuration;
+  if (!request_.end_time) start_time_ = std::clamp(sampled_through_, start_time_, end_time_);
   if (request_.max_sample_count == 0 && !active_points_.empty()) {
-    return survey_points(active_points_,
-                         [this](const auto& survey) { finish_measurement(survey); });
+    return survey_points(active_points_, std::bind_front(&VictimMonitor::finish_measurement, this));
   }
   survey_points(get_points(wire::DIRECTION_OUT), [this](const Survey& outbound) {
     const bool has_unprobed_edge = std::ranges::any_of(
         probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
-    if (!has_unprobed_edge && outbound.failure_count == 0 && outbound.packet_count > 0) {
+    if (!has_unprobed_edge && outbound.failure_count == 0 && outbound.peak_pps > 0) {
       return finish_measurement(outbound);
     }
-    survey_points(get_points(wire::DIRECTION_IN), [this, outbound](const Survey& inbound) {
-      const bool prefers_inbound =
-          outbound.responses.empty() || inbound.rate.pps > kMinInboundRateRatio * outbound.rate.pps;
-      finish_measurement(prefers_inbound ? inbound : outbound);
+    const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,
+                                                      .offered_pps = outbound.offered_pps,
+                                                      .peak_pps = outbound.peak_pps});
+    survey_points(get_points(wire::DIRECTION_IN), [this, kept](const Survey& inbound) {
+      const bool prefers_inbound = kept->responses.empty() ||
+                                   (kept->peak_pps == 0 && inbound.peak_pps > 0) ||
+                                   inbound.offered_pps > kMinInboundRateRatio * kept->offered_pps;
+      finish_measurement(prefers_inbound ? inbound : *kept);
     });
   });
 }
 
-std::vector<SamplingPoint> VictimMonitor::get_points(Direction direction) const {
+wire::SampleRequest VictimMonitor::build_request() const {
+  wire::SampleRequest request;
+  *request.mutable_filter() = to_wire(request_.filter);
+  request.set_after_ns(start_time_.time_since_epoch().count());
+  request.set_before_ns(end_time_.time_since_epoch().count());
+  if (request_.max_sample_count == 0) return request;
+  request.set_max_count(request_.max_sample_count);
+  request.set_max_handshake_count(request_.max_sample_count);
+  request.set_max_profile_count(kMaxProfileCount);
+  request.set_max_verified_source_count(kMaxVerifiedSourceCount);
+  if (!request_.end_time) {
+    const TimePoint start_time =
+        std::max(handshakes_through_, end_time_ - kMaxSampledDuration - kMinLaterHandshakeAge);
+    request.set_handshakes_after_ns(start_time.time_since_epoch().count());
+  }
+  return request;
+}
+
+std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction direction) const {
   std::vector<SamplingPoint> points;
   for (const Link& link : probes_.get_links()) {
     const bool is_eligible = direction == wire::DIRECTION_OUT
@@ -121,30 +105,39 @@ std::vector<SamplingPoint> VictimMonitor::get_points(Direction direction) const 
 }
 
 void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points,
-                                  const SurveyCallback& on_done) {
-  if (points.empty()) return loop_.post(guard_.wrap_callback([on_done] { on_done(Survey{}); }));
-  wire::SampleRequest request;
-  *request.mutable_filter() = to_wire(filter_);
-  request.set_after_ns(sampled_through_.time_since_epoch().count());
-  request.set_max_count(request_.max_sample_count);
-  request.set_include_history(request_.includes_history);
-  const auto state = std::make_shared<std::pair<Survey, SurveyCallback>>(Survey{}, on_done);
+                                  SurveyCallback on_done) {
+  const auto survey = std::make_shared<Survey>();
+  survey->point_count = points.size();
+  survey->on_done = std::move(on_done);
+  if (points.empty()) return loop_.post(guard_.wrap_callback([survey] { survey->finish(); }));
+  const auto handle_response = [this, survey, start_time = loop_.now()](
+                                   const SamplingPoint& point,
+                                   Result<wire::SampleResponse> result) {
+    const bool had_traffic = survey->peak_pps > 0;
+    survey->add_response(point, std::move(result));
+    if (survey->responses.size() + survey->failure_count == survey->point_count) {
+      return survey->finish();
+    }
+    // A frozen probe on another link must not delay the first round. Later rounds wait for it.
+    if (has_measured_ || had_traffic || survey->peak_pps == 0) return;
+    survey->straggler_timer =
+        loop_.schedule(kMinStragglerDelay + 2 * (loop_.now() - start_time),
+                       guard_.wrap_callback([pending = survey.get()] { pending->finish(); }));
+  };
+  wire::SampleRequest request = build_request();
   for (const SamplingPoint& point : points) {
     request.set_direction(point.second);
-    auto on_response = [state, point, count = points.size()](Result<wire::SampleResponse> result) {
-      auto& [survey, on_survey] = *state;
-      survey.add_response(point, std::move(result));
-      if (survey.responses.size() + survey.failure_count == count) on_survey(survey);
-    };
-    probes_.request_samples(point.first, request, kProbeTimeout, guard_.wrap_callback(on_response));
+    probes_.request_samples(point.first, request, kProbeTimeout,
+                            guard_.wrap_callback(std::bind_front(handle_response, point)));
   }
 }
 
 bool VictimMonitor::is_complete(const Survey& survey) const {
   if (active_points_.empty()) return false;
   const std::vector<Link>& links = probes_.get_links();
-  if (active_points_[0].second == wire::DIRECTION_IN)
+  if (active_points_[0].second == wire::DIRECTION_IN) {
     return survey.responses.size() == links.size();
+  }
   // Any edge link may carry only a detour, while the victim's own link has no working probe.
   bool has_active_customer = false;
   bool has_unobserved_edge = false;
@@ -161,38 +154,33 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
 }
 
 void VictimMonitor::finish_measurement(const Survey& survey) {
-  Measurement measurement{
-      .is_available = !survey.responses.empty(), .rate = survey.rate, .time = loop_.now()};
-  TimePoint end_time = sampled_through_;
+  std::vector<const wire::SampleResponse*> responses;
   active_points_.clear();
-  if (request_.includes_history) vector_baseline_pps_ = {};
   for (const auto& [point, response] : survey.responses) {
-    if (request_.max_sample_count > 0) end_time = std::max(end_time, get_reference_time(response));
-    if (!has_traffic(response)) continue;
+    if (response.rates().peak_pps() == 0 && response.offered_count() == 0) continue;
     active_points_.push_back(point);
-    if (request_.includes_history) add_history(response, measurement);
-    std::ranges::transform(vector_baseline_pps_, response.vector_baseline_pps(),
-                           vector_baseline_pps_.begin(), std::plus{});
-    if (response.samples().ages_ms().empty()) continue;
-    const double fraction = get_packet_count(response) / survey.packet_count;
-    add_samples(response, std::ceil(fraction * request_.max_sample_count), measurement.samples);
-    if (point.second == wire::DIRECTION_IN) {
-      measurement.samples.widen_errors({.error_after = kMaxForwardingDelay});
+    responses.push_back(&response);
+  }
+  const TimePoint now = loop_.now();
+  const bool is_first = sampled_through_ == TimePoint::min();
+  Measurement measurement = combine_responses(responses, request_.max_sample_count,
+                                              is_first ? now : now - kMinLaterHandshakeAge, now);
+  measurement.is_available = !survey.responses.empty();
+  measurement.is_complete = is_complete(survey);
+  WeightedSamples& samples = measurement.samples;
+  samples.duration = std::max<Duration>(end_time_ - start_time_, 1ms);
+  if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
+    samples.widen_errors({.error_after = kMaxForwardingDelay});
+  }
+  if (request_.max_sample_count > 0 && !request_.end_time && measurement.is_available) {
+    sampled_through_ = end_time_;
+    for (size_t index = 0; index < samples.samples.size(); ++index) {
+      if (samples.details[index].handshake == Handshake::kUnknown) continue;
+      handshakes_through_ = std::max(handshakes_through_, samples.samples[index].time);
     }
   }
-  if (request_.includes_history && active_points_.empty() && measurement.is_available) {
-    add_history(survey.responses.begin()->second, measurement);
-  }
-  measurement.active_points = active_points_;
-  measurement.vector_baseline_pps = vector_baseline_pps_;
-  measurement.is_complete = is_complete(survey);
-  measurement.includes_bypass = !active_points_.empty() &&
-                                active_points_[0].second == wire::DIRECTION_IN &&
-                                std::ranges::any_of(probes_.get_links(), [](const Link& link) {
-                                  return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe;
-                                });
-  measurement.sampled_duration = end_time - std::exchange(sampled_through_, end_time);
-  std::exchange(on_done_, nullptr)(measurement);
+  has_measured_ = true;
+  std::exchange(on_done_, nullptr)(std::move(measurement));
 }
 
 }  // namespace bifrost

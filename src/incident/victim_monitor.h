@@ -3,7 +3,6 @@
 // working probe, the inbound direction of all links stands in for it.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -11,65 +10,58 @@
 
 #include "common/callback_guard.h"
 #include "common/event_loop.h"
-#include "evidence/rate_estimate.h"
-#include "evidence/sample_set.h"
-#include "packet/traffic_filter.h"
+#include "incident/measurement.h"
 #include "trace/probe_client.h"
 
 namespace bifrost {
 
+// The longest interval that one measurement samples.
+inline constexpr Duration kMaxSampledDuration = 3s;
+
 struct MeasurementRequest {
+  TrafficFilter filter;
   // With 0, only the rate is measured, and only at the probes that had traffic the last time.
   size_t max_sample_count = 0;
-  bool includes_history = false;
+  // End of an earlier interval to sample. Absent: the packets since the previous measurement.
+  std::optional<TimePoint> end_time;
   // Own links with an inbound limit in force. Their probes also see the packets that it drops.
   std::set<LinkId> limited_links;
 };
 
-using SamplingPoint = std::pair<LinkId, Direction>;
-
-struct Measurement {
-  bool is_available = false;  // At least one probe answered.
-  bool is_complete = false;   // No traffic to the victim bypassed the probes that answered.
-  // The samples may include traffic that leaves on an unprobed customer link.
-  bool includes_bypass = false;
-  std::vector<SamplingPoint> active_points;  // Those with traffic, sorted.
-  RateEstimate rate;
-  WeightedSamples samples;  // Not part of any earlier measurement.
-  Duration sampled_duration{};
-  // The current rate, then the rate of each complete second; negative where none was recorded.
-  std::vector<double> history_pps;
-  TimePoint history_end_time;  // End of the newest complete second.
-  std::array<double, wire::Vector_ARRAYSIZE> vector_baseline_pps{};  // From the latest history.
-  TimePoint time;  // When the last probe answered.
-};
-
 class VictimMonitor {
  public:
-  using Callback = std::function<void(const Measurement&)>;
+  using Callback = std::function<void(Measurement)>;
 
-  VictimMonitor(EventLoop& loop, ProbeClient& probes, const TrafficFilter& filter);
+  VictimMonitor(EventLoop& loop, ProbeClient& probes) : loop_(loop), probes_(probes) {}
 
   // One measurement at a time. `on_done` never runs during the call.
   void measure_traffic(MeasurementRequest request, Callback on_done);
+  // Makes the next measurement sample the longest interval, whatever earlier ones have sampled.
+  void restart_sampling() { sampled_through_ = handshakes_through_ = TimePoint::min(); }
+  bool is_measuring() const { return on_done_ != nullptr; }
 
  private:
+  using SamplingPoint = std::pair<LinkId, Direction>;
   struct Survey;
   using SurveyCallback = std::function<void(const Survey&)>;
 
+  wire::SampleRequest build_request() const;
   std::vector<SamplingPoint> get_points(Direction direction) const;
-  void survey_points(const std::vector<SamplingPoint>& points, const SurveyCallback& on_done);
+  void survey_points(const std::vector<SamplingPoint>& points, SurveyCallback on_done);
   bool is_complete(const Survey& survey) const;
   void finish_measurement(const Survey& survey);
 
   EventLoop& loop_;
   ProbeClient& probes_;
-  TrafficFilter filter_;
   MeasurementRequest request_;
   Callback on_done_;
-  TimePoint sampled_through_;
+  TimePoint start_time_;  // Of the interval that is being sampled.
+  TimePoint end_time_;
+  TimePoint sampled_through_ = TimePoint::min();
+  // Outcomes are known only after a delay, so handshakes lag behind the other samples.
+  TimePoint handshakes_through_ = TimePoint::min();
+  bool has_measured_ = false;
   std::vector<SamplingPoint> active_points_;
-  std::array<double, wire::Vector_ARRAYSIZE> vector_baseline_pps_{};
   CallbackGuard guard_;
 };
 

@@ -7,6 +7,7 @@
 #include "incident/incident_service.h"
 #include "lease/order_service.h"
 #include "manager/circuit_checker.h"
+#include "manager/limit_request_handler.h"
 #include "manager/link_sampler.h"
 #include "manager/probe_pool.h"
 #include "manager/query_responder.h"
@@ -57,6 +58,7 @@ class Manager {
   CircuitChecker circuit_checker_{delegation_};
   SurveyingRequester requester_;
   OrderService orders_;
+  LimitRequestHandler limit_requests_;
   QueryResponder responder_;
   LinkSampler link_sampler_;
   CaptureClock capture_clock_;

@@ -16,6 +16,8 @@ constexpr Duration kMaxIncidentIdleTimeout = 1s;
 // A member with more probes is on the path of most floods. Checking them for a survey would double
 // its work and delay the samples, so it always asks for the samples.
 constexpr size_t kMaxSurveyedProbeCount = 64;
+// An answer waits this long for the limits that its query placed, so that it can report them.
+constexpr Duration kMaxPlacementWait = 50ms;
 
 wire::LookupRequest make_lookup_request(const IncomingRequest& request) {
   const wire::Query& query = request.request->query();
@@ -114,16 +116,18 @@ struct QueryResponder::PendingQuery {
   std::vector<const Link*> pending_links;     // Empty once the query is answered.
   std::optional<wire::LookupRequest> lookup;  // Built for the first probe that needs it.
   Timer timer;
+  std::vector<Timer> placement_timers;
 
   const wire::Query& get_message() const { return request.request->query(); }
   TimePoint get_expiry_time() const { return std::min(deadline, progress_time + idle_timeout); }
 };
 
 QueryResponder::QueryResponder(EventLoop& loop, ProbePool& probes,
-                               EnforcementReporter report_enforcement)
+                               EnforcementReporter report_enforcement, LimitPlacer place_limits)
     : loop_(loop),
       probes_(probes),
       report_enforcement_(std::move(report_enforcement)),
+      place_limits_(std::move(place_limits)),
       parallel_links_(list_parallel_links(probes.get_links())) {
   for (const Link& link : probes.get_links()) {
     if (link.probe) pruners_.try_emplace(link.id, loop, probes, link.id);
@@ -187,10 +191,24 @@ void QueryResponder::handle_verdict(const std::shared_ptr<PendingQuery>& query, 
     if (!query->lookup) query->lookup = make_lookup_request(query->request);
     query->lookup->set_timeout_ms(to_milliseconds(timeout * 3 / 4));
     probes_.request_lookup(link->id, *query->lookup, query->request.deadline - loop_.now(),
-                           [this, query, link](Result<wire::LookupResponse> response) {
-                             finish_link(*query, link, std::move(response));
-                           });
+                           std::bind_front(&QueryResponder::handle_response, this, query, link));
   }
+}
+
+// Each link is decided on its own response, so a slow probe delays no other link's limit.
+void QueryResponder::handle_response(const std::shared_ptr<PendingQuery>& query, const Link* link,
+                                     Result<wire::LookupResponse> response) {
+  if (!response || !place_limits_ || !query->get_message().has_limit_request()) {
+    return finish_link(*query, link, std::move(response));
+  }
+  const auto result = std::make_shared<wire::LookupResponse>(std::move(*response));
+  const auto finish = [this, &pending = *query, link, result] {
+    finish_link(pending, link, *result);
+  };
+  if (!place_limits_(query->request, *link, *result, [query, finish] { finish(); })) {
+    return finish_link(*query, link, std::move(*result));
+  }
+  query->placement_timers.push_back(loop_.schedule(kMaxPlacementWait, finish));
 }
 
 // The timer belongs to `query`, so the reference is valid when it fires.
@@ -221,8 +239,7 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
 
 void QueryResponder::send_answer(PendingQuery& query) const {
   query.timer.cancel();
-  const auto request = std::move(query.request.request);
-  const wire::Query& message = request->query();
+  const wire::Query& message = query.get_message();
   if (message.has_watch()) {
     *query.answer.mutable_enforcement() = report_enforcement_(
         query.request.origin, *from_wire(get_destination(message.watch().filter())));

@@ -16,8 +16,12 @@ class QueryResponder {
  public:
   using EnforcementReporter =
       std::function<wire::EnforcementReport(Asn origin, const Prefix& watched_prefix)>;
+  // See LimitRequestHandler::place_limits().
+  using LimitPlacer = std::function<bool(const IncomingRequest&, const Link&,
+                                         const wire::LookupResponse&, std::function<void()>)>;
 
-  QueryResponder(EventLoop& loop, ProbePool& probes, EnforcementReporter report_enforcement);
+  QueryResponder(EventLoop& loop, ProbePool& probes, EnforcementReporter report_enforcement,
+                 LimitPlacer place_limits = nullptr);
 
   // A RequestHandler for wire::Request::kQuery.
   void handle_query(const IncomingRequest& request, ReplyFunction reply);
@@ -27,6 +31,8 @@ class QueryResponder {
 
   void handle_verdict(const std::shared_ptr<PendingQuery>& query, const Link* link,
                       bool needs_lookup);
+  void handle_response(const std::shared_ptr<PendingQuery>& query, const Link* link,
+                       Result<wire::LookupResponse> response);
   void schedule_expiry(PendingQuery& query);
   void finish_link(PendingQuery& query, const Link* link,
                    Result<wire::LookupResponse> response) const;
@@ -35,6 +41,7 @@ class QueryResponder {
   EventLoop& loop_;
   ProbePool& probes_;
   EnforcementReporter report_enforcement_;
+  LimitPlacer place_limits_;
   std::vector<wire::ParallelLink> parallel_links_;
   std::map<LinkId, LookupPruner> pruners_;
 };

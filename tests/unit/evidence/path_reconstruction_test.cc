@@ -47,9 +47,7 @@ class PathReconstructionTest : public testing::Test {
   Names unprobed_ends_;
   std::string answering_members_ = "abcd";
   std::map<std::tuple<char, std::string, Direction>, double> ttls_;
-  std::map<std::string, double> link_rates_;
   size_t repeated_sample_count_ = 0;  // These match in a second bucket.
-  std::optional<uint32_t> onset_age_ms_;
 
  private:
   static constexpr size_t kSampleCount = 20;
@@ -80,8 +78,6 @@ class PathReconstructionTest : public testing::Test {
       }
       result.set_direction(direction);
       result.mutable_rates()->set_mean_ttl(ttl);
-      if (link_rates_.contains(name)) result.mutable_rates()->set_offered_pps(link_rates_.at(name));
-      if (onset_age_ms_) result.mutable_rates()->set_onset_age_ms(*onset_age_ms_);
       add_matches(result, 1, make_range(0, kSampleCount));
       add_matches(result, 2, make_range(0, repeated_sample_count_));
     }
@@ -138,13 +134,6 @@ TEST_F(PathReconstructionTest, FindsUnprobedEntryOfMemberThatIsCrossedTwice) {
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"c-edge@c"});
 }
 
-TEST_F(PathReconstructionTest, LoopIsNotOrderedWithoutTtl) {
-  add_path({"a-edge", "a-exit", "b-edge", "a-b", "a-victim"});
-  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-edge@a"});
-  ttls_[{'a', "a-edge", wire::DIRECTION_IN}] = 0;
-  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{});
-}
-
 TEST_F(PathReconstructionTest, ExitOfPacketThatAnOutboundLimitDropsIsNoDelivery) {
   add_path({"a-edge", "a-exit", "b-edge", "a-b"});
   ttls_.erase({'a', "a-b", wire::DIRECTION_IN});
@@ -159,20 +148,11 @@ TEST_F(PathReconstructionTest, EqualTtlsDoNotSeparateExitFromDelivery) {
   EXPECT_FALSE(find_entries(EntryKind::kIngress).contains("a-delivery@a"));
 }
 
-TEST_F(PathReconstructionTest, EntryOfCopiesIsNoReentryOfSmallerExit) {
+TEST_F(PathReconstructionTest, EveryEntryOfCopiesIsFirstEntry) {
   repeated_sample_count_ = 3;
-  link_rates_ = {{"b-exit", 2}, {"c-edge", 2}, {"d-edge", 160}};
   add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
   add_path({"d-edge", "a-d", "a-victim"});
-  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"c-edge@c"});
-}
-
-TEST_F(PathReconstructionTest, EntryOfCopiesIsNoReentryOfExitWithLowerTtl) {
-  unprobed_ends_ = {"a-edge@a"};
-  repeated_sample_count_ = 3;
-  add_path({"b-edge", "b-exit", "a-edge", "a-victim"});
-  add_path({"d-edge", "a-d", "a-victim"});
-  EXPECT_EQ(find_entries(EntryKind::kIngress), (Names{"b-edge@b", "d-edge@d"}));
+  EXPECT_EQ(find_entries(EntryKind::kIngress), (Names{"b-edge@b", "c-edge@c", "d-edge@d"}));
 }
 
 TEST_F(PathReconstructionTest, UnprobedEntryMayReturnAndLeaveOnUnobservedLink) {
@@ -182,45 +162,6 @@ TEST_F(PathReconstructionTest, UnprobedEntryMayReturnAndLeaveOnUnobservedLink) {
   ttls_.clear();
   add_path({"c-edge", "b-c", "b-exit", "b-edge", "a-b", "a-victim"});
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-c@c"});
-}
-
-TEST_F(PathReconstructionTest, CopiesOfAnotherFloodDoNotHideReentry) {
-  wire::QueryAnswer origin;
-  wire::QueryAnswer detour;
-  add_matches(add_edge_link(detour, "first"), 1, make_range(0, 20));
-  wire::DirectionResult& exit = add_edge_link(detour, "exit");
-  exit.set_direction(wire::DIRECTION_OUT);
-  add_matches(exit, 1, make_range(0, 20));
-  wire::DirectionResult& reentry = add_edge_link(origin, "reentry");
-  reentry.mutable_rates()->set_offered_pps(800);  // The exit's rate does not show the flood yet.
-  add_matches(reentry, 1, make_range(0, 20));
-  wire::DirectionResult& delivery = add_edge_link(origin, "delivery");
-  delivery.set_direction(wire::DIRECTION_OUT);
-  add_matches(delivery, 1, make_range(0, 30));
-  add_matches(delivery, 2, make_range(20, 10));
-  const auto round = make_round(make_range(0, 30));
-  round->add_answer(Asn{1}, origin);
-  round->add_answer(Asn{2}, detour);
-  const auto [attributions, has_several_paths] = attribute_samples(*round);
-  EXPECT_TRUE(attributions.contains({{Asn{1}, {"reentry"}}, EntryKind::kReentry}));
-}
-
-TEST_F(PathReconstructionTest, EstimatedTtlMakesNoOutboundLinkAReentry) {
-  unprobed_ends_ = {"b-edge@b"};
-  link_rates_ = {{"b-exit", 100}};
-  add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
-  ttls_[{'c', "c-edge", wire::DIRECTION_IN}] = 64;
-  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
-}
-
-TEST_F(PathReconstructionTest, RatesOfNewFloodDoNotRefuteReentryOfCopies) {
-  repeated_sample_count_ = 3;
-  link_rates_ = {{"b-exit", 300}, {"d-edge", 800}};
-  add_path({"b-edge", "b-exit", "d-edge", "a-d", "a-victim"});
-  onset_age_ms_ = 1000;
-  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"d-edge@d"});
-  onset_age_ms_ = 3000;
-  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
 }
 
 TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {

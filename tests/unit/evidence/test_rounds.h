@@ -20,9 +20,9 @@ inline std::vector<uint32_t> make_range(uint32_t first, size_t count) {
 
 inline std::shared_ptr<RoundResult> make_round(const std::vector<uint32_t>& packet_numbers,
                                                TimePoint time = {}) {
-  WeightedSamples samples;
-  for (const uint32_t number : packet_numbers) samples.add_sample(make_sample(number, time), 1);
-  return std::make_shared<RoundResult>(Asn{1}, std::move(samples), 1s);
+  WeightedSamples samples{.duration = 1s};
+  for (const uint32_t number : packet_numbers) samples.add_sample(make_sample(number, time));
+  return std::make_shared<RoundResult>(Asn{1}, std::move(samples));
 }
 
 inline wire::DirectionResult& add_edge_link(wire::QueryAnswer& answer, const std::string& name) {
@@ -46,23 +46,6 @@ inline void add_matches(wire::DirectionResult& result, uint64_t bucket_id,
   wire::BucketMatches& matches = *result.add_matches();
   matches.set_bucket_id(bucket_id);
   *matches.mutable_samples() = encode_index_set(indexes);
-}
-
-// The bucket lasted one second and ended `age_s` before the reference time.
-inline void add_dated_matches(wire::DirectionResult& result, int age_s,
-                              const std::vector<uint32_t>& indexes) {
-  add_matches(result, age_s, indexes);
-  result.mutable_matches()->rbegin()->set_start_age_ms(1000 * (age_s + 1));
-  result.mutable_matches()->rbegin()->set_end_age_ms(1000 * age_s);
-}
-
-// Extends the link's rate series into the past by one second.
-inline void add_rate_slice(wire::DirectionResult& result, int64_t packet_count) {
-  wire::RateSeries& series = *result.mutable_rates()->mutable_series();
-  series.add_durations_ms(1000);
-  series.add_packet_counts(packet_count);
-  series.set_observed_packet_count(series.observed_packet_count() +
-                                   std::max<int64_t>(packet_count, 0));
 }
 
 }  // namespace bifrost

@@ -3,7 +3,7 @@
 
 #include "digest/bucket_info.h"
 #include "digest/fingerprint_filter.h"
-#include "evidence/tally.h"
+#include "evidence/entries.h"
 #include "tests/unit/evidence/test_rounds.h"
 
 namespace bifrost {
@@ -57,9 +57,9 @@ class WrongConfirmationTest : public testing::Test {
   }
 
   static bool is_confirmed(const std::shared_ptr<RoundResult>& round, const EvidenceTest& test) {
-    Tally tally(test);
-    tally.add_round(round);
-    return !tally.get_confirmed_entries().empty();
+    EvidenceWindow window;
+    window.add_round(round);
+    return !find_entries(window, {}, test).entries.empty();
   }
 
  private:

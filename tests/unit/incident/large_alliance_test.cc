@@ -11,10 +11,10 @@ namespace {
 class LargeRoundTest : public testing::Test, private Requester {
  protected:
   LargeRoundTest() {
-    RoundRequest request{.is_alliance_wide = true};
+    RoundRequest request{.filters = {{}}, .is_alliance_wide = true};
     for (uint32_t asn = 1; asn <= 1000; ++asn) request.members.insert({asn});
     run_query_round(loop_, *this, request,
-                    std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}, 0s),
+                    std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}),
                     [this](const RoundOutcome& outcome) { outcomes_.push_back(outcome); });
   }
 

@@ -59,8 +59,8 @@ class RoundPacingTest : public testing::Test, public Requester, public MockProbe
   std::vector<size_t> run_small_round(Duration duration) {
     const auto counts = std::make_shared<std::vector<size_t>>();
     run_query_round(
-        loop_, *this, {.members = {Asn{1}, Asn{2}, Asn{3}}},
-        std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}, 0s),
+        loop_, *this, {.filters = {{}}, .members = {Asn{1}, Asn{2}, Asn{3}}},
+        std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}),
         [counts](const RoundOutcome& outcome) { counts->push_back(outcome.unreached.size()); });
     loop_.run_for(duration);
     return *counts;
@@ -200,11 +200,12 @@ TEST_F(RoundPacingTest, DriverThatStaysSuspendedReportsItselfImpaired) {
 TEST_F(RoundPacingTest, OrderTimeoutCanBeExtended) {
   set_latencies([](uint32_t /*asn*/) { return 3s; });
   const TrafficFilter filter{parse_prefix("198.18.0.1").value()};
-  LeaseController leases(loop_, *this, "test", filter, [] {});
+  LeaseController leases(loop_, *this, [] {});
+  leases.apply_settings({.id = "test", .filter = filter});
   leases.set_min_order_timeout(6s);
   leases.record_report(Asn{2}, {}, loop_.now());
   const SampleSet evidence;
-  leases.send_orders({{{Asn{2}, LinkId{"edge"}}, {.rule = filter, .evidence = &evidence}}});
+  leases.send_orders({{{{Asn{2}, LinkId{"edge"}}, filter}, {.evidence = &evidence}}}, true);
   loop_.run_for(4s);
   EXPECT_THAT(queries_.at(0).pending_members, testing::IsEmpty());
 }
@@ -233,11 +234,11 @@ TEST_F(RoundPacingTest, RecoveredMemberIsAwaitedAgain) {
   RoundSender sender(loop_, *this, *roster_, Asn{1});
   sender.inherit_state({}, {{Asn{2}, MemberFailure{.asn = Asn{2}}}});
   set_latencies([](uint32_t asn) { return asn == 2 ? 500ms : 50ms; });
-  sender.send_status_query({.members = {Asn{1}}}, [](const RoundOutcome& /*outcome*/) {});
+  sender.send_status_query({.filters = {{}}, .members = {Asn{1}}}, [](const RoundOutcome& /*outcome*/) {});
   loop_.run_for(1s);
   EXPECT_TRUE(sender.take_recovery());
   std::vector<bool> is_final;
-  sender.start_round({}, {}, 0s,
+  sender.start_round({.filters = {{}}}, {},
                      [&](const RoundOutcome& outcome) { is_final.push_back(outcome.is_final); });
   loop_.run_for(1s);
   EXPECT_THAT(is_final, testing::ElementsAre(true));

@@ -1,0 +1,248 @@
+#include "evidence/entries.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
+
+namespace bifrost {
+namespace {
+
+using Round = EvidenceWindow::Round;
+
+// The evidence test of P2, for subsets of a link's samples.
+class LinkConfirmer {
+ public:
+  LinkConfirmer(const EvidenceWindow& window, const EvidenceTest& test)
+      : rounds_(window.get_rounds()), test_(test) {
+    for (const Round& round : rounds_) {
+      for (const uint64_t hash : round.result->get_input_hashes()) ++input_counts_[hash];
+    }
+  }
+
+  std::optional<Confirmation> confirm_link(const DirectedLink& link,
+                                           const std::vector<uint64_t>& input_hashes) const {
+    if (input_hashes.size() < test_.min_match_count) return std::nullopt;
+    double own_expected_count = 0;
+    double probe_expected_count = 0;
+    for (const Round& round : rounds_) {
+      if (const LinkObservation* observation = round.result->find_link(link)) {
+        own_expected_count += observation->expected_false_matches;
+        probe_expected_count =
+            std::max(probe_expected_count, observation->window_expected_false_matches);
+      }
+    }
+    const double expected_count = std::max(own_expected_count, probe_expected_count);
+    const uint32_t match_count = count_matches(link, input_hashes);
+    if (!test_.is_confirmed(match_count, expected_count)) return std::nullopt;
+    return Confirmation{match_count, compute_false_match_bound(match_count, expected_count)};
+  }
+
+ private:
+  // An input counts as often as it was sampled, but at most once for each bucket that it matched.
+  uint32_t count_matches(const DirectedLink& link,
+                         const std::vector<uint64_t>& input_hashes) const {
+    uint32_t match_count = 0;
+    boost::unordered_flat_map<uint64_t, uint32_t> uncounted_repeats;
+    for (const uint64_t hash : input_hashes) {
+      ++(input_counts_.at(hash) > 1 ? uncounted_repeats[hash] : match_count);
+    }
+    if (uncounted_repeats.empty()) return match_count;
+
+    std::set<MatchedTrial> counted_trials;
+    for (const Round& round : rounds_) {
+      const LinkObservation* observation = round.result->find_link(link);
+      if (observation == nullptr) continue;
+      for (const MatchedTrial& trial : observation->matched_trials) {
+        const auto repeats = uncounted_repeats.find(trial.input_hash);
+        if (repeats == uncounted_repeats.end() || repeats->second == 0) continue;
+        if (counted_trials.insert(trial).second) --repeats->second;
+      }
+    }
+    return match_count + counted_trials.size();
+  }
+
+  const std::deque<Round>& rounds_;
+  EvidenceTest test_;
+  boost::unordered_flat_map<uint64_t, uint32_t> input_counts_;
+};
+
+// An outbound link's own traffic is at most what its member sends there and did not receive.
+double bound_own_pps(const RoundResult& round, const DirectedLink& link) {
+  const LinkObservation* observation = round.find_link(link);
+  if (observation == nullptr) return 0;
+  double own_pps = observation->get_offered_pps();
+  if (observation->is_inbound()) return own_pps;
+  for (const LinkObservation& other : round.find_member(link.asn)->links) {
+    if (other.is_inbound()) own_pps -= other.get_offered_pps();
+  }
+  return std::max(0.0, own_pps);
+}
+
+std::map<DirectedLink, double> measure_own_fractions(const EvidenceWindow& window) {
+  struct Counts {
+    size_t matched_count = 0;
+    size_t transit_count = 0;
+  };
+  std::map<DirectedLink, Counts> counts;
+  for (const Round& round : window.get_rounds()) {
+    std::vector<const DirectedLink*> first_links(round.result->get_sample_count());
+    for (const auto& [key, attribution] : round.attributions) {
+      if (key.kind != EntryKind::kIngress) continue;
+      for (const uint32_t sample : attribution.samples) first_links[sample] = &key.link;
+    }
+    for (const MemberObservation& member : round.result->get_members() | std::views::values) {
+      for (const LinkObservation& link : member.links) {
+        if ((link.is_edge() && link.is_inbound()) || link.matched_samples.empty()) continue;
+        Counts& link_counts = counts[link.link];
+        link_counts.matched_count += link.matched_samples.size();
+        link_counts.transit_count +=
+            std::ranges::count_if(link.matched_samples, [&](uint32_t sample) {
+              return first_links[sample] != nullptr && *first_links[sample] != link.link;
+            });
+      }
+    }
+  }
+  std::map<DirectedLink, double> fractions;
+  for (const auto& [link, link_counts] : counts) {
+    if (link_counts.matched_count < kMinGroupSampleCount) continue;
+    fractions[link] = 1 - static_cast<double>(link_counts.transit_count) /
+                              static_cast<double>(link_counts.matched_count);
+  }
+  return fractions;
+}
+
+struct EntryCandidate {
+  ConfirmedEntry entry;
+  std::vector<uint64_t> input_hashes;
+  double weight = 0;
+};
+
+void add_attribution(const Round& round, const Attribution& attribution,
+                     std::span<const std::optional<size_t>> group_indexes, double pps_per_packet,
+                     EntryCandidate& candidate) {
+  const WeightedSamples& samples = round.result->get_samples();
+  candidate.entry.upstream_asn = attribution.upstream_asn;
+  for (GroupEvidence& group : candidate.entry.groups) group.samples.widen_errors(samples);
+  for (const uint32_t index : attribution.samples) {
+    const SampleDetail& detail = samples.details[index];
+    candidate.input_hashes.push_back(round.result->get_input_hashes()[index]);
+    candidate.weight += detail.weight;
+    const std::optional<size_t> group_index = group_indexes[index];
+    if (!group_index) continue;
+    GroupEvidence& group = candidate.entry.groups[*group_index];
+    group.traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
+                             detail.handshake_weight * pps_per_packet);
+    group.samples.samples.push_back(samples.samples[index]);
+    if (detail.handshake == Handshake::kIncomplete) {
+      group.newest_incomplete_time =
+          std::max(group.newest_incomplete_time, samples.samples[index].time);
+    }
+  }
+  // A rule on a link with transit must leave room for the clients among it too.
+  const LinkObservation* link = round.result->find_link(candidate.entry.key.link);
+  if (link->matched_samples.size() == attribution.samples.size()) return;
+  for (const uint32_t index : link->matched_samples) {
+    const SampleDetail& detail = samples.details[index];
+    const std::optional<size_t> group_index = group_indexes[index];
+    if (detail.handshake == Handshake::kComplete && group_index &&
+        !std::ranges::binary_search(attribution.samples, index)) {
+      candidate.entry.groups[*group_index].traffic.client_pps +=
+          detail.handshake_weight * pps_per_packet;
+    }
+  }
+}
+
+}  // namespace
+
+FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,
+                          const EvidenceTest& test) {
+  const std::deque<Round>& rounds = window.get_rounds();
+  std::vector<const WeightedSamples*> batches;
+  for (const Round& round : rounds) batches.push_back(&round.result->get_samples());
+  const double pps_per_packet = get_pps_per_packet(batches);
+  FoundEntries found{.totals = std::vector<LinkTraffic>(groups.size()),
+                     .own_fractions = measure_own_fractions(window)};
+  std::map<EntryKey, EntryCandidate> candidates;
+  double total_weight = 0;
+  for (const Round& round : rounds) {
+    const WeightedSamples& samples = round.result->get_samples();
+    std::vector<std::optional<size_t>> group_indexes;
+    group_indexes.reserve(samples.samples.size());
+    for (size_t index = 0; index < samples.samples.size(); ++index) {
+      const SampleDetail& detail = samples.details[index];
+      const std::optional<size_t> group = find_group(groups, samples.get_packet(index));
+      group_indexes.push_back(group);
+      total_weight += detail.weight;
+      if (group)
+        found.totals[*group].add_sample(detail.handshake, detail.weight * pps_per_packet, 0);
+    }
+    for (const auto& [key, attribution] : round.attributions) {
+      if (attribution.samples.empty()) continue;
+      const auto [candidate, is_new] = candidates.try_emplace(key);
+      ConfirmedEntry& entry = candidate->second.entry;
+      if (is_new) {
+        entry = {.key = key,
+                 .oldest_time = round.oldest_time,
+                 .confirmed_duration = rounds.back().newest_time - round.newest_time};
+        entry.groups.resize(groups.size());
+      }
+      entry.newest_time = round.newest_time;
+      entry.is_in_latest_round = &round == &rounds.back();
+      add_attribution(round, attribution, group_indexes, pps_per_packet, candidate->second);
+    }
+  }
+
+  const LinkConfirmer confirmer(window, test);
+  for (auto& [key, candidate] : candidates) {
+    const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
+    if (!confirmation) continue;
+    ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));
+    entry.confirmation = *confirmation;
+    entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
+    entry.delivered_pps = candidate.weight * pps_per_packet;
+    entry.max_own_pps = bound_own_pps(*rounds.back().result, key.link);
+    for (size_t index = 0; index < groups.size(); ++index) {
+      for (size_t other = 0; other < groups.size(); ++other) {
+        if (groups[other].plain_filter != groups[index].plain_filter) continue;
+        entry.groups[index].traffic.vector_sample_count += entry.groups[other].traffic.sample_count;
+      }
+    }
+  }
+  return found;
+}
+
+std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
+                                     const std::set<EntryKey>& entries) {
+  struct Candidate {
+    const LinkObservation* observation = nullptr;
+    std::vector<uint64_t> input_hashes;
+  };
+  std::map<DirectedLink, Candidate> candidates;
+  for (const Round& round : window.get_rounds()) {
+    std::vector<bool> is_selected(round.result->get_sample_count());
+    for (const auto& [key, attribution] : round.attributions) {
+      if (!entries.contains(key)) continue;
+      for (const uint32_t sample : attribution.samples) is_selected[sample] = true;
+    }
+    for (const MemberObservation& member : round.result->get_members() | std::views::values) {
+      for (const LinkObservation& link : member.links) {
+        if (link.matched_samples.empty()) continue;
+        Candidate& candidate = candidates[link.link];
+        candidate.observation = &link;
+        for (const uint32_t sample : link.matched_samples) {
+          if (!is_selected[sample]) continue;
+          candidate.input_hashes.push_back(round.result->get_input_hashes()[sample]);
+        }
+      }
+    }
+  }
+  const LinkConfirmer confirmer(window, {});
+  std::vector<ConfirmedLink> path;
+  for (const auto& [link, candidate] : candidates) {
+    if (const auto confirmation = confirmer.confirm_link(link, candidate.input_hashes)) {
+      path.push_back({candidate.observation, *confirmation});
+    }
+  }
+  return path;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,58 @@
+// The second of the three functions that decide on a limit: it finds the links where the samples
+// entered and that pass the evidence test, and measures each group's traffic there. It needs only
+// digests, so it also works after a flood has ended.
+#pragma once
+
+#include "evidence/evidence_window.h"
+#include "evidence/false_match_bound.h"
+#include "evidence/limit_decision.h"
+
+namespace bifrost {
+
+struct Confirmation {
+  uint32_t match_count = 0;
+  double false_match_bound = 1;
+};
+
+struct GroupEvidence {
+  LinkTraffic traffic;  // Without the probe's counts.
+  SampleSet samples;
+  TimePoint newest_incomplete_time = TimePoint::min();
+};
+
+struct ConfirmedEntry {
+  EntryKey key;
+  Asn upstream_asn;
+  Confirmation confirmation;
+  double sample_fraction = 0;  // By weight, of all samples in the window.
+  double delivered_pps = 0;    // Zero if the weights are only relative.
+  // For a link with transit: the most that can have entered behind it, by the latest counts.
+  double max_own_pps = 0;
+  bool is_in_latest_round = false;
+  TimePoint oldest_time;  // Of the rounds in which the link is this kind of entry.
+  TimePoint newest_time;
+  Duration confirmed_duration{};  // From the first of those rounds to the latest round.
+  std::vector<GroupEvidence> groups;
+};
+
+struct FoundEntries {
+  std::vector<ConfirmedEntry> entries;
+  std::vector<LinkTraffic> totals;  // By group, of all samples.
+  // For each outbound or member link with enough matches: the part of them that did not enter the
+  // alliance on another link.
+  std::map<DirectedLink, double> own_fractions;
+};
+
+FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,
+                          const EvidenceTest& test = {});
+
+struct ConfirmedLink {
+  const LinkObservation* observation = nullptr;  // From the latest round with a match.
+  Confirmation confirmation;
+};
+
+// Returns the links that are confirmed by the samples of `entries`.
+std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
+                                     const std::set<EntryKey>& entries);
+
+}  // namespace bifrost

@@ -1,0 +1,127 @@
+#include "evidence/evidence_window.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
+
+#include "common/protocol_limits.h"
+#include "evidence/sample_graph.h"
+
+namespace bifrost {
+namespace {
+
+constexpr size_t kMaxWindowSampleCount = 16384;
+constexpr double kMinOwnCopyFraction = 0.75;
+
+}  // namespace
+
+void EvidenceWindow::Round::update_attributions() {
+  RoundPaths paths = attribute_samples(*result);
+  attributions = std::move(paths.attributions);
+  has_several_paths = std::move(paths.has_several_paths);
+  outbound_samples.clear();
+  for (const auto& [key, attribution] : attributions) {
+    if (key.link.direction == wire::DIRECTION_OUT) outbound_samples[key] = attribution.samples;
+  }
+}
+
+void EvidenceWindow::add_round(std::shared_ptr<const RoundResult> round) {
+  if (const auto known = std::ranges::find(rounds_, round, &Round::result);
+      known != rounds_.end()) {
+    known->update_attributions();
+  } else {
+    const WeightedSamples& samples = round->get_samples();
+    rounds_.push_back({std::move(round), {}, samples.get_oldest_time(), samples.get_newest_time()});
+    rounds_.back().update_attributions();
+    remove_old_rounds();
+  }
+  remove_transit_copies();
+}
+
+bool EvidenceWindow::remove_rounds_before(TimePoint time) {
+  return std::erase_if(rounds_, [&](const Round& round) { return round.newest_time < time; }) > 0;
+}
+
+void EvidenceWindow::remove_old_rounds() {
+  // A backlog is older than its timestamps, and its weights would outweigh all later samples.
+  const TimePoint window_start = rounds_.back().newest_time - kEvidenceWindow;
+  const auto is_old_backlog = [&](const Round& round) {
+    return round.result->get_samples().duration > Duration::zero() &&
+           round.newest_time - round.result->get_samples().get_backlog_duration() < window_start;
+  };
+  rounds_.erase(std::remove_if(rounds_.begin(), rounds_.end() - 1, is_old_backlog),
+                rounds_.end() - 1);
+
+  TimePoint oldest_time = TimePoint::max();
+  TimePoint newest_time = TimePoint::min();
+  size_t sample_count = 0;
+  for (auto round = rounds_.rbegin(); round != rounds_.rend(); ++round) {
+    oldest_time = std::min(oldest_time, round->oldest_time);
+    newest_time = std::max(newest_time, round->newest_time);
+    sample_count += round->result->get_sample_count();
+    const bool fits =
+        newest_time - oldest_time <= kEvidenceWindow && sample_count <= kMaxWindowSampleCount;
+    if (!fits && round != rounds_.rbegin()) {
+      rounds_.erase(rounds_.begin(), round.base());
+      return;
+    }
+  }
+}
+
+// At most about half of the copies in transit lack their inbound match. Returns the number of the
+// newest rounds in which clearly more of the link's copies lack one.
+size_t EvidenceWindow::count_rounds_with_own_copies(const DirectedLink& link) const {
+  size_t own_count = 0;
+  size_t link_count = 0;
+  size_t accepted_count = 0;
+  for (size_t round_count = 1; round_count <= rounds_.size(); ++round_count) {
+    const Round& round = rounds_[rounds_.size() - round_count];
+    const LinkObservation* observation = round.result->find_link(link);
+    if (observation == nullptr) continue;
+    const auto is_copy = [&](uint32_t sample) { return round.has_several_paths[sample]; };
+    link_count += std::ranges::count_if(observation->matched_samples, is_copy);
+    for (auto own = round.outbound_samples.lower_bound({link});
+         own != round.outbound_samples.end() && own->first.link == link; ++own) {
+      own_count += std::ranges::count_if(own->second, is_copy);
+    }
+    if (own_count > kMinOwnCopyFraction * link_count + 2) accepted_count = round_count;
+  }
+  return accepted_count;
+}
+
+// A copy of a repeated packet may lie inside an outbound probe's searched buckets and just outside
+// the inbound probe's. Its input then arrives at the member for other samples, or other copies on
+// its link do.
+void EvidenceWindow::remove_transit_copies() {
+  std::map<Asn, boost::unordered_flat_set<uint64_t>> arrived_hashes;
+  const auto get_arrived_hashes = [&](Asn asn) -> const auto& {
+    const auto [hashes, is_new] = arrived_hashes.try_emplace(asn);
+    if (!is_new) return hashes->second;
+    for (const Round& round : rounds_) {
+      for (const LinkObservation* link : round.result->find_arrival_links(asn)) {
+        if (!is_above_noise(link)) continue;
+        for (const uint32_t sample : link->matched_samples) {
+          hashes->second.insert(round.result->get_input_hashes()[sample]);
+        }
+      }
+    }
+    return hashes->second;
+  };
+  std::map<DirectedLink, size_t> accepted_counts;
+  for (size_t newer_count = 0; Round & round : std::views::reverse(rounds_)) {
+    for (const auto& [key, samples] : round.outbound_samples) {
+      const auto [accepted_count, is_new] = accepted_counts.try_emplace(key.link);
+      if (is_new) accepted_count->second = count_rounds_with_own_copies(key.link);
+      const bool accepts_copies = newer_count < accepted_count->second;
+      Attribution& attribution = round.attributions.at(key);
+      attribution.samples = samples;
+      std::erase_if(attribution.samples, [&, asn = key.link.asn](uint32_t sample) {
+        return (round.has_several_paths[sample] && !accepts_copies) ||
+               (std::ranges::binary_search(attribution.repeated_samples, sample) &&
+                get_arrived_hashes(asn).contains(round.result->get_input_hashes()[sample]));
+      });
+    }
+    ++newer_count;
+  }
+}
+
+}  // namespace bifrost

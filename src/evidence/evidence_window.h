@@ -1,0 +1,42 @@
+// The rounds of one source of samples that fall into one evidence window, with each sample
+// attributed to the links where it entered.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "evidence/path_reconstruction.h"
+
+namespace bifrost {
+
+class EvidenceWindow {
+ public:
+  struct Round {
+    std::shared_ptr<const RoundResult> result;
+    std::map<EntryKey, Attribution> attributions;
+    TimePoint oldest_time;  // Of its samples.
+    TimePoint newest_time;
+    std::vector<bool> has_several_paths;
+    // The outbound attributions before copies in transit were removed.
+    std::map<EntryKey, std::vector<uint32_t>> outbound_samples;
+
+    void update_attributions();
+  };
+
+  // `round` must have samples. Call again with the same round after it has gained answers. Older
+  // rounds leave when the samples would span more than kEvidenceWindow or become too many.
+  void add_round(std::shared_ptr<const RoundResult> round);
+  // Returns true if it removed a round whose samples are all older than `time`.
+  bool remove_rounds_before(TimePoint time);
+
+  const std::deque<Round>& get_rounds() const { return rounds_; }  // Oldest first.
+
+ private:
+  void remove_old_rounds();
+  size_t count_rounds_with_own_copies(const DirectedLink& link) const;
+  void remove_transit_copies();
+
+  std::deque<Round> rounds_;
+};
+
+}  // namespace bifrost

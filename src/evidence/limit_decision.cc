@@ -1,0 +1,175 @@
+#include "evidence/limit_decision.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace bifrost {
+namespace {
+
+// Congestion loses some clients' ACKs, so this part of normal handshakes may look incomplete.
+constexpr double kMaxNormalIncompleteFraction = 0.2;
+constexpr uint32_t kMinHandshakeCount = 10;
+// This many suffice if none completes and the link exceeds its ceiling.
+constexpr uint32_t kFewHandshakeCount = 3;
+constexpr double kSignificantDeviations = 3;
+// A crowd may multiply the normal packets that a signature matches by this factor.
+constexpr double kMaxCrowdFactor = 8;
+constexpr double kNegligibleFraction = 0.001;
+constexpr double kMinFloodPps = 5;
+constexpr double kMinLimitPps = 1;
+// Below this multiple of the clients' rate, counts cannot show a flood behind a rule with classes,
+// because the rule makes clients retransmit.
+constexpr double kMinCountedFloodFactor = 4;
+
+using Judgement = std::pair<wire::Verdict, wire::VerdictReason>;
+
+double get_lower_bound(double count) {
+  return std::max(0.0, count - kSignificantDeviations * std::sqrt(count));
+}
+
+std::optional<double> get_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
+  return traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
+}
+
+bool exceeds_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
+  const std::optional<double> ceiling_pps = get_ceiling(traffic, group);
+  return ceiling_pps && traffic.get_rate_pps() > *ceiling_pps;
+}
+
+bool fails_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
+  const double count = traffic.complete_count + traffic.incomplete_count;
+  const double expected_count = kMaxNormalIncompleteFraction * count;
+  const double deviation = std::sqrt(expected_count * (1 - kMaxNormalIncompleteFraction));
+  return (traffic.incomplete_count >= kMinHandshakeCount &&
+          traffic.incomplete_count > expected_count + kSignificantDeviations * deviation) ||
+         (traffic.incomplete_count >= kFewHandshakeCount && traffic.complete_count == 0 &&
+          exceeds_ceiling(traffic, group));
+}
+
+bool completes_handshakes(const LinkTraffic& traffic) {
+  const double count = traffic.complete_count + traffic.incomplete_count;
+  return count >= kMinHandshakeCount &&
+         traffic.incomplete_count <= kMaxNormalIncompleteFraction * count;
+}
+
+bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& group) {
+  return get_lower_bound(traffic.sample_count) >
+             group.normal_ratio * (traffic.vector_sample_count - traffic.sample_count) &&
+         traffic.get_rate_pps() > kMaxCrowdFactor * group.normal_pps;
+}
+
+Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
+  const bool has_enough_samples = traffic.sample_count >= kMinGroupSampleCount;
+  if (has_enough_samples && fails_handshakes(traffic, group)) {
+    return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE};
+  }
+  if (completes_handshakes(traffic)) {
+    return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_HANDSHAKES_COMPLETE};
+  }
+  if (group.is_signature) {
+    if (has_enough_samples && exceeds_normal_matches(traffic, group)) {
+      return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_SIGNATURE_MATCHED};
+    }
+    return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_NEGLIGIBLE_SHARE};
+  }
+  const bool is_above_ceiling = exceeds_ceiling(traffic, group);
+  if (has_enough_samples && group.uses_rate_test && is_above_ceiling) {
+    return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_ABOVE_CEILING};
+  }
+  if (group.is_outside_flood && !group.uses_handshakes) {
+    return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_OUTSIDE_SIGNATURE};
+  }
+  if (!get_ceiling(traffic, group)) {
+    return {wire::VERDICT_UNDECIDED, wire::VERDICT_REASON_NO_CEILING};
+  }
+  if (!is_above_ceiling && traffic.get_rate_pps() > 0) {
+    return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_WITHIN_CEILING};
+  }
+  return {wire::VERDICT_UNDECIDED, wire::VERDICT_REASON_TOO_FEW_LABELS};
+}
+
+// Takes the first layer that the back end supports: the signature, classes, or a plain limit.
+LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
+                          const FloodFigures& figures, const RuleLayers& layers) {
+  const double link_pps = std::max(traffic.peak_pps, traffic.delivered_pps);
+  const double flood_pps = std::max({figures.flood_pps, link_pps, kMinFloodPps});
+  const double link_fraction = link_pps / flood_pps;
+  const double share_pps =
+      link_fraction * figures.tolerated_pps.value_or(kDefaultToleratedFraction * flood_pps);
+  const double ceiling_pps = get_ceiling(traffic, group).value_or(0);
+  if (group.is_signature && layers.has_signature) {
+    const double normal_pps = std::max(traffic.client_pps, std::min(group.normal_pps, ceiling_pps));
+    const double rate_pps = 2 * normal_pps + share_pps;
+    return {.filter = group.filter, .rate_pps = rate_pps, .flood_threshold_pps = rate_pps};
+  }
+
+  // The handshakes of a signature's samples say nothing about the vector's other packets.
+  const bool knows_clients = group.uses_handshakes && !group.is_signature;
+  const double client_pps = knows_clients ? traffic.client_pps : 0;
+  const double allowance_pps = knows_clients ? 2 * client_pps : ceiling_pps;
+  const bool may_have_clients =
+      !knows_clients || traffic.complete_count > 0 || group.may_hide_clients;
+  std::optional<double> capacity_pps = figures.capacity_pps;
+  if (!capacity_pps && group.uses_handshakes) capacity_pps = figures.answered_pps;
+  const double served_pps = may_have_clients && capacity_pps && !figures.tolerated_pps
+                                ? link_fraction * *capacity_pps
+                                : share_pps;
+  LimitDecision rule{.filter = group.plain_filter,
+                     .rate_pps = std::max(allowance_pps + share_pps, served_pps),
+                     .flood_threshold_pps = allowance_pps + share_pps};
+  if (group.plain_filter.vector != wire::VECTOR_TCP_SYN) return rule;
+  if (layers.has_verified_class) rule.verified_pps = 2 * client_pps;
+  if (!layers.has_retransmitted_class) return rule;
+
+  rule.retransmitted_pps = std::max({allowance_pps, served_pps, kMinLimitPps});
+  rule.rate_pps = allowance_pps + share_pps;
+  if (knows_clients) {
+    // A flood that counts cannot show must remain visible in the handshakes.
+    const bool is_counted = std::max(traffic.offered_pps, traffic.delivered_pps) >
+                            kMinCountedFloodFactor * client_pps + share_pps;
+    rule.rate_pps = (is_counted ? 0 : client_pps) + share_pps;
+    rule.flood_threshold_pps += client_pps;
+  }
+  return rule;
+}
+
+}  // namespace
+
+void LinkTraffic::add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps) {
+  ++sample_count;
+  delivered_pps += weight_pps;
+  if (handshake == Handshake::kIncomplete) ++incomplete_count;
+  if (handshake != Handshake::kComplete) return;
+  ++complete_count;
+  client_pps += handshake_weight_pps;
+}
+
+double LinkTraffic::get_rate_pps() const {
+  const double implied_pps =
+      sample_count == 0 ? 0 : delivered_pps * get_lower_bound(sample_count) / sample_count;
+  return std::max({peak_pps, offered_pps, implied_pps});
+}
+
+double FloodFigures::get_negligible_pps() const {
+  return std::max(kMinFloodPps, kNegligibleFraction * victim_pps);
+}
+
+LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& group,
+                           const FloodFigures& figures, const RuleLayers& layers) {
+  LimitDecision decision = choose_rule(traffic, group, figures, layers);
+  decision.rate_pps = std::max(kMinLimitPps, std::ceil(decision.rate_pps));
+  decision.verified_pps = std::ceil(decision.verified_pps);
+  decision.retransmitted_pps = std::ceil(decision.retransmitted_pps);
+  double& threshold_pps = decision.flood_threshold_pps;
+  threshold_pps =
+      std::max(kMinFloodPps, threshold_pps + kSignificantDeviations * std::sqrt(threshold_pps));
+
+  std::tie(decision.verdict, decision.reason) = judge_traffic(traffic, group);
+  if (decision.is_flood() && traffic.get_rate_pps() < figures.get_negligible_pps()) {
+    decision.verdict = wire::VERDICT_LEGITIMATE;
+    decision.reason = wire::VERDICT_REASON_NEGLIGIBLE_SHARE;
+  }
+  return decision;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,72 @@
+// The last of the three functions that decide on a limit. It judges one group of the traffic on one
+// link, from that link's samples and counts and the victim's figures alone. The ingress calls it
+// for an order that travels with a query, and the victim to name entries and to renew limits.
+// docs/evidence.md states the rules in words.
+#pragma once
+
+#include <optional>
+
+#include "profile/labels.h"
+#include "proto/incident.pb.h"
+
+namespace bifrost {
+
+// The part of a flood that is tolerated unless the operator states a rate.
+inline constexpr double kDefaultToleratedFraction = 0.005;
+
+// One group's traffic on one link.
+struct LinkTraffic {
+  uint32_t sample_count = 0;
+  uint32_t vector_sample_count = 0;  // Of all groups with the same plain filter.
+  uint32_t complete_count = 0;
+  uint32_t incomplete_count = 0;
+  // What the samples imply, which is after any limit. Both are 0 if their weights are relative.
+  double delivered_pps = 0;
+  double client_pps = 0;  // Of the SYNs whose handshakes complete.
+  // The probe's counts, which are before any limit. Both are 0 if unknown.
+  double offered_pps = 0;
+  double peak_pps = 0;  // Of the retention window.
+  std::optional<double> ceiling_pps;
+
+  void add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps);
+  // The rate at the samples' time, erring low.
+  double get_rate_pps() const;
+};
+
+struct FloodFigures {
+  double victim_pps = 0;  // The recent peak at the victim's own probes.
+  double flood_pps = 0;   // The same before the limits, which rests on other members' counts.
+  std::optional<double> tolerated_pps;  // The operator's.
+  std::optional<double> capacity_pps;   // The operator's.
+  std::optional<double> answered_pps;   // The most SYNs that the victim answered in a second.
+
+  // Less than this is scanning or noise, and condemns no link. No other member can raise it.
+  double get_negligible_pps() const;
+};
+
+// What the link's back end can enforce.
+struct RuleLayers {
+  bool has_signature = false;  // The group's filter.
+  bool has_verified_class = false;
+  bool has_retransmitted_class = false;
+};
+
+struct LimitDecision {
+  wire::Verdict verdict = wire::VERDICT_UNDECIDED;
+  wire::VerdictReason reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
+  // The rule, also for the other verdicts, because a lease may exist or an operator may order one.
+  TrafficFilter filter;
+  double rate_pps = 0;
+  double verified_pps = 0;
+  double retransmitted_pps = 0;
+  double flood_threshold_pps = 0;  // A higher count of the rule's match shows that the flood lasts.
+
+  bool is_flood() const { return verdict == wire::VERDICT_FLOOD; }
+  bool has_classes() const { return verified_pps > 0 || retransmitted_pps > 0; }
+  bool operator==(const LimitDecision&) const = default;
+};
+
+LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& group,
+                           const FloodFigures& figures, const RuleLayers& layers);
+
+}  // namespace bifrost

@@ -1,0 +1,83 @@
+#include "incident/link_counts.h"
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+// The longest status interval, plus the longest timeout.
+constexpr Duration kMaxCountAge = 15s;
+constexpr Duration kMinDropInterval = kEvidenceWindow;
+
+}  // namespace
+
+void LinkCounts::record_outcome(const RoundOutcome& outcome) {
+  for (const auto& [asn, report] : outcome.reports) {
+    MemberCounts& member = members_[asn];
+    if (member.time > outcome.query_time) continue;
+    member = {outcome.query_time,
+              outcome.filters,
+              {},
+              measure_drops(asn, report, member.drops, outcome.query_time)};
+    for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
+      member.reports[link.link] = link.rates;
+    }
+  }
+}
+
+LinkCounts::DropsByRule LinkCounts::measure_drops(Asn asn, const wire::EnforcementReport& report,
+                                                  const DropsByRule& previous, TimePoint time) {
+  DropsByRule rules;
+  for (const wire::LeaseStatus& lease : report.leases()) {
+    const auto filter = from_wire(lease.limit().filter());
+    if (!filter || !lease.has_dropped_packet_count()) continue;
+    const std::pair key(DirectedLink{asn, LinkId{lease.limit().link()}, lease.limit().direction()},
+                        *filter);
+    RuleDrops& drops = rules[key] = {lease.dropped_packet_count(), time};
+    const auto known = previous.find(key);
+    if (known == previous.end() || drops.packet_count < known->second.packet_count) continue;
+    // The enforcer reads the counter only now and then, so a short interval gives no rate.
+    const Duration interval = time - known->second.change_time;
+    if (interval < kMinDropInterval) {
+      drops = known->second;
+    } else {
+      drops.pps = static_cast<double>(drops.packet_count - known->second.packet_count) /
+                  to_seconds(interval);
+    }
+  }
+  return rules;
+}
+
+std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
+                                                const TrafficFilter& filter, TimePoint now) const {
+  const auto found = members_.find(link.asn);
+  if (found == members_.end() || found->second.time < now - kMaxCountAge) return std::nullopt;
+  std::optional<LinkCount> count = find_probe_count(found->second, link, filter);
+  const auto drops = found->second.drops.find({link, filter});
+  if (count && drops != found->second.drops.end() && drops->second.pps > count->peak_pps) {
+    count->offered_pps += drops->second.pps;
+    count->peak_pps = std::max(count->peak_pps, count->offered_pps);
+  }
+  return count;
+}
+
+std::optional<LinkCount> LinkCounts::find_probe_count(const MemberCounts& member,
+                                                      const DirectedLink& link,
+                                                      const TrafficFilter& filter) {
+  const size_t index = std::ranges::find(*member.filters, filter) - member.filters->begin();
+  if (index == member.filters->size()) return std::nullopt;
+  const auto reports = member.reports.find(link);
+  if (reports == member.reports.end()) return LinkCount{.time = member.time};
+  if (index >= reports->second.size()) return std::nullopt;
+  const wire::RateReport& report = reports->second[index];
+  if (report.counted_ms() == 0 && report.offered_pps() == 0) return std::nullopt;
+  return LinkCount{
+      .time = member.time,
+      .offered_pps = report.offered_pps(),
+      .peak_pps = report.peak_pps(),
+      .peak_time = member.time - 1ms * report.peak_age_ms(),
+      .counted_duration = 1ms * report.counted_ms(),
+      .ceiling_pps = report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt};
+}
+
+}  // namespace bifrost

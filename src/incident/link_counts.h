@@ -1,0 +1,54 @@
+// The members' latest packet counts for an incident's filters. Probes count before any limit, so
+// these show whether a flood lasts while its limit hides it from the victim.
+#pragma once
+
+#include <map>
+
+#include "incident/query_round.h"
+
+namespace bifrost {
+
+struct LinkCount {
+  TimePoint time;
+  double offered_pps = 0;
+  double peak_pps = 0;
+  TimePoint peak_time;
+  Duration counted_duration{};
+  std::optional<double> ceiling_pps;
+};
+
+class LinkCounts {
+ public:
+  void record_outcome(const RoundOutcome& outcome);
+
+  // Absent if the link's member or probe has not answered recently, or did not count `filter`.
+  std::optional<LinkCount> find_count(const DirectedLink& link, const TrafficFilter& filter,
+                                      TimePoint now) const;
+
+ private:
+  // XDP drops a packet before a probe on the same router sees it, so a count is at least the drops.
+  struct RuleDrops {
+    uint64_t packet_count = 0;
+    TimePoint change_time;
+    double pps = 0;
+  };
+  using DropsByRule = std::map<std::pair<DirectedLink, TrafficFilter>, RuleDrops>;
+
+  struct MemberCounts {
+    TimePoint time = TimePoint::min();
+    std::shared_ptr<const std::vector<TrafficFilter>> filters;
+    // In the order of `filters`. A link that is absent had no traffic.
+    std::map<DirectedLink, std::vector<wire::RateReport>> reports;
+    DropsByRule drops;
+  };
+
+  static DropsByRule measure_drops(Asn asn, const wire::EnforcementReport& report,
+                                   const DropsByRule& previous, TimePoint time);
+  static std::optional<LinkCount> find_probe_count(const MemberCounts& member,
+                                                   const DirectedLink& link,
+                                                   const TrafficFilter& filter);
+
+  std::map<Asn, MemberCounts> members_;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,196 @@
+#include "incident/measurement.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+// Of a round's SYNs. The others remain a uniform sample, in case the victim answers selectively.
+constexpr double kMaxHandshakeFraction = 0.75;
+// More than twice the usual rate of completed handshakes, plus this, is a crowd.
+constexpr double kCrowdMarginPps = 10;
+
+double get_packet_count(const wire::SampleResponse& response) {
+  return std::max<double>(response.offered_count(), response.samples().ages_ms_size());
+}
+
+std::optional<uint8_t> get_ttl(const std::string& ttls, size_t index) {
+  return index < ttls.size() ? std::optional(static_cast<uint8_t>(ttls[index])) : std::nullopt;
+}
+
+std::vector<size_t> select_indexes(size_t count, size_t max_count) {
+  std::vector<size_t> indexes(count);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return select_evenly(indexes, max_count);
+}
+
+void widen_errors(const SampleBatchView& batch, Duration clock_error, SampleSet& samples) {
+  if (batch.empty()) return;
+  // SampleSet::encode_batch() adds the path delay again.
+  samples.widen_errors({.error_before = batch.get_window_before() - kMaxPathDelay + clock_error,
+                        .error_after = batch.get_window_after() + clock_error});
+}
+
+// The answered SYNs take the place of as many uniformly sampled ones, and share their weight.
+void add_samples(const wire::SampleResponse& response, size_t max_count,
+                 TimePoint handshake_end_time, WeightedSamples& output) {
+  const TimePoint reference_time(Duration(response.reference().time_ns()));
+  const SampleBatchView batch = *SampleBatchView::create(response.samples());
+  const SampleBatchView answered = *SampleBatchView::create(response.handshakes().samples());
+  for (const SampleBatchView& each : {batch, answered}) {
+    widen_errors(each, Duration(response.reference().error_ns()), output);
+  }
+  const std::vector<size_t> indexes = select_indexes(batch.size(), max_count);
+  const double weight = get_packet_count(response) / std::max<double>(1, indexes.size());
+  std::vector<size_t> syn_indexes;
+  for (const size_t index : indexes) {
+    const Sample sample = batch.get_sample(index, reference_time);
+    if (matches_vector(sample.input, wire::VECTOR_TCP_SYN)) {
+      syn_indexes.push_back(index);
+    } else {
+      output.add_sample(sample, {weight, get_ttl(response.ttls(), index)});
+    }
+  }
+  const double syn_weight = weight * static_cast<double>(syn_indexes.size());
+  const size_t syn_budget = max_count - (indexes.size() - syn_indexes.size());
+  std::vector<size_t> answered_indexes = select_indexes(answered.size(), answered.size());
+  std::erase_if(answered_indexes, [&](size_t index) {
+    return reference_time - answered.get_age(index) > handshake_end_time;
+  });
+  answered_indexes =
+      select_evenly(answered_indexes,
+                    static_cast<size_t>(kMaxHandshakeFraction * static_cast<double>(syn_budget)));
+  const std::vector<uint32_t> completed =
+      *decode_index_set(response.handshakes().completed(), answered.size());
+  const size_t first_syn_index = output.samples.size();
+  boost::unordered_flat_map<DigestInput, size_t, std::hash<DigestInput>> answered_counts;
+  for (const size_t index : answered_indexes) {
+    output.add_sample(
+        answered.get_sample(index, reference_time),
+        {.ttl = get_ttl(response.handshakes().ttls(), index),
+         .handshake = std::ranges::binary_search(completed, index) ? Handshake::kComplete
+                                                                   : Handshake::kIncomplete,
+         .handshake_weight = syn_weight / static_cast<double>(answered_indexes.size())});
+    ++answered_counts[output.samples.back().input];
+  }
+  for (const size_t index : select_evenly(syn_indexes, syn_budget - answered_indexes.size())) {
+    const Sample sample = batch.get_sample(index, reference_time);
+    const auto duplicate = answered_counts.find(sample.input);
+    if (duplicate != answered_counts.end() && duplicate->second > 0) {
+      --duplicate->second;
+    } else {
+      output.add_sample(sample, {.ttl = get_ttl(response.ttls(), index)});
+    }
+  }
+  const auto syn_details = std::span(output.details).subspan(first_syn_index);
+  for (SampleDetail& detail : syn_details) {
+    detail.weight = syn_weight / static_cast<double>(syn_details.size());
+  }
+}
+
+void add_rate(std::optional<double>& sum, double pps) {
+  sum = sum.value_or(0) + pps;
+}
+
+void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
+  const wire::NormalProfile& message = response.profile();
+  NormalTraffic& normal = profile.normal;
+  const SampleBatchView batch = *SampleBatchView::create(message.samples());
+  for (size_t index = 0; index < batch.size(); ++index) {
+    normal.packets.push_back({.input = batch.get_input(index),
+                              .ttl = get_ttl(message.ttls(), index),
+                              .weight_pps = message.weights_pps(static_cast<int>(index))});
+  }
+  if (message.ceilings_pps_size() < wire::Vector_ARRAYSIZE) normal.ceilings_pps.reset();
+  if (normal.ceilings_pps) {
+    std::ranges::transform(*normal.ceilings_pps, message.ceilings_pps(),
+                           normal.ceilings_pps->begin(), std::plus{});
+  }
+  const wire::HandshakeReport& handshakes = response.handshakes();
+  if (!handshakes.are_answers_visible()) return;
+  normal.are_answers_visible = true;
+  add_rate(profile.peak_answered_pps, handshakes.peak_answered_pps());
+  add_rate(profile.completed_pps, handshakes.completed_pps());
+  if (handshakes.has_usual_completed_pps()) {
+    add_rate(profile.usual_completed_pps, handshakes.usual_completed_pps());
+  }
+}
+
+// Takes each probe's most frequent sources first.
+std::vector<Prefix> merge_verified_sources(std::span<const wire::SampleResponse* const> responses) {
+  std::vector<Prefix> merged;
+  std::set<Prefix> known;
+  for (const wire::SampleResponse* response : responses) {
+    std::vector<Prefix> sources = *decode_source_networks(response->verified_sources());
+    if (responses.size() == 1) return sources;
+    sources.resize(std::min(sources.size(), kMaxVerifiedSourceCount / responses.size()));
+    std::ranges::copy_if(sources, std::back_inserter(merged),
+                         [&](const Prefix& source) { return known.insert(source).second; });
+  }
+  return merged;
+}
+
+VictimProfile combine_profiles(std::span<const wire::SampleResponse* const> responses) {
+  VictimProfile profile;
+  profile.normal.ceilings_pps.emplace();
+  for (const wire::SampleResponse* response : responses) add_profile(*response, profile);
+  profile.normal.has_crowd =
+      profile.completed_pps > 2 * profile.usual_completed_pps.value_or(0) + kCrowdMarginPps;
+  profile.verified_sources = merge_verified_sources(responses);
+  return profile;
+}
+
+}  // namespace
+
+bool is_valid_response(const wire::SampleResponse& response) {
+  const auto is_rate = [](double value) { return std::isfinite(value) && value >= 0; };
+  const wire::HandshakeReport& handshakes = response.handshakes();
+  const wire::NormalProfile& profile = response.profile();
+  return SampleBatchView::create(response.samples()) &&
+         SampleBatchView::create(handshakes.samples()) &&
+         SampleBatchView::create(profile.samples()) &&
+         decode_index_set(handshakes.completed(), handshakes.samples().ages_ms_size()) &&
+         decode_source_networks(response.verified_sources()) &&
+         profile.weights_pps_size() == profile.samples().ages_ms_size() &&
+         std::ranges::all_of(profile.weights_pps(), is_rate) &&
+         std::ranges::all_of(profile.ceilings_pps(), is_rate) &&
+         std::ranges::all_of(std::array{response.rates().offered_pps(), response.rates().peak_pps(),
+                                        handshakes.peak_answered_pps(), handshakes.completed_pps(),
+                                        handshakes.usual_completed_pps()},
+                             is_rate);
+}
+
+Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
+                              size_t max_sample_count, TimePoint handshake_end_time,
+                              TimePoint now) {
+  Measurement measurement;
+  double total_packet_count = 0;
+  double max_peak_pps = 0;
+  for (const wire::SampleResponse* response : responses) {
+    const wire::RateReport& rates = response->rates();
+    measurement.offered_pps += rates.offered_pps();
+    measurement.packet_count += static_cast<double>(rates.observed_packet_count());
+    measurement.peak_pps += rates.peak_pps();
+    total_packet_count += get_packet_count(*response);
+    if (rates.peak_pps() < max_peak_pps) continue;
+    max_peak_pps = rates.peak_pps();
+    measurement.peak_time = now - 1ms * rates.peak_age_ms();
+  }
+  if (max_sample_count == 0 || responses.empty()) return measurement;
+  for (const wire::SampleResponse* response : responses) {
+    const double fraction = total_packet_count > 0
+                                ? get_packet_count(*response) / total_packet_count
+                                : 1 / static_cast<double>(responses.size());
+    add_samples(*response, std::ceil(fraction * static_cast<double>(max_sample_count)),
+                handshake_end_time, measurement.samples);
+  }
+  measurement.profile = combine_profiles(responses);
+  return measurement;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,37 @@
+// What the victim's probes report at one time, combined over the links that carry its traffic.
+#pragma once
+
+#include "evidence/sample_set.h"
+#include "profile/labels.h"
+#include "proto/probe.pb.h"
+
+namespace bifrost {
+
+// Reported only with samples.
+struct VictimProfile {
+  NormalTraffic normal;
+  std::optional<double> peak_answered_pps;
+  std::optional<double> completed_pps;
+  std::optional<double> usual_completed_pps;
+  std::vector<Prefix> verified_sources;
+};
+
+struct Measurement {
+  bool is_available = false;  // At least one probe answered.
+  bool is_complete = false;   // No traffic to the victim bypassed the probes that answered.
+  double offered_pps = 0;
+  double packet_count = 0;  // Behind offered_pps.
+  double peak_pps = 0;
+  TimePoint peak_time;  // End of the busiest link's busiest second.
+  WeightedSamples samples;
+  std::optional<VictimProfile> profile;
+};
+
+bool is_valid_response(const wire::SampleResponse& response);
+
+// `responses` are valid. The samples include the answered SYNs, which an overwhelmed victim's
+// uniform sample would hardly contain, up to `handshake_end_time`.
+Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
+                              size_t max_sample_count, TimePoint handshake_end_time, TimePoint now);
+
+}  // namespace bifrost

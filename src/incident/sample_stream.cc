@@ -1,0 +1,36 @@
+#include "incident/sample_stream.h"
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+
+void SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
+                                 const NormalTraffic& normal,
+                                 std::span<const LimitedTraffic> limited) {
+  std::vector<const WeightedSamples*> batches{&samples};
+  const TimePoint newest_time = samples.samples.empty() ? TimePoint{} : samples.get_newest_time();
+  for (const EvidenceWindow::Round& round : window.get_rounds()) {
+    if (round.oldest_time >= newest_time - kEvidenceWindow) {
+      batches.push_back(&round.result->get_samples());
+    }
+  }
+  const double pps_per_packet = get_pps_per_packet(batches);
+  std::vector<ObservedPacket> packets;
+  for (const WeightedSamples* batch : batches) {
+    for (size_t index = 0; index < batch->samples.size(); ++index) {
+      packets.push_back(batch->get_packet(index, pps_per_packet > 0 ? pps_per_packet : 1));
+    }
+  }
+  groups = label_samples({.filter = filter,
+                          .samples = packets,
+                          .has_rates = pps_per_packet > 0,
+                          .normal = normal,
+                          .limited = limited});
+}
+
+void SampleStream::update_entries() {
+  found_groups = groups;
+  found = find_entries(window, found_groups);
+}
+
+}  // namespace bifrost

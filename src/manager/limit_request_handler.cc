@@ -1,0 +1,70 @@
+#include "manager/limit_request_handler.h"
+
+#include "common/fault_counter.h"
+#include "common/protocol_limits.h"
+#include "lease/lease.h"
+#include "lease/limit_request.h"
+
+namespace bifrost {
+namespace {
+
+// Any incident of the requester may hold it, and a revoked one counts too.
+bool has_lease(const wire::EnforcementReport& report, const wire::Limit& limit) {
+  return std::ranges::any_of(report.leases(), [&](const wire::LeaseStatus& status) {
+    return status.limit().link() == limit.link() &&
+           status.limit().direction() == limit.direction() &&
+           from_wire(status.limit().filter()) == *from_wire(limit.filter());
+  });
+}
+
+}  // namespace
+
+bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Link& link,
+                                       const wire::LookupResponse& response,
+                                       std::function<void()> on_done) {
+  const wire::Query& query = request.request->query();
+  const auto result =
+      std::ranges::find(response.results(), wire::DIRECTION_IN, &wire::DirectionResult::direction);
+  if (!query.has_limit_request() || !query.has_watch() || !link.is_edge() ||
+      result == response.results().end() || result->matches().empty()) {
+    return false;
+  }
+  auto limits = decide_requested_limits(query, link.id, *result,
+                                        orders_.get_link_enforcer(link.id).rule_features);
+  if (!limits) {
+    static FaultCounter counter("invalid_limit_requests_total",
+                                "Queries whose limit request was malformed.");
+    counter.record(loop_, "ignored a limit request of {}: {}", request.origin,
+                   limits.error().message);
+    return false;
+  }
+  if (limits->empty()) return false;
+
+  const wire::EnforcementReport report =
+      orders_.build_report(request.origin, from_wire(query.watch().filter())->destination);
+  const auto message = std::make_shared<wire::Request>();
+  wire::Order& order = *message->mutable_order();
+  Duration age{};
+  for (RequestedLimit& limit : *limits) {
+    const Duration bucket_age = loop_.now() - request.reference.time + limit.bucket_age;
+    if (bucket_age >= kNonceLifetime || has_lease(report, get_ordered_limit(limit.order))) continue;
+    age = std::max(age, bucket_age);
+    *order.add_limits() = std::move(limit.order);
+  }
+  if (order.limits().empty()) return false;
+  static auto& counter = get_counter("requested_limits_total",
+                                     "Limits that this member decided on a query's arrival.");
+  counter.Increment(order.limits_size());
+  order.set_incident_id(request.request->incident_id());
+  order.set_target_asn(local_asn_.value);
+  order.set_nonce(orders_.create_nonce(request.origin, age));
+  if (query.limit_request().has_latest_alert()) {
+    *order.mutable_latest_alert() = query.limit_request().latest_alert();
+  }
+  orders_.handle_order(
+      {request.origin, message, request.reference, request.deadline},
+      [on_done = std::move(on_done)](const wire::Answer& /*answer*/) { on_done(); });
+  return true;
+}
+
+}  // namespace bifrost

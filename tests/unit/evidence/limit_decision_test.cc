@@ -1,0 +1,182 @@
+#include "evidence/limit_decision.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+namespace bifrost {
+namespace {
+
+constexpr RuleLayers kAllLayers{true, true, true};
+
+TrafficGroup make_group(Vector vector = wire::VECTOR_TCP_SYN) {
+  const TrafficFilter filter{*parse_prefix("198.18.0.1"), vector};
+  return {.filter = filter, .plain_filter = filter};
+}
+
+TrafficGroup make_handshake_group() {
+  TrafficGroup group = make_group();
+  group.uses_handshakes = true;
+  return group;
+}
+
+// The link has `client_pps` of clients and `flood_pps` of flood, and one sample per 10 pps.
+LinkTraffic make_syn_traffic(uint32_t client_pps, uint32_t flood_pps) {
+  LinkTraffic traffic;
+  for (uint32_t pps = 0; pps < client_pps + flood_pps; pps += 10) {
+    traffic.add_sample(pps < client_pps ? Handshake::kComplete : Handshake::kIncomplete, 10, 10);
+  }
+  traffic.offered_pps = traffic.peak_pps = client_pps + flood_pps;
+  return traffic;
+}
+
+struct DecisionInput {
+  LinkTraffic traffic;
+  TrafficGroup group;
+  FloodFigures figures;
+  RuleLayers layers;
+
+  LimitDecision decide() const { return decide_limit(traffic, group, figures, layers); }
+};
+
+// Covers every scale from 0 to 10 million.
+double draw_rate() {
+  return std::floor(std::pow(10, *rc::gen::resize(100, rc::gen::inRange(-10, 70)) / 10.0));
+}
+
+std::optional<double> draw_optional_rate() {
+  return *rc::gen::arbitrary<bool>() ? std::optional(draw_rate()) : std::nullopt;
+}
+
+DecisionInput draw_input() {
+  const auto draw_flag = [] { return *rc::gen::arbitrary<bool>(); };
+  const auto draw_count = [] { return static_cast<uint32_t>(std::sqrt(draw_rate())); };
+  DecisionInput input{.group = make_group(),
+                      .figures = {draw_rate(), draw_rate(), draw_optional_rate(),
+                                  draw_optional_rate(), draw_optional_rate()},
+                      .layers = {draw_flag(), draw_flag(), draw_flag()}};
+  LinkTraffic& traffic = input.traffic;
+  traffic = {.complete_count = draw_count(), .incomplete_count = draw_count()};
+  traffic.sample_count = traffic.complete_count + traffic.incomplete_count + draw_count();
+  traffic.vector_sample_count = traffic.sample_count + draw_count();
+  traffic.delivered_pps = draw_rate();
+  traffic.client_pps = traffic.complete_count > 0 ? draw_rate() : 0;
+  traffic.offered_pps = draw_rate();
+  traffic.peak_pps = traffic.offered_pps + draw_rate();
+  traffic.ceiling_pps = draw_optional_rate();
+  TrafficGroup& group = input.group;
+  group.is_signature = draw_flag();
+  if (group.is_signature) group.filter.upper_layer_length = 20;
+  group.ceiling_pps = draw_optional_rate();
+  group.uses_handshakes = draw_flag();
+  group.is_outside_flood = draw_flag();
+  group.uses_rate_test = !group.uses_handshakes && !group.is_outside_flood;
+  group.may_hide_clients = draw_flag();
+  return input;
+}
+
+RC_GTEST_PROP(LimitDecisionTest, CompletingLinkIsNeverFlood, ()) {
+  DecisionInput input = draw_input();
+  input.traffic.complete_count += 10;
+  input.traffic.incomplete_count = input.traffic.complete_count / 9;
+  RC_ASSERT(input.decide().verdict == wire::VERDICT_LEGITIMATE);
+}
+
+RC_GTEST_PROP(LimitDecisionTest, UnlabelledLinkWithinCeilingIsNeverFlood, ()) {
+  DecisionInput input = draw_input();
+  input.group.is_signature = false;
+  input.traffic.complete_count = input.traffic.incomplete_count = 0;
+  input.traffic.ceiling_pps = std::max(input.traffic.peak_pps, input.traffic.delivered_pps);
+  RC_ASSERT(!input.decide().is_flood());
+}
+
+RC_GTEST_PROP(LimitDecisionTest, LimitOnRatesAlonePassesCeiling, ()) {
+  const DecisionInput input = draw_input();
+  const LimitDecision decision = input.decide();
+  if (decision.reason != wire::VERDICT_REASON_ABOVE_CEILING) return;
+  RC_ASSERT(decision.rate_pps >=
+            input.traffic.ceiling_pps.value_or(input.group.ceiling_pps.value_or(INFINITY)));
+}
+
+RC_GTEST_PROP(LimitDecisionTest, ThirdOfAnswersIncompleteIsFlood, ()) {
+  DecisionInput input = draw_input();
+  input.traffic.incomplete_count += 30;
+  input.traffic.complete_count = 2 * input.traffic.incomplete_count;
+  input.traffic.sample_count = 3 * input.traffic.incomplete_count;
+  input.traffic.peak_pps = std::max(10.0, 0.01 * input.figures.victim_pps);
+  RC_ASSERT(input.decide().reason == wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE);
+}
+
+RC_GTEST_PROP(LimitDecisionTest, SettingsAndBackEndChangeNoVerdict, ()) {
+  DecisionInput input = draw_input();
+  const LimitDecision decision = input.decide();
+  input.figures.tolerated_pps = draw_optional_rate();
+  input.figures.capacity_pps = draw_optional_rate();
+  input.figures.flood_pps = draw_rate();
+  input.layers = kAllLayers;
+  RC_ASSERT(input.decide().reason == decision.reason);
+}
+
+RC_GTEST_PROP(LimitDecisionTest, RuleIsFiniteSupportedAndRisesWithToleratedRate, ()) {
+  DecisionInput input = draw_input();
+  input.figures.tolerated_pps = draw_rate();
+  const LimitDecision decision = input.decide();
+  RC_ASSERT(std::isfinite(decision.rate_pps + decision.verified_pps + decision.retransmitted_pps));
+  RC_ASSERT(decision.rate_pps >= 1);
+  RC_ASSERT(input.layers.has_signature || decision.filter == input.group.plain_filter);
+  RC_ASSERT(input.layers.has_verified_class || decision.verified_pps == 0);
+  RC_ASSERT(input.layers.has_retransmitted_class || decision.retransmitted_pps == 0);
+  *input.figures.tolerated_pps += draw_rate();
+  RC_ASSERT(input.decide().rate_pps >= decision.rate_pps);
+}
+
+TEST(LimitDecisionTest, TakesFirstSupportedLayer) {
+  const FloodFigures figures{.flood_pps = 20'200, .answered_pps = 5000};
+  const LinkTraffic traffic = make_syn_traffic(200, 20'000);
+  const LimitDecision classes = decide_limit(traffic, make_handshake_group(), figures, kAllLayers);
+  EXPECT_EQ(classes.rate_pps, 101);
+  EXPECT_EQ(classes.verified_pps, 400);
+  EXPECT_EQ(classes.retransmitted_pps, 5000);
+  EXPECT_EQ(decide_limit(traffic, make_handshake_group(), figures, {}).rate_pps, 5000);
+
+  TrafficGroup signature = make_handshake_group();
+  signature.is_signature = true;
+  signature.filter.pattern.tcp_window = 512;
+  const LinkTraffic flood = make_syn_traffic(0, 20'000);
+  const LimitDecision narrow = decide_limit(flood, signature, figures, kAllLayers);
+  EXPECT_EQ(narrow.filter, signature.filter);
+  EXPECT_EQ(narrow.rate_pps, 100);
+  EXPECT_FALSE(narrow.has_classes());
+  EXPECT_EQ(decide_limit(flood, signature, figures, {}).filter, signature.plain_filter);
+}
+
+TEST(LimitDecisionTest, ExplicitToleratedRateReplacesCapacity) {
+  const FloodFigures figures{.flood_pps = 20'200, .tolerated_pps = 50, .capacity_pps = 9000};
+  EXPECT_EQ(
+      decide_limit(make_syn_traffic(200, 20'000), make_handshake_group(), figures, {}).rate_pps,
+      450);
+}
+
+TEST(LimitDecisionTest, SmallFloodStaysVisibleBehindClasses) {
+  const LimitDecision decision =
+      decide_limit(make_syn_traffic(430, 450), make_handshake_group(), {}, kAllLayers);
+  EXPECT_TRUE(decision.is_flood());
+  EXPECT_GT(decision.rate_pps, 430);
+}
+
+TEST(LimitDecisionTest, ScannersCondemnNoLink) {
+  const LimitDecision decision = decide_limit(make_syn_traffic(0, 300), make_handshake_group(),
+                                              {.victim_pps = 1e6}, kAllLayers);
+  EXPECT_EQ(decision.reason, wire::VERDICT_REASON_NEGLIGIBLE_SHARE);
+}
+
+TEST(LimitDecisionTest, UnlabelledLinkWithoutRateTestOrCeilingIsUndecided) {
+  LinkTraffic traffic{.sample_count = 1000, .peak_pps = 5000};
+  EXPECT_EQ(decide_limit(traffic, make_handshake_group(), {}, {}).reason,
+            wire::VERDICT_REASON_NO_CEILING);
+  traffic.ceiling_pps = 100;
+  EXPECT_EQ(decide_limit(traffic, make_handshake_group(), {}, {}).reason,
+            wire::VERDICT_REASON_TOO_FEW_LABELS);
+}
+
+}  // namespace
+}  // namespace bifrost
