@@ -10,7 +10,8 @@ using lab::Json;
 
 constexpr double kFirstFloodSeconds = 1;
 constexpr double kDetectionSeconds = 2;
-constexpr double kLegitimateLeadSeconds = 12;
+// The first flood has 12 s of history.
+constexpr double kWarmUpSeconds = 11;
 constexpr size_t kFailedMemberCount = 4;
 
 class WaveScheduler {
@@ -25,7 +26,7 @@ class WaveScheduler {
       for (int rank = 0; rank < kIncidentsPerWave; ++rank) schedule_incident(wave, rank);
       if (options_.has_faults) add_faults(wave);
     }
-    scenario_["warm_up_s"] = kLegitimateLeadSeconds - kFirstFloodSeconds;
+    scenario_["warm_up_s"] = kWarmUpSeconds;
     // The outcome of the last connections is known when their timeout has passed.
     scenario_["duration_s"] = get_start_s(options_.wave_count) + lab::kConnectTimeoutSeconds;
   }
@@ -46,13 +47,14 @@ class WaveScheduler {
     return scenario_["flows"][2 * (wave * kIncidentsPerWave + rank) + (is_flood ? 0 : 1)];
   }
 
+  // Like a real victim's, the clients predate the probes. A flow that starts later is a crowd.
   void schedule_incident(int wave, int rank) {
     const double start_s = get_start_s(wave);
     const double stop_s = get_start_s(wave + 1);
     for (const bool is_flood : {true, false}) {
       get_flow(wave, rank, is_flood)
           .update({{"pps", get_flow(0, rank, is_flood)["pps"]},
-                   {"start_s", is_flood ? start_s : start_s - kLegitimateLeadSeconds},
+                   {"start_s", is_flood ? start_s : 0},
                    {"stop_s", stop_s}});
     }
     Json& alert = scenario_["alerts"][wave * kIncidentsPerWave + rank];

@@ -1,5 +1,6 @@
 // Starting a lab takes longer than an incident, so one lab plays several waves of incidents. A wave
 // has 20 simultaneous floods with Zipf sizes toward new destinations, and closes them at its end.
+// The floods' entries carry most of their victims' clients.
 #pragma once
 
 #include "lab/scenario/scenario.h"
