@@ -37,7 +37,7 @@ its 3 s timeout, by its client. The SYN at 3 s therefore never completes in time
 ## Links with a full routing table
 
 Drawing from a million destinations does not defeat pruning: 100 packets per bucket occupy 100 of 65,536
-slots, where the unscaled link fills them all. Filling them takes about 20,000 pps per direction, which
+slots, where the unscaled link fills them all. Filling them takes tens of thousands of pps per direction, which
 15,000 lab probes cannot have. Only the victims' slots are queried, so a dense link also sends one packet
 per second to another address in each victim's slot, and to its /16. With 8 networks and 2 incidents,
 pruned lookups fell from 60 per second to none, and the probes' lookups rose from 19 to 81. This depends
@@ -58,4 +58,4 @@ faults, but not their clients.
 | `long` | | 2.7; a day's history takes 18 s and 200 MB |
 
 These are single runs of 20 and 40 seeds on a loaded machine, with the decision core of 0.3.0. The
-profile is flat, with 15% in the allocator, so we did not optimize.
+profile is flat, with 18% in the allocator, so we did not optimize.
