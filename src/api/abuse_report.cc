@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
 
 #include "api/incident_report.h"
 #include "api/resources.h"
@@ -80,15 +81,15 @@ Json build_abuse_report(const wire::LeaseStatus& subject, const std::vector<wire
   };
   std::map<std::string, LeaseHistory> histories;
   std::map<std::string, const wire::LeaseSamples*> samples;
-  for (auto event = events.rbegin(); event != events.rend(); ++event) {
-    if (event->has_lease_samples()) {
-      samples.emplace(event->lease_samples().lease_id(), &event->lease_samples());
+  for (const wire::Event& event : std::views::reverse(events)) {
+    if (event.has_lease_samples()) {
+      samples.emplace(event.lease_samples().lease_id(), &event.lease_samples());
     }
     // An approval holds the status from before the decision.
-    if (event->lease().action() == wire::LEASE_ACTION_APPROVED) continue;
-    for (const wire::LeaseStatus& status : event->lease().leases()) {
+    if (event.lease().action() == wire::LEASE_ACTION_APPROVED) continue;
+    for (const wire::LeaseStatus& status : event.lease().leases()) {
       if (!is_covered(status)) continue;
-      histories[status.lease_id()].add_status(status, event->unix_ms() / 1e3);
+      histories[status.lease_id()].add_status(status, event.unix_ms() / 1e3);
     }
   }
   for (const wire::LeaseStatus& status : live_leases) {
@@ -125,8 +126,9 @@ Document describe_abuse_report(const Json& report) {
   for (const Json& lease : report.at("leases")) {
     if (lease.at("sample_headers").empty()) continue;
     document.push_back(describe_sample_headers(lease.at("sample_headers")));
-    document.back().paragraph = fmt::format("Seen by this member's probe on {}: {}.",
-                                            describe_link(lease), describe_traffic(lease));
+    document.back().paragraph =
+        fmt::format("Seen by this member's probe on {}: {}. Legitimate packets may match too.",
+                    describe_link(lease), describe_traffic(lease));
   }
   return document;
 }

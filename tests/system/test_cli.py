@@ -117,7 +117,8 @@ def test_unanswered_change_has_unknown_outcome(start_lab):
     assert "outcome is unknown" in run_program("bifrost", "alert", "198.18.0.1", *flags).stderr
     assert "outcome" not in run_program("bifrost", "status", *flags).stderr
     replica = lab.get_manager(VICTIM_ASN, 1)
-    wait_until(lambda: re.search(r"replica 0 .* UTC .*cannot take over", run_cli(replica, "status")))
+    expected_row = re.compile(r"replica 0 .* UTC .*cannot take over")
+    wait_until(lambda: expected_row.search(run_cli(replica, "status")))
 
 
 def test_watch_outlasts_manager_restart(start_lab, tmp_path):
