@@ -405,6 +405,7 @@ components:
             properties:
               leases: {$ref: "#/components/schemas/Leases"}
               copy_count: {type: integer, description: Replicas that hold the decision durably.}
+              stored_by_enforcer: {type: boolean, description: The enforcers hold a further copy.}
               applied: {type: boolean, description: False until the data plane has confirmed it.}
     Error:
       description: Status 503 comes with a Retry-After header.

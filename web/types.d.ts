@@ -134,7 +134,7 @@ interface Probe extends Peer {
 interface Enforcer extends Peer {
   name: string;
   data_plane_ready: boolean;
-  warnings?: string[];
+  warnings: string[];
   rule_count: number;
   max_rule_count: number;
 }

@@ -14,6 +14,7 @@ OrderService::DecisionCallback make_decision_callback(const ApiCall& call) {
     if (!outcome) return reply.send_error(outcome.error());
     reply.send_json({{"leases", convert_all(outcome->leases, convert_lease)},
                      {"copy_count", outcome->copy_count},
+                     {"stored_by_enforcer", outcome->is_stored_by_enforcer},
                      {"applied", outcome->is_applied}});
   };
 }
@@ -31,7 +32,12 @@ Result<> list_leases(Manager& manager, const ApiCall& call) {
 }
 
 Result<> approve_lease(Manager& manager, const ApiCall& call) {
-  manager.get_orders().approve_lease(call.id, std::nullopt, call.token.name,
+  BIFROST_ASSIGN(const auto name,
+                 call.get_choice("expected_state", {"any", "awaiting_approval", "revoked"}));
+  std::optional<wire::LeaseState> expected_state;
+  if (name == "awaiting_approval") expected_state = wire::LEASE_STATE_AWAITING_APPROVAL;
+  if (name == "revoked") expected_state = wire::LEASE_STATE_REVOKED;
+  manager.get_orders().approve_lease(call.id, expected_state, call.token.name,
                                      make_decision_callback(call));
   return {};
 }
@@ -114,6 +120,7 @@ void add_lease_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "POST",
                     .path = "/v1/leases/{id}/approval",
                     .handle = approve_lease,
+                    .query_names = {"expected_state"},
                     .needs_history = true});
 }
 

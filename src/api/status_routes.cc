@@ -30,10 +30,16 @@ Json convert_probe(const ProbeView& probe) {
 }
 
 Json convert_enforcer(const EnforcerView& enforcer) {
+  std::vector<std::string> warnings = enforcer.warnings;
+  if (enforcer.is_connected && enforcer.may_lack_decisions) {
+    warnings.emplace_back(
+        "it may have lost a revocation with its disk, so new leases need approval until a manager "
+        "has the complete history");
+  }
   return {{"name", enforcer.name},
           {"connected", enforcer.is_connected},
           {"data_plane_ready", enforcer.is_data_plane_ready},
-          {"warnings", enforcer.warnings},
+          {"warnings", warnings},
           {"router_wide", enforcer.is_router_wide},
           {"rule_count", enforcer.rule_count},
           {"max_rule_count", enforcer.max_rule_count}};

@@ -173,8 +173,9 @@ Document describe_lease_list(const Json& response) {
 Document describe_decision(const Json& response) {
   return {describe_leases(response.at("leases")),
           {.paragraph = fmt::format(
-               "The decision is stored on {} manager(s){}.", response.at("copy_count").dump(),
-               response.at("applied") ? " and applied"
+               "The decision is stored on {} manager(s){}{}.", response.at("copy_count").dump(),
+               response.at("stored_by_enforcer") ? " and the enforcer" : "",
+               response.at("applied") ? ", and applied"
                                       : ", but the data plane has NOT confirmed it yet")}};
 }
 

@@ -312,11 +312,13 @@ void add_lease_commands(CLI::App& app, const OperatorArgumentsPointer& arguments
       ->transform(make_choice_validator({"current", "ended"}));
   add_watch_options(list, arguments->common);
 
-  add_api_command(
+  CLI::App& approve = add_api_command(
       group, "approve", "Approve a lease, or lift its revocation", arguments,
-      make_request_command(arguments, "POST", "/v1/leases/{id}/approval", describe_decision))
-      .add_option("id", arguments->id, "Lease identifier")
-      ->required();
+      make_request_command(arguments, "POST", "/v1/leases/{id}/approval", describe_decision));
+  approve.add_option("id", arguments->id, "Lease identifier")->required();
+  approve.add_flag_callback(
+      "--unless-revoked", [arguments] { arguments->query["expected_state"] = "awaiting_approval"; },
+      "Fail if an operator has revoked the lease");
 
   CLI::App& revoke = add_api_command(group, "revoke", "Remove a limit and refuse its renewal",
                                      arguments, std::bind_front(revoke_leases, arguments));

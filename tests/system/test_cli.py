@@ -38,7 +38,7 @@ def test_incident_from_alert_to_closure(start_lab):
 
     (lease,) = wait_until(lambda: run_cli(ingress, "lease", "list", "--json")["leases"])
     assert "awaiting_approval" in run_cli(ingress, "lease", "list")
-    run_cli(ingress, "lease", "approve", lease["id"])
+    run_cli(ingress, "lease", "approve", lease["id"], "--unless-revoked")
     lab.wait_for_event("rule", action="install", link="c-edge")
 
     def has_drops_and_samples():
@@ -51,6 +51,8 @@ def test_incident_from_alert_to_closure(start_lab):
     }
     assert "revoked" in run_cli(ingress, "lease", "revoke", "--all")
     lab.wait_for_event("rule", action="remove", link="c-edge")
+    approval = ["lease", "approve", lease["id"], "--unless-revoked", "-c", ingress.config_file]
+    assert "is now revoked" in run_program("bifrost", *approval).stderr
     assert "lease_approved" in run_cli(ingress, "audit", "--incident", incident_id)
     assert "lease_approved" not in run_cli(ingress, "audit", "--destination", "198.18.0.2")
     ingress.restart()
