@@ -70,7 +70,7 @@ TEST(IncidentReportTest, KeepsMembersTextAsText) {
 
 TEST(IncidentJsonTest, ShowsVerdictsAndImpliesThoseOfEarlierReleases) {
   IncidentView view;
-  view.findings.add_ingress()->set_baseline_pps(5);
+  view.findings.add_ingress();
   view.findings.add_minor_entries();
   wire::IncidentFindings::Entry& entry = *view.findings.add_undecided_entries();
   entry.set_verdict(wire::VERDICT_UNDECIDED);
