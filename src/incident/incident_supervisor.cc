@@ -9,7 +9,7 @@ namespace {
 // A report may overtake its incident's opening event by this long.
 constexpr Duration kUnknownIncidentTimeout = 30s;
 constexpr size_t kMaxReplicaCount = 16384;
-// A new alert is acted on even while the replica catches up.
+// A new alert is acted on even during the replica's first catch-up.
 constexpr Duration kNewIncidentAge = 3s;
 // An alert shows a flood for this long. One host of a flooded prefix may receive too few packets
 // for its own driver to find a flood.
@@ -57,7 +57,7 @@ void IncidentSupervisor::update_replicas() {
     // the orders of a closed one. The sender of a refused alert has used another replica.
     const bool may_resume =
         catalog_.is_verified(*incident) || !catalog_.has_only_refused_alerts(*incident);
-    if (replica.get_driver() != nullptr || (may_resume && !is_catching_up)) {
+    if (replica.get_driver() != nullptr || (may_resume && !log_.is_starting())) {
       replica.update_role(build_settings(*incident), false);
     }
   }
@@ -211,12 +211,11 @@ DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
         catalog_.has_only_refused_alerts(*catalog_.find_primary(id))) {
       return true;
     }
-    return loop_.now() - creation_time > kNewIncidentAge &&
-           log_.get_state() == HistoryState::kCatchingUp;
+    return loop_.now() - creation_time > kNewIncidentAge && log_.is_starting();
   };
   // After an isolation, members may answer before the replica that has closed a duplicate does.
   callbacks.may_lack_close = [this] {
-    return loop_.now() < reconnection_deadline_ && !replica_set_.has_responsive_replica();
+    return loop_.now() < reconnection_deadline_ && log_.get_state() != HistoryState::kCurrent;
   };
   return callbacks;
 }

@@ -32,8 +32,16 @@ void ProcessLoop::run_blocking(std::function<void()> work, std::function<void()>
 }
 
 void ProcessLoop::set_paused(bool is_paused) {
-  is_paused_ = is_paused;
-  if (is_paused) return;
+  if (std::exchange(is_paused_, is_paused) == is_paused) return;
+  if (is_paused) {
+    pause_time_ = now();
+    if (pause_time_ - resume_time_ > previous_pause_) previous_pause_ = 0s;
+    return;
+  }
+  // As in the daemon, only consecutive pauses count as a shortage of CPU time.
+  resume_time_ = now();
+  const Duration pause = resume_time_ - pause_time_;
+  scheduling_delay_.add_sample(std::min(pause, std::exchange(previous_pause_, pause)), now());
   const double input_probability = resume_random_.draw_uniform(-0.5, 1.5);
   while (!overdue_timers_.empty() || !waiting_inputs_.empty()) {
     const bool prefers_input = resume_random_.draw_uniform(0, 1) < input_probability;

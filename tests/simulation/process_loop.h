@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "common/recent_peak.h"
 #include "tests/simulation/world.h"
 
 namespace bifrost::simulation {
@@ -24,6 +25,7 @@ class ProcessLoop final : public EventLoop {
   Timer schedule(Duration delay, std::function<void()> callback) override;
   void post(std::function<void()> callback) override { enqueue(0s, std::move(callback), false); }
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
+  Duration get_scheduling_delay() const override { return scheduling_delay_.get_delay(now()); }
   uint64_t generate_random() override { return process_random_(); }
 
   // Passes input from outside the process. Inputs that are due at the same time keep their order.
@@ -32,6 +34,9 @@ class ProcessLoop final : public EventLoop {
   }
 
   bool is_paused() const { return is_paused_; }
+  bool has_run_within(Duration interval) const {
+    return !is_paused_ || now() - pause_time_ < interval;
+  }
   // On resuming, overdue timers and waiting inputs run in a random interleaving.
   void set_paused(bool is_paused);
 
@@ -47,6 +52,10 @@ class ProcessLoop final : public EventLoop {
   std::map<uint64_t, std::function<void()>> callbacks_;
   uint64_t next_id_ = 0;
   bool is_paused_ = false;
+  TimePoint pause_time_;
+  TimePoint resume_time_;
+  Duration previous_pause_{};  // 0 if the process has run for longer since.
+  RecentPeak scheduling_delay_;
   std::deque<uint64_t> overdue_timers_;
   std::deque<uint64_t> waiting_inputs_;
   TimePoint disk_idle_time_;

@@ -50,11 +50,12 @@ std::optional<PeerStatus> ProcessTransport::get_peer_status(const NodeId& peer) 
   const Connection::Side& side = end->second.connection->sides[end->second.index];
   PeerStatus status = side.peer_status;
   status.wall_clock_offset = side.peer_epoch + loop_.now().time_since_epoch() - loop_.wall_now();
+  status.reply_age = side.silent_time;
   return status;
 }
 
 bool ProcessTransport::is_operational() const {
-  return !loop_.is_paused() && partitions_.inbound == 0 && partitions_.outbound == 0;
+  return !loop_.is_paused() && !is_partitioned();
 }
 
 void ProcessTransport::dial_peer(ProcessTransport& peer, Duration round_trip) {
@@ -103,18 +104,24 @@ void ProcessTransport::close_end(const NodeId& peer) {
 }
 
 void ProcessTransport::advance_time(Duration elapsed) {
-  if (loop_.is_paused()) return;
+  if (!loop_.has_run_within(elapsed)) return;
   std::vector<NodeId> timed_out_peers;
   for (const auto& [peer, end] : ends_) {
     receive_messages(end);
     Connection::Side& side = end.connection->sides[end.index];
     const ProcessTransport* remote = end.connection->sides[1 - end.index].transport;
-    const bool has_heartbeat = remote != nullptr && remote->is_operational() && is_operational();
+    // A slow process answers a heartbeat in its next time slice.
+    const bool has_heartbeat =
+        remote != nullptr && !is_partitioned() && !remote->is_partitioned() &&
+        remote->loop_.has_run_within(elapsed + remote->loop_.get_scheduling_delay());
     side.silent_time = has_heartbeat ? 0s : side.silent_time + elapsed;
     if (has_heartbeat) {
       side.peer_epoch = remote->loop_.wall_now() - loop_.now().time_since_epoch();
+      side.peer_status.overload_allowance = compute_overload_allowance(
+          std::max(loop_.get_scheduling_delay(), remote->loop_.get_scheduling_delay()));
     }
-    const Duration timeout = get_heartbeat_timeout(get_local_node(), peer);
+    const Duration timeout =
+        get_heartbeat_timeout(get_local_node(), peer) + side.peer_status.overload_allowance;
     side.peer_status.is_responsive = side.silent_time < timeout;
     if (side.silent_time > timeout + kDisconnectDelay) timed_out_peers.push_back(peer);
   }

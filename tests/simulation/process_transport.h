@@ -40,6 +40,7 @@ class ProcessTransport final : public Transport {
     size_t index = 0;
   };
 
+  bool is_partitioned() const { return partitions_.inbound != 0 || partitions_.outbound != 0; }
   bool is_operational() const;
   void open_end(const NodeId& peer, const End& end);
   void close_end(const NodeId& peer);
