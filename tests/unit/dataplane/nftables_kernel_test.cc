@@ -158,6 +158,41 @@ TEST_P(NftablesKernelTest, PatternLimitsExactlyThePacketsThatTheFilterMatches) {
   EXPECT_THAT(run_script_("list ruleset").value(), testing::Not(testing::HasSubstr("chain")));
 }
 
+// One rule that nftables rejects would make the back end unavailable for all of them.
+TEST_P(NftablesKernelTest, AcceptsExtremeValuesOfEveryField) {
+  std::vector<HeaderPattern> patterns = {
+      {.upper_layer_lengths = FieldRange{0, UINT16_MAX}},
+      {.upper_layer_lengths = FieldRange{UINT16_MAX - 1, UINT16_MAX}},
+      {.protocol = kProtocolTcp, .tcp_flags = UINT8_MAX},
+      {.ttls = FieldRange{0, UINT8_MAX}}};
+  for (const uint8_t protocol : {0, 1, 4, 41, 43, 44, 47, 50, 51, 58, 59, 60, 255}) {
+    patterns.push_back({.protocol = protocol, .ttls = FieldRange{0, 0}});
+  }
+  using Lists = std::vector<std::vector<const char*>>;
+  for (const auto& list :
+       is_ipv6()
+           ? Lists{{"::/0"},
+                   {"::/1", "8000::/1"},
+                   {"::", "::102:304", "::ffff:1.2.3.0/120", "add::/16", "ffff::/16"}}
+           : Lists{{"0.0.0.0/0"}, {"0.0.0.0/1", "128.0.0.0/1"}, {"0.0.0.0", "255.255.255.255"}}) {
+    HeaderPattern& pattern = patterns.emplace_back();
+    for (const char* prefix : list) pattern.sources.push_back(*parse_prefix(prefix));
+    pattern.excluded_sources = pattern.sources;
+  }
+  Rule rule = make_strict_rule();
+  rule.rate = kMaxRuleRate;
+  rule.classes = {kMaxRuleRate, kMaxRuleRate, {get_source_network({is_ipv6()})}};
+  set_rule(rule);
+  rule.classes.reset();
+  rule.match.filter.vector = wire::VECTOR_FRAGMENT;
+  for (const HeaderPattern& pattern : patterns) {
+    SCOPED_TRACE(to_string(pattern));
+    rule.match.filter.pattern = pattern;
+    set_rule(rule);
+  }
+  EXPECT_EQ(restart_data_plane().size(), 1 + patterns.size());
+}
+
 TEST_P(NftablesKernelTest, ClassesSurviveRenewalAndRestart) {
   Rule rule = make_classified_rule();
   set_rule(rule);
