@@ -81,6 +81,9 @@ Three runs, load average 8, in ms:
 | List 200 plain rules; 1,000 | 42 to 47; 276 to 459 |
 | Adopt 200 rules after a restart; 1,000 | 63 to 69; 362 to 634 |
 
+Expired elements count against the size until the kernel's collection, once a second. With 20,000 SYNs a
+second, sizes of 50,000, 68,000 and 84,000 passed 49%, 75% and 97% of first retransmissions (one run).
+
 Each renewal used to rewrite the limit, which refilled its burst. The token buckets now have a chain of
 their own, which changes only with a rate.
 
