@@ -6,7 +6,6 @@
 
 #include "common/files.h"
 #include "common/text.h"
-#include "common/text.h"
 
 namespace bifrost {
 namespace {

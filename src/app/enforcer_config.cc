@@ -49,7 +49,8 @@ NftablesConfig read_nftables_config(const TomlTable& table) {
   NftablesConfig config;
   config.table = table.get_optional("table", parse_table_name).value_or(config.table);
   config.interfaces = read_links(table, read_interface);
-  config.max_tracked_syns = table.get_integer("max_tracked_syns", 1000, 100'000'000, config.max_tracked_syns);
+  config.max_tracked_syns =
+      table.get_integer("max_tracked_syns", 1000, 100'000'000, config.max_tracked_syns);
   return config;
 }
 
@@ -85,7 +86,8 @@ Result<std::string> read_bgp_password(const std::filesystem::path& path) {
   const std::string_view password = trim_file_text(content);
   if (password.empty() || password.size() > kMaxTcpPasswordLength ||
       password.find_first_of("\r\n") != std::string_view::npos) {
-    return make_input_error("{} must hold one line of 1 to {} bytes", path.string(), kMaxTcpPasswordLength);
+    return make_input_error("{} must hold one line of 1 to {} bytes", path.string(),
+                            kMaxTcpPasswordLength);
   }
   return std::string(password);
 }
@@ -114,7 +116,7 @@ FlowSpecConfig read_flowspec_config(const TomlTable& table, Asn member_asn, size
   for (const TomlTable& entry : table.get_tables("routers")) {
     BgpRouter router{entry.get("address", parse_router_address),
                      entry.get_optional("asn", parse_asn).value_or(member_asn),
-read_bgp_tcp_options(entry)};
+                     read_bgp_tcp_options(entry)};
     if (std::ranges::count(config.routers, router.address, &BgpRouter::address) > 0) {
       entry.reject_value("address", fmt::format("router {} is listed twice", router.address));
     }

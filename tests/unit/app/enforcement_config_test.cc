@@ -69,9 +69,11 @@ TEST(EnforcerConfigTest, ReadsBgpPasswordAndKeepsAnExplicitHoldTime) {
   const auto path = directory.get_path() / "password";
   const std::string text = fmt::format(
       "type = 'flowspec'\nrouter_id = '192.0.2.9'\nhold_time_s = 12\nmax_rules = 10\n"
-      "routers = [{{address = '::1', password_file = '{}'}}]", path.string());
+      "routers = [{{address = '::1', password_file = '{}'}}]",
+      path.string());
   EXPECT_THAT(get_error(parse_data_plane(text)), HasSubstr(".toml:11"));
-  for (const std::string& content : {std::string("\n"), std::string("a\nb"), std::string(81, 'a')}) {
+  for (const std::string& content :
+       {std::string("\n"), std::string("a\nb"), std::string(81, 'a')}) {
     ASSERT_TRUE(write_file_atomically(path, content));
     EXPECT_THAT(get_error(parse_data_plane(text)), HasSubstr("one line of 1 to 80 bytes"));
   }

@@ -29,7 +29,7 @@ inline Rule generate_rule(TimePoint expiry) {
   const std::vector<Prefix> networks = {
       *parse_prefix(is_ipv6 ? "2001:db8:1::/48" : "192.0.2.0/24"),
       *parse_prefix(is_ipv6 ? "2001:db8:7::/48" : "203.0.113.0/24")};
-  const auto set_field = [&](auto& field, auto value) {
+  const auto set_field = [&](auto& field, const auto& value) {
     field = value;
     if (!validate_filter(filter) || *rc::gen::arbitrary<bool>())
       field = std::decay_t<decltype(field)>();
