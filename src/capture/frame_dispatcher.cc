@@ -13,9 +13,10 @@
 namespace bifrost {
 namespace {
 
-std::optional<uint16_t> find_vlan_id(const Frame& frame) {
-  if (frame.stripped_vlan_id) return frame.stripped_vlan_id;
-  if (!frame_format::is_vlan_tag(load_big_u16(&frame.bytes[12]))) return std::nullopt;
+// Returns 0 for a frame without a tag.
+uint16_t find_vlan_id(const Frame& frame) {
+  if (frame.stripped_vlan_id != 0) return frame.stripped_vlan_id;
+  if (!frame_format::is_vlan_tag(load_big_u16(&frame.bytes[12]))) return 0;
   return load_big_u16(&frame.bytes[14]) & 0x0fff;
 }
 
@@ -23,10 +24,12 @@ bool has_ethernet_header(const Frame& frame) {
   return frame.link_type == LinkType::kEthernet && frame.bytes.size() >= 16;
 }
 
-bool contains_mac(const std::vector<MacAddress>& addresses, ByteSpan address) {
-  return std::ranges::any_of(addresses, [&](const MacAddress& candidate) {
-    return std::ranges::equal(candidate, address);
-  });
+// The lists are short, and std::find() unrolls for long ones.
+template <typename T>
+bool contains_value(const std::vector<T>& values, T value) {
+  bool is_found = false;
+  for (const T candidate : values) is_found |= candidate == value;
+  return is_found;
 }
 
 std::string_view describe_loss(SkipReason reason) {
@@ -72,7 +75,92 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
                                       "Frames that the input's direction rule does not select.")),
       upstream_drop_counter_(
           get_counter("probe_upstream_drops_total",
-                      "Frames missing from a tunnel's sequence or dropped by a pcapng sender.")) {}
+                      "Frames missing from a tunnel's sequence or dropped by a pcapng sender.")) {
+  for (const MacAddress& address : options_.local_macs) {
+    local_macs_.push_back(boost::endian::load_big_u48(address.data()));
+  }
+}
+
+[[gnu::always_inline]] inline size_t FrameDispatcher::find_direction(const Frame& frame,
+                                                                     FrameFlags flags) const {
+  switch (options_.direction_rule) {
+    case DirectionRule::kInbound:
+      return wire::DIRECTION_IN;
+    case DirectionRule::kOutbound:
+      return wire::DIRECTION_OUT;
+    case DirectionRule::kHost:
+      return flags.is_sent_by_host ? wire::DIRECTION_OUT : wire::DIRECTION_IN;
+    case DirectionRule::kMac:
+      if (contains_value(local_macs_, load_big_u64(&frame.bytes[6]) >> 16)) {
+        return wire::DIRECTION_OUT;
+      }
+      if (contains_value(local_macs_, load_big_u64(frame.bytes.data()) >> 16)) {
+        return wire::DIRECTION_IN;
+      }
+      break;
+    case DirectionRule::kVlan:
+      for (const Direction direction : kDirections) {
+        if (contains_value(options_.vlan_ids[direction], find_vlan_id(frame))) return direction;
+      }
+      break;
+  }
+  return kDirections.size();
+}
+
+[[gnu::always_inline]] inline void FrameDispatcher::queue_frame(const Frame& frame,
+                                                                FrameFlags flags) {
+  const bool needs_ethernet = options_.direction_rule == DirectionRule::kMac ||
+                              options_.direction_rule == DirectionRule::kVlan;
+  if (needs_ethernet && !has_ethernet_header(frame)) [[unlikely]] {
+    return skip_frames(SkipReason::kUnsupportedLinkType, 1);
+  }
+  const size_t direction = find_direction(frame, flags);
+  if (direction == kDirections.size()) {
+    ++undirected_count_;
+    return;
+  }
+  Channel& channel = channels_[direction];
+  if (flags.is_merged) [[unlikely]] {
+    ++channel.batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)];
+    return;
+  }
+  if (channel.queued_count == channel.queued_frames.size() ||
+      channel.queued_link_type != frame.link_type) [[unlikely]] {
+    parse_queued_frames(kDirections[direction]);
+    channel.queued_link_type = frame.link_type;
+  }
+  channel.queued_frames[channel.queued_count++] = {frame.bytes.data(), frame.bytes.size()};
+}
+
+[[gnu::flatten]] void FrameDispatcher::sort_frames(size_t frame_count, LinkType link_type,
+                                                   const auto& get_frame) {
+  for (size_t index = 0; index < frame_count; ++index) {
+    const auto& [bytes, flags] = get_frame(index);
+    // On a mirror port, the host's own transmissions are not traffic of the link.
+    if (flags.is_sent_by_host && options_.direction_rule != DirectionRule::kHost) continue;
+    // GCC 12 copies a whole span through the stack, which stalls the loads of its fields.
+    Frame frame{{bytes.data(), bytes.size()}, link_type, flags.stripped_vlan_id};
+    if (options_.tunnel) {
+      if (const auto reason = decapsulate_frame(frame, *options_.tunnel)) [[unlikely]] {
+        skip_frames(*reason, 1);
+        continue;
+      }
+      if (frame.has_sequence && !options_.is_in_fanout_group) {
+        if (const auto loss = sequences_.add_packet(frame.sequence, last_flush_start_)) {
+          add_upstream_loss(*loss);
+        }
+      }
+    }
+    queue_frame(frame, flags);
+  }
+  for (const Direction direction : kDirections) parse_queued_frames(direction);
+}
+
+[[gnu::noinline]] void FrameDispatcher::parse_queued_frames(Direction direction) {
+  Channel& channel = channels_[direction];
+  parse_frames(direction, {channel.queued_frames.data(), std::exchange(channel.queued_count, 0)},
+               channel.queued_link_type);
+}
 
 void FrameDispatcher::dispatch_frames(std::span<const ByteSpan> frames,
                                       std::optional<LinkType> link_type) {
@@ -83,35 +171,17 @@ void FrameDispatcher::dispatch_frames(std::span<const ByteSpan> frames,
   if (!options_.tunnel && options_.direction_rule == DirectionRule::kOutbound) {
     return parse_frames(wire::DIRECTION_OUT, frames, *link_type);
   }
-  for (const ByteSpan bytes : frames) dispatch_frame({bytes, *link_type}, {});
+  sort_frames(frames.size(), *link_type, [frames](size_t index) {
+    return FlaggedFrame{{frames[index].data(), frames[index].size()}};
+  });
 }
 
-void FrameDispatcher::dispatch_frame(const Frame& frame, FrameFlags flags) {
-  // On a mirror port, the host's own transmissions are not traffic of the link.
-  if (flags.is_sent_by_host && options_.direction_rule != DirectionRule::kHost) return;
-  const auto inner = options_.tunnel ? decapsulate_frame(frame, *options_.tunnel) : frame;
-  if (!inner) return skip_frames(inner.error(), 1);
-  if (inner->sequence && !options_.is_in_fanout_group) {
-    if (const auto loss = sequences_.add_packet(*inner->sequence, last_flush_start_)) {
-      add_upstream_loss(*loss);
-    }
-  }
-  const bool needs_ethernet = options_.direction_rule == DirectionRule::kMac ||
-                              options_.direction_rule == DirectionRule::kVlan;
-  if (needs_ethernet && !has_ethernet_header(*inner)) {
-    return skip_frames(SkipReason::kUnsupportedLinkType, 1);
-  }
-  const std::optional<Direction> direction = find_direction(*inner, flags);
-  if (!direction) {
-    undirected_counter_.Increment();
-  } else if (flags.is_merged) {
-    ++channels_[*direction].batch.skip_counts[static_cast<size_t>(SkipReason::kMerged)];
-  } else {
-    parse_frames(*direction, {&inner->bytes, 1}, inner->link_type);
-  }
+void FrameDispatcher::dispatch_frames(std::span<const FlaggedFrame> frames, LinkType link_type) {
+  sort_frames(frames.size(), link_type,
+              [frames](size_t index) -> const FlaggedFrame& { return frames[index]; });
 }
 
-void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
+[[gnu::noinline]] void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
   if (upstream_drop_counter_.Value() == 0) {
     spdlog::warn("input {}: {} frames were lost before they reached the probe", input_name_,
                  loss.lost_count);
@@ -126,6 +196,8 @@ void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
 
 void FrameDispatcher::flush(TimePoint start, TimePoint end) {
   last_flush_start_ = start;
+  if (undirected_count_ > 0)
+    undirected_counter_.Increment(double(std::exchange(undirected_count_, 0)));
   const TimePoint loss_start = std::exchange(upstream_loss_start_, TimePoint::max());
   const auto extend_start = [&](TimePoint time) {
     return std::min(start, std::max(time, end - kBucketLifetime));
@@ -150,29 +222,6 @@ void FrameDispatcher::report_gap(const CoverageGap& gap) {
   for (const Direction direction : kDirections) {
     if (options_.has_direction(direction)) sink_.report_gap(direction, gap);
   }
-}
-
-std::optional<Direction> FrameDispatcher::find_direction(const Frame& frame,
-                                                         FrameFlags flags) const {
-  switch (options_.direction_rule) {
-    case DirectionRule::kInbound:
-      return wire::DIRECTION_IN;
-    case DirectionRule::kOutbound:
-      return wire::DIRECTION_OUT;
-    case DirectionRule::kHost:
-      return flags.is_sent_by_host ? wire::DIRECTION_OUT : wire::DIRECTION_IN;
-    case DirectionRule::kMac:
-      if (contains_mac(options_.local_macs, frame.bytes.subspan(6, 6))) return wire::DIRECTION_OUT;
-      if (contains_mac(options_.local_macs, frame.bytes.first(6))) return wire::DIRECTION_IN;
-      break;
-    case DirectionRule::kVlan:
-      for (const Direction direction : kDirections) {
-        const std::vector<uint16_t>& ids = options_.vlan_ids[direction];
-        if (std::find(ids.begin(), ids.end(), find_vlan_id(frame)) != ids.end()) return direction;
-      }
-      break;
-  }
-  return std::nullopt;
 }
 
 void FrameDispatcher::parse_frames(Direction direction, std::span<const ByteSpan> frames,
@@ -215,7 +264,7 @@ void FrameDispatcher::deliver_batch(Direction direction) {
   batch.clear();
 }
 
-void FrameDispatcher::skip_frames(SkipReason reason, size_t count) {
+[[gnu::noinline]] void FrameDispatcher::skip_frames(SkipReason reason, size_t count) {
   count_skipped_frames(reason, count);
   if (!is_coverage_loss(reason)) return;
   for (Channel& channel : channels_) {

@@ -46,8 +46,14 @@ struct FrameOptions {
 
 // What the kernel reports about a frame.
 struct FrameFlags {
+  uint16_t stripped_vlan_id = 0;  // Of an outer tag that is no longer in the frame, or 0.
   bool is_sent_by_host = false;
   bool is_merged = false;
+};
+
+struct FlaggedFrame {
+  ByteSpan bytes;
+  FrameFlags flags;
 };
 
 class FrameDispatcher {
@@ -57,7 +63,7 @@ class FrameDispatcher {
 
   // `link_type` is nullopt if it is unsupported. The frames are not used after the call.
   void dispatch_frames(std::span<const ByteSpan> frames, std::optional<LinkType> link_type);
-  void dispatch_frame(const Frame& frame, FrameFlags flags);
+  void dispatch_frames(std::span<const FlaggedFrame> frames, LinkType link_type);
 
   // Extends the gap of the next flush().
   void add_upstream_loss(const UpstreamLoss& loss);
@@ -74,9 +80,18 @@ class FrameDispatcher {
     uint64_t frame_count = 0;  // These two count from the last flush().
     uint64_t lost_count = 0;
     OffloadDetector offload_detector;
+    // The vector parser needs many frames at once. The queue is empty between public calls.
+    std::array<ByteSpan, PacketBatch::kCapacity> queued_frames;
+    size_t queued_count = 0;
+    LinkType queued_link_type = LinkType::kEthernet;
   };
 
-  std::optional<Direction> find_direction(const Frame& frame, FrameFlags flags) const;
+  // `get_frame` maps an index below `frame_count` to a FlaggedFrame.
+  void sort_frames(size_t frame_count, LinkType link_type, const auto& get_frame);
+  void queue_frame(const Frame& frame, FrameFlags flags);
+  void parse_queued_frames(Direction direction);
+  // Returns a Direction, or kDirections.size() if the rule does not select the frame.
+  size_t find_direction(const Frame& frame, FrameFlags flags) const;
   void parse_frames(Direction direction, std::span<const ByteSpan> frames, LinkType link_type);
   size_t get_max_upper_layer_length() const;
   void deliver_batch(Direction direction);
@@ -91,6 +106,8 @@ class FrameDispatcher {
   std::array<Channel, 2> channels_;                                     // Indexed by Direction.
   std::array<prometheus::Counter*, kSkipReasonCount> skip_counters_{};  // Created on first use.
   std::bitset<kSkipReasonCount> unreported_reasons_;
+  std::vector<uint64_t> local_macs_;
+  uint64_t undirected_count_ = 0;  // Since the last flush().
   prometheus::Counter& undirected_counter_;
   prometheus::Counter& upstream_drop_counter_;
   SequenceTracker sequences_;

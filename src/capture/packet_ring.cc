@@ -22,6 +22,11 @@ constexpr unsigned kBlockTimeoutMs = 10;
 // Room for a tunnel, VLAN tags, MPLS labels and IPv6 extension headers.
 constexpr uint32_t kSnapshotLength = 512;
 
+// Their records stay in the L1 cache until they are parsed.
+constexpr size_t kFramesPerDispatch = 128;
+// Each record gives the next one's offset, and another core has just written them.
+constexpr size_t kPrefetchBytes = 2048;
+
 // With PACKET_VNET_HDR, a struct virtio_net_hdr precedes each frame. <linux/virtio_net.h> does not
 // compile as C++.
 constexpr ptrdiff_t kVirtioHeaderSize = 10;
@@ -61,18 +66,16 @@ bool has_valid_frame(const tpacket3_hdr& header, size_t remaining_bytes) {
          size_t{header.tp_mac} + header.tp_snaplen <= remaining_bytes;
 }
 
-void dispatch_packet(const tpacket3_hdr& header, LinkType link_type, FrameDispatcher& dispatcher) {
+FlaggedFrame read_frame(const tpacket3_hdr& header) {
   const auto* start = reinterpret_cast<const uint8_t*>(&header);
   const auto& address =
       *reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof(tpacket3_hdr)));
   const uint8_t* bytes = start + header.tp_mac;
-  Frame frame{{bytes, header.tp_snaplen}, link_type};
-  if ((header.tp_status & TP_STATUS_VLAN_VALID) != 0) {
-    frame.stripped_vlan_id = header.hv1.tp_vlan_tci & 0x0fff;
-  }
-  dispatcher.dispatch_frame(frame,
-                            {.is_sent_by_host = address.sll_pkttype == PACKET_OUTGOING,
-                             .is_merged = bytes[kVirtioGsoTypeOffset - kVirtioHeaderSize] != 0});
+  const bool has_tag = (header.tp_status & TP_STATUS_VLAN_VALID) != 0;
+  return {{bytes, header.tp_snaplen},
+          {.stripped_vlan_id = uint16_t(has_tag ? header.hv1.tp_vlan_tci & 0x0fff : 0),
+           .is_sent_by_host = address.sll_pkttype == PACKET_OUTGOING,
+           .is_merged = bytes[kVirtioGsoTypeOffset - kVirtioHeaderSize] != 0}};
 }
 
 }  // namespace
@@ -155,15 +158,24 @@ bool PacketRing::consume_block(FrameDispatcher& dispatcher) {
   if ((status.load(std::memory_order_acquire) & TP_STATUS_USER) == 0) return false;
   const uint8_t* block_end = reinterpret_cast<uint8_t*>(&block) + header.blk_len;
   uint8_t* position = reinterpret_cast<uint8_t*>(&block) + header.offset_to_first_pkt;
-  for (uint32_t i = 0; i < header.num_pkts; ++i) {
-    auto& packet = *reinterpret_cast<tpacket3_hdr*>(position);
-    if (has_valid_frame(packet, block_end - position)) {
-      dispatch_packet(packet, link_type_, dispatcher);
-    } else {
-      dispatcher.dispatch_frame({.link_type = link_type_}, {.is_merged = true});
+  const uint8_t* prefetched_end = position;
+  std::array<FlaggedFrame, kFramesPerDispatch> frames;
+  for (size_t remaining_count = header.num_pkts; remaining_count > 0;) {
+    const auto group = std::span(frames).first(std::min(remaining_count, frames.size()));
+    for (FlaggedFrame& frame : group) {
+      const uint8_t* const prefetch_limit =
+          std::min<const uint8_t*>(position + kPrefetchBytes, block_end);
+      for (; prefetched_end < prefetch_limit; prefetched_end += 64)
+        __builtin_prefetch(prefetched_end, 1);
+      auto& packet = *reinterpret_cast<tpacket3_hdr*>(position);
+      frame = has_valid_frame(packet, block_end - position)
+                  ? read_frame(packet)
+                  : FlaggedFrame{.flags = {.is_merged = true}};
+      packet.tp_mac = 0;  // Invalidates this record for the next use of the block.
+      position += packet.tp_next_offset;
     }
-    packet.tp_mac = 0;  // Invalidates this record for the next use of the block.
-    position += packet.tp_next_offset;
+    dispatcher.dispatch_frames(group, link_type_);
+    remaining_count -= group.size();
   }
   header.num_pkts = 0;  // For is_empty(): the kernel resets it only when it reopens the block.
   status.store(TP_STATUS_KERNEL, std::memory_order_release);

@@ -323,7 +323,8 @@ class PcapStreamInput final : public CaptureInput {
       if (count == 0) return {};
       const std::optional<LinkType> link_type = find_link_type(connection.decoder.get_link_type());
       if (link_type && connection.decoder.is_merged()) {
-        dispatcher_.dispatch_frame({frames_.front(), *link_type}, {.is_merged = true});
+        const FlaggedFrame frame{frames_.front(), {.is_merged = true}};
+        dispatcher_.dispatch_frames({&frame, 1}, *link_type);
       } else {
         dispatcher_.dispatch_frames({frames_.data(), count}, link_type);
       }

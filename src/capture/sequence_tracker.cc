@@ -5,7 +5,8 @@
 
 namespace bifrost {
 
-std::optional<UpstreamLoss> SequenceTracker::add_packet(TunnelSequence sequence, TimePoint time) {
+[[gnu::noinline]] std::optional<UpstreamLoss> SequenceTracker::search_counters(
+    TunnelSequence sequence, TimePoint time) {
   constexpr size_t kMaxCounterCount = 256;
   Counter* nearest = nullptr;
   uint32_t min_distance = INT32_MAX;  // Modulo 2^32. A larger distance is a step backward.
@@ -27,6 +28,7 @@ std::optional<UpstreamLoss> SequenceTracker::add_packet(TunnelSequence sequence,
     counters_.push_back({sequence, time});
     return std::nullopt;
   }
+  last_index_ = nearest - counters_.data();
   const Counter previous = std::exchange(*nearest, {sequence, time});
   if (min_distance <= 1) return std::nullopt;
   return UpstreamLoss{.lost_count = min_distance - 1, .start = previous.time};

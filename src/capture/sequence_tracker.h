@@ -23,7 +23,18 @@ struct UpstreamLoss {
 class SequenceTracker {
  public:
   // `time` is no later than the packet's arrival. Returns the loss that precedes the packet.
-  std::optional<UpstreamLoss> add_packet(TunnelSequence sequence, TimePoint time);
+  std::optional<UpstreamLoss> add_packet(TunnelSequence sequence, TimePoint time) {
+    if (last_index_ < counters_.size()) {
+      Counter& counter = counters_[last_index_];
+      if (counter.last.session_key == sequence.session_key &&
+          counter.last.number + 1 == sequence.number) [[likely]] {
+        counter.last.number = sequence.number;
+        counter.time = time;
+        return std::nullopt;
+      }
+    }
+    return search_counters(sequence, time);
+  }
 
  private:
   struct Counter {
@@ -31,7 +42,10 @@ class SequenceTracker {
     TimePoint time;
   };
 
+  std::optional<UpstreamLoss> search_counters(TunnelSequence sequence, TimePoint time);
+
   std::vector<Counter> counters_;
+  size_t last_index_ = 0;  // The counter that a packet most likely continues.
 };
 
 }  // namespace bifrost

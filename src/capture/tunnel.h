@@ -28,12 +28,15 @@ struct TunnelSequence {
 struct Frame {
   ByteSpan bytes;
   LinkType link_type = LinkType::kEthernet;
-  std::optional<uint16_t> stripped_vlan_id;  // Of an outer tag that is no longer in `bytes`.
-  std::optional<TunnelSequence> sequence;
+  uint16_t stripped_vlan_id = 0;  // Of an outer tag that is no longer in `bytes`, or 0.
+  // Not an std::optional, which the compiler would keep in memory.
+  bool has_sequence = false;
+  TunnelSequence sequence;
 };
 
-// Fails with kNotIp for a frame that does not start a mirrored frame of this tunnel, and with a
-// reason that is a coverage loss for one that does, or may, but cannot be read.
-tl::expected<Frame, SkipReason> decapsulate_frame(const Frame& outer, const TunnelOptions& options);
+// Replaces `frame` with the mirrored frame inside it. Otherwise returns kNotIp for a frame that
+// does not start a mirrored frame of this tunnel, and a reason that is a coverage loss for one that
+// does, or may, but cannot be read.
+std::optional<SkipReason> decapsulate_frame(Frame& frame, const TunnelOptions& options);
 
 }  // namespace bifrost

@@ -17,7 +17,8 @@ void dispatch_input(ByteSpan input) {
   if (input[0] % 4 < 3) options.tunnel = {TunnelType(input[0] % 4)};
   DiscardingSink sink;
   FrameDispatcher dispatcher("fuzz", options, sink);
-  dispatcher.dispatch_frame({input.subspan(1)}, {});
+  const ByteSpan frame = input.subspan(1);
+  dispatcher.dispatch_frames(std::span(&frame, 1), LinkType::kEthernet);
   dispatcher.flush({}, {});
 }
 

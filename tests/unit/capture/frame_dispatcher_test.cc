@@ -76,6 +76,19 @@ TEST(FrameDispatcher, DecapsulatesOnlyTheConfiguredTunnel) {
   }
 }
 
+TEST(FrameDispatcher, KeepsManyFramesOfMixedLinkTypesAndOuterHeadersInOrder) {
+  const std::vector<TunnelCase> tunnels = list_tunnel_cases();
+  std::vector<std::string> frames;
+  std::vector<DigestInput> expected;
+  for (uint32_t index = 0; index < 2000; ++index) {
+    const TunnelCase& tunnel = tunnels[index % 700 < 3 ? 4 : 0];
+    frames.push_back(encapsulate_packet(tunnel, make_syn(index), index % 7 == 0));
+    expected.push_back(build_digest_input(make_syn(index)));
+  }
+  const RecordingSink sink = dispatch_all({.tunnel = TunnelOptions{TunnelType::kErspan}}, frames);
+  EXPECT_EQ(sink.packets[wire::DIRECTION_IN], expected);
+}
+
 TEST(FrameDispatcher, TakesTheDirectionFromMacAddresses) {
   const MacAddress router = parse_mac_address(" 0200.5E10.0001").value();
   EXPECT_EQ(parse_mac_address("02:00:5e:10:00:01"), router);

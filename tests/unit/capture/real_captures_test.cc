@@ -93,7 +93,8 @@ std::vector<DigestInput> extract_inner_packets(const Frame& outer, const std::st
   for (const auto& [name, type] :
        {std::pair(":erspan", TunnelType::kErspan), std::pair(":vxlan", TunnelType::kVxlan)}) {
     if (!boost::contains(protocols, name)) continue;
-    const Frame inner = decapsulate_frame(outer, {type}).value();
+    Frame inner = outer;
+    EXPECT_EQ(decapsulate_frame(inner, {type}), std::nullopt);
     if (const auto packet = parse_packet(inner.bytes, inner.link_type)) {
       inputs.push_back(packet->input);
     }
