@@ -4,11 +4,10 @@ namespace bifrost {
 namespace {
 
 uint16_t sum_pseudo_header(const DigestInput& input) {
+  const ByteSpan addresses = input.get_addresses();
   uint32_t sum = input.get_protocol() + input.get_upper_layer_length();
-  for (const IpAddress& address : {input.get_source(), input.get_destination()}) {
-    for (size_t offset = 0; offset < address.bytes.size(); offset += 2) {
-      sum += load_big_u16(&address.bytes[offset]);
-    }
+  for (size_t offset = 0; offset < addresses.size(); offset += 2) {
+    sum += load_big_u16(&addresses[offset]);
   }
   return (sum - 1) % UINT16_MAX + 1;  // Ones' complement addition.
 }

@@ -43,9 +43,7 @@ uint64_t mix_word(uint64_t hash, uint64_t word) {
                                                                            LinkType link_type) {
   return parse_packet(bytes, link_type).map([](const ParsedPacket& packet) {
     const DigestInput& input = packet.input;
-    const ByteSpan addresses = input.is_ipv6()
-                                   ? input.get_bytes().subspan(DigestInput::kIpv6SourceOffset)
-                                   : input.get_bytes().subspan(DigestInput::kIpv4SourceOffset, 8);
+    const ByteSpan addresses = input.get_addresses();
     uint64_t hash = 0;
     for (size_t offset = 0; offset < addresses.size(); offset += 8) {
       hash = mix_word(hash, load_big_u64(&addresses[offset]));

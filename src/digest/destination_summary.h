@@ -16,17 +16,19 @@ namespace bifrost {
 // For an open bucket. One thread inserts while others read.
 class DestinationBitmap {
  public:
-  void insert(DestinationSlot slot) {
+  // `slot` is a DestinationSlot. The wider type saves instructions per packet.
+  void insert(size_t slot) {
     // An unconditional store would make each packet of a flood wait for the previous one.
     if (contains(slot)) [[likely]] {
       return;
     }
+    asm("" : "+r"(slot));  // Keeps the operands of the rare store out of the test above.
     std::atomic<uint64_t>& word = words_[slot / 64];
     word.store(word.load(std::memory_order_relaxed) | uint64_t{1} << (slot % 64),
                std::memory_order_relaxed);
     ++inserted_count_;
   }
-  bool contains(DestinationSlot slot) const {
+  bool contains(size_t slot) const {
     return (words_[slot / 64].load(std::memory_order_relaxed) >> (slot % 64) & 1) != 0;
   }
   // Sets every slot if insert() has set `slot_count` or more.

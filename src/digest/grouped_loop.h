@@ -9,6 +9,8 @@
 
 namespace bifrost {
 
+inline constexpr size_t kDefaultGroupSize = 8;
+
 template <size_t kSize>
 [[gnu::always_inline]] inline void run_step(size_t start, uint64_t (&values)[kSize],
                                             const auto& step) {
@@ -18,8 +20,8 @@ template <size_t kSize>
 
 // Calls each step(index, value) for every index below `count`. `value` is a uint64_t& that carries
 // one index's result to its next step. Each step sees the indexes in increasing order.
+template <size_t kGroupSize = kDefaultGroupSize>
 [[gnu::always_inline]] inline void run_steps_in_groups(size_t count, const auto&... steps) {
-  constexpr size_t kGroupSize = 8;
   size_t start = 0;
   for (; start + kGroupSize <= count; start += kGroupSize) {
     uint64_t values[kGroupSize];

@@ -99,6 +99,17 @@ KeyedHash::KeyedHash(const HashKey& key, HashImplementation implementation)
 #endif
 }
 
+size_t KeyedHash::hash_and_append(std::span<const DigestInput> inputs, uint64_t* hashes,
+                                  [[maybe_unused]] PartitionAppender appender) const {
+#ifdef __x86_64__
+  if (implementation_ == HashImplementation::kVaes) {
+    return vaes::hash_and_append(round_keys_, inputs, hashes, appender);
+  }
+#endif
+  hash_inputs(inputs, hashes);
+  return 0;
+}
+
 void KeyedHash::hash_inputs(std::span<const DigestInput> inputs, uint64_t* hashes) const {
 #ifdef __x86_64__
   if (implementation_ == HashImplementation::kVaes) {

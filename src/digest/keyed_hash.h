@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <span>
 
+#include "digest/partition_appender.h"
 #include "packet/digest_input.h"
 
 namespace bifrost {
@@ -31,6 +32,10 @@ class KeyedHash {
 
   // Writes one hash per input. The address families may be mixed.
   void hash_inputs(std::span<const DigestInput> inputs, uint64_t* hashes) const;
+  // The same, but also appends some leading hashes and returns their number. Appending needs the
+  // integer units, which are idle during vector AES rounds.
+  size_t hash_and_append(std::span<const DigestInput> inputs, uint64_t* hashes,
+                         PartitionAppender appender) const;
 
  private:
   HashKey key_;

@@ -12,6 +12,12 @@ namespace {
 constexpr size_t kBlockSize = 16;
 // Eight independent registers hide the latency of the AES instructions.
 constexpr size_t kMaxRegisterCount = 8;
+constexpr size_t kInterleavedStepCount = 16;
+
+struct InterleavedCounts {
+  size_t hashed_count = 0;
+  size_t appended_count = 0;
+};
 
 template <int kRoundConstant>
 [[BIFROST_VAES_TARGET]] __m128i derive_round_key(__m128i key) {
@@ -137,6 +143,16 @@ void hash_inputs(const AesRoundKeys& keys, std::span<const DigestInput> inputs, 
   std::array<uint64_t, width_256::kLaneCount> last_hashes;
   width_256::hash_group<1>(keys, std::array{inputs[0], inputs[0]}.data(), last_hashes.data());
   *hashes = last_hashes[0];
+}
+
+size_t hash_and_append(const AesRoundKeys& keys, std::span<const DigestInput> inputs,
+                       uint64_t* hashes, PartitionAppender appender) {
+  const auto [hashed_count, appended_count] =
+      detect_instruction_set() == InstructionSet::kAvx512
+          ? width_512::hash_and_append_groups(keys, inputs, hashes, appender)
+          : width_256::hash_and_append_groups(keys, inputs, hashes, appender);
+  hash_inputs(keys, inputs.subspan(hashed_count), hashes + hashed_count);
+  return appended_count;
 }
 
 }  // namespace bifrost::vaes

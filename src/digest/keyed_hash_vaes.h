@@ -8,8 +8,10 @@ namespace bifrost::vaes {
 
 bool is_supported();
 
-// Both require is_supported().
+// These require is_supported().
 AesRoundKeys expand_key(const HashKey& key);
 void hash_inputs(const AesRoundKeys& keys, std::span<const DigestInput> inputs, uint64_t* hashes);
+size_t hash_and_append(const AesRoundKeys& keys, std::span<const DigestInput> inputs,
+                       uint64_t* hashes, PartitionAppender appender);
 
 }  // namespace bifrost::vaes

@@ -44,7 +44,7 @@ class QueryTable {
 // Each copy of a repeated packet would wait for the previous one's update of the same cursor. Does
 // nothing unless the first few hashes show such a flood.
 std::span<uint64_t> drop_consecutive_duplicates(std::span<uint64_t> hashes) {
-  if (hashes.size() < 4 || (hashes[0] != hashes[1] && hashes[2] != hashes[3])) return hashes;
+  if (!starts_with_duplicates(hashes)) return hashes;
   size_t count = 0;
   uint64_t previous = ~hashes[0];
   run_steps_in_groups(
@@ -76,45 +76,24 @@ StagingArea::StagingArea(size_t partition_count, size_t prefaulted_packet_count)
   remainders_.prefault((prefaulted_packet_count + partition_count * kBlockSize) * sizeof(uint32_t));
 }
 
-uint32_t StagingArea::allocate_block(uint32_t previous_end) {
-  // append_hashes() prefetches all but the first cache line of a block.
-  __builtin_prefetch(get_remainders() + size_t{block_count_ + 1} * kBlockSize, 1);
-  previous_block_ends_[block_count_] = previous_end;
-  return block_count_++ * kBlockSize;
-}
-
 void StagingArea::append(const KeyedHash& hash, std::span<const DigestInput> inputs) {
   constexpr size_t kChunkSize = 256;
   alignas(64) std::array<uint64_t, kChunkSize> hashes;
+  const PartitionAppender appender{writer_cursors_.data(), cursors_.size(), get_remainders(),
+                                   previous_block_ends_.get(), &block_count_};
   for (size_t offset = 0; offset < inputs.size(); offset += kChunkSize) {
     const auto chunk = inputs.subspan(offset, std::min(kChunkSize, inputs.size() - offset));
     insert_destinations(chunk, destinations_, networks_);
-    hash.hash_inputs(chunk, hashes.data());
-    append_hashes(drop_consecutive_duplicates({hashes.data(), chunk.size()}));
+    const size_t appended_count = hash.hash_and_append(chunk, hashes.data(), appender);
+    appender.append_hashes(
+        drop_consecutive_duplicates(std::span(hashes).first(chunk.size()).subspan(appended_count)));
   }
+  publish_cursors();
 }
 
-[[gnu::flatten]] void StagingArea::append_hashes(std::span<const uint64_t> hashes) {
-  uint32_t* const cursors = writer_cursors_.data();
-  uint32_t* const remainders = get_remainders();
+void StagingArea::publish_cursors() {
+  const uint32_t* const cursors = writer_cursors_.data();
   const size_t partition_count = cursors_.size();
-  const auto select_partition = [&](size_t index, uint64_t& partition) {
-    partition = get_partition_index(hashes[index], partition_count);
-  };
-  const auto reserve_position = [&](size_t, uint64_t& value) {
-    uint32_t& cursor = cursors[value];
-    value = cursor;
-    if (value % kBlockSize == 0) [[unlikely]] {
-      value = allocate_block(value);
-    }
-    cursor = value + 1;
-  };
-  const auto store_remainder = [&](size_t index, uint64_t position) {
-    remainders[position] = static_cast<uint32_t>(hashes[index]);
-    __builtin_prefetch(remainders + position + kRemaindersPerCacheLine, 1);
-  };
-  run_steps_in_groups(hashes.size(), select_partition, reserve_position, store_remainder);
-
   std::atomic<uint32_t>* const published_cursors = cursors_.data();
 #pragma GCC unroll 8
   for (size_t index = 0; index < partition_count; ++index) {

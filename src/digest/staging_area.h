@@ -12,6 +12,7 @@
 #include "digest/destination_summary.h"
 #include "digest/keyed_hash.h"
 #include "digest/page_buffer.h"
+#include "digest/partition_appender.h"
 
 namespace bifrost {
 
@@ -19,11 +20,6 @@ namespace bifrost {
 inline constexpr size_t kTargetPartitionSize = 16384;
 // ...and drops packets beyond this average, so that a filter's 16-bit offsets cannot overflow.
 inline constexpr size_t kMaxMeanPartitionSize = 3 * kTargetPartitionSize;
-
-// `partition_count` is a power of two.
-constexpr size_t get_partition_index(uint64_t hash, size_t partition_count) {
-  return (hash >> 32) & (partition_count - 1);
-}
 
 // One writer's share of one bucket. One thread appends while others read, without a lock.
 class StagingArea {
@@ -55,20 +51,17 @@ class StagingArea {
   }
 
  private:
-  // Repeated packets all fall into one partition, so partitions are chains of shared blocks.
-  static constexpr uint32_t kBlockSize = 256;
-  static constexpr size_t kRemaindersPerCacheLine = 16;
+  static constexpr uint32_t kBlockSize = PartitionAppender::kBlockSize;
 
   uint32_t* get_remainders() const { return reinterpret_cast<uint32_t*>(remainders_.data()); }
   // A partition's blocks are scattered, so the hardware prefetcher cannot follow them.
   void prefetch_block(size_t start) const {
-    for (size_t offset = 0; offset < kBlockSize; offset += kRemaindersPerCacheLine) {
+    for (size_t offset = 0; offset < kBlockSize;
+         offset += PartitionAppender::kRemaindersPerCacheLine) {
       __builtin_prefetch(get_remainders() + start + offset);
     }
   }
-  void append_hashes(std::span<const uint64_t> hashes);
-  // Chains a block after the one that ends at `previous_end`, and returns its first index.
-  uint32_t allocate_block(uint32_t previous_end);
+  void publish_cursors();
 
   // Per partition: the index after its last remainder, or 0 if it is empty.
   std::vector<std::atomic<uint32_t>> cursors_;

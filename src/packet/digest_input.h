@@ -64,6 +64,11 @@ struct DigestInput {
   IpAddress get_destination() const {
     return get_address(kIpv4DestinationOffset, kIpv6DestinationOffset);
   }
+  // The source and then the destination.
+  ByteSpan get_addresses() const {
+    return is_ipv6() ? ByteSpan(&bytes[kIpv6SourceOffset], 32)
+                     : ByteSpan(&bytes[kIpv4SourceOffset], 8);
+  }
   bool has_same_destination(const DigestInput& other) const {
     return bytes[0] == other.bytes[0] && has_same_destination_field(other, is_ipv6());
   }

@@ -224,12 +224,16 @@ std::string_view get_name(SkipReason reason) {
 }
 
 tl::expected<ParsedPacket, SkipReason> parse_packet(ByteSpan frame, LinkType link_type) {
-  ParsedPacket packet;
+  // Parsed in place: a copy would wait for the stores of the individual fields.
+  tl::expected<ParsedPacket, SkipReason> packet;
   HeaderInfo info;
-  const ParseStatus status = parse_frame(frame, link_type, packet.input, info);
-  if (status != kParsed) return tl::unexpected<SkipReason>(status);
-  packet.ttl = info.ttl;
-  packet.upper_layer = frame.last(info.remaining_size);
+  const ParseStatus status = parse_frame(frame, link_type, packet->input, info);
+  if (status == kParsed) {
+    packet->ttl = info.ttl;
+    packet->upper_layer = frame.last(info.remaining_size);
+  } else {
+    packet = tl::unexpected<SkipReason>(status);
+  }
   return packet;
 }
 
