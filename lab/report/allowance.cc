@@ -73,12 +73,11 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
 void Allowance::index_tolerances(const GroundTruth& truth, const TimeSet& order_times) {
   const Scenario& scenario = truth.get_scenario();
   const AlertSpec& own_alert = incident_.alert;
-  tolerances_.push_back({std::nullopt, make_time_set()});
+  tolerances_.emplace_back();
   for (const AlertSpec& alert : scenario.alerts) {
     if (alert.destination.overlaps(own_alert.destination) &&
         alert.request_body.contains("tolerated_pps")) {
-      tolerances_.push_back(
-          {alert.request_body.at("tolerated_pps").get<double>(), make_time_set(alert.at_s)});
+      tolerances_.push_back({alert.request_body.at("tolerated_pps").get<double>(), alert.at_s});
     }
   }
   // The limits of other incidents may share the rule.
@@ -100,8 +99,9 @@ void Allowance::index_tolerances(const GroundTruth& truth, const TimeSet& order_
                     scenario.limit_deadline_s);
     if (!start_s) continue;
     for (Tolerance& tolerance : tolerances_) {
-      if (tolerance.times.begin()->lower() >= alert.at_s) continue;
-      tolerance.times -= make_time_set(*start_s + scenario.limit_deadline_s);
+      if (tolerance.start_s >= alert.at_s) continue;
+      tolerance.replaced_s = std::min(tolerance.replaced_s, *start_s);
+      tolerance.end_s = tolerance.replaced_s + scenario.limit_deadline_s;
     }
   }
 }
@@ -114,19 +114,18 @@ double Allowance::compute_max_pps(double time_s, size_t rule_count) const {
                    std::max(flood_pps, incident_.alert.request_body.value("observed_pps", 0.0)));
   double tolerated_pps = 0;
   for (const Tolerance& tolerance : tolerances_) {
-    if (!boost::icl::contains(tolerance.times, time_s)) continue;
+    if (time_s < tolerance.start_s || time_s >= tolerance.end_s) continue;
     tolerated_pps = std::max(tolerated_pps, tolerance.pps.value_or(default_pps));
   }
   return legitimate_factor_ * legitimate_counts_.find_peak(-kNever, time_s) +
          rule_count * margin_pps_ + kEstimateFactor * max_share_ * tolerated_pps;
 }
 
-// An entry's share of the tolerated rate may be off by a factor of 2.
-bool Allowance::is_tolerated(double time_s) const {
-  const double flood_pps = incident_.flood_counts.get_count(std::floor(time_s));
+bool Allowance::is_tolerated(double from_s, double to_s) const {
+  const double flood_pps = incident_.flood_counts.find_peak(from_s, to_s);
   return std::ranges::any_of(tolerances_, [&](const Tolerance& tolerance) {
-    return tolerance.pps && 2 * *tolerance.pps >= flood_pps &&
-           boost::icl::contains(tolerance.times, time_s);
+    return tolerance.pps && kEstimateFactor * *tolerance.pps >= flood_pps &&
+           tolerance.start_s <= to_s && tolerance.replaced_s > from_s;
   });
 }
 

@@ -13,14 +13,17 @@ class Allowance {
 
   // Returns the most that may pass at `time_s`, with `rule_count` rules in force.
   double compute_max_pps(double time_s, size_t rule_count) const;
-  // True if an operator's tolerated_pps may cover the entry, so that it needs no limit.
-  bool is_tolerated(double time_s) const;
+  // True if the operator's tolerated_pps covers the flood at some time in the interval, so that the
+  // entry needs no limit.
+  bool is_tolerated(double from_s, double to_s) const;
 
  private:
-  // One alert's tolerated_pps, for as long as a limit may follow it.
+  // One alert's tolerated_pps.
   struct Tolerance {
     std::optional<double> pps;  // Absent for the default.
-    TimeSet times;
+    double start_s = -kNever;
+    double replaced_s = kNever;  // From then on, the driver has a later alert's value.
+    double end_s = kNever;       // From then on, so has the router.
   };
 
   void index_tolerances(const GroundTruth& truth, const TimeSet& order_times);

@@ -36,7 +36,7 @@ class AttributionChecker {
     const double time_s = event.at("t_s");
     const double share = entry.at("share");
     std::string fault;
-    if (entry.value("verdict", "").empty() || entry.value("reason", "").empty()) {
+    if (!entry.contains("verdict") || entry.value("reason", "unspecified") == "unspecified") {
       fault = "without a verdict or a reason";
     } else if (share <= 0) {
       fault = fmt::format("with {} matches and no share", entry.at("match_count").dump());

@@ -244,7 +244,7 @@ void check_revocations(const GroundTruth& truth, Report& report) {
     const TimeSet revoked_times = find_revocation_times(truth, event);
     for (const RuleInterval& rule : truth.get_rules()) {
       const TimeSet times = rule.get_times() & revoked_times;
-      if (rule.side.asn != get_asn(event) || rule.side.link != event.at("link") ||
+      if (rule.side.asn != get_asn(event) || event.at("link") != rule.side.link ||
           !rule.filter.destination.overlaps(get_destination(event)) || times.empty() ||
           times.begin()->lower() > truth.get_scenario().duration_s) {
         continue;

@@ -38,7 +38,7 @@ class ProgressChecker {
       return;
     }
     const Outcome naming = check_naming(named_s);
-    const Outcome limiting = may_refuse_ ? Outcome::kMet : check_limiting();
+    const Outcome limiting = check_limiting();
     check_rate();
     for (const auto& part : limited_times_) check_lapse(part.upper());
     const Outcome outcome = std::max(naming, limiting);
@@ -124,18 +124,66 @@ class ProgressChecker {
                   active_times_,
                   TimeInterval(named_s, std::min(waiting.upper(), time_s + kMaxPauseSeconds)))
             : overlaps_interval(active_times_, waiting.upper() - 1, waiting.upper());
-    if (!lasts || allowance_.is_tolerated(time_s) ||
-        allowance_.is_tolerated(std::min(waiting.upper(), time_s + scenario_.limit_deadline_s))) {
+    if (!lasts || allowance_.is_tolerated(time_s, time_s + scenario_.limit_deadline_s))
       return false;
-    }
     // A rule that had nothing to drop ends, and need not return.
     return !overlaps_interval(limited_times_, incident_.sent_s, time_s) ||
            offered_counts_.get_count(std::floor(time_s)) > allowance_.compute_max_pps(time_s, 1);
   }
 
+  // Of the managers and the enforcer of the entry's member.
+  TimeSet find_disk_losses() const {
+    const FaultTimeline& faults = truth_.get_faults();
+    TimeSet times = faults.get_fault_times(get_enforcer(entry_.asn), FaultEffect::kDiskLost);
+    for (const NodeId& manager : list_managers(scenario_, entry_.asn)) {
+      times += faults.get_fault_times(manager, FaultEffect::kDiskLost);
+    }
+    return times;
+  }
+
+  // Returns the times at which the member's policy may refuse the limit, or await its approval.
+  TimeSet find_refused_times() const {
+    const NetworkSpec& network = scenario_.get_network(entry_.asn);
+    if (!may_refuse_limit(network, alert_.destination)) return {};
+    TimeSet times = make_time_set();
+    if (network.policy != Json{{"mode", "manual"}}) return times;
+    for (const Json& event : truth_.list_events("action")) {
+      if (event.at("action") == "approve" && event.at("status") == 200 &&
+          event.at("request_s") >= incident_.sent_s && get_asn(event) == entry_.asn &&
+          event.at("link") == side_.link && event.at("vector") == to_string(entry_.filter.vector) &&
+          get_destination(event).contains(alert_.destination)) {
+        times -= make_time_set(event.at("response_s"),
+                               find_next_start(find_disk_losses(), event.at("request_s")));
+      }
+    }
+    return times;
+  }
+
+  // A member grants no lease while a replica is down that may hold the only copy of a revocation:
+  // its enforcer has restarted since, and one of the other disks was lost.
+  TimeSet find_catch_up_times() const {
+    const FaultTimeline& faults = truth_.get_faults();
+    const NodeId enforcer = get_enforcer(entry_.asn);
+    const TimeSet disk_losses = find_disk_losses();
+    TimeSet times;
+    for (const auto& outage : make_time_set() - faults.get_all_managers_uptime(entry_.asn)) {
+      const auto find_first_time = [&](const TimeSet& fault_times) {
+        return find_next_start(
+            fault_times & make_time_set(outage.lower() - kRecoverySeconds, outage.upper()),
+            -kNever);
+      };
+      const double start_s =
+          std::max(find_first_time(disk_losses),
+                   find_first_time(faults.get_fault_times(enforcer, FaultEffect::kMemoryLost)));
+      times += make_time_set(start_s, outage.upper());
+    }
+    return times;
+  }
+
   Outcome check_limiting() const {
     const TimeSet waiting_times = (find_reachable_times(truth_.get_outages()) & order_times_) -
-                                  full_table_times_ - revoked_times_ - limited_times_;
+                                  full_table_times_ - revoked_times_ - refused_times_ -
+                                  find_catch_up_times() - limited_times_;
     for (const auto& waiting : waiting_times) {
       const auto start_s =
           find_first_second(due_times_.due & active_times_ & waiting,
@@ -149,9 +197,9 @@ class ProgressChecker {
   }
 
   const char* explain_miss() const {
-    if (may_refuse_ || !revoked_times_.empty()) return "policy";
+    if (!refused_times_.empty() || !revoked_times_.empty()) return "policy";
     if (boost::icl::intersects(full_table_times_, open_times_)) return "capacity";
-    if (allowance_.is_tolerated(incident_.sent_s)) return "tolerated";
+    if (allowance_.is_tolerated(incident_.sent_s, incident_.end_s)) return "tolerated";
     return boost::icl::contains(find_reachable_times(truth_.get_faults()) & order_times_,
                                 open_times_)
                ? "short_flood"
@@ -218,7 +266,8 @@ class ProgressChecker {
     if (!overlaps_interval(due_times_.due, -kNever, end_s) ||
         flood_count < kMinEntryShare * incident_.flood_counts.sum_counts(held_s, end_s) ||
         offered_counts_.find_peak(held_s, end_s) <= rule.updates.back().rate_pps ||
-        overlaps_interval(revoked_times_, rule.begin_s, end_s) || allowance_.is_tolerated(end_s)) {
+        overlaps_interval(revoked_times_, rule.begin_s, end_s) ||
+        allowance_.is_tolerated(held_s, end_s)) {
       return true;
     }
     if (rule.is_removed) {
@@ -260,7 +309,7 @@ class ProgressChecker {
   const TimeSet order_times_ = truth_.get_outages().find_order_times(alert_.asn, entry_.asn);
   const TimeSet full_table_times_ = truth_.find_full_table_times(entry_.asn);
   const TimeSet revoked_times_ = truth_.find_revoked_times(side_, alert_.destination);
-  const bool may_refuse_ = may_refuse_limit(scenario_.get_network(entry_.asn), alert_.destination);
+  const TimeSet refused_times_ = find_refused_times();
   const Allowance allowance_{truth_, incident_, entry_, due_times_,
                              truth_.get_faults().find_order_times(alert_.asn, entry_.asn)};
   const std::vector<const RuleInterval*> rules_ =

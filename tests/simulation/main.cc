@@ -1,14 +1,16 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "common/command.h"
 #include "common/files.h"
-#include "lab/report/report.h"
 #include "lab/scenario/generator.h"
+#include "lab/scenario/json_reader.h"
+#include "tests/simulation/schedule_check.h"
+#include "tests/simulation/schedule_list.h"
 #include "tests/simulation/shrinker.h"
-#include "tests/simulation/simulation.h"
 
 namespace bifrost::simulation {
 namespace {
@@ -19,6 +21,9 @@ struct Options {
   uint64_t first_timing = 0;
   uint64_t timing_count = 1;
   ScheduleFamily family = ScheduleFamily::kDefault;
+  std::optional<Mutant> mutant;
+  std::filesystem::path list_file;
+  bool plays_list = false;
   bool shrinks_scenario = false;
   unsigned thread_count = std::thread::hardware_concurrency();
   std::filesystem::path scenario_file;
@@ -26,22 +31,34 @@ struct Options {
   bool shows_logs = false;
 };
 
-// The seed determines the scenario. Each timing plays it with other delays and packet contents.
-struct RunId {
-  uint64_t seed = 0;
-  uint64_t timing = 0;
+// The sums over all schedules that were played.
+struct Summary {
+  uint64_t failure_count = 0;
+  uint64_t expected_failure_count = 0;
+  std::map<std::string, uint64_t> unchecked_counts;  // By promise.
+  lab::BandReport band;
 };
 
-using Violations = std::vector<lab::Violation>;
-
-RunId get_run_id(const Options& options, uint64_t run_index) {
-  const uint64_t seed_index = run_index / options.timing_count;
-  return {options.first_seeds[seed_index / options.seed_count] + seed_index % options.seed_count,
-          options.first_timing + run_index % options.timing_count};
+std::vector<RunId> list_runs(const Options& options, const ScheduleList& list) {
+  std::vector<RunId> runs;
+  if (options.plays_list) {
+    for (const auto& [run, promises] : list) runs.push_back(run);
+    return runs;
+  }
+  for (const uint64_t first_seed : options.first_seeds) {
+    for (uint64_t index = 0; index < options.seed_count * options.timing_count; ++index) {
+      runs.push_back({options.family, first_seed + index / options.timing_count,
+                      options.first_timing + index % options.timing_count});
+    }
+  }
+  return runs;
 }
 
-std::string format_run_id(const RunId& run) {
-  return run.timing == 0 ? std::to_string(run.seed) : fmt::format("{}.{}", run.seed, run.timing);
+std::string format_run_id(const Options& options, const RunId& run) {
+  const std::string seed =
+      run.timing == 0 ? std::to_string(run.seed) : fmt::format("{}.{}", run.seed, run.timing);
+  if (!options.plays_list) return seed;
+  return fmt::format("{}-{}", kScheduleFamilyNames.at(static_cast<size_t>(run.family)), seed);
 }
 
 Result<> write_run(const std::filesystem::path& directory, const lab::Json& document,
@@ -56,80 +73,94 @@ Result<> write_run(const std::filesystem::path& directory, const lab::Json& docu
 Result<lab::Json> build_document(const Options& options, const RunId& run) {
   lab::Json document;
   if (options.scenario_file.empty()) {
-    document = generate_schedule(run.seed, options.family);
+    document = generate_schedule(run.seed, run.family);
   } else {
-    BIFROST_TRY(lab::load_scenario(options.scenario_file));
-    BIFROST_ASSIGN(const std::string text, read_file(options.scenario_file));
-    document = lab::Json::parse(text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
+    BIFROST_ASSIGN(document, lab::load_json(options.scenario_file));
   }
   document["seed"] = run.seed + (run.timing << 32);
   return Result<lab::Json>(tl::in_place, std::move(document));
 }
 
-// An empty `output_directory` writes no files.
-Result<Violations> check_document(const lab::Json& document,
-                                  const std::filesystem::path& output_directory = {}) {
-  BIFROST_ASSIGN(const lab::Scenario scenario, lab::parse_scenario(document));
-  const std::vector<lab::Json> history = run_simulation(scenario);
-  if (!output_directory.empty()) BIFROST_TRY(write_run(output_directory, document, history));
-  BIFROST_ASSIGN(lab::Report report, lab::check_history(scenario, history));
-  return std::move(report.violations);
-}
-
-// Shrinks `document` to what its first violation needs.
-Result<> shrink_document(lab::Json& document) {
-  BIFROST_ASSIGN(const Violations original, check_document(document));
-  if (original.empty()) return {};
-  shrink_scenario(document, [&](const lab::Scenario& scenario) {
+// Shrinks `schedule` to what its first violation needs.
+Result<CheckedSchedule> shrink_schedule(CheckedSchedule schedule) {
+  shrink_scenario(schedule.document, [&](const lab::Scenario& scenario) {
     const Result<lab::Report> report = lab::check_history(scenario, run_simulation(scenario));
     return report &&
-           std::ranges::any_of(report->violations, std::bind_front(is_same_violation, original[0]));
+           std::ranges::any_of(report->violations,
+                               std::bind_front(is_same_violation, schedule.report.violations[0]));
   });
-  return {};
+  return check_schedule(std::move(schedule.document));
 }
 
-Result<Violations> run_schedule(const Options& options, const RunId& run) try {
+Result<lab::Report> run_schedule(const Options& options, const RunId& run) try {
   BIFROST_ASSIGN(lab::Json document, build_document(options, run));
-  if (options.shrinks_scenario) BIFROST_TRY(shrink_document(document));
-  if (!options.output_directory.empty()) {
-    return check_document(document, options.output_directory / format_run_id(run));
+  BIFROST_ASSIGN(CheckedSchedule schedule, check_schedule(std::move(document), options.mutant));
+  if (options.shrinks_scenario && !schedule.report.violations.empty()) {
+    BIFROST_ASSIGN(schedule, shrink_schedule(std::move(schedule)));
+    if (options.output_directory.empty()) fmt::print("{}", lab::format_scenario(schedule.document));
   }
-  BIFROST_ASSIGN(Violations violations, check_document(document));
-  if (options.shrinks_scenario && !violations.empty())
-    fmt::print("{}", lab::format_scenario(document));
-  return violations;
+  if (!options.output_directory.empty()) {
+    BIFROST_TRY(write_run(options.output_directory / format_run_id(options, run), schedule.document,
+                          schedule.history));
+  }
+  return std::move(schedule.report);
 } catch (const std::exception& error) {
   return make_input_error("{}", error.what());
 }
 
+// Prints what is unexpected about one run, and adds the run to `summary`.
+void record_result(const Options& options, const ScheduleList& list, const RunId& run,
+                   const Result<lab::Report>& report, Summary& summary) {
+  const std::vector<std::string> lines =
+      report ? list_unexpected_results(list, run, report->violations)
+             : std::vector{report.error().message};
+  for (const std::string& line : lines)
+    fmt::print("seed {}: {}\n", format_run_id(options, run), line);
+  std::fflush(stdout);
+  summary.failure_count += lines.empty() ? 0 : 1;
+  if (!report) return;
+  summary.expected_failure_count += lines.empty() && !report->violations.empty() ? 1 : 0;
+  summary.band.add_report(report->band);
+  for (const lab::Violation& obligation : report->unchecked) {
+    ++summary.unchecked_counts[obligation.promise];
+  }
+}
+
 Result<> run_schedules(const Options& options) {
   if (!options.shows_logs) spdlog::set_level(spdlog::level::off);
-  const uint64_t run_count = options.first_seeds.size() * options.seed_count * options.timing_count;
-  std::atomic<uint64_t> next_index = 0;
-  std::atomic<uint64_t> failure_count = 0;
+  if (!options.scenario_file.empty()) BIFROST_TRY(lab::load_scenario(options.scenario_file));
+  ScheduleList list;
+  if (!options.list_file.empty()) {
+    BIFROST_ASSIGN(const lab::Json document, lab::load_json(options.list_file));
+    BIFROST_ASSIGN(list, parse_schedule_list(document));
+  }
+  const std::vector<RunId> runs = list_runs(options, list);
+  std::atomic<size_t> next_index = 0;
+  std::mutex summary_mutex;
+  Summary summary;
   const auto run_worker = [&] {
-    for (uint64_t index = 0; (index = next_index++) < run_count;) {
-      const RunId run = get_run_id(options, index);
-      const Result<Violations> violations = run_schedule(options, run);
-      if (violations && violations->empty()) continue;
-      ++failure_count;
-      const std::string name = format_run_id(run);
-      if (!violations) fmt::print("seed {}: {}\n", name, violations.error().message);
-      for (const auto& violation : violations.value_or(Violations())) {
-        fmt::print("seed {}: {}: {}\n", name, violation.promise, violation.message);
-      }
-      std::fflush(stdout);
+    for (size_t index = 0; (index = next_index++) < runs.size();) {
+      const Result<lab::Report> report = run_schedule(options, runs[index]);
+      const std::scoped_lock lock(summary_mutex);
+      record_result(options, list, runs[index], report, summary);
     }
   };
   {
     std::vector<std::jthread> workers(options.thread_count);
     for (std::jthread& worker : workers) worker = std::jthread(run_worker);
   }
-  if (failure_count > 0) {
-    return make_input_error("{} of {} schedules violated a promise", failure_count.load(),
-                            run_count);
+  fmt::print("{}Unchecked at the end of their schedules: {} deadlines, {} releases\n",
+             lab::format_band(summary.band), summary.unchecked_counts["deadline"],
+             summary.unchecked_counts["release"]);
+  if (summary.failure_count > 0) {
+    return make_input_error("{} of {} schedules violated a promise", summary.failure_count,
+                            runs.size());
   }
-  fmt::print("no violation in {} schedules\n", run_count);
+  fmt::print("no violation in {} schedules", runs.size() - summary.expected_failure_count);
+  if (summary.expected_failure_count > 0) {
+    fmt::print("; {} others failed as listed", summary.expected_failure_count);
+  }
+  fmt::print("\n");
   return {};
 }
 
@@ -166,10 +197,25 @@ int main(int argc, char** argv) {
   app.add_flag("--shrink", options.shrinks_scenario,
                "Remove what a schedule's first violation does not need. Prints the scenario, or "
                "writes it to --output-directory");
+  const auto& mutant_names = bifrost::simulation::kMutantNames;
+  app.add_option_function<std::string>(
+         "--mutant",
+         [&](const std::string& name) {
+           options.mutant = static_cast<bifrost::simulation::Mutant>(
+               std::ranges::find(mutant_names, name) - mutant_names.begin());
+         },
+         "Check the histories of a faulty product instead, which should fail")
+      ->check(CLI::IsMember(std::vector<std::string>(mutant_names.begin(), mutant_names.end())))
+      ->excludes("--shrink");
+  app.add_option("--schedule-list", options.list_file,
+                 "File of schedules that have failed. Its expected failures must occur");
+  app.add_flag("--listed", options.plays_list, "Play the schedules of --schedule-list")
+      ->needs("--schedule-list");
   app.add_option("--threads", options.thread_count, "Default: one per core")
       ->check(CLI::PositiveNumber);
   app.add_option("--scenario", options.scenario_file,
-                 "Play this lab scenario instead of generated ones");
+                 "Play this lab scenario instead of generated ones")
+      ->excludes("--schedule-list");
   app.add_option("--output-directory", options.output_directory,
                  "Write each seed's scenario and history here");
   app.add_flag("--log", options.shows_logs, "Print the daemons' log lines");

@@ -9,21 +9,6 @@ namespace {
 using lab::Json;
 using JsonPointer = Json::json_pointer;
 
-// Sums the flood rates that the alerts lack beside the legitimate traffic and observed_pps. An
-// alert with a deficit is nearly a false one, so its violations have other causes.
-double compute_flood_deficit(const lab::Scenario& scenario) {
-  double sum_pps = 0;
-  for (const lab::AlertSpec& alert : scenario.alerts) {
-    double deficit_pps = std::max(20.0, 0.1 * alert.request_body.value("observed_pps", 0.0));
-    for (const lab::FlowSpec& flow : scenario.flows) {
-      if (!flow.destination.overlaps(alert.destination)) continue;
-      deficit_pps += flow.is_attack ? -flow.pps : 1.5 * flow.pps;
-    }
-    sum_pps += std::max(0.0, deficit_pps);
-  }
-  return sum_pps;
-}
-
 class ScenarioShrinker {
  public:
   ScenarioShrinker(Json& document, const std::function<bool(const lab::Scenario&)>& is_failing)
@@ -81,11 +66,7 @@ class ScenarioShrinker {
 
   bool try_candidate(Json candidate) {
     const Result<lab::Scenario> scenario = lab::parse_scenario(candidate);
-    if (!scenario ||
-        compute_flood_deficit(*scenario) > compute_flood_deficit(*lab::parse_scenario(document_)) ||
-        !is_failing_(*scenario)) {
-      return false;
-    }
+    if (!scenario || !is_failing_(*scenario)) return false;
     document_ = std::move(candidate);
     return true;
   }

@@ -12,7 +12,7 @@ bool is_same_violation(const lab::Violation& first, const lab::Violation& second
 
 // Removes faults, clients, flows, paths, networks, links and optional settings from `document`,
 // until no single removal gives a valid scenario for which `is_failing` holds. The remaining paths
-// keep their rates, and each alert keeps enough flood to pass the flood test. `document` is valid.
+// keep their rates. `document` is valid.
 void shrink_scenario(lab::Json& document,
                      const std::function<bool(const lab::Scenario&)>& is_failing);
 

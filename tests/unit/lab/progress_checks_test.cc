@@ -164,6 +164,24 @@ TEST_F(ReportTest, DeadlinesApplyUnlessAllReplicasFailAtOnce) {
   EXPECT_EQ(create_report().incidents.at(0).entries.at(0).exemption, "unreachable");
 }
 
+TEST_F(ReportTest, MemberThatMayHaveLostARevocationNeedNotGrantALease) {
+  events_.erase("rule");
+  add_fault("kill", "manager:64513/0", 2, kForever);
+  add_fault("wipe_disk", "manager:64513/1", 3, 4);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+  add_fault("kill", "enforcer:64513", 3, 4);
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, ToleratedFloodIsDueOnceTheToleratedRateIsLowered) {
+  events_.erase("rule");
+  scenario_["duration_s"] = 46;
+  scenario_["alerts"][0]["tolerated_pps"] = 45000;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  add_lowering_alert();
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
 TEST_F(ReportTest, RepeatedPacketsHideAnUnprobedEntryOnlyBehindAnUnprobedLink) {
   events_.erase("trace");
   scenario_["networks"].push_back({{"asn", 64514}});
@@ -202,6 +220,14 @@ TEST_F(ReportTest, RefusingPolicyExemptsTheLimitButNotTheName) {
   policy = {{"mode", "dry_run"}};
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   events_.erase("incident");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
+}
+
+TEST_F(ReportTest, ManualPolicyExemptsTheLimitUntilItsApproval) {
+  events_.erase("rule");
+  scenario_["networks"][1]["policy"] = {{"mode", "manual"}};
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  add_action("approve", 9);
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
@@ -253,10 +279,7 @@ TEST_F(ReportTest, LimitMustFollowALoweredToleratedRate) {
   scenario_["alerts"][0]["tolerated_pps"] = 40000;
   events_["rule"]["rate_pps"] = 40000;
   EXPECT_THAT(list_broken_promises(), IsEmpty());
-  scenario_["alerts"].push_back(Json(scenario_["alerts"][0]));
-  scenario_["alerts"][1].update({{"at_s", 15}, {"tolerated_pps", 100}});
-  add_request("lowering", "alert", 15, {{"alert", "alert-1"}, {"body", {{"copy_count", 2}}}});
-  (events_["read"] = Json(events_["incident"])).update({{"alert", "alert-1"}, {"t_s", 15}});
+  add_lowering_alert();
   EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
   add_rule("renewal", "renew", 28)["rate_pps"] = 100;
   EXPECT_THAT(list_broken_promises(), IsEmpty());
@@ -267,7 +290,8 @@ TEST_F(ReportTest, ListedEntryNeedsItsShareAndAReason) {
   entry["match_count"] = 100;
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   const Json original = entry;
-  for (const Json& change : Json::parse(R"([{"share": 0}, {"share": 0.4}, {"reason": ""}])")) {
+  for (const Json& change :
+       Json::parse(R"([{"share": 0}, {"share": 0.4}, {"reason": "unspecified"}])")) {
     (entry = original).update(change);
     EXPECT_THAT(list_broken_promises(), ElementsAre("L1")) << change;
   }

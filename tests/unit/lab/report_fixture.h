@@ -50,6 +50,26 @@ class ReportTest : public testing::Test {
     add_request("close", "close", time_s, {{"body", {{"copy_count", 2}}}});
   }
 
+  // Revokes or approves the lease on b-edge.
+  void add_action(const char* action, double time_s) {
+    add_request(action, "action", time_s,
+                {{"action", action},
+                 {"asn", 64513},
+                 {"manager", "manager:64513/0"},
+                 {"link", "b-edge"},
+                 {"destination", "198.18.0.1/32"},
+                 {"vector", "tcp_syn"},
+                 {"body", {{"copy_count", 2}, {"applied", true}}}});
+  }
+
+  // Sets tolerated_pps to 100 at 15 s.
+  void add_lowering_alert() {
+    scenario_["alerts"].push_back(Json(scenario_["alerts"][0]));
+    scenario_["alerts"][1].update({{"at_s", 15}, {"tolerated_pps", 100}});
+    add_request("lowering", "alert", 15, {{"alert", "alert-1"}, {"body", {{"copy_count", 2}}}});
+    (events_["read"] = Json(events_["incident"])).update({{"alert", "alert-1"}, {"t_s", 15}});
+  }
+
   Json& add_rule(const std::string& key, const char* action, double time_s) {
     return events_[key] = {{"event", "rule"},
                            {"t_s", time_s},

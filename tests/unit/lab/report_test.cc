@@ -190,13 +190,7 @@ TEST_F(ReportTest, DeadReplicaDelaysAReleaseOnlyOnce) {
 
 TEST_F(ReportTest, RevocationMustHoldUntilAnApproval) {
   scenario_["duration_s"] = 70;
-  Json action = {{"action", "revoke"},
-                 {"asn", 64513},
-                 {"manager", "manager:64513/0"},
-                 {"link", "b-edge"},
-                 {"destination", "198.18.0.1/32"},
-                 {"body", {{"copy_count", 2}, {"applied", true}}}};
-  add_request("revocation", "action", 15, action);
+  add_action("revoke", 15);
   EXPECT_THAT(list_broken_promises(), ElementsAre("revocation"));
   add_rule("removal", "remove", 15);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
@@ -204,8 +198,7 @@ TEST_F(ReportTest, RevocationMustHoldUntilAnApproval) {
   add_fault("wipe_disk", "enforcer:64513", 32, 33);
   add_fault("wipe_disk", "manager:64513/0", 32, 33);
   EXPECT_THAT(list_broken_promises(), ElementsAre("revocation"));
-  action["action"] = "approve";
-  add_request("approval", "action", 35, action);
+  add_action("approve", 35);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   events_.erase("return");
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));

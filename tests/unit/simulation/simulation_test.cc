@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "lab/report/report.h"
 #include "lab/scenario/json_reader.h"
+#include "tests/simulation/schedule_check.h"
 #include "tests/simulation/world.h"
 
 namespace bifrost::simulation {
@@ -12,8 +12,7 @@ namespace {
 
 void expect_no_violation(const lab::Json& document) {
   spdlog::set_level(spdlog::level::off);
-  const lab::Scenario scenario = lab::parse_scenario(document).value();
-  const lab::Report report = lab::check_history(scenario, run_simulation(scenario)).value();
+  const lab::Report report = check_schedule(document).value().report;
   for (const lab::Violation& violation : report.violations) ADD_FAILURE() << violation.message;
 }
 
@@ -35,13 +34,6 @@ TEST(SimulationTest, RandomStreamsAreIndependent) {
   const uint64_t expected = world.get_random_stream("a")();
   EXPECT_EQ(other_world.get_random_stream("a")(), expected);
   EXPECT_NE(additional_draw, expected);
-}
-
-TEST(SimulationTest, FocusedSchedulesThatLimitedInnocentLinksBreakNoPromise) {
-  for (const uint64_t seed : {4308, 36472, 47291, 2060004}) {
-    SCOPED_TRACE(seed);
-    expect_no_violation(generate_schedule(seed, ScheduleFamily::kFocused));
-  }
 }
 
 // Each of these scenarios broke a promise in 0.2.0 without any fault.
@@ -85,50 +77,6 @@ TEST(SimulationTest, FrozenVictimProbeDelaysOnlyTheFirstSurvey) {
     "faults": [{"at_s": 2.9, "action": "pause", "target": "probe:victim@1"}]})");
   expect_no_violation(document);
 }
-
-// Each of these seeds once broke a promise; see journal/history-checker.md and
-// journal/fault-campaigns.md.
-class RegressionTest : public testing::TestWithParam<uint64_t> {};
-
-TEST_P(RegressionTest, ScheduleBreaksNoPromise) {
-  expect_no_violation(generate_schedule(GetParam()));
-}
-
-INSTANTIATE_TEST_SUITE_P(, RegressionTest,
-                         testing::Values(42573, 18595, 42083, 55588, 67440, 3360, 7366, 8250, 8487,
-                                         8681, 8842, 9282, 190, 1212, 2488, 3598, 50, 182, 185, 804,
-                                         1075, 2357, 3596, 11303, 14343, 17567, 86530),
-                         testing::PrintToStringParamName());
-
-INSTANTIATE_TEST_SUITE_P(RefusedAlert, RegressionTest,
-                         testing::Values(9688, 14671, 49140, 65514, 77296),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(DetourAndPartialBaseline, RegressionTest, testing::Values(257, 1254),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(RestartedRelay, RegressionTest, testing::Values(73170),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(PausedDriver, RegressionTest, testing::Values(28475),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(HiddenVector, RegressionTest, testing::Values(126144),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(EntryBehindLimit, RegressionTest, testing::Values(130027, 139574),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(DetourNextToUnprobedLink, RegressionTest, testing::Values(118472, 124436),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(UnprobedEntry, RegressionTest, testing::Values(118777, 127214),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(LateOnset, RegressionTest, testing::Values(84861, 182565),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(MissingRateHistory, RegressionTest, testing::Values(126140, 128826),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(HoldAfterTakeover, RegressionTest, testing::Values(155294, 23275),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(LostClose, RegressionTest, testing::Values(173324, 206769),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(PossiblyMergedPacket, RegressionTest, testing::Values(471226),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(InnocentOutboundLink, RegressionTest, testing::Values(759667, 1029211),
-                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace bifrost::simulation

@@ -1,0 +1,30 @@
+// The schedules that have ever broken a promise, and those that are known to break one still.
+#pragma once
+
+#include "lab/report/report.h"
+#include "tests/simulation/simulation.h"
+
+namespace bifrost::simulation {
+
+// The family and the seed determine the scenario. Each timing plays it with other delays and packet
+// contents.
+struct RunId {
+  ScheduleFamily family = ScheduleFamily::kDefault;
+  uint64_t seed = 0;
+  uint64_t timing = 0;
+
+  auto operator<=>(const RunId&) const = default;
+};
+
+// Maps each listed run to the promises that it is expected to break, usually none.
+using ScheduleList = std::map<RunId, std::set<std::string>>;
+
+// See failed_schedules.json for the format.
+Result<ScheduleList> parse_schedule_list(const lab::Json& document);
+
+// Returns a line for each violation that `list` does not expect, and for each expected one that is
+// missing, so that a fixed failure cannot stay listed.
+std::vector<std::string> list_unexpected_results(const ScheduleList& list, const RunId& run,
+                                                 const std::vector<lab::Violation>& violations);
+
+}  // namespace bifrost::simulation

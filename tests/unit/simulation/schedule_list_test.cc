@@ -1,0 +1,41 @@
+#include "tests/simulation/schedule_list.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/scenario/json_reader.h"
+
+namespace bifrost::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(ScheduleListTest, ExpectedFailureMustBreakExactlyItsPromise) {
+  const ScheduleList list = parse_schedule_list(lab::Json::parse(R"({"seeds": {"early": [7]},
+    "expected_failures": [{"family": "early", "seed": 8, "promise": "gap", "cause": "unknown"}]})"))
+                                .value();
+  EXPECT_EQ(list.size(), 2);
+  const lab::Violation gap{"gap", "first"};
+  const RunId failing_run{ScheduleFamily::kEarly, 8};
+  EXPECT_THAT(list_unexpected_results(list, failing_run, {gap}), IsEmpty());
+  EXPECT_THAT(list_unexpected_results(list, failing_run, {gap, {"L2", "second"}}),
+              ElementsAre("L2: second"));
+  EXPECT_THAT(list_unexpected_results(list, failing_run, {}), ElementsAre(HasSubstr("no longer")));
+  for (const RunId& run : {RunId{ScheduleFamily::kEarly, 7}, {ScheduleFamily::kDefault, 8}}) {
+    EXPECT_THAT(list_unexpected_results(list, run, {gap}), ElementsAre("gap: first"));
+  }
+}
+
+TEST(ScheduleListTest, RejectsAnUnknownFamilyABadSeedAndAFailureWithoutACause) {
+  for (const lab::Json& document : lab::Json::parse(R"([{"seeds": {"erly": [1]}},
+      {"seeds": {"early": [-1]}},
+      {"expected_failures": [{"family": "early", "seed": 8, "promise": "gap"}]}])")) {
+    EXPECT_FALSE(parse_schedule_list(document)) << document;
+  }
+  EXPECT_TRUE(
+      parse_schedule_list(lab::load_json("tests/simulation/failed_schedules.json").value()));
+}
+
+}  // namespace
+}  // namespace bifrost::simulation
