@@ -88,6 +88,7 @@ paths:
                 properties:
                   accepted_count: {type: integer}
                   skipped_count: {type: integer}
+                  capture_truncated: {type: boolean, description: The file ends inside a record.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/incidents/{id}/overrides:
@@ -692,6 +693,7 @@ components:
         unreached: {$ref: "#/components/schemas/Unreached"}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
         hint: {type: string}
+        capture_truncated: {type: boolean, description: The file ends inside a record.}
         packets:
           type: array
           items:

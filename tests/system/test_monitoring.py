@@ -70,6 +70,27 @@ def test_daemons_export_valid_metrics_that_fire_expected_alerts(start_lab, tmp_p
     run_promtool("test", "rules", test_file)
 
 
+def test_short_sflow_headers_and_ignored_alerts_fire_alerts(tmp_path):
+    values_by_series = {
+        'bifrost_sflow_samples_total{outcome="truncated"}': "1+60x10",
+        'bifrost_sflow_samples_total{outcome="accepted"}': "1+60x10",
+        'bifrost_ignored_alerts_total{source="detector"}': "_x5 1+0x5",
+    }
+    expectation = {
+        "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+        "eval_time": "8m",
+        "exp_samples": [
+            {"labels": f'{{alertname="{name}"}}', "value": 1}
+            for name in ("BifrostAlertIgnored", "BifrostSflowUnusable")
+        ],
+    }
+    inputs = [{"series": series, "values": values} for series, values in values_by_series.items()]
+    tests = [{"interval": "1m", "input_series": inputs, "promql_expr_test": [expectation]}]
+    test_file = tmp_path / "rules_test.yml"
+    test_file.write_text(yaml.dump({"rule_files": [str(RULES_FILE)], "tests": tests}))
+    run_promtool("test", "rules", test_file)
+
+
 def test_examples_and_documentation_name_only_existing_metrics():
     sources = "".join(path.read_text() for path in REPOSITORY.glob("src/*/*.*"))
     for name in list_metric_names(RULES_FILE, DASHBOARD_FILE, REPOSITORY / "docs/monitoring.md"):

@@ -65,6 +65,17 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not record every packet"}
+      - alert: BifrostSflowUnusable
+        expr: rate(bifrost_sflow_samples_total{outcome=~"truncated|unsupported_link_type"}[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} skips sFlow headers as {{ $labels.outcome }}"}
+      - alert: BifrostAlertIgnored
+        expr: >
+          increase(bifrost_ignored_alerts_total[10m]) > 0
+          or (bifrost_ignored_alerts_total > 0 unless bifrost_ignored_alerts_total offset 10m)
+        labels: {severity: critical}
+        annotations: {summary: "A flood alert from {{ $labels.source }} opened no incident"}
       - alert: BifrostClockSkew
         expr: abs(bifrost_probe_clock_offset_seconds) > 2
         for: 5m
