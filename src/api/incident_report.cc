@@ -128,9 +128,8 @@ PathLabels make_path_labels(const Json& incident, const MemberDirectory& members
   };
   std::map<decltype(get_key(incident)), std::string> limit_notes;
   for (const Json& limit : incident.at("limits")) {
-    limit_notes[get_key(limit)] +=
-        fmt::format("; limit {}, {}", describe_rate(limit.at("rate_pps")),
-                    limit.at("state").get<std::string>());
+    limit_notes[get_key(limit)] += fmt::format("; limit {}, {}", describe_lease_rate(limit),
+                                               limit.at("state").get<std::string>());
   }
   return {[&members](uint32_t asn) { return members.get_label(asn); },
           [get_key, limit_notes = std::move(limit_notes)](const Json& link) {

@@ -17,7 +17,7 @@ std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
     case wire::VERDICT_REASON_UNSPECIFIED:
       return "No reason was recorded.";
     case wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE:
-      return fmt::format("The victim answers its SYNs, but the handshakes do not complete ({}).",
+      return fmt::format("Too many of its SYNs are answered but complete no handshake ({}).",
                          labels);
     case wire::VERDICT_REASON_SIGNATURE_MATCHED:
       return fmt::format("Its packets have the flood's signature ({}).", labels);

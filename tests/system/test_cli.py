@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.lab import BIN_DIRECTORY, run_program, wait_until
-from support.operator import make_approval_scenario, run_cli, wait_for_limits
+from support.operator import make_approval_scenario, make_undecided_scenario, run_cli, wait_for_limits
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM_ASN, make_chain
 
@@ -64,6 +64,32 @@ def test_incident_from_alert_to_closure(start_lab):
     assert "is closed" in run_cli(victim, "incident", "close", incident_id)
     lab.wait_for_event("rule", action="remove", link="b-edge")
     assert "incident_closed" in run_cli(victim, "audit")
+
+
+def test_operator_orders_lifts_and_pins_limits(start_lab):
+    lab = start_lab(make_undecided_scenario())
+    victim = lab.get_manager(VICTIM_ASN)
+    lab.sleep_until(3)
+    incident_id = run_cli(victim, "alert", "198.18.0.1", "--vector", "tcp_syn", "--json")["id"]
+    rows = (r"c-edge .* undecided +Too few", r"b-edge .* legitimate +Its handshakes complete")
+    wait_until(
+        lambda: all(re.search(row, run_cli(victim, "incident", "show", incident_id)) for row in rows)
+    )
+    wait_until(lambda: victim.read_metrics()["bifrost_undecided_entries"] == 1)
+    assert lab.read_history("rule") == []
+
+    shown = run_cli(victim, "limit", "order", incident_id, "AS64514", "c-edge", "--rate-pps", 70)
+    assert "ordered at 70 pps" in shown
+    assert lab.wait_for_event("rule", action="install", link="c-edge")["rate_pps"] == 70
+    wait_until(lambda: victim.read_metrics()["bifrost_undecided_entries"] == 0)
+    run_cli(victim, "limit", "lift", incident_id, 64514, "c-edge")
+    lab.wait_for_event("rule", action="remove", link="c-edge")
+
+    run_cli(victim, "limit", "pin", incident_id, 64513, "b-edge", "--rate-pps", 5000)
+    assert lab.wait_for_event("rule", action="install", link="b-edge")["rate_pps"] == 5000
+    run_cli(victim, "limit", "reset", incident_id, 64513, "b-edge")
+    lab.wait_for_event("rule", action="remove", link="b-edge")
+    assert "c-edge of AS64514: lifted" in run_cli(victim, "audit", "--action", "link_override_set")
 
 
 @pytest.mark.sanitizer

@@ -11,10 +11,11 @@ from support.lab import wait_until
 from support.operator import (
     append_settings,
     make_approval_scenario,
+    make_undecided_scenario,
     open_approval_incident,
     wait_for_limits,
 )
-from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
+from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
 
 
 @pytest.fixture
@@ -144,6 +145,13 @@ def test_read_only_user_sees_failures(start_lab, console):
     console.wait_for_text("[aria-label=Unknown]", "1 silent")
     console.wait_for_text(".items", "noc@as64514.example")
 
+    def get_incident_with_full_boundary():
+        (incident,) = victim.get("/v1/incidents")["incidents"]
+        return any(entry["offered_pps"] > 900 for entry in incident["boundaries"]) and incident
+
+    # Half of the flood comes through the silent member, and counts once.
+    assert wait_until(get_incident_with_full_boundary)["offered_pps"] < 2400
+
     lab.get_probe(VICTIM_ASN, "a-b").kill()
     console.click_label("Health")
     console.wait_for_text("[aria-label='Probe details'] tbody tr:first-child", "disconnected")
@@ -194,8 +202,8 @@ def open_leases_page(console, manager):
     return [lease["id"] for lease in manager.get("/v1/leases")["leases"]]
 
 
-def select_button(lease_id, label):
-    return f"tr[data-key='{lease_id}'] [data-key={label}]"
+def select_button(row_key, label):
+    return f"tr[data-key='{row_key}'] [data-key={label}]"
 
 
 def test_decision_reaches_only_the_chosen_lease(approval_lab, console):
@@ -296,3 +304,42 @@ def test_phone_shows_states_buttons_contacts_and_stale_banner(start_lab, console
                 return [scrollY, document.querySelector('.banner').getBoundingClientRect().top]"""
     scroll_offset, banner_offset = console.driver.execute_script(script)
     assert (scroll_offset > 844, banner_offset) == (True, 0)
+
+
+def test_verdicts_overrides_and_report(start_lab, console, tmp_path):
+    lab = start_lab({**make_undecided_scenario(), "alerts": [make_alert()]})
+    console.sign_in(lab.get_manager(VICTIM_ASN))
+    console.wait_for_text("[aria-label=Open]", "1 undecided")
+    console.click_label("tcp_syn to")
+    console.wait_for_text(".source.warning", "undecided")
+    console.wait_for_text("[data-label=Verdict]", "legitimateIts handshakes complete")
+    console.wait_for_text(".tile", "/sbefore the incident: ")
+
+    def override_clients_link(mode, rate):
+        console.click_element(select_button("64513 b-edge in", "Override"))
+        console.click_element(f"dialog [value={mode}]")
+        console.type_text("[name=rate]", rate)
+        console.submit_dialog()
+
+    override_clients_link("pinned", "2")
+    assert lab.wait_for_event("rule", action="install", link="b-edge")["rate_pps"] == 2
+    console.wait_for_text("[aria-label=Entries]", "pinned at 2.0 pps")
+    console.wait_for_text("[data-label=Match]", "tcp_syn to 198.18.0.1/32")
+    override_clients_link("lifted", "")
+    lab.wait_for_event("rule", action="remove", link="b-edge")
+
+    behavior = {"behavior": "allow", "downloadPath": str(tmp_path)}
+    console.driver.execute_cdp_cmd("Browser.setDownloadBehavior", behavior)
+    console.click_label("Report")
+    (report_file,) = wait_until(lambda: list(tmp_path.glob("incident-*.md")))
+    assert "| b-edge | lifted |" in report_file.read_text()
+
+
+def test_warning_names_limit_that_drops_clients(start_lab, console):
+    flows = [make_clients("b"), make_flood("b", pps=10_000, retransmits=True)]
+    lab = start_lab(make_chain(flows=flows, alerts=[make_alert()], handshakes=False))
+    console.sign_in(lab.get_manager(VICTIM_ASN))
+    console.wait_for_text("[aria-label=Open]", "1 harmful limit")
+    console.click_label("tcp_syn to")
+    console.wait_for_text("main [role=alert]", "% on b-edge of AS64513")
+    console.wait_for_text(".tile", "not visible to the probes")

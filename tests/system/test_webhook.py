@@ -8,8 +8,8 @@ import threading
 import pytest
 
 from support.lab import wait_until
-from support.operator import append_settings, make_approval_scenario, open_approval_incident
-from support.scenarios import VICTIM_ASN
+from support.operator import append_settings, make_undecided_scenario
+from support.scenarios import VICTIM, VICTIM_ASN
 
 TOKEN = "webhook-token-0123456789"
 
@@ -40,7 +40,9 @@ def receiver():
 
 @pytest.mark.sanitizer
 def test_notifications_arrive_once_despite_failures(start_lab, receiver, tmp_path):
-    lab = start_lab(make_approval_scenario())
+    scenario = make_undecided_scenario()
+    scenario["networks"][2]["policy"] = {"mode": "manual"}
+    lab = start_lab(scenario)
     victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(VICTIM_ASN + 2)
     token_file = tmp_path / "webhook.token"
     token_file.write_text(TOKEN + "\r\n")
@@ -54,16 +56,21 @@ def test_notifications_arrive_once_despite_failures(start_lab, receiver, tmp_pat
         )
         return body
 
-    incident_id = open_approval_incident(lab)
+    lab.sleep_until(3)
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    incident_id = victim.request("POST", "/v1/incidents", alert).body["id"]
     opened = wait_for_notification("incident_opened")
     assert (opened["asn"], opened["incident_id"]) == (VICTIM_ASN, incident_id)
     assert "tcp_syn to 198.18.0.1/32" in opened["text"]
+    entry = wait_for_notification("entry_undecided")["entry"]
+    choice = {"asn": entry["asn"], "link": entry["link"], "mode": "ordered"}
+    victim.request("POST", f"/v1/incidents/{incident_id}/overrides", choice)
     lease = wait_for_notification("approval_needed")["lease"]
     ingress.request("POST", f"/v1/leases/{lease['id']}/approval")
     assert wait_for_notification("limit_placed")["lease"]["link"] == "c-edge"
 
     expected_request = ("/hooks/Secret?channel=noc", (f"Bearer {TOKEN}", "application/json"))
-    assert [request[:2] for request in receiver.requests] == [expected_request] * 3
+    assert [request[:2] for request in receiver.requests] == [expected_request] * 4
     assert ingress.read_metrics()['bifrost_webhook_notifications_total{outcome="retried"}'] == 2
     assert "answered 503" in ingress.read_log() and "Secret" not in ingress.read_log()
     ingress.kill(signal.SIGTERM)

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 from support.lab import run_program, wait_until
-from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
+from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_clients, make_flood
 
 
 def run_cli(manager, *arguments, **options):
@@ -19,6 +19,11 @@ def make_approval_scenario():
     scenario = make_chain(3, flows=[make_flood("bc")])
     scenario["networks"][2]["policy"] = {"mode": "manual"}
     return scenario
+
+
+def make_undecided_scenario():
+    """Clients enter at b. A flood enters at c, and the probes do not see the answers to it."""
+    return make_chain(3, flows=[make_clients("b"), make_flood("c", handshakes=False)])
 
 
 def wait_for_limits(manager, expected_states):

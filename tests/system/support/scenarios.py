@@ -41,6 +41,12 @@ def make_flood(entries="b", **fields):
     return {**flood, "pps": 2000, "start_s": 1, "paths": list(map(make_path, entries)), **fields}
 
 
+def make_clients(entries="b", **fields):
+    """Returns TCP clients that connect from before the probes' start."""
+    clients = {"id": f"clients-{entries}", "attack": False, "pps": 100, "start_s": 0}
+    return make_flood(entries, **{**clients, **fields})
+
+
 def make_alert(**fields):
     alert = {"id": "first", "at_s": 3, "asn": VICTIM_ASN}
     return {**alert, "destination": VICTIM, "vector": "tcp_syn", **fields}
