@@ -53,7 +53,8 @@ def test_floods_of_every_vector_and_both_families_are_limited(run_lab):
 
 def test_run_fails_when_a_deadline_is_missed(create_lab):
     scenario = make_chain(duration_s=8, flows=[make_flood()], alerts=[make_alert()])
-    lab = create_lab({**scenario, "round_trip_ms": 100, "name_deadline_s": 0.09})
+    # The deadline is shorter than the one-way delay to the entry.
+    lab = create_lab({**scenario, "round_trip_ms": 200, "name_deadline_s": 0.09})
 
     assert lab.run().returncode == 1
     assert {violation["promise"] for violation in lab.read_report()["violations"]} == {"deadline"}
