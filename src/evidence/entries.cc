@@ -110,6 +110,37 @@ std::map<DirectedLink, double> measure_own_fractions(const EvidenceWindow& windo
   return fractions;
 }
 
+// The interval in which the window knows handshakes, and the part of its SYNs that have one.
+struct HandshakeCoverage {
+  TimePoint start = TimePoint::max();
+  TimePoint end = TimePoint::min();
+  double known_fraction = 0;
+
+  explicit HandshakeCoverage(std::span<const WeightedSamples* const> batches) {
+    double known_count = 0;
+    for (const WeightedSamples* batch : batches) {
+      for (size_t index = 0; index < batch->samples.size(); ++index) {
+        if (batch->details[index].handshake == Handshake::kUnknown) continue;
+        ++known_count;
+        start = std::min(start, batch->samples[index].time);
+        end = std::max(end, batch->samples[index].time);
+      }
+    }
+    if (known_count == 0) return;
+    double covered_count = 0;
+    for (const WeightedSamples* batch : batches) {
+      covered_count += static_cast<double>(std::ranges::count_if(
+          batch->samples, [&](const Sample& sample) { return covers(sample); }));
+    }
+    known_fraction = known_count / covered_count;
+  }
+
+  bool covers(const Sample& sample) const {
+    return start <= sample.time && sample.time <= end &&
+           matches_vector(sample.input, wire::VECTOR_TCP_SYN);
+  }
+};
+
 struct EntryCandidate {
   ConfirmedEntry entry;
   std::vector<uint64_t> input_hashes;
@@ -118,7 +149,7 @@ struct EntryCandidate {
 
 void add_attribution(const Round& round, const Attribution& attribution,
                      std::span<const std::optional<size_t>> group_indexes, double pps_per_packet,
-                     EntryCandidate& candidate) {
+                     const HandshakeCoverage& handshakes, EntryCandidate& candidate) {
   const WeightedSamples& samples = round.result->get_samples();
   candidate.entry.upstream_asn = attribution.upstream_asn;
   for (GroupEvidence& group : candidate.entry.groups) group.samples.widen_errors(samples);
@@ -131,6 +162,9 @@ void add_attribution(const Round& round, const Attribution& attribution,
     GroupEvidence& group = candidate.entry.groups[*group_index];
     group.traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
                              detail.handshake_weight * pps_per_packet);
+    if (handshakes.covers(samples.samples[index])) {
+      group.traffic.expected_handshake_count += handshakes.known_fraction;
+    }
     group.samples.samples.push_back(samples.samples[index]);
     if (detail.handshake == Handshake::kIncomplete) {
       group.newest_incomplete_time =
@@ -159,6 +193,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
   std::vector<const WeightedSamples*> batches;
   for (const Round& round : rounds) batches.push_back(&round.result->get_samples());
   const double pps_per_packet = get_pps_per_packet(batches);
+  const HandshakeCoverage handshakes(batches);
   FoundEntries found{.totals = std::vector<LinkTraffic>(groups.size()),
                      .own_fractions = measure_own_fractions(window)};
   std::map<EntryKey, EntryCandidate> candidates;
@@ -187,7 +222,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       }
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
-      add_attribution(round, attribution, group_indexes, pps_per_packet, candidate->second);
+      add_attribution(round, attribution, group_indexes, pps_per_packet, handshakes, candidate->second);
     }
   }
 

@@ -36,6 +36,12 @@ bool exceeds_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
   return ceiling_pps && traffic.get_rate_pps() > *ceiling_pps;
 }
 
+// A gap at the victim hides every link's answers, but asymmetric routes hide those of single links.
+bool uses_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
+  return group.uses_handshakes && (traffic.complete_count + traffic.incomplete_count > 0 ||
+                                   traffic.expected_handshake_count < kMinHandshakeCount);
+}
+
 bool fails_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
   const double count = traffic.complete_count + traffic.incomplete_count;
   const double expected_count = kMaxNormalIncompleteFraction * count;
@@ -73,11 +79,13 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
     return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_NEGLIGIBLE_SHARE};
   }
   const bool is_above_ceiling = exceeds_ceiling(traffic, group);
-  if (has_enough_samples && group.uses_rate_test && is_above_ceiling) {
-    return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_ABOVE_CEILING};
-  }
-  if (group.is_outside_flood && !group.uses_handshakes) {
-    return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_OUTSIDE_SIGNATURE};
+  if (!uses_handshakes(traffic, group)) {
+    if (group.is_outside_flood) {
+      return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_OUTSIDE_SIGNATURE};
+    }
+    if (has_enough_samples && is_above_ceiling) {
+      return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_ABOVE_CEILING};
+    }
   }
   if (!get_ceiling(traffic, group)) {
     return {wire::VERDICT_UNDECIDED, wire::VERDICT_REASON_NO_CEILING};
@@ -104,13 +112,13 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   }
 
   // The handshakes of a signature's samples say nothing about the vector's other packets.
-  const bool knows_clients = group.uses_handshakes && !group.is_signature;
+  const bool knows_clients = uses_handshakes(traffic, group) && !group.is_signature;
   const double client_pps = knows_clients ? traffic.client_pps : 0;
   const double allowance_pps = knows_clients ? 2 * client_pps : ceiling_pps;
   const bool may_have_clients =
       !knows_clients || traffic.complete_count > 0 || group.may_hide_clients;
   std::optional<double> capacity_pps = figures.capacity_pps;
-  if (!capacity_pps && group.uses_handshakes) capacity_pps = figures.answered_pps;
+  if (!capacity_pps && uses_handshakes(traffic, group)) capacity_pps = figures.answered_pps;
   const double served_pps = may_have_clients && capacity_pps && !figures.tolerated_pps
                                 ? link_fraction * *capacity_pps
                                 : share_pps;

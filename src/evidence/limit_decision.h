@@ -20,6 +20,8 @@ struct LinkTraffic {
   uint32_t vector_sample_count = 0;  // Of all groups with the same plain filter.
   uint32_t complete_count = 0;
   uint32_t incomplete_count = 0;
+  // How many known handshakes the link would have if its SYNs were answered like the others.
+  double expected_handshake_count = 0;
   // What the samples imply, which is after any limit. Both are 0 if their weights are relative.
   double delivered_pps = 0;
   double client_pps = 0;  // Of the SYNs whose handshakes complete.

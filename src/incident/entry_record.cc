@@ -119,6 +119,9 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
     entry.rate_pps = rate_pps;
   }
   add_limited_entries(plan, leases, entries);
+  for (const auto& [link, rate_pps] : plan.flooded_link_rates) {
+    if (const auto entry = entries.find(link); entry != entries.end()) entry->second.rate_pps = rate_pps;
+  }
   bool has_new_name = false;
   for (const auto& [link, entry] : entries) {
     const auto previous = entries_.find(link);

@@ -233,7 +233,7 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
   for (const auto& [key, lease] : leases_.get_leases()) {
     if (key.link.asn == environment_.local_asn && key.link.direction == wire::DIRECTION_IN &&
         lease.is_in_force()) {
-      request.limited_links.insert(key.link.id);
+      request.inbound_rules[key.link.id].push_back(key.rule);
     }
   }
   monitor_.measure_traffic(std::move(request),
@@ -249,6 +249,10 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &own_stream_) {
     profile->normal.are_answers_visible |= profile_.normal.are_answers_visible;
+    if (!profile->normal.ceilings_pps && profile_.normal.ceilings_pps) {
+      profile->normal.ceilings_pps = profile_.normal.ceilings_pps;
+      profile->normal.packets = std::move(profile_.normal.packets);
+    }
     profile_ = std::move(*profile);
     if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
       profile_.normal.internal_prefixes = member->prefixes;

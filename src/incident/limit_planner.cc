@@ -96,6 +96,7 @@ class LimitPlanner {
              is_replaced(element.first);
     });
     measure_unexplained_traffic();
+    measure_limited_links();
     return std::move(plan_);
   }
 
@@ -237,10 +238,7 @@ class LimitPlanner {
       judged.normal_count += traffic.complete_count;
       judged.suspect_count += group.is_signature ? traffic.sample_count - traffic.complete_count
                                                  : traffic.incomplete_count;
-      const TrackedLease* lease = input_.leases.find_enforced_lease({link, decision.filter});
-      if (lease != nullptr && lease->state_time < entry.newest_time) {
-        dropped_pps += std::max(0.0, traffic.offered_pps - traffic.delivered_pps);
-      }
+      dropped_pps += std::max(0.0, traffic.offered_pps - traffic.delivered_pps);
       const std::pair rank(
           traffic.sample_count >= kMinGroupSampleCount ? get_rank(decision.verdict) : -1,
           traffic.sample_count);
@@ -254,6 +252,10 @@ class LimitPlanner {
     }
     judged.rate_pps = entry.delivered_pps > 0 ? entry.delivered_pps + dropped_pps
                                               : entry.sample_fraction * total_pps;
+    if (stream.source == SampleSource::kVictim && !has_transit(link, get_placement(entry.key.kind))) {
+      const auto count = input_.counts.find_count(link, input_.settings.filter, now_);
+      if (count) judged.rate_pps = std::max(entry.delivered_pps, count->offered_pps);
+    }
     const bool is_listed = entry.key.kind <= EntryKind::kReentry ||
                            (entry.key.kind == EntryKind::kBoundary && entry.is_in_latest_round);
     if (is_listed) add_entry(link, judged);
@@ -397,6 +399,16 @@ class LimitPlanner {
       return other.rule.destination == destination && other.rule.vector == key.rule.vector &&
              (lease.is_in_force() || lease.is_refused_for(wire::REFUSAL_CAPACITY));
     });
+  }
+
+  void measure_limited_links() {
+    for (const auto& [key, limit] : plan_.limits) {
+      const auto count = input_.counts.find_count(key.link, input_.settings.filter, now_);
+      if (count && limit.flood_time > now_ - kEvidenceWindow &&
+          !has_transit(key.link, limit.limit.placement())) {
+        plan_.flooded_link_rates[key.link] = count->peak_pps;
+      }
+    }
   }
 
   static double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {

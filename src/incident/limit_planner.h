@@ -28,6 +28,8 @@ struct JudgedEntry {
 struct LimitPlan {
   std::map<DirectedLink, JudgedEntry> entries;
   DesiredLimits limits;
+  // The counted rates of the limited entries that flood now, whose samples a limit may hide.
+  std::map<DirectedLink, double> flooded_link_rates;
   std::set<Vector> vectors;  // Of the flood.
   // The victim's suspect traffic that is from no limited or legitimate entry.
   double unexplained_pps = 0;

@@ -12,11 +12,13 @@ namespace {
 
 // Of a round's SYNs. The others remain a uniform sample, in case the victim answers selectively.
 constexpr double kMaxHandshakeFraction = 0.75;
-// More than twice the usual rate of completed handshakes, plus this, is a crowd.
-constexpr double kCrowdMarginPps = 10;
 
 double get_packet_count(const wire::SampleResponse& response) {
   return std::max<double>(response.offered_count(), response.samples().ages_ms_size());
+}
+
+double get_answered_count(const wire::SampleResponse& response, const SampleSelection& selection) {
+  return response.handshakes().answered_pps() * to_seconds(selection.duration);
 }
 
 std::optional<uint8_t> get_ttl(const std::string& ttls, size_t index) {
@@ -37,8 +39,7 @@ void widen_errors(const SampleBatchView& batch, Duration clock_error, SampleSet&
 }
 
 // The answered SYNs take the place of as many uniformly sampled ones, and share their weight.
-void add_samples(const wire::SampleResponse& response, size_t max_count,
-                 TimePoint handshake_end_time, WeightedSamples& output) {
+void add_samples(const wire::SampleResponse& response, size_t max_count, const SampleSelection& selection, WeightedSamples& output) {
   const TimePoint reference_time(Duration(response.reference().time_ns()));
   const SampleBatchView batch = *SampleBatchView::create(response.samples());
   const SampleBatchView answered = *SampleBatchView::create(response.handshakes().samples());
@@ -56,11 +57,12 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
       output.add_sample(sample, {weight, get_ttl(response.ttls(), index)});
     }
   }
-  const double syn_weight = weight * static_cast<double>(syn_indexes.size());
+  const double syn_weight = std::max(weight * static_cast<double>(syn_indexes.size()),
+                                     get_answered_count(response, selection));
   const size_t syn_budget = max_count - (indexes.size() - syn_indexes.size());
   std::vector<size_t> answered_indexes = select_indexes(answered.size(), answered.size());
   std::erase_if(answered_indexes, [&](size_t index) {
-    return reference_time - answered.get_age(index) > handshake_end_time;
+    return reference_time - answered.get_age(index) > selection.handshake_end_time;
   });
   answered_indexes =
       select_evenly(answered_indexes,
@@ -139,8 +141,6 @@ VictimProfile combine_profiles(std::span<const wire::SampleResponse* const> resp
   VictimProfile profile;
   profile.normal.ceilings_pps.emplace();
   for (const wire::SampleResponse* response : responses) add_profile(*response, profile);
-  profile.normal.has_crowd =
-      profile.completed_pps > 2 * profile.usual_completed_pps.value_or(0) + kCrowdMarginPps;
   profile.verified_sources = merge_verified_sources(responses);
   return profile;
 }
@@ -160,15 +160,34 @@ bool is_valid_response(const wire::SampleResponse& response) {
          std::ranges::all_of(profile.weights_pps(), is_rate) &&
          std::ranges::all_of(profile.ceilings_pps(), is_rate) &&
          std::ranges::all_of(std::array{response.rates().offered_pps(), response.rates().peak_pps(),
-                                        handshakes.peak_answered_pps(), handshakes.completed_pps(),
+                                        handshakes.answered_pps(), handshakes.peak_answered_pps(), handshakes.completed_pps(),
                                         handshakes.usual_completed_pps()},
                              is_rate);
 }
 
+void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response) {
+  const SampleBatchView batch = *SampleBatchView::create(response.samples());
+  std::vector<Sample> samples;
+  std::string ttls;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    const ObservedPacket packet{batch.get_input(index), get_ttl(response.ttls(), index)};
+    if (std::ranges::any_of(rules, [&](const TrafficFilter& rule) { return packet.fits(rule); })) continue;
+    samples.push_back(batch.get_sample(index, {}));
+    if (packet.ttl) ttls.push_back(static_cast<char>(*packet.ttl));
+  }
+  response.set_offered_count(response.offered_count() * samples.size() / std::max<size_t>(1, batch.size()));
+  *response.mutable_samples() = encode_sample_batch(samples, {}, batch.get_window_before(), batch.get_window_after());
+  response.set_ttls(std::move(ttls));
+  response.clear_rates();
+}
+
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
-                              size_t max_sample_count, TimePoint handshake_end_time,
-                              TimePoint now) {
+                              const SampleSelection& selection, TimePoint now) {
   Measurement measurement;
+  measurement.samples.duration = selection.duration;
+  const auto get_count = [&](const wire::SampleResponse* response) {
+    return std::max(get_packet_count(*response), get_answered_count(*response, selection)) + 1;
+  };
   double total_packet_count = 0;
   double max_peak_pps = 0;
   for (const wire::SampleResponse* response : responses) {
@@ -176,18 +195,16 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
     measurement.offered_pps += rates.offered_pps();
     measurement.packet_count += static_cast<double>(rates.observed_packet_count());
     measurement.peak_pps += rates.peak_pps();
-    total_packet_count += get_packet_count(*response);
+    total_packet_count += get_count(response);
     if (rates.peak_pps() < max_peak_pps) continue;
     max_peak_pps = rates.peak_pps();
     measurement.peak_time = now - 1ms * rates.peak_age_ms();
   }
-  if (max_sample_count == 0 || responses.empty()) return measurement;
+  if (selection.max_count == 0 || responses.empty()) return measurement;
   for (const wire::SampleResponse* response : responses) {
-    const double fraction = total_packet_count > 0
-                                ? get_packet_count(*response) / total_packet_count
-                                : 1 / static_cast<double>(responses.size());
-    add_samples(*response, std::ceil(fraction * static_cast<double>(max_sample_count)),
-                handshake_end_time, measurement.samples);
+    const double fraction = get_count(response) / total_packet_count;
+    add_samples(*response, std::ceil(fraction * static_cast<double>(selection.max_count)), selection,
+                measurement.samples);
   }
   measurement.profile = combine_profiles(responses);
   return measurement;

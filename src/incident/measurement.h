@@ -29,9 +29,19 @@ struct Measurement {
 
 bool is_valid_response(const wire::SampleResponse& response);
 
+// Removes what `rules` match from the samples, and the rates, which include it. The answered SYNs
+// stay, because they passed.
+void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response);
+
+struct SampleSelection {
+  size_t max_count = 0;
+  Duration duration{};           // Of the sampled interval.
+  TimePoint handshake_end_time;  // Later handshakes are left to the next measurement.
+};
+
 // `responses` are valid. The samples include the answered SYNs, which an overwhelmed victim's
-// uniform sample would hardly contain, up to `handshake_end_time`.
+// uniform sample would hardly contain.
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
-                              size_t max_sample_count, TimePoint handshake_end_time, TimePoint now);
+                              const SampleSelection& selection, TimePoint now);
 
 }  // namespace bifrost

@@ -33,7 +33,7 @@ struct VictimMonitor::Survey {
   Timer straggler_timer;
 
   void add_response(const SamplingPoint& point, Result<wire::SampleResponse> response) {
-    if (!response || !is_valid_response(*response)) {
+    if (!response) {
       ++failure_count;
       return;
     }
@@ -96,10 +96,9 @@ wire::SampleRequest VictimMonitor::build_request() const {
 std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction direction) const {
   std::vector<SamplingPoint> points;
   for (const Link& link : probes_.get_links()) {
-    const bool is_eligible = direction == wire::DIRECTION_OUT
-                                 ? link.is_edge()
-                                 : !request_.limited_links.contains(link.id);
-    if (link.probe && is_eligible) points.emplace_back(link.id, direction);
+    if (link.probe && (direction == wire::DIRECTION_IN || link.is_edge())) {
+      points.emplace_back(link.id, direction);
+    }
   }
   return points;
 }
@@ -114,6 +113,11 @@ void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points,
                                    const SamplingPoint& point,
                                    Result<wire::SampleResponse> result) {
     const bool had_traffic = survey->peak_pps > 0;
+    if (result && !is_valid_response(*result)) result = make_input_error("invalid sample response");
+    if (const auto rules = request_.inbound_rules.find(point.first);
+        result && point.second == wire::DIRECTION_IN && rules != request_.inbound_rules.end()) {
+      remove_limited_traffic(rules->second, *result);
+    }
     survey->add_response(point, std::move(result));
     if (survey->responses.size() + survey->failure_count == survey->point_count) {
       return survey->finish();
@@ -157,18 +161,20 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   std::vector<const wire::SampleResponse*> responses;
   active_points_.clear();
   for (const auto& [point, response] : survey.responses) {
-    if (response.rates().peak_pps() == 0 && response.offered_count() == 0) continue;
+    if (response.rates().peak_pps() == 0 && response.offered_count() == 0 &&
+        response.handshakes().samples().ages_ms().empty()) {
+      continue;
+    }
     active_points_.push_back(point);
     responses.push_back(&response);
   }
   const TimePoint now = loop_.now();
   const bool is_first = sampled_through_ == TimePoint::min();
-  Measurement measurement = combine_responses(responses, request_.max_sample_count,
-                                              is_first ? now : now - kMinLaterHandshakeAge, now);
+  Measurement measurement = combine_responses(responses,
+      {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms), is_first ? now : now - kMinLaterHandshakeAge}, now);
   measurement.is_available = !survey.responses.empty();
   measurement.is_complete = is_complete(survey);
   WeightedSamples& samples = measurement.samples;
-  samples.duration = std::max<Duration>(end_time_ - start_time_, 1ms);
   if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});
   }

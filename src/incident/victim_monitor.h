@@ -6,7 +6,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "common/callback_guard.h"
 #include "common/event_loop.h"
@@ -24,8 +23,8 @@ struct MeasurementRequest {
   size_t max_sample_count = 0;
   // End of an earlier interval to sample. Absent: the packets since the previous measurement.
   std::optional<TimePoint> end_time;
-  // Own links with an inbound limit in force. Their probes also see the packets that it drops.
-  std::set<LinkId> limited_links;
+  // Those in force on own links. Their probes also see the packets that these drop.
+  std::map<LinkId, std::vector<TrafficFilter>> inbound_rules;
 };
 
 class VictimMonitor {

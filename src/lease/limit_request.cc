@@ -23,7 +23,6 @@ GroupMessage encode_group(const TrafficGroup& group) {
   message.set_normal_ratio(group.normal_ratio);
   if (group.ceiling_pps) message.set_ceiling_pps(*group.ceiling_pps);
   message.set_uses_handshakes(group.uses_handshakes);
-  message.set_uses_rate_test(group.uses_rate_test);
   message.set_is_outside_flood(group.is_outside_flood);
   message.set_may_hide_clients(group.may_hide_clients);
   message.set_is_overlapped(group.is_overlapped);
@@ -52,7 +51,6 @@ Result<TrafficGroup> decode_group(const GroupMessage& message) {
       .normal_ratio = message.normal_ratio(),
       .ceiling_pps = make_optional_rate(message.has_ceiling_pps(), message.ceiling_pps()),
       .uses_handshakes = message.uses_handshakes(),
-      .uses_rate_test = message.uses_rate_test(),
       .is_outside_flood = message.is_outside_flood(),
       .may_hide_clients = message.may_hide_clients(),
       .is_overlapped = message.is_overlapped()};
@@ -187,7 +185,7 @@ wire::LimitRequest encode_limit_request(const WeightedSamples& samples,
                                         const FloodFigures& figures) {
   const double pps_per_packet = get_pps_per_packet(std::array{&samples});
   std::vector<std::vector<uint32_t>> group_samples(groups.size());
-  std::vector<double> group_weights(groups.size());
+  std::vector<double> min_weights(groups.size(), INFINITY);
   std::vector<uint32_t> complete_samples;
   std::vector<uint32_t> incomplete_samples;
   double handshake_weight = 0;
@@ -196,24 +194,21 @@ wire::LimitRequest encode_limit_request(const WeightedSamples& samples,
     if (!group) continue;
     const SampleDetail& detail = samples.details[index];
     group_samples[*group].push_back(index);
-    group_weights[*group] += detail.weight;
+    min_weights[*group] = std::min(min_weights[*group], detail.weight);
     if (detail.handshake == Handshake::kIncomplete) incomplete_samples.push_back(index);
     if (detail.handshake != Handshake::kComplete) continue;
     complete_samples.push_back(index);
     handshake_weight += detail.handshake_weight;
   }
-  const auto get_mean_pps = [&](double weight, size_t count) {
-    return count == 0 ? 0 : pps_per_packet * weight / static_cast<double>(count);
-  };
   wire::LimitRequest request;
   for (size_t index = 0; index < groups.size(); ++index) {
     GroupMessage& message = *request.add_groups() = encode_group(groups[index]);
     *message.mutable_samples() = encode_index_set(group_samples[index]);
-    message.set_sample_pps(get_mean_pps(group_weights[index], group_samples[index].size()));
+    if (!group_samples[index].empty()) message.set_sample_pps(pps_per_packet * min_weights[index]);
   }
   *request.mutable_completed_samples() = encode_index_set(complete_samples);
   *request.mutable_incomplete_samples() = encode_index_set(incomplete_samples);
-  request.set_handshake_pps(get_mean_pps(handshake_weight, complete_samples.size()));
+  request.set_handshake_pps(pps_per_packet * handshake_weight / std::max<double>(1, complete_samples.size()));
   request.set_victim_pps(figures.victim_pps);
   request.set_flood_pps(figures.flood_pps);
   if (figures.tolerated_pps) request.set_tolerated_pps(*figures.tolerated_pps);

@@ -263,6 +263,19 @@ void find_dense_prefixes(std::span<const WeightedSource> sources,
   }
 }
 
+// Takes the heaviest of `candidates` that fit into a pattern.
+std::optional<TrafficFilter> build_source_signature(TrafficFilter signature,
+                                                    std::vector<WeightedPrefix> candidates) {
+  std::ranges::stable_sort(candidates, std::greater{}, &WeightedPrefix::weight);
+  std::vector<Prefix>& prefixes = signature.pattern.sources;
+  for (const WeightedPrefix& candidate : candidates) {
+    if (prefixes.size() == HeaderPattern::kMaxSourceCount) break;
+    prefixes.push_back(candidate.prefix);
+    prefixes = normalize_prefixes(std::move(prefixes));
+  }
+  return prefixes.empty() ? std::nullopt : std::optional(signature);
+}
+
 }  // namespace
 
 double sum_weights(const PacketPointers& packets) {
@@ -286,13 +299,22 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
 
 std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
-                                                   const PacketPointers& normal,
-                                                   std::span<const Prefix> internal_prefixes) {
+                                                   const PacketPointers& normal) {
+  std::vector<WeightedPrefix> candidates;
+  find_dense_prefixes(sort_sources(traffic), sort_sources(normal),
+                      kMinPrefixFraction * sum_weights(traffic), candidates);
+  return build_source_signature(base, std::move(candidates));
+}
+
+std::optional<TrafficFilter> find_internal_signature(const TrafficFilter& base,
+                                                     const PacketPointers& traffic,
+                                                     const PacketPointers& normal,
+                                                     std::span<const Prefix> prefixes) {
   const std::vector<WeightedSource> sources = sort_sources(traffic);
   const std::vector<WeightedSource> normal_sources = sort_sources(normal);
   const double min_weight = kMinPrefixFraction * sum_source_weights(sources);
   std::vector<WeightedPrefix> candidates;
-  for (const Prefix& prefix : internal_prefixes) {
+  for (const Prefix& prefix : prefixes) {
     const auto internal = select_sources(sources, prefix);
     const double weight = sum_source_weights(internal);
     if (internal.size() >= kMinPrefixPacketCount && weight >= min_weight &&
@@ -300,16 +322,7 @@ std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
       candidates.push_back({prefix, weight});
     }
   }
-  find_dense_prefixes(sources, normal_sources, min_weight, candidates);
-  std::ranges::stable_sort(candidates, std::greater{}, &WeightedPrefix::weight);
-  TrafficFilter signature = base;
-  std::vector<Prefix>& prefixes = signature.pattern.sources;
-  for (const WeightedPrefix& candidate : candidates) {
-    if (prefixes.size() == HeaderPattern::kMaxSourceCount) break;
-    prefixes.push_back(candidate.prefix);
-    prefixes = normalize_prefixes(std::move(prefixes));
-  }
-  return prefixes.empty() ? std::nullopt : std::optional(signature);
+  return build_source_signature(base, std::move(candidates));
 }
 
 }  // namespace bifrost

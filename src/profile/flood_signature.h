@@ -24,12 +24,17 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
 
 // Narrows `base` to the few long prefixes in which sources of `traffic` concentrate and `normal`
 // has none. The complement of the normal sources is never a result, because many real clients are
-// new. `internal_prefixes` are candidates at any length, and even with normal sources: whether a
-// packet from one is forged depends on the link where it enters.
+// new.
 std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
-                                                   const PacketPointers& normal,
-                                                   std::span<const Prefix> internal_prefixes);
+                                                   const PacketPointers& normal);
+
+// Narrows `base` to those of `prefixes` that send far more than they normally do. They may have
+// normal sources too: whether a packet from one is forged depends on the link where it enters.
+std::optional<TrafficFilter> find_internal_signature(const TrafficFilter& base,
+                                                     const PacketPointers& traffic,
+                                                     const PacketPointers& normal,
+                                                     std::span<const Prefix> prefixes);
 
 double sum_weights(const PacketPointers& packets);
 PacketPointers select_packets(const PacketPointers& packets, const TrafficFilter& filter);

@@ -92,9 +92,6 @@ class VectorLabeller {
     }
     plain_.may_hide_clients =
         !normal_.empty() && normal_.size() - profile_.size() < kMinGroupSampleCount;
-    // A crowd's connections bring their ACKs and resets.
-    follows_crowd_ = normal.has_crowd && (filter.vector == wire::VECTOR_TCP_ACK ||
-                                          filter.vector == wire::VECTOR_TCP_RST);
   }
 
   // A limited signature stays a group, because the victim receives too little of it to find it
@@ -114,18 +111,35 @@ class VectorLabeller {
     const PacketPointers normal = thin_packets(normal_);
     std::optional<TrafficFilter> best;
     double best_weight = 0;
-    for (const auto& candidate :
-         {find_header_signature(plain_.filter, traffic, normal),
-          find_source_signature(plain_.filter, rest_, normal_, input_.normal.internal_prefixes)}) {
-      if (!candidate) continue;
+    const auto consider = [&](const std::optional<TrafficFilter>& candidate, bool may_be_new_clients) {
+      if (!candidate) return;
       const PacketPointers matched = select_packets(rest_, *candidate);
-      if (sum_weights(matched) > best_weight && is_flood_signature(*candidate, matched)) {
+      if (sum_weights(matched) > best_weight && is_flood_signature(*candidate, matched, may_be_new_clients)) {
         best = candidate;
         best_weight = sum_weights(matched);
       }
-    }
+    };
+    consider(find_header_signature(plain_.filter, traffic, normal), false);
+    consider(find_internal_signature(plain_.filter, traffic, normal_, input_.normal.internal_prefixes), false);
+    consider(find_source_signature(plain_.filter, traffic, normal_), true);
     if (best) add_signature(*best);
     return best.has_value();
+  }
+
+  // The SYNs that are not shown to be forged, as a multiple of the usual ones.
+  double estimate_client_growth() const {
+    if (!plain_.uses_handshakes || !input_.has_rates) return 1;
+    const auto incomplete_count = static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
+    const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
+    const double client_fraction = (complete_count + 1) / (complete_count + incomplete_count + 1);
+    return client_fraction * sum_weights(rest_) / std::max(1.0, sum_weights(profile_));
+  }
+
+  // A crowd's connections bring their ACKs and resets.
+  void allow_for_clients(double growth) {
+    if (plain_.filter.vector == wire::VECTOR_TCP_ACK || plain_.filter.vector == wire::VECTOR_TCP_RST) {
+      client_growth_ = std::max(client_growth_, growth);
+    }
   }
 
   const std::vector<TrafficGroup>& get_signatures() const { return signatures_; }
@@ -149,35 +163,35 @@ class VectorLabeller {
     const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor : 1;
     if (input_.has_rates && plain_.ceiling_pps) {
       group.is_outside_flood = (has_labelled_flood || !is_named) &&
-                               get_rest_pps() <= ceiling_factor * *plain_.ceiling_pps;
+                               get_rest_pps() <= ceiling_factor * client_growth_ * *plain_.ceiling_pps;
     } else {
       group.is_outside_flood = has_labelled_flood;
     }
-    group.uses_rate_test = !group.is_outside_flood && !group.uses_handshakes && !follows_crowd_;
     return group;
   }
 
  private:
   // True if the profile's lack of this vector means that the vector is not normal.
   bool can_lack_vector() const {
-    return !input_.normal.packets.empty() && !plain_.uses_handshakes && !follows_crowd_;
+    return !input_.normal.packets.empty() && !plain_.uses_handshakes;
   }
 
   bool exceeds_ceiling(const PacketPointers& packets, double factor) const {
     return input_.has_rates && plain_.ceiling_pps &&
-           sum_weights(packets) > factor * *plain_.ceiling_pps;
+           sum_weights(packets) > factor * client_growth_ * *plain_.ceiling_pps;
   }
 
-  bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched) const {
+  bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched, bool may_be_new_clients) const {
     if (matched.size() < kMinGroupSampleCount) return false;
     const bool exceeds_crowd =
-        !follows_crowd_ && !plain_.uses_handshakes && exceeds_ceiling(matched, kCrowdCeilingFactor);
+        !plain_.uses_handshakes && exceeds_ceiling(matched, kCrowdCeilingFactor);
     const bool fails_handshakes =
         count_handshakes(matched, Handshake::kIncomplete) >=
         kMinGroupSampleCount + kNormalCountFactor * count_handshakes(matched, Handshake::kComplete);
     // New clients come from new prefixes, so the profile's lack of a source proves nothing.
-    if (!signature.pattern.sources.empty()) return exceeds_crowd || fails_handshakes;
+    if (may_be_new_clients) return exceeds_crowd || fails_handshakes;
     if (!exceeds_crowd && !fails_handshakes && !has_many_sources(matched)) return false;
+    if (fails_handshakes && !signature.pattern.sources.empty()) return true;
     const double fraction = sum_weights(matched) / sum_weights(rest_);
     const auto normal_count = static_cast<double>(select_packets(normal_, signature).size());
     if (fraction * static_cast<double>(normal_.size()) >=
@@ -206,7 +220,7 @@ class VectorLabeller {
   PacketPointers normal_;  // The profile and the completed handshakes.
   std::vector<TrafficGroup> signatures_;
   double dropped_pps_ = 0;
-  bool follows_crowd_ = false;
+  double client_growth_ = 1;
 };
 
 // Returns a labeller for each vector that has samples or a limit, in the order of kVectorOrder.
@@ -259,6 +273,10 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
   for (VectorLabeller& labeller : labellers) {
     searched.push_back(&labeller);
     signature_count += labeller.get_signatures().size();
+  }
+  for (const VectorLabeller& syn_labeller : labellers) {
+    const double growth = syn_labeller.estimate_client_growth();
+    for (VectorLabeller& labeller : labellers) labeller.allow_for_clients(growth);
   }
   // The largest remaining traffic gets the next signature.
   while (!searched.empty() && signature_count < kMaxSignatureCount) {

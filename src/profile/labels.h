@@ -22,7 +22,6 @@ struct NormalTraffic {
   std::vector<ObservedPacket> packets;  // Of all vectors. Without any, they label nothing.
   std::optional<std::array<double, wire::Vector_ARRAYSIZE>> ceilings_pps;
   bool are_answers_visible = false;
-  bool has_crowd = false;                 // Clearly more handshakes complete than usual.
   std::vector<Prefix> internal_prefixes;  // Of the destination's member.
 };
 
@@ -43,8 +42,7 @@ struct TrafficGroup {
   // The rest applies to `plain_filter`.
   std::optional<double> ceiling_pps;  // The destination's.
   bool uses_handshakes = false;
-  bool uses_rate_test = false;
-  bool is_outside_flood = false;  // The flood has a signature or a vector that this group lacks.
+  bool is_outside_flood = false;  // The flood is another group, so the rate test is off.
   bool may_hide_clients = false;  // Too few handshakes completed to show the clients' links.
   bool is_overlapped = false;     // `filter` also matches packets of an earlier group.
 

@@ -69,7 +69,6 @@ DecisionInput draw_input() {
   group.ceiling_pps = draw_optional_rate();
   group.uses_handshakes = draw_flag();
   group.is_outside_flood = draw_flag();
-  group.uses_rate_test = !group.uses_handshakes && !group.is_outside_flood;
   group.may_hide_clients = draw_flag();
   return input;
 }
