@@ -104,13 +104,18 @@ DetectorOptions read_detector(const TomlTable& table) {
   DetectorOptions options;
   options.is_enabled = table.get_bool("enabled", options.is_enabled);
   options.includes_inbound = table.get_bool("include_inbound", options.includes_inbound);
-  if (table.contains("vectors")) options.vectors = table.get_list("vectors", parse_vector);
+  if (table.contains("vectors")) {
+    options.vectors = table.get_list("vectors", parse_vector);
+    options.includes_reflection = false;
+  }
+  options.includes_reflection = table.get_bool("include_reflection", options.includes_reflection);
   options.default_threshold.pps =
       table.get_number("threshold_pps", 1, kMaxRatePps, options.default_threshold.pps);
   options.min_increase_factor =
       table.get_number("min_increase_factor", 0, 1000, options.min_increase_factor);
-  options.min_duration =
-      from_seconds(table.get_number("min_duration_s", 0, 600, to_seconds(options.min_duration)));
+  if (table.contains("min_duration_s")) {
+    options.min_duration = from_seconds(table.get_number("min_duration_s", 0, 600));
+  }
   for (const TomlTable& threshold : table.get_tables("thresholds")) {
     options.thresholds.push_back({threshold.get_optional("prefix", parse_prefix),
                                   threshold.get_optional("vector", parse_vector),

@@ -7,9 +7,11 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kTimerTolerance = 100ms;
-constexpr Duration kMeasurementWindow = 1s - kTimerTolerance;
-// The longer ages detect a flood that rises slowly.
-constexpr std::array<Duration, 3> kComparisonAges = {2s, 1min, 10min};
+constexpr Duration kMinLabelledDuration = 100ms;
+constexpr Duration kMinUnlabelledDuration = 2s;
+// A candidate is judged after every slice for this long, and then less often.
+constexpr Duration kNewCandidateDuration = 1s;
+constexpr Duration kCheckInterval = 500ms - kTimerTolerance;
 // A part of a prefix with this share of its rate is reported instead of the prefix.
 constexpr double kDominantShare = 0.8;
 
@@ -20,19 +22,24 @@ struct Aggregate {
   PacketRate largest_part_rate;
 };
 
-std::optional<PacketRate> find_earlier_rate(const RateTable& table, const TrafficFilter& filter,
-                                            TimePoint now) {
-  std::optional<PacketRate> lowest;
-  for (const Duration age : kComparisonAges) {
-    const std::optional<Baseline> baseline = table.find_baseline(filter, now - age);
-    if (baseline && (!lowest || baseline->rate < *lowest)) lowest = baseline->rate;
+// A backlog counts toward the time in which it arrived, and `min_duration` bounds a burst's rate.
+double get_arrival_seconds(std::span<const RateSlice> slices, Duration min_duration) {
+  return to_seconds(
+      std::max(slices.back().end - slices.front().start + slices.front().backlog, min_duration));
+}
+
+PacketRate measure_rate(std::span<const RateSlice> slices, const TrafficFilter& filter,
+                        Duration min_duration) {
+  double packet_count = 0;
+  for (const RateSlice& slice : slices) {
+    packet_count += slice.sample.count_packets(filter).packet_count;
   }
-  return lowest;
+  return {packet_count / get_arrival_seconds(slices, min_duration)};
 }
 
 std::map<Prefix, Aggregate> aggregate_hosts(std::span<const RateSlice> slices,
                                             const Prefix& destination, Vector vector) {
-  const double duration_s = to_seconds(slices.back().end - slices.front().start);
+  const double duration_s = get_arrival_seconds(slices, kMinSecondDuration);
   std::map<Prefix, Aggregate> hosts;
   for (const RateSlice& slice : slices) {
     for (const RateEntry& entry : slice.sample.find_entries(destination)) {
@@ -65,17 +72,24 @@ std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>
 
 }  // namespace
 
-FloodDetector::FloodDetector(const DetectorOptions& options)
-    : min_increase_factor_(options.min_increase_factor), min_duration_(options.min_duration) {
+FloodDetector::FloodDetector(const DetectorOptions& options, const FloodEvidence& evidence)
+    : evidence_(evidence),
+      min_increase_factor_(options.min_increase_factor),
+      min_duration_(options.min_duration),
+      checks_udp_by_reflection_(options.includes_reflection &&
+                                std::ranges::count(options.vectors, wire::VECTOR_UDP) == 0) {
+  std::vector<Vector> vectors = options.vectors;
+  if (checks_udp_by_reflection_) vectors.push_back(wire::VECTOR_UDP);
   std::vector<DetectorThreshold> thresholds = {{.rate = options.default_threshold}};
   thresholds.insert(thresholds.end(), options.thresholds.begin(), options.thresholds.end());
   std::ranges::stable_sort(thresholds, {}, [](const DetectorThreshold& threshold) {
     return std::pair(threshold.prefix ? threshold.prefix->length : -1,
                      threshold.vector.has_value());
   });
+  min_threshold_ = std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate;
   for (const DetectorThreshold& threshold : thresholds) {
     for (const Vector vector :
-         threshold.vector ? std::vector{*threshold.vector} : options.vectors) {
+         threshold.vector ? std::vector{*threshold.vector} : vectors) {
       thresholds_[vector].push_back(threshold);
     }
   }
@@ -83,53 +97,90 @@ FloodDetector::FloodDetector(const DetectorOptions& options)
 
 std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
                                                         std::span<const Prefix> own_prefixes) {
-  const std::span<const RateSlice> slices = table.get_recent_slices(kMeasurementWindow);
+  const std::span<const RateSlice> slices = table.get_recent_slices(kMinSecondDuration);
   if (slices.empty()) return {};
   const TimePoint now = slices.back().end;
-  std::map<TrafficFilter, PacketRate> candidates;
-  for (const Prefix& prefix : own_prefixes) {
-    for (const auto& [vector, thresholds] : thresholds_) {
-      find_candidates(slices, {prefix, vector}, candidates);
+  double link_packet_count = 0;
+  for (const RateSlice& slice : slices) link_packet_count += slice.sample.get_link_packet_count();
+  std::map<TrafficFilter, PacketRate> rates;
+  if (link_packet_count >= min_threshold_.pps * to_seconds(kMinSecondDuration)) {
+    for (const Prefix& prefix : own_prefixes) {
+      for (const auto& [vector, thresholds] : thresholds_) {
+        find_candidates(slices, {prefix, vector}, rates);
+      }
     }
   }
 
+  std::erase_if(candidates_, [&](const auto& entry) { return !rates.contains(entry.first); });
   std::vector<DetectedFlood> alerts;
-  std::map<TrafficFilter, Flood> floods;
-  for (const auto& [filter, rate] : candidates) {
-    Flood flood{.next_alert_time = slices.front().start + min_duration_ - kTimerTolerance};
-    if (const auto known = floods_.find(filter); known != floods_.end()) {
-      flood = known->second;
-    } else if (min_increase_factor_ > 0) {
-      const std::optional<PacketRate> earlier_rate = find_earlier_rate(table, filter, now);
-      if (!earlier_rate) continue;
-      flood.min_rate = *earlier_rate * min_increase_factor_;
+  for (const auto& [filter, rate] : rates) {
+    Candidate& candidate = candidates_.try_emplace(filter, Candidate{now, now}).first->second;
+    if (now < candidate.next_check_time) continue;
+    const Duration age = now - candidate.start;
+    if (const auto reason = judge_candidate(filter, rate, table, age)) {
+      alerts.push_back({filter, measure_rate(table.get_recent_slices(std::min(age, kMinSecondDuration) + 1ns), filter, kMinLabelledDuration), *reason});
+      candidate.next_check_time = now + kRepeatInterval - kTimerTolerance;
+    } else if (age > kNewCandidateDuration) {
+      candidate.next_check_time = now + kCheckInterval;
     }
-    if (rate < flood.min_rate) continue;
-    if (now >= flood.next_alert_time) {
-      alerts.push_back({filter, rate});
-      flood.next_alert_time = now + kRepeatInterval - kTimerTolerance;
-    }
-    floods.emplace(filter, flood);
   }
-  floods_ = std::move(floods);
   return alerts;
 }
 
-std::optional<PacketRate> FloodDetector::find_threshold(const Prefix& destination,
-                                                        Vector vector) const {
-  std::optional<PacketRate> rate;
-  for (const DetectorThreshold& threshold : thresholds_.at(vector)) {
-    if (!threshold.prefix || threshold.prefix->contains(destination)) rate = threshold.rate;
+bool FloodDetector::has_new_candidate(TimePoint now) const {
+  return std::ranges::any_of(candidates_, [&](const auto& entry) {
+    const Candidate& candidate = entry.second;
+    return now - candidate.start < kNewCandidateDuration && candidate.next_check_time <= now;
+  });
+}
+
+std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilter& filter,
+                                                               PacketRate rate,
+                                                               const RateTable& table,
+                                                               Duration age) const {
+  if (age < min_duration_.value_or(kMinLabelledDuration)) return std::nullopt;
+  const bool has_lasted = age >= min_duration_.value_or(kMinUnlabelledDuration);
+  // A burst stays in the last second after it has ended.
+  const std::span<const RateSlice> newest = table.get_recent_slices(kMinLabelledDuration);
+  if (!has_lasted && measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s) < rate * 0.5) return std::nullopt;
+
+  if (filter.vector == wire::VECTOR_TCP_SYN) {
+    const HandshakeEvidence handshakes = evidence_.judge_handshakes(filter);
+    if (handshakes == HandshakeEvidence::kNearlyAllIncomplete ||
+        (handshakes == HandshakeEvidence::kMostlyIncomplete && has_lasted)) {
+      return "handshakes_incomplete";
+    }
+    if (handshakes != HandshakeEvidence::kNone) return std::nullopt;
   }
-  return rate;
+  if (min_increase_factor_ > 0) {
+    const std::optional<PacketRate> peak = evidence_.find_normal_peak(filter);
+    if (!peak || rate < *peak * min_increase_factor_) return std::nullopt;
+  }
+  const TimePoint start = newest.front().start;
+  const DetectorThreshold* threshold = find_threshold(filter.destination, filter.vector);
+  if (filter.vector == wire::VECTOR_UDP && checks_udp_by_reflection_ && !threshold->vector) {
+    const bool checks_dns = thresholds_.contains(wire::VECTOR_DNS_RESPONSE);
+    if (evidence_.has_reflection(filter, start, checks_dns)) return "reflection";
+    return std::nullopt;
+  }
+  if (has_lasted) return "rate";
+  if (evidence_.has_signature(filter, start)) return "signature";
+  return std::nullopt;
+}
+
+const DetectorThreshold* FloodDetector::find_threshold(const Prefix& destination,
+                                                       Vector vector) const {
+  const DetectorThreshold* found = nullptr;
+  for (const DetectorThreshold& threshold : thresholds_.at(vector)) {
+    if (!threshold.prefix || threshold.prefix->contains(destination)) found = &threshold;
+  }
+  return found;
 }
 
 void FloodDetector::find_candidates(std::span<const RateSlice> slices, const TrafficFilter& scope,
                                     std::map<TrafficFilter, PacketRate>& candidates) const {
   const std::vector<DetectorThreshold>& thresholds = thresholds_.at(scope.vector);
-  RateMeasurement total;
-  for (const RateSlice& slice : slices) total += slice.measure_rate(scope);
-  if (total.get_rate() < std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate) return;
+  if (measure_rate(slices, scope, kMinSecondDuration) < std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate) return;
 
   const Prefix& own_prefix = scope.destination;
   std::set<int, std::greater<>> lengths = {own_prefix.address.get_bit_count(),
@@ -146,8 +197,8 @@ void FloodDetector::find_candidates(std::span<const RateSlice> slices, const Tra
     aggregates = aggregate_prefixes(aggregates, length);
     std::erase_if(aggregates, [&](const auto& entry) {
       const auto& [prefix, aggregate] = entry;
-      const std::optional<PacketRate> threshold = find_threshold(prefix, scope.vector);
-      const bool is_exceeded = threshold && aggregate.rate >= *threshold;
+      const DetectorThreshold* threshold = find_threshold(prefix, scope.vector);
+      const bool is_exceeded = threshold != nullptr && aggregate.rate >= threshold->rate;
       if (is_exceeded)
         candidates[{narrow_prefix(prefix, aggregate), scope.vector}] = aggregate.rate;
       // Traffic that has a threshold of its own does not count toward a shorter prefix's.

@@ -1,13 +1,14 @@
-// Finds floods toward the member's own prefixes in one rate table. It reads only destinations, so
-// sources that look internal do not hide a flood. It checks each host, then the rest of each /24 or
+// Finds floods toward the member's own prefixes on one direction of a link. It checks each host, then the rest of each /24 or
 // /48, then the rest of each own prefix, so that a flood spread over many hosts is found and a
-// flood on one host does not name its neighbors.
+// flood on one host does not name its neighbors. What exceeds a threshold is then judged by its
+// handshakes, its packets and its ceiling.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "probe/flood_evidence.h"
 #include "probe/rate_table.h"
 
 namespace bifrost {
@@ -29,43 +30,56 @@ struct DetectorOptions {
                                  wire::VECTOR_TCP_RST,  wire::VECTOR_DNS_RESPONSE,
                                  wire::VECTOR_FRAGMENT, wire::VECTOR_ICMP};
   PacketRate default_threshold{100'000};
+  // Also checks `udp`, but alerts only for reflection. A threshold that names `udp` overrides this.
+  bool includes_reflection = true;
   // The longest prefix applies, and then a threshold that names the vector.
   std::vector<DetectorThreshold> thresholds;
-  // The rate must also be this multiple of an earlier rate. 0 makes the thresholds absolute.
+  // The rate must also be this multiple of the normal peak. 0 makes the thresholds absolute.
   double min_increase_factor = 5;
-  Duration min_duration = 2s;
+  // Absent: 2 s, or 0.1 s if the packets themselves show a flood.
+  std::optional<Duration> min_duration;
 };
 
 struct DetectedFlood {
   TrafficFilter filter;
   PacketRate rate;
+  std::string_view reason;
 };
 
 class FloodDetector {
  public:
   static constexpr Duration kRepeatInterval = 5s;
 
-  explicit FloodDetector(const DetectorOptions& options);
+  FloodDetector(const DetectorOptions& options, const FloodEvidence& evidence);
 
-  // Call every second. Returns the floods for which an alert is due.
+  // Call after each slice of `table`. Returns the floods for which an alert is due.
   std::vector<DetectedFlood> detect_floods(const RateTable& table,
                                            std::span<const Prefix> own_prefixes);
+  // True while a rate has just passed its threshold, so that frequent slices speed up the alert.
+  bool has_new_candidate(TimePoint now) const;
+  PacketRate get_min_threshold() const { return min_threshold_; }
 
  private:
-  struct Flood {
-    PacketRate min_rate;
-    TimePoint next_alert_time;
+  struct Candidate {
+    TimePoint start;
+    TimePoint next_check_time;
   };
 
-  std::optional<PacketRate> find_threshold(const Prefix& destination, Vector vector) const;
+  // Returns the reason for an alert, or nullopt.
+  std::optional<std::string_view> judge_candidate(const TrafficFilter& filter, PacketRate rate,
+                                                  const RateTable& table, Duration age) const;
+  const DetectorThreshold* find_threshold(const Prefix& destination, Vector vector) const;
   // Adds the prefixes within `scope` whose rate exceeds their threshold.
   void find_candidates(std::span<const RateSlice> slices, const TrafficFilter& scope,
                        std::map<TrafficFilter, PacketRate>& candidates) const;
 
+  FloodEvidence evidence_;
   double min_increase_factor_;
-  Duration min_duration_;
+  std::optional<Duration> min_duration_;
+  bool checks_udp_by_reflection_;
+  PacketRate min_threshold_;
   std::map<Vector, std::vector<DetectorThreshold>> thresholds_;  // The most specific is last.
-  std::map<TrafficFilter, Flood> floods_;
+  std::map<TrafficFilter, Candidate> candidates_;
 };
 
 }  // namespace bifrost

@@ -24,6 +24,31 @@ constexpr double kMinRateSeconds = 0.1;
   return uint64_t(product >> 64) ^ uint64_t(product);
 }
 
+// The inputs whose byte at the offset of the TCP flags has each flag, whatever their protocol. The
+// bits beyond the batch's last input are undefined.
+struct FlagBits {
+  InputBits syns{};
+  InputBits acks{};
+};
+
+FlagBits read_flag_bits(const PacketBatch& batch) {
+  FlagBits bits;
+  for (size_t start = 0; start < batch.packet_count; start += 8) {
+    uint64_t flags = 0;
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < 8; ++offset) {
+      flags |= uint64_t{batch.inputs[start + offset].bytes[kTcpFlagsOffset]} << 8 * offset;
+    }
+    // The product has the lowest bit of each byte in its top byte.
+    const auto gather_bits = [&](uint8_t flag) {
+      return (flags / flag & 0x0101010101010101) * 0x0102040810204080 >> 56 << start % 64;
+    };
+    bits.syns[start / 64] |= gather_bits(kTcpFlagSyn);
+    bits.acks[start / 64] |= gather_bits(kTcpFlagAck);
+  }
+  return bits;
+}
+
 // Returns the factor by which sampling must reduce `count` packets to stay within `max_pps`.
 double compute_reduction(double count, Duration duration, double max_pps) {
   return std::max(count / (max_pps * std::max(to_seconds(duration), kMinRateSeconds)), 1.0);
@@ -82,53 +107,60 @@ SegmentKey SegmentHash::get_syn_key(const DigestInput& syn, uint32_t data_size) 
   return get_key(syn, true, load_big_u32(&syn.bytes[kTcpSequenceOffset]) + 1 + data_size);
 }
 
-void HandshakeRecorder::add_packets(const PacketBatch& batch, TimePoint now,
-                                    uint32_t max_read_delay_ms) {
-  add_syns(batch, now, max_read_delay_ms);
-  // Without a branch, because the flags of mixed traffic are unpredictable.
-  std::array<uint8_t, PacketBatch::kCapacity + 1> indexes;
-  size_t count = 0;
-#pragma GCC unroll 8
-  for (size_t index = 0; index < batch.packet_count; ++index) {
-    indexes[count] = uint8_t(index);
-    count += (batch.inputs[index].bytes[kTcpFlagsOffset] & kTcpFlagAck) / kTcpFlagAck;
+void HandshakeRecorder::add_packets(const PacketBatch& batch, const InputBits& candidates,
+                                    TimePoint now, uint32_t max_read_delay_ms) {
+  const FlagBits flags = read_flag_bits(batch);
+  InputBits syns;
+  InputBits answers;
+  InputBits acks;
+  const InputBits all = InputSet::make_full(batch.packet_count).words;
+  for (size_t word = 0; word < all.size(); ++word) {
+    syns[word] = flags.syns[word] & ~flags.acks[word] & candidates[word];
+    answers[word] = flags.syns[word] & flags.acks[word] & all[word];
+    acks[word] = ~flags.syns[word] & flags.acks[word] & candidates[word];
   }
-  for (const uint8_t index : std::span(indexes).first(count)) {
-    const DigestInput& input = batch.inputs[index];
-    if ((input.bytes[kTcpFlagsOffset] & kTcpFlagSyn) != 0) {
-      add_answer(input, now);
-    } else if (servers_->may_contain(input)) {
-      add_ack(input);
-    }
-  }
+  add_syns(batch, syns, now, max_read_delay_ms);
+  visit_inputs(answers, [&](size_t index) { add_answer(batch.inputs[index], now); });
+  visit_inputs(acks, [&](size_t index) { add_ack(batch.inputs[index]); });
 }
 
-void HandshakeRecorder::add_syns(const PacketBatch& batch, TimePoint now,
+void HandshakeRecorder::add_syns(const PacketBatch& batch, const InputBits& syns, TimePoint now,
                                  uint32_t max_read_delay_ms) {
-  std::vector<RetainedSample>& syns = segments_.syns;
-  size_t index = skip_count_;
-  for (; index < batch.packet_count; index += 1 + generate_skip_count()) {
+  const auto add_syn = [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
     if (!servers_->may_contain(input) ||
         (input.get_tcp_flags().value_or(0) & kHandshakeFlags) != kTcpFlagSyn) {
-      continue;
+      return;
     }
-    syns.push_back(
-        {.sample = {input, now}, .max_read_delay_ms = max_read_delay_ms, .ttl = batch.ttls[index]});
-    if (syns.size() < size_t(kMaxSynPps * kBufferSeconds)) continue;
-    segments_.syn_stride *= 2;
-    for (size_t kept = 0; kept < syns.size() / 2; ++kept) {
-      syns[kept] = syns[2 * kept + (random_.generate_fraction() < 0.5 ? 0 : 1)];
+    RetainedSample& syn = segments_.syns.emplace_back();
+    syn.sample = {input, now};
+    syn.max_read_delay_ms = max_read_delay_ms;
+    syn.ttl = batch.ttls[index];
+  };
+  if (segments_.syn_stride == 1) {
+    visit_inputs(syns, add_syn);
+  } else {
+    size_t index = skip_count_;
+    for (; index < batch.packet_count; index += 1 + generate_skip_count()) {
+      if (has_input(syns, index)) add_syn(index);
     }
-    syns.resize(syns.size() / 2);
+    skip_count_ = index - batch.packet_count;
   }
-  skip_count_ = index - batch.packet_count;
+  if (segments_.syns.size() >= size_t(kMaxSynPps * kBufferSeconds)) halve_syns();
+}
+
+void HandshakeRecorder::halve_syns() {
+  std::vector<RetainedSample>& syns = segments_.syns;
+  segments_.syn_stride *= 2;
+  for (size_t kept = 0; kept < syns.size() / 2; ++kept) {
+    syns[kept] = syns[2 * kept + (random_.generate_fraction() < 0.5 ? 0 : 1)];
+  }
+  syns.resize(syns.size() / 2);
 }
 
 // Uniform, with the mean syn_stride - 1.
 uint32_t HandshakeRecorder::generate_skip_count() {
-  const uint32_t stride = segments_.syn_stride;
-  return stride == 1 ? 0 : uint32_t(random_.generate_fraction() * (2 * stride - 1));
+  return uint32_t(random_.generate_fraction() * (2 * segments_.syn_stride - 1));
 }
 
 void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
@@ -144,7 +176,10 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
 }
 
 void HandshakeRecorder::add_ack(const DigestInput& input) {
-  if ((input.get_tcp_flags().value_or(0) & kHandshakeFlags) != kTcpFlagAck) return;
+  if ((input.get_tcp_flags().value_or(0) & kHandshakeFlags) != kTcpFlagAck ||
+      !servers_->may_contain(input)) {
+    return;
+  }
   const SegmentKey key =
       hash_.get_key(input, true, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset]));
   // The segments of an upload all acknowledge the same number.

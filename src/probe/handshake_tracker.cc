@@ -58,7 +58,7 @@ void HandshakeTracker::add_input(HandshakeInput input) {
     return limit.end < joined_through - max_mirror_delay_ - 1s;
   });
 
-  for (Handshake& handshake : recent_) {
+  for (JoinedSyn& handshake : recent_) {
     // A flow whose ACK may not have been recorded has no outcome, completed or not.
     if (get_flow_rank(handshake.syn_key) > max_rank) handshake.answer_time = TimePoint::max();
     if (handshake.syn.is_completed) continue;
@@ -138,8 +138,8 @@ void HandshakeTracker::join_syns(Batch& batch, uint32_t max_rank) {
       continue;
     }
     --entry->second.unclaimed_answer_count;
-    Handshake& handshake = recent_.emplace_back(
-        Handshake{syn, entry->first, std::max(syn.sample.time, entry->second.answer_time)});
+    JoinedSyn& handshake = recent_.emplace_back(
+        JoinedSyn{syn, entry->first, std::max(syn.sample.time, entry->second.answer_time)});
     handshake.syn.probability = probability;
     handshake.syn.rank = float(random_.generate_fraction() * probability);
   }
@@ -149,7 +149,7 @@ void HandshakeTracker::archive_handshakes() {
   const TimePoint end = settled_through_ - kLifetime - max_mirror_delay_;
   if (end - archived_through_ < kMinArchivedDuration) return;
   std::vector<RetainedSample> samples;
-  std::erase_if(recent_, [&](const Handshake& handshake) {
+  std::erase_if(recent_, [&](const JoinedSyn& handshake) {
     if (handshake.syn.sample.time > end) return false;
     if (is_known(handshake)) samples.push_back(handshake.syn);
     return true;
@@ -172,7 +172,7 @@ void HandshakeTracker::archive_handshakes() {
   recent_.shrink_to_fit();
 }
 
-bool HandshakeTracker::is_known(const Handshake& handshake) const {
+bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {
   const TimePoint start = handshake.syn.sample.time - max_mirror_delay_;
   return handshake.answer_time <= get_known_through() &&
          std::ranges::none_of(recent_gaps_, [&](const CoverageGap& gap) {

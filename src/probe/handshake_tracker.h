@@ -45,7 +45,7 @@ class HandshakeTracker {
   // Calls visit(const RetainedSample&) for each sampled SYN of (start, end] with a known outcome.
   void visit_handshakes(TimePoint start, TimePoint end, const auto& visit) const {
     history_.visit_samples(start, end, visit);
-    for (const Handshake& handshake : recent_) {
+    for (const JoinedSyn& handshake : recent_) {
       const TimePoint time = handshake.syn.sample.time;
       if (start < time && time <= end && is_known(handshake)) visit(handshake.syn);
     }
@@ -73,7 +73,7 @@ class HandshakeTracker {
     HandshakeSegments segments;
     size_t joined_count = 0;  // Of the SYNs.
   };
-  struct Handshake {
+  struct JoinedSyn {
     RetainedSample syn;
     SegmentKey syn_key;
     TimePoint answer_time;
@@ -90,7 +90,7 @@ class HandshakeTracker {
   void update_timeout();
   void join_syns(Batch& batch, uint32_t max_rank);
   void archive_handshakes();
-  bool is_known(const Handshake& handshake) const;
+  bool is_known(const JoinedSyn& handshake) const;
 
   static constexpr Duration kDelayBinWidth = 50ms;
 
@@ -110,7 +110,7 @@ class HandshakeTracker {
   boost::unordered_flat_map<SegmentKey, Connection> connections_;   // By the SYN's key.
   boost::unordered_flat_map<SegmentKey, SegmentKey> awaited_acks_;  // To the SYN's key.
   std::vector<Expiry> expiries_;
-  std::vector<Handshake> recent_;  // An ACK may still complete these.
+  std::vector<JoinedSyn> recent_;  // An ACK may still complete these.
   SampleHistory history_;
   std::vector<VerifiedClient> clients_;
   // Recent completions by their delay. A delay beyond the last bin is that of a retransmission.

@@ -3,8 +3,8 @@
 namespace bifrost {
 
 PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
-                               std::span<const Direction> directions)
-    : clock_(loop) {
+                               std::span<const Direction> directions, std::function<void()> on_surge)
+    : clock_(loop), on_surge_(std::move(on_surge)) {
   for (const Direction direction : directions) {
     recordings_[direction].emplace(
         Recording{store.add_writer(direction), RateSampler(loop.generate_random()),
@@ -17,16 +17,20 @@ void PacketRecorder::record_packets(Direction direction, const PacketBatch& batc
   recording.writer.append(batch.get_inputs());
   const std::lock_guard lock(recording_mutex_);
   recording.new_packet_count += batch.packet_count;
+  if (recording.new_packet_count >= recording.surge_packet_count) {
+    recording.surge_packet_count = UINT64_MAX;
+    on_surge_();
+  }
   recording.rate_sampler.add_packets(batch);
   recording.filter_counter.add_packets(batch);
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
   const TimePoint now = clock_.now();
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
-  if (recording.sample_ring.is_sampling()) {
-    recording.sample_ring.add_packets(batch, now, max_read_delay_ms);
-  }
+  const InputBits sampled = recording.sample_ring.is_sampling()
+                                ? recording.sample_ring.add_packets(batch, now, max_read_delay_ms)
+                                : InputBits{};
   if (recording.handshake_recorder.is_recording()) {
-    recording.handshake_recorder.add_packets(batch, now, max_read_delay_ms);
+    recording.handshake_recorder.add_packets(batch, sampled, now, max_read_delay_ms);
   }
 }
 

@@ -2,6 +2,7 @@
 // handshakes. This is the only state that a capture thread shares with the event loop's thread.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -23,6 +24,7 @@ struct Recording {
   HandshakeRecorder handshake_recorder;
   FilterCounter filter_counter;
   uint64_t new_packet_count = 0;
+  uint64_t surge_packet_count = UINT64_MAX;  // Reaching it reports a surge, once.
 };
 
 struct InputProgress {
@@ -32,8 +34,9 @@ struct InputProgress {
 
 class PacketRecorder final : public PacketSink {
  public:
-  // Call on the loop's thread. The sink accepts only `directions`.
-  PacketRecorder(EventLoop& loop, DigestStore& store, std::span<const Direction> directions);
+  // Call on the loop's thread. The sink accepts only `directions`. `on_surge` runs on the input's
+  // thread, under the lock.
+  PacketRecorder(EventLoop& loop, DigestStore& store, std::span<const Direction> directions, std::function<void()> on_surge);
 
   void record_packets(Direction direction, const PacketBatch& batch) override;
   void report_gap(Direction direction, const CoverageGap& gap) override;
@@ -52,6 +55,7 @@ class PacketRecorder final : public PacketSink {
 
  private:
   const Clock& clock_;
+  const std::function<void()> on_surge_;
   std::mutex recording_mutex_;                          // Taken once per batch.
   std::array<std::optional<Recording>, 2> recordings_;  // Indexed by Direction.
 

@@ -15,6 +15,7 @@ constexpr Duration kRotationInterval = 1s;
 constexpr Duration kTickInterval = kRotationInterval / 4;
 // Identical packets count once per bucket, so their evidence grows with the rotation rate.
 constexpr Duration kFastRotationInterval = 100ms;
+constexpr Duration kUrgentDetectorInterval = 25ms;
 constexpr Duration kEvidenceTimeout = 2s;
 constexpr uint64_t kMaxOnsetAgeMs = to_milliseconds(24h * 365);
 
@@ -69,10 +70,16 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
       lookup_counter_(get_counter("probe_lookups_total", "Lookup requests answered.")),
       coverage_gauge_(get_gauge("probe_coverage_ratio",
                                 "Share of the retention window that has no coverage gap.")) {
-  if (options.detector.is_enabled) {
-    detectors_[wire::DIRECTION_OUT].emplace(options.detector);
-    if (options.detector.includes_inbound) detectors_[wire::DIRECTION_IN].emplace(options.detector);
+  for (const Direction direction : kDirections) {
+    const bool is_checked = direction == wire::DIRECTION_OUT || options.detector.includes_inbound;
+    if (!options.detector.is_enabled || !is_checked) continue;
+    detectors_[direction].emplace(
+        options.detector, FloodEvidence(direction, monitor_.get_ceilings(), sampler_, profiles_));
   }
+  recorders_.set_surge_handler([this] {
+    surge_end_ = loop_.now() + kTickInterval;
+    check_new_traffic();
+  });
   transport.add_connection_handler([this](const NodeId& peer, bool is_connected) {
     if (peer.role != Role::kManager || peer.asn != transport_.get_local_node().asn) return;
     if (is_connected) {
@@ -259,21 +266,17 @@ void ProbeService::run_tick() {
     profiles_.learn_seconds(direction, monitor_.take_seconds(direction));
   }
   profiles_.write_if_due();
+  run_detectors();
   const TimePoint now = loop_.now();
   // One tick after a rotation, its sync has usually finished.
   if (std::exchange(has_new_rotation_, false)) send_status_if_due();
   if (now >= next_rotation_time_) {
     next_rotation_time_ = get_next_multiple(now, kRotationInterval, next_rotation_time_);
-    for (const Direction direction : kDirections) {
-      rotate_bucket(direction);
-      send_flood_alerts(direction);
-    }
+    for (const Direction direction : kDirections) rotate_bucket(direction);
     searcher_.remove_expired_trials();
     has_new_rotation_ = true;
   }
-  const Duration interval =
-      monitor_.is_quiet() && !sampler_.has_recent_samples() ? kRotationInterval : kTickInterval;
-  const Duration delay = (next_rotation_time_ - now - 1ns) % interval + 1ns;
+  const Duration delay = (next_rotation_time_ - now - 1ns) % get_tick_interval() + 1ns;
   tick_timer_ =
       loop_.schedule(std::max<Duration>(now + delay - loop_.now(), 0s), [this] { run_tick(); });
 }
@@ -299,12 +302,43 @@ void ProbeService::run_fast_rotation(Direction direction) {
       loop_.schedule(kFastRotationInterval, [this, direction] { run_fast_rotation(direction); });
 }
 
+void ProbeService::check_new_traffic() {
+  recorders_.synchronize_inputs();
+  monitor_.close_slice();
+  run_detectors();
+}
+
+void ProbeService::run_detectors() {
+  const TimePoint now = loop_.now();
+  bool is_urgent = now < surge_end_;
+  for (const Direction direction : kDirections) {
+    if (!detectors_[direction] || own_prefixes_.empty()) continue;
+    send_flood_alerts(direction);
+    is_urgent |= detectors_[direction]->has_new_candidate(now);
+  }
+  if (is_urgent) {
+    detector_timer_ = loop_.schedule(kUrgentDetectorInterval, [this] { check_new_traffic(); });
+  }
+  for (const Direction direction : kDirections) {
+    if (!detectors_[direction] || own_prefixes_.empty()) continue;
+    // Twice what the link carries in a tick, so that a quiet probe need not wake more often.
+    const double packet_count = detectors_[direction]->get_min_threshold().pps / 2 +
+                                2 * monitor_.get_link_rate(direction).pps * to_seconds(get_tick_interval());
+    recorders_.visit_recordings(direction, [&](Recording& recording) {
+      recording.surge_packet_count = is_urgent ? UINT64_MAX : uint64_t(packet_count) + 1;
+    });
+  }
+}
+
+Duration ProbeService::get_tick_interval() const {
+  return monitor_.is_quiet() && !sampler_.has_recent_samples() ? kRotationInterval : kTickInterval;
+}
+
 void ProbeService::send_flood_alerts(Direction direction) {
-  if (!detectors_[direction]) return;
   for (const DetectedFlood& flood :
        detectors_[direction]->detect_floods(monitor_.get_rate_table(direction), own_prefixes_)) {
-    spdlog::warn("detected a flood of {:.0f} packets/s: {}", flood.rate.pps, flood.filter);
-    get_counter("probe_flood_alerts_total", "Alerts from the built-in detector.").Increment();
+    spdlog::warn("detected a flood of {:.0f} packets/s ({}): {}", flood.rate.pps, flood.reason, flood.filter);
+    get_counter("probe_flood_alerts_total", "Alerts from the built-in detector.", {{"reason", std::string(flood.reason)}}).Increment();
     Envelope message;
     *message.mutable_flood_alert()->mutable_filter() = to_wire(flood.filter);
     message.mutable_flood_alert()->set_observed_pps(flood.rate.pps);

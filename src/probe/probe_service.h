@@ -58,6 +58,10 @@ class ProbeService {
   void rotate_bucket(Direction direction);
   void start_fast_rotation(Direction direction);
   void run_fast_rotation(Direction direction);
+  Duration get_tick_interval() const;
+  void check_new_traffic();
+  // Runs again soon while a surge or a candidate is new, and otherwise waits for a surge.
+  void run_detectors();
   void send_flood_alerts(Direction direction);
   wire::Envelope build_status();
   void send_status_if_due();
@@ -87,6 +91,8 @@ class ProbeService {
   int unreported_rotation_count_ = 0;
   wire::ProbeStatus reported_status_;
   Timer tick_timer_;
+  Timer detector_timer_;
+  TimePoint surge_end_ = TimePoint::min();
   prometheus::Counter& lookup_counter_;
   prometheus::Gauge& coverage_gauge_;
 };

@@ -258,7 +258,7 @@ Duration ProfileTable::get_learned_time(const Prefix& destination) const {
   return from_seconds(seconds);
 }
 
-wire::NormalProfile ProfileTable::build_profile(const Prefix& destination, size_t max_count) {
+std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination, size_t max_count) {
   struct AddressedSample : ProfileSample {
     AddressKey destination = 0;
   };
@@ -277,20 +277,17 @@ wire::NormalProfile ProfileTable::build_profile(const Prefix& destination, size_
   for (const auto& [mask, stratum] : strata) counts.push_back(stratum.size());
   const size_t share = std::max<size_t>(find_fair_share(counts, max_count), 1);
 
-  wire::NormalProfile profile;
-  std::vector<Sample> samples;
+  std::vector<ObservedPacket> packets;
   for (auto& [mask, stratum] : strata) {
     resample(stratum, share, random_);
     for (const AddressedSample& sample : stratum) {
-      if (samples.size() == max_count) break;
-      samples.push_back({restore_input(sample, sample.destination)});
-      profile.mutable_ttls()->push_back(char(sample.ttl));
-      profile.add_weights_pps(sample.packet_count);
+      packets.push_back({.input = restore_input(sample, sample.destination),
+                         .ttl = sample.ttl,
+                         .weight_pps = sample.packet_count});
     }
   }
-  *profile.mutable_samples() = encode_sample_batch(samples, {}, 0s, 0s);
-  profile.set_learned_ms(to_milliseconds(get_learned_time(destination)));
-  return profile;
+  packets.resize(std::min(packets.size(), max_count));
+  return packets;
 }
 
 std::vector<Prefix> ProfileTable::list_verified_sources(const Prefix& destination,

@@ -11,6 +11,7 @@
 
 #include "probe/handshake_tracker.h"
 #include "probe/range_set.h"
+#include "profile/observed_packet.h"
 #include "proto/probe_state.pb.h"
 
 namespace bifrost {
@@ -47,8 +48,8 @@ class ProfileTable {
 
   Duration get_learned_time() const { return from_seconds(learned_s_); }
   Duration get_learned_time(const Prefix& destination) const;
-  // Sets all fields but ceilings_pps.
-  wire::NormalProfile build_profile(const Prefix& destination, size_t max_count);
+  // Each vector set gets an equal share of `max_count`.
+  std::vector<ObservedPacket> draw_packets(const Prefix& destination, size_t max_count);
   std::vector<Prefix> list_verified_sources(const Prefix& destination, size_t max_count) const;
   bool are_answers_visible(const Prefix& destination) const;
   double get_completed_pps(const Prefix& destination) const;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/callback_guard.h"
 #include "probe/packet_recorder.h"
 
 namespace bifrost {
@@ -22,6 +23,9 @@ class RecorderGroup {
   void add_drain_handler(std::function<void()> drain) {
     drain_handlers_.push_back(std::move(drain));
   }
+
+  // `handler` runs on the loop's thread when a Recording reaches its surge_packet_count.
+  void set_surge_handler(std::function<void()> handler) { surge_handler_ = std::move(handler); }
 
   // Runs the drain handlers, moves the reported gaps to the store and updates
   // get_drained_through(). A direction without an input is a gap.
@@ -45,6 +49,8 @@ class RecorderGroup {
   std::vector<std::function<void()>> drain_handlers_;
   std::array<TimePoint, 2> drained_through_{loop_.now(), loop_.now()};
   std::map<std::pair<Direction, wire::GapReason>, TimePoint> last_gap_ends_;
+  std::function<void()> surge_handler_;
+  CallbackGuard guard_;
 };
 
 }  // namespace bifrost

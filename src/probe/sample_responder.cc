@@ -119,8 +119,17 @@ wire::NormalProfile SampleResponder::build_profile(const Prefix& destination, Di
                                                    size_t max_count) {
   const std::optional<VectorRates> ceilings = find_ceilings(destination, direction);
   if (!ceilings) return {};
-  wire::NormalProfile profile = profiles_.get_table(direction).build_profile(
-      destination, std::min(max_count, kMaxSamplesPerQuery));
+  ProfileTable& table = profiles_.get_table(direction);
+  wire::NormalProfile profile;
+  std::vector<Sample> samples;
+  for (const ObservedPacket& packet :
+       table.draw_packets(destination, std::min(max_count, kMaxSamplesPerQuery))) {
+    samples.push_back({packet.input});
+    profile.mutable_ttls()->push_back(char(*packet.ttl));
+    profile.add_weights_pps(float(packet.weight_pps));
+  }
+  *profile.mutable_samples() = encode_sample_batch(samples, {}, 0s, 0s);
+  profile.set_learned_ms(to_milliseconds(table.get_learned_time(destination)));
   profile.mutable_ceilings_pps()->Assign(ceilings->begin(), ceilings->end());
   return profile;
 }

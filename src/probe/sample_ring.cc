@@ -3,28 +3,45 @@
 #include <algorithm>
 #include <utility>
 
-#include "packet/destination_split.h"
-
 namespace bifrost {
 
-void SampleRing::add_packets(const PacketBatch& batch, TimePoint now, uint32_t max_read_delay_ms) {
-  static_assert(PacketBatch::kCapacity <= InputSet::kCapacity);
+InputBits SampleRing::add_packets(const PacketBatch& batch, TimePoint now,
+                                  uint32_t max_read_delay_ms) {
   const PrefixIndex& destinations = *destinations_;
-  // Returns true if `count` packets with the destination of `input` are all passed over.
-  const auto skip_packets = [&](const DigestInput& input, uint32_t count) {
-    if (!destinations.may_contain(input)) return true;
-    uint32_t& skip_count = skip_counts_[get_sample_partition(input)];
-    if (skip_count < count) return false;
-    skip_count -= count;
-    return true;
-  };
-  const auto add_packet = [&](const DigestInput& input) {
-    if (skip_packets(input, 1)) return;
-    retain_sample({.sample = {input, now},
+  const auto retain_input = [&](size_t index) {
+    retain_sample({.sample = {batch.inputs[index], now},
                    .max_read_delay_ms = max_read_delay_ms,
-                   .ttl = batch.ttls[&input - batch.inputs.data()]});
+                   .ttl = batch.ttls[index]});
   };
-  visit_by_destination(batch.get_inputs(), skip_packets, add_packet);
+  InputBits selected{};
+  InputSet remaining = InputSet::make_full(batch.packet_count);
+  for (int split_count = 0; split_count < kMaxSplitCount; ++split_count) {
+    const auto split = split_by_destination(batch.get_inputs(), remaining);
+    if (!split) break;
+    InputBits frequent = std::exchange(remaining, split->others).words;
+    const DigestInput& input = batch.inputs[split->frequent_index];
+    if (!destinations.may_contain(input)) continue;
+    for (size_t word = 0; word < selected.size(); ++word) {
+      frequent[word] &= ~remaining.words[word];
+      selected[word] |= frequent[word];
+    }
+    // Skip counts are memoryless, so they may pass over the other inputs too.
+    const uint8_t partition = get_sample_partition(input);
+    size_t index = skip_counts_[partition];
+    for (; index < batch.packet_count; index += 1 + generate_skip_count(partition)) {
+      if (has_input(frequent, index)) retain_input(index);
+    }
+    skip_counts_[partition] = index - batch.packet_count;
+  }
+  visit_inputs(remaining.words, [&](size_t index) {
+    if (!destinations.may_contain(batch.inputs[index])) return;
+    selected[index / 64] |= uint64_t{1} << index % 64;
+    const uint8_t partition = get_sample_partition(batch.inputs[index]);
+    if (skip_counts_[partition]-- > 0) return;
+    retain_input(index);
+    skip_counts_[partition] = generate_skip_count(partition);
+  });
+  return selected;
 }
 
 void SampleRing::retain_sample(RetainedSample retained) {
@@ -37,7 +54,6 @@ void SampleRing::retain_sample(RetainedSample retained) {
       thin_slice();
     }
   }
-  skip_counts_[partition] = random_.generate_skip_count(probabilities_[partition]);
 }
 
 void SampleRing::thin_slice() {
@@ -52,7 +68,7 @@ void SampleRing::thin_slice() {
   for (size_t partition = 0; partition < kSamplePartitionCount; ++partition) {
     if (sample_counts_[partition] <= fair_share_) continue;
     probabilities_[partition] *= float(fair_share_) / float(sample_counts_[partition]);
-    skip_counts_[partition] = random_.generate_skip_count(probabilities_[partition]);
+    skip_counts_[partition] = generate_skip_count(partition);
   }
   for (RetainedSample& retained : samples_) {
     const uint8_t partition = get_sample_partition(retained.sample.input);
@@ -72,7 +88,7 @@ std::vector<RetainedSample> SampleRing::take_slice() {
     const float packet_count = float(sample_counts_[partition]) / probability;
     probability = float(fair_share_) / std::max(packet_count, float(fair_share_));
     is_thinning_ |= probability < 1;
-    skip_counts_[partition] = random_.generate_skip_count(probability);
+    skip_counts_[partition] = generate_skip_count(partition);
   }
   sample_counts_ = {};
   const bool has_spare_capacity = samples_.size() < kSliceCapacity / 2;

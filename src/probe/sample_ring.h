@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "packet/packet_parser.h"
+#include "probe/input_selection.h"
 #include "probe/prefix_index.h"
 #include "probe/sample_history.h"
 #include "probe/sampling_random.h"
@@ -23,8 +23,9 @@ class SampleRing {
   }
   bool is_sampling() const { return destinations_ != nullptr; }
 
-  // Requires is_sampling(). The packets arrived within `max_read_delay_ms` before `now`.
-  void add_packets(const PacketBatch& batch, TimePoint now, uint32_t max_read_delay_ms);
+  // Requires is_sampling(). The packets arrived within `max_read_delay_ms` before `now`. Returns
+  // the inputs that pass PrefixIndex::may_contain().
+  InputBits add_packets(const PacketBatch& batch, TimePoint now, uint32_t max_read_delay_ms);
 
   // Returns the samples since the last call, and renews the packet budget. Call four times a
   // second.
@@ -34,14 +35,18 @@ class SampleRing {
   std::span<const RetainedSample> get_samples() const { return samples_; }
 
  private:
+  static constexpr int kMaxSplitCount = 3;
   // Per slice. Thinning reduces a partition or a slice to 3/4 of its capacity.
   static constexpr uint32_t kPartitionCapacity = 1536;
   static constexpr uint32_t kSliceCapacity = 8192;
   static constexpr uint32_t kMaxFairShare = kPartitionCapacity / 4 * 3;
 
-  // Keeps a chosen packet if its destination is sampled, and draws the next skip count.
+  // Keeps a chosen packet if its destination is sampled.
   void retain_sample(RetainedSample retained);
   void thin_slice();
+  uint32_t generate_skip_count(size_t partition) {
+    return random_.generate_skip_count(probabilities_[partition]);
+  }
 
   SamplingRandom random_;
   std::shared_ptr<const PrefixIndex> destinations_;

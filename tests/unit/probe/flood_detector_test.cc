@@ -13,6 +13,34 @@ class FloodDetectorTest : public ProbeTest {
  protected:
   FloodDetectorTest() { options_.detector.default_threshold = {1000}; }
 
+  void SetUp() override { restart_and_learn(); }
+
+  void restart_and_learn() {
+    rate_disk_->files.clear();
+    start_probe();
+    loop_.run_for(4s);
+  }
+
+  // Returns the time to the first alert, or `timeout`. Drains every 10 ms, as an input does.
+  Duration wait_for_alert(Duration timeout = 10s) {
+    const TimePoint start = loop_.now();
+    while (received_[wire::Envelope::kFloodAlert].empty() && loop_.now() < start + timeout) {
+      loop_.run_for(10ms);
+      drain_flows();
+    }
+    return loop_.now() - start;
+  }
+
+  static Flow make_clients(double pps, Duration ack_delay = 40ms) {
+    return {.spec = make_spec(kVictim), .pps = pps, .answered_share = 1, .completed_share = 1, .ack_delay = ack_delay};
+  }
+
+  static Flow make_udp_flow(double pps, uint16_t source_port, uint32_t source_count) {
+    Flow flow{.spec = make_spec(kVictim, wire::VECTOR_UDP), .pps = pps, .source_count = source_count};
+    flow.spec.source_port = source_port;
+    return flow;
+  }
+
   // Runs for `duration` and returns the filters of the alerts sent meanwhile.
   std::vector<std::string> collect_alerts(Duration duration = 4s) {
     loop_.run_for(duration);
@@ -41,7 +69,7 @@ TEST_F(FloodDetectorTest, FindsFloodsSpreadOverASubnetOrAPrefix) {
 }
 
 TEST_F(FloodDetectorTest, NamesTheDominantHostOfASubnet) {
-  const CounterWatcher alert_counter("probe_flood_alerts_total");
+  const CounterWatcher alert_counter("probe_flood_alerts_total", {{"reason", "rate"}});
   add_flow({make_spec("198.18.0.0"), 150, kOut, 256});
   add_flow({make_spec(kVictim), 950});
   EXPECT_THAT(collect_alerts(), ElementsAre("tcp_syn to 198.18.0.1/32"));
@@ -63,17 +91,84 @@ TEST_F(FloodDetectorTest, IgnoresAShortBurst) {
 
 TEST_F(FloodDetectorTest, IgnoresARateThatWasAlwaysHighUnlessThresholdsAreAbsolute) {
   add_flow({make_spec(kVictim), 3000});
-  start_probe();
+  restart_and_learn();
   EXPECT_THAT(collect_alerts(90s), IsEmpty());
   options_.detector.min_increase_factor = 0;
   start_probe();
   EXPECT_THAT(collect_alerts(), ElementsAre("tcp_syn to 198.18.0.1/32"));
 }
 
+TEST_F(FloodDetectorTest, AlertsWithin300MsIfHandshakesAreIncomplete) {
+  for (const double client_pps : {0, 200}) {
+    for (Duration phase = 0ms; phase < 1s; phase += 170ms) {
+      Flow& clients = add_flow(make_clients(client_pps));
+      restart_and_learn();
+      loop_.run_for(phase);
+      Flow& flood = add_flow({.spec = make_spec(kVictim), .pps = 45'000, .answered_share = 0.11});
+      EXPECT_LE(wait_for_alert(), 300ms);
+      flood.pps = clients.pps = 0;
+      EXPECT_THAT(collect_alerts(1s), ElementsAre("tcp_syn to 198.18.0.1/32"));
+    }
+  }
+}
+
+TEST_F(FloodDetectorTest, AlertsWithin200MsForASignature) {
+  add_flow({.spec = make_spec(kVictim), .pps = 200, .has_random_ports = true, .source_count = 1 << 20});
+  restart_and_learn();
+  Flow flood{.spec = make_spec(kVictim), .pps = 45'000, .has_random_ports = true, .source_count = 1 << 20};
+  flood.spec.tcp_window = 512;
+  add_flow(flood);
+  EXPECT_LE(wait_for_alert(), 200ms);
+}
+
+TEST_F(FloodDetectorTest, ExplicitMinDurationAlsoDelaysALabelledFlood) {
+  options_.detector.min_duration = 5s;
+  restart_and_learn();
+  add_flow({.spec = make_spec(kVictim), .pps = 45'000, .answered_share = 0.11});
+  EXPECT_NEAR(to_seconds(wait_for_alert()), 5.25, 0.3);
+}
+
+TEST_F(FloodDetectorTest, IgnoresACrowdWhoseHandshakesComplete) {
+  for (const Duration ack_delay : {20ms, 150ms, 600ms}) {
+    add_flow(make_clients(2000, ack_delay)).answered_share = 0.5;
+  }
+  EXPECT_EQ(wait_for_alert(), 10s);
+}
+
+TEST_F(FloodDetectorTest, FindsAFloodThatPredatesTheProbeByItsHandshakes) {
+  add_flow({.spec = make_spec(kVictim), .pps = 5000, .answered_share = 0.5});
+  add_flow(make_clients(1000));
+  rate_disk_->files.clear();
+  start_probe();
+  EXPECT_THAT(collect_alerts(2s), ElementsAre("tcp_syn to 198.18.0.1/32"));
+}
+
+TEST_F(FloodDetectorTest, FindsReflectionFromAnyPort) {
+  add_flow(make_udp_flow(200, 443, 1000));
+  restart_and_learn();
+  add_flow(make_udp_flow(45'000, 37810, 1000));
+  EXPECT_LE(wait_for_alert(), 200ms);
+  EXPECT_THAT(collect_alerts(1s), ElementsAre("udp to 198.18.0.1/32"));
+}
+
+TEST_F(FloodDetectorTest, IgnoresUdpTransfersAndCrowds) {
+  Flow& downloads = add_flow(make_udp_flow(200, 443, 1000));
+  restart_and_learn();
+  downloads.pps = 5000;
+  add_flow(make_udp_flow(5000, 5201, 8));
+  add_flow(make_udp_flow(5000, 0, 1000)).has_random_ports = true;
+  EXPECT_EQ(wait_for_alert(), 10s);
+}
+
+TEST_F(FloodDetectorTest, IgnoresAShortBurstWithASignature) {
+  record_packets(make_udp_flow(0, 123, 1000), 20'000);
+  EXPECT_EQ(wait_for_alert(), 10s);
+}
+
 TEST_F(FloodDetectorTest, AppliesTheMostSpecificThreshold) {
   options_.detector.thresholds = {{*parse_prefix(kVictim), std::nullopt, {10'000}},
                                   {*parse_prefix("198.18.8.0/21"), wire::VECTOR_UDP, {200}}};
-  start_probe();
+  restart_and_learn();
   add_flow({make_spec(kVictim), 5000});
   add_flow({make_spec("198.18.8.0", wire::VECTOR_UDP), 400, kOut, 2048});
   add_flow({make_spec("198.18.16.1", wire::VECTOR_UDP), 400});

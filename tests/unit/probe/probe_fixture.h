@@ -38,6 +38,7 @@ class ProbeTest : public testing::Test {
     uint32_t host_count = 1;  // Destinations, consecutive from that of `spec`.
     bool has_identical_packets = false;
     bool has_random_ports = false;
+    uint32_t source_count = 1;  // Sources, consecutive from that of `spec`.
     double answered_share = 0;   // Of the SYNs. Each then has a random source port.
     double completed_share = 0;  // Of the answered SYNs.
     Duration ack_delay = 40ms;
@@ -146,6 +147,8 @@ class ProbeTest : public testing::Test {
         spec.source_port = loop_.generate_random();
       uint8_t* host = &spec.destination.bytes[spec.destination.get_bytes().size() - 4];
       store_big_u32(host, load_big_u32(host) + loop_.generate_random() % flow.host_count);
+      uint8_t* source = &spec.source.bytes[spec.destination.get_bytes().size() - 4];
+      store_big_u32(source, load_big_u32(source) + packet_number_ % flow.source_count);
       samples.push_back({build_digest_input(spec), loop_.now()});
     }
     return samples;

@@ -154,8 +154,9 @@ TEST_F(ProfileTest, StaysBoundedAndUnbiasedAtAMillionDestinations) {
   EXPECT_LE(stored.hosts_size(), ProfileTable::kMaxHostCount);
   EXPECT_LT(stored.ByteSizeLong(), 2'500'000);
   EXPECT_GT(evictions.get_increase(), 0);
-  const TrafficFilter filter = make_filter("10.0.0.0/8");
-  EXPECT_NEAR(sum_rates(table.build_profile(filter.destination, 512), filter), 20'000, 2000);
+  double pps = 0;
+  for (const auto& packet : table.draw_packets(*parse_prefix("10.0.0.0/8"), 512)) pps += packet.weight_pps;
+  EXPECT_NEAR(pps, 20'000, 2000);
 }
 
 }  // namespace

@@ -1,0 +1,128 @@
+#include "probe/flood_evidence.h"
+
+#include <map>
+#include <set>
+
+#include "profile/labels.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kHandshakeWindow = 2s;
+constexpr size_t kMinHandshakeCount = 32;
+constexpr double kNearlyAllFraction = 0.9;
+constexpr size_t kMaxJudgedPacketCount = 1024;
+// A transfer has fewer sources, even with parallel streams.
+constexpr size_t kMinFloodSourceCount = 16;
+// Of the packets of a reflection flood, at least this part has one source port.
+constexpr double kMinReflectionFraction = 0.1;
+constexpr double kMaxRarePortFraction = 0.01;
+
+size_t count_sources(std::span<const ObservedPacket> packets, const TrafficFilter& filter) {
+  std::set<IpAddress> sources;
+  for (const ObservedPacket& packet : packets) {
+    if (packet.fits(filter)) sources.insert(packet.input.get_source());
+  }
+  return sources.size();
+}
+
+// Returns the part of the packets with ports that each source port has.
+std::map<uint16_t, double> get_port_fractions(std::span<const ObservedPacket> packets,
+                                              const TrafficFilter& filter) {
+  std::map<uint16_t, double> fractions;
+  double total_pps = 0;
+  for (const ObservedPacket& packet : packets) {
+    const std::optional<uint16_t> port = packet.input.get_source_port();
+    if (!port || !packet.fits(filter)) continue;
+    fractions[*port] += packet.weight_pps;
+    total_pps += packet.weight_pps;
+  }
+  for (auto& [port, fraction] : fractions) fraction /= total_pps;
+  return fractions;
+}
+
+}  // namespace
+
+std::optional<PacketRate> FloodEvidence::find_normal_peak(const TrafficFilter& filter) const {
+  const auto ceilings = ceilings_.get_table(direction_).find_ceilings(filter.destination);
+  if (!ceilings) return std::nullopt;
+  return PacketRate{((*ceilings)[filter.vector] - CeilingTable::kMarginPps) / 2};
+}
+
+HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) const {
+  HandshakeMonitor& handshakes = sampler_.get_handshakes();
+  handshakes.update_trackers();
+  const HandshakeTracker& tracker = handshakes.get_tracker(direction_);
+  const TimePoint end = tracker.get_known_through();
+  std::vector<std::pair<TimePoint, bool>> outcomes;
+  tracker.visit_handshakes(end - kHandshakeWindow, end, [&](const RetainedSample& syn) {
+    if (syn.matches(filter)) outcomes.emplace_back(syn.sample.time, syn.is_completed);
+  });
+  if (outcomes.size() < kMinHandshakeCount) return HandshakeEvidence::kNone;
+  const auto get_incomplete_fraction = [&] {
+    return double(std::ranges::count(outcomes, false, &std::pair<TimePoint, bool>::second)) /
+           double(outcomes.size());
+  };
+  const bool is_mostly_complete = get_incomplete_fraction() < 0.5;
+  // The newest outcomes show a flood that has only just begun.
+  const auto oldest_kept = outcomes.end() - kMinHandshakeCount;
+  std::ranges::nth_element(outcomes, oldest_kept);
+  std::erase_if(outcomes,
+                [start = oldest_kept->first](const auto& outcome) { return outcome.first < start; });
+  if (get_incomplete_fraction() >= kNearlyAllFraction) {
+    return HandshakeEvidence::kNearlyAllIncomplete;
+  }
+  return is_mostly_complete ? HandshakeEvidence::kMostlyComplete
+                            : HandshakeEvidence::kMostlyIncomplete;
+}
+
+bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start,
+                                   bool excludes_dns) const {
+  const std::vector<ObservedPacket> packets = draw_packets(filter, start);
+  std::map<uint16_t, double> normal_fractions =
+      get_port_fractions(draw_normal_packets(filter.destination), filter);
+  const auto dns_port = get_vector_definition(wire::VECTOR_DNS_RESPONSE, false).source_port;
+  return std::ranges::any_of(get_port_fractions(packets, filter), [&](const auto& entry) {
+    const auto& [port, fraction] = entry;
+    TrafficFilter reflected = filter;
+    reflected.source_port = port;
+    return fraction >= kMinReflectionFraction && normal_fractions[port] < kMaxRarePortFraction &&
+           !(excludes_dns && port == dns_port) &&
+           count_sources(packets, reflected) >= kMinFloodSourceCount;
+  });
+}
+
+bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start) const {
+  const std::vector<ObservedPacket> packets = draw_packets(filter, start);
+  const NormalTraffic normal{
+      .packets = draw_normal_packets(filter.destination),
+      .are_answers_visible = profiles_.get_table(direction_).are_answers_visible(filter.destination)};
+  if (normal.packets.empty() || (normal.are_answers_visible && filter.vector == wire::VECTOR_TCP_SYN)) {
+    return false;
+  }
+  const std::vector<TrafficGroup> groups =
+      label_samples({.filter = filter, .samples = packets, .has_rates = false, .normal = normal});
+  return std::ranges::any_of(groups, [&](const TrafficGroup& group) {
+    return group.is_signature && count_sources(packets, group.filter) >= kMinFloodSourceCount;
+  });
+}
+
+// The weights are only relative.
+std::vector<ObservedPacket> FloodEvidence::draw_packets(const TrafficFilter& filter,
+                                                        TimePoint start) const {
+  SampleCandidates candidates(kMaxJudgedPacketCount);
+  sampler_.visit_samples(direction_, start, TimePoint::max(), [&](const RetainedSample& retained) {
+    if (retained.matches(filter)) candidates.add_sample(retained);
+  });
+  std::vector<ObservedPacket> packets;
+  for (const RetainedSample& retained : candidates.take_samples()) {
+    packets.push_back({.input = retained.sample.input, .ttl = retained.ttl, .weight_pps = 1});
+  }
+  return packets;
+}
+
+std::vector<ObservedPacket> FloodEvidence::draw_normal_packets(const Prefix& destination) const {
+  return profiles_.get_table(direction_).draw_packets(destination, kMaxJudgedPacketCount);
+}
+
+}  // namespace bifrost

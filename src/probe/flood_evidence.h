@@ -1,0 +1,49 @@
+// What the packets of a destination that exceeds a detector threshold say about it. A rate alone
+// cannot tell a flood from a crowd or a transfer. See journal/flood-detector.md.
+#pragma once
+
+#include <optional>
+
+#include "probe/ceiling_keeper.h"
+#include "probe/packet_sampler.h"
+#include "probe/profile_keeper.h"
+#include "profile/observed_packet.h"
+
+namespace bifrost {
+
+enum class HandshakeEvidence {
+  kNone,              // Too few outcomes are known.
+  kMostlyComplete,    // A crowd.
+  kMostlyIncomplete,  // A flood, or a crowd whose ACKs are still on their way.
+  kNearlyAllIncomplete,
+};
+
+// The observations of one direction of the link.
+class FloodEvidence {
+ public:
+  FloodEvidence(Direction direction, const CeilingKeeper& ceilings, PacketSampler& sampler,
+                ProfileKeeper& profiles)
+      : direction_(direction), ceilings_(ceilings), sampler_(sampler), profiles_(profiles) {}
+
+  // The peak second that the ceiling stands for. Returns nullopt if that is unknown.
+  std::optional<PacketRate> find_normal_peak(const TrafficFilter& filter) const;
+  HandshakeEvidence judge_handshakes(const TrafficFilter& filter) const;
+
+  // These two judge the packets that arrived after `start`.
+  // True if many sources send from one port that normal traffic rarely has, other than DNS's if
+  // `excludes_dns`.
+  bool has_reflection(const TrafficFilter& filter, TimePoint start, bool excludes_dns) const;
+  // True if many sources send packets of a flood signature.
+  bool has_signature(const TrafficFilter& filter, TimePoint start) const;
+
+ private:
+  std::vector<ObservedPacket> draw_packets(const TrafficFilter& filter, TimePoint start) const;
+  std::vector<ObservedPacket> draw_normal_packets(const Prefix& destination) const;
+
+  Direction direction_;
+  const CeilingKeeper& ceilings_;
+  PacketSampler& sampler_;
+  ProfileKeeper& profiles_;
+};
+
+}  // namespace bifrost

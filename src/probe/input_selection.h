@@ -1,0 +1,29 @@
+// Selects packets of a batch with bit sets, so that a flood costs no branch per packet.
+#pragma once
+
+#include <bit>
+
+#include "packet/destination_split.h"
+#include "packet/packet_parser.h"
+
+namespace bifrost {
+
+static_assert(PacketBatch::kCapacity <= InputSet::kCapacity);
+
+// One bit per input of a batch.
+using InputBits = decltype(InputSet::words);
+
+inline bool has_input(const InputBits& bits, size_t index) {
+  return (bits[index / 64] >> index % 64 & 1) != 0;
+}
+
+// Calls visit(size_t index) for each set bit, in order.
+[[gnu::always_inline]] inline void visit_inputs(const InputBits& bits, const auto& visit) {
+  for (size_t word = 0; word < bits.size(); ++word) {
+    for (uint64_t rest = bits[word]; rest != 0; rest &= rest - 1) {
+      visit(64 * word + std::countr_zero(rest));
+    }
+  }
+}
+
+}  // namespace bifrost
