@@ -1,1 +1,1 @@
-bifrost_add_module(probe bifrost_capture bifrost_digest bifrost_evidence bifrost_profile bifrost_trace)
+bifrost_add_module(probe bifrost_capture bifrost_digest bifrost_profile bifrost_trace)

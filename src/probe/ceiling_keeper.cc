@@ -12,25 +12,17 @@ constexpr Duration kMaxCeilingAge = 1h;
 constexpr Duration kMaxCeilingWriteInterval = kMaxCeilingAge / 2;
 constexpr Duration kWriteRetryDelay = 10s;
 
-// The monotonic clock is valid within one boot, and the wall clock unless it was stepped.
-bool is_recent(const wire::StoredCeilings& message, const Clock& clock) {
-  const auto is_recent_time = [](int64_t now_ms, int64_t time_ms) {
-    return time_ms <= now_ms && time_ms >= now_ms - to_milliseconds(kMaxCeilingAge);
-  };
-  return is_recent_time(to_unix_ms(clock.wall_now()), message.write_unix_ms()) ||
-         is_recent_time(to_milliseconds(clock.now().time_since_epoch()), message.write_time_ms());
-}
-
 }  // namespace
 
-CeilingKeeper::CeilingKeeper(EventLoop& loop, std::shared_ptr<FileSystem> file_system)
+CeilingKeeper::CeilingKeeper(EventLoop& loop, const std::shared_ptr<FileSystem>& file_system)
     : loop_(loop),
-      file_(loop, std::move(file_system), kCeilingFormat),
+      file_(loop, file_system, kCeilingFormat),
       random_(loop.generate_random()),
       learned_through_{loop.now(), loop.now()},
       write_time_(loop.now()) {
   wire::StoredCeilings message;
   file_.read_latest(message, [&] { return restore_tables(message); });
+  if (file_system) legacy_rates_ = read_legacy_rates(*file_system, random_);
 }
 
 Result<> CeilingKeeper::restore_tables(const wire::StoredCeilings& message) {
@@ -48,19 +40,41 @@ Result<> CeilingKeeper::restore_tables(const wire::StoredCeilings& message) {
   }
   tables_ = std::move(tables);
   prefixes_ = prefixes;
-  if (is_recent(message, loop_)) {
-    write_time_ -= kMaxCeilingWriteInterval - 1min;  // The file's age must not add up.
-    return {};
+  write_time_ -= kMaxCeilingWriteInterval - 1min;  // The ages before and after a restart add up.
+  restart_learning_if_old(message.write_time_ms(), message.write_unix_ms());
+  return {};
+}
+
+// The monotonic clock is valid within one boot, and the wall clock unless it was stepped.
+void CeilingKeeper::restart_learning_if_old(int64_t write_time_ms, int64_t write_unix_ms) {
+  const auto is_recent = [](int64_t time_ms, int64_t now_ms) {
+    return time_ms <= now_ms && time_ms >= now_ms - to_milliseconds(kMaxCeilingAge);
+  };
+  if (is_recent(write_unix_ms, to_unix_ms(loop_.wall_now())) ||
+      is_recent(write_time_ms, to_milliseconds(loop_.now().time_since_epoch()))) {
+    return;
   }
   spdlog::warn("the stored ceilings are older than {} s, and apply again after 5 s of recording",
                kMaxCeilingAge / 1s);
   for (CeilingTable& table : tables_) table.restart_learning();
-  return {};
 }
 
 void CeilingKeeper::set_protected_prefixes(const std::shared_ptr<const PrefixIndex>& prefixes) {
-  prefixes_ = prefixes;
+  const bool has_no_ceilings = std::exchange(prefixes_, prefixes) == nullptr;
   for (CeilingTable& table : tables_) table.set_protected_prefixes(prefixes);
+  if (has_no_ceilings && !legacy_rates_.file_names.empty()) learn_legacy_rates();
+  legacy_rates_.slices = {};
+}
+
+void CeilingKeeper::learn_legacy_rates() {
+  spdlog::info("converting {} files of stored rates to ceilings", legacy_rates_.file_names.size());
+  for (const Direction direction : kDirections) {
+    for (const auto& [duration, sample] : legacy_rates_.slices[direction]) {
+      tables_[direction].add_second(sample, duration, loop_.now() - CeilingTable::kRaiseDelay);
+      tables_[direction].apply_due_raises(loop_.now());
+    }
+  }
+  restart_learning_if_old(legacy_rates_.write_time_ms, legacy_rates_.write_unix_ms);
 }
 
 void CeilingKeeper::set_watched_ranges(RangeSet ranges) {
@@ -74,7 +88,7 @@ std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
   std::vector<RecordedSecond> seconds;
   TimePoint& start = learned_through_[direction];
   for (const RateSlice& last : rates.get_slices_since(start)) {
-    if (!last.is_complete()) start = last.end;
+    if (!last.is_complete) start = last.end;
     if (last.end - start < kMinSecondDuration) continue;
     RateSample sample;
     for (const RateSlice& slice : rates.get_slices_since(start)) {
@@ -82,10 +96,12 @@ std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
     }
     sample.compact(SIZE_MAX, nullptr, random_);
     if (!is_dominated_by_incidents(sample)) {
-      seconds.push_back({start, last.end, tables_[direction].add_second(sample, last.end - start)});
+      seconds.push_back(
+          {start, last.end, tables_[direction].add_second(sample, last.end - start, last.end)});
     }
     start = last.end;
   }
+  tables_[direction].apply_due_raises(loop_.now());
   return seconds;
 }
 
@@ -116,7 +132,7 @@ void CeilingKeeper::write_if_due() {
     message.add_protected_ranges(encode_address_range(range));
   }
   for (const CeilingTable& table : tables_) *message.add_tables() = table.encode();
-  file_.start_write(message);
+  file_.start_write(message, std::exchange(legacy_rates_.file_names, {}));
 }
 
 }  // namespace bifrost

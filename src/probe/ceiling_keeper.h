@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "probe/ceiling_table.h"
+#include "probe/legacy_rates.h"
 #include "probe/rate_table.h"
 #include "probe/snapshot_file.h"
 
@@ -15,13 +16,13 @@ inline constexpr SnapshotFormat kCeilingFormat{"ceilings", "BFRSTCL1"};
 struct RecordedSecond {
   TimePoint start;
   TimePoint end;
-  RangeSet exceeded_ranges;  // Destinations that were above a ceiling.
+  RangeSet exceeded_ranges;  // Destinations that were above the base of a ceiling.
 };
 
 class CeilingKeeper {
  public:
   // Reads the stored ceilings, which blocks. With a null `file_system`, nothing is stored.
-  CeilingKeeper(EventLoop& loop, std::shared_ptr<FileSystem> file_system);
+  CeilingKeeper(EventLoop& loop, const std::shared_ptr<FileSystem>& file_system);
 
   void set_protected_prefixes(const std::shared_ptr<const PrefixIndex>& prefixes);
   void set_watched_ranges(RangeSet ranges);
@@ -36,12 +37,15 @@ class CeilingKeeper {
 
  private:
   Result<> restore_tables(const wire::StoredCeilings& message);
+  void learn_legacy_rates();
+  void restart_learning_if_old(int64_t write_time_ms, int64_t write_unix_ms);
   bool is_dominated_by_incidents(const RateSample& sample) const;
 
   EventLoop& loop_;
   SnapshotFile file_;
   SamplingRandom random_;
   std::shared_ptr<const PrefixIndex> prefixes_;
+  LegacyRates legacy_rates_;
   RangeSet watched_;
   std::array<CeilingTable, 2> tables_;  // These arrays are indexed by Direction.
   std::array<TimePoint, 2> learned_through_;

@@ -11,6 +11,10 @@ namespace {
 
 const float kMaxMinuteGrowth = std::exp2(1.0F / 10);
 const float kMaxMinuteDecay = std::exp2(-1.0F / 120);
+// A base without traffic grows from here.
+constexpr float kMinGrowingPps = 5;
+// 4.5 times the peak behind the base, which leaves room for the jitter of two measurements.
+constexpr float kMaxRaiseFactor = 2.25;
 
 struct RangeCount {
   AddressRange range;
@@ -19,6 +23,16 @@ struct RangeCount {
 
 float compute_ceiling(double peak_pps) {
   return float(2 * peak_pps + CeilingTable::kMarginPps);
+}
+
+// Growth applies to the part above the margin, so that the margin hides no small flood.
+float compute_max_next_base(float base) {
+  const float excess = std::max(base - CeilingTable::kMarginPps, kMinGrowingPps);
+  return CeilingTable::kMarginPps + excess * kMaxMinuteGrowth;
+}
+
+float compute_max_raised(float base) {
+  return (base - CeilingTable::kMarginPps) * kMaxRaiseFactor + CeilingTable::kMarginPps / 2;
 }
 
 void raise_rates(VectorRates& rates, const VectorRates& minimums) {
@@ -59,15 +73,27 @@ std::vector<RangeCount> count_by_range(const RateSample& sample, const PrefixInd
   return hosts;
 }
 
-Result<VectorRates> decode_ceilings(const wire::StoredCeilings::Entry& message) {
-  VectorRates ceilings;
-  const auto is_valid = [](float pps) { return pps >= CeilingTable::kMarginPps && pps < 1e20; };
-  if (std::cmp_not_equal(message.ceilings_pps_size(), ceilings.size()) ||
-      !std::ranges::all_of(message.ceilings_pps(), is_valid)) {
-    return make_error(ErrorCode::kCorrupt, "ceilings_pps has a wrong size or an invalid rate");
+void encode_rates(const VectorRates& bases, const VectorRates& raised,
+                  wire::StoredCeilings::Entry& message) {
+  message.mutable_ceilings_pps()->Assign(bases.begin(), bases.end());
+  if (raised != VectorRates{}) message.mutable_raised_pps()->Assign(raised.begin(), raised.end());
+}
+
+Result<> decode_rates(const google::protobuf::RepeatedField<float>& values, float min_pps,
+                      VectorRates& rates) {
+  const auto is_valid = [&](float pps) { return pps >= min_pps && pps < 1e20; };
+  if (std::cmp_not_equal(values.size(), rates.size()) || !std::ranges::all_of(values, is_valid)) {
+    return make_error(ErrorCode::kCorrupt, "an entry has {} rates or an invalid one",
+                      values.size());
   }
-  std::ranges::copy(message.ceilings_pps(), ceilings.begin());
-  return ceilings;
+  std::ranges::copy(values, rates.begin());
+  return {};
+}
+
+Result<> decode_entry(const wire::StoredCeilings::Entry& message, auto& entry) {
+  if (!message.raised_pps().empty())
+    BIFROST_TRY(decode_rates(message.raised_pps(), 0, entry.raised));
+  return decode_rates(message.ceilings_pps(), CeilingTable::kMarginPps, entry.bases);
 }
 
 }  // namespace
@@ -93,10 +119,12 @@ void CeilingTable::restart_learning() {
 void CeilingTable::set_watched_ranges(const RangeSet& ranges) {
   watched_ = ranges;
   open_watched_.insert(ranges);
+  const auto is_watched = [&](const auto& item) { return ranges.overlaps(item.first); };
+  if (std::erase_if(pending_raises_, is_watched) > 0) ++version_;
   if (learning_time_ > 0s) interrupted_.insert(ranges);
 }
 
-RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration) {
+RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, TimePoint end) {
   const double duration_s = to_seconds(duration);
   const double resolution = sample.get_resolution();
   const auto unseen_pps = float(compute_max_count(0, resolution) / duration_s);
@@ -105,7 +133,7 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration) {
   if (is_learning_second) {
     if (learning_time_ == 0s) interrupted_ = watched_;
     for (Entry& entry : defaults_) {
-      for (float& pps : entry.ceilings) pps = std::max(pps, compute_ceiling(unseen_pps));
+      for (float& pps : entry.bases) pps = std::max(pps, compute_ceiling(unseen_pps));
     }
   }
 
@@ -115,23 +143,59 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration) {
     Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
     const bool is_unlearned = unlearned_.overlaps(range);
     bool is_exceeded = false;
+    VectorRates peaks{};
     for (size_t vector = 0; vector < packet_counts.size(); ++vector) {
       const double count = packet_counts[vector];
       const double max_pps =
           count > 0 ? compute_max_count(count, resolution) / duration_s : unseen_pps;
-      float& ceiling = entry.ceilings[vector];
+      float& base = entry.bases[vector];
       entry.open_peaks[vector] = std::max(entry.open_peaks[vector], float(max_pps));
-      if (is_unlearned) ceiling = std::max(ceiling, compute_ceiling(max_pps));
-      is_exceeded |= count > ceiling * duration_s &&
-                     compute_min_count(count, count * (resolution - 1)) > ceiling * duration_s;
+      if (count > 0) peaks[vector] = float(max_pps);
+      if (is_unlearned) base = std::max(base, compute_ceiling(max_pps));
+      is_exceeded |= count > base * duration_s &&
+                     compute_min_count(count, count * (resolution - 1)) > base * duration_s;
     }
     if (is_exceeded) exceeded_ranges.push_back(range);
+    add_raise(range, entry, peaks, end, is_exceeded);
   }
   if (entries_.size() > kMaxEntryCount) evict_entries();
 
   if (is_learning_second && (learning_time_ += duration) >= kLearningTime) finish_learning_period();
   if ((minute_time_ += duration) >= 1min) finish_minute();
   return RangeSet(std::move(exceeded_ranges));
+}
+
+void CeilingTable::add_raise(const AddressRange& range, const Entry& entry,
+                             const VectorRates& peaks, TimePoint time, bool is_exceeded) {
+  const auto pending = pending_raises_.find(range);
+  const VectorRates current =
+      pending != pending_raises_.end() ? pending->second.back().ceilings : entry.get_ceilings();
+  VectorRates raised = current;
+  for (size_t vector = 0; vector < raised.size(); ++vector) {
+    raised[vector] = std::max(raised[vector], std::min(compute_ceiling(peaks[vector]),
+                                                       compute_max_raised(entry.bases[vector])));
+  }
+  if (raised == current) return;
+  pending_raises_[range].push_back({time, raised});
+  if (is_exceeded) ++version_;
+}
+
+void CeilingTable::apply_due_raises(TimePoint now) {
+  for (auto& [range, raises] : pending_raises_) {
+    const auto due_end = std::ranges::upper_bound(raises, now - kRaiseDelay, {}, &Raise::time);
+    if (due_end == raises.begin()) continue;
+    Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
+    raise_rates(entry.raised, std::prev(due_end)->ceilings);
+    raises.erase(raises.begin(), due_end);
+  }
+  std::erase_if(pending_raises_, [](const auto& item) { return item.second.empty(); });
+  if (entries_.size() > kMaxEntryCount) evict_entries();
+}
+
+VectorRates CeilingTable::Entry::get_ceilings() const {
+  VectorRates ceilings = bases;
+  raise_rates(ceilings, raised);
+  return ceilings;
 }
 
 void CeilingTable::finish_learning_period() {
@@ -158,12 +222,14 @@ void CeilingTable::finish_learning_period() {
 void CeilingTable::finish_minute() {
   bool has_changed = false;
   const auto apply_peaks = [&](Entry& entry, bool is_watched) {
-    for (size_t vector = 0; vector < entry.ceilings.size() && !is_watched; ++vector) {
-      float& ceiling = entry.ceilings[vector];
+    for (size_t vector = 0; vector < entry.bases.size() && !is_watched; ++vector) {
+      float& base = entry.bases[vector];
       const float target =
           compute_ceiling(std::max(entry.closed_peaks[vector], closed_unseen_pps_));
-      has_changed |= target != ceiling;
-      ceiling = std::clamp(target, ceiling * kMaxMinuteDecay, ceiling * kMaxMinuteGrowth);
+      has_changed |= target != base || entry.raised[vector] > 0;
+      base = std::clamp(target, base * kMaxMinuteDecay, compute_max_next_base(base));
+      float& raised = entry.raised[vector];
+      raised = raised * kMaxMinuteDecay > base ? raised * kMaxMinuteDecay : 0;
     }
     entry.closed_peaks = std::exchange(entry.open_peaks, {});
   };
@@ -175,7 +241,7 @@ void CeilingTable::finish_minute() {
   std::erase_if(entries_, [&](const auto& item) {
     const auto& [range, entry] = item;
     const Entry& default_entry = defaults_[get_level(range)];
-    return entry.ceilings == default_entry.ceilings &&
+    return entry.bases == default_entry.bases && entry.raised == default_entry.raised &&
            are_rates_within(entry.closed_peaks, default_entry.closed_peaks);
   });
   closed_watched_ = std::exchange(open_watched_, watched_);
@@ -193,14 +259,15 @@ void CeilingTable::evict_entries() {
     const Entry& entry = item->second;
     const float peak_pps =
         std::max(entry.open_peaks[wire::VECTOR_ANY], entry.closed_peaks[wire::VECTOR_ANY]);
-    candidates.emplace_back(Rank(entry.ceilings[wire::VECTOR_ANY], peak_pps), item);
+    candidates.emplace_back(Rank(entry.get_ceilings()[wire::VECTOR_ANY], peak_pps), item);
   }
   const size_t evicted_count = entries_.size() - kMaxEntryCount / 2;
   std::ranges::nth_element(candidates, candidates.begin() + ptrdiff_t(evicted_count), {},
                            [](const auto& candidate) { return candidate.first; });
   for (const auto& [rank, item] : std::span(candidates).first(evicted_count)) {
     Entry& default_entry = defaults_[get_level(item->first)];
-    raise_rates(default_entry.ceilings, item->second.ceilings);
+    raise_rates(default_entry.bases, item->second.bases);
+    raise_rates(default_entry.raised, item->second.raised);
     if (!open_watched_.overlaps(item->first)) {
       raise_rates(default_entry.open_peaks, item->second.open_peaks);
       raise_rates(default_entry.closed_peaks, item->second.closed_peaks);
@@ -240,10 +307,11 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   const Level level = subnet.contains(range) ? kHost : kSubnet;
   const AddressKey part_size = level == kHost ? 1 : subnet.last - subnet.first + 1;
   double default_count = double((range.last - range.first) / part_size) + 1;
-  VectorRates sums = Entry().ceilings;
+  VectorRates sums = Entry().bases;
   const auto add_parts = [&](const Entry& entry, double count) {
+    const VectorRates ceilings = entry.get_ceilings();
     for (size_t vector = 0; vector < sums.size(); ++vector) {
-      sums[vector] += float(std::min(count * (entry.ceilings[vector] - kMarginPps), 1e30));
+      sums[vector] += float(std::min(count * (ceilings[vector] - kMarginPps), 1e30));
     }
   };
   for (auto item = entries_.lower_bound({range.first, range.first});
@@ -261,10 +329,10 @@ std::optional<VectorRates> CeilingTable::find_ceilings(const Prefix& destination
   if (!prefixes_ || unlearned_.overlaps(range)) return std::nullopt;
   const std::optional<AddressRange> enclosing = find_enclosing_range(range);
   if (!enclosing) return std::nullopt;
-  if (enclosing == range) return get_entry(range).ceilings;
+  if (enclosing == range) return get_entry(range).get_ceilings();
   VectorRates ceilings = sum_ceilings(range);
   if (!unlearned_.overlaps(*enclosing)) {
-    std::ranges::transform(ceilings, get_entry(*enclosing).ceilings, ceilings.begin(),
+    std::ranges::transform(ceilings, get_entry(*enclosing).get_ceilings(), ceilings.begin(),
                            std::ranges::min);
   }
   return ceilings;
@@ -273,15 +341,19 @@ std::optional<VectorRates> CeilingTable::find_ceilings(const Prefix& destination
 wire::StoredCeilings::Table CeilingTable::encode() const {
   wire::StoredCeilings::Table message;
   for (const auto& [range, entry] : entries_) {
-    if (entry.ceilings == defaults_[get_level(range)].ceilings) continue;
+    // The next process cannot tell whether an incident followed, so it applies pending raises.
+    VectorRates raised = entry.raised;
+    if (const auto pending = pending_raises_.find(range); pending != pending_raises_.end()) {
+      raise_rates(raised, pending->second.back().ceilings);
+    }
+    const Entry& default_entry = defaults_[get_level(range)];
+    if (entry.bases == default_entry.bases && raised == default_entry.raised) continue;
     wire::StoredCeilings::Entry& stored = *message.add_entries();
     stored.set_range(encode_address_range(range));
-    stored.mutable_ceilings_pps()->Assign(entry.ceilings.begin(), entry.ceilings.end());
+    encode_rates(entry.bases, raised, stored);
   }
-  for (const Entry& entry : defaults_) {
-    message.add_defaults()->mutable_ceilings_pps()->Assign(entry.ceilings.begin(),
-                                                           entry.ceilings.end());
-  }
+  for (const Entry& entry : defaults_)
+    encode_rates(entry.bases, entry.raised, *message.add_defaults());
   for (const AddressRange& range : unlearned_.get_ranges()) {
     message.add_unlearned_ranges(encode_address_range(range));
   }
@@ -298,11 +370,11 @@ Result<CeilingTable> CeilingTable::decode(const wire::StoredCeilings::Table& mes
   CeilingTable table;
   table.prefixes_ = std::move(prefixes);
   for (int level = 0; level < kLevelCount; ++level) {
-    BIFROST_ASSIGN(table.defaults_[level].ceilings, decode_ceilings(message.defaults(level)));
+    BIFROST_TRY(decode_entry(message.defaults(level), table.defaults_[level]));
   }
   for (const wire::StoredCeilings::Entry& stored : message.entries()) {
     BIFROST_ASSIGN(const AddressRange range, decode_address_range(stored.range()));
-    BIFROST_ASSIGN(table.entries_[range].ceilings, decode_ceilings(stored));
+    BIFROST_TRY(decode_entry(stored, table.entries_[range]));
   }
   std::vector<AddressRange> unlearned_ranges;
   for (const std::string& bytes : message.unlearned_ranges()) {

@@ -1,6 +1,7 @@
 // The rate that a destination's normal traffic stays under on one direction of one link, for each
-// vector: twice the peak second of each minute plus a margin. It doubles in 10 minutes at most, so
-// that a flood cannot raise it much, and halves in 2 hours at most.
+// vector: twice the peak second of each minute plus a margin. Its base doubles in 10 minutes at
+// most, so that a flood cannot raise it much, and halves in 2 hours at most. A single second may
+// raise it to a little over twice that base, which covers a sudden rise to 4 times the peak.
 //
 // Each host, each /24 or /48 and each protected prefix has its own ceiling. Those without an entry
 // share a default, which covers whatever sampling missed or eviction removed, so that both can only
@@ -27,6 +28,8 @@ class CeilingTable {
   static constexpr float kMarginPps = 20;
   // Learning ends with the second that reaches this, so it uses at most the first 5 s.
   static constexpr Duration kLearningTime = 3900ms;
+  // A second that precedes an incident by less than this raises nothing.
+  static constexpr Duration kRaiseDelay = 8s;
 
   // Destinations that were not protected before have no ceiling until they are learned.
   void set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes);
@@ -34,19 +37,20 @@ class CeilingTable {
   void restart_learning();
 
   // Sets the destinations with an open incident. Their ceilings, and those of the prefixes that
-  // contain them, ignore the traffic from at least a minute earlier until the incident ends.
+  // contain them, do not change until it ends, and their bases ignore the minute before it.
   void set_watched_ranges(const RangeSet& ranges);
 
   // Adds about one second without a gap or a stall. `sample` is compacted. Returns the unwatched
-  // destinations that exceeded a ceiling. Requires protected prefixes.
-  RangeSet add_second(const RateSample& sample, Duration duration);
+  // destinations that exceeded a base. Requires protected prefixes.
+  RangeSet add_second(const RateSample& sample, Duration duration, TimePoint end);
+  void apply_due_raises(TimePoint now);
 
   // Returns nullopt unless `destination` is protected and learned.
   std::optional<VectorRates> find_ceilings(const Prefix& destination) const;
   const RangeSet& get_unlearned_ranges() const { return unlearned_; }
   bool is_learning() const { return unlearned_.intersect(watched_) != unlearned_; }
   size_t get_entry_count() const { return entries_.size(); }
-  // Changes whenever a learning period ends or a minute changes a ceiling.
+  // Changes whenever a learning period ends, a minute changes a ceiling or a rate passes a base.
   uint64_t get_version() const { return version_; }
 
   wire::StoredCeilings::Table encode() const;
@@ -57,18 +61,27 @@ class CeilingTable {
  private:
   enum Level { kHost, kSubnet, kProtectedPrefix, kLevelCount };
   struct Entry {
-    Entry() { ceilings.fill(kMarginPps); }
+    Entry() { bases.fill(kMarginPps); }
+    VectorRates get_ceilings() const;
 
-    VectorRates ceilings;
+    VectorRates bases;
+    VectorRates raised{};
     VectorRates open_peaks{};
     // A minute's peaks apply a minute later, when it is known that they led up to no incident.
     VectorRates closed_peaks{};
+  };
+
+  struct Raise {
+    TimePoint time;
+    VectorRates ceilings;
   };
 
   static Level get_level(const AddressRange& range);
   const Entry& get_entry(const AddressRange& range) const;
   std::optional<AddressRange> find_enclosing_range(const AddressRange& range) const;
   VectorRates sum_ceilings(const AddressRange& range) const;
+  void add_raise(const AddressRange& range, const Entry& entry, const VectorRates& peaks,
+                 TimePoint time, bool is_exceeded);
   void finish_learning_period();
   void finish_minute();
   void evict_entries();
@@ -76,6 +89,7 @@ class CeilingTable {
   std::shared_ptr<const PrefixIndex> prefixes_;
   std::map<AddressRange, Entry> entries_;
   std::array<Entry, kLevelCount> defaults_;
+  std::map<AddressRange, std::vector<Raise>> pending_raises_;  // Each is higher than the last.
   // The highest rate that may have left no sample, in the open and the closed minute.
   float open_unseen_pps_ = 0;
   float closed_unseen_pps_ = 0;

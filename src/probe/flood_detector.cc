@@ -88,8 +88,7 @@ FloodDetector::FloodDetector(const DetectorOptions& options, const FloodEvidence
   });
   min_threshold_ = std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate;
   for (const DetectorThreshold& threshold : thresholds) {
-    for (const Vector vector :
-         threshold.vector ? std::vector{*threshold.vector} : vectors) {
+    for (const Vector vector : threshold.vector ? std::vector{*threshold.vector} : vectors) {
       thresholds_[vector].push_back(threshold);
     }
   }
@@ -118,7 +117,11 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
     if (now < candidate.next_check_time) continue;
     const Duration age = now - candidate.start;
     if (const auto reason = judge_candidate(filter, rate, table, age)) {
-      alerts.push_back({filter, measure_rate(table.get_recent_slices(std::min(age, kMinSecondDuration) + 1ns), filter, kMinLabelledDuration), *reason});
+      alerts.push_back(
+          {filter,
+           measure_rate(table.get_recent_slices(std::min(age, kMinSecondDuration) + 1ns), filter,
+                        kMinLabelledDuration),
+           *reason});
       candidate.next_check_time = now + kRepeatInterval - kTimerTolerance;
     } else if (age > kNewCandidateDuration) {
       candidate.next_check_time = now + kCheckInterval;
@@ -142,7 +145,9 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
   const bool has_lasted = age >= min_duration_.value_or(kMinUnlabelledDuration);
   // A burst stays in the last second after it has ended.
   const std::span<const RateSlice> newest = table.get_recent_slices(kMinLabelledDuration);
-  if (!has_lasted && measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s) < rate * 0.5) return std::nullopt;
+  if (!has_lasted &&
+      measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s) < rate * 0.5)
+    return std::nullopt;
 
   if (filter.vector == wire::VECTOR_TCP_SYN) {
     const HandshakeEvidence handshakes = evidence_.judge_handshakes(filter);
@@ -180,7 +185,9 @@ const DetectorThreshold* FloodDetector::find_threshold(const Prefix& destination
 void FloodDetector::find_candidates(std::span<const RateSlice> slices, const TrafficFilter& scope,
                                     std::map<TrafficFilter, PacketRate>& candidates) const {
   const std::vector<DetectorThreshold>& thresholds = thresholds_.at(scope.vector);
-  if (measure_rate(slices, scope, kMinSecondDuration) < std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate) return;
+  if (measure_rate(slices, scope, kMinSecondDuration) <
+      std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate)
+    return;
 
   const Prefix& own_prefix = scope.destination;
   std::set<int, std::greater<>> lengths = {own_prefix.address.get_bit_count(),

@@ -67,8 +67,9 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
   // The newest outcomes show a flood that has only just begun.
   const auto oldest_kept = outcomes.end() - kMinHandshakeCount;
   std::ranges::nth_element(outcomes, oldest_kept);
-  std::erase_if(outcomes,
-                [start = oldest_kept->first](const auto& outcome) { return outcome.first < start; });
+  std::erase_if(outcomes, [start = oldest_kept->first](const auto& outcome) {
+    return outcome.first < start;
+  });
   if (get_incomplete_fraction() >= kNearlyAllFraction) {
     return HandshakeEvidence::kNearlyAllIncomplete;
   }
@@ -96,8 +97,10 @@ bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start) 
   const std::vector<ObservedPacket> packets = draw_packets(filter, start);
   const NormalTraffic normal{
       .packets = draw_normal_packets(filter.destination),
-      .are_answers_visible = profiles_.get_table(direction_).are_answers_visible(filter.destination)};
-  if (normal.packets.empty() || (normal.are_answers_visible && filter.vector == wire::VECTOR_TCP_SYN)) {
+      .are_answers_visible =
+          profiles_.get_table(direction_).are_answers_visible(filter.destination)};
+  if (normal.packets.empty() ||
+      (normal.are_answers_visible && filter.vector == wire::VECTOR_TCP_SYN)) {
     return false;
   }
   const std::vector<TrafficGroup> groups =

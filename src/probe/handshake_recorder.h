@@ -76,14 +76,16 @@ class HandshakeRecorder {
 
   // Requires is_recording(). The packets arrived within `max_read_delay_ms` before `now`.
   // `candidates` includes every input toward a server.
-  void add_packets(const PacketBatch& batch, const InputBits& candidates, TimePoint now, uint32_t max_read_delay_ms);
+  void add_packets(const PacketBatch& batch, const InputBits& candidates, TimePoint now,
+                   uint32_t max_read_delay_ms);
 
   // Returns the segments since the last call, which was `duration` ago. The next slice reuses the
   // memory of `syn_buffer`.
   HandshakeSegments take_segments(Duration duration, std::vector<RetainedSample> syn_buffer);
 
  private:
-  void add_syns(const PacketBatch& batch, const InputBits& syns, TimePoint now, uint32_t max_read_delay_ms);
+  void add_syns(const PacketBatch& batch, const InputBits& syns, TimePoint now,
+                uint32_t max_read_delay_ms);
   void halve_syns();
   void add_answer(const DigestInput& input, TimePoint now);
   void add_ack(const DigestInput& input);

@@ -3,7 +3,8 @@
 namespace bifrost {
 
 PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
-                               std::span<const Direction> directions, std::function<void()> on_surge)
+                               std::span<const Direction> directions,
+                               std::function<void()> on_surge)
     : clock_(loop), on_surge_(std::move(on_surge)) {
   for (const Direction direction : directions) {
     recordings_[direction].emplace(

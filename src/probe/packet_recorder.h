@@ -36,7 +36,8 @@ class PacketRecorder final : public PacketSink {
  public:
   // Call on the loop's thread. The sink accepts only `directions`. `on_surge` runs on the input's
   // thread, under the lock.
-  PacketRecorder(EventLoop& loop, DigestStore& store, std::span<const Direction> directions, std::function<void()> on_surge);
+  PacketRecorder(EventLoop& loop, DigestStore& store, std::span<const Direction> directions,
+                 std::function<void()> on_surge);
 
   void record_packets(Direction direction, const PacketBatch& batch) override;
   void report_gap(Direction direction, const CoverageGap& gap) override;

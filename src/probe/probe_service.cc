@@ -17,7 +17,6 @@ constexpr Duration kTickInterval = kRotationInterval / 4;
 constexpr Duration kFastRotationInterval = 100ms;
 constexpr Duration kUrgentDetectorInterval = 25ms;
 constexpr Duration kEvidenceTimeout = 2s;
-constexpr uint64_t kMaxOnsetAgeMs = to_milliseconds(24h * 365);
 
 Result<std::vector<Prefix>> decode_prefixes(
     const google::protobuf::RepeatedPtrField<wire::Prefix>& messages) {
@@ -150,23 +149,18 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
   const TimeEstimate reference =
       transport_.get_peer_status(manager)->to_local_time(request.reference());
   std::vector<TrafficFilter> filters;
-  std::optional<TimeEstimate> onset;
   if (request.has_watch()) {
     BIFROST_ASSIGN(filters, decode_watched_filters(request.watch()));
-  }
-  if (request.watch().has_onset_age_ms()) {
-    const auto age_ms = int64_t(std::min<uint64_t>(request.watch().onset_age_ms(), kMaxOnsetAgeMs));
-    onset = {reference.time - 1ms * age_ms, reference.error};
   }
   return searcher_.start_search({std::move(*request.mutable_samples()),
                                  reference,
                                  1ms * request.timeout_ms(),
                                  {kDirections.begin(), kDirections.end()}},
-                                [this, manager, filters = std::move(filters), onset,
+                                [this, manager, filters = std::move(filters),
                                  request_id = request.request_id()](const SearchResult& search) {
                                   Envelope message;
                                   *message.mutable_lookup_response() =
-                                      build_lookup_response(search, filters, onset);
+                                      build_lookup_response(search, filters);
                                   message.mutable_lookup_response()->set_request_id(request_id);
                                   transport_.send(manager, message);
                                   lookup_counter_.Increment();
@@ -174,8 +168,7 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
 }
 
 wire::LookupResponse ProbeService::build_lookup_response(
-    const SearchResult& search, std::span<const TrafficFilter> watched_filters,
-    const std::optional<TimeEstimate>& onset) {
+    const SearchResult& search, std::span<const TrafficFilter> watched_filters) {
   const bool has_watch = !watched_filters.empty();
   if (has_watch) monitor_.watch_filters(watched_filters);
   wire::LookupResponse response;
@@ -185,15 +178,11 @@ wire::LookupResponse ProbeService::build_lookup_response(
     for (const TrafficFilter& filter : watched_filters) {
       wire::RateReport& rates =
           message.has_rates() ? *message.add_further_rates() : *message.mutable_rates();
-      rates = monitor_.report_rates(filter, result.direction, search.reference.time, onset);
-      has_traffic |= rates.peak_pps() > 0 || rates.offered_pps() > 0 || rates.baseline_pps() > 0;
+      rates = monitor_.report_rates(filter, result.direction, search.reference.time);
+      has_traffic |= rates.peak_pps() > 0 || rates.offered_pps() > 0;
     }
     if (has_watch && result.has_identical_matches) start_fast_rotation(result.direction);
     if (message.matches().empty() && !message.has_unknown() && !has_traffic) continue;
-    if (has_watch) {
-      *message.mutable_rates()->mutable_series() =
-          monitor_.report_series(watched_filters[0], result.direction, search.reference.time);
-    }
     if (has_watch && !search.samples.empty()) {
       message.set_window_expected_false_matches(searcher_.get_window_false_matches(
           search, result.direction, watched_filters[0].destination));
@@ -322,8 +311,9 @@ void ProbeService::run_detectors() {
   for (const Direction direction : kDirections) {
     if (!detectors_[direction] || own_prefixes_.empty()) continue;
     // Twice what the link carries in a tick, so that a quiet probe need not wake more often.
-    const double packet_count = detectors_[direction]->get_min_threshold().pps / 2 +
-                                2 * monitor_.get_link_rate(direction).pps * to_seconds(get_tick_interval());
+    const double packet_count =
+        detectors_[direction]->get_min_threshold().pps / 2 +
+        2 * monitor_.get_link_rate(direction).pps * to_seconds(get_tick_interval());
     recorders_.visit_recordings(direction, [&](Recording& recording) {
       recording.surge_packet_count = is_urgent ? UINT64_MAX : uint64_t(packet_count) + 1;
     });
@@ -337,8 +327,11 @@ Duration ProbeService::get_tick_interval() const {
 void ProbeService::send_flood_alerts(Direction direction) {
   for (const DetectedFlood& flood :
        detectors_[direction]->detect_floods(monitor_.get_rate_table(direction), own_prefixes_)) {
-    spdlog::warn("detected a flood of {:.0f} packets/s ({}): {}", flood.rate.pps, flood.reason, flood.filter);
-    get_counter("probe_flood_alerts_total", "Alerts from the built-in detector.", {{"reason", std::string(flood.reason)}}).Increment();
+    spdlog::warn("detected a flood of {:.0f} packets/s ({}): {}", flood.rate.pps, flood.reason,
+                 flood.filter);
+    get_counter("probe_flood_alerts_total", "Alerts from the built-in detector.",
+                {{"reason", std::string(flood.reason)}})
+        .Increment();
     Envelope message;
     *message.mutable_flood_alert()->mutable_filter() = to_wire(flood.filter);
     message.mutable_flood_alert()->set_observed_pps(flood.rate.pps);

@@ -47,8 +47,7 @@ class ProbeService {
   Result<> handle_sample_request(const NodeId& manager, const wire::SampleRequest& request);
   Result<> handle_evidence_request(const NodeId& manager, const wire::EvidenceRequest& request);
   wire::LookupResponse build_lookup_response(const SearchResult& search,
-                                             std::span<const TrafficFilter> watched_filters,
-                                             const std::optional<TimeEstimate>& onset);
+                                             std::span<const TrafficFilter> watched_filters);
   // Answers a request that failed with `is_busy`, because an empty response means "not seen".
   template <typename Response>
   void refuse_on_error(const Result<>& result, const NodeId& manager, uint64_t request_id,

@@ -258,13 +258,15 @@ Duration ProfileTable::get_learned_time(const Prefix& destination) const {
   return from_seconds(seconds);
 }
 
-std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination, size_t max_count) {
+std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination,
+                                                       size_t max_count) {
   struct AddressedSample : ProfileSample {
     AddressKey destination = 0;
   };
   const auto hosts = find_hosts(to_address_range(destination));
   std::map<uint16_t, std::vector<AddressedSample>> strata;  // packet_count holds a rate.
   for (const auto& [address, host] : hosts) {
+    if (is_ipv6_key(address) != destination.address.is_ipv6) continue;
     const auto duration_s = float(std::max(get_learned_seconds(host), 0.5));
     for (const auto& [mask, stratum] : host.strata) {
       for (const ProfileSample& sample : stratum) {

@@ -14,7 +14,8 @@ constexpr Duration kMinGapSeparation = 5s;
 
 PacketSink& RecorderGroup::add_recorder(std::span<const Direction> directions) {
   const auto on_surge = [this] { loop_.post(guard_.wrap_callback([this] { surge_handler_(); })); };
-  return *recorders_.emplace_back(std::make_unique<PacketRecorder>(loop_, store_, directions, on_surge));
+  return *recorders_.emplace_back(
+      std::make_unique<PacketRecorder>(loop_, store_, directions, on_surge));
 }
 
 void RecorderGroup::synchronize_inputs() {

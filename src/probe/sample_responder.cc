@@ -3,25 +3,6 @@
 #include "common/protocol_limits.h"
 
 namespace bifrost {
-namespace {
-
-void add_history(const TrafficMonitor& monitor, TrafficFilter filter, Direction direction,
-                 TimePoint reference_time, wire::SampleResponse& response) {
-  const RateTable& table = monitor.get_rate_table(direction);
-  const TimePoint end = std::min(monitor.get_table_end(), reference_time);
-  const std::vector<float> history = table.get_history(filter, end);
-  response.mutable_history_pps()->Assign(history.begin(), history.end());
-  response.set_history_age_ms(to_milliseconds(reference_time - end));
-  if (filter.vector != wire::VECTOR_ANY) return;
-  const TimePoint onset = reference_time - 1ms * response.rates().onset_age_ms() - kMaxPathDelay;
-  for (int vector = 0; vector < wire::Vector_ARRAYSIZE; ++vector) {
-    filter.vector = static_cast<Vector>(vector);
-    response.add_vector_baseline_pps(
-        table.find_baseline(filter, onset).value_or(Baseline{}).rate.pps);
-  }
-}
-
-}  // namespace
 
 void SampleResponder::encode_samples(std::span<const RetainedSample> samples,
                                      TimePoint reference_time, auto& message) const {
@@ -61,7 +42,6 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
     response.set_offered_count(drawn.offered_count);
     monitor_.watch_filters({&filter, 1});
     *response.mutable_rates() = monitor_.report_rates(filter, direction, drawn.end);
-    if (request.include_history()) add_history(monitor_, filter, direction, drawn.end, response);
     if (!sampler_.is_own_prefix(filter.destination)) return on_done(std::move(response));
 
     if (request.max_handshake_count() > 0) {

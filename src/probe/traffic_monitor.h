@@ -1,19 +1,17 @@
-// Answers how fast a filter's packets arrive, and how fast they arrived before a flood. The first
-// answer for a filter comes from the rate table. It also starts a watch, which counts the filter's
-// packets exactly and keeps its baseline after the table has dropped that time.
+// Answers how fast a filter's packets arrive, and the ceiling of its destination. The first answer
+// for a filter comes from the rate table. It also starts a watch, which counts the filter's packets
+// exactly and tells the ceilings that the destination has an incident.
 #pragma once
 
 #include <map>
 #include <memory>
-#include <optional>
 
 #include "common/metrics.h"
+#include "common/packet_rate.h"
 #include "probe/ceiling_keeper.h"
 #include "probe/filter_rate.h"
-#include "probe/rate_archive.h"
 #include "probe/rate_table.h"
 #include "probe/recorder_group.h"
-#include "probe/series_encoder.h"
 
 namespace bifrost {
 
@@ -23,7 +21,7 @@ class TrafficMonitor {
   static constexpr Duration kWatchLifetime = 90s;
 
   TrafficMonitor(EventLoop& loop, const DigestStore& store, RecorderGroup& recorders,
-                 std::shared_ptr<FileSystem> rate_file_system);
+                 const std::shared_ptr<FileSystem>& rate_file_system);
 
   // Until the first call, the rate tables hold all destinations.
   void set_protected_prefixes(std::span<const Prefix> prefixes);
@@ -34,12 +32,8 @@ class TrafficMonitor {
 
   // Starts or renews the watches. Beyond kMaxWatchCount, a filter's reports remain estimates.
   void watch_filters(std::span<const TrafficFilter> filters);
-  // `onset` is the start of the flood at the victim.
   wire::RateReport report_rates(const TrafficFilter& filter, Direction direction,
-                                TimePoint reference_time,
-                                const std::optional<TimeEstimate>& onset = {});
-  wire::RateSeries report_series(const TrafficFilter& filter, Direction direction,
-                                 TimePoint reference_time) const;
+                                TimePoint reference_time) const;
 
   const RateTable& get_rate_table(Direction direction) const { return links_[direction].table; }
   const CeilingKeeper& get_ceilings() const { return ceilings_; }
@@ -47,7 +41,6 @@ class TrafficMonitor {
   std::vector<RecordedSecond> take_seconds(Direction direction) {
     return std::exchange(links_[direction].new_seconds, {});
   }
-  TimePoint get_table_end() const { return slice_start_; }
   // Of all packets, smoothed over about a second.
   PacketRate get_link_rate(Direction direction) const { return links_[direction].rate; }
   // True if nothing is watched and the link is so slow that one slice a second is enough. Nearly
@@ -64,16 +57,10 @@ class TrafficMonitor {
   };
   struct WatchedTraffic {
     TrafficCount open_count;
-    std::vector<RateMeasurement> exact_slices;  // Oldest first.
-    std::vector<ExactCount> series_counts;      // Oldest first.
-    std::optional<Baseline> baseline;
-    std::optional<TimePoint> baseline_onset;  // The latest one requested.
-    TimePoint baseline_end;                   // Of the time in which `baseline` was measured.
     FilterRate rate;
   };
   struct Watch {
     TimePoint start;
-    TimePoint counted_since;
     TimePoint expiry;
     std::array<WatchedTraffic, 2> directions;
   };
@@ -84,19 +71,13 @@ class TrafficMonitor {
   void add_table_slice(Direction direction, TimePoint now);
   // Moves the recorders' counts to the watches, and makes the recorders count the current watches.
   void collect_counts(bool have_watches_changed);
-  void update_baseline(const TrafficFilter& filter, const RateTable& table,
-                       const TimeEstimate& onset, WatchedTraffic& traffic) const;
-  void report_rise(const TrafficFilter& filter, Direction direction,
-                   wire::RateReport& report) const;
 
   EventLoop& loop_;
   const DigestStore& store_;
   RecorderGroup& recorders_;
   std::array<LinkTraffic, 2> links_;  // Indexed by Direction.
-  RateArchive archive_;
   CeilingKeeper ceilings_;
   std::shared_ptr<const PrefixIndex> protected_prefixes_;
-  const TimePoint start_time_;
   TimePoint slice_start_;
   std::map<TrafficFilter, Watch> watches_;
   std::shared_ptr<const FilterSet> counted_filters_;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "common/files.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
@@ -42,28 +43,48 @@ TEST_F(CeilingTest, IsKnownAfterFiveSecondsPerVectorAndPrefix) {
   EXPECT_EQ(query_ceiling("198.19.0.1"), -1);
 }
 
-TEST_F(CeilingTest, FloodAfterFiveSecondsRaisesItOnlyAtTheSlewLimit) {
-  Flow& flow = learn_flow({make_spec(kVictim), 10});
-  drain_flows();
-  flow.pps = 400;
-  loop_.run_for(11min + 10s);
-  EXPECT_NEAR(query_ceiling(kVictim), 80, 5);
+TEST_F(CeilingTest, FloodOfTenTimesThePeakExceedsItForTenMinutes) {
+  for (const double pps : {5, 100}) {
+    rate_disk_->files.clear();
+    Flow& flow = learn_flow({make_spec(kVictim), pps});
+    drain_flows();
+    flow.pps *= 10;
+    loop_.run_for(10min);
+    const double ceiling = query_ceiling(kVictim);
+    EXPECT_GT(ceiling, 7 * pps);
+    EXPECT_LT(ceiling, 10 * pps);
+    flow.pps = 0;
+  }
 }
 
-TEST_F(CeilingTest, IncidentAndTheMinuteBeforeItDoNotRaiseIt) {
-  Flow& flow = learn_flow({make_spec(kVictim), 10});
-  loop_.run_for(200s);
-  flow.pps = 400;
-  loop_.run_for(55s);
-  const double ceiling = query_ceiling(kVictim);
-  for (int minute = 0; minute < 10; ++minute) {
-    loop_.run_for(1min);
-    ASSERT_EQ(query_ceiling(kVictim), ceiling);
+TEST_F(CeilingTest, CoversASuddenRiseToFourTimesThePeakEvenAcrossACrash) {
+  Flow& flow = learn_flow({make_spec(kVictim), 100});
+  for (const bool crashes : {false, true}) {
+    loop_.run_for(30s);
+    drain_flows();
+    flow.pps = 400;
+    loop_.run_for(2s);
+    flow.pps = 100;
+    crashes ? start_probe() : loop_.run_for(9s);
+    EXPECT_NEAR(query_ceiling(kVictim), 460, 10);
+    rate_disk_->files.clear();
+    start_probe();
   }
-  flow.pps = 10;
+}
+
+TEST_F(CeilingTest, IncidentAndTheSecondsBeforeItDoNotRaiseIt) {
+  Flow& flow = learn_flow({make_spec(kVictim), 50});
+  loop_.run_for(230s);
+  flow.pps = 600;
+  loop_.run_for(7s);
+  for (int minute = 0; minute < 10; ++minute) {
+    ASSERT_NEAR(query_ceiling(kVictim), 120, 3);
+    loop_.run_for(1min);
+  }
+  flow.pps = 50;
   loop_.run_for(5min);
-  EXPECT_NEAR(query_ceiling(kVictim), 40, 3);
-  EXPECT_NEAR(query_ceiling("198.18.0.0/16"), 40, 3);
+  EXPECT_NEAR(query_ceiling(kVictim), 120, 3);
+  EXPECT_NEAR(query_ceiling("198.18.0.0/16"), 120, 3);
 }
 
 TEST_F(CeilingTest, StaysUnknownWhileAnIncidentPredatesIt) {
@@ -93,7 +114,7 @@ TEST_F(CeilingTest, SkipsGapsAndStalls) {
 TEST_F(CeilingTest, SurvivesARestartAndADamagedFile) {
   Flow& flow = learn_flow({make_spec(kVictim), 10});
   flow.pps = 400;
-  loop_.run_for(3min);
+  loop_.run_for(3min + 20s);
   const double ceiling = query_ceiling(kVictim);
   rate_disk_->lose_power();
   start_probe(500ms);
@@ -102,7 +123,7 @@ TEST_F(CeilingTest, SurvivesARestartAndADamagedFile) {
   const CounterWatcher damaged_files("digest_degraded_total", {{"cause", "damaged_rates"}});
   rate_disk_->files.at(list_snapshots(*rate_disk_, kCeilingFormat).back().name).content[30] ^= 1;
   start_probe();
-  EXPECT_NEAR(query_ceiling(kVictim), ceiling / 1.072, 0.1);
+  EXPECT_NEAR(query_ceiling(kVictim), ceiling * 0.95, ceiling * 0.05);
   EXPECT_EQ(damaged_files.get_increase(), 1);
 }
 
@@ -124,6 +145,28 @@ TEST_F(CeilingTest, IsWrittenAgainAfterAFullDisk) {
   start_probe();
   EXPECT_NEAR(query_ceiling(kVictim), 220, 4);
   EXPECT_GT(failed_writes.get_increase(), 0);
+}
+
+// rates-0.2.0/ must never be regenerated. A probe of release 0.2.0 wrote it on a link with 500 pps.
+// Release 0.3.0 has the same format.
+TEST_F(CeilingTest, IsConvertedFromTheRatesOfRelease020) {
+  constexpr int64_t kRestartUnixMs = 1'799'402'920'000;
+  loop_.step_wall_clock(from_unix_ms(kRestartUnixMs) - loop_.wall_now());
+  for (const auto& entry : std::filesystem::directory_iterator("tests/unit/probe/rates-0.2.0")) {
+    rate_disk_->files[entry.path().filename()].content = read_file(entry.path()).value();
+  }
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_probe();
+    const wire::SampleRequest request = make_sample_request(make_filter(kVictim), 0s, kIn);
+    EXPECT_NEAR(call_sampler(request).rates().ceiling_pps(), 1020, 20);
+    EXPECT_TRUE(list_snapshots(*rate_disk_, kLegacyRateFormat).empty());
+  }
+}
+
+TEST_F(CeilingTest, IdleProbeRarelyWrites) {
+  start_probe();
+  loop_.run_for(25min);
+  EXPECT_EQ(rate_disk_->sync_count, 2);
 }
 
 class CeilingTableTest : public testing::Test {
@@ -149,7 +192,8 @@ class CeilingTableTest : public testing::Test {
       }
       RateSample sample(std::move(entries), 1);
       sample.compact(max_entry_count, nullptr, random_);
-      table_.add_second(sample, 1s);
+      table_.add_second(sample, 1s, now_ += 1s);
+      table_.apply_due_raises(now_);
     }
   }
 
@@ -160,6 +204,7 @@ class CeilingTableTest : public testing::Test {
   }
 
   CeilingTable table_;
+  TimePoint now_;
   SamplingRandom random_{1};
 };
 
@@ -210,11 +255,13 @@ TEST_F(CeilingTableTest, NeitherSamplingNorEvictionLowersACeiling) {
 
 RC_GTEST_FIXTURE_PROP(CeilingTableTest, ObeysTheSlewLimits, (const std::vector<uint16_t>& rates)) {
   add_seconds({{1, 50}}, 60);
+  int minute_count = 0;
   for (const uint16_t pps : rates) {
     const double previous = get_ceiling(1);
     add_seconds({{1, pps}}, 60);
-    RC_ASSERT(get_ceiling(1) <= previous * std::exp2(1.001 / 10));
+    RC_ASSERT(get_ceiling(1) <= 2.25 * 120 * std::exp2(minute_count++ / 10.0));
     RC_ASSERT(get_ceiling(1) >= previous * std::exp2(-1.001 / 120));
+    RC_ASSERT(get_ceiling(1) >= std::min<double>(2 * pps, 100));
   }
 }
 

@@ -32,11 +32,16 @@ class FloodDetectorTest : public ProbeTest {
   }
 
   static Flow make_clients(double pps, Duration ack_delay = 40ms) {
-    return {.spec = make_spec(kVictim), .pps = pps, .answered_share = 1, .completed_share = 1, .ack_delay = ack_delay};
+    return {.spec = make_spec(kVictim),
+            .pps = pps,
+            .answered_share = 1,
+            .completed_share = 1,
+            .ack_delay = ack_delay};
   }
 
   static Flow make_udp_flow(double pps, uint16_t source_port, uint32_t source_count) {
-    Flow flow{.spec = make_spec(kVictim, wire::VECTOR_UDP), .pps = pps, .source_count = source_count};
+    Flow flow{
+        .spec = make_spec(kVictim, wire::VECTOR_UDP), .pps = pps, .source_count = source_count};
     flow.spec.source_port = source_port;
     return flow;
   }
@@ -113,9 +118,11 @@ TEST_F(FloodDetectorTest, AlertsWithin300MsIfHandshakesAreIncomplete) {
 }
 
 TEST_F(FloodDetectorTest, AlertsWithin200MsForASignature) {
-  add_flow({.spec = make_spec(kVictim), .pps = 200, .has_random_ports = true, .source_count = 1 << 20});
+  add_flow(
+      {.spec = make_spec(kVictim), .pps = 200, .has_random_ports = true, .source_count = 1 << 20});
   restart_and_learn();
-  Flow flood{.spec = make_spec(kVictim), .pps = 45'000, .has_random_ports = true, .source_count = 1 << 20};
+  Flow flood{
+      .spec = make_spec(kVictim), .pps = 45'000, .has_random_ports = true, .source_count = 1 << 20};
   flood.spec.tcp_window = 512;
   add_flow(flood);
   EXPECT_LE(wait_for_alert(), 200ms);

@@ -38,7 +38,7 @@ class ProbeTest : public testing::Test {
     uint32_t host_count = 1;  // Destinations, consecutive from that of `spec`.
     bool has_identical_packets = false;
     bool has_random_ports = false;
-    uint32_t source_count = 1;  // Sources, consecutive from that of `spec`.
+    uint32_t source_count = 1;   // Sources, consecutive from that of `spec`.
     double answered_share = 0;   // Of the SYNs. Each then has a random source port.
     double completed_share = 0;  // Of the answered SYNs.
     Duration ack_delay = 40ms;
@@ -194,13 +194,11 @@ class ProbeTest : public testing::Test {
 
   // Returns the result of `direction`, which is empty if the response omits it.
   wire::DirectionResult look_up(std::span<const Sample> samples, Direction direction = kOut,
-                                const std::optional<TrafficFilter>& filter = {},
-                                std::optional<TimePoint> onset = {}) {
+                                const std::optional<TrafficFilter>& filter = {}) {
     wire::Envelope message = build_lookup(samples);
     if (filter) {
       wire::Watch& watch = *message.mutable_lookup_request()->mutable_watch();
       *watch.mutable_filter() = to_wire(*filter);
-      if (onset) watch.set_onset_age_ms(to_milliseconds(loop_.now() - *onset));
     }
     const wire::LookupResponse response =
         call_probe(message, wire::Envelope::kLookupResponse).lookup_response();
@@ -211,8 +209,8 @@ class ProbeTest : public testing::Test {
     return {};
   }
 
-  wire::RateReport watch_rates(const TrafficFilter& filter, std::optional<TimePoint> onset = {}) {
-    return look_up({}, kOut, filter, onset).rates();
+  wire::RateReport watch_rates(const TrafficFilter& filter) {
+    return look_up({}, kOut, filter).rates();
   }
 
   wire::SampleRequest make_sample_request(const TrafficFilter& filter, Duration max_age,

@@ -155,7 +155,8 @@ TEST_F(ProfileTest, StaysBoundedAndUnbiasedAtAMillionDestinations) {
   EXPECT_LT(stored.ByteSizeLong(), 2'500'000);
   EXPECT_GT(evictions.get_increase(), 0);
   double pps = 0;
-  for (const auto& packet : table.draw_packets(*parse_prefix("10.0.0.0/8"), 512)) pps += packet.weight_pps;
+  for (const auto& packet : table.draw_packets(*parse_prefix("10.0.0.0/8"), 512))
+    pps += packet.weight_pps;
   EXPECT_NEAR(pps, 20'000, 2000);
 }
 

@@ -11,14 +11,11 @@ TEST_F(RatesTest, FirstReportResolvesAFloodOneSecondOld) {
   add_flow({make_spec("198.18.0.2"), 45'000});
   add_flow({make_spec("198.18.1.0"), 500, kOut, 60'000});
   loop_.run_for(12'100ms);
-  const TimePoint onset = loop_.now();
   add_flow({make_spec(kVictim), 3000});
   loop_.run_for(1s);
-  const wire::RateReport report = watch_rates(make_filter(kVictim), onset);
+  const wire::RateReport report = watch_rates(make_filter(kVictim));
   EXPECT_FALSE(report.is_exact());
   EXPECT_NEAR(report.offered_pps(), 3040, 400);
-  EXPECT_GT(report.baseline_pps(), 30);
-  EXPECT_LT(report.baseline_pps(), 80);
   EXPECT_NEAR(report.mean_ttl(), 60, 0.01);
 }
 
@@ -38,50 +35,13 @@ TEST_F(RatesTest, EstimatesAFilterWithAPort) {
   PacketSpec spec = make_spec(kVictim, wire::VECTOR_UDP);
   add_flow({spec, 1000});
   loop_.run_for(12s);
-  const TimePoint onset = loop_.now();
   spec.source_port = 123;
   add_flow({spec, 30'000});
   loop_.run_for(1s);
   TrafficFilter filter = make_filter(kVictim, wire::VECTOR_UDP);
   filter.source_port = 123;
-  const wire::RateReport report = watch_rates(filter, onset);
+  const wire::RateReport report = watch_rates(filter);
   EXPECT_NEAR(report.offered_pps(), 30'000, 12'000);
-  ASSERT_TRUE(report.has_baseline_pps());
-  EXPECT_EQ(report.baseline_pps(), 0);
-}
-
-TEST_F(RatesTest, BaselineIncludesTrafficThatBeganJustBeforeTheOnset) {
-  loop_.run_for(60s);
-  add_flow({make_spec(kVictim), 200});
-  loop_.run_for(3s);
-  const TimePoint onset = loop_.now();
-  add_flow({make_spec(kVictim), 5000});
-  loop_.run_for(30s);
-  EXPECT_NEAR(watch_rates(make_filter(kVictim), onset).baseline_pps(), 200, 5);
-}
-
-TEST_F(RatesTest, WatchKeepsItsBaselineBeyondTheHistory) {
-  add_flow({make_spec(kVictim), 10});
-  loop_.run_for(20s);
-  const TimePoint onset = loop_.now();
-  add_flow({make_spec(kVictim), 100});
-  for (int i = 0; i < 40; ++i) {
-    loop_.run_for(30s);
-    ASSERT_NEAR(watch_rates(make_filter(kVictim), onset).baseline_pps(), 10, 1);
-  }
-  EXPECT_NEAR(watch_rates(make_filter(kVictim)).baseline_pps(), 10, 1);
-  EXPECT_FALSE(watch_rates(make_filter("198.18.0.0/31"), onset).has_baseline_pps());
-}
-
-TEST_F(RatesTest, GapDoesNotLowerTheBaseline) {
-  Flow& flow = add_flow({make_spec(kVictim), 100});
-  loop_.run_for(12s);
-  flow.pps = 1;
-  for (int i = 0; i < 1200; ++i) {
-    loop_.run_for(10ms);
-    sink_->report_gap(kOut, {wire::GAP_REASON_STALLED, loop_.now() - 10ms, loop_.now()});
-  }
-  EXPECT_NEAR(watch_rates(make_filter(kVictim), loop_.now()).baseline_pps(), 100, 5);
 }
 
 TEST_F(RatesTest, ReportsThePeakOfAFloodThatEnded) {
@@ -203,16 +163,6 @@ TEST_F(RatesTest, EstimatesRatesWhenTheWatchTableIsFull) {
   EXPECT_FALSE(report.is_exact());
   EXPECT_NEAR(report.offered_pps(), 100, 5);
   EXPECT_GT(refused_watches.get_increase(), 0);
-}
-
-TEST_F(RatesTest, DatesARiseInsideALongSlice) {
-  add_flow({make_spec(kVictim), 10});
-  loop_.run_for(55s);
-  add_flow({make_spec(kVictim), 300});
-  loop_.run_for(200s);
-  const wire::RateReport report = watch_rates(make_filter(kVictim));
-  EXPECT_NEAR(report.onset_age_ms(), 200'000, 2000);
-  EXPECT_NEAR(report.pre_onset_pps(), 10, 5);
 }
 
 }  // namespace

@@ -15,7 +15,6 @@ class SamplingTest : public ProbeTest {
     request.set_min_count(min_count);
     request.set_max_count(4096);
     request.set_timeout_ms(5000);
-    request.set_include_history(true);
     return call_probe(message, wire::Envelope::kSampleResponse).sample_response();
   }
 
@@ -108,19 +107,6 @@ TEST_F(SamplingTest, ForgetsPacketsOlderThanTheHistory) {
   record_packets(syn_flow_, 100);
   loop_.run_for(options_.sample_history + 1s);
   EXPECT_EQ(request_samples(kVictim, loop_.now() - 1min).offered_count(), 0);
-}
-
-TEST_F(SamplingTest, HistoryShowsTheOnset) {
-  add_flow({make_spec(kVictim), 20});
-  loop_.run_for(200s);
-  add_flow({make_spec(kVictim), 2000});
-  loop_.run_for(3500ms);
-  const auto response = request_samples(kVictim, loop_.now());
-  ASSERT_GE(response.history_pps_size(), 200);
-  EXPECT_NEAR(response.history_pps(2), 2020, 10);
-  EXPECT_NEAR(response.history_pps(4), 20, 2);
-  EXPECT_NEAR(response.history_pps(150), 20, 2);
-  EXPECT_LE(response.history_age_ms(), 250);
 }
 
 }  // namespace
