@@ -3,6 +3,7 @@
 
 #include "bench/alternatives/filters.h"
 #include "bench/clients/clients.h"
+#include "bench/data_plane.h"
 #include "bench/history.h"
 #include "bench/incident.h"
 #include "bench/ingest.h"
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   bifrost::bench::add_incident_benchmark(app);
   bifrost::bench::add_clients_benchmark(app);
+  bifrost::bench::add_data_plane_benchmark(app);
   bifrost::bench::add_ingest_benchmark(app);
   bifrost::bench::add_probe_benchmark(app);
   bifrost::bench::add_trace_benchmark(app);

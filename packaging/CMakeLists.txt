@@ -2,6 +2,7 @@
 configure_file(install_generated.cmake.in install_generated.cmake @ONLY)
 install(SCRIPT ${CMAKE_CURRENT_BINARY_DIR}/install_generated.cmake)
 
+install(FILES systemd/run-bifrost-bpf.mount DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME bifrost.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME bifrost.conf)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/bifrost USE_SOURCE_PERMISSIONS)

@@ -75,10 +75,10 @@ static __always_inline __u64 hash_word(const __u64* keys, __u64 word) {
   return keys[0] * (__u32)word + keys[1] * (word >> 32);
 }
 
-// A keyed multilinear hash of the addresses, ports and sequence number, with its high bits mixed
-// into the low ones.
-static __always_inline __u64 hash_syn(const __u64* keys, const struct Packet* packet) {
-  __u64 hash = keys[0] + hash_word(keys + 1, packet->header[0]) +
+// A keyed multilinear hash of the rule's slot, the addresses, ports and sequence number, with its
+// high bits mixed into the low ones.
+static __always_inline __u64 hash_syn(const __u64* keys, __u32 slot, const struct Packet* packet) {
+  __u64 hash = keys[0] * (slot + 1) + hash_word(keys + 1, packet->header[0]) +
                hash_word(keys + 3, packet->source[0]) + hash_word(keys + 5, packet->destination[0]);
   if (packet->is_ipv6) {
     hash += hash_word(keys + 7, packet->source[1]) + hash_word(keys + 9, packet->destination[1]);
@@ -106,13 +106,14 @@ __noinline int find_syn_copies(const union XdpSynLine* line, __u32 new_entry) {
   return copies;
 }
 
-// Records the SYN and returns whether it was also seen 0.5 s to 3.2 s earlier. Of two cores that
-// write one line at once, one may lose its entry, as if it had been evicted.
-static __always_inline bool record_syn(const struct Packet* packet, __u64 now_ns) {
+// Records the SYN and returns whether it was also seen 0.5 s to 3.2 s earlier. That is true at most
+// once in 0.5 s for each SYN, so a flood of identical packets cannot exhaust the class. Of two
+// cores that write one line at once, one may lose its entry, as if it had been evicted.
+static __always_inline bool record_syn(__u32 slot, const struct Packet* packet, __u64 now_ns) {
   const __u32 zero = 0;
   const struct XdpSynHash* parameters = bpf_map_lookup_elem(&syn_hash, &zero);
   if (!parameters) return false;
-  const __u64 hash = hash_syn(parameters->keys, packet);
+  const __u64 hash = hash_syn(parameters->keys, slot, packet);
   const __u32 line_index = (hash >> 32) * parameters->line_count >> 32;
   union XdpSynLine* line = bpf_map_lookup_elem(&syn_lines, &line_index);
   if (!line) return false;
@@ -134,7 +135,7 @@ static __always_inline bool record_syn(const struct Packet* packet, __u64 now_ns
     line->entries[cursor] = new_entry;
     line->entries[kSynRingSize] = cursor == 0 ? kSynRingSize - 1 : cursor - 1;
   }
-  return copies & kHasEarlierCopy;
+  return copies == kHasEarlierCopy;
 }
 
 // The barrier keeps the bound, which the compiler knows to be redundant, for the verifier.
@@ -164,9 +165,9 @@ static __always_inline bool is_verified(const struct XdpRule* rule, const struct
   return (set->bitmap[bit_index / 64] >> (bit_index % 64) & 1) && contains_network(set, network);
 }
 
-static __always_inline bool admit_packet(struct XdpRule* rule, const struct Packet* packet,
-                                         __u64 now_ns) {
-  return (rule->retransmitted.ticks_per_packet != 0 && record_syn(packet, now_ns) &&
+static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot,
+                                         const struct Packet* packet, __u64 now_ns) {
+  return (rule->retransmitted.ticks_per_packet != 0 && record_syn(slot, packet, now_ns) &&
           take_token(&rule->retransmitted, now_ns)) ||
          (rule->verified.ticks_per_packet != 0 && is_verified(rule, packet) &&
           take_token(&rule->verified, now_ns)) ||
@@ -181,7 +182,8 @@ __noinline int apply_rule(__u32 slot, const struct Packet* packet) {
   if (!matches_rule(rule, packet)) return next_slot;
   // The time of the last timer tick, which is at most 10 ms old and far cheaper than the exact one.
   const __u64 now_ns = bpf_ktime_get_coarse_ns();
-  if (now_ns >= READ_ONCE(rule->expiry_ns) || admit_packet(rule, packet, now_ns)) return next_slot;
+  if (now_ns >= READ_ONCE(rule->expiry_ns) || admit_packet(rule, slot, packet, now_ns))
+    return next_slot;
   __u64* drop_count = bpf_map_lookup_elem(&drop_counts, &slot);
   if (drop_count) ++*drop_count;
   return -1;

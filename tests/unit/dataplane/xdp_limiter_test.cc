@@ -110,15 +110,14 @@ TEST_F(XdpLimiterTest, RestartKeepsRulesCountersAndRecordedSyns) {
   std::this_thread::sleep_for(600ms);
 
   restart_limiter();
-  EXPECT_EQ(count_delivered(), 20);
-  EXPECT_EQ(count_delivered("edge-peer", make_syn("192.0.2.2")), 5);
+  EXPECT_EQ(count_delivered(), 5 + 1);  // A new burst, and one retransmission.
   const auto get_fields = [](const Rule& owner) {
     return std::tie(owner.rate, owner.expiry, owner.annotations, owner.classes);
   };
   EXPECT_EQ(list_rules().size(), expected_rules.size());
   for (const Rule& listed : list_rules()) {
     EXPECT_EQ(get_fields(listed), get_fields(expected_rules.at(listed.match)));
-    EXPECT_EQ(listed.dropped_packet_count, listed.match == rule.match ? 30 : 0);
+    EXPECT_EQ(listed.dropped_packet_count, listed.match == rule.match ? 15 + 14 : 0);
   }
   EXPECT_EQ(list_pin_numbers(config_.pin_directory, "program_").size(), kBpfHooks.size());
 }

@@ -285,7 +285,7 @@ TEST_F(XdpProgramTest, RetransmissionsPassWithinTheirWindow) {
   std::this_thread::sleep_for(700ms);
   for (const PacketSpec& spec : specs) {
     EXPECT_EQ(count_passed_syns(spec, 400), 200);
-    EXPECT_EQ(count_passed_syns(spec, 100), 100);
+    EXPECT_EQ(count_passed_syns(spec, 100), 0);
     std::array<PacketSpec, 3> others = {spec, spec, spec};
     ++others[0].source_port;
     ++others[1].destination_port;
