@@ -14,7 +14,7 @@ import {isInForce} from './lease_controls.js';
 import {renderPathCard} from './path_graph.js';
 import {renderRateCard} from './rate_chart.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
-import {describeSourceState, isLimited, listSources, sumShares} from './sources.js';
+import {describeSourceState, getLinkKey, isLimited, listSources, sumShares} from './sources.js';
 
 // Clients count as failing below this fraction of the usual handshake rate.
 const LOW_HANDSHAKE_FRACTION = 0.5;
@@ -99,14 +99,15 @@ function renderClientsTile({handshakes_per_s: current, usual_handshakes_per_s: u
  * @param {Incident} incident
  */
 function renderClosedTiles(incident) {
-  const counts = incident.limits.flatMap((limit) =>
-    (limit.dropped_packet_count === undefined ? [] : [limit.dropped_packet_count]));
-  const dropCount = counts.reduce((sum, count) => sum + count, 0);
+  // Leases with the same link and match, as of merged incidents, share a rule and its counter.
+  const counts = new Map(incident.limits.filter((limit) => limit.dropped_packet_count !== undefined)
+    .map((limit) => [`${getLinkKey(limit)} ${limit.match}`, Number(limit.dropped_packet_count)]));
+  const dropCount = [...counts.values()].reduce((sum, count) => sum + count, 0);
   return h('div.tiles', {},
     renderEntryTile(incident.ingress),
     renderTile('Peak', 'neutral', formatRate(incident.peak_pps), 'before the limits'),
-    renderTile('Dropped', 'neutral', counts.length > 0 ? formatCount(dropCount, 'packet') : '–',
-      `counted by ${counts.length} of ${formatCount(incident.limits.length, 'limit')}`));
+    renderTile('Dropped', 'neutral', counts.size > 0 ? formatCount(dropCount, 'packet') : '–',
+      `counted by ${formatCount(counts.size, 'rule')}`));
 }
 
 /** @param {Limit[]} limits */

@@ -2,13 +2,19 @@
 
 import json
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from support.lab import BIN_DIRECTORY, run_program, wait_until
-from support.operator import make_approval_scenario, make_undecided_scenario, run_cli, wait_for_limits
+from support.operator import (
+    make_approval_scenario,
+    make_undecided_scenario,
+    run_cli,
+    wait_for_limits,
+)
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM_ASN, make_chain
 
@@ -72,9 +78,8 @@ def test_operator_orders_lifts_and_pins_limits(start_lab):
     lab.sleep_until(3)
     incident_id = run_cli(victim, "alert", "198.18.0.1", "--vector", "tcp_syn", "--json")["id"]
     rows = (r"c-edge .* undecided +Too few", r"b-edge .* legitimate +Its handshakes complete")
-    wait_until(
-        lambda: all(re.search(row, run_cli(victim, "incident", "show", incident_id)) for row in rows)
-    )
+    for row in rows:
+        wait_until(lambda: re.search(row, run_cli(victim, "incident", "show", incident_id)))
     wait_until(lambda: victim.read_metrics()["bifrost_undecided_entries"] == 1)
     assert lab.read_history("rule") == []
 
@@ -147,6 +152,19 @@ def test_unanswered_change_has_unknown_outcome(start_lab):
     replica = lab.get_manager(VICTIM_ASN, 1)
     expected_row = re.compile(r"replica 0 .* UTC .*cannot take over")
     wait_until(lambda: expected_row.search(run_cli(replica, "status")))
+
+
+def test_status_warns_about_lost_decisions(start_lab):
+    lab = start_lab(make_chain())
+    manager, enforcer = lab.get_manager(VICTIM_ASN), lab.get_enforcer(VICTIM_ASN)
+    lab.get_manager(VICTIM_ASN, 1).kill()
+    for node in manager, enforcer:
+        node.kill()
+        shutil.rmtree(node.data_directory)
+    for node in manager, enforcer:
+        node.restart()
+    wait_until(lambda: "need approval" in str(manager.get("/v1/status")["enforcers"]))
+    assert re.search(r"\n  0 +DEGRADED", run_cli(manager, "status"))
 
 
 def test_watch_outlasts_manager_restart(start_lab, tmp_path):
