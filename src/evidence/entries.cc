@@ -160,10 +160,11 @@ void add_attribution(const Round& round, const Attribution& attribution,
     const std::optional<size_t> group_index = group_indexes[index];
     if (!group_index) continue;
     GroupEvidence& group = candidate.entry.groups[*group_index];
-    group.traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
+    LinkTraffic& traffic = candidate.entry.traffic[*group_index];
+    traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
                              detail.handshake_weight * pps_per_packet);
     if (handshakes.covers(samples.samples[index])) {
-      group.traffic.expected_handshake_count += handshakes.known_fraction;
+      traffic.expected_handshake_count += handshakes.known_fraction;
     }
     group.samples.samples.push_back(samples.samples[index]);
     if (detail.handshake == Handshake::kIncomplete) {
@@ -179,7 +180,7 @@ void add_attribution(const Round& round, const Attribution& attribution,
     const std::optional<size_t> group_index = group_indexes[index];
     if (detail.handshake == Handshake::kComplete && group_index &&
         !std::ranges::binary_search(attribution.samples, index)) {
-      candidate.entry.groups[*group_index].traffic.client_pps +=
+      candidate.entry.traffic[*group_index].client_pps +=
           detail.handshake_weight * pps_per_packet;
     }
   }
@@ -218,11 +219,13 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
         entry = {.key = key,
                  .oldest_time = round.oldest_time,
                  .confirmed_duration = rounds.back().newest_time - round.newest_time};
+        entry.traffic.resize(groups.size());
         entry.groups.resize(groups.size());
       }
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
-      add_attribution(round, attribution, group_indexes, pps_per_packet, handshakes, candidate->second);
+      add_attribution(round, attribution, group_indexes, pps_per_packet, handshakes,
+                      candidate->second);
     }
   }
 
@@ -235,12 +238,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;
     entry.max_own_pps = bound_own_pps(*rounds.back().result, key.link);
-    for (size_t index = 0; index < groups.size(); ++index) {
-      for (size_t other = 0; other < groups.size(); ++other) {
-        if (groups[other].plain_filter != groups[index].plain_filter) continue;
-        entry.groups[index].traffic.vector_sample_count += entry.groups[other].traffic.sample_count;
-      }
-    }
+    sum_vector_traffic(groups, entry.traffic);
   }
   return found;
 }

@@ -15,7 +15,6 @@ struct Confirmation {
 };
 
 struct GroupEvidence {
-  LinkTraffic traffic;  // Without the probe's counts.
   SampleSet samples;
   TimePoint newest_incomplete_time = TimePoint::min();
 };
@@ -32,6 +31,7 @@ struct ConfirmedEntry {
   TimePoint oldest_time;  // Of the rounds in which the link is this kind of entry.
   TimePoint newest_time;
   Duration confirmed_duration{};  // From the first of those rounds to the latest round.
+  std::vector<LinkTraffic> traffic;  // By group, without the probe's counts.
   std::vector<GroupEvidence> groups;
 };
 

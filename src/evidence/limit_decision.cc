@@ -111,12 +111,12 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
     return {.filter = group.filter, .rate_pps = rate_pps, .flood_threshold_pps = rate_pps};
   }
 
-  // The handshakes of a signature's samples say nothing about the vector's other packets.
-  const bool knows_clients = uses_handshakes(traffic, group) && !group.is_signature;
-  const double client_pps = knows_clients ? traffic.client_pps : 0;
+  const bool knows_clients = group.uses_handshakes &&
+                             (traffic.vector_handshake_count > 0 || traffic.sample_count == 0);
+  const double client_pps = traffic.vector_client_pps;
   const double allowance_pps = knows_clients ? 2 * client_pps : ceiling_pps;
   const bool may_have_clients =
-      !knows_clients || traffic.complete_count > 0 || group.may_hide_clients;
+      !knows_clients || client_pps > 0 || group.may_hide_clients;
   std::optional<double> capacity_pps = figures.capacity_pps;
   if (!capacity_pps && uses_handshakes(traffic, group)) capacity_pps = figures.answered_pps;
   const double served_pps = may_have_clients && capacity_pps && !figures.tolerated_pps
@@ -156,6 +156,17 @@ double LinkTraffic::get_rate_pps() const {
   const double implied_pps =
       sample_count == 0 ? 0 : delivered_pps * get_lower_bound(sample_count) / sample_count;
   return std::max({peak_pps, offered_pps, implied_pps});
+}
+
+void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic) {
+  for (size_t index = 0; index < groups.size(); ++index) {
+    for (size_t other = 0; other < groups.size(); ++other) {
+      if (traffic[other].sample_count == 0 || groups[other].plain_filter != groups[index].plain_filter) continue;
+      traffic[index].vector_sample_count += traffic[other].sample_count;
+      traffic[index].vector_handshake_count += traffic[other].complete_count + traffic[other].incomplete_count;
+      traffic[index].vector_client_pps += traffic[other].client_pps;
+    }
+  }
 }
 
 double FloodFigures::get_negligible_pps() const {

@@ -17,7 +17,6 @@ inline constexpr double kDefaultToleratedFraction = 0.005;
 // One group's traffic on one link.
 struct LinkTraffic {
   uint32_t sample_count = 0;
-  uint32_t vector_sample_count = 0;  // Of all groups with the same plain filter.
   uint32_t complete_count = 0;
   uint32_t incomplete_count = 0;
   // How many known handshakes the link would have if its SYNs were answered like the others.
@@ -29,11 +28,18 @@ struct LinkTraffic {
   double offered_pps = 0;
   double peak_pps = 0;  // Of the retention window.
   std::optional<double> ceiling_pps;
+  // The sums over all groups with the same plain filter. See sum_vector_traffic().
+  uint32_t vector_sample_count = 0;
+  uint32_t vector_handshake_count = 0;
+  double vector_client_pps = 0;
 
   void add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps);
   // The rate at the samples' time, erring low.
   double get_rate_pps() const;
 };
+
+// Sets the vector sums of one link. `traffic` has one element per group.
+void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic);
 
 struct FloodFigures {
   double victim_pps = 0;  // The recent peak at the victim's own probes.

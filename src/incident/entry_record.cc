@@ -69,7 +69,7 @@ void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
              .confirmation = {lease.status->match_count(), lease.status->false_match_bound()},
              .verdict = wire::VERDICT_FLOOD,
              .reason = wire::VERDICT_REASON_LIMIT_EXCEEDED,
-             .rate_pps = std::max(entry.rate_pps, desired->second.get_peak_pps()),
+             .rate_pps = std::max({entry.rate_pps, desired->second.get_peak_pps(), lease.requested.rate_pps()}),
              .ceiling_pps = entry.ceiling_pps};
   }
 }
@@ -120,7 +120,8 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
   }
   add_limited_entries(plan, leases, entries);
   for (const auto& [link, rate_pps] : plan.flooded_link_rates) {
-    if (const auto entry = entries.find(link); entry != entries.end()) entry->second.rate_pps = rate_pps;
+    if (const auto entry = entries.find(link); entry != entries.end())
+      entry->second.rate_pps = rate_pps;
   }
   bool has_new_name = false;
   for (const auto& [link, entry] : entries) {
@@ -145,7 +146,7 @@ void EntryRecord::record_path(const SampleStream& stream) {
     keys.insert(entry.key);
     if (!sample_inputs_.empty() || entry.groups.empty()) continue;
     const auto largest = std::ranges::max_element(
-        entry.groups, {}, [](const GroupEvidence& group) { return group.traffic.sample_count; });
+        entry.groups, {}, [](const GroupEvidence& group) { return group.samples.samples.size(); });
     for (const Sample& sample : select_evenly(largest->samples.samples, kMaxSampleInputCount)) {
       sample_inputs_.emplace_back(sample.input.get_bytes().begin(), sample.input.get_bytes().end());
     }
@@ -166,18 +167,25 @@ bool EntryRecord::has_named_entry() const {
   return std::ranges::any_of(entries_ | std::views::values, is_named);
 }
 
-void EntryRecord::add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps,
-                                  wire::IncidentFindings& findings) const {
-  // The packets of a reentry are those of an earlier entry.
+void EntryRecord::add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps, const std::set<Asn>& silent_members, wire::IncidentFindings& findings) const {
+  // The packets of a reentry are those of an earlier entry, and those of a boundary may be from a
+  // named entry whose member has fallen silent.
   double total_pps = 0;
+  double boundary_pps = 0;
+  double silent_pps = 0;
   std::vector<const std::pair<const DirectedLink, JudgedEntry>*> sorted;
   for (const auto& element : entries_) {
     const JudgedEntry& entry = element.second;
-    if (entry.kind != EntryKind::kReentry) total_pps += entry.rate_pps;
+    if (entry.kind == EntryKind::kBoundary) boundary_pps += entry.rate_pps;
+    if (entry.kind == EntryKind::kIngress) {
+      total_pps += entry.rate_pps;
+      if (silent_members.contains(element.first.asn)) silent_pps += entry.rate_pps;
+    }
     if (entry.kind != EntryKind::kBoundary || entry.verdict != wire::VERDICT_LEGITIMATE) {
       sorted.push_back(&element);
     }
   }
+  total_pps += std::max(0.0, boundary_pps - silent_pps);
   std::ranges::stable_sort(sorted, std::greater{},
                            [](const auto* element) { return element->second.rate_pps; });
   for (const auto* element : sorted) {

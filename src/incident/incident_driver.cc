@@ -27,6 +27,7 @@ constexpr double kBackoffResetsPerSecond = 1.0 / 10;
 constexpr double kMinSoughtFraction = 0.005;
 constexpr double kRiseDeviations = 4;
 constexpr Duration kYoungFloodAge = 1s;
+constexpr Duration kHistoryRoundInterval = 700ms;
 
 }  // namespace
 
@@ -54,6 +55,7 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
   victim_.offered_pps = findings.delivered_pps();
+  if (record_.has_named_entry()) history_time_ -= kMaxFloodSampleAge;
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
@@ -73,11 +75,13 @@ void IncidentDriver::notify_samples_offered() {
 wire::IncidentFindings IncidentDriver::get_findings() const {
   const TimePoint now = loop_.now();
   wire::IncidentFindings findings;
+  std::set<Asn> silent_members;
+  for (const UnreachedMember& member : get_unreached()) silent_members.insert(member.asn);
   record_.add_to_findings(
       [&](const DirectedLink& link) {
         return counts_.find_count(link, settings_.filter, now).value_or(LinkCount{}).offered_pps;
       },
-      findings);
+      silent_members, findings);
   leases_.add_limits(findings);
   findings.set_offered_pps(victim_.offered_pps + leases_.estimate_dropped_pps());
   findings.set_delivered_pps(victim_.offered_pps);
@@ -141,7 +145,7 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
   }
   switch (stream.source) {
     case SampleSource::kVictim:
-    case SampleSource::kPeak:
+    case SampleSource::kHistory:
       // A frozen probe delays the samples, so the other streams wait only this long for their turn.
       sampling_deadline_ = loop_.now() + kPollInterval;
       measure_victim(&stream);
@@ -169,12 +173,14 @@ bool IncidentDriver::is_urgent(const SampleStream& stream) const {
   return !record_.has_named_entry() || !victim_.is_complete || victim_.offered_pps == 0;
 }
 
-// The alert may have come between two pulses, or after the flood.
-bool IncidentDriver::has_unsampled_peak() const {
-  const bool is_traced = !peak_stream_.window.get_rounds().empty() && get_unreached().empty();
-  return !is_traced && victim_.peak_time < start_time_ - kMaxSampledDuration / 2 &&
-         victim_.peak_time > loop_.now() - kMaxFloodSampleAge &&
-         victim_.peak_pps > 2 * victim_.offered_pps;
+// The history is read backward. It is urgent only if the present shows no flood.
+TimePoint IncidentDriver::get_history_due_time() const {
+  if (monitor_.is_measuring() || rounds_.get_round_count() == 0 || !victim_.is_available ||
+      history_time_ - kHistoryStep < loop_.now() - kMaxFloodSampleAge) {
+    return TimePoint::max();
+  }
+  const Duration interval = record_.has_named_entry() ? kHistoryRoundInterval : 0s;
+  return std::max(start_time_, history_stream_.schedule.get_last_round_time()) + interval;
 }
 
 TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
@@ -187,9 +193,8 @@ TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
     case SampleSource::kOffered:
       has_samples = offered_samples_.get_size() > 0;
       break;
-    case SampleSource::kPeak:
-      has_samples = !monitor_.is_measuring() && has_unsampled_peak();
-      break;
+    case SampleSource::kHistory:
+      return get_history_due_time();
     case SampleSource::kLinks:
       has_samples = has_samples && !list_hiding_links().empty();
       break;
@@ -229,7 +234,7 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
     monitor_.restart_sampling();
     own_stream_.window = {};
   }
-  if (stream == &peak_stream_) request.end_time = victim_.peak_time + 1s;
+  if (stream == &history_stream_) request.end_time = std::exchange(history_time_, history_time_ - kHistoryStep);
   for (const auto& [key, lease] : leases_.get_leases()) {
     if (key.link.asn == environment_.local_asn && key.link.direction == wire::DIRECTION_IN &&
         lease.is_in_force()) {
@@ -245,23 +250,35 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
   sampling_deadline_ = TimePoint::min();
   has_reachable_probe_ = measurement.is_available;
   if (stream != nullptr) stream->unsent_samples = std::exchange(measurement.samples, {});
-  // A gap at the victim leaves its profile as it was, so that it does not turn the rate test on.
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &own_stream_) {
-    profile->normal.are_answers_visible |= profile_.normal.are_answers_visible;
-    if (!profile->normal.ceilings_pps && profile_.normal.ceilings_pps) {
-      profile->normal.ceilings_pps = profile_.normal.ceilings_pps;
-      profile->normal.packets = std::move(profile_.normal.packets);
-    }
-    profile_ = std::move(*profile);
-    if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
-      profile_.normal.internal_prefixes = member->prefixes;
-    }
-    leases_.set_verified_sources(profile_.verified_sources);
+    update_profile(std::move(*profile), measurement.is_complete);
   }
   detect_rise(measurement);
   victim_ = std::move(measurement);
   resume_steps();
+}
+
+// Probes learn nothing during an incident, so a profile that covers less than an earlier one comes
+// from a probe that restarted or stands in for another. It must not make normal traffic look new, or
+// turn the rate test on.
+void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
+  const auto get_ceiling = [](const NormalTraffic& normal) {
+    return normal.ceilings_pps ? normal.ceilings_pps->at(wire::VECTOR_ANY) : 0;
+  };
+  NormalTraffic& normal = profile.normal;
+  normal.are_answers_visible |= profile_.normal.are_answers_visible;
+  if (get_ceiling(normal) < get_ceiling(profile_.normal) && (is_profile_complete_ || !is_complete)) {
+    normal.ceilings_pps = profile_.normal.ceilings_pps;
+    normal.packets = std::move(profile_.normal.packets);
+  } else {
+    is_profile_complete_ = is_complete;
+  }
+  if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
+    normal.internal_prefixes = member->prefixes;
+  }
+  leases_.set_verified_sources(normal.verified_sources);
+  profile_ = std::move(profile);
 }
 
 // A new entry, a pulse or a changed signature shows first as a rise at the victim.
@@ -306,13 +323,13 @@ void IncidentDriver::sample_hiding_links() {
 }
 
 void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& batch) {
-  // Each round of the peak samples the same packets again.
-  if (&stream == &peak_stream_) stream.window = {};
   const WeightedSamples samples = limit_repeats(batch, kMaxRepeatsPerRound);
   TrafficFilter filter = settings_.filter;
   filter.pattern.excluded_sources = settings_.exempt_sources;
-  stream.update_groups(samples, filter, profile_.normal,
-                       list_limited_traffic(leases_, counts_, own_stream_.groups, loop_.now()));
+  const auto limited = list_limited_traffic(leases_, counts_, own_stream_.groups, loop_.now());
+  // Each step of the history is judged alone.
+  if (&stream == &history_stream_) stream.window = {};
+  if (!stream.update_groups(samples, filter, profile_.normal, limited)) return schedule_step(loop_.now());
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
   if (&stream == &own_stream_ && may_send_limit_request()) {
     request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
@@ -424,6 +441,7 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   if (!rounds_.take_recovery() || !reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
     return;
   }
+  history_time_ = start_time_ - kMaxSampledDuration;
   for (SampleStream* stream : {&own_stream_, &link_stream_}) {
     stream->schedule.request_round();
     if (!rounds_.get_pacer().is_congested()) stream->schedule.reset_backoff();

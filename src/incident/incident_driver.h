@@ -65,7 +65,7 @@ class IncidentDriver {
   void advance_stream(SampleStream& stream);
   bool is_urgent() const;
   bool is_urgent(const SampleStream& stream) const;
-  bool has_unsampled_peak() const;
+  TimePoint get_history_due_time() const;
   TimePoint get_due_time(const SampleStream& stream) const;
   size_t get_member_count() const { return environment_.roster.get()->get_members().size(); }
   std::set<Asn> get_limited_members() const;
@@ -73,6 +73,7 @@ class IncidentDriver {
 
   void measure_victim(SampleStream* stream);
   void handle_measurement(SampleStream* stream, Measurement measurement);
+  void update_profile(VictimProfile profile, bool is_complete);
   void detect_rise(const Measurement& measurement);
   void sample_hiding_links();
 
@@ -100,12 +101,13 @@ class IncidentDriver {
   VictimMonitor monitor_{loop_, environment_.probes};
   Measurement victim_;  // The latest one that a probe answered, without samples.
   VictimProfile profile_;
+  bool is_profile_complete_ = false;
   SampleStream own_stream_{SampleSource::kVictim};
   SampleStream offered_stream_{SampleSource::kOffered};
-  SampleStream peak_stream_{SampleSource::kPeak};
+  SampleStream history_stream_{SampleSource::kHistory};
   SampleStream link_stream_{SampleSource::kLinks, RoundSchedule(kLinkRoundBackoffFactor)};
   // Of streams that are due at the same time, the first one goes first.
-  const std::array<SampleStream*, 4> streams_{&own_stream_, &offered_stream_, &peak_stream_,
+  const std::array<SampleStream*, 4> streams_{&own_stream_, &offered_stream_, &history_stream_,
                                               &link_stream_};
   LinkCounts counts_;
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
@@ -119,6 +121,7 @@ class IncidentDriver {
   TimePoint rise_time_ = TimePoint::min();
   TokenBucket reset_budget_;
   TimePoint link_sample_time_ = start_time_;
+  TimePoint history_time_ = start_time_ - kMaxSampledDuration;  // Later history has been sampled.
   TimePoint next_poll_time_;
   TimePoint next_evaluation_time_;
   TimePoint last_round_time_;

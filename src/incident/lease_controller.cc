@@ -290,7 +290,8 @@ LeaseKey LeaseController::select_primary_lease(const LimitKey& limit_key) {
     }
   }
   const LeaseKey key{limit_key.link, limit_key.rule, incident_id_};
-  track_lease(key);
+  // The desired limit gives the time of its flood, and an operator's limit has none.
+  if (!leases_.contains(key)) track_lease(key).flood_time -= kMaxRuleLifetime;
   return key;
 }
 
@@ -500,7 +501,7 @@ void LeaseController::add_limits(wire::IncidentFindings& findings) const {
     if (!lease.status && lease.requested.link().empty()) continue;
     wire::IncidentFindings::Lease& limit = *findings.add_limits();
     limit.set_asn(key.link.asn.value);
-    limit.set_flood_age_ms(std::max<int64_t>(0, to_milliseconds(loop_.now() - lease.flood_time)));
+    limit.set_flood_age_ms(std::clamp<int64_t>(to_milliseconds(loop_.now() - lease.flood_time), 0, UINT32_MAX));
     if (lease.count) limit.set_matched_pps(lease.count->offered_pps);
     if (lease.legitimate_loss && lease.is_in_force()) {
       limit.set_legitimate_loss_fraction(*lease.legitimate_loss);

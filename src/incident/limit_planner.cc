@@ -53,19 +53,21 @@ std::optional<LinkCount> count_group(const LinkCounts& counts, const DirectedLin
 }
 
 double estimate_legitimate_loss(const LinkTraffic& traffic, const TrafficGroup& group,
-                                const LimitDecision& decision) {
-  const double passed_pps = decision.rate_pps + decision.retransmitted_pps;
+                                const TrafficFilter& rule, const wire::Limit& limit) {
+  const double retransmitted_pps = limit.classes().retransmitted_pps();
+  const double passed_pps = limit.rate_pps() + retransmitted_pps;
   if (traffic.offered_pps <= passed_pps) return 0;
   const double dropped_fraction = 1 - passed_pps / traffic.offered_pps;
-  if (decision.filter == group.filter && group.is_signature) {
+  if (group.is_signature && rule == group.filter) {
     // A ceiling is twice the normal peak.
     const double normal_pps = std::max(group.ceiling_pps.value_or(0) / 2, group.normal_pps);
     return normal_pps > 0 ? dropped_fraction * group.normal_pps / normal_pps : 0;
   }
+  if (group.uses_handshakes && traffic.vector_client_pps == 0) return 0;
   // Clients get through by retransmitting, unless the flood fills that class.
-  const bool spares_clients = decision.retransmitted_pps > 0
-                                  ? traffic.delivered_pps < passed_pps / 2 + traffic.client_pps
-                                  : group.uses_handshakes && traffic.complete_count == 0;
+  const double passed_flood_pps = traffic.delivered_pps - traffic.client_pps;
+  const bool spares_clients =
+      retransmitted_pps > 0 && passed_flood_pps < limit.rate_pps() + 0.75 * retransmitted_pps;
   return spares_clients ? 0 : dropped_fraction;
 }
 
@@ -223,9 +225,9 @@ class LimitPlanner {
     std::pair<int, uint32_t> best_rank{-1, 0};
     for (size_t index = 0; index < entry.groups.size(); ++index) {
       const GroupEvidence& evidence = entry.groups[index];
-      if (evidence.traffic.sample_count == 0) continue;
+      if (entry.traffic[index].sample_count == 0) continue;
       const TrafficGroup& group = stream.found_groups[index];
-      Judgement judgement = judge_group(link, stream.found_groups, group, evidence.traffic,
+      Judgement judgement = judge_group(link, stream.found_groups, group, entry.traffic[index],
                                         get_count_fraction(entry, group.filter));
       const LinkTraffic& traffic = judgement.traffic;
       const LimitDecision& decision = judgement.decision;
@@ -252,7 +254,8 @@ class LimitPlanner {
     }
     judged.rate_pps = entry.delivered_pps > 0 ? entry.delivered_pps + dropped_pps
                                               : entry.sample_fraction * total_pps;
-    if (stream.source == SampleSource::kVictim && !has_transit(link, get_placement(entry.key.kind))) {
+    if (stream.source == SampleSource::kVictim &&
+        !has_transit(link, get_placement(entry.key.kind))) {
       const auto count = input_.counts.find_count(link, input_.settings.filter, now_);
       if (count) judged.rate_pps = std::max(entry.delivered_pps, count->offered_pps);
     }
@@ -286,9 +289,7 @@ class LimitPlanner {
     DesiredLimit desired{.limit = build_wire_limit(key.link.id, key.link.direction,
                                                    judgement.decision, judgement.placement),
                          .evidence = judgement.evidence,
-                         .flood_time = judgement.flood_time,
-                         .legitimate_loss = estimate_legitimate_loss(
-                             judgement.traffic, *judgement.group, judgement.decision)};
+                         .flood_time = judgement.flood_time};
     if (has_transit(key.link, judgement.placement) ||
         judgement.placement == wire::PLACEMENT_REENTRY) {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
@@ -298,6 +299,7 @@ class LimitPlanner {
       desired.limit.set_rate_pps(choice->rate_pps());
     }
     desired.count = input_.counts.find_count(key.link, key.rule, now_);
+    desired.legitimate_loss = estimate_legitimate_loss(judgement.traffic, *judgement.group, key.rule, desired.limit);
     return desired;
   }
 
@@ -358,8 +360,10 @@ class LimitPlanner {
       flood_time =
           std::max(flood_time, count->offered_pps > threshold_pps ? count->time : count->peak_time);
     }
-    desired.is_manual = get_mode(key.link) != LinkOverride::MODE_AUTOMATIC;
-    if (flood_time > now_ - kLimitHoldTime || get_mode(key.link) == LinkOverride::MODE_PINNED) {
+    const LinkOverride::Mode mode = get_mode(key.link);
+    desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
+    if (flood_time > now_ - kLimitHoldTime || mode == LinkOverride::MODE_PINNED ||
+        (mode == LinkOverride::MODE_ORDERED && desired.get_peak_pps() > desired.limit.rate_pps())) {
       plan_.limits.insert_or_assign(key, std::move(desired));
     }
   }
@@ -379,7 +383,6 @@ class LimitPlanner {
     }
     if (largest == nullptr) return;
     DesiredLimit desired = build_limit(largest->first, largest->second);
-    desired.flood_time = now_;
     if (is_pinned || largest->second.traffic.get_rate_pps() > desired.limit.rate_pps()) {
       plan_.limits.emplace(largest->first, std::move(desired));
     }
@@ -404,7 +407,7 @@ class LimitPlanner {
   void measure_limited_links() {
     for (const auto& [key, limit] : plan_.limits) {
       const auto count = input_.counts.find_count(key.link, input_.settings.filter, now_);
-      if (count && limit.flood_time > now_ - kEvidenceWindow &&
+      if (count && count->peak_pps > 0 && limit.flood_time > now_ - kEvidenceWindow &&
           !has_transit(key.link, limit.limit.placement())) {
         plan_.flooded_link_rates[key.link] = count->peak_pps;
       }
@@ -429,7 +432,7 @@ class LimitPlanner {
         const auto judged = plan_.entries.find(entry.key.link);
         if (judged->second.verdict == wire::VERDICT_UNDECIDED && !has_limit(entry.key.link))
           continue;
-        suspect_pps -= get_suspect_pps(entry.groups[index].traffic, group);
+        suspect_pps -= get_suspect_pps(entry.traffic[index], group);
       }
       plan_.unexplained_pps += std::max(0.0, suspect_pps);
     }

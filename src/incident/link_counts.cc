@@ -9,18 +9,47 @@ namespace {
 constexpr Duration kMaxCountAge = 15s;
 constexpr Duration kMinDropInterval = kEvidenceWindow;
 
+std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> filters,
+                                                 std::span<const wire::RateReport> reports,
+                                                 TimePoint time) {
+  std::map<TrafficFilter, LinkCount> counts;
+  for (size_t index = 0; index < std::min(filters.size(), reports.size()); ++index) {
+    const wire::RateReport& report = reports[index];
+    if (report.counted_ms() == 0 && report.offered_pps() == 0 && !report.has_ceiling_pps()) continue;
+    counts[filters[index]] = {
+        .time = time,
+        .offered_pps = report.offered_pps(),
+        .peak_pps = report.peak_pps(),
+        .peak_time = time - 1ms * report.peak_age_ms(),
+        .counted_duration = 1ms * report.counted_ms(),
+        .ceiling_pps = report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt};
+  }
+  return counts;
+}
+
 }  // namespace
 
 void LinkCounts::record_outcome(const RoundOutcome& outcome) {
   for (const auto& [asn, report] : outcome.reports) {
     MemberCounts& member = members_[asn];
     if (member.time > outcome.query_time) continue;
-    member = {outcome.query_time,
-              outcome.filters,
-              {},
-              measure_drops(asn, report, member.drops, outcome.query_time)};
+    const TimePoint time = outcome.query_time;
+    auto previous_links = std::move(member.links);
+    member = {time, outcome.filters, {}, measure_drops(asn, report, member.drops, time)};
     for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
-      member.reports[link.link] = link.rates;
+      member.links[link.link] = decode_counts(*outcome.filters, link.rates, time);
+    }
+    // A member omits a link that has been idle for a few seconds, but its earlier peaks still hold.
+    for (auto& [link, counts] : previous_links) {
+      std::erase_if(counts, [&](const auto& element) {
+        return element.second.peak_pps == 0 || element.second.peak_time < time - kRetentionWindow;
+      });
+      if (counts.empty() || member.links.contains(link)) continue;
+      for (const TrafficFilter& filter : *outcome.filters) {
+        counts[filter].time = time;
+        counts[filter].offered_pps = 0;
+      }
+      member.links[link] = std::move(counts);
     }
   }
 }
@@ -56,7 +85,8 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
   const auto drops = found->second.drops.find({link, filter});
   if (count && drops != found->second.drops.end() && drops->second.pps > count->peak_pps) {
     count->offered_pps += drops->second.pps;
-    count->peak_pps = std::max(count->peak_pps, count->offered_pps);
+    count->peak_pps = count->offered_pps;
+    count->time = count->peak_time = drops->second.change_time - kMinDropInterval;
   }
   return count;
 }
@@ -64,20 +94,11 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
 std::optional<LinkCount> LinkCounts::find_probe_count(const MemberCounts& member,
                                                       const DirectedLink& link,
                                                       const TrafficFilter& filter) {
-  const size_t index = std::ranges::find(*member.filters, filter) - member.filters->begin();
-  if (index == member.filters->size()) return std::nullopt;
-  const auto reports = member.reports.find(link);
-  if (reports == member.reports.end()) return LinkCount{.time = member.time};
-  if (index >= reports->second.size()) return std::nullopt;
-  const wire::RateReport& report = reports->second[index];
-  if (report.counted_ms() == 0 && report.offered_pps() == 0) return std::nullopt;
-  return LinkCount{
-      .time = member.time,
-      .offered_pps = report.offered_pps(),
-      .peak_pps = report.peak_pps(),
-      .peak_time = member.time - 1ms * report.peak_age_ms(),
-      .counted_duration = 1ms * report.counted_ms(),
-      .ceiling_pps = report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt};
+  if (std::ranges::count(*member.filters, filter) == 0) return std::nullopt;
+  const auto counts = member.links.find(link);
+  if (counts == member.links.end()) return LinkCount{.time = member.time};
+  const auto count = counts->second.find(filter);
+  return count == counts->second.end() ? std::nullopt : std::optional(count->second);
 }
 
 }  // namespace bifrost

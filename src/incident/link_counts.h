@@ -37,8 +37,8 @@ class LinkCounts {
   struct MemberCounts {
     TimePoint time = TimePoint::min();
     std::shared_ptr<const std::vector<TrafficFilter>> filters;
-    // In the order of `filters`. A link that is absent had no traffic.
-    std::map<DirectedLink, std::vector<wire::RateReport>> reports;
+    // A link that is absent had no traffic. One whose probe did not answer has no counts.
+    std::map<DirectedLink, std::map<TrafficFilter, LinkCount>> links;
     DropsByRule drops;
   };
 

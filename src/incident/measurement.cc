@@ -39,7 +39,8 @@ void widen_errors(const SampleBatchView& batch, Duration clock_error, SampleSet&
 }
 
 // The answered SYNs take the place of as many uniformly sampled ones, and share their weight.
-void add_samples(const wire::SampleResponse& response, size_t max_count, const SampleSelection& selection, WeightedSamples& output) {
+void add_samples(const wire::SampleResponse& response, size_t max_count,
+                 const SampleSelection& selection, WeightedSamples& output) {
   const TimePoint reference_time(Duration(response.reference().time_ns()));
   const SampleBatchView batch = *SampleBatchView::create(response.samples());
   const SampleBatchView answered = *SampleBatchView::create(response.handshakes().samples());
@@ -141,7 +142,7 @@ VictimProfile combine_profiles(std::span<const wire::SampleResponse* const> resp
   VictimProfile profile;
   profile.normal.ceilings_pps.emplace();
   for (const wire::SampleResponse* response : responses) add_profile(*response, profile);
-  profile.verified_sources = merge_verified_sources(responses);
+  profile.normal.verified_sources = merge_verified_sources(responses);
   return profile;
 }
 
@@ -159,10 +160,11 @@ bool is_valid_response(const wire::SampleResponse& response) {
          profile.weights_pps_size() == profile.samples().ages_ms_size() &&
          std::ranges::all_of(profile.weights_pps(), is_rate) &&
          std::ranges::all_of(profile.ceilings_pps(), is_rate) &&
-         std::ranges::all_of(std::array{response.rates().offered_pps(), response.rates().peak_pps(),
-                                        handshakes.answered_pps(), handshakes.peak_answered_pps(), handshakes.completed_pps(),
-                                        handshakes.usual_completed_pps()},
-                             is_rate);
+         std::ranges::all_of(
+             std::array{response.rates().offered_pps(), response.rates().peak_pps(),
+                        handshakes.answered_pps(), handshakes.peak_answered_pps(),
+                        handshakes.completed_pps(), handshakes.usual_completed_pps()},
+             is_rate);
 }
 
 void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response) {
@@ -171,40 +173,39 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   std::string ttls;
   for (size_t index = 0; index < batch.size(); ++index) {
     const ObservedPacket packet{batch.get_input(index), get_ttl(response.ttls(), index)};
-    if (std::ranges::any_of(rules, [&](const TrafficFilter& rule) { return packet.fits(rule); })) continue;
+    if (std::ranges::any_of(rules, [&](const TrafficFilter& rule) { return packet.fits(rule); }))
+      continue;
     samples.push_back(batch.get_sample(index, {}));
     if (packet.ttl) ttls.push_back(static_cast<char>(*packet.ttl));
   }
-  response.set_offered_count(response.offered_count() * samples.size() / std::max<size_t>(1, batch.size()));
-  *response.mutable_samples() = encode_sample_batch(samples, {}, batch.get_window_before(), batch.get_window_after());
+  response.set_offered_count(response.offered_count() * samples.size() /
+                             std::max<size_t>(1, batch.size()));
+  *response.mutable_samples() =
+      encode_sample_batch(samples, {}, batch.get_window_before(), batch.get_window_after());
   response.set_ttls(std::move(ttls));
   response.clear_rates();
 }
 
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
-                              const SampleSelection& selection, TimePoint now) {
+                              const SampleSelection& selection) {
   Measurement measurement;
   measurement.samples.duration = selection.duration;
   const auto get_count = [&](const wire::SampleResponse* response) {
     return std::max(get_packet_count(*response), get_answered_count(*response, selection)) + 1;
   };
   double total_packet_count = 0;
-  double max_peak_pps = 0;
   for (const wire::SampleResponse* response : responses) {
     const wire::RateReport& rates = response->rates();
     measurement.offered_pps += rates.offered_pps();
     measurement.packet_count += static_cast<double>(rates.observed_packet_count());
     measurement.peak_pps += rates.peak_pps();
     total_packet_count += get_count(response);
-    if (rates.peak_pps() < max_peak_pps) continue;
-    max_peak_pps = rates.peak_pps();
-    measurement.peak_time = now - 1ms * rates.peak_age_ms();
   }
   if (selection.max_count == 0 || responses.empty()) return measurement;
   for (const wire::SampleResponse* response : responses) {
     const double fraction = get_count(response) / total_packet_count;
-    add_samples(*response, std::ceil(fraction * static_cast<double>(selection.max_count)), selection,
-                measurement.samples);
+    add_samples(*response, std::ceil(fraction * static_cast<double>(selection.max_count)),
+                selection, measurement.samples);
   }
   measurement.profile = combine_profiles(responses);
   return measurement;

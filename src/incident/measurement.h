@@ -13,7 +13,6 @@ struct VictimProfile {
   std::optional<double> peak_answered_pps;
   std::optional<double> completed_pps;
   std::optional<double> usual_completed_pps;
-  std::vector<Prefix> verified_sources;
 };
 
 struct Measurement {
@@ -22,7 +21,6 @@ struct Measurement {
   double offered_pps = 0;
   double packet_count = 0;  // Behind offered_pps.
   double peak_pps = 0;
-  TimePoint peak_time;  // End of the busiest link's busiest second.
   WeightedSamples samples;
   std::optional<VictimProfile> profile;
 };
@@ -42,6 +40,6 @@ struct SampleSelection {
 // `responses` are valid. The samples include the answered SYNs, which an overwhelmed victim's
 // uniform sample would hardly contain.
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
-                              const SampleSelection& selection, TimePoint now);
+                              const SampleSelection& selection);
 
 }  // namespace bifrost

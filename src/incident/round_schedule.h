@@ -26,6 +26,7 @@ class RoundSchedule {
   // True for the first rounds after the start or after reset_backoff().
   bool expects_progress() const;
 
+  TimePoint get_last_round_time() const { return last_round_time_.value_or(TimePoint::min()); }
   void record_round(TimePoint start_time);
   // Call when a round named an entry or the flood at the victim grew.
   void reset_backoff() { backoff_exponent_ = 0; }

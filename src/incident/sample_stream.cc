@@ -4,7 +4,7 @@
 
 namespace bifrost {
 
-void SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
+bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                                  const NormalTraffic& normal,
                                  std::span<const LimitedTraffic> limited) {
   std::vector<const WeightedSamples*> batches{&samples};
@@ -26,6 +26,7 @@ void SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .has_rates = pps_per_packet > 0,
                           .normal = normal,
                           .limited = limited});
+  return source != SampleSource::kHistory || has_suspect_traffic(groups, packets);
 }
 
 void SampleStream::update_entries() {

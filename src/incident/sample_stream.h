@@ -11,7 +11,7 @@ namespace bifrost {
 enum class SampleSource {
   kVictim,   // The victim's probes, now.
   kOffered,  // Uploads and sFlow.
-  kPeak,     // The victim's probes, at the peak of a flood that paused before the alert.
+  kHistory,  // The victim's probes, before the alert: the flood may have paused or moved since.
   kLinks,    // Limited links that may hide an entry further upstream.
 };
 
@@ -27,7 +27,8 @@ struct SampleStream {
   std::optional<WeightedSamples> unsent_samples;
 
   // Sets `groups` from the window's samples and `samples`, which are about to be sent.
-  void update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
+  // Returns false if they are not worth a round.
+  bool update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                      const NormalTraffic& normal, std::span<const LimitedTraffic> limited);
   void update_entries();
 };

@@ -52,7 +52,7 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   request_ = std::move(request);
   on_done_ = std::move(on_done);
   end_time_ = request_.end_time.value_or(loop_.now() - kMinSampleAge);
-  start_time_ = end_time_ - kMaxSampledDuration;
+  start_time_ = end_time_ - (request_.end_time ? kHistoryStep : kMaxSampledDuration);
   if (!request_.end_time) start_time_ = std::clamp(sampled_through_, start_time_, end_time_);
   if (request_.max_sample_count == 0 && !active_points_.empty()) {
     return survey_points(active_points_, std::bind_front(&VictimMonitor::finish_measurement, this));
@@ -83,9 +83,9 @@ wire::SampleRequest VictimMonitor::build_request() const {
   if (request_.max_sample_count == 0) return request;
   request.set_max_count(request_.max_sample_count);
   request.set_max_handshake_count(request_.max_sample_count);
-  request.set_max_profile_count(kMaxProfileCount);
-  request.set_max_verified_source_count(kMaxVerifiedSourceCount);
   if (!request_.end_time) {
+    request.set_max_profile_count(kMaxProfileCount);
+    request.set_max_verified_source_count(kMaxVerifiedSourceCount);
     const TimePoint start_time =
         std::max(handshakes_through_, end_time_ - kMaxSampledDuration - kMinLaterHandshakeAge);
     request.set_handshakes_after_ns(start_time.time_since_epoch().count());
@@ -170,8 +170,10 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   }
   const TimePoint now = loop_.now();
   const bool is_first = sampled_through_ == TimePoint::min();
-  Measurement measurement = combine_responses(responses,
-      {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms), is_first ? now : now - kMinLaterHandshakeAge}, now);
+  Measurement measurement = combine_responses(
+      responses,
+      {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms),
+       is_first ? now : now - kMinLaterHandshakeAge});
   measurement.is_available = !survey.responses.empty();
   measurement.is_complete = is_complete(survey);
   WeightedSamples& samples = measurement.samples;

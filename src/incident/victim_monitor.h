@@ -14,14 +14,15 @@
 
 namespace bifrost {
 
-// The longest interval that one measurement samples.
+// The longest interval that a measurement of the present samples.
 inline constexpr Duration kMaxSampledDuration = 3s;
+inline constexpr Duration kHistoryStep = 5s;
 
 struct MeasurementRequest {
   TrafficFilter filter;
   // With 0, only the rate is measured, and only at the probes that had traffic the last time.
   size_t max_sample_count = 0;
-  // End of an earlier interval to sample. Absent: the packets since the previous measurement.
+  // End of an earlier interval of kHistoryStep to sample. Absent: the packets since the previous measurement.
   std::optional<TimePoint> end_time;
   // Those in force on own links. Their probes also see the packets that these drop.
   std::map<LinkId, std::vector<TrafficFilter>> inbound_rules;

@@ -109,14 +109,19 @@ void add_counts(const wire::Watch& watch, const wire::DirectionResult& result,
   traffic.peak_pps = report->peak_pps();
 }
 
-struct MatchedGroup {
-  TrafficGroup group;
-  LinkTraffic traffic;
+struct GroupMatches {
   std::vector<uint32_t> samples;
   Duration bucket_age = Duration::max();
 };
 
-Result<std::vector<MatchedGroup>> match_groups(const wire::Query& query,
+// Each member has one element per group.
+struct MatchedGroups {
+  std::vector<TrafficGroup> groups;
+  std::vector<LinkTraffic> traffic;
+  std::vector<GroupMatches> matches;
+};
+
+Result<MatchedGroups> match_groups(const wire::Query& query,
                                                const wire::DirectionResult& result) {
   const wire::LimitRequest& request = query.limit_request();
   const size_t sample_count = query.samples().ages_ms_size();
@@ -125,27 +130,23 @@ Result<std::vector<MatchedGroup>> match_groups(const wire::Query& query,
   }
   BIFROST_ASSIGN(const auto handshakes, decode_handshakes(request, sample_count));
   BIFROST_ASSIGN(const auto bucket_ages, find_bucket_ages(result, sample_count));
-  std::vector<MatchedGroup> groups;
+  MatchedGroups matched;
   for (const GroupMessage& message : request.groups()) {
-    MatchedGroup& matched = groups.emplace_back();
-    BIFROST_ASSIGN(matched.group, decode_group(message));
+    BIFROST_ASSIGN(matched.groups.emplace_back(), decode_group(message));
     BIFROST_ASSIGN(const auto indexes, decode_index_set(message.samples(), sample_count));
+    LinkTraffic& traffic = matched.traffic.emplace_back();
+    GroupMatches& matches = matched.matches.emplace_back();
     for (const uint32_t index : indexes) {
       const std::optional<Duration>& bucket_age = bucket_ages[index];
       if (!bucket_age) continue;
-      matched.traffic.add_sample(handshakes[index], message.sample_pps(), request.handshake_pps());
-      matched.samples.push_back(index);
-      matched.bucket_age = std::min(matched.bucket_age, *bucket_age);
+      traffic.add_sample(handshakes[index], message.sample_pps(), request.handshake_pps());
+      matches.samples.push_back(index);
+      matches.bucket_age = std::min(matches.bucket_age, *bucket_age);
     }
-    add_counts(query.watch(), result, matched.group, matched.traffic);
+    add_counts(query.watch(), result, matched.groups.back(), traffic);
   }
-  for (MatchedGroup& matched : groups) {
-    for (const MatchedGroup& other : groups) {
-      if (other.group.plain_filter != matched.group.plain_filter) continue;
-      matched.traffic.vector_sample_count += other.traffic.sample_count;
-    }
-  }
-  return groups;
+  sum_vector_traffic(matched.groups, matched.traffic);
+  return matched;
 }
 
 wire::SampleBatch select_evidence(const wire::SampleBatch& batch, const SampleBatchView& view,
@@ -208,7 +209,8 @@ wire::LimitRequest encode_limit_request(const WeightedSamples& samples,
   }
   *request.mutable_completed_samples() = encode_index_set(complete_samples);
   *request.mutable_incomplete_samples() = encode_index_set(incomplete_samples);
-  request.set_handshake_pps(pps_per_packet * handshake_weight / std::max<double>(1, complete_samples.size()));
+  request.set_handshake_pps(pps_per_packet * handshake_weight /
+                            std::max<double>(1, complete_samples.size()));
   request.set_victim_pps(figures.victim_pps);
   request.set_flood_pps(figures.flood_pps);
   if (figures.tolerated_pps) request.set_tolerated_pps(*figures.tolerated_pps);
@@ -222,18 +224,21 @@ Result<std::vector<RequestedLimit>> decide_requested_limits(const wire::Query& q
                                                             const wire::DirectionResult& result,
                                                             RuleFeatures features) {
   BIFROST_ASSIGN(const FloodFigures figures, decode_figures(query.limit_request()));
-  BIFROST_ASSIGN(const std::vector<MatchedGroup> groups, match_groups(query, result));
+  BIFROST_ASSIGN(const MatchedGroups link_groups, match_groups(query, result));
   BIFROST_ASSIGN(const SampleBatchView view, SampleBatchView::create(query.samples()));
   const size_t required_count =
       EvidenceTest().get_required_match_count(result.window_expected_false_matches());
   std::vector<RequestedLimit> limits;
-  for (const MatchedGroup& matched : groups) {
+  for (size_t index = 0; index < link_groups.groups.size(); ++index) {
+    const TrafficGroup& group = link_groups.groups[index];
+    const LinkTraffic& traffic = link_groups.traffic[index];
+    const GroupMatches& matched = link_groups.matches[index];
     const LimitDecision decision =
-        decide_limit(matched.traffic, matched.group, figures,
-                     get_rule_layers(matched.group, features & ~kFeatureVerifiedClass));
+        decide_limit(traffic, group, figures,
+                     get_rule_layers(group, features & ~kFeatureVerifiedClass));
     if (!decision.is_flood() || matched.samples.size() < required_count) continue;
     RequestedLimit& limit = limits.emplace_back(RequestedLimit{
-        .bucket_age = matched.bucket_age, .match_count = matched.traffic.sample_count});
+        .bucket_age = matched.bucket_age, .match_count = traffic.sample_count});
     set_ordered_limit(
         limit.order, build_wire_limit(link, wire::DIRECTION_IN, decision, wire::PLACEMENT_INGRESS));
     limit.order.set_lifetime_ms(to_milliseconds(kDefaultLeaseLifetime));

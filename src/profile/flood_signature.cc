@@ -211,9 +211,10 @@ struct WeightedPrefix {
   double weight = 0;
 };
 
-std::vector<WeightedSource> sort_sources(const PacketPointers& packets) {
+std::vector<WeightedSource> sort_sources(const PacketPointers& packets, std::span<const Prefix> networks = {}) {
   std::vector<WeightedSource> sources;
-  sources.reserve(packets.size());
+  sources.reserve(packets.size() + networks.size());
+  for (const Prefix& network : networks) sources.push_back({network.address});
   for (const ObservedPacket* packet : packets) {
     sources.push_back({packet->input.get_source(), packet->weight_pps});
   }
@@ -299,9 +300,9 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
 
 std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
-                                                   const PacketPointers& normal) {
+                                                   const PacketPointers& normal, std::span<const Prefix> verified_sources) {
   std::vector<WeightedPrefix> candidates;
-  find_dense_prefixes(sort_sources(traffic), sort_sources(normal),
+  find_dense_prefixes(sort_sources(traffic), sort_sources(normal, verified_sources),
                       kMinPrefixFraction * sum_weights(traffic), candidates);
   return build_source_signature(base, std::move(candidates));
 }

@@ -111,25 +111,30 @@ class VectorLabeller {
     const PacketPointers normal = thin_packets(normal_);
     std::optional<TrafficFilter> best;
     double best_weight = 0;
-    const auto consider = [&](const std::optional<TrafficFilter>& candidate, bool may_be_new_clients) {
+    const auto consider = [&](const std::optional<TrafficFilter>& candidate,
+                              bool may_be_new_clients) {
       if (!candidate) return;
       const PacketPointers matched = select_packets(rest_, *candidate);
-      if (sum_weights(matched) > best_weight && is_flood_signature(*candidate, matched, may_be_new_clients)) {
+      if (sum_weights(matched) > best_weight &&
+          is_flood_signature(*candidate, matched, may_be_new_clients)) {
         best = candidate;
         best_weight = sum_weights(matched);
       }
     };
     consider(find_header_signature(plain_.filter, traffic, normal), false);
-    consider(find_internal_signature(plain_.filter, traffic, normal_, input_.normal.internal_prefixes), false);
-    consider(find_source_signature(plain_.filter, traffic, normal_), true);
+    consider(
+        find_internal_signature(plain_.filter, traffic, normal_, input_.normal.internal_prefixes),
+        false);
+    consider(find_source_signature(plain_.filter, traffic, normal_, input_.normal.verified_sources), true);
     if (best) add_signature(*best);
     return best.has_value();
   }
 
   // The SYNs that are not shown to be forged, as a multiple of the usual ones.
   double estimate_client_growth() const {
-    if (!plain_.uses_handshakes || !input_.has_rates) return 1;
-    const auto incomplete_count = static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
+    if (plain_.filter.vector != wire::VECTOR_TCP_SYN || !input_.has_rates) return 1;
+    const auto incomplete_count =
+        static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
     const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
     const double client_fraction = (complete_count + 1) / (complete_count + incomplete_count + 1);
     return client_fraction * sum_weights(rest_) / std::max(1.0, sum_weights(profile_));
@@ -137,7 +142,8 @@ class VectorLabeller {
 
   // A crowd's connections bring their ACKs and resets.
   void allow_for_clients(double growth) {
-    if (plain_.filter.vector == wire::VECTOR_TCP_ACK || plain_.filter.vector == wire::VECTOR_TCP_RST) {
+    if (plain_.filter.vector == wire::VECTOR_TCP_ACK ||
+        plain_.filter.vector == wire::VECTOR_TCP_RST) {
       client_growth_ = std::max(client_growth_, growth);
     }
   }
@@ -162,8 +168,9 @@ class VectorLabeller {
     const bool is_named = input_.filter.vector != wire::VECTOR_ANY;
     const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor : 1;
     if (input_.has_rates && plain_.ceiling_pps) {
-      group.is_outside_flood = (has_labelled_flood || !is_named) &&
-                               get_rest_pps() <= ceiling_factor * client_growth_ * *plain_.ceiling_pps;
+      group.is_outside_flood =
+          (has_labelled_flood || !is_named) &&
+          get_rest_pps() <= ceiling_factor * client_growth_ * *plain_.ceiling_pps;
     } else {
       group.is_outside_flood = has_labelled_flood;
     }
@@ -172,16 +179,15 @@ class VectorLabeller {
 
  private:
   // True if the profile's lack of this vector means that the vector is not normal.
-  bool can_lack_vector() const {
-    return !input_.normal.packets.empty() && !plain_.uses_handshakes;
-  }
+  bool can_lack_vector() const { return !input_.normal.packets.empty() && !plain_.uses_handshakes; }
 
   bool exceeds_ceiling(const PacketPointers& packets, double factor) const {
     return input_.has_rates && plain_.ceiling_pps &&
            sum_weights(packets) > factor * client_growth_ * *plain_.ceiling_pps;
   }
 
-  bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched, bool may_be_new_clients) const {
+  bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched,
+                          bool may_be_new_clients) const {
     if (matched.size() < kMinGroupSampleCount) return false;
     const bool exceeds_crowd =
         !plain_.uses_handshakes && exceeds_ceiling(matched, kCrowdCeilingFactor);
@@ -312,6 +318,24 @@ std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
   const auto group = std::ranges::find_if(
       groups, [&](const TrafficGroup& each) { return packet.fits(each.filter); });
   return group == groups.end() ? std::nullopt : std::optional<size_t>(group - groups.begin());
+}
+
+bool has_suspect_traffic(std::span<const TrafficGroup> groups, std::span<const ObservedPacket> samples) {
+  std::vector<PacketPointers> group_samples(groups.size());
+  for (const ObservedPacket& packet : samples) {
+    if (const auto index = find_group(groups, packet)) group_samples[*index].push_back(&packet);
+  }
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const TrafficGroup& group = groups[index];
+    const PacketPointers& packets = group_samples[index];
+    if (packets.size() < kMinGroupSampleCount) continue;
+    if (group.is_signature ||
+        count_handshakes(packets, Handshake::kIncomplete) >= kMinGroupSampleCount ||
+        (!group.is_outside_flood && sum_weights(packets) > group.ceiling_pps.value_or(0))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other) {

@@ -22,6 +22,7 @@ struct NormalTraffic {
   std::vector<ObservedPacket> packets;  // Of all vectors. Without any, they label nothing.
   std::optional<std::array<double, wire::Vector_ARRAYSIZE>> ceilings_pps;
   bool are_answers_visible = false;
+  std::vector<Prefix> verified_sources;   // Networks with completed handshakes, most frequent first.
   std::vector<Prefix> internal_prefixes;  // Of the destination's member.
 };
 
@@ -62,6 +63,9 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input);
 
 std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
                                  const ObservedPacket& packet);
+
+// False if no link of `samples` is likely to get a flood verdict, so that they need not be traced.
+bool has_suspect_traffic(std::span<const TrafficGroup> groups, std::span<const ObservedPacket> samples);
 
 // True if `other`, an earlier group's filter, may match packets that `filter` matches.
 bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other);

@@ -26,6 +26,7 @@ LinkTraffic make_syn_traffic(uint32_t client_pps, uint32_t flood_pps) {
     traffic.add_sample(pps < client_pps ? Handshake::kComplete : Handshake::kIncomplete, 10, 10);
   }
   traffic.offered_pps = traffic.peak_pps = client_pps + flood_pps;
+  sum_vector_traffic(std::array{make_group()}, {&traffic, 1});
   return traffic;
 }
 
@@ -60,6 +61,8 @@ DecisionInput draw_input() {
   traffic.vector_sample_count = traffic.sample_count + draw_count();
   traffic.delivered_pps = draw_rate();
   traffic.client_pps = traffic.complete_count > 0 ? draw_rate() : 0;
+  traffic.vector_handshake_count = traffic.complete_count + traffic.incomplete_count;
+  traffic.vector_client_pps = traffic.client_pps;
   traffic.offered_pps = draw_rate();
   traffic.peak_pps = traffic.offered_pps + draw_rate();
   traffic.ceiling_pps = draw_optional_rate();
