@@ -40,7 +40,7 @@ class AttributionChecker {
       fault = "without a verdict or a reason";
     } else if (share <= 0) {
       fault = fmt::format("with {} matches and no share", entry.at("match_count").dump());
-    } else if (is_unbiased(time_s) && is_named(entry)) {
+    } else if (is_unbiased(time_s) && is_named(entry) && !is_widened(event, alert_)) {
       // 100 samples give a share to within 40%, at four standard deviations.
       const auto [min, max] = find_share_range(side, std::min(time_s, incident_.end_s));
       if (share < 0.5 * min || share > 1.5 * max) {
@@ -59,6 +59,8 @@ class AttributionChecker {
   std::pair<double, double> find_share_range(const LinkSide& side, double time_s) const {
     const Selection parts = truth_.get_traffic().select_packets(incident_.filter, side);
     const CountSeries counts = sum_series(parts, &Stream::offered);
+    // Uploaded samples lack the ACKs of handshakes.
+    const CountSeries counts_without_acks = sum_series(select_counted(parts), &Stream::offered);
     const TimeSet flood_times = merge_active_times(select_floods(parts));
     // A reentry's share depends on the limits upstream.
     const bool has_reentry =
@@ -69,7 +71,7 @@ class AttributionChecker {
     const auto add_interval = [&](double from_s, double to_s) {
       const double total_count = total_counts_.sum_counts(from_s, to_s);
       if (total_count == 0) return;
-      min = std::min(min, counts.sum_counts(from_s, to_s) / total_count);
+      min = std::min(min, counts_without_acks.sum_counts(from_s, to_s) / total_count);
       max = std::max(max, counts.sum_counts(from_s, to_s) / total_count);
     };
     add_interval(time_s - kRetentionSeconds, time_s);
@@ -84,7 +86,9 @@ class AttributionChecker {
   // An entry must have been listed if twice the promised number of samples is expected to be its.
   void check_listing(const Json& event, const FloodEntry& entry) const {
     const double time_s = std::min(event.at("t_s").get<double>(), incident_.end_s);
-    if (!entry.side || listed_sides_.contains(*entry.side) || !is_unbiased(time_s)) return;
+    if (!entry.side || listed_sides_.contains(*entry.side) || !is_unbiased(time_s) ||
+        is_widened(event, alert_))
+      return;
     const double from_s = incident_.sent_s - kEvidenceSeconds;
     const double to_s = time_s - truth_.get_scenario().name_deadline_s;
     if (to_s < incident_.sent_s) return;

@@ -4,6 +4,7 @@
 
 #include "lab/report/checks.h"
 #include "lab/report/distinctions.h"
+#include "lab/report/innocence.h"
 
 namespace bifrost::lab {
 namespace {
@@ -36,11 +37,14 @@ class ClientChecker {
     const double from_s =
         std::ceil(std::max(incident_.sent_s, find_last_flood_start())) + kEvidenceSeconds;
     const double to_s = std::min<double>(incident_.end_s, truth_.get_traffic().get_counted_end());
+    if (from_s + kEvidenceSeconds / 2 > to_s ||
+        sum_drops(select_legitimate(parts_)).sum_counts(from_s, to_s) == 0)
+      return;
     double sent_count = 0;
     double lost_count = 0;
     const char* layer = nullptr;
     for (const StreamPart& part : select_legitimate(parts_)) {
-      const char* part_layer = find_layer(part);
+      const char* part_layer = find_layer(part, from_s, to_s);
       if (part_layer == nullptr) continue;
       layer = part_layer;
       const Stream& stream = *part.stream;
@@ -52,10 +56,7 @@ class ClientChecker {
                      std::max(0.0, stream.drops[part.side_index].sum_counts(from_s, to_s)));
     }
     const double max_count = kMaxClientLoss * sent_count;
-    if (from_s + kEvidenceSeconds / 2 > to_s ||
-        lost_count <= max_count + compute_counting_error(max_count)) {
-      return;
-    }
+    if (lost_count <= max_count + compute_counting_error(max_count)) return;
     add_violation(
         report, "clients",
         "alert {}: {} dropped {:.1f}% of its legitimate traffic from {:.2f} s, although {}",
@@ -70,13 +71,16 @@ class ClientChecker {
   }
 
   // Returns what tells `client` from every flood on the link, if the router can enforce it.
-  const char* find_layer(const StreamPart& client) const {
+  const char* find_layer(const StreamPart& client, double from_s, double to_s) const {
     const FlowSpec& flow = client.get_flow();
     const auto holds_for_floods = [&](const auto& condition) {
       return std::ranges::all_of(floods_, condition, &StreamPart::get_flow);
     };
     const RuleFeatures features = truth_.get_scenario().get_network(side_.asn).rule_features;
     if (flow.start_s > flood_start_s_ - kMinRecordedSeconds && !flow.predates_probes)
+      return nullptr;
+    // Traffic in the band between L2 and L4 may be taken for a second flood.
+    if (!is_always_protected(truth_, side_, {destination_, flow.vector}, from_s, to_s))
       return nullptr;
     if (features == kAllRuleFeatures &&
         holds_for_floods([&](const FlowSpec& flood) { return has_header_value(truth_, flood); })) {
@@ -112,7 +116,8 @@ class ClientChecker {
   const LinkSide& side_;
   const Prefix& destination_ = incident_.filter.destination;
   const double flood_start_s_ = find_flood_start(truth_, destination_);
-  const Selection parts_ = truth_.get_traffic().select_packets({destination_}, side_);
+  const Selection parts_ =
+      select_counted(truth_.get_traffic().select_packets({destination_}, side_));
   const Selection floods_ =
       select_active(select_floods(parts_), incident_.sent_s - kRetentionSeconds, incident_.end_s);
 };
@@ -135,6 +140,7 @@ void summarize_links(const GroundTruth& truth, Report& report) {
   std::map<LinkSide, LinkReport> links;
   const TimeSet counted_times = make_time_set(0, truth.get_traffic().get_counted_end());
   for (const Stream& stream : truth.get_traffic().get_streams()) {
+    if (stream.syn_stream != nullptr) continue;
     for (size_t index = 0; index < stream.sides.size(); ++index) {
       const LinkSide& side = stream.sides[index];
       const auto times = limited_times.find(side);

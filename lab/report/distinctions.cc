@@ -21,13 +21,12 @@ std::optional<int> make_field(bool is_present, int value) {
   return is_present ? std::optional(value) : std::nullopt;
 }
 
-// Each value includes the protocol, on which its meaning depends.
-constexpr std::array<FieldReader, 7> kFieldReaders = {
+// Each value counts together with the protocol and the TCP flags.
+constexpr std::array<FieldReader, 6> kFieldReaders = {
     [](const PacketSpec&) { return make_field(true, 0); },
     [](const PacketSpec& packet) {
       return make_field(packet.has_more_fragments || packet.fragment_offset != 0, 0);
     },
-    [](const PacketSpec& packet) { return make_field(has_tcp_header(packet), packet.tcp_flags); },
     [](const PacketSpec& packet) { return make_field(has_tcp_header(packet), packet.tcp_window); },
     [](const PacketSpec& packet) {
       return make_field(has_transport_header(packet), packet.source_port);
@@ -51,10 +50,14 @@ bool has_distinct_value(const TrafficTruth& traffic, const FlowSpec& flow,
            });
   };
   const PacketSpec& first = packets.front();
+  const bool has_fixed_flags = std::ranges::all_of(packets, [&](const PacketSpec& packet) {
+    return has_tcp_header(packet) && packet.tcp_flags == first.tcp_flags;
+  });
   for (const FieldReader read_field : kFieldReaders) {
     const std::optional<int> value = read_field(first);
     if (value && is_distinct([&](const PacketSpec& packet) {
-          return packet.protocol == first.protocol && read_field(packet) == value;
+          return packet.protocol == first.protocol && read_field(packet) == value &&
+                 (!has_fixed_flags || packet.tcp_flags == first.tcp_flags);
         })) {
       return true;
     }
@@ -83,10 +86,10 @@ bool has_distinct_value(const TrafficTruth& traffic, const FlowSpec& flow,
 bool has_header_value(const GroundTruth& truth, const FlowSpec& flood) {
   const Asn victim = flood.paths.front().hops.back().asn;
   std::vector<const FlowSpec*> legitimate_flows;
-  for (const FlowSpec& flow : truth.get_scenario().flows) {
-    if (!flow.is_attack && (flow.paths.front().hops.back().asn == victim ||
-                            flow.destination.overlaps(flood.destination))) {
-      legitimate_flows.push_back(&flow);
+  for (const FlowSpec* flow : truth.get_traffic().get_legitimate_flows()) {
+    if (flow->paths.front().hops.back().asn == victim ||
+        flow->destination.overlaps(flood.destination)) {
+      legitimate_flows.push_back(flow);
     }
   }
   return has_distinct_value(truth.get_traffic(), flood, legitimate_flows);

@@ -102,7 +102,9 @@ class DueTimeFinder {
       times.sized += interval;
       const bool is_labelled = shows_handshakes(evidence, second) || shows_header_value(second);
       if (is_labelled) times.labelled += interval;
-      if (!is_labelled && !shows_rate(second)) continue;
+      const bool is_rated = shows_rate(evidence, second);
+      if (is_rated) times.rated += interval;
+      if (!is_labelled && !is_rated) continue;
       times.due += interval;
       if (evidence.sampled_count >= kMinEntryPacketCount) times.retained += retain_evidence(second);
     }
@@ -190,7 +192,13 @@ class DueTimeFinder {
     return entry_.has_header_value && has_earlier_record(second);
   }
 
-  bool shows_rate(int second) const {
+  bool shows_rate(const Evidence& evidence, int second) const {
+    // If probes see only answers to clients, the flood looks like a crowd at a saturated victim.
+    if (evidence.answered_count == 0 && entry_.filter.vector == wire::VECTOR_TCP_SYN &&
+        legitimate_answers_.sum_counts(second - kEvidenceSeconds,
+                                       second + scenario_.name_deadline_s) >= 1) {
+      return false;
+    }
     const bool has_decoy = overlaps_interval(decoy_times_, second - kFloodlessSeconds,
                                              second + scenario_.limit_deadline_s);
     return counts_.get_count(second - 1) >= kFloodPeakFactor * link_peak_pps_ &&
@@ -252,9 +260,14 @@ OpenIncident::OpenIncident(const GroundTruth& truth, const AlertSpec& spec,
       packets(truth.get_traffic().select_packets(filter)),
       flood_counts(sum_series(select_floods(packets), &Stream::scheduled)) {
   for (const AlertSpec& other : truth.get_scenario().alerts) {
-    if (!other.close_s || other.asn != spec.asn || other.destination != spec.destination) continue;
-    // A close takes effect at some time between its first attempt and its acknowledgment.
+    if (!other.close_s || other.asn != spec.asn) continue;
     const Json* close = truth.find_acknowledgment("close", other);
+    const bool may_be_merged =
+        other.destination.overlaps(spec.destination) &&
+        (other.vector == spec.vector || get_alert_filter(other).vector == wire::VECTOR_ANY ||
+         filter.vector == wire::VECTOR_ANY);
+    if (!may_be_merged && (close == nullptr || !is_widened(*close, spec))) continue;
+    // A close takes effect at some time between its first attempt and its acknowledgment.
     if (&other == &spec || close == nullptr || close->at("response_s") >= sent_s) {
       end_s = std::min(end_s, *other.close_s);
     }

@@ -41,7 +41,8 @@ std::vector<FloodEntry> list_flood_entries(const GroundTruth& truth, const OpenI
 struct DueTimes {
   TimeSet sized;     // The entry has 1% of the flood and 100 packets, whatever the evidence.
   TimeSet labelled;  // Handshakes or a header value show the flood.
-  TimeSet due;       // Those, or its rate.
+  TimeSet rated;     // Its rate shows the flood.
+  TimeSet due;       // Either.
   TimeSet retained;  // `due`, and as long afterwards as probes must still hold that evidence.
 };
 

@@ -205,6 +205,13 @@ void visit_listed_entries(const Json& event, const std::function<void(const Json
   }
 }
 
+bool is_widened(const Json& event, const AlertSpec& alert) {
+  const Json& incident = event.at("body");
+  if (!incident.contains("destination")) return false;
+  const Prefix destination = get_destination(incident);
+  return destination != alert.destination && destination.contains(alert.destination);
+}
+
 bool is_named(const Json& entry) {
   return entry.value("verdict", "") == "flood";
 }

@@ -77,6 +77,9 @@ std::string format_rule(const RuleInterval& rule);
 TrafficFilter get_alert_filter(const AlertSpec& alert);
 // Calls `visit_entry` for each entry in the lists of the "incident" event.
 void visit_listed_entries(const Json& event, const std::function<void(const Json&)>& visit_entry);
+// True if the incident in the body of `event` covers more destinations than `alert`, because it has
+// absorbed other hosts' incidents.
+bool is_widened(const Json& event, const AlertSpec& alert);
 bool is_named(const Json& entry);
 
 // Where packets that enter the alliance at `hop` can be limited: the first side that has a probe.

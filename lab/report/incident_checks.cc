@@ -39,7 +39,7 @@ std::optional<double> find_last_time(const std::vector<EntryReport>& entries,
 // Counts connections for clients, and packets for other flows.
 std::optional<double> measure_loss(const Selection& parts, double from_s, double to_s) {
   LossCounts counts;
-  for (const auto& [stream, side_index, fraction] : parts) {
+  for (const auto& [stream, side_index, fraction] : select_counted(parts)) {
     if (stream->flow->has_clients()) {
       counts.offered_count += fraction * stream->connections.sum_counts(from_s, to_s - 1);
       counts.lost_count += fraction * stream->failed_connections.sum_counts(from_s, to_s - 1);
@@ -81,7 +81,8 @@ void add_band_entry(const GroundTruth& truth, const OpenIncident& incident, cons
       truth.list_rules(parts, incident.filter.destination), [&](const RuleInterval* rule) {
         return rule->begin_s < incident.end_s && rule->end_s > incident.sent_s;
       });
-  counts.packets.offered_count += sum_arrivals(parts).sum_counts(incident.sent_s, to_s);
+  counts.packets.offered_count +=
+      sum_arrivals(select_counted(parts)).sum_counts(incident.sent_s, to_s);
   counts.packets.lost_count += sum_drops(parts).sum_counts(incident.sent_s, to_s);
 }
 
@@ -99,14 +100,7 @@ void count_floodless_entries(const GroundTruth& truth, const OpenIncident& incid
                   incident.end_s)) {
       continue;
     }
-    // Every condition covers at least the preceding 10 s.
-    const double step_s = std::max(kEvidenceSeconds, (incident.end_s - incident.sent_s) / 20);
-    bool is_protected = find_protection(truth, side, incident.filter, incident.end_s) != nullptr;
-    for (double time_s = incident.sent_s; is_protected && time_s < incident.end_s;
-         time_s += step_s) {
-      is_protected = find_protection(truth, side, incident.filter, time_s) != nullptr;
-    }
-    if (is_protected) {
+    if (is_always_protected(truth, side, incident.filter, incident.sent_s, incident.end_s)) {
       ++report.band.protected_count;
     } else {
       add_band_entry(truth, incident,

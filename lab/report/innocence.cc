@@ -14,10 +14,10 @@ bool has_new_header_value(const GroundTruth& truth, const FlowSpec& flow,
   const double start_s = std::max(kFirstPeakSeconds - scenario.warm_up_s,
                                   find_history_end(truth, destination) - kPeakRiseSeconds);
   std::vector<const FlowSpec*> earlier_flows;
-  for (const FlowSpec& other : scenario.flows) {
-    if (!other.is_attack && other.destination.overlaps(flow.destination) &&
-        (other.predates_probes || other.start_s < start_s)) {
-      earlier_flows.push_back(&other);
+  for (const FlowSpec* other : truth.get_traffic().get_legitimate_flows()) {
+    if (other->destination.overlaps(flow.destination) &&
+        (other->predates_probes || other->start_s < start_s)) {
+      earlier_flows.push_back(other);
     }
   }
   return std::ranges::count(earlier_flows, &flow) == 0 &&
@@ -74,13 +74,17 @@ class ProtectionFinder {
 
   bool are_handshakes_complete() const {
     const double from_s = time_s_ - kEvidenceSeconds;
-    return sum_series(active_parts_, &Stream::answered).sum_counts(from_s, time_s_ - 1) >= 1 &&
-           std::ranges::all_of(active_parts_, [&](const StreamPart& part) {
-             const FlowSpec& flow = part.get_flow();
-             return flow.has_clients() && flow.has_visible_answers &&
-                    flow.ack_loss_fraction <= kMaxCompleteAckLoss &&
-                    is_observed(*part.stream, from_s);
-           });
+    double answered_count = 0;
+    for (const StreamPart& part : active_parts_) {
+      const Stream& syns =
+          part.stream->syn_stream != nullptr ? *part.stream->syn_stream : *part.stream;
+      if (!syns.flow->has_clients() || !syns.flow->has_visible_answers ||
+          syns.flow->ack_loss_fraction > kMaxCompleteAckLoss || !is_observed(syns, from_s)) {
+        return false;
+      }
+      answered_count += part.fraction * syns.answered.sum_counts(from_s, time_s_ - 1);
+    }
+    return answered_count >= 1;
   }
 
   // Retransmissions count, but not the bursts of a router that stalled.
@@ -179,6 +183,19 @@ const char* find_protection(const GroundTruth& truth, const LinkSide& side,
     if (protection == nullptr) break;
   }
   return protection;
+}
+
+bool is_always_protected(const GroundTruth& truth, const LinkSide& side,
+                         const TrafficFilter& filter, double from_s, double to_s) {
+  // Every condition covers at least the preceding 10 s. A long interval is only sampled.
+  constexpr int kMaxStepCount = 60;
+  const int step_count =
+      std::clamp<int>(std::ceil((to_s - from_s) / kEvidenceSeconds), 1, kMaxStepCount);
+  for (int step = 0; step <= step_count; ++step) {
+    const double time_s = std::lerp(from_s, to_s, static_cast<double>(step) / step_count);
+    if (find_protection(truth, side, filter, time_s) == nullptr) return false;
+  }
+  return true;
 }
 
 bool rests_on_rates(const GroundTruth& truth, const Selection& parts, const Prefix& destination,

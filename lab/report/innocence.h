@@ -19,6 +19,9 @@ Selection select_limitable(const GroundTruth& truth, const LinkSide& side,
 const char* find_protection(const GroundTruth& truth, const LinkSide& side,
                             const TrafficFilter& filter, double time_s);
 
+bool is_always_protected(const GroundTruth& truth, const LinkSide& side,
+                         const TrafficFilter& filter, double from_s, double to_s);
+
 // True if neither handshakes nor header values can justify a limit on `parts` at `time_s`.
 bool rests_on_rates(const GroundTruth& truth, const Selection& parts, const Prefix& destination,
                     double time_s);

@@ -174,11 +174,13 @@ class PlacementChecker {
 // An incident may go on naming the links that carried its flood, so a name is judged when it first
 // appears, against all traffic since the incident's first alert.
 void check_names(const GroundTruth& truth, const AlertSpec& alert, Report& report) {
-  const TrafficFilter filter = get_alert_filter(alert);
   const double from_s =
       find_evidence_start(truth, find_first_alert_time(truth.get_scenario(), alert.destination));
   std::set<LinkSide> named_sides;
   for (const Json& event : truth.list_events("incident", alert)) {
+    const TrafficFilter filter = is_widened(event, alert)
+                                     ? TrafficFilter{get_destination(event.at("body"))}
+                                     : get_alert_filter(alert);
     visit_listed_entries(event, [&](const Json& entry) {
       if (!is_named(entry)) return;
       if (entry.at("match_count") < kMinEvidenceCount ||

@@ -209,7 +209,9 @@ class ProgressChecker {
   // Measures what the router passed, so that patterns and classes count by their effect.
   void check_rate() const {
     if (has_restrictive_policy(scenario_.get_network(entry_.asn))) return;
-    const TimeSet due_times = due_times_.due & open_times_;
+    // Handshakes show only the SYNs of a flood that mixes all vectors.
+    const bool is_mixed = entry_.filter.vector == wire::VECTOR_ANY;
+    const TimeSet due_times = (is_mixed ? due_times_.rated : due_times_.due) & open_times_;
     if (due_times.empty()) return;
     CountSeries passed_counts = offered_counts_;
     passed_counts.add_series(sum_drops(entry_.floods), -1);

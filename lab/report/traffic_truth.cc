@@ -99,16 +99,15 @@ void CountSeries::add_series(const CountSeries& other, double weight) {
 
 TrafficTruth::TrafficTruth(const Scenario& scenario, const EventList& events)
     : scenario_(scenario), counted_end_(std::max(0.0, std::floor(scenario.duration_s) - 1)) {
-  for (const FlowSpec& flow : scenario.flows) {
-    FlowSample& sample = samples_.emplace_back(draw_flow_sample(flow));
-    sample.visible_fraction = compute_visible_fraction(scenario, flow, sample);
-  }
   std::map<std::string, size_t> first_stream_indexes;
   for (const FlowSpec& flow : scenario.flows) {
     first_stream_indexes[flow.id] = streams_.size();
-    for (const PathSpec& path : flow.paths) add_stream(flow, path);
+    add_flow(flow);
   }
   for (const Json& event : events) add_counts(event, first_stream_indexes);
+  for (const FlowSpec& flow : scenario.flows) {
+    if (flow.has_clients()) add_ack_flow(flow, first_stream_indexes.at(flow.id));
+  }
   for (const Stream& stream : streams_) {
     for (size_t index = 0; index < stream.sides.size(); ++index) {
       side_parts_[stream.sides[index]].push_back({&stream, index});
@@ -116,17 +115,36 @@ TrafficTruth::TrafficTruth(const Scenario& scenario, const EventList& events)
   }
 }
 
-void TrafficTruth::add_stream(const FlowSpec& flow, const PathSpec& path) {
-  Stream& stream = streams_.emplace_back(Stream{&flow, &path, &get_sample(flow)});
-  for (const Hop& hop : path.hops) {
-    std::ranges::move(list_link_sides(hop), std::back_inserter(stream.sides));
+void TrafficTruth::add_flow(const FlowSpec& flow) {
+  if (!flow.is_attack) legitimate_flows_.push_back(&flow);
+  FlowSample& sample = samples_[&flow] = draw_flow_sample(flow);
+  sample.visible_fraction = compute_visible_fraction(scenario_, flow, sample);
+  for (const PathSpec& path : flow.paths) {
+    Stream& stream = streams_.emplace_back(Stream{&flow, &path, &sample});
+    for (const Hop& hop : path.hops) {
+      std::ranges::move(list_link_sides(hop), std::back_inserter(stream.sides));
+    }
+    stream.drops.resize(stream.sides.size());
+    stream.active_times = compute_active_times(flow, scenario_.duration_s);
+    for (int second = std::floor(-scenario_.warm_up_s); second < scenario_.duration_s; ++second) {
+      const double count = path.share * flow.count_packets(second, second + 1);
+      stream.scheduled.add_count(second, count);
+      if (second < 0 || second >= counted_end_) stream.offered.add_count(second, count);
+    }
   }
-  stream.drops.resize(stream.sides.size());
-  stream.active_times = compute_active_times(flow, scenario_.duration_s);
-  for (int second = std::floor(-scenario_.warm_up_s); second < scenario_.duration_s; ++second) {
-    const double count = path.share * flow.count_packets(second, second + 1);
-    stream.scheduled.add_count(second, count);
-    if (second < 0 || second >= counted_end_) stream.offered.add_count(second, count);
+}
+
+void TrafficTruth::add_ack_flow(const FlowSpec& flow, size_t first_stream_index) {
+  FlowSpec& ack_flow = ack_flows_.emplace_back(flow);
+  ack_flow.vector = wire::VECTOR_TCP_ACK;
+  ack_flow.headers.tcp_mss = ack_flow.headers.payload_size = 0;
+  ack_flow.pps *= 1 - flow.ack_loss_fraction;
+  const size_t first_ack_index = streams_.size();
+  add_flow(ack_flow);
+  for (size_t index = 0; index < flow.paths.size(); ++index) {
+    Stream& stream = streams_[first_ack_index + index];
+    stream.syn_stream = &streams_[first_stream_index + index];
+    stream.offered.add_series(stream.syn_stream->all_answered, 1 - flow.ack_loss_fraction);
   }
 }
 
@@ -148,6 +166,7 @@ void TrafficTruth::add_counts(const Json& event,
     add_count(stream.delivered, counts.value("delivered_count", 0.0));
     add_count(stream.answered,
               stream.sample->visible_fraction * counts.value("answered_count", 0.0));
+    add_count(stream.all_answered, counts.value("answered_count", 0.0));
     const double connection_count = counts.value("connection_count", 0.0);
     add_count(stream.connections, connection_count, kConnectTimeoutSeconds);
     add_count(stream.failed_connections, connection_count - counts.value("completed_count", 0.0),
@@ -159,10 +178,6 @@ void TrafficTruth::add_counts(const Json& event,
       add_count(stream.drops.at(side - stream.sides.begin()), drop.at("count"));
     }
   }
-}
-
-const FlowSample& TrafficTruth::get_sample(const FlowSpec& flow) const {
-  return samples_[&flow - scenario_.flows.data()];
 }
 
 Selection TrafficTruth::select_packets(const TrafficFilter& filter) const {
@@ -219,6 +234,11 @@ Selection select_floods(Selection parts) {
 Selection select_legitimate(Selection parts) {
   return filter_parts(std::move(parts),
                       [](const auto& part) { return !part.get_flow().is_attack; });
+}
+
+Selection select_counted(Selection parts) {
+  return filter_parts(std::move(parts),
+                      [](const auto& part) { return part.stream->syn_stream == nullptr; });
 }
 
 Selection select_active(Selection parts, double from_s, double to_s) {

@@ -1,6 +1,7 @@
 // The packets of a run: for each path of each flow, its counts in every second.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "lab/report/time_set.h"
@@ -47,18 +48,21 @@ struct FlowSample {
   double visible_fraction = 1;  // Of the answers to its SYNs.
 };
 
-// One path of one flow.
+// One path of one flow, or the final ACKs of its handshakes.
 struct Stream {
   const FlowSpec* flow = nullptr;
   const PathSpec* path = nullptr;
   const FlowSample* sample = nullptr;
+  // Set for the ACKs. The routers do not count those, so they have no deliveries or drops.
+  const Stream* syn_stream = nullptr;
   std::vector<LinkSide> sides;  // Each hop's inbound and outbound side, in order.
   TimeSet active_times;         // Without the pauses between pulses.
 
   CountSeries scheduled;  // From the scenario, so without retransmissions.
   CountSeries offered;    // From the routers where they counted, and otherwise `scheduled`.
   CountSeries delivered;
-  CountSeries answered;            // Only the answers that pass the probes.
+  CountSeries answered;  // Only the answers that pass the probes.
+  CountSeries all_answered;
   std::vector<CountSeries> drops;  // Indexed like `sides`.
   CountSeries connections;         // By the second in which they began.
   CountSeries failed_connections;
@@ -82,8 +86,10 @@ class TrafficTruth {
   TrafficTruth(const Scenario& scenario, const EventList& events);
   TrafficTruth(const TrafficTruth&) = delete;
 
-  const std::vector<Stream>& get_streams() const { return streams_; }
-  const FlowSample& get_sample(const FlowSpec& flow) const;
+  const std::deque<Stream>& get_streams() const { return streams_; }
+  // The scenario's legitimate flows, and one for the ACKs of each that has clients.
+  const std::vector<const FlowSpec*>& get_legitimate_flows() const { return legitimate_flows_; }
+  const FlowSample& get_sample(const FlowSpec& flow) const { return samples_.at(&flow); }
   // The routers' counts are complete from 0 until this second.
   int get_counted_end() const { return counted_end_; }
 
@@ -92,13 +98,16 @@ class TrafficTruth {
   Selection select_packets(const TrafficFilter& filter, const LinkSide& side) const;
 
  private:
-  void add_stream(const FlowSpec& flow, const PathSpec& path);
+  void add_flow(const FlowSpec& flow);
+  void add_ack_flow(const FlowSpec& flow, size_t first_stream_index);
   void add_counts(const Json& event, const std::map<std::string, size_t>& first_stream_indexes);
 
   const Scenario& scenario_;
   int counted_end_;
-  std::vector<FlowSample> samples_;  // Indexed like the scenario's flows.
-  std::vector<Stream> streams_;
+  std::deque<FlowSpec> ack_flows_;
+  std::vector<const FlowSpec*> legitimate_flows_;
+  std::map<const FlowSpec*, FlowSample> samples_;
+  std::deque<Stream> streams_;
   std::map<LinkSide, Selection> side_parts_;
 };
 
@@ -108,6 +117,8 @@ double compute_match_fraction(const Stream& stream, size_t side_index, const Tra
 Selection filter_parts(Selection parts, const std::function<bool(const StreamPart&)>& keeps_part);
 Selection select_floods(Selection parts);
 Selection select_legitimate(Selection parts);
+// Omits the handshakes' ACKs.
+Selection select_counted(Selection parts);
 // Keeps the parts that are active at some time from `from_s` to `to_s`.
 Selection select_active(Selection parts, double from_s, double to_s);
 

@@ -13,7 +13,7 @@ class FluidTraffic {
  public:
   explicit FluidTraffic(const GroundTruth& truth) : truth_(truth) {
     for (const RuleInterval& rule : truth.get_rules()) {
-      Selection parts = truth.get_traffic().select_packets(rule.filter, rule.side);
+      Selection parts = select_counted(truth.get_traffic().select_packets(rule.filter, rule.side));
       if (!parts.empty()) rules_.emplace_back(&rule, std::move(parts));
     }
     // Upstream rules come first.
@@ -34,7 +34,7 @@ class FluidTraffic {
     };
     std::map<const Stream*, double> counts;
     for (const Stream& stream : truth_.get_traffic().get_streams()) {
-      counts[&stream] = stream.scheduled.get_count(second);
+      if (stream.syn_stream == nullptr) counts[&stream] = stream.scheduled.get_count(second);
     }
     for (const auto& [rule, parts] : rules_) {
       const double fraction = compute_drop_fraction(*rule, parts, counts, second);

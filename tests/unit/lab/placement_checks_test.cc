@@ -92,6 +92,14 @@ TEST_F(InnocenceTest, LinkMayBeLimitedForSixtySecondsAfterItsFlood) {
   EXPECT_TRUE(is_protected());
 }
 
+TEST_F(InnocenceTest, AcksOfHandshakesAreLegitimateTraffic) {
+  events_["innocent"]["vector"] = "tcp_ack";
+  add_crowd(20000, 6);
+  EXPECT_TRUE(is_protected());
+  scenario_["handshakes"] = false;
+  EXPECT_FALSE(is_protected());
+}
+
 TEST_F(InnocenceTest, NameIsJudgedLikeALimit) {
   events_.erase("innocent");
   Json& entries = events_["incident"]["body"]["ingress"];
@@ -161,6 +169,16 @@ TEST_F(ReportTest, PrefixRuleNeedsAFloodedPrefixOrAFullTable) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("authority", "scope"));
 }
 
+TEST_F(ReportTest, IncidentForAPrefixMayNameTheEntriesOfItsOtherHosts) {
+  add_flow(1000, {"a-edge", "a-victim"}).update({{"attack", true}, {"destination", "198.18.0.2"}});
+  Json& incident = events_["incident"]["body"];
+  incident["ingress"].push_back(Json(incident["ingress"][0]));
+  incident["ingress"][1].update({{"asn", 64512}, {"link", "a-edge"}});
+  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
+  incident["destination"] = "198.18.0.0/22";
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, RuleOnEveryVectorNeedsAnAlertThatSaysSo) {
   events_["rule"]["vector"] = "any";
   scenario_["alerts"][0].erase("vector");
@@ -177,6 +195,9 @@ TEST_F(ReportTest, SignatureMustSpareTheClients) {
   scenario_["networks"][1]["rule_features"] = "none";
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   scenario_["networks"][1].erase("rule_features");
+  scenario_["flows"][1]["ack_loss_fraction"] = 0.5;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["flows"][1].erase("ack_loss_fraction");
   events_["rule"]["pattern"] = {{"tcp_window", 512}};
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   EXPECT_EQ(create_report().links.at(0).legitimate.lost_count, 0);

@@ -56,6 +56,22 @@ TEST_F(ProgressTest, RateNeedsTenTimesThePeakAndTenRecordedSeconds) {
   EXPECT_FALSE(is_due());
 }
 
+TEST_F(ProgressTest, RateDoesNotCountWhereOnlyTheClientsAnswersAreVisible) {
+  get_flood()["handshakes"] = false;
+  add_flow(100, {"a-edge", "a-victim"});
+  EXPECT_TRUE(is_due());
+  add_flow(100, kMainPath);
+  EXPECT_FALSE(is_due());
+}
+
+TEST_F(ProgressTest, FloodOfAcksMustExceedThoseOfTheHandshakes) {
+  get_flood()["vector"] = scenario_["alerts"][0]["vector"] = "tcp_ack";
+  Json& clients = add_flow(4500, kMainPath);
+  EXPECT_TRUE(is_due());
+  clients["pps"] = 4600;
+  EXPECT_FALSE(is_due());
+}
+
 TEST_F(ProgressTest, SilentLinkCountsAsFivePacketsPerSecond) {
   scenario_["handshakes"] = false;
   add_flow(100, {"a-edge", "a-victim"});

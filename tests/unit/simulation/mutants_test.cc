@@ -40,17 +40,18 @@ bool has_useful_rule(const GroundTruth& truth) {
 }
 
 bool is_alerted(const GroundTruth& truth, const lab::Stream& stream) {
-  return std::ranges::any_of(truth.get_scenario().alerts, [&](const lab::AlertSpec& alert) {
-    return alert.destination.contains(stream.flow->destination) &&
-           alert.vector.value_or(stream.flow->vector) == stream.flow->vector &&
-           stream.offered.sum_counts(alert.at_s - 5, alert.at_s - 1) > 20 &&
-           !has_unprobed_link(truth.get_scenario(), stream);
-  });
+  return stream.syn_stream == nullptr &&
+         std::ranges::any_of(truth.get_scenario().alerts, [&](const lab::AlertSpec& alert) {
+           return alert.destination.contains(stream.flow->destination) &&
+                  alert.vector.value_or(stream.flow->vector) == stream.flow->vector &&
+                  stream.offered.sum_counts(alert.at_s - 5, alert.at_s - 1) > 20 &&
+                  !has_unprobed_link(truth.get_scenario(), stream);
+         });
 }
 
 // An alert's traffic crosses a probed link after its entry, and nothing enters unprobed.
 bool has_transit_link(const GroundTruth& truth) {
-  const std::vector<lab::Stream>& streams = truth.get_traffic().get_streams();
+  const auto& streams = truth.get_traffic().get_streams();
   return std::ranges::any_of(streams, std::bind_front(is_alerted, std::cref(truth))) &&
          std::ranges::none_of(streams,
                               std::bind_front(has_unprobed_link, std::cref(truth.get_scenario())));
@@ -58,11 +59,12 @@ bool has_transit_link(const GroundTruth& truth) {
 
 // Only clients that complete their handshakes enter on some link.
 bool has_clean_entry(const GroundTruth& truth) {
-  const std::vector<lab::Stream>& streams = truth.get_traffic().get_streams();
+  const auto& streams = truth.get_traffic().get_streams();
   return std::ranges::any_of(streams, [&](const lab::Stream& stream) {
     return is_alerted(truth, stream) && std::ranges::all_of(streams, [&](const lab::Stream& other) {
              const lab::FlowSpec& flow = *other.flow;
-             return std::ranges::count(other.sides, stream.sides[0]) == 0 ||
+             return other.syn_stream != nullptr ||
+                    std::ranges::count(other.sides, stream.sides[0]) == 0 ||
                     (flow.has_clients() && flow.has_visible_answers && flow.ack_loss_fraction == 0);
            });
   });
