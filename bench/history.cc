@@ -110,6 +110,13 @@ class ReplicaPair {
     return replica.manager->start();
   }
 
+  // Call before the loop has run.
+  void stop_replica(size_t index) {
+    replicas_[index].manager.reset();
+    replicas_[index].storage.reset();
+    replicas_[index].transport.reset();
+  }
+
   // Returns when the empty replica has the close of the incident `last_id`.
   Result<> copy_history(const std::string& last_id) {
     BIFROST_TRY(start_replica(1));
@@ -179,8 +186,14 @@ Result<Report> measure_history(const HistoryOptions& options) {
   BIFROST_TRY(write_history(pair.get_path(0), options, report));
   report["database_bytes"] = std::filesystem::file_size(pair.get_path(0));
 
-  const size_t initial_heap_bytes = mallinfo2().uordblks;
+  // The first start builds the checkpoint from the whole log.
   TimePoint start_time = clock.now();
+  BIFROST_TRY(pair.start_replica(0));
+  report["first_start_s"] = round_for_report(to_seconds(clock.now() - start_time));
+  pair.stop_replica(0);
+
+  const size_t initial_heap_bytes = mallinfo2().uordblks;
+  start_time = clock.now();
   BIFROST_TRY(pair.start_replica(0));
   report["start_s"] = round_for_report(to_seconds(clock.now() - start_time));
   report["heap_bytes"] = mallinfo2().uordblks - initial_heap_bytes;

@@ -40,8 +40,8 @@ bool precedes_close(const IncidentRecord& record, const Closure& closure,
           (!record.is_local && clocks.has_restart_between(opening, closing)));
 }
 
-bool covers_record(const IncidentRecord& closed, const IncidentRecord& record) {
-  return closed.alert && closed.covers(record.filter);
+bool covers_record(const IncidentRecord* closed, const IncidentRecord& record) {
+  return closed != nullptr && closed->covers(record.filter);
 }
 
 }  // namespace
@@ -131,7 +131,26 @@ void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
   if (final_states_.size() > kMaxListedClosedIncidents) {
     final_states_.erase(final_states_.begin());
   }
+  remove_old_records();
   groups_.reset();
+}
+
+void IncidentCatalog::remove_old_records() {
+  while (records_.size() - open_ids_.size() > kMaxClosedRecordCount && closings_.size() > 1) {
+    const std::string id = closings_.extract(closings_.begin()).value().second;
+    const auto primary = records_.find(id);
+    if (primary == records_.end()) continue;
+    std::set<std::string> ids = primary->second.closed_merged_ids;
+    ids.insert(id);
+    for (const std::string& closed_id : ids) {
+      if (!open_ids_.contains(closed_id)) records_.erase(closed_id);
+    }
+  }
+}
+
+const IncidentRecord* IncidentCatalog::find_record(const std::string& id) const {
+  const auto record = records_.find(id);
+  return record != records_.end() && record->second.alert ? &record->second : nullptr;
 }
 
 IncidentRecord& IncidentCatalog::get_record(const std::string& id) {
@@ -178,12 +197,11 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
 }
 
 const IncidentRecord* IncidentCatalog::find_primary(const std::string& id) const {
-  const auto found = records_.find(id);
-  if (found == records_.end() || !found->second.alert) return nullptr;
-  const IncidentRecord& record = found->second;
-  if (!record.closure) return get_groups().primaries_by_id.at(id);
-  const IncidentRecord& primary = records_.at(record.closure->value.primary_id);
-  return primary.alert ? &primary : &record;
+  const IncidentRecord* record = find_record(id);
+  if (record == nullptr) return nullptr;
+  if (!record->closure) return get_groups().primaries_by_id.at(id);
+  const IncidentRecord* primary = find_record(record->closure->value.primary_id);
+  return primary != nullptr && primary->closure ? primary : record;
 }
 
 const std::vector<const IncidentRecord*>& IncidentCatalog::get_open_primaries() const {
@@ -194,8 +212,10 @@ std::vector<const IncidentRecord*> IncidentCatalog::get_closed_primaries(size_t 
   std::vector<const IncidentRecord*> primaries;
   for (auto closing = closings_.rbegin();
        closing != closings_.rend() && primaries.size() < max_count; ++closing) {
-    const IncidentRecord& record = records_.at(closing->second);
-    if (record.alert && record.closure->order == closing->first) primaries.push_back(&record);
+    const IncidentRecord* record = find_record(closing->second);
+    if (record && record->closure && record->closure->order == closing->first) {
+      primaries.push_back(record);
+    }
   }
   return primaries;
 }
@@ -211,7 +231,7 @@ std::vector<const IncidentRecord*> IncidentCatalog::get_records(
     const IncidentRecord& primary) const {
   std::vector<const IncidentRecord*> records{&primary};
   for (const std::string& id : get_merged_ids(primary)) {
-    if (const IncidentRecord& record = records_.at(id); record.alert) records.push_back(&record);
+    if (const IncidentRecord* record = find_record(id)) records.push_back(record);
   }
   return records;
 }
@@ -231,8 +251,7 @@ const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert
 
 bool IncidentCatalog::has_only_refused_alerts(const IncidentRecord& primary) const {
   return primary.is_refused &&
-         std::ranges::all_of(get_merged_ids(primary),
-                             [&](const std::string& id) { return records_.at(id).is_refused; });
+         std::ranges::all_of(get_records(primary), &IncidentRecord::is_refused);
 }
 
 std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
@@ -243,7 +262,7 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
     const IncidentRecord& record = records_.at(id);
     const auto follows_opening = [&](const IncidentRecord* closed) {
       return precedes_close(record, closed->closure->value, clocks) &&
-             covers_record(*closed, record);
+             covers_record(closed, record);
     };
     if (std::ranges::any_of(closed_primaries, follows_opening)) return true;
     if (record.is_refused) return has_closed_duplicate(record);
@@ -261,7 +280,7 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
 bool IncidentCatalog::has_closed_duplicate(const IncidentRecord& primary) const {
   return std::any_of(
       closings_.lower_bound({primary.alert->order, ""}), closings_.end(),
-      [&](const auto& closing) { return covers_record(records_.at(closing.second), primary); });
+      [&](const auto& closing) { return covers_record(find_record(closing.second), primary); });
 }
 
 std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentRecord& primary) const {

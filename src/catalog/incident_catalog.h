@@ -22,6 +22,9 @@ namespace bifrost {
 // The number of closed incidents that are listed, and whose findings are kept in memory.
 inline constexpr size_t kMaxListedClosedIncidents = 200;
 
+// Earlier closed incidents, merged ones included, remain only in the audit log.
+inline constexpr size_t kMaxClosedRecordCount = 10'000;
+
 // The actor of the events that no operator or detector caused.
 inline constexpr const char* kSystemActor = "bifrost";
 
@@ -126,6 +129,10 @@ class IncidentCatalog {
   // True if an incident that covers `primary` was closed, and its opener did not know of that
   // close.
   bool has_closed_duplicate(const IncidentRecord& primary) const;
+  // Invalidates the pointers to the removed records.
+  void remove_old_records();
+  // Returns null until the opening event has arrived, and after the record is removed.
+  const IncidentRecord* find_record(const std::string& id) const;
   IncidentRecord& get_record(const std::string& id);
   const Groups& get_groups() const;
 

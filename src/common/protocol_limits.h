@@ -25,6 +25,9 @@ inline constexpr Duration kMaxRuleLifetime = 120s;
 // An enforcer rejects an order whose nonce is older than this.
 inline constexpr Duration kNonceLifetime = 10s;
 
+// A member's managers and enforcers apply this many of the latest approvals and revocations.
+inline constexpr size_t kMaxOperatorDecisionCount = 20'000;
+
 inline constexpr size_t kMaxSamplesPerQuery = 16384;
 inline constexpr int kMaxOrderEntryCount = 1024;
 inline constexpr int kMaxFurtherFilterCount = 32;

@@ -8,6 +8,8 @@ namespace {
 // Time for an aggregate's rules to replace those of its hosts, and for refused orders to be
 // repeated.
 constexpr Duration kAggregateSettleTime = 4s;
+// Time for the findings of concurrent orders to arrive, and for replaced rules to be withdrawn.
+constexpr Duration kMinRefusalDuration = 1s;
 // Time for an aggregate's driver to find its flood, pulses included.
 constexpr Duration kMinAggregateLifetime = 60s;
 
@@ -28,16 +30,20 @@ std::optional<TrafficFilter> IncidentAggregator::find_dense_aggregate(
 }
 
 std::vector<TrafficFilter> IncidentAggregator::find_capacity_aggregates() {
-  if (clock_.now() < next_capacity_check_time_) return {};
+  const TimePoint now = clock_.now();
+  auto previous_times = std::exchange(refusal_times_, {});
   std::set<Asn> full_members;
   for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
     const IncidentReplica* replica = supervisor_.find_replica(incident->id);
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     for (const auto& lease : replica->get_reported_findings().limits()) {
-      if (lacks_capacity(lease) && supervisor_.is_flooded(*incident))
-        full_members.insert(Asn{lease.asn()});
+      if (!lacks_capacity(lease) || !supervisor_.is_flooded(*incident)) continue;
+      const auto refusal = previous_times.try_emplace(incident->id, now).first;
+      refusal_times_.insert(*refusal);
+      if (now - refusal->second >= kMinRefusalDuration) full_members.insert(Asn{lease.asn()});
     }
   }
+  if (now < next_capacity_check_time_) return {};
   for (const Asn asn : full_members) {
     std::vector<TrafficFilter> filters = fit_member_capacity(asn, find_candidates());
     if (filters.empty()) continue;
@@ -50,26 +56,26 @@ std::vector<TrafficFilter> IncidentAggregator::find_capacity_aggregates() {
 std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
     Asn asn, const std::vector<const IncidentRecord*>& candidates) const {
   std::vector<TrafficFilter> filters;
+  // The incidents that hold all of their rules. An aggregate takes over those of its merged ones.
   size_t served_count = 0;
   bool holds_rule = false;
   for (const IncidentRecord* incident : candidates) {
     const IncidentReplica* replica = supervisor_.find_replica(incident->id);
-    // Another replica's aggregate may be about to free the rules of its hosts.
-    if (incident->is_aggregate && !incident->is_local &&
-        incident->is_newer_than(kAggregateSettleTime, clock_)) {
-      return {};
-    }
-    if (replica == nullptr) continue;
+    const bool has_findings = replica != nullptr && replica->has_completed_round();
+    // The rules that it replaces are not listed yet.
+    if (incident->is_aggregate && !has_findings) return {};
+    if (!has_findings) continue;
     bool is_refused = false;
-    bool has_rule = false;
+    std::set<std::string> holder_ids;
     for (const auto& lease : replica->get_reported_findings().limits()) {
       if (lease.asn() != asn.value) continue;
       is_refused |= lacks_capacity(lease);
-      has_rule |= lease.status().expires_in_ms() > 0;
+      if (lease.status().expires_in_ms() > 0) holder_ids.insert(lease.status().incident_id());
     }
-    if (is_refused || has_rule) filters.push_back(incident->filter);
-    served_count += has_rule && !is_refused;
-    holds_rule |= has_rule;
+    if (is_refused || !holder_ids.empty()) filters.push_back(incident->filter);
+    holds_rule |= !holder_ids.empty();
+    if (is_refused) holder_ids.erase(incident->id);
+    served_count += holder_ids.size();
   }
   // If other requesters hold all of the capacity, an aggregate would be refused too.
   if (!holds_rule) return {};

@@ -37,6 +37,8 @@ class IncidentAggregator {
   Asn local_asn_;
   const IncidentCatalog& catalog_;
   const IncidentSupervisor& supervisor_;
+  // Since when a member has refused a rule of a locally driven incident, by incident id.
+  std::map<std::string, TimePoint> refusal_times_;
   TimePoint next_capacity_check_time_ = TimePoint::min();
 };
 

@@ -197,7 +197,12 @@ void IncidentService::store_opening(const std::string& id) {
 
 void IncidentService::reply_to_alerts() {
   for (PendingAlert& alert : std::exchange(pending_alerts_, {})) {
-    const IncidentRecord& incident = *catalog_.find_primary(alert.id);
+    const Result<const IncidentRecord*> record = find_incident(alert.id);
+    if (!record) {
+      alert.on_done(tl::unexpected(record.error()));
+      continue;
+    }
+    const IncidentRecord& incident = **record;
     const Duration age = loop_.now() - alert.arrival_time;
     const bool is_isolated = supervisor_.is_isolated(incident.id);
     if (!alert.copy_count) {
@@ -452,8 +457,9 @@ void IncidentService::record_decision(wire::IncidentEvent change, const std::str
   auto on_stored = [this, id = change.incident_id(),
                     on_done = std::move(on_done)](const Result<int>& result) {
     if (!on_done) return;
-    on_done(result.map([&](int copy_count) {
-      return IncidentChange{build_view(*catalog_.find_primary(id), false), false, copy_count};
+    if (!result) return on_done(tl::unexpected(result.error()));
+    on_done(find_incident(id).map([&](const IncidentRecord* incident) {
+      return IncidentChange{build_view(*incident, false), false, *result};
     }));
   };
   append_with_clock(make_event(std::move(change), actor), std::move(on_stored));

@@ -96,6 +96,7 @@ void IncidentSupervisor::remove_unused_replicas() {
     const auto& [id, replica] = element;
     const IncidentRecord* primary = catalog_.find_primary(id);
     if (primary == nullptr) {
+      replica->stop_driving();
       return loop_.now() - replica->get_report_time() > kUnknownIncidentTimeout;
     }
     if (primary->closure) replica->stop_driving();
@@ -207,8 +208,9 @@ DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
   DriverCallbacks callbacks;
   callbacks.on_findings = on_findings_;
   callbacks.is_suspended = [this, id, creation_time = loop_.now()] {
-    if (suspended_ids_.contains(id) &&
-        catalog_.has_only_refused_alerts(*catalog_.find_primary(id))) {
+    const IncidentRecord* primary =
+        suspended_ids_.contains(id) ? catalog_.find_primary(id) : nullptr;
+    if (primary != nullptr && catalog_.has_only_refused_alerts(*primary)) {
       return true;
     }
     return loop_.now() - creation_time > kNewIncidentAge && log_.is_starting();

@@ -1,13 +1,13 @@
 #include "lease/decision_log.h"
 
 #include "common/fault_counter.h"
+#include "common/protocol_limits.h"
 
 namespace bifrost {
 namespace {
 
 // Longer than a replica waits for the others' disks.
 constexpr Duration kDecisionRetryDelay = 3s;
-constexpr size_t kMaxMissingDecisionCount = 20'000;
 
 }  // namespace
 
@@ -23,7 +23,7 @@ void DecisionLog::append_decisions(const std::vector<wire::Decision>& decisions,
 }
 
 void DecisionLog::expect_decision(const wire::Decision& decision) {
-  if (missing_.size() >= kMaxMissingDecisionCount) return;
+  if (missing_.size() >= kMaxOperatorDecisionCount) return;
   if (missing_.empty()) {
     retry_timer_ = loop_.schedule(kDecisionRetryDelay, [this] { append_missing_decisions(); });
   }

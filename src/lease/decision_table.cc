@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "common/protocol_limits.h"
+
 namespace bifrost {
 namespace {
 
-constexpr size_t kMaxOperatorDecisionCount = 20'000;
 constexpr size_t kMaxClosedIncidentCount = 16'384;
 
 bool contains_filter(const TrafficFilter& outer, const TrafficFilter& inner) {

@@ -29,11 +29,18 @@ class EventStorage {
 
   virtual ~EventStorage() = default;
 
-  // Stores all of `events` durably, or none. Replaces an event with the same identity.
+  // Stores all of `events` durably, or none. Replaces an event with the same identity. Discards
+  // the checkpoint if it covers the logical time of one of them.
   virtual Result<> write(std::span<const wire::Event> events) = 0;
 
-  // Visits every event, in EventOrder.
-  virtual Result<> scan_all(const EventVisitor& visitor) = 0;
+  // Returns an empty checkpoint if there is none, or if it is corrupt.
+  virtual Result<wire::LogCheckpoint> read_checkpoint() = 0;
+  virtual Result<> write_checkpoint(const wire::LogCheckpoint& checkpoint) = 0;
+  // Of the event that has `later_count` events after it; 0 if there is none.
+  virtual Result<uint64_t> find_logical_time(size_t later_count) = 0;
+
+  // Visits the events with a higher logical time, in EventOrder.
+  virtual Result<> scan_after(uint64_t logical_time, const EventVisitor& visitor) = 0;
   // Visits the events before `end`, newest first.
   virtual Result<> scan_backward(EventOrder end, const EventVisitor& visitor) = 0;
   // Visits the events of one writer whose sequence exceeds `after_sequence`, in order.

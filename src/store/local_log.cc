@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/metrics.h"
+#include "store/checkpoint_builder.h"
 
 namespace bifrost {
 namespace {
@@ -37,6 +38,11 @@ struct MissingRange {
   uint64_t after_sequence = 0;
   uint64_t last_sequence = 0;
 };
+
+void record_write_error(std::string_view subject, const Error& error) {
+  spdlog::error("cannot store {}: {}", subject, error.message);
+  get_counter("store_write_errors_total", "Failed commits to the event log.").Increment();
+}
 
 // Keeps the first batch of `events`, in EventOrder. Returns true if that batch is full.
 bool truncate_to_batch(std::vector<wire::Event>& events) {
@@ -81,8 +87,33 @@ bool LogPositions::includes(const LogPositions& other) const {
 LocalLog::LocalLog(EventLoop& loop, EventStorage& storage)
     : loop_(loop), storage_(storage), writer_id_(loop.generate_random()) {}
 
-Result<> LocalLog::replay() {
-  return storage_.scan_all([this](const wire::Event& event) {
+Result<wire::LogCheckpoint> LocalLog::advance_checkpoint(size_t recent_count) {
+  BIFROST_ASSIGN(wire::LogCheckpoint checkpoint, storage_.read_checkpoint());
+  BIFROST_ASSIGN(const uint64_t end_time, storage_.find_logical_time(recent_count));
+  if (end_time <= checkpoint.logical_time()) return checkpoint;
+  CheckpointBuilder builder(checkpoint);
+  BIFROST_TRY(storage_.scan_after(checkpoint.logical_time(), [&](const wire::Event& event) {
+    if (event.logical_time() <= end_time) builder.add_event(event);
+    return event.logical_time() <= end_time;
+  }));
+  checkpoint = builder.build_checkpoint(end_time);
+  if (const Result<> result = storage_.write_checkpoint(checkpoint); !result) {
+    record_write_error("the checkpoint", result.error());
+  }
+  return checkpoint;
+}
+
+Result<> LocalLog::replay(size_t recent_count) {
+  BIFROST_ASSIGN(const wire::LogCheckpoint checkpoint, advance_checkpoint(recent_count));
+  logical_time_ = checkpoint.logical_time();
+  for (const auto& writer : checkpoint.writers()) {
+    positions_.set_sequence(writer.writer_id(), writer.sequence());
+    first_logical_times_[writer.writer_id()] = writer.first_logical_time();
+  }
+  for (const wire::Event& event : checkpoint.events()) {
+    for (const auto& handler : handlers_) handler(event);
+  }
+  return storage_.scan_after(logical_time_, [this](const wire::Event& event) {
     record_stored_event(event);
     return true;
   });
@@ -137,9 +168,7 @@ void LocalLog::finish_commit(const Commit& commit) {
   if (commit.result) {
     for (const wire::Event& event : commit.events) record_stored_event(event);
   } else {
-    spdlog::error("cannot store {} events: {}", commit.events.size(),
-                  commit.result.error().message);
-    get_counter("store_write_errors_total", "Failed commits to the event log.").Increment();
+    record_write_error(fmt::format("{} events", commit.events.size()), commit.result.error());
     for (const wire::Event& event : commit.events) {
       if (event.writer_id() != writer_id_) publish_event(event);
     }

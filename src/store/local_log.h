@@ -37,8 +37,9 @@ class LocalLog {
   LocalLog(EventLoop& loop, EventStorage& storage);
 
   void subscribe(EventLog::EventHandler handler) { handlers_.push_back(std::move(handler)); }
-  // Passes the stored events to the subscribers. Blocks; call once, before the loop runs.
-  Result<> replay();
+  // Passes the last `recent_count` stored events to the subscribers, and the earlier ones that
+  // still affect their state. Blocks; call once, before the loop runs.
+  Result<> replay(size_t recent_count = 50'000);
 
   void append(wire::Event event, CommitCallback on_done);
   // Stores those of another replica's events that extend the local positions.
@@ -68,6 +69,7 @@ class LocalLog {
   };
   struct Search;
 
+  Result<wire::LogCheckpoint> advance_checkpoint(size_t recent_count);
   void submit(Submission submission);
   void start_commit();
   void finish_commit(const Commit& commit);

@@ -1,5 +1,6 @@
 #include "store/sqlite_storage.h"
 
+#include <spdlog/spdlog.h>
 #include <sqlite3.h>
 
 #include <boost/crc.hpp>
@@ -34,6 +35,20 @@ constexpr const char* kSchema = R"(
   COMMIT;
 )";
 
+// Earlier releases ignore the table, and the trigger keeps it valid while they write.
+constexpr const char* kCheckpointSchema = R"(
+  BEGIN;
+  CREATE TABLE IF NOT EXISTS checkpoint (
+    logical_time INTEGER NOT NULL,
+    checksum INTEGER NOT NULL,
+    content BLOB NOT NULL
+  ) STRICT;
+  CREATE TRIGGER IF NOT EXISTS discard_checkpoint AFTER INSERT ON events BEGIN
+    DELETE FROM checkpoint WHERE logical_time >= NEW.logical_time;
+  END;
+  DELETE FROM checkpoint;
+)";
+
 using Database = std::unique_ptr<sqlite3, decltype(&sqlite3_close)>;
 using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
 
@@ -41,6 +56,14 @@ uint32_t compute_checksum(const void* data, size_t size) {
   boost::crc_32_type checksum;
   checksum.process_bytes(data, size);
   return checksum.checksum();
+}
+
+// Reads a row whose first columns are a serialized message and its checksum.
+bool parse_row(sqlite3_stmt* statement, google::protobuf::MessageLite& message) {
+  const void* bytes = sqlite3_column_blob(statement, 0);
+  const int size = sqlite3_column_bytes(statement, 0);
+  return compute_checksum(bytes, size) == sqlite3_column_int64(statement, 1) &&
+         message.ParseFromArray(bytes, size);
 }
 
 class SqliteStorage final : public EventStorage {
@@ -68,13 +91,40 @@ class SqliteStorage final : public EventStorage {
   }
 
   Result<> write(std::span<const wire::Event> events) override {
-    Result<> result = write_transaction(events);
-    if (sqlite3_get_autocommit(database_.get()) == 0) BIFROST_TRY(execute("ROLLBACK"));
-    return result;
+    return end_transaction(insert_events(events));
   }
 
-  Result<> scan_all(const EventVisitor& visitor) override {
-    return scan("ORDER BY logical_time, writer_id", {}, visitor);
+  Result<wire::LogCheckpoint> read_checkpoint() override {
+    wire::LogCheckpoint checkpoint;
+    if (sqlite3_table_column_metadata(database_.get(), nullptr, "checkpoint", nullptr, nullptr,
+                                      nullptr, nullptr, nullptr, nullptr) != SQLITE_OK) {
+      return checkpoint;
+    }
+    BIFROST_ASSIGN(const Statement row, prepare("SELECT content, checksum FROM checkpoint", {}));
+    if (sqlite3_step(row.get()) == SQLITE_ROW && !parse_row(row.get(), checkpoint)) {
+      spdlog::warn("{}: the checkpoint is corrupt; reading every event", path_.native());
+      checkpoint.Clear();
+    }
+    return checkpoint;
+  }
+
+  Result<> write_checkpoint(const wire::LogCheckpoint& checkpoint) override {
+    return end_transaction(insert_checkpoint(checkpoint));
+  }
+
+  Result<uint64_t> find_logical_time(size_t later_count) override {
+    BIFROST_ASSIGN(const Statement row,
+                   prepare("SELECT logical_time FROM events ORDER BY logical_time DESC LIMIT 1 "
+                           "OFFSET ?",
+                           {later_count}));
+    const int status = sqlite3_step(row.get());
+    if (status == SQLITE_ROW) return sqlite3_column_int64(row.get(), 0);
+    BIFROST_TRY(check_status(status, SQLITE_DONE));
+    return 0;
+  }
+
+  Result<> scan_after(uint64_t logical_time, const EventVisitor& visitor) override {
+    return scan("WHERE logical_time > ? ORDER BY logical_time, writer_id", {logical_time}, visitor);
   }
 
   Result<> scan_backward(EventOrder end, const EventVisitor& visitor) override {
@@ -119,7 +169,24 @@ class SqliteStorage final : public EventStorage {
     return sqlite3_column_int(statement.get(), 0);
   }
 
-  Result<> write_transaction(std::span<const wire::Event> events) {
+  Result<> end_transaction(Result<> result) {
+    if (result) result = execute("COMMIT");
+    if (sqlite3_get_autocommit(database_.get()) == 0) BIFROST_TRY(execute("ROLLBACK"));
+    return result;
+  }
+
+  Result<> insert_checkpoint(const wire::LogCheckpoint& checkpoint) {
+    BIFROST_TRY(execute(kCheckpointSchema));
+    const std::string bytes = checkpoint.SerializeAsString();
+    BIFROST_ASSIGN(
+        const Statement statement,
+        prepare("INSERT INTO checkpoint VALUES (?, ?, ?)",
+                {checkpoint.logical_time(), compute_checksum(bytes.data(), bytes.size())}));
+    sqlite3_bind_blob64(statement.get(), 3, bytes.data(), bytes.size(), SQLITE_STATIC);
+    return check_status(sqlite3_step(statement.get()), SQLITE_DONE);
+  }
+
+  Result<> insert_events(std::span<const wire::Event> events) {
     BIFROST_TRY(execute("BEGIN"));
     for (const wire::Event& event : events) {
       const std::string bytes = event.SerializeAsString();
@@ -131,7 +198,7 @@ class SqliteStorage final : public EventStorage {
       sqlite3_bind_blob64(statement.get(), 5, bytes.data(), bytes.size(), SQLITE_STATIC);
       BIFROST_TRY(check_status(sqlite3_step(statement.get()), SQLITE_DONE));
     }
-    return execute("COMMIT");
+    return {};
   }
 
   Result<> scan(const std::string& clauses, std::initializer_list<uint64_t> parameters,
@@ -141,11 +208,8 @@ class SqliteStorage final : public EventStorage {
         prepare("SELECT event, checksum, logical_time FROM events " + clauses, parameters));
     int status = SQLITE_DONE;
     while ((status = sqlite3_step(statement.get())) == SQLITE_ROW) {
-      const void* bytes = sqlite3_column_blob(statement.get(), 0);
-      const int size = sqlite3_column_bytes(statement.get(), 0);
       wire::Event event;
-      if (compute_checksum(bytes, size) != sqlite3_column_int64(statement.get(), 1) ||
-          !event.ParseFromArray(bytes, size)) {
+      if (!parse_row(statement.get(), event)) {
         return make_error(ErrorCode::kCorrupt, "{}: the event at logical_time {} is corrupt",
                           path_.native(), sqlite3_column_int64(statement.get(), 2));
       }

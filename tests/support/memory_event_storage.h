@@ -11,12 +11,28 @@ class MemoryEventStorage final : public EventStorage {
  public:
   Result<> write(std::span<const wire::Event> events) override {
     if (is_full) return make_error(ErrorCode::kIo, "the disk is full");
-    for (const wire::Event& event : events) events_[get_event_order(event)] = event;
+    for (const wire::Event& event : events) {
+      events_[get_event_order(event)] = event;
+      if (event.logical_time() <= checkpoint_.logical_time()) checkpoint_.Clear();
+    }
     return {};
   }
 
-  Result<> scan_all(const EventVisitor& visitor) override {
-    return scan(events_.begin(), events_.end(), visitor);
+  Result<wire::LogCheckpoint> read_checkpoint() override { return checkpoint_; }
+
+  Result<> write_checkpoint(const wire::LogCheckpoint& checkpoint) override {
+    BIFROST_TRY(write({}));
+    checkpoint_ = checkpoint;
+    return {};
+  }
+
+  Result<uint64_t> find_logical_time(size_t later_count) override {
+    if (later_count >= events_.size()) return 0;
+    return std::next(events_.rbegin(), later_count)->first.logical_time;
+  }
+
+  Result<> scan_after(uint64_t logical_time, const EventVisitor& visitor) override {
+    return scan(events_.upper_bound({logical_time}), events_.end(), visitor);
   }
 
   Result<> scan_backward(EventOrder end, const EventVisitor& visitor) override {
@@ -25,7 +41,7 @@ class MemoryEventStorage final : public EventStorage {
 
   Result<> scan_writer(uint64_t writer_id, uint64_t after_sequence,
                        const EventVisitor& visitor) override {
-    return scan_all([&](wire::Event& event) {
+    return scan_after(0, [&](wire::Event& event) {
       return event.writer_id() != writer_id || event.sequence() <= after_sequence || visitor(event);
     });
   }
@@ -43,6 +59,7 @@ class MemoryEventStorage final : public EventStorage {
   }
 
   std::map<EventOrder, wire::Event> events_;
+  wire::LogCheckpoint checkpoint_;
 };
 
 }  // namespace bifrost

@@ -100,6 +100,21 @@ TEST_F(CatalogTest, MergesSiblingOfEarlierReleaseAndClosesItWithItsParent) {
   EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())).size(), 1);
 }
 
+TEST_F(CatalogTest, RemovesOldestClosedIncidentsButNoOpenOne) {
+  add_opening("open", "10.0.0.2");
+  for (size_t index = 0; index <= kMaxClosedRecordCount / 2; ++index) {
+    const std::string id = std::to_string(index);
+    add_opening(id, "10.0.0.1");
+    add_opening(id + "-merged", "10.0.0.1");
+    add_event(id).mutable_closed()->add_merged_incident_ids(id + "-merged");
+  }
+  apply_events();
+  EXPECT_EQ(catalog_.find_primary("0"), nullptr);
+  EXPECT_EQ(catalog_.find_primary("0-merged"), nullptr);
+  EXPECT_EQ(catalog_.find_primary("1-merged")->id, "1");
+  EXPECT_EQ(catalog_.get_open_primaries().at(0)->id, "open");
+}
+
 TEST_F(CatalogTest, AcceptedAlertIsPrimaryOfEarlierRefusedAlert) {
   add_opening("refused", "10.0.0.1");
   add_opening("accepted", "10.0.0.1");

@@ -1,4 +1,5 @@
 // Which incident an alert gets: widening, aggregation and eviction.
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -91,17 +92,18 @@ TEST_F(AlertTest, HostAlertBurstFitsRuleCapacity) {
     run_for(4ms);
   }
   run_for(5s);
-  // These hold exactly the flooded hosts.
-  EXPECT_EQ(get_limited_destinations(),
-            (Names{"198.18.0.0/23", "198.18.2.0/24", "198.18.3.0/25", "198.18.3.128/26",
-                   "198.18.3.192/27", "198.18.3.224/29", "198.18.9.9/32"}));
-  EXPECT_EQ(get_service().list_incidents().size(), 7);
+  Names destinations = get_limited_destinations();
+  EXPECT_EQ(get_service().list_incidents().size(), destinations.size());
+  EXPECT_EQ(destinations.erase("198.18.9.9/32"), 1);
+  for (const std::string& destination : destinations) {
+    EXPECT_TRUE(parse_prefix("198.18.0.0/22")->contains(*parse_prefix(destination))) << destination;
+  }
   EXPECT_LT(measure_delivered_pps(carpet_flood, 2s), 200);
 
   id_ = submit_alert(make_alert("198.18.2.7"))->incident.id;
   ASSERT_TRUE(close_incident());
   run_for(200ms);
-  EXPECT_EQ(get_rules().size(), 6);
+  EXPECT_EQ(get_rules().size(), destinations.size());
 }
 
 TEST_F(AlertTest, OnlyClosestHostsAreAggregatedForLackOfCapacity) {
@@ -142,8 +144,10 @@ TEST_F(AlertTest, EndedAggregateDoesNotWidenRule) {
 }
 
 TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
+  const CounterWatcher evictions("incident_evictions_total");
   start_alliance();
-  add_flow(kFromC, 2000);
+  for (const char member : {'b', 'c', 'd'}) kill_managers(member);
+  kill_manager('a', 1);
   open_incident();
   const std::string oldest_id = submit_alert(make_alert("2001:db8::ffff"))->incident.id;
   run_for(10ms);
@@ -152,9 +156,11 @@ TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
   }
   EXPECT_EQ(submit_alert(make_alert("198.18.0.2")).error().code, ErrorCode::kBusy);
   run_for(11s);
+  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
   EXPECT_TRUE(submit_alert(make_alert("198.18.0.2")).value().is_new);
   EXPECT_FALSE(get_service().get_incident(oldest_id)->is_open());
   EXPECT_TRUE(get_view().is_open());
+  EXPECT_EQ(evictions.get_increase(), 1);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class SqliteStorageTest : public testing::Test {
 };
 
 TEST_F(SqliteStorageTest, ScansInEventOrderAfterReopening) {
-  ASSERT_TRUE(open_sqlite_storage(path_).value()->scan_all(visitor_));
+  ASSERT_TRUE(open_sqlite_storage(path_).value()->scan_after(0, visitor_));
   EXPECT_THAT(logical_times_, ElementsAre(1, 2, 3));
 }
 
@@ -58,7 +58,7 @@ TEST_F(SqliteStorageTest, DetectsCorruptEvent) {
   std::string content = *read_file(path_);
   content[content.find("third")] = 'T';
   ASSERT_TRUE(write_file_atomically(path_, content));
-  const Result<> result = open_sqlite_storage(path_).value()->scan_all(visitor_);
+  const Result<> result = open_sqlite_storage(path_).value()->scan_after(0, visitor_);
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kCorrupt);
 }
