@@ -87,6 +87,11 @@ void PacketSampler::update_destinations() {
 Result<> PacketSampler::draw_samples(SampleQuery query, Callback on_done) {
   std::map<Prefix, RequestedPrefix>& prefixes = requested_prefixes_[query.direction];
   const bool is_new = !prefixes.contains(query.filter.destination);
+  if (is_new && prefixes.size() >= kMaxRequestedPrefixCount &&
+      is_own_prefix(query.filter.destination)) {
+    prefixes.erase(std::ranges::min_element(prefixes, {},
+                                            [](const auto& entry) { return entry.second.expiry; }));
+  }
   if (pending_queries_.size() >= kMaxPendingQueryCount ||
       (is_new && prefixes.size() >= kMaxRequestedPrefixCount)) {
     return make_error(ErrorCode::kBusy,

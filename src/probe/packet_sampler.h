@@ -49,7 +49,8 @@ class PacketSampler {
   bool has_recent_samples() const;
 
   // On success, `on_done` runs once, when there are `min_count` samples or at the timeout, possibly
-  // during this call. Fails with kBusy at the limits above.
+  // during this call. Fails with kBusy at the limits above, except that an own prefix replaces the
+  // least recently requested one.
   Result<> draw_samples(SampleQuery query, Callback on_done);
 
   // Calls visit(const RetainedSample&) for each sample that was recorded in (start, end].

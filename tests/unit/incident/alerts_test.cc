@@ -146,8 +146,6 @@ TEST_F(AlertTest, EndedAggregateDoesNotWidenRule) {
 TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
   const CounterWatcher evictions("incident_evictions_total");
   start_alliance();
-  for (const char member : {'b', 'c', 'd'}) kill_managers(member);
-  kill_manager('a', 1);
   open_incident();
   const std::string oldest_id = submit_alert(make_alert("2001:db8::ffff"))->incident.id;
   run_for(10ms);
@@ -155,12 +153,18 @@ TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
     get_service().submit_alert(make_alert(fmt::format("2001:db8::{:x}", 4 * host)), nullptr);
   }
   EXPECT_EQ(submit_alert(make_alert("198.18.0.2")).error().code, ErrorCode::kBusy);
-  run_for(11s);
+  run_for(9s);
+  add_flow(kFromC, 2000, "198.18.0.2");
+  run_for(2s);
   ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
-  EXPECT_TRUE(submit_alert(make_alert("198.18.0.2")).value().is_new);
+  const Result<IncidentChange> change = submit_alert(make_alert("198.18.0.2"));
+  ASSERT_TRUE(change) << change.error().message;
+  EXPECT_TRUE(change->is_new);
   EXPECT_FALSE(get_service().get_incident(oldest_id)->is_open());
   EXPECT_TRUE(get_view().is_open());
   EXPECT_EQ(evictions.get_increase(), 1);
+  run_for(1s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 }  // namespace
