@@ -46,7 +46,9 @@ amendments. A pair counts only if L4 demands in one world what L2 or L3 forbids 
 | A tolerated rate excuses a missing limit until 30 s after it was lowered, and from half the flood's rate | `installs-nothing` passed 17 of 100 `operator` schedules. The two 30 s added up | The deadline runs from the lowering; the factor is 1.25 |
 | A manual policy excuses every missing limit | It still passed 6 of those 17 | Only until the approval |
 | The scenario's flows are all the traffic | A rule on `tcp_ack` was reported as matching nothing, and an ACK flood had a header value | Handshake ACKs are streams of their own |
-| Handshakes make all of a mixed flood due | A `rate` violation for its other seven vectors | Those need the rate condition |
+| Handshakes make all of a mixed flood due | A `rate` violation for its other seven vectors | Each vector is a flood of its own |
+| 256 packets show every source of a flood | A rule for the tail of a Zipf pool was reported as innocent | A link's innocence ignores the rule's sources |
+| Probes around an unprobed entry always single it out | Packets that leave, reenter elsewhere and cross the first network again match the same probes as the reverse order | That entry is not due |
 | An incident has its alert's destination | Names in an incident that had absorbed other hosts failed P2 | Names are judged by the incident's destination, rules by `scope` |
 
 ## Results

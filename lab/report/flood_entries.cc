@@ -50,6 +50,9 @@ void add_flood(const Scenario& scenario, StreamPart part, FloodEntry& entry) {
   }
   entry.floods.push_back(part);
   if (scenario.has_probe(entry.asn, entry.link)) return;
+  // Packets that return to this network match the same probes as ones that came from the network of
+  // their reentry first, left here and returned unprobed.
+  entry.is_ambiguous |= std::ranges::count(part.stream->path->hops, entry.asn, &Hop::asn) > 1;
   const std::vector<Asn> networks = add_surrounding_probes(scenario, entry);
   entry.is_ambiguous |= part.get_flow().distinct_packet_count &&
                         has_other_way_in(scenario, part.get_flow(), networks, entry.link);
@@ -97,7 +100,8 @@ class DueTimeFinder {
         continue;
       }
       const Evidence evidence = collect_evidence(second);
-      if (evidence.sampled_count + evidence.uploaded_count < kMinEntryPacketCount) continue;
+      const double min_count = kMinEntryPacketCount / vector_fraction_;
+      if (evidence.sampled_count + evidence.uploaded_count < min_count) continue;
       const TimeInterval interval(second, second + 1);
       times.sized += interval;
       const bool is_labelled = shows_handshakes(evidence, second) || shows_header_value(second);
@@ -106,7 +110,7 @@ class DueTimeFinder {
       if (is_rated) times.rated += interval;
       if (!is_labelled && !is_rated) continue;
       times.due += interval;
-      if (evidence.sampled_count >= kMinEntryPacketCount) times.retained += retain_evidence(second);
+      if (evidence.sampled_count >= min_count) times.retained += retain_evidence(second);
     }
     times.retained += times.due;
     return times;
@@ -128,7 +132,7 @@ class DueTimeFinder {
   }
 
   bool has_share(double from_s, double to_s) const {
-    const double count = counts_.sum_counts(from_s, to_s);
+    const double count = vector_fraction_ * counts_.sum_counts(from_s, to_s);
     return count > 0 && count >= kMinEntryShare * incident_.flood_counts.sum_counts(from_s, to_s);
   }
 
@@ -201,7 +205,7 @@ class DueTimeFinder {
     }
     const bool has_decoy = overlaps_interval(decoy_times_, second - kFloodlessSeconds,
                                              second + scenario_.limit_deadline_s);
-    return counts_.get_count(second - 1) >= kFloodPeakFactor * link_peak_pps_ &&
+    return vector_fraction_ * counts_.get_count(second - 1) >= kFloodPeakFactor * link_peak_pps_ &&
            (!has_decoy ||
             remaining_counts_.get_count(second - 1) >= kFloodPeakFactor * destination_peak_pps_) &&
            has_earlier_record(second);
@@ -232,6 +236,9 @@ class DueTimeFinder {
   const FloodEntry& entry_;
   const Scenario& scenario_ = truth_.get_scenario();
   const FaultTimeline& faults_ = truth_.get_faults();
+  // A flow of all vectors is that many floods, each of which must meet the conditions.
+  const double vector_fraction_ =
+      entry_.filter.vector == wire::VECTOR_ANY ? 1.0 / static_cast<int>(wire::Vector_MAX) : 1;
   const double flood_start_s_ = find_flood_start(truth_, incident_.filter.destination);
   const double entry_start_s_ = merge_active_times(entry_.floods).begin()->lower();
   const CountSeries counts_ = sum_series(entry_.floods, &Stream::scheduled);

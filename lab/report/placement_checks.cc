@@ -46,7 +46,10 @@ class PlacementChecker {
   void check_rule() const {
     check_authority();
     check_harm();
-    if (has_flood(truth_, rule_.side, rule_.filter, from_s_, rule_.begin_s)) {
+    // A flow's sample may lack a rare source prefix.
+    TrafficFilter filter = rule_.filter;
+    filter.pattern.sources.clear();
+    if (has_flood(truth_, rule_.side, filter, from_s_, rule_.begin_s)) {
       check_destination();
       check_vector();
       return;

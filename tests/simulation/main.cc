@@ -55,7 +55,7 @@ std::vector<RunId> list_runs(const Options& options, const ScheduleList& list) {
 }
 
 std::string format_run_id(const Options& options, const RunId& run) {
-  const std::string seed =
+  std::string seed =
       run.timing == 0 ? std::to_string(run.seed) : fmt::format("{}.{}", run.seed, run.timing);
   if (!options.plays_list) return seed;
   return fmt::format("{}-{}", kScheduleFamilyNames.at(static_cast<size_t>(run.family)), seed);

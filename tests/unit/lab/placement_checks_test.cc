@@ -129,6 +129,11 @@ TEST_F(ReportTest, DetectsLimitsOnLinksWhereTheirTrafficDoesNotEnter) {
   }
 }
 
+TEST_F(ReportTest, RuleForARareSourceOfTheFloodIsNotInnocent) {
+  add_rule("rare", "install", 9)["pattern"] = {{"sources", {"45.12.0.0/24"}}};
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, TransitMayBeLimitedOnlyAsAnAllowedFallback) {
   add_rule("fallback", "install", 14).update({{"asn", 64512}, {"link", "a-b"}});
   scenario_["networks"][0]["policy"]["allow_fallback"] = true;

@@ -72,6 +72,23 @@ TEST_F(ProgressTest, FloodOfAcksMustExceedThoseOfTheHandshakes) {
   EXPECT_FALSE(is_due());
 }
 
+TEST_F(ProgressTest, FloodOfAllVectorsNeedsAHundredPacketsOfOne) {
+  scenario_["alerts"][0].erase("vector");
+  get_flood().update({{"vector", "any"}, {"pps", 400}});
+  EXPECT_TRUE(is_due());
+  get_flood()["pps"] = 79;
+  EXPECT_FALSE(is_due());
+}
+
+TEST_F(ProgressTest, UnprobedEntryIsNotDueIfItsPacketsReturnToItsNetwork) {
+  scenario_["links"][2]["ends"][0]["probe"] = false;
+  scenario_["links"].push_back(Json::parse(R"({"id": "a-exit", "ends": [{"asn": 64512}]})"));
+  get_flood()["paths"][0]["links"] = {"a-edge", "a-victim"};
+  EXPECT_TRUE(is_due());
+  get_flood()["paths"][0]["links"] = {"a-edge", "a-exit", "b-edge", "a-b", "a-victim"};
+  EXPECT_FALSE(is_due());
+}
+
 TEST_F(ProgressTest, SilentLinkCountsAsFivePacketsPerSecond) {
   scenario_["handshakes"] = false;
   add_flow(100, {"a-edge", "a-victim"});
