@@ -186,7 +186,7 @@ Three documented behaviors are not checked against histories: the accuracy of an
 ## Release check
 
 A model that wrote none of the product checked `51f7190`. Each campaign ran once, in 122 core-hours in all.
-[promises.md](../docs/promises.md#results) has the counts and seeds: 1 of 100,000 new default schedules
+[The last section](#results-of-030) has the counts and seeds: 1 of 100,000 new default schedules
 failed, none of 200 on running daemons, and the run on four machines had one violation.
 
 In that run the flood ended at 95 s, and at 97.0 s one entry's limit was renewed at 739 pps instead of 62.
@@ -248,7 +248,7 @@ link sample requests, failed hops and damaged or unwritten rates.
 ### New families
 
 The default family varies the faults and keeps the traffic nearly constant. Four new families vary the
-traffic; [promises.md](../docs/promises.md#fault-campaigns) describes them. These are their first runs,
+traffic; [lab.md](../docs/lab.md#simulation) describes them. These are their first runs,
 on a loaded machine with 32 virtual cores, before the changes to the checker that they prompted:
 
 | Family | Product | Failed | CPU seconds per schedule | What no earlier family had shown |
@@ -363,7 +363,7 @@ and 17 of 17,000 `restart` schedules. 29 of those 48 seeds still did at `bd11dd6
 ## Release check of 0.3.0
 
 A model that wrote none of the product ran three campaigns on new seeds, in 134 core-hours with the runs on
-several machines. [promises.md](../docs/promises.md#results) has the details of the last one. Cells are failed schedules of those run.
+several machines. [The last section](#results-of-030) has the details of the last one. Cells are failed schedules of those run.
 
 | Commit | `default` | `focused` | `early` | `varied` | `irregular` | `restart` | Running daemons | Core-hours |
 |---|---|---|---|---|---|---|---|---|
@@ -438,3 +438,54 @@ These ran at `38ab77b`, before the last fixes.
 test expects the opposite result at 300. That follows the intended change, and both sides of the new threshold
 are tested. The cost has no test: a flooded link without a recorded rise, at a tenth to a half of the peak, now keeps the
 flood as its baseline. It does not explain seed 9001, whose entries were below the earlier threshold too.
+
+## Results of 0.3.0
+
+The campaigns are not clean. These results are from commit `111ef76`, on virtual machines with 4 or 8 cores.
+No checked history broke P1, P3, P4 or P5.
+
+| Running daemons | Seeds | Result |
+|---|---|---|
+| 40 networks on 4 machines, with 3 real partitions and 4 real clock steps | 9001 | One of 10 floods was never limited. Two other limits exceeded their bounds: 206 pps against 86, and 366 against 254 |
+| The same | 12101 | An entry with 2.7% of its flood was limited 49 s after it became reachable |
+| Those 8 machines losing power | | Every acknowledged change and sealed packet was kept. The 7 machines whose counts were retrieved had 9,755 and 56,385 |
+| Small schedules | 12101 to 12280 | No violation |
+| Schedules with 40 networks | 12101 to 12120 | No violation |
+
+None of them limited an innocent link. The unlimited flood entered the alliance during a partition and reached
+its victim 10 s later. The incident took that later time for the onset, so each entry's baseline contained the flood.
+
+The table below counts simulated schedules; one can have several kinds of violation. All seeds were new.
+The `default` range is complete, and the other families ran blocks of seeds until a time limit.
+
+| Family | First seed | Run | Failed | Innocent link named or limited | Reentry named or limited | `deadline` | `rate` | `gap`, `release` |
+|---|---|---|---|---|---|---|---|---|
+| `default` | 82,000,001 | 100,000 | 8 | 0 | 0 | 3 | 5 | 0 |
+| `focused` | 83,000,001 | 30,000 | 11 | 0 | 1 | 10 | 0 | 1 |
+| `early` | 84,000,001 | 51,600 | 9 | 1 | 0 | 8 | 0 | 0 |
+| `varied` | 85,000,001 | 16,100 | 25 | 0 | 0 | 22 | 1 | 2 |
+| `irregular` | 86,000,001 | 50,700 | 51 | 12 | 1 | 38 | 0 | 0 |
+| `restart` | 87,000,001 | 48,900 | 482 | 49 | 3 | 430 | 0 | 0 |
+
+The `default` seeds 82015722, 82021780 and 82095808 miss a deadline. In 82000316, 82029769, 82057167, 82062280
+and 82072447, a limit is 11 to 23 pps above its bound. A limit is removed during its flood in `focused` 83016530 and
+`varied` 85012085. Of 654 `default` and `focused` seeds that had failed before, 124237, 630568 and 80305005
+(all `default`) fail with `--timing-count 8`.
+
+The schedules that name or limit a link on which no flood enters have these properties:
+
+| Situation | Schedules | Example |
+|---|---|---|
+| A probe of the victim or of an entry lost its disk just before the first round | 46 | `restart` 87001737 |
+| Such a probe had another fault | 3 | |
+| A small legitimate flow of a new vector starts under an alert without a vector | 8 | `irregular` 86013718 |
+| An alert with `observed_pps` precedes its flood, beside heavy legitimate traffic | 2 | `irregular` 86033837 |
+| A flood repeats 1,000 packets, and an outbound member link is limited | 2 | `early` 84026593 |
+| An outbound member link is limited beside heavy legitimate traffic | 1 | `irregular` 86031701 |
+
+The flood test compares rates over time, so by design it also limits:
+
+- Legitimate traffic that starts on a link with the flood or after it. Heavy traffic that starts up to
+  3 s before it can be limited too.
+- Under a false alert, traffic that has just risen, or that has under 60 s of history and a rate within
+  a factor of 1.5 of `observed_pps`.
