@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "api/tokens.h"
 #include "common/metrics.h"
 #include "common/text.h"
