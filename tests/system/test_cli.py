@@ -16,7 +16,7 @@ from support.operator import (
     wait_for_limits,
 )
 from support.packets import build_pcap, build_syn_frame
-from support.scenarios import VICTIM_ASN, make_chain
+from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
 
 
 def test_incident_from_alert_to_closure(start_lab):
@@ -70,6 +70,22 @@ def test_incident_from_alert_to_closure(start_lab):
     assert "is closed" in run_cli(victim, "incident", "close", incident_id)
     lab.wait_for_event("rule", action="remove", link="b-edge")
     assert "incident_closed" in run_cli(victim, "audit")
+
+
+def test_signature_and_its_effect_are_shown_once(start_lab):
+    flows = [make_clients("b"), make_flood("b", source_prefixes=["198.18.0.0/22"])]
+    victim = start_lab(make_chain(flows=flows, alerts=[make_alert()])).get_manager(VICTIM_ASN)
+    incident_id = wait_for_limits(victim, {"b-edge": "active"})["id"]
+
+    def get_incident_with_drops():
+        incident = victim.get(f"/v1/incidents/{incident_id}")
+        return any(limit.get("dropped_packet_count") for limit in incident["limits"]) and incident
+
+    (limit,) = wait_until(get_incident_with_drops)["limits"]
+    assert (limit["pattern"], limit["harmful"]) == ({"sources": ["198.18.0.0/22"]}, False)
+    shown = run_cli(victim, "incident", "show", incident_id)
+    assert re.search(r"b-edge .* 0\.0% .* tcp_syn to 198.18.0.1/32, from 198.18.0.0/22\n", shown)
+    assert re.search(r"Clients' handshakes: +[\d.]+/s; before the incident [\d.]+/s", shown)
 
 
 def test_operator_orders_lifts_and_pins_limits(start_lab):
