@@ -91,9 +91,8 @@ def test_signature_and_its_effect_are_shown_once(start_lab):
 def test_operator_orders_lifts_and_pins_limits(start_lab):
     lab = start_lab(make_undecided_scenario())
     victim = lab.get_manager(VICTIM_ASN)
-    lab.sleep_until(3)
-    incident_id = run_cli(victim, "alert", "198.18.0.1", "--vector", "tcp_syn", "--json")["id"]
-    rows = (r"c-edge .* undecided +Too few", r"b-edge .* legitimate +Its handshakes complete")
+    incident_id = wait_for_limits(victim, {})["id"]
+    rows = (r"c-edge .* undecided .* is unknown", r"b-edge .* legitimate +Its handshakes complete")
     for row in rows:
         wait_until(lambda: re.search(row, run_cli(victim, "incident", "show", incident_id)))
     wait_until(lambda: victim.read_metrics()["bifrost_undecided_entries"] == 1)

@@ -307,7 +307,7 @@ def test_phone_shows_states_buttons_contacts_and_stale_banner(start_lab, console
 
 
 def test_verdicts_overrides_and_report(start_lab, console, tmp_path):
-    lab = start_lab({**make_undecided_scenario(), "alerts": [make_alert()]})
+    lab = start_lab(make_undecided_scenario())
     console.sign_in(lab.get_manager(VICTIM_ASN))
     console.wait_for_text("[aria-label=Open]", "1 undecided")
     console.click_label("tcp_syn to")

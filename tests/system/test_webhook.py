@@ -8,8 +8,8 @@ import threading
 import pytest
 
 from support.lab import wait_until
-from support.operator import append_settings, make_undecided_scenario
-from support.scenarios import VICTIM, VICTIM_ASN
+from support.operator import append_settings, make_undecided_scenario, wait_for_limits
+from support.scenarios import VICTIM_ASN
 
 TOKEN = "webhook-token-0123456789"
 
@@ -56,9 +56,7 @@ def test_notifications_arrive_once_despite_failures(start_lab, receiver, tmp_pat
         )
         return body
 
-    lab.sleep_until(3)
-    alert = {"destination": VICTIM, "vector": "tcp_syn"}
-    incident_id = victim.request("POST", "/v1/incidents", alert).body["id"]
+    incident_id = wait_for_limits(victim, {})["id"]
     opened = wait_for_notification("incident_opened")
     assert (opened["asn"], opened["incident_id"]) == (VICTIM_ASN, incident_id)
     assert "tcp_syn to 198.18.0.1/32" in opened["text"]

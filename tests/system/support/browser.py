@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from selenium import webdriver
+from selenium.common.exceptions import WebDriverException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
@@ -25,6 +26,16 @@ CHROMIUM_FLAGS = [
 ]
 
 
+def start_driver(options, attempt_count=3):
+    """Retries, because another process can take the chosen port before chromedriver binds it."""
+    try:
+        return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+    except WebDriverException as error:
+        if attempt_count == 1 or "unexpectedly exited" not in str(error):
+            raise
+        return start_driver(options, attempt_count - 1)
+
+
 class Console:
     def __init__(self):
         options = webdriver.ChromeOptions()
@@ -32,8 +43,7 @@ class Console:
         options.ignore_local_proxy_environment_variables()
         for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(flag)
-        service = Service(shutil.which("chromedriver"))
-        self.driver = webdriver.Chrome(service=service, options=options)
+        self.driver = start_driver(options)
         self.driver.implicitly_wait(60)
 
     def sign_in(self, manager, token_file=None):

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 from support.lab import run_program, wait_until
-from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_clients, make_flood
+from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
 
 
 def run_cli(manager, *arguments, **options):
@@ -22,8 +22,16 @@ def make_approval_scenario():
 
 
 def make_undecided_scenario():
-    """Clients enter at b. A flood enters at c, and the probes do not see the answers to it."""
-    return make_chain(3, flows=[make_clients("b"), make_flood("c", handshakes=False)])
+    """Clients enter at b. A flood enters at c, and the probes do not see the answers to it.
+
+    The probes that could know its ceiling start again from empty disks, after the alert.
+    """
+    flows = [make_clients("b"), make_flood("c", handshakes=False)]
+    faults = [
+        {"action": "wipe_disk", "target": f"probe:{probe}", "at_s": 0, "until_s": 3}
+        for probe in ("a-victim@64512", "a-b@64512", "c-edge@64514")
+    ]
+    return make_chain(3, flows=flows, faults=faults, alerts=[make_alert(at_s=2.5)])
 
 
 def wait_for_limits(manager, expected_states):
