@@ -13,9 +13,14 @@ namespace {
 constexpr Duration kBatchInterval = 1ms;
 // After a longer stall, the traffic is omitted rather than sent as one burst.
 constexpr Duration kMaxBatchInterval = 20ms;
-constexpr Duration kClientRoundTrip = 20ms;
 constexpr double kQuicPacketsPerClient = 4;
 constexpr double kDnsPacketsPerClient = 1;
+
+// From 10 to 61 ms. One value for all clients would keep their retransmissions in phase with the
+// kernel's timer tick, at which the XDP back end's buckets refill.
+Duration get_round_trip(const IpAddress& client) {
+  return 10ms + 200us * client.get_bytes().back();
+}
 
 }  // namespace
 
@@ -97,10 +102,11 @@ void TrafficMixer::collect_client_frames(TimePoint now, Batch& batch) {
     if (frame.is_syn() && !plan.clean_link_prefix.contains(frame.get_source())) {
       flood_.add_template(frame);
     }
-    delayed_frames_.emplace_back(now + kClientRoundTrip, std::move(frame));
+    const TimePoint due_time = now + get_round_trip(frame.get_source());
+    delayed_frames_.emplace(due_time, std::move(frame));
   }
-  for (; !delayed_frames_.empty() && delayed_frames_[0].first <= now; delayed_frames_.pop_front()) {
-    batch.emplace_back(std::move(delayed_frames_[0].second), kTcp);
+  while (!delayed_frames_.empty() && delayed_frames_.begin()->first <= now) {
+    batch.emplace_back(std::move(delayed_frames_.extract(delayed_frames_.begin()).mapped()), kTcp);
   }
 }
 

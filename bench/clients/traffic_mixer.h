@@ -7,7 +7,7 @@
 #pragma once
 
 #include <array>
-#include <deque>
+#include <map>
 
 #include "bench/clients/packet_sources.h"
 #include "bench/clients/tcp_clients.h"
@@ -59,7 +59,7 @@ class TrafficMixer {
   FloodSource flood_;
   TcpClients clients_;
   FileDescriptor tap_, transit_link_, clean_link_;
-  std::deque<std::pair<TimePoint, EditableFrame>> delayed_frames_;
+  std::multimap<TimePoint, EditableFrame> delayed_frames_;
   std::array<PhaseCounts, kPhaseCount> counts_;
 };
 

@@ -39,14 +39,18 @@ void XdpDataPlane::remove_rule(const RuleMatch& match, Callback on_done) {
 
 void XdpDataPlane::list_rules(ListCallback on_done) {
   const auto rules = std::make_shared<std::vector<Rule>>();
+  const auto warnings = std::make_shared<std::vector<std::string>>();
   run_operation(
-      [this, rules, now = loop_.now()]() -> Result<> {
+      [this, rules, warnings, now = loop_.now()]() -> Result<> {
         BIFROST_TRY(limiter_->attach_links());
+        *warnings = limiter_->list_warnings();
         BIFROST_ASSIGN(*rules, limiter_->list_rules(now));
         return {};
       },
-      [this, rules, on_done = std::move(on_done)](const Result<>& result) {
-        result ? on_done(*rules) : handle_outage(result.error());
+      [this, rules, warnings, on_done = std::move(on_done)](const Result<>& result) {
+        if (!result) return handle_outage(result.error());
+        on_done(*rules);
+        if (std::exchange(warnings_, *warnings) != *warnings) on_change_({});
       });
 }
 

@@ -17,6 +17,7 @@ class XdpDataPlane final : public DataPlane {
 
   DataPlaneTraits get_traits() const override;
   void start(AvailabilityHandler on_change) override;
+  std::vector<std::string> list_warnings() const override { return warnings_; }
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
@@ -31,6 +32,7 @@ class XdpDataPlane final : public DataPlane {
   const XdpConfig config_;
   AvailabilityHandler on_change_;
   std::unique_ptr<XdpLimiter> limiter_;  // Used only on the background thread.
+  std::vector<std::string> warnings_;
   uint64_t outage_count_ = 0;
   Timer retry_timer_;
 };

@@ -81,6 +81,14 @@ Result<> XdpLimiter::attach_links() {
   return has_attached_link ? Result<>() : outcome;
 }
 
+std::vector<std::string> XdpLimiter::list_warnings() const {
+  std::vector<std::string> warnings;
+  for (const auto& [id, error] : link_errors_) {
+    if (!error.empty()) warnings.push_back(fmt::format("link {} cannot be limited: {}", id, error));
+  }
+  return warnings;
+}
+
 Result<> XdpLimiter::set_rule(const Rule& rule) {
   BIFROST_TRY(validate_xdp_rule(rule));
   BIFROST_ASSIGN(const uint32_t interface_index,

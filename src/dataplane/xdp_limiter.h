@@ -22,8 +22,8 @@ class XdpLimiter {
   // Attaches the XDP program wherever it is missing. Attaching can reset a NIC's queues, so it does
   // not wait for the first rule. Logs each change, and fails if no link can be limited.
   Result<> attach_links();
-
-  const XdpProgram& get_program() const { return *program_; }
+  // Describes the links that the last call could not attach.
+  std::vector<std::string> list_warnings() const;
 
  private:
   Result<> restore_rule(const Rule& rule, uint32_t slot);

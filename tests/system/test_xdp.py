@@ -44,7 +44,7 @@ def start_enforcer(lab, pin_directory):
     settings = f"""type = "xdp"
         pin_directory = "{pin_directory}"
         retransmission_table_bytes = 1_000_000
-        links = [{{id = "b-edge", interface = "edge"}}]"""
+        links = [{{id = "b-edge", interface = "edge"}}, {{id = "a-b", interface = "absent"}}]"""
     replace_data_plane(enforcer, settings)
     return enforcer
 
@@ -96,6 +96,7 @@ def test_limit_survives_restarts_and_ends_with_the_enforcer_frozen(
     add_edge_interface(isolated_namespace)
     (lease,) = wait_for_leases(manager, state="active")
     assert read_health_status(enforcer) == 200
+    wait_until(lambda: "link a-b cannot be limited" in run_doctor(manager))
     drop_count = 1000 - count_passed_packets(lease)
     assert drop_count > 900
     wait_for_leases(manager, dropped_packet_count=drop_count)

@@ -50,7 +50,7 @@ class XdpFixture : public testing::Test {
   NetworkNamespace network_;
   BpfFileSystem file_system_;
   std::optional<NetworkNamespace::Scope> scope_;
-  XdpConfig config_{.retransmission_table_bytes = 1 << 20};
+  XdpConfig config_{.retransmission_table_bytes = 1 << 18};
 };
 
 }  // namespace bifrost

@@ -298,6 +298,18 @@ TEST_F(XdpProgramTest, RetransmissionsPassWithinTheirWindow) {
   EXPECT_EQ(count_passed_syns(specs[1], 200), 0);
 }
 
+TEST_F(XdpProgramTest, RetransmissionsSurviveOneSecondOfTheDesignRate) {
+  Rule rule = make_strict_rule();
+  rule.classes = {.retransmitted_rate = kMaxRuleRate};
+  set_rule(rule);
+  count_passed_syns(make_syn(), 200);
+  // The load that 45 Mpps put on the default table.
+  count_passed_syns(make_syn("192.0.2.2"), 45'000'000 * config_.retransmission_table_bytes /
+                                               XdpConfig().retransmission_table_bytes);
+  std::this_thread::sleep_for(600ms);
+  EXPECT_GE(count_passed_syns(make_syn(), 200), 195);
+}
+
 TEST_F(XdpProgramTest, FullRetransmissionTableAdmitsNoNewSyns) {
   Rule rule = make_strict_rule();
   rule.classes = {.retransmitted_rate = kMaxRuleRate};
