@@ -18,5 +18,6 @@ foreach(module ${modules})
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endforeach()
 target_link_libraries(http_test PRIVATE bifrost_rpc)
-target_link_libraries(incident_test PRIVATE bifrost_manager bifrost_probe bifrost_enforcer)
+target_link_libraries(incident_test PRIVATE bifrost_manager bifrost_probe bifrost_enforcer
+                                            bifrost_lab)
 target_link_libraries(evidence_test PRIVATE bifrost_digest)

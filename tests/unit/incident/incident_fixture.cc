@@ -9,9 +9,6 @@ namespace bifrost {
 namespace {
 
 constexpr std::string_view kMembers = "abcd";
-constexpr std::array<std::string_view, 3> kMemberLinks = {"a-b", "b-c", "a-d"};
-constexpr Duration kTrafficInterval = 20ms;
-constexpr double kBurstSeconds = 0.2;
 
 NodeId make_node(char member, Role role, const std::string& name) {
   return {Asn{64512U + member - 'a'}, role, name};
@@ -26,10 +23,6 @@ bool are_peers(const Roster& roster, const NodeId& left, const NodeId& right) {
   if (left.asn == right.asn) return manager_count > 0;
   return manager_count == 2 &&
          std::ranges::count(roster.find_member(left.asn)->neighbors, right.asn) > 0;
-}
-
-char get_far_member(std::string_view link, char member) {
-  return link.front() == member ? link.back() : link.front();
 }
 
 }  // namespace
@@ -55,6 +48,8 @@ void IncidentTest::start_alliance() {
     policies_[member].defaults.min_rate = min_rate_;
     const NodeId node = make_node(member, Role::kEnforcer, "0");
     Router& router = *(routers_[member] = std::make_unique<Router>(MemoryDataPlane(loop_)));
+    if (data_plane_traits_.contains(member)) router.data_plane.traits = data_plane_traits_[member];
+    traffic_.add_router(member, router.data_plane);
     router.enforcer.emplace(loop_, network_.get_transport(node), router.data_plane, max_rules_);
     add_node(node);
     for (const Link& link : build_links(member)) {
@@ -62,7 +57,7 @@ void IncidentTest::start_alliance() {
     }
     start_managers(member);
   }
-  generate_traffic();
+  traffic_.start_flows();
   run_for(8s);
 }
 
@@ -124,6 +119,10 @@ void IncidentTest::kill_managers(char member) {
   for (const int index : {0, 1}) kill_manager(member, index);
 }
 
+Manager& IncidentTest::get_manager(char member, int index) {
+  return *managers_.at(make_node(member, Role::kManager, std::to_string(index)))->manager;
+}
+
 ProcessLoop& IncidentTest::get_manager_loop(char member, int index) {
   return managers_.at(make_node(member, Role::kManager, std::to_string(index)))->loop;
 }
@@ -139,12 +138,14 @@ void IncidentTest::start_probe(const std::string& end) {
       ProbeOptions{.detector = {.is_enabled = false}, .rate_file_system = rate_disks_[end]});
   RecorderGroup& recorders = probe.service->get_recorders();
   probe.sink = &recorders.add_recorder(kDirections);
+  traffic_.set_mirror(end, probe.sink);
   recorders.add_drain_handler([&probe] { probe.sink->mark_drained(probe.loop.now()); });
   add_node(node);
 }
 
 void IncidentTest::kill_probe(const std::string& end) {
   disconnect_node(make_probe_node(end));
+  traffic_.set_mirror(end, nullptr);
   probes_.erase(end);
   network_.remove_node(make_probe_node(end));
 }
@@ -178,95 +179,36 @@ void IncidentTest::edit_answers(char member, const AnswerEditor& editor) {
 
 IncidentTest::Flow& IncidentTest::add_flow(const Path& path, double pps,
                                            std::string_view destination) {
-  const IpAddress address = parse_address(destination).value();
-  return flows_.emplace_back(Flow{path, pps, {.source = address, .destination = address}});
+  return traffic_.add_flow(path, pps, parse_prefix(destination).value());
 }
 
-void IncidentTest::generate_traffic() {
-  traffic_timer_ = loop_.schedule(kTrafficInterval, [this] { generate_traffic(); });
-  for (auto& [member, router] : routers_) {
-    for (const auto& [match, rule] : router->data_plane.get_rules()) {
-      double& tokens = router->tokens[match];
-      tokens = std::min(tokens + rule.rate.pps * to_seconds(kTrafficInterval),
-                        1 + rule.rate.pps * kBurstSeconds);
-    }
-  }
-  for (Flow& flow : flows_) {
-    if (flow.pps == 0) continue;
-    std::vector<DigestInput> packets(
-        std::poisson_distribution<size_t>(flow.pps * to_seconds(kTrafficInterval))(random_));
-    for (DigestInput& packet : packets) {
-      PacketSpec spec = flow.spec;
-      if (!flow.has_identical_packets) {
-        spec.tcp_sequence = spec.identification = random_();
-        if (spec.source_port != 53) spec.source_port = 1024 + random_() % 60'000;
-      }
-      uint8_t* host = &spec.destination.bytes[spec.destination.get_bytes().size() - 4];
-      store_big_u32(host, load_big_u32(host) + random_() % flow.host_count);
-      packet = build_digest_input(spec);
-    }
-    forward_packets(flow, std::move(packets));
-  }
-}
-
-void IncidentTest::forward_packets(Flow& flow, std::vector<DigestInput> packets) {
-  const size_t sent_count = packets.size();
-  constexpr char kNonMember = '-';
-  char member = kNonMember;
-  uint8_t ttl = 64;
-  for (const std::string& link : flow.path) {
-    if (member == kNonMember) {
-      member = link.front();
-    } else {
-      cross_link(flow, member, link, wire::DIRECTION_OUT, --ttl, packets);
-      const bool is_member_link = std::ranges::count(kMemberLinks, link) > 0;
-      member = is_member_link ? get_far_member(link, member) : kNonMember;
-    }
-    if (member != kNonMember) cross_link(flow, member, link, wire::DIRECTION_IN, ttl, packets);
-  }
-  flow.delivered_count += packets.size();
-  flow.dropped_count += sent_count - packets.size();
-  if (!capture_) return;
-  for (const DigestInput& packet : packets) capture_->samples.push_back({packet, loop_.now()});
-}
-
-void IncidentTest::cross_link(const Flow& flow, char member, const std::string& link,
-                              Direction direction, uint8_t ttl, std::vector<DigestInput>& packets) {
-  if (const auto probe = probes_.find(link + '@' + member); probe != probes_.end()) {
-    PacketBatch batch;
-    batch.ttls.fill(ttl);
-    for (const DigestInput& packet : packets) {
-      batch.inputs[batch.packet_count++] = packet;
-      if (batch.get_free_count() > 0 && &packet != &packets.back()) continue;
-      probe->second->sink->record_packets(direction, batch);
-      batch.clear();
-    }
-  }
-  Router& router = *routers_.at(member);
-  for (const auto& element : router.data_plane.get_rules()) {
-    const RuleMatch& match = element.first;
-    if (match.link.value != link || match.direction != direction) continue;
-    if (flow.has_ip_options && match.filter.upper_layer_length) continue;
-    double& tokens = router.tokens[match];
-    std::erase_if(packets, [&](const DigestInput& packet) {
-      if (!match.filter.matches(packet)) return false;
-      if (tokens < 1) return true;
-      --tokens;
-      return false;
-    });
-  }
+IncidentTest::Flow& IncidentTest::add_clients(const Path& path, double pps,
+                                              std::string_view destination) {
+  Flow& clients = add_flow(path, pps, destination);
+  clients.spec.is_attack = false;
+  clients.spec.retransmits = true;
+  clients.spec.source_pool.emplace();
+  return clients;
 }
 
 SampleSet IncidentTest::capture_delivered(Duration duration) {
-  capture_.emplace();
+  traffic_.capture.emplace();
   run_for(duration);
-  return *std::exchange(capture_, std::nullopt);
+  return *std::exchange(traffic_.capture, std::nullopt);
 }
 
 double IncidentTest::measure_delivered_pps(const Flow& flow, Duration duration) {
   const size_t initial_count = flow.delivered_count;
   run_for(duration);
   return (flow.delivered_count - initial_count) / to_seconds(duration);
+}
+
+double IncidentTest::measure_success_fraction(const Flow& clients, Duration duration) {
+  run_for(from_seconds(lab::kConnectTimeoutSeconds));
+  const lab::ConnectionCounts initial = clients.connections;
+  run_for(duration);
+  return static_cast<double>(clients.connections.completed - initial.completed) /
+         static_cast<double>(clients.connections.total - initial.total);
 }
 
 void IncidentTest::expect_limits_throughout(const Names& links, Duration duration) {
@@ -277,8 +219,7 @@ void IncidentTest::expect_limits_throughout(const Names& links, Duration duratio
 }
 
 IncidentService& IncidentTest::get_service(int index) {
-  return managers_.at(make_node('a', Role::kManager, std::to_string(index)))
-      ->manager->get_incidents();
+  return get_manager('a', index).get_incidents();
 }
 
 Result<IncidentChange> IncidentTest::wait_for_change(
@@ -301,6 +242,12 @@ Result<IncidentChange> IncidentTest::close_incident(int index) {
       [&](auto on_done) { get_service(index).close_incident(id_, "test", std::move(on_done)); });
 }
 
+void IncidentTest::set_tolerated_pps(double pps, int index) {
+  ASSERT_TRUE(wait_for_change([&](auto on_done) {
+    get_service(index).set_tolerated_rate(id_, {pps}, "test", std::move(on_done));
+  }));
+}
+
 void IncidentTest::open_incident(const Alert& alert) {
   run_for(3s);
   id_ = submit_alert(alert).value().incident.id;
@@ -318,6 +265,15 @@ IncidentTest::Names IncidentTest::get_limited_links() {
   Names links;
   for (const Rule& rule : get_rules()) links.insert(rule.match.link.value);
   return links;
+}
+
+Rule IncidentTest::get_rule(const std::string& link) {
+  std::vector<Rule> rules = get_rules();
+  std::erase_if(rules, [&](const Rule& rule) { return rule.match.link.value != link; });
+  if (rules.size() != 1) {
+    throw std::runtime_error(fmt::format("link {} has {} rules, not 1", link, rules.size()));
+  }
+  return rules.front();
 }
 
 }  // namespace bifrost

@@ -4,22 +4,19 @@
 //               |                  x-edge and x-edge2. The member links are a-b, b-c and a-d.
 //               d                  Managers of a and c are neighbors too.
 //
-// Flows are Poisson processes. Routers mirror each packet to the probe and then apply the rules.
+// Routers mirror each packet to the probe and then apply the rules. See incident_traffic.h.
 #pragma once
 
 #include <gmock/gmock.h>
 
-#include <list>
-#include <random>
-
 #include "enforcer/enforcer_service.h"
 #include "manager/manager.h"
-#include "packet/packet_builder.h"
 #include "probe/probe_service.h"
 #include "tests/support/memory_data_plane.h"
 #include "tests/support/memory_event_storage.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/test_roster.h"
+#include "tests/unit/incident/incident_traffic.h"
 #include "tests/unit/incident/process_loop.h"
 
 namespace bifrost {
@@ -27,19 +24,9 @@ namespace bifrost {
 class IncidentTest : public testing::Test {
  protected:
   using Names = std::set<std::string>;
-  using Path = std::vector<std::string>;
+  using Path = IncidentTraffic::Path;
+  using Flow = IncidentTraffic::Flow;
   using AnswerEditor = std::function<void(wire::QueryAnswer& answer, size_t sample_count)>;
-
-  struct Flow {
-    Path path;
-    double pps = 0;
-    PacketSpec spec;
-    uint32_t host_count = 1;  // Destinations, consecutive from that of `spec`.
-    bool has_identical_packets = false;
-    bool has_ip_options = false;  // Routers do not match it with a rule that has a length.
-    size_t delivered_count = 0;
-    size_t dropped_count = 0;
-  };
 
   inline static const Path kFromB = {"b-edge", "a-b", "a-victim"};
   inline static const Path kFromC = {"c-edge", "b-c", "a-b", "a-victim"};
@@ -56,12 +43,13 @@ class IncidentTest : public testing::Test {
     return links;
   }
 
-  // Set `unprobed_ends_`, `policies_`, `min_rate_` and `max_rules_` first. Runs for 8 s.
+  // Set the alliance's properties first. Runs for 8 s, in which the probes learn the earlier flows.
   void start_alliance();
   void start_manager(char member, int index);
   void kill_manager(char member, int index);
   void start_managers(char member);
   void kill_managers(char member);
+  Manager& get_manager(char member, int index = 0);
   ProcessLoop& get_manager_loop(char member, int index);
   // `end` is "LINK@MEMBER". A probe always starts with an empty disk.
   void start_probe(const std::string& end);
@@ -70,11 +58,16 @@ class IncidentTest : public testing::Test {
   // Alters and signs again each answer of `member` to a query.
   void edit_answers(char member, const AnswerEditor& editor);
 
+  // SYNs from random sources, with the clients' headers. They complete no handshake.
   Flow& add_flow(const Path& path, double pps, std::string_view destination = "198.18.0.1");
+  // Clients that complete their handshakes and retransmit unanswered SYNs.
+  Flow& add_clients(const Path& path, double pps, std::string_view destination = "198.18.0.1");
   void run_for(Duration duration) { loop_.run_for(duration); }
   // Runs, and returns the packets that were delivered meanwhile.
   SampleSet capture_delivered(Duration duration);
   double measure_delivered_pps(const Flow& flow, Duration duration);
+  // Runs, and returns the fraction of the connections that completed within their timeout.
+  double measure_success_fraction(const Flow& clients, Duration duration);
   // Runs, and checks every 100 ms that exactly `links` are limited.
   void expect_limits_throughout(const Names& links, Duration duration);
 
@@ -84,6 +77,7 @@ class IncidentTest : public testing::Test {
       const std::function<void(IncidentService::ChangeCallback)>& start);
   Result<IncidentChange> submit_alert(const Alert& alert, int index = 0);
   Result<IncidentChange> close_incident(int index = 0);
+  void set_tolerated_pps(double pps, int index = 0);
   // Lets the flows run for 3 s, submits `alert` and sets `id_`.
   void open_incident(const Alert& alert = make_alert());
   IncidentView get_view(int index = 0) { return get_service(index).get_incident(id_).value(); }
@@ -91,14 +85,18 @@ class IncidentTest : public testing::Test {
 
   std::vector<Rule> get_rules();
   Names get_limited_links();
+  // Throws unless `link` has exactly one rule.
+  Rule get_rule(const std::string& link);
 
   SimulatedLoop loop_;
   SimulatedNetwork network_{loop_};
+  IncidentTraffic traffic_{loop_};
   Names unprobed_ends_;
   bool has_third_edge_at_d_ = false;
   std::vector<std::string> prefixes_of_d_;
   uint32_t offline_member_count_ = 0;  // Further members of the roster, which never run.
   std::map<char, Policy> policies_;
+  std::map<char, DataPlaneTraits> data_plane_traits_;  // By default, all rule features.
   PacketRate min_rate_{1};
   size_t max_rules_ = 200;
   std::map<NodeId, MemoryEventStorage> disks_;
@@ -121,26 +119,17 @@ class IncidentTest : public testing::Test {
   struct Router {
     MemoryDataPlane data_plane;
     std::optional<EnforcerService> enforcer;
-    std::map<RuleMatch, double> tokens;
   };
 
   std::vector<Link> build_links(char member) const;
   void add_node(const NodeId& node);
   void disconnect_node(const NodeId& node);
-  void generate_traffic();
-  void forward_packets(Flow& flow, std::vector<DigestInput> packets);
-  void cross_link(const Flow& flow, char member, const std::string& link, Direction direction,
-                  uint8_t ttl, std::vector<DigestInput>& packets);
 
   std::shared_ptr<const Roster> roster_;
   std::set<NodeId> nodes_;
   std::map<char, std::unique_ptr<Router>> routers_;
   std::map<std::string, std::unique_ptr<ProbeProcess>> probes_;
   std::map<NodeId, std::unique_ptr<ManagerProcess>> managers_;
-  std::list<Flow> flows_;
-  std::optional<SampleSet> capture_;
-  std::mt19937_64 random_{1};
-  Timer traffic_timer_;
 };
 
 }  // namespace bifrost

@@ -53,7 +53,7 @@ TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopie
   for (const Path& path : {kFromB, kFromC, kFromD}) {
     Flow& flow = add_flow(path, 1000);
     flow.has_identical_packets = true;
-    flow.spec.tcp_sequence = path == kFromC ? 1 : 2;
+    flow.packet_seed = path == kFromC ? 1 : 2;
   }
   open_incident();
   run_for(8s);

@@ -127,7 +127,7 @@ TEST_F(IncidentTest, LateUploadNamesEntryForVictimWithoutProbes) {
 }
 
 TEST_F(IncidentTest, SamplesFromBeforeOnsetDoNotDecideVector) {
-  apply_vector(wire::VECTOR_TCP_ACK, add_flow(kFromD, 1000).spec);
+  add_flow(kFromD, 1000).spec.vector = wire::VECTOR_TCP_ACK;
   start_alliance();
   add_flow(kFromC, 3000);
   run_for(800ms);
@@ -137,7 +137,7 @@ TEST_F(IncidentTest, SamplesFromBeforeOnsetDoNotDecideVector) {
 }
 
 TEST_F(IncidentTest, UploadFromBeforeOnsetDoesNotDecideVector) {
-  apply_vector(wire::VECTOR_TCP_ACK, add_flow(kFromD, 200).spec);
+  add_flow(kFromD, 200).spec.vector = wire::VECTOR_TCP_ACK;
   start_alliance();
   open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
   ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
@@ -148,9 +148,9 @@ TEST_F(IncidentTest, UploadFromBeforeOnsetDoesNotDecideVector) {
 }
 
 TEST_F(IncidentTest, InfersVectorBeforeReply) {
-  apply_vector(wire::VECTOR_TCP_ACK, add_flow(kFromC, 500).spec);
+  add_flow(kFromC, 500).spec.vector = wire::VECTOR_TCP_ACK;
   start_alliance();
-  apply_vector(wire::VECTOR_DNS_RESPONSE, add_flow(kFromC, 3000).spec);
+  add_flow(kFromC, 3000).spec.vector = wire::VECTOR_DNS_RESPONSE;
   const Alert alert{.filter = {make_alert().filter.destination}, .infers_vector = true};
   open_incident(alert);
   EXPECT_EQ(get_view().filter.vector, wire::VECTOR_DNS_RESPONSE);

@@ -1,0 +1,155 @@
+#include "tests/unit/incident/incident_traffic.h"
+
+#include <ranges>
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kTickInterval = 20ms;
+constexpr Duration kVictimWindow = 200ms;
+constexpr uint16_t kIpOptionsSize = 4;
+
+}  // namespace
+
+void IncidentTraffic::Mirror::add_packet(Direction direction, const DigestInput& input,
+                                         uint8_t ttl) {
+  if (sink == nullptr) return;
+  PacketBatch& batch = batches[direction];
+  batch.inputs[batch.packet_count] = input;
+  batch.ttls[batch.packet_count++] = ttl;
+  if (batch.get_free_count() == 0) flush_batch(direction);
+}
+
+void IncidentTraffic::Mirror::flush_batch(Direction direction) {
+  if (batches[direction].packet_count > 0) sink->record_packets(direction, batches[direction]);
+  batches[direction].clear();
+}
+
+void IncidentTraffic::Router::copy_rules(TimePoint now) {
+  const std::map<RuleMatch, Rule>& rules = data_plane.get_rules();
+  std::erase_if(copied_matches, [&](const RuleMatch& match) {
+    if (rules.contains(match)) return false;
+    table.execute_command({.operation = SocketOperation::kRemove, .rule = {match}}, now);
+    return true;
+  });
+  if (std::exchange(copied_set_count, data_plane.set_count) == data_plane.set_count) return;
+  for (const auto& [match, rule] : rules) {
+    table.execute_command({.operation = SocketOperation::kSet, .rule = rule}, now);
+    copied_matches.insert(match);
+  }
+}
+
+void IncidentTraffic::add_router(char member, MemoryDataPlane& data_plane) {
+  const lab::RuleTable table({.max_rules = INT_MAX}, [](const lab::Json& /*fields*/) {});
+  routers_.emplace(member, Router{data_plane, table});
+}
+
+IncidentTraffic::Flow& IncidentTraffic::add_flow(const Path& path, double pps,
+                                                 const Prefix& destination) {
+  Sender& sender = senders_.emplace_back();
+  sender.scenario.flows.push_back(
+      {.is_attack = true, .destination = destination, .stop_s = 1, .paths = {{}}});
+  return sender.flow.emplace(Flow{path, pps, sender.scenario.flows.front()});
+}
+
+void IncidentTraffic::start_flows() {
+  victims_.emplace(victim_answer_pps, kVictimWindow);
+  run_tick();
+}
+
+void IncidentTraffic::run_tick() {
+  timer_ = loop_.schedule(kTickInterval, [this] { run_tick(); });
+  for (Router& router : routers_ | std::views::values) {
+    router.copy_rules(loop_.now());
+    router.table.advance_time(loop_.now());
+  }
+  std::vector<std::pair<Sender*, lab::Packet>> packets;
+  for (Sender& sender : senders_) generate_packets(sender, packets);
+  std::ranges::shuffle(packets, random);
+  for (const auto& [sender, packet] : packets) forward_packet(*sender, packet);
+  for (Mirror& mirror : mirrors_ | std::views::values) {
+    for (const Direction direction : kDirections) mirror.flush_batch(direction);
+  }
+}
+
+std::vector<IncidentTraffic::Crossing> IncidentTraffic::list_crossings(const Path& path) {
+  constexpr char kNonMember = '-';
+  char member = kNonMember;
+  std::vector<Crossing> crossings;
+  const auto add_crossing = [&](const std::string& link, Direction direction) {
+    Router& router = routers_.at(member);
+    crossings.push_back({&mirrors_[link + '@' + member], &router,
+                         router.data_plane.traits.is_router_wide ? "" : link, direction});
+  };
+  for (const std::string& link : path) {
+    if (member == kNonMember) {
+      member = link.front();
+    } else {
+      add_crossing(link, wire::DIRECTION_OUT);
+      const bool is_member_link = std::ranges::count(kMemberLinks, link) > 0;
+      member = is_member_link ? get_far_member(link, member) : kNonMember;
+    }
+    if (member != kNonMember) add_crossing(link, wire::DIRECTION_IN);
+  }
+  return crossings;
+}
+
+void IncidentTraffic::generate_packets(Sender& sender,
+                                       std::vector<std::pair<Sender*, lab::Packet>>& packets) {
+  Flow& flow = *sender.flow;
+  if (!sender.source) {
+    sender.scenario.seed = flow.has_identical_packets ? flow.packet_seed : random();
+    if (flow.has_identical_packets) flow.spec.distinct_packet_count = 1;
+    sender.source.emplace(sender.scenario, 0, 0);
+  }
+  sender.forward = list_crossings(flow.path);
+  if (are_answers_visible) sender.reverse = list_crossings({flow.path.rbegin(), flow.path.rend()});
+  // Each tick plays the only second of `flow.spec`, whose rate is therefore the tick's count.
+  const double mean_count = flow.pps * to_seconds(kTickInterval);
+  flow.spec.pps = mean_count > 0 ? std::poisson_distribution(mean_count)(random) : 0;
+  std::vector<lab::Packet> generated;
+  sender.source->generate_packets(0, 1, loop_.now(), generated);
+  for (const lab::Packet& packet : generated) packets.emplace_back(&sender, packet);
+  const lab::ConnectionCounts counts = sender.source->take_connection_counts();
+  flow.connections.total += counts.total;
+  flow.connections.completed += counts.completed;
+}
+
+void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
+  Flow& flow = *sender.flow;
+  PacketSpec& spec = packet.spec;
+  const bool is_flow_packet = packet.kind == lab::PacketKind::kFlow;
+  if (is_flow_packet) {
+    uint8_t* host = &spec.destination.bytes[spec.destination.get_bytes().size() - 4];
+    store_big_u32(host, load_big_u32(host) + spec.tcp_sequence % flow.host_count);
+  }
+  const DigestInput input = build_digest_input(spec);
+  if (flow.has_ip_options) spec.payload_size += kIpOptionsSize;
+  const bool is_delivered = cross_links(sender.forward, spec, input);
+  if (!is_flow_packet) return;
+  ++(is_delivered ? flow.delivered_count : flow.dropped_count);
+  if (!is_delivered) return;
+  if (capture) capture->samples.push_back({input, loop_.now()});
+
+  if (!matches_vector(input, wire::VECTOR_TCP_SYN) ||
+      !victims_->admit_syn(spec.destination, loop_.now())) {
+    return;
+  }
+  spec = lab::build_syn_ack(spec, sender.scenario.seed);
+  if (are_answers_visible && !cross_links(sender.reverse, spec, build_digest_input(spec))) return;
+  if (flow.spec.has_clients()) sender.source->receive_answer(packet, loop_.now());
+}
+
+bool IncidentTraffic::cross_links(std::span<const Crossing> crossings, PacketSpec spec,
+                                  const DigestInput& input) {
+  for (const Crossing& crossing : crossings) {
+    if (crossing.direction == wire::DIRECTION_OUT) --spec.ttl;
+    crossing.mirror->add_packet(crossing.direction, input, spec.ttl);
+    if (!crossing.router->table.admit_packet(crossing.rule_link, crossing.direction, spec)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace bifrost

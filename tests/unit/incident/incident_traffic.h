@@ -1,0 +1,102 @@
+// The traffic of incident_fixture.h: the lab's senders, rule tables and victims, on paths and at
+// rates that a test may change at any time. Flows are Poisson processes.
+#pragma once
+
+#include <list>
+#include <random>
+
+#include "capture/capture_input.h"
+#include "evidence/sample_set.h"
+#include "lab/router/flow_source.h"
+#include "lab/router/rule_table.h"
+#include "lab/router/victims.h"
+#include "tests/support/memory_data_plane.h"
+
+namespace bifrost {
+
+inline constexpr std::array<std::string_view, 3> kMemberLinks = {"a-b", "b-c", "a-d"};
+
+inline char get_far_member(std::string_view link, char member) {
+  return link.front() == member ? link.back() : link.front();
+}
+
+class IncidentTraffic {
+ public:
+  // Link names. The name of an edge link begins with its member.
+  using Path = std::vector<std::string>;
+
+  struct Flow {
+    Path path;
+    double pps = 0;
+    lab::FlowSpec& spec;      // For the packets' contents. Its rate and paths are not used.
+    uint32_t host_count = 1;  // Destinations, consecutive from that of `spec`.
+    // Set these two before the flow's first packet. Equal seeds give copies of the same packet.
+    bool has_identical_packets = false;
+    uint64_t packet_seed = 0;
+    bool has_ip_options = false;  // Routers count them in the length, and probes do not.
+    size_t delivered_count = 0;
+    size_t dropped_count = 0;
+    lab::ConnectionCounts connections;
+  };
+
+  explicit IncidentTraffic(SimulatedLoop& loop) : loop_(loop) {}
+
+  void add_router(char member, MemoryDataPlane& data_plane);
+  // `end` is "LINK@MEMBER". A null `sink` disconnects the mirror port.
+  void set_mirror(const std::string& end, PacketSink* sink) { mirrors_[end].sink = sink; }
+  Flow& add_flow(const Path& path, double pps, const Prefix& destination);
+  void start_flows();
+
+  // Set these three before start_flows().
+  bool are_answers_visible = false;  // Otherwise SYN-ACKs bypass all probes and rules.
+  double victim_answer_pps = 1e6;
+  std::mt19937_64 random{1};
+  std::optional<SampleSet> capture;  // If present, receives the flows' delivered packets.
+
+ private:
+  struct Mirror {
+    void add_packet(Direction direction, const DigestInput& input, uint8_t ttl);
+    void flush_batch(Direction direction);
+
+    PacketSink* sink = nullptr;
+    std::array<PacketBatch, 2> batches;  // Indexed by Direction.
+  };
+  struct Router {
+    void copy_rules(TimePoint now);
+
+    MemoryDataPlane& data_plane;
+    lab::RuleTable table;
+    std::set<RuleMatch> copied_matches;
+    size_t copied_set_count = 0;
+  };
+  struct Crossing {
+    Mirror* mirror = nullptr;
+    Router* router = nullptr;
+    std::string rule_link;  // Empty at a router-wide back end.
+    Direction direction = wire::DIRECTION_IN;
+  };
+  struct Sender {
+    lab::Scenario scenario;  // Has one flow.
+    std::optional<Flow> flow;
+    std::optional<lab::FlowSource> source;
+    std::vector<Crossing> forward;
+    std::vector<Crossing> reverse;
+  };
+
+  void run_tick();
+  std::vector<Crossing> list_crossings(const Path& path);
+  void generate_packets(Sender& sender, std::vector<std::pair<Sender*, lab::Packet>>& packets);
+  void forward_packet(Sender& sender, lab::Packet packet);
+  // Returns false if a rule drops the packet.
+  static bool cross_links(std::span<const Crossing> crossings, PacketSpec spec,
+                          const DigestInput& input);
+
+  SimulatedLoop& loop_;
+  std::map<std::string, Mirror> mirrors_;
+  std::map<char, Router> routers_;
+  std::list<Sender> senders_;
+  std::optional<lab::Victims> victims_;
+  Timer timer_;
+};
+
+}  // namespace bifrost
