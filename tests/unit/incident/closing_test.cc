@@ -14,12 +14,12 @@ TEST_F(ClosingTest, TakeoverContinuesHoldTime) {
   flood.pps = 0;
   run_for(40s);
   kill_manager('a', 0);
-  expect_limits_throughout({"c-edge"}, 17s);
-  run_for(8s);
+  expect_limits_throughout({"c-edge"}, 20s);
+  run_for(10s);
   EXPECT_THAT(get_limited_links(), testing::IsEmpty());
 }
 
-TEST_F(ClosingTest, TakeoverRestartsHoldTimeOfUnobservedLink) {
+TEST_F(ClosingTest, TakeoverCountsHoldTimeFromPulseThatNoManagerObserved) {
   start_alliance();
   Flow& flood = add_flow(kFromC, 2000);
   open_incident();
@@ -27,10 +27,13 @@ TEST_F(ClosingTest, TakeoverRestartsHoldTimeOfUnobservedLink) {
   flood.pps = 0;
   run_for(25s);
   kill_managers('c');
-  run_for(15s);
+  flood.pps = 2000;
+  run_for(2s);
+  flood.pps = 0;
+  run_for(13s);
   kill_manager('a', 0);
   start_managers('c');
-  expect_limits_throughout({"c-edge"}, 55s);
+  expect_limits_throughout({"c-edge"}, 47s);
   run_for(10s);
   EXPECT_THAT(get_limited_links(), testing::IsEmpty());
 }

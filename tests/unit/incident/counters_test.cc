@@ -34,7 +34,7 @@ TEST_F(IncidentTest, CountsUnansweredOrdersAndUnconfirmedClose) {
   });
   Flow& flood = add_flow(kFromC, 2000);
   open_incident();
-  run_for(15s);
+  run_for(25s);  // The first order is the renewal.
   EXPECT_GT(unanswered_orders.get_increase(), 0);
   flood.pps = 0;
   ASSERT_TRUE(close_incident());

@@ -29,23 +29,35 @@ void claim_link(wire::QueryAnswer& answer, const std::string& name, Asn peer, si
   for (const Direction direction : kDirections) claim_all_samples(link, direction, sample_count);
 }
 
-TEST_F(IncidentTest, ReentryIsReportedButNotLimited) {
+TEST_F(IncidentTest, ReentryIsLabelledAndHasNoShareOfItsOwn) {
   add_flow(kFromD, 200);
   start_alliance();
   add_flow(kFromCViaD, 4000);
   open_incident();
   run_for(100ms);
-  expect_limits_throughout({"c-edge"}, 40s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 40s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_NEAR(get_view().findings.ingress(0).share(), 4000.0 / 4200, 0.05);
   EXPECT_EQ(get_links(get_view().findings.reentries()), Names{"d-edge"});
+}
+
+TEST_F(IncidentTest, LimitOfReentryEndsOnceFirstEntryIsLimited) {
+  const Flow& legitimate = add_flow(kFromD, 200);
+  start_alliance();
+  add_flow(kFromCViaD, 4000);
+  open_incident();
+  run_for(1s);
+  EXPECT_NEAR(measure_delivered_pps(legitimate, 69s), 200, 10);
+  expect_limits_throughout({"c-edge"}, 30s);
 }
 
 TEST_F(IncidentTest, ReentryAtSameMemberIsOrderedByTtl) {
   start_alliance();
   add_flow({"b-edge2", "b-c", "c-edge", "b-edge", "a-b", "a-victim"}, 3000);
   open_incident();
-  run_for(100ms);
-  expect_limits_throughout({"b-edge2"}, 15s);
+  run_for(15s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge2"});
+  EXPECT_EQ(get_links(get_view().findings.reentries()), Names{"b-edge"});
 }
 
 TEST_F(IncidentTest, ReentryIsLimitedIfFirstEntryDeclines) {
@@ -71,12 +83,14 @@ TEST_F(IncidentTest, ReentryIsReleasedWhenFirstEntryAnswers) {
   run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"d-edge"});
   start_managers('c');
-  run_for(25s);
+  run_for(5s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 55s);
+  run_for(15s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
-TEST_F(IncidentTest, ExitLinkOfVictimMemberDoesNotSetItsBaseline) {
+TEST_F(IncidentTest, FindsOwnEntryThatIsSampledOnlyOnItsExitLink) {
   add_flow(kFromB, 200);
   start_alliance();
   kill_probe("a-victim@a");
@@ -85,7 +99,8 @@ TEST_F(IncidentTest, ExitLinkOfVictimMemberDoesNotSetItsBaseline) {
   open_incident();
   run_for(1s);
   start_probe("a-victim@a");
-  expect_limits_throughout({"a-edge"}, 20s);
+  expect_limits_throughout({"a-edge", "d-edge"}, 20s);
+  EXPECT_EQ(get_named_links(), Names{"a-edge"});
 }
 
 TEST_F(IncidentTest, FindsEntryBehindUnprobedMember) {
@@ -213,7 +228,9 @@ TEST_F(IncidentTest, FallbackFollowsGracePeriodAndIsReleased) {
   EXPECT_THAT(get_named_links(), IsEmpty());
 
   start_managers('c');
-  run_for(25s);
+  run_for(5s);
+  expect_limits_throughout({"b-c", "c-edge"}, 55s);
+  run_for(15s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
   EXPECT_THAT(get_view().findings.boundaries(), IsEmpty());
 }
@@ -262,7 +279,7 @@ TEST_F(IncidentTest, MemberThatClaimsEverythingChangesNoOtherLimit) {
   EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"}));
 }
 
-TEST_F(IncidentTest, InventedFirstEntryDelaysLimitsOnlyBriefly) {
+TEST_F(IncidentTest, InventedFirstEntryDoesNotDelayLimits) {
   add_flow(kFromD2, 200);
   start_alliance();
   edit_answers('c', [](wire::QueryAnswer& answer, size_t sample_count) {
@@ -271,7 +288,7 @@ TEST_F(IncidentTest, InventedFirstEntryDelaysLimitsOnlyBriefly) {
   });
   const Flow& flood = add_flow(kFromB, 5000);
   open_incident();
-  run_for(8s);
+  run_for(100ms);
   expect_limits_throughout({"b-edge"}, 20s);
   EXPECT_LT(measure_delivered_pps(flood, 2s), 50);
 }

@@ -9,7 +9,7 @@ class HiddenEntryTest : public IncidentTest {
   // The victim is multihomed, so other members share samples only of limited links.
   HiddenEntryTest() { prefixes_of_d_ = {"198.18.0.0/24"}; }
 
-  // Each limit passes 1 pps, which is too little to confirm a link.
+  // Each limit passes only its link's ceiling.
   void open_strict_incident() {
     Alert alert = make_alert();
     alert.tolerated_rate = PacketRate{0};
@@ -26,7 +26,15 @@ class HiddenEntryTest : public IncidentTest {
     ASSERT_EQ(get_limited_links(), Names{"b-c"});
   }
 
-  // The round after this one is due in 4 s.
+  // Afterwards, only link samples can show an entry.
+  void place_fallback_without_victim_probes() {
+    place_fallback();
+    for (const char* end : {"a-victim@a", "a-edge@a", "a-edge2@a", "a-b@a", "a-d@a"}) {
+      kill_probe(end);
+    }
+    run_for(10s);
+  }
+
   void run_until_round_ends() {
     const uint64_t round_count = get_view().findings.round_count();
     while (get_view().findings.round_count() == round_count) run_for(10ms);
@@ -39,7 +47,8 @@ TEST_F(HiddenEntryTest, FallbackMovesToEntryThatBecomesReachable) {
   start_managers('c');
   run_for(7s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
-  run_for(10s);
+  expect_limits_throughout({"b-c", "c-edge"}, 50s);
+  run_for(20s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
@@ -58,8 +67,9 @@ TEST_F(HiddenEntryTest, StatusQueryDetectsRecoveredProbe) {
   run_for(30s);
   run_until_round_ends();
   const uint64_t round_count = get_view().findings.round_count();
-  run_for(3500ms);
-  EXPECT_EQ(get_view().findings.round_count(), round_count);
+  run_for(20s);
+  // The victim's samples and the link's each get one round in 4 s.
+  EXPECT_LE(get_view().findings.round_count(), round_count + 10);
   run_until_round_ends();
   start_probe("c-edge@c");
   run_for(3500ms);
@@ -85,22 +95,7 @@ TEST_F(HiddenEntryTest, UnansweredLinkSampleRequestDoesNotDelayUploads) {
 }
 
 TEST_F(HiddenEntryTest, EntryIsFoundWhileVictimTakesNoSamples) {
-  place_fallback();
-  for (const char* end : {"a-victim@a", "a-edge@a", "a-edge2@a", "a-b@a", "a-d@a"}) kill_probe(end);
-  start_managers('c');
-  run_for(7s);
-  EXPECT_EQ(get_named_links(), Names{"c-edge"});
-}
-
-TEST_F(HiddenEntryTest, SuspectIsSampledIfVictimHasTooFewSamples) {
-  prefixes_of_d_.clear();
-  start_alliance();
-  kill_managers('c');
-  add_flow(kFromC, 1000);
-  open_incident();
-  run_for(1s);
-  for (const char* end : {"a-victim@a", "a-edge@a", "a-edge2@a", "a-b@a", "a-d@a"}) kill_probe(end);
-  run_for(5s);
+  place_fallback_without_victim_probes();
   start_managers('c');
   run_for(7s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
@@ -117,7 +112,7 @@ TEST_F(HiddenEntryTest, NewDriverFindsHiddenEntryInItsFirstRounds) {
 
 TEST_F(HiddenEntryTest, FallbackStaysIfItsMemberSharesNoSamples) {
   policies_['b'].defaults.share_samples = false;
-  place_fallback();
+  place_fallback_without_victim_probes();
   start_managers('c');
   expect_limits_throughout({"b-c"}, 20s);
 }
@@ -131,7 +126,7 @@ TEST_F(HiddenEntryTest, FallbackWithoutProbePassesEnoughToConfirmEntry) {
 }
 
 TEST_F(HiddenEntryTest, SamplesWithLargeTimeErrorAreNotUsed) {
-  place_fallback();
+  place_fallback_without_victim_probes();
   edit_answers('b', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
     if (answer.has_link_samples()) answer.mutable_link_samples()->set_window_before_ms(9000);
   });
@@ -152,7 +147,7 @@ TEST_F(HiddenEntryTest, OwnInboundLinkIsSampledIfVictimSamplesOnlyDetour) {
 TEST_F(HiddenEntryTest, SoleProtectorSamplesHiddenLinkItself) {
   prefixes_of_d_.clear();
   policies_['b'].defaults.share_samples = false;
-  place_fallback();
+  place_fallback_without_victim_probes();
   start_managers('c');
   run_for(7s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
@@ -166,14 +161,16 @@ TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {
   run_for(90s);
   ASSERT_EQ(get_limited_links(), Names{"d-edge"});
   start_managers('c');
-  run_for(20s);
+  run_for(7s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+  run_for(70s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(HiddenEntryTest, LinkSamplesOfLegitimateTrafficPlaceNoLimit) {
   add_flow(kFromD, 200);
-  place_fallback();
+  place_fallback_without_victim_probes();
   SampleSet legitimate_samples;
   size_t edit_count = 0;
   edit_answers('b', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {

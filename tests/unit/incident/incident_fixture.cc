@@ -58,7 +58,29 @@ void IncidentTest::start_alliance() {
     start_managers(member);
   }
   traffic_.start_flows();
+  if (spdlog::should_log(spdlog::level::debug)) log_state(0);
   run_for(8s);
+}
+
+void IncidentTest::log_state(int second) {
+  loop_.post_after(1s, [this, second] { log_state(second + 1); });
+  for (const Rule& rule : get_rules()) {
+    spdlog::debug("{} s: rule on {}: {}, {} pps of {}", second, rule.match.link, rule.match.filter,
+                  rule.rate.pps, get_total_rate(rule.rate, rule.classes).pps);
+  }
+  const auto manager = managers_.lower_bound(make_node('a', Role::kManager, "0"));
+  const auto view = manager->second->manager->get_incidents().get_incident(id_);
+  if (!view) return;
+  const wire::IncidentFindings& findings = view->findings;
+  for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries(),
+                              &findings.minor_entries(), &findings.undecided_entries()}) {
+    for (const auto& entry : *entries) {
+      spdlog::debug("{} s: round {}: {} is {} ({}), {} matches, {:.0f} pps, ceiling {:.0f}", second,
+                    findings.round_count(), entry.link(), to_string(entry.verdict()),
+                    to_string(entry.reason()), entry.match_count(), entry.offered_pps(),
+                    entry.ceiling_pps());
+    }
+  }
 }
 
 std::vector<Link> IncidentTest::build_links(char member) const {

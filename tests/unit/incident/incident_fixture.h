@@ -124,6 +124,8 @@ class IncidentTest : public testing::Test {
   std::vector<Link> build_links(char member) const;
   void add_node(const NodeId& node);
   void disconnect_node(const NodeId& node);
+  // With SPDLOG_LEVEL=debug, logs the rules and verdicts every simulated second.
+  void log_state(int second);
 
   std::shared_ptr<const Roster> roster_;
   std::set<NodeId> nodes_;

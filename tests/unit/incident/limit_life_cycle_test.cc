@@ -21,19 +21,20 @@ TEST_F(LimitLifeCycleTest, OwnFloodBelowFirstEntryLimitStaysLimitedAcrossTakeove
 }
 
 TEST_F(LimitLifeCycleTest, LimitEndsOneHoldTimeAfterOwnFlood) {
-  min_rate_ = {100};
+  add_flow(kFromD, 100);
   start_alliance();
   add_flow(kFromCViaD, 1000);
   Flow& own_flood = add_flow(kFromD, 500);
   open_incident();
   run_for(10s);
   own_flood.pps = 0;
-  expect_limits_throughout({"c-edge", "d-edge"}, 55s);
-  run_for(20s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 60s);
+  run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(LimitLifeCycleTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
+  add_flow(kFromD, 100);
   start_alliance();
   Flow& own_flood = add_flow(kFromD, 1000);
   open_incident();
@@ -42,12 +43,13 @@ TEST_F(LimitLifeCycleTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
   add_flow(kFromCViaD, 1000);
   run_for(10s);
   kill_manager('a', 0);
-  expect_limits_throughout({"c-edge", "d-edge"}, 45s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 50s);
   run_for(15s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(LimitLifeCycleTest, LimitIsHeldAfterLimitedEntryStartsDetour) {
+  add_flow(kFromD, 100);
   start_alliance();
   Flow& own_flood = add_flow(kFromD, 2000);
   Flow& moving_flood = add_flow(kFromC, 2000);
@@ -55,8 +57,8 @@ TEST_F(LimitLifeCycleTest, LimitIsHeldAfterLimitedEntryStartsDetour) {
   run_for(30s);
   own_flood.pps = 0;
   moving_flood.path = kFromCViaD;
-  expect_limits_throughout({"c-edge", "d-edge"}, 55s);
-  run_for(20s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 60s);
+  run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
@@ -129,7 +131,7 @@ TEST_F(LimitLifeCycleTest, CopiesThatDoNotFollowExitRateAreLimited) {
 }
 
 TEST_F(LimitLifeCycleTest, CopiesAmongManyLegitimatePacketsAreLimited) {
-  add_flow(kFromC, 450).spec.destination_port = 443;
+  add_flow(kFromC, 250).spec.destination_port = 443;
   start_alliance();
   add_flow(kFromC, 3000).has_identical_packets = true;
   open_incident();
@@ -149,13 +151,14 @@ TEST_F(LimitLifeCycleTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
-TEST_F(LimitLifeCycleTest, RemainderOfLimitThatDefaultPolicyRaisedIsNoExcess) {
+TEST_F(LimitLifeCycleTest, ReentryStaysLimitedWhileRemainderExceedsItsCeiling) {
   min_rate_ = {100};
   start_alliance();
   add_flow(kFromCViaD, 500);
   open_incident();
   run_for(1s);
-  expect_limits_throughout({"c-edge"}, 20s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 90s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
 TEST_F(LimitLifeCycleTest, HoldTimeStartsWhenProbeOutageEnds) {
@@ -184,6 +187,8 @@ TEST_F(LimitLifeCycleTest, IdleEntryKeepsItsShareOfToleratedRate) {
   run_for(30s);
   double total_pps = 0;
   for (const Rule& rule : get_rules()) total_pps += rule.rate.pps;
+  const wire::IncidentFindings findings = get_view().findings;
+  for (const auto& entry : findings.ingress()) total_pps -= entry.ceiling_pps();
   EXPECT_NEAR(total_pps, 200, 2);
 }
 

@@ -38,7 +38,7 @@ TEST_F(IncidentTest, LimitsHoldForMinutesAndSpareLegitimateLinks) {
 
   const wire::IncidentFindings findings = get_view().findings;
   ASSERT_EQ(get_links(findings.ingress()), (Names{"c-edge", "d-edge"}));
-  EXPECT_NEAR(findings.ingress(0).share(), 0.75, 0.03);
+  EXPECT_NEAR(findings.ingress(0).share(), 3000.0 / 4404, 0.03);
   EXPECT_EQ(large_legitimate.dropped_count + noisy_legitimate.dropped_count, 0);
   EXPECT_LT(findings.round_count(), 65);
   EXPECT_LT(findings.used_sample_count(), 40'000);
@@ -59,8 +59,9 @@ TEST_F(IncidentTest, LegitimateLinkWithoutHistoryIsNotLimited) {
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
-TEST_F(IncidentTest, KnownBaselinesExposeSmallEntryWithoutHistory) {
-  add_flow(kFromD, 500);
+TEST_F(IncidentTest, HandshakesExposeSmallEntryWithoutHistory) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 500);
   start_alliance();
   add_flow(kFromB, 5000);
   add_flow(kFromC, 600);
@@ -72,23 +73,25 @@ TEST_F(IncidentTest, KnownBaselinesExposeSmallEntryWithoutHistory) {
   expect_limits_throughout({"b-edge", "c-edge"}, 70s);
 }
 
-TEST_F(IncidentTest, LimitIsBaselinePlusFairShare) {
+TEST_F(IncidentTest, LimitByRatesIsCeilingPlusProportionalShare) {
   add_flow(kFromC, 300);
   start_alliance();
   add_flow(kFromC, 6000);
   const Flow& small_flood = add_flow(kFromD, 2000);
   open_incident();
   run_for(5s);
-  EXPECT_NEAR(measure_delivered_pps(small_flood, 5s), 0.005 * 8300 / 2, 5);
+  const wire::IncidentFindings findings = get_view().findings;
+  ASSERT_EQ(findings.ingress_size(), 2);
+  const double busy_ceiling_pps = findings.ingress(0).ceiling_pps();
+  const double idle_ceiling_pps = findings.ingress(1).ceiling_pps();
+  EXPECT_EQ(findings.ingress(0).reason(), wire::VERDICT_REASON_ABOVE_CEILING);
+  EXPECT_NEAR(busy_ceiling_pps, 700, 100);
+  EXPECT_NEAR(measure_delivered_pps(small_flood, 5s), idle_ceiling_pps + 0.005 * 2000, 5);
 
-  ASSERT_TRUE(wait_for_change([&](auto on_done) {
-    get_service(1).set_tolerated_rate(id_, {1000}, "test", std::move(on_done));
-  }));
+  set_tolerated_pps(1000, 1);
   run_for(3s);
-  const std::vector<Rule> rules = get_rules();
-  ASSERT_EQ(rules.size(), 2);
-  EXPECT_NEAR(rules[0].rate.pps, 300 + 500, 40);
-  EXPECT_EQ(rules[1].rate.pps, 500);
+  EXPECT_NEAR(get_rule("c-edge").rate.pps, busy_ceiling_pps + 1000 * 6300.0 / 8300, 40);
+  EXPECT_NEAR(get_rule("d-edge").rate.pps, idle_ceiling_pps + 1000 * 2000.0 / 8300, 15);
 }
 
 TEST_F(IncidentTest, LimitCoversPulsesAndEndsAfterFlood) {
@@ -104,7 +107,7 @@ TEST_F(IncidentTest, LimitCoversPulsesAndEndsAfterFlood) {
     expect_limits_throughout({"c-edge"}, 3s);
   }
   flood.pps = 0;
-  expect_limits_throughout({"c-edge"}, 55s);
+  expect_limits_throughout({"c-edge"}, 60s);
   run_for(10s);
   EXPECT_THAT(get_limited_links(), IsEmpty());
   EXPECT_THAT(get_view().findings.limits(), IsEmpty());
@@ -125,25 +128,19 @@ TEST_F(IncidentTest, FollowsFloodThatMoves) {
   flood.path = kFromD;
   run_for(1500ms);
   EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
-  run_for(65s);
+  run_for(68500ms);
   EXPECT_EQ(get_limited_links(), Names{"d-edge"});
-  EXPECT_GT(get_view().findings.ingress(0).share(), 0.97);
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
-TEST_F(IncidentTest, NarrowedRuleWidensWhenFloodChangesPort) {
+TEST_F(IncidentTest, RuleIsNotNarrowedWithoutProfile) {
   start_alliance();
   Flow& flood = add_flow(kFromC, 3000);
   open_incident();
   run_for(10s);
-  ASSERT_EQ(get_rules().size(), 1);
-  EXPECT_EQ(get_rules()[0].match.filter.destination_port, 80);
-  EXPECT_EQ(get_rules()[0].match.filter.source_port, std::nullopt);
-
+  EXPECT_EQ(get_rule("c-edge").match.filter, make_alert().filter);
   flood.spec.destination_port = 443;
-  run_for(2s);
-  EXPECT_LT(measure_delivered_pps(flood, 3s), 30);
-  ASSERT_EQ(get_rules().size(), 1);
-  EXPECT_EQ(get_rules()[0].match.filter, make_alert().filter);
+  EXPECT_LT(measure_delivered_pps(flood, 3s), 1.1 * get_rule("c-edge").rate.pps);
 }
 
 TEST_F(IncidentTest, LimitsFloodOfIdenticalPackets) {
@@ -191,18 +188,18 @@ TEST_F(IncidentTest, FalseAlertSparesLargeTrafficWithShortHistory) {
   }
 }
 
-TEST_F(IncidentTest, LimitsFloodThatIsOlderThanAllProbes) {
+TEST_F(IncidentTest, HandshakesExposeFloodThatIsOlderThanAllProbes) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 300);
   add_flow(kFromC, 3000);
   start_alliance();
-  Alert alert = make_alert();
-  alert.observed_rate = PacketRate{3500};
-  open_incident(alert);
-  expect_limits_throughout({}, 3s);
-  run_for(2s);
+  open_incident();
+  run_for(100ms);
   expect_limits_throughout({"c-edge"}, 130s);
+  EXPECT_EQ(get_view().findings.ingress(0).reason(), wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE);
 }
 
-TEST_F(IncidentTest, ObservedAndToleratedRatesOverruleLongSteadyHistory) {
+TEST_F(IncidentTest, ObservedAndToleratedRatesDoNotOverruleCeiling) {
   add_flow(kFromC, 500);
   start_alliance();
   run_for(70s);
@@ -212,12 +209,12 @@ TEST_F(IncidentTest, ObservedAndToleratedRatesOverruleLongSteadyHistory) {
   expect_limits_throughout({}, 3s);
   alert.tolerated_rate = PacketRate{0};
   ASSERT_TRUE(submit_alert(alert));
-  run_for(5s);
-  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
-  EXPECT_EQ(get_rules()[0].rate, PacketRate{1});
+  expect_limits_throughout({}, 10s);
+  EXPECT_EQ(get_view().findings.minor_entries().at(0).reason(),
+            wire::VERDICT_REASON_WITHIN_CEILING);
 }
 
-TEST_F(IncidentTest, LateAlertFindsOnsetShortlyAfterProbesStarted) {
+TEST_F(IncidentTest, LateAlertFindsFloodThatBeganShortlyAfterProbesStarted) {
   add_flow(kFromD, 50);
   start_alliance();
   add_flow(kFromC, 1000);
@@ -249,7 +246,7 @@ TEST_F(IncidentTest, AlertMayPrecedeFlood) {
   expect_limits_throughout({"c-edge"}, 20s);
 }
 
-TEST_F(IncidentTest, EarlierFloodOnNeighborHostIsNotBaseline) {
+TEST_F(IncidentTest, EarlierFloodOnNeighborHostDoesNotRaiseCeiling) {
   add_flow(kFromC, 100);
   start_alliance();
   add_flow(kFromC, 8000, "198.18.0.2");

@@ -1,4 +1,4 @@
-// False rates and samples from member c must not limit legitimate traffic in another network.
+// False rates and samples from member c must not change a verdict or a rule in another network.
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -8,46 +8,13 @@ class MisbehavingMemberTest : public IncidentTest {
  protected:
   static constexpr uint16_t kLegitimatePort = 8443;
 
-  static wire::RateReport& add_edge_link(wire::QueryAnswer& answer, int index, double pps) {
-    wire::LinkResult& link = *answer.add_links();
-    link.set_link(fmt::format("c-invented{}", index));
-    link.set_kind(wire::LINK_KIND_EXTERNAL);
-    wire::DirectionResult& result = *link.add_results();
-    result.set_direction(wire::DIRECTION_IN);
-    wire::RateReport& rates = *result.mutable_rates();
-    rates.set_offered_pps(pps);
-    rates.set_peak_pps(pps);
-    rates.set_observed_packet_count(2 * pps);
-    rates.set_is_exact(true);
-    return rates;
-  }
-
-  void restart_probes(const Names& ends) {
-    for (const std::string& end : ends) {
-      kill_probe(end);
-      start_probe(end);
-    }
-  }
-
-  // Member c reports a rise from 0 to `pps` at `onset`.
-  void invent_rise(TimePoint onset, double pps) {
-    edit_answers('c', [this, onset, pps](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-      wire::RateReport& rates = add_edge_link(answer, 0, pps);
-      rates.set_baseline_pps(pps);
-      rates.set_onset_age_ms(to_milliseconds(loop_.now() - onset));
-    });
-  }
-
-  // Member c reports a hidden flood and returns `link_samples_` as its samples.
+  // The victim samples member c's reentry, and c returns `link_samples_` for it.
   void substitute_link_samples() {
+    add_flow({"b-edge", "b-edge2", "c-edge", "b-c", "a-b", "a-victim"}, 5000);
     edit_answers('c', [this](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-      if (answer.has_link_samples()) {
-        *answer.mutable_link_samples() = link_samples_.encode_batch(loop_.now());
-        ++substitution_count_;
-      } else {
-        answer.clear_links();
-        add_edge_link(answer, 0, 5000).set_baseline_pps(0);
-      }
+      if (!answer.has_link_samples()) return;
+      *answer.mutable_link_samples() = link_samples_.encode_batch(loop_.now());
+      ++substitution_count_;
     });
   }
 
@@ -64,86 +31,17 @@ class MisbehavingMemberTest : public IncidentTest {
   size_t substitution_count_ = 0;
 };
 
-TEST_F(MisbehavingMemberTest, LegitimateRiseDoesNotCorroborateInventedOnset) {
-  start_alliance();
-  add_flow(kFromD2, 200);
-  run_for(40s);
-  edit_answers('c', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-    for (int index = 0; index < 10; ++index) {
-      wire::RateReport& rates = add_edge_link(answer, index, 200);
-      rates.set_baseline_pps(200);
-      rates.set_onset_age_ms(600'000);
-    }
-  });
-  add_flow(kFromB, 5000);
-  open_incident();
-  run_for(3s);
-  expect_limits_throughout({"b-edge"}, 10s);
-}
-
-TEST_F(MisbehavingMemberTest, InventedOnsetDoesNotOverrideRiseAtOtherMembers) {
-  add_flow(kFromD2, 400);
-  start_alliance();
-  run_for(20s);
-  add_flow(kFromB, 2000);
-  run_for(3s);
-  kill_probe("a-victim@a");
-  start_probe("a-victim@a");
-  edit_answers('c', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-    wire::RateReport& rates = add_edge_link(answer, 0, 0);
-    rates.set_peak_pps(10'000);
-    rates.set_onset_age_ms(600'000);
-  });
-  open_incident();
-  run_for(3s);
-  expect_limits_throughout({"b-edge"}, 10s);
-}
-
-TEST_F(MisbehavingMemberTest, OnsetBeforeAllHistoriesDoesNotLimitSteadyLink) {
-  add_flow(kFromD2, 400);
-  start_alliance();
-  run_for(100s);
-  kill_probe("a-victim@a");
-  start_probe("a-victim@a");
-  run_for(20s);
-  edit_answers('c', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-    add_edge_link(answer, 0, 400).set_onset_age_ms(3'600'000);
-  });
-  open_incident();
-  expect_limits_throughout({}, 10s);
-  kill_manager('a', 0);
-  expect_limits_throughout({}, 10s);
-}
-
-TEST_F(MisbehavingMemberTest, InventedEarlierStageDoesNotLimitSteadyLink) {
-  add_flow(kFromD2, 400);
-  start_alliance();
-  run_for(60s);
-  add_flow(kFromB, 2000);
-  open_incident();
-  run_for(3s);
-  size_t answer_count = 0;
-  edit_answers('c', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-    if (answer_count++ > 0) return;
-    wire::RateReport& rates = add_edge_link(answer, 0, 0);
-    rates.set_baseline_pps(700);
-    rates.set_onset_age_ms(110'000);
-  });
-  expect_limits_throughout({"b-edge"}, 30s);
-  EXPECT_GT(answer_count, 1);
-}
-
 TEST_F(MisbehavingMemberTest, LinkSamplesDoNotWidenRuleAtOtherMember) {
-  add_flow(kFromD, 100).spec.destination_port = kLegitimatePort;
+  const Flow& legitimate = add_flow(kFromD, 100);
+  legitimate.spec.destination_port = kLegitimatePort;
   start_alliance();
   add_flow(kFromD, 5000);
-  open_incident();
-  run_for(5s);
-  ASSERT_TRUE(get_rules().at(0).match.filter.destination_port);
   substitute_link_samples();
-  for (int step = 0; step < 30; ++step) link_samples_ = capture_legitimate_samples();
+  open_incident();
+  for (int step = 0; step < 40; ++step) link_samples_ = capture_legitimate_samples();
   EXPECT_GT(substitution_count_, 0);
-  EXPECT_TRUE(get_rules().at(0).match.filter.destination_port);
+  EXPECT_EQ(get_rule("d-edge").match.filter.destination_port, 80);
+  EXPECT_EQ(legitimate.dropped_count, 0);
 }
 
 TEST_F(MisbehavingMemberTest, OldLinkSamplesDoNotNameLinkByItsPeakRate) {
@@ -154,68 +52,70 @@ TEST_F(MisbehavingMemberTest, OldLinkSamplesDoNotNameLinkByItsPeakRate) {
   run_for(2s);
   legitimate.pps = 100;
   run_for(25s);
-  add_flow(kFromC, 5000);
   substitute_link_samples();
   open_incident();
   for (int step = 0; step < 8; ++step) {
     SampleSet samples = capture_legitimate_samples();
-    expect_limits_throughout({}, 1s);
+    expect_limits_throughout({"b-edge", "c-edge"}, 1s);
     link_samples_ = std::move(samples);
   }
   EXPECT_GT(substitution_count_, 0);
 }
 
-TEST_F(MisbehavingMemberTest, InventedOnsetDoesNotLimitLinkWithShortHistory) {
-  add_flow(kFromD2, 400);
-  start_alliance();
-  invent_rise(loop_.now() - 60s, 4000);
-  open_incident();
-  expect_limits_throughout({}, 10s);
-  add_flow(kFromB, 3000);
-  run_for(3s);
-  expect_limits_throughout({"b-edge"}, 10s);
-}
+struct FalseCounts {
+  double rate_factor = 1;
+  double ceiling_factor = 1;
+};
 
-TEST_F(MisbehavingMemberTest, InventedStageDoesNotLimitLinkThatDoubledEarlier) {
-  add_flow(kFromD, 100);
-  start_alliance();
-  invent_rise(loop_.now(), 1100);
-  add_flow(kFromD2, 500);
-  run_for(20s);
-  restart_probes({"a-victim@a", "a-d@a"});
+class FalseCountTest : public IncidentTest,
+                       public testing::WithParamInterface<std::tuple<FalseCounts, bool>> {
+ protected:
+  // Member c has a real flood, so its counts are used.
+  void open_incident_with_false_counts() {
+    const auto [counts, are_answers_visible] = GetParam();
+    traffic_.are_answers_visible = are_answers_visible;
+    add_clients(kFromD2, 400);
+    start_alliance();
+    edit_answers('c', [counts = counts](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+      const auto scale_rates = [&](wire::RateReport& rates) {
+        rates.set_offered_pps(rates.offered_pps() * counts.rate_factor);
+        rates.set_peak_pps(rates.peak_pps() * counts.rate_factor);
+        rates.set_ceiling_pps(rates.ceiling_pps() * counts.ceiling_factor);
+      };
+      for (wire::LinkResult& link : *answer.mutable_links()) {
+        for (wire::DirectionResult& result : *link.mutable_results()) {
+          scale_rates(*result.mutable_rates());
+          std::ranges::for_each(*result.mutable_further_rates(), scale_rates);
+        }
+      }
+    });
+    add_flow(kFromC, 2000);
+    flood_ = &add_flow(kFromB, 3000);
+    open_incident();
+  }
+
+  const Flow* flood_ = nullptr;
+};
+
+TEST_P(FalseCountTest, ChangesNoVerdictOfOtherMembers) {
+  open_incident_with_false_counts();
   run_for(10s);
-  add_flow(kFromB, 3000);
-  open_incident();
-  run_for(3s);
-  expect_limits_throughout({"b-edge"}, 10s);
-}
-
-TEST_F(MisbehavingMemberTest, InventedBaselineDoesNotPreventLimits) {
-  unprobed_ends_ = {"a-victim@a"};
-  add_flow(kFromD2, 400);
-  start_alliance();
-  edit_answers('c', [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
-    add_edge_link(answer, 0, 1e6).set_baseline_pps(1e6);
-    add_edge_link(answer, 1, 1).set_baseline_pps(1e6);
-  });
-  add_flow(kFromB, 3000);
-  open_incident();
-  run_for(1s);
-  expect_limits_throughout({"b-edge"}, 80s);
-}
-
-TEST_F(MisbehavingMemberTest, InventedLateOnsetDoesNotPreventLimits) {
-  add_flow(kFromD2, 400);
-  start_alliance();
-  add_flow(kFromB, 3000);
+  add_flow(kFromD, 300);
   run_for(5s);
-  restart_probes({"a-victim@a", "a-b@a"});
-  run_for(20s);
-  invent_rise(loop_.now(), 1e6);
-  open_incident();
-  run_for(3s);
-  expect_limits_throughout({"b-edge"}, 10s);
+  for (int second = 0; second < 70; ++second) {
+    Names limited_links = get_limited_links();
+    limited_links.erase("c-edge");
+    ASSERT_EQ(limited_links, (Names{"b-edge", "d-edge"})) << "after " << second << " s";
+    ASSERT_LT(measure_delivered_pps(*flood_, 1s), 60) << "after " << second << " s";
+  }
+  EXPECT_THAT(get_named_links(), testing::IsSupersetOf({"b-edge", "d-edge"}));
+  EXPECT_THAT(get_links(get_view().findings.minor_entries()), testing::Contains("d-edge2"));
 }
+
+INSTANTIATE_TEST_SUITE_P(Member, FalseCountTest,
+                         testing::Combine(testing::Values(FalseCounts{0, 0}, FalseCounts{1e5, 1},
+                                                          FalseCounts{1, 1e6}),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace bifrost

@@ -36,15 +36,17 @@ TEST_F(IncidentTest, TransitOverUnobservedMemberLinkNamesNoOutboundLink) {
   expect_limits_throughout({}, 10s);
 }
 
-TEST_F(IncidentTest, LegitimateTransitOfNamedEntryCountsTowardDoublingOutboundLink) {
+TEST_F(IncidentTest, OutboundLimitLeavesRoomForClientsInTransit) {
+  traffic_.are_answers_visible = true;
   unprobed_ends_ = {"b-edge@b"};
-  add_flow(kFromC, 500);
+  const Flow& clients = add_clients(kFromC, 500);
   start_alliance();
   add_flow(kFromC, 3000);
   add_flow(kFromB, 950);
   open_incident();
   run_for(10s);
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge"}));
+  EXPECT_GT(measure_success_fraction(clients, 10s), 0.95);
 }
 
 TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopies) {
@@ -60,22 +62,21 @@ TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopie
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge", "d-edge"}));
 }
 
-TEST_F(IncidentTest, UnprobedEntryIsFoundIfItsPacketsReturnOnLimitedLinkOfItsMember) {
+TEST_F(IncidentTest, FloodStaysLimitedIfItMovesBehindItsLimitedLink) {
   has_third_edge_at_d_ = true;
   unprobed_ends_ = {"d-edge3@d"};
   start_alliance();
   Flow& flood = add_flow(kFromD, 1000);
-  Alert alert = make_alert();
-  alert.tolerated_rate = PacketRate{0};
-  open_incident(alert);
+  open_incident();
   run_for(5s);
   ASSERT_EQ(get_limited_links(), Names{"d-edge"});
   flood.path = {"d-edge3", "d-edge2", "d-edge", "a-d", "a-victim"};
-  run_for(10s);
+  EXPECT_LT(measure_delivered_pps(flood, 130s), 30);
   EXPECT_TRUE(get_limited_links().contains("d-edge2"));
 }
 
-class OutboundBaselineBoundTest : public IncidentTest {
+// The destination's ceiling stands in for that of the restarted probe.
+class OutboundEntryWithoutCeilingTest : public IncidentTest {
  protected:
   void restart_outbound_probe_during_incident() {
     unprobed_ends_ = {"b-edge@b"};
@@ -89,17 +90,17 @@ class OutboundBaselineBoundTest : public IncidentTest {
   }
 };
 
-TEST_F(OutboundBaselineBoundTest, FloodInTransitDoesNotRaiseBaselineBoundOfOutboundEntry) {
+TEST_F(OutboundEntryWithoutCeilingTest, IsLimitedBesideFloodInTransit) {
   restart_outbound_probe_during_incident();
   add_flow(kFromC, 3000);
-  add_flow(kFromB, 800);
+  add_flow(kFromB, 5000);
   run_for(10s);
   expect_limits_throughout({"a-b", "c-edge", "d-edge2"}, 80s);
 }
 
-TEST_F(OutboundBaselineBoundTest, FarEndBoundsBaselineOfOutboundEntryAfterManagersRestart) {
+TEST_F(OutboundEntryWithoutCeilingTest, StaysLimitedAfterManagersRestart) {
   restart_outbound_probe_during_incident();
-  Flow& flood = add_flow(kFromB, 800);
+  Flow& flood = add_flow(kFromB, 5000);
   run_for(10s);
   kill_managers('a');
   start_managers('a');

@@ -139,7 +139,7 @@ TEST_F(IncidentTest, RestartedReplicasRediscoverLeases) {
   start_managers('a');
   expect_limits_throughout({"c-edge"}, 130s);
   ASSERT_EQ(get_named_links(), Names{"c-edge"});
-  EXPECT_GT(get_view().findings.ingress(0).share(), 0.97);
+  EXPECT_NEAR(get_view().findings.ingress(0).share(), 3000.0 / 3300, 0.03);
 }
 
 TEST_F(IncidentTest, ReplicaWithOldDiskActsOnNewAlertsOnly) {

@@ -51,7 +51,7 @@ TEST_F(SampleStreamTest, UploadsAreUrgentWhileTrafficBypassesVictimProbes) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
-TEST_F(SampleStreamTest, SuspectKeepsOwnRoundsUrgentUntilVictimProbeReturns) {
+TEST_F(SampleStreamTest, UnsampledFloodKeepsOwnRoundsUrgentUntilVictimProbeReturns) {
   offline_member_count_ = 96;  // Steady rounds are 10 s apart.
   disable_link_samples();
   limit_flood_and_lose_probes();
@@ -93,11 +93,20 @@ TEST_F(SampleStreamTest, UploadsSupplyVectorWhileMeasurementIsPending) {
   EXPECT_EQ(submit_alert(alert).value().incident.filter.vector, wire::VECTOR_TCP_SYN);
 }
 
-TEST_F(SampleStreamTest, LinkSampleRequestsBackOffSlowly) {
-  disable_link_samples();
-  limit_flood_and_lose_probes();
+TEST_F(SampleStreamTest, LimitedFirstEntryIsNotSampled) {
   const CounterWatcher requests("incident_link_sample_requests_total");
+  limit_flood_and_lose_probes();
+  expect_limits_throughout({"d-edge"}, 20s);
+  EXPECT_EQ(requests.get_increase(), 0);
+}
+
+TEST_F(SampleStreamTest, LinkSampleRequestsBackOffSlowly) {
+  policies_['b'].defaults.allow_fallback = true;
+  start_alliance();
+  kill_managers('c');
   add_flow(kFromC, 2000);
+  const CounterWatcher requests("incident_link_sample_requests_total");
+  open_incident();
   for (int step = 0; step < 1000 && requests.get_increase() == 0; ++step) run_for(10ms);
   run_for(4s);
   EXPECT_GE(requests.get_increase(), 10);

@@ -90,10 +90,11 @@ TEST_F(IncidentTest, LateUploadNamesEntriesOfEndedFlood) {
   run_for(45s);
   open_incident();
   EXPECT_EQ(get_service().add_samples(id_, samples).value(), samples.samples.size());
-  expect_limits_throughout({}, 3s);
+  run_for(3s);
   ASSERT_EQ(get_named_links(), Names{"c-edge"});
-  EXPECT_GT(get_view().findings.ingress(0).share(), 0.95);
-  run_for(20s);
+  EXPECT_NEAR(get_view().findings.ingress(0).share(), 3000.0 / 3200, 0.03);
+  run_for(19s);  // 70 s after the flood.
+  EXPECT_THAT(get_limited_links(), IsEmpty());
   EXPECT_EQ(get_service().add_samples(id_, samples).value(), 0);
 }
 
@@ -126,7 +127,7 @@ TEST_F(IncidentTest, LateUploadNamesEntryForVictimWithoutProbes) {
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
-TEST_F(IncidentTest, SamplesFromBeforeOnsetDoNotDecideVector) {
+TEST_F(IncidentTest, SamplesFromBeforeFloodDoNotDecideVector) {
   add_flow(kFromD, 1000).spec.vector = wire::VECTOR_TCP_ACK;
   start_alliance();
   add_flow(kFromC, 3000);
@@ -136,7 +137,7 @@ TEST_F(IncidentTest, SamplesFromBeforeOnsetDoNotDecideVector) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(IncidentTest, UploadFromBeforeOnsetDoesNotDecideVector) {
+TEST_F(IncidentTest, UploadFromBeforeFloodDoesNotDecideVector) {
   add_flow(kFromD, 200).spec.vector = wire::VECTOR_TCP_ACK;
   start_alliance();
   open_incident({.filter = {make_alert().filter.destination}, .infers_vector = true});
