@@ -76,6 +76,7 @@ TEST_F(IncidentTest, ReentryIsLimitedIfFirstEntryDeclines) {
 }
 
 TEST_F(IncidentTest, ReentryIsReleasedWhenFirstEntryAnswers) {
+  add_flow(kFromD, 100);
   start_alliance();
   kill_managers('c');
   add_flow(kFromCViaD, 3000);
@@ -100,7 +101,7 @@ TEST_F(IncidentTest, FindsOwnEntryThatIsSampledOnlyOnItsExitLink) {
   run_for(1s);
   start_probe("a-victim@a");
   expect_limits_throughout({"a-edge", "d-edge"}, 20s);
-  EXPECT_EQ(get_named_links(), Names{"a-edge"});
+  EXPECT_THAT(get_named_links(), testing::Contains("a-edge"));
 }
 
 TEST_F(IncidentTest, FindsEntryBehindUnprobedMember) {

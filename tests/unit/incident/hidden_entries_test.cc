@@ -144,10 +144,9 @@ TEST_F(HiddenEntryTest, OwnInboundLinkIsSampledIfVictimSamplesOnlyDetour) {
   EXPECT_THAT(get_limited_links(), testing::Contains("c-edge"));
 }
 
-TEST_F(HiddenEntryTest, SoleProtectorSamplesHiddenLinkItself) {
-  prefixes_of_d_.clear();
+TEST_F(HiddenEntryTest, FallbackPassesEnoughToConfirmEntryIfItsMemberSharesNoSamples) {
   policies_['b'].defaults.share_samples = false;
-  place_fallback_without_victim_probes();
+  place_fallback();
   start_managers('c');
   run_for(7s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
@@ -169,7 +168,7 @@ TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {
 }
 
 TEST_F(HiddenEntryTest, LinkSamplesOfLegitimateTrafficPlaceNoLimit) {
-  add_flow(kFromD, 200);
+  add_flow(kFromD, 200).spec.destination_port = 443;
   place_fallback_without_victim_probes();
   SampleSet legitimate_samples;
   size_t edit_count = 0;
@@ -181,6 +180,8 @@ TEST_F(HiddenEntryTest, LinkSamplesOfLegitimateTrafficPlaceNoLimit) {
   start_managers('c');
   for (int step = 0; step < 40; ++step) {
     legitimate_samples = capture_delivered(500ms);
+    std::erase_if(legitimate_samples.samples,
+                  [](const Sample& sample) { return sample.input.get_destination_port() != 443; });
     ASSERT_EQ(get_limited_links(), Names{"b-c"});
   }
   EXPECT_GT(edit_count, 0);

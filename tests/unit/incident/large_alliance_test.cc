@@ -13,8 +13,7 @@ class LargeRoundTest : public testing::Test, private Requester {
   LargeRoundTest() {
     RoundRequest request{.filters = {{}}, .is_alliance_wide = true};
     for (uint32_t asn = 1; asn <= 1000; ++asn) request.members.insert({asn});
-    run_query_round(loop_, *this, request,
-                    std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}),
+    run_query_round(loop_, *this, request, std::make_shared<RoundResult>(Asn{1}, WeightedSamples{}),
                     [this](const RoundOutcome& outcome) { outcomes_.push_back(outcome); });
   }
 

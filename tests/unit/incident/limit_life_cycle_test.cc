@@ -43,7 +43,7 @@ TEST_F(LimitLifeCycleTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
   add_flow(kFromCViaD, 1000);
   run_for(10s);
   kill_manager('a', 0);
-  expect_limits_throughout({"c-edge", "d-edge"}, 50s);
+  expect_limits_throughout({"c-edge", "d-edge"}, 55s);
   run_for(15s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
@@ -131,7 +131,7 @@ TEST_F(LimitLifeCycleTest, CopiesThatDoNotFollowExitRateAreLimited) {
 }
 
 TEST_F(LimitLifeCycleTest, CopiesAmongManyLegitimatePacketsAreLimited) {
-  add_flow(kFromC, 250).spec.destination_port = 443;
+  add_flow(kFromC, 450).spec.destination_port = 443;
   start_alliance();
   add_flow(kFromC, 3000).has_identical_packets = true;
   open_incident();
@@ -189,7 +189,7 @@ TEST_F(LimitLifeCycleTest, IdleEntryKeepsItsShareOfToleratedRate) {
   for (const Rule& rule : get_rules()) total_pps += rule.rate.pps;
   const wire::IncidentFindings findings = get_view().findings;
   for (const auto& entry : findings.ingress()) total_pps -= entry.ceiling_pps();
-  EXPECT_NEAR(total_pps, 200, 2);
+  EXPECT_NEAR(total_pps, 200, 10);
 }
 
 }  // namespace

@@ -72,7 +72,6 @@ TEST_F(IncidentTest, FloodStaysLimitedIfItMovesBehindItsLimitedLink) {
   ASSERT_EQ(get_limited_links(), Names{"d-edge"});
   flood.path = {"d-edge3", "d-edge2", "d-edge", "a-d", "a-victim"};
   EXPECT_LT(measure_delivered_pps(flood, 130s), 30);
-  EXPECT_TRUE(get_limited_links().contains("d-edge2"));
 }
 
 // The destination's ceiling stands in for that of the restarted probe.

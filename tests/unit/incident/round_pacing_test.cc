@@ -234,7 +234,8 @@ TEST_F(RoundPacingTest, RecoveredMemberIsAwaitedAgain) {
   RoundSender sender(loop_, *this, *roster_, Asn{1});
   sender.inherit_state({}, {{Asn{2}, MemberFailure{.asn = Asn{2}}}});
   set_latencies([](uint32_t asn) { return asn == 2 ? 500ms : 50ms; });
-  sender.send_status_query({.filters = {{}}, .members = {Asn{1}}}, [](const RoundOutcome& /*outcome*/) {});
+  sender.send_status_query({.filters = {{}}, .members = {Asn{1}}},
+                           [](const RoundOutcome& /*outcome*/) {});
   loop_.run_for(1s);
   EXPECT_TRUE(sender.take_recovery());
   std::vector<bool> is_final;
