@@ -8,6 +8,8 @@ namespace {
 
 using Round = EvidenceWindow::Round;
 
+constexpr double kMinReentryFraction = 0.9;
+
 // The evidence test of P2, for subsets of a link's samples.
 class LinkConfirmer {
  public:
@@ -126,7 +128,14 @@ struct HandshakeCoverage {
         end = std::max(end, batch->samples[index].time);
       }
     }
-    if (known_count == 0) return;
+    if (known_count == 0) {
+      // The victim has stopped answering. Without that proof, a gap may hide the answers.
+      if (batches.empty() || batches.back()->unanswered_duration == Duration::zero()) return;
+      end = batches.back()->unanswered_end;
+      start = end - batches.back()->unanswered_duration;
+      known_fraction = 1;
+      return;
+    }
     double covered_count = 0;
     for (const WeightedSamples* batch : batches) {
       covered_count += static_cast<double>(std::ranges::count_if(
@@ -145,6 +154,7 @@ struct EntryCandidate {
   ConfirmedEntry entry;
   std::vector<uint64_t> input_hashes;
   double weight = 0;
+  size_t reentry_count = 0;
 };
 
 void add_attribution(const Round& round, const Attribution& attribution,
@@ -162,7 +172,7 @@ void add_attribution(const Round& round, const Attribution& attribution,
     GroupEvidence& group = candidate.entry.groups[*group_index];
     LinkTraffic& traffic = candidate.entry.traffic[*group_index];
     traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
-                             detail.handshake_weight * pps_per_packet);
+                       detail.handshake_weight * pps_per_packet);
     if (handshakes.covers(samples.samples[index])) {
       traffic.expected_handshake_count += handshakes.known_fraction;
     }
@@ -174,14 +184,13 @@ void add_attribution(const Round& round, const Attribution& attribution,
   }
   // A rule on a link with transit must leave room for the clients among it too.
   const LinkObservation* link = round.result->find_link(candidate.entry.key.link);
-  if (link->matched_samples.size() == attribution.samples.size()) return;
+  if (link->is_edge() && link->is_inbound()) return;
   for (const uint32_t index : link->matched_samples) {
     const SampleDetail& detail = samples.details[index];
     const std::optional<size_t> group_index = group_indexes[index];
     if (detail.handshake == Handshake::kComplete && group_index &&
         !std::ranges::binary_search(attribution.samples, index)) {
-      candidate.entry.traffic[*group_index].client_pps +=
-          detail.handshake_weight * pps_per_packet;
+      candidate.entry.traffic[*group_index].client_pps += detail.handshake_weight * pps_per_packet;
     }
   }
 }
@@ -213,7 +222,8 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     }
     for (const auto& [key, attribution] : round.attributions) {
       if (attribution.samples.empty()) continue;
-      const auto [candidate, is_new] = candidates.try_emplace(key);
+      const auto [candidate, is_new] = candidates.try_emplace(
+          {key.link, key.kind == EntryKind::kReentry ? EntryKind::kIngress : key.kind});
       ConfirmedEntry& entry = candidate->second.entry;
       if (is_new) {
         entry = {.key = key,
@@ -222,6 +232,8 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
         entry.traffic.resize(groups.size());
         entry.groups.resize(groups.size());
       }
+      if (key.kind == EntryKind::kReentry)
+        candidate->second.reentry_count += attribution.samples.size();
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
       add_attribution(round, attribution, group_indexes, pps_per_packet, handshakes,
@@ -234,6 +246,11 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
     if (!confirmation) continue;
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));
+    // A link is judged on all packets that enter there. It is shown as a reentry if nearly all of
+    // them have been in the alliance before.
+    entry.key.kind = candidate.reentry_count > kMinReentryFraction * candidate.input_hashes.size()
+                         ? EntryKind::kReentry
+                         : key.kind;
     entry.confirmation = *confirmation;
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;
@@ -244,7 +261,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
 }
 
 std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
-                                     const std::set<EntryKey>& entries) {
+                                     const std::set<DirectedLink>& entries) {
   struct Candidate {
     const LinkObservation* observation = nullptr;
     std::vector<uint64_t> input_hashes;
@@ -253,7 +270,7 @@ std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
   for (const Round& round : window.get_rounds()) {
     std::vector<bool> is_selected(round.result->get_sample_count());
     for (const auto& [key, attribution] : round.attributions) {
-      if (!entries.contains(key)) continue;
+      if (!entries.contains(key.link)) continue;
       for (const uint32_t sample : attribution.samples) is_selected[sample] = true;
     }
     for (const MemberObservation& member : round.result->get_members() | std::views::values) {

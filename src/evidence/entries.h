@@ -30,7 +30,7 @@ struct ConfirmedEntry {
   bool is_in_latest_round = false;
   TimePoint oldest_time;  // Of the rounds in which the link is this kind of entry.
   TimePoint newest_time;
-  Duration confirmed_duration{};  // From the first of those rounds to the latest round.
+  Duration confirmed_duration{};     // From the first of those rounds to the latest round.
   std::vector<LinkTraffic> traffic;  // By group, without the probe's counts.
   std::vector<GroupEvidence> groups;
 };
@@ -53,6 +53,6 @@ struct ConfirmedLink {
 
 // Returns the links that are confirmed by the samples of `entries`.
 std::vector<ConfirmedLink> find_path(const EvidenceWindow& window,
-                                     const std::set<EntryKey>& entries);
+                                     const std::set<DirectedLink>& entries);
 
 }  // namespace bifrost

@@ -17,6 +17,8 @@ constexpr double kMaxCrowdFactor = 8;
 constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinFloodPps = 5;
 constexpr double kMinLimitPps = 1;
+// Recorded silence gives a ceiling below this.
+constexpr double kMaxIdleCeilingPps = 40;
 // Below this multiple of the clients' rate, counts cannot show a flood behind a rule with classes,
 // because the rule makes clients retransmit.
 constexpr double kMinCountedFloodFactor = 4;
@@ -59,6 +61,11 @@ bool completes_handshakes(const LinkTraffic& traffic) {
 }
 
 bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& group) {
+  // The link knows this vector from packets that bypass the victim's probes.
+  if (group.filter == group.plain_filter && group.ceiling_pps &&
+      traffic.ceiling_pps > 2 * *group.ceiling_pps && !exceeds_ceiling(traffic, group)) {
+    return false;
+  }
   return get_lower_bound(traffic.sample_count) >
              group.normal_ratio * (traffic.vector_sample_count - traffic.sample_count) &&
          traffic.get_rate_pps() > kMaxCrowdFactor * group.normal_pps;
@@ -111,12 +118,13 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
     return {.filter = group.filter, .rate_pps = rate_pps, .flood_threshold_pps = rate_pps};
   }
 
-  const bool knows_clients = group.uses_handshakes &&
-                             (traffic.vector_handshake_count > 0 || traffic.sample_count == 0);
+  const bool knows_clients =
+      group.uses_handshakes && (traffic.vector_handshake_count > 0 || traffic.sample_count == 0);
   const double client_pps = traffic.vector_client_pps;
   const double allowance_pps = knows_clients ? 2 * client_pps : ceiling_pps;
+  const bool has_sent_syns = traffic.ceiling_pps.value_or(INFINITY) > kMaxIdleCeilingPps;
   const bool may_have_clients =
-      !knows_clients || client_pps > 0 || group.may_hide_clients;
+      !knows_clients || client_pps > 0 || (has_sent_syns && group.may_hide_clients);
   std::optional<double> capacity_pps = figures.capacity_pps;
   if (!capacity_pps && uses_handshakes(traffic, group)) capacity_pps = figures.answered_pps;
   const double served_pps = may_have_clients && capacity_pps && !figures.tolerated_pps
@@ -126,10 +134,12 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
                      .rate_pps = std::max(allowance_pps + share_pps, served_pps),
                      .flood_threshold_pps = allowance_pps + share_pps};
   if (group.plain_filter.vector != wire::VECTOR_TCP_SYN) return rule;
-  if (layers.has_verified_class) rule.verified_pps = 2 * client_pps;
+  if (layers.has_verified_class && !group.forges_verified_sources)
+    rule.verified_pps = 2 * client_pps;
   if (!layers.has_retransmitted_class) return rule;
 
-  rule.retransmitted_pps = std::max({allowance_pps, served_pps, kMinLimitPps});
+  // A link's first clients must get through, or no sample would ever show them.
+  rule.retransmitted_pps = std::max({allowance_pps, served_pps, kMaxIdleCeilingPps});
   rule.rate_pps = allowance_pps + share_pps;
   if (knows_clients) {
     // A flood that counts cannot show must remain visible in the handshakes.
@@ -161,9 +171,12 @@ double LinkTraffic::get_rate_pps() const {
 void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic) {
   for (size_t index = 0; index < groups.size(); ++index) {
     for (size_t other = 0; other < groups.size(); ++other) {
-      if (traffic[other].sample_count == 0 || groups[other].plain_filter != groups[index].plain_filter) continue;
+      if (traffic[other].sample_count == 0 ||
+          groups[other].plain_filter != groups[index].plain_filter)
+        continue;
       traffic[index].vector_sample_count += traffic[other].sample_count;
-      traffic[index].vector_handshake_count += traffic[other].complete_count + traffic[other].incomplete_count;
+      traffic[index].vector_handshake_count +=
+          traffic[other].complete_count + traffic[other].incomplete_count;
       traffic[index].vector_client_pps += traffic[other].client_pps;
     }
   }

@@ -57,7 +57,9 @@ WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_
   }
   if (largest_count <= max_repeat_count) return samples;
 
-  WeightedSamples limited{.duration = samples.duration};
+  WeightedSamples limited{.duration = samples.duration,
+                          .unanswered_duration = samples.unanswered_duration,
+                          .unanswered_end = samples.unanswered_end};
   limited.widen_errors(samples);
   for (size_t index = 0; index < samples.samples.size(); ++index) {
     Repeats& repeats = inputs[samples.samples[index].input];

@@ -43,6 +43,9 @@ struct WeightedSamples : SampleSet {
   // The time in which the victim received the represented packets. Zero if the weights are only
   // relative, as for uploads.
   Duration duration{};
+  // For this long before `unanswered_end`, the probes had no gap and the victim answered no SYN.
+  Duration unanswered_duration{};
+  TimePoint unanswered_end;
 
   void add_sample(const Sample& sample, const SampleDetail& detail = {});
   // `pps_per_packet` converts the weight to a rate.

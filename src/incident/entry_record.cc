@@ -69,7 +69,8 @@ void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
              .confirmation = {lease.status->match_count(), lease.status->false_match_bound()},
              .verdict = wire::VERDICT_FLOOD,
              .reason = wire::VERDICT_REASON_LIMIT_EXCEEDED,
-             .rate_pps = std::max({entry.rate_pps, desired->second.get_peak_pps(), lease.requested.rate_pps()}),
+             .rate_pps = std::max(
+                 {entry.rate_pps, desired->second.get_peak_pps(), lease.requested.rate_pps()}),
              .ceiling_pps = entry.ceiling_pps};
   }
 }
@@ -121,7 +122,7 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
   add_limited_entries(plan, leases, entries);
   for (const auto& [link, rate_pps] : plan.flooded_link_rates) {
     if (const auto entry = entries.find(link); entry != entries.end())
-      entry->second.rate_pps = rate_pps;
+      entry->second.rate_pps = std::max(entry->second.rate_pps, rate_pps);
   }
   bool has_new_name = false;
   for (const auto& [link, entry] : entries) {
@@ -139,11 +140,11 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
 }
 
 void EntryRecord::record_path(const SampleStream& stream) {
-  std::set<EntryKey> keys;
+  std::set<DirectedLink> keys;
   for (const ConfirmedEntry& entry : stream.found.entries) {
     const auto judged = entries_.find(entry.key.link);
     if (judged == entries_.end() || judged->second.verdict != wire::VERDICT_FLOOD) continue;
-    keys.insert(entry.key);
+    keys.insert(entry.key.link);
     if (!sample_inputs_.empty() || entry.groups.empty()) continue;
     const auto largest = std::ranges::max_element(
         entry.groups, {}, [](const GroupEvidence& group) { return group.samples.samples.size(); });
@@ -167,7 +168,9 @@ bool EntryRecord::has_named_entry() const {
   return std::ranges::any_of(entries_ | std::views::values, is_named);
 }
 
-void EntryRecord::add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps, const std::set<Asn>& silent_members, wire::IncidentFindings& findings) const {
+void EntryRecord::add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps,
+                                  const std::set<Asn>& silent_members,
+                                  wire::IncidentFindings& findings) const {
   // The packets of a reentry are those of an earlier entry, and those of a boundary may be from a
   // named entry whose member has fallen silent.
   double total_pps = 0;

@@ -17,8 +17,8 @@ class EntryRecord {
   void record_path(const SampleStream& stream);
 
   bool has_named_entry() const;
-  void add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps, const std::set<Asn>& silent_members,
-                       wire::IncidentFindings& findings) const;
+  void add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps,
+                       const std::set<Asn>& silent_members, wire::IncidentFindings& findings) const;
 
  private:
   std::map<DirectedLink, JudgedEntry> entries_;

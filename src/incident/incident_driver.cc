@@ -234,7 +234,8 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
     monitor_.restart_sampling();
     own_stream_.window = {};
   }
-  if (stream == &history_stream_) request.end_time = std::exchange(history_time_, history_time_ - kHistoryStep);
+  if (stream == &history_stream_)
+    request.end_time = std::exchange(history_time_, history_time_ - kHistoryStep);
   for (const auto& [key, lease] : leases_.get_leases()) {
     if (key.link.asn == environment_.local_asn && key.link.direction == wire::DIRECTION_IN &&
         lease.is_in_force()) {
@@ -260,15 +261,16 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
 }
 
 // Probes learn nothing during an incident, so a profile that covers less than an earlier one comes
-// from a probe that restarted or stands in for another. It must not make normal traffic look new, or
-// turn the rate test on.
+// from a probe that restarted or stands in for another. It must not make normal traffic look new,
+// or turn the rate test on.
 void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   const auto get_ceiling = [](const NormalTraffic& normal) {
     return normal.ceilings_pps ? normal.ceilings_pps->at(wire::VECTOR_ANY) : 0;
   };
   NormalTraffic& normal = profile.normal;
   normal.are_answers_visible |= profile_.normal.are_answers_visible;
-  if (get_ceiling(normal) < get_ceiling(profile_.normal) && (is_profile_complete_ || !is_complete)) {
+  if (get_ceiling(normal) < get_ceiling(profile_.normal) &&
+      (is_profile_complete_ || !is_complete)) {
     normal.ceilings_pps = profile_.normal.ceilings_pps;
     normal.packets = std::move(profile_.normal.packets);
   } else {
@@ -328,8 +330,11 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   filter.pattern.excluded_sources = settings_.exempt_sources;
   const auto limited = list_limited_traffic(leases_, counts_, own_stream_.groups, loop_.now());
   // Each step of the history is judged alone.
-  if (&stream == &history_stream_) stream.window = {};
-  if (!stream.update_groups(samples, filter, profile_.normal, limited)) return schedule_step(loop_.now());
+  if (&stream == &history_stream_) stream = {stream.source, stream.schedule};
+  if (!stream.update_groups(samples, filter, profile_.normal, limited))
+    return schedule_step(loop_.now());
+  if (samples.duration == 0s && victim_.is_available)
+    stream.adopt_rate_tests(own_stream_, victim_.is_complete);
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
   if (&stream == &own_stream_ && may_send_limit_request()) {
     request.limit_request = encode_limit_request(samples, stream.groups, get_figures());

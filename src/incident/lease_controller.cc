@@ -501,7 +501,8 @@ void LeaseController::add_limits(wire::IncidentFindings& findings) const {
     if (!lease.status && lease.requested.link().empty()) continue;
     wire::IncidentFindings::Lease& limit = *findings.add_limits();
     limit.set_asn(key.link.asn.value);
-    limit.set_flood_age_ms(std::clamp<int64_t>(to_milliseconds(loop_.now() - lease.flood_time), 0, UINT32_MAX));
+    limit.set_flood_age_ms(
+        std::clamp<int64_t>(to_milliseconds(loop_.now() - lease.flood_time), 0, UINT32_MAX));
     if (lease.count) limit.set_matched_pps(lease.count->offered_pps);
     if (lease.legitimate_loss && lease.is_in_force()) {
       limit.set_legitimate_loss_fraction(*lease.legitimate_loss);

@@ -250,7 +250,7 @@ class LimitPlanner {
         judged.reason = decision.reason;
         judged.ceiling_pps = traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
       }
-      if (is_limit_allowed) add_judgement({link, decision.filter}, std::move(judgement));
+      if (is_limit_allowed) add_judgement({link, decision.filter}, judgement);
     }
     judged.rate_pps = entry.delivered_pps > 0 ? entry.delivered_pps + dropped_pps
                                               : entry.sample_fraction * total_pps;
@@ -274,14 +274,15 @@ class LimitPlanner {
     if (get_precedence(judged) > get_precedence(entry)) entry = judged;
   }
 
-  void add_judgement(const LimitKey& key, Judgement judgement) {
+  void add_judgement(const LimitKey& key, const Judgement& judgement) {
     const auto [known, is_new] = judgements_.try_emplace(key, judgement);
     Judgement& best = known->second;
     if (is_new || !judgement.decision.is_flood()) return;
-    if (best.decision.is_flood()) {
+    // A later stream has older samples or no handshakes, so it only supplies what the first lacks.
+    if (best.decision.is_flood() || input_.leases.find_enforced_lease(key) != nullptr) {
       best.flood_time = std::max(best.flood_time, judgement.flood_time);
     } else {
-      best = std::move(judgement);
+      best = judgement;
     }
   }
 
@@ -299,7 +300,8 @@ class LimitPlanner {
       desired.limit.set_rate_pps(choice->rate_pps());
     }
     desired.count = input_.counts.find_count(key.link, key.rule, now_);
-    desired.legitimate_loss = estimate_legitimate_loss(judgement.traffic, *judgement.group, key.rule, desired.limit);
+    desired.legitimate_loss =
+        estimate_legitimate_loss(judgement.traffic, *judgement.group, key.rule, desired.limit);
     return desired;
   }
 
@@ -325,7 +327,7 @@ class LimitPlanner {
   // Clients can exceed a limit too, but then the handshakes that pass it complete.
   static bool passes_only_clients(const Judgement& judgement) {
     return judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_COMPLETE &&
-           (!judgement.decision.has_classes() || judgement.traffic.incomplete_count == 0);
+           (judgement.decision.retransmitted_pps == 0 || judgement.traffic.incomplete_count == 0);
   }
 
   // A limit also drops bursts of legitimate traffic, so its drops during a short gap mean nothing.

@@ -29,6 +29,18 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   return source != SampleSource::kHistory || has_suspect_traffic(groups, packets);
 }
 
+void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete) {
+  for (TrafficGroup& group : groups) {
+    if (group.is_signature || !group.ceiling_pps) continue;
+    const auto own = std::ranges::find(victim.groups, group.filter, &TrafficGroup::filter);
+    if (own != victim.groups.end()) {
+      group.is_outside_flood = own->is_outside_flood;
+    } else if (is_complete && !victim.groups.empty()) {
+      group.is_outside_flood = true;
+    }
+  }
+}
+
 void SampleStream::update_entries() {
   found_groups = groups;
   found = find_entries(window, found_groups);

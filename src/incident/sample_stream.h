@@ -30,6 +30,9 @@ struct SampleStream {
   // Returns false if they are not worth a round.
   bool update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                      const NormalTraffic& normal, std::span<const LimitedTraffic> limited);
+  // Samples without rates cannot show which vectors exceed the destination's ceilings, but those of
+  // `victim` can. With `is_complete`, a vector that they lack does not reach the destination.
+  void adopt_rate_tests(const SampleStream& victim, bool is_complete);
   void update_entries();
 };
 

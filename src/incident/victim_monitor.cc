@@ -75,6 +75,10 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   });
 }
 
+TimePoint VictimMonitor::get_handshake_start() const {
+  return std::max(handshakes_through_, end_time_ - kMaxSampledDuration - kMinLaterHandshakeAge);
+}
+
 wire::SampleRequest VictimMonitor::build_request() const {
   wire::SampleRequest request;
   *request.mutable_filter() = to_wire(request_.filter);
@@ -86,9 +90,7 @@ wire::SampleRequest VictimMonitor::build_request() const {
   if (!request_.end_time) {
     request.set_max_profile_count(kMaxProfileCount);
     request.set_max_verified_source_count(kMaxVerifiedSourceCount);
-    const TimePoint start_time =
-        std::max(handshakes_through_, end_time_ - kMaxSampledDuration - kMinLaterHandshakeAge);
-    request.set_handshakes_after_ns(start_time.time_since_epoch().count());
+    request.set_handshakes_after_ns(get_handshake_start().time_since_epoch().count());
   }
   return request;
 }
@@ -171,9 +173,8 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   const TimePoint now = loop_.now();
   const bool is_first = sampled_through_ == TimePoint::min();
   Measurement measurement = combine_responses(
-      responses,
-      {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms),
-       is_first ? now : now - kMinLaterHandshakeAge});
+      responses, {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms),
+                  is_first ? now : now - kMinLaterHandshakeAge});
   measurement.is_available = !survey.responses.empty();
   measurement.is_complete = is_complete(survey);
   WeightedSamples& samples = measurement.samples;
@@ -181,6 +182,16 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});
   }
   if (request_.max_sample_count > 0 && !request_.end_time && measurement.is_available) {
+    const Duration duration = end_time_ - kMinLaterHandshakeAge - get_handshake_start();
+    const auto is_unanswered = [&](const wire::SampleResponse* response) {
+      return response->handshakes().answered_pps() == 0 &&
+             1ms * response->handshakes().known_ms() >= duration;
+    };
+    if (duration >= 1s && survey.failure_count == 0 &&
+        std::ranges::all_of(responses, is_unanswered)) {
+      samples.unanswered_duration = duration;
+      samples.unanswered_end = end_time_ - kMinLaterHandshakeAge;
+    }
     sampled_through_ = end_time_;
     for (size_t index = 0; index < samples.samples.size(); ++index) {
       if (samples.details[index].handshake == Handshake::kUnknown) continue;

@@ -22,7 +22,8 @@ struct MeasurementRequest {
   TrafficFilter filter;
   // With 0, only the rate is measured, and only at the probes that had traffic the last time.
   size_t max_sample_count = 0;
-  // End of an earlier interval of kHistoryStep to sample. Absent: the packets since the previous measurement.
+  // End of an earlier interval of kHistoryStep to sample. Absent: the packets since the previous
+  // measurement.
   std::optional<TimePoint> end_time;
   // Those in force on own links. Their probes also see the packets that these drop.
   std::map<LinkId, std::vector<TrafficFilter>> inbound_rules;
@@ -45,6 +46,7 @@ class VictimMonitor {
   struct Survey;
   using SurveyCallback = std::function<void(const Survey&)>;
 
+  TimePoint get_handshake_start() const;
   wire::SampleRequest build_request() const;
   std::vector<SamplingPoint> get_points(Direction direction) const;
   void survey_points(const std::vector<SamplingPoint>& points, SurveyCallback on_done);

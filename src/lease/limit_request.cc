@@ -121,8 +121,7 @@ struct MatchedGroups {
   std::vector<GroupMatches> matches;
 };
 
-Result<MatchedGroups> match_groups(const wire::Query& query,
-                                               const wire::DirectionResult& result) {
+Result<MatchedGroups> match_groups(const wire::Query& query, const wire::DirectionResult& result) {
   const wire::LimitRequest& request = query.limit_request();
   const size_t sample_count = query.samples().ages_ms_size();
   if (std::cmp_greater(request.groups_size(), kMaxGroupCount)) {
@@ -233,12 +232,11 @@ Result<std::vector<RequestedLimit>> decide_requested_limits(const wire::Query& q
     const TrafficGroup& group = link_groups.groups[index];
     const LinkTraffic& traffic = link_groups.traffic[index];
     const GroupMatches& matched = link_groups.matches[index];
-    const LimitDecision decision =
-        decide_limit(traffic, group, figures,
-                     get_rule_layers(group, features & ~kFeatureVerifiedClass));
+    const LimitDecision decision = decide_limit(
+        traffic, group, figures, get_rule_layers(group, features & ~kFeatureVerifiedClass));
     if (!decision.is_flood() || matched.samples.size() < required_count) continue;
-    RequestedLimit& limit = limits.emplace_back(RequestedLimit{
-        .bucket_age = matched.bucket_age, .match_count = traffic.sample_count});
+    RequestedLimit& limit = limits.emplace_back(
+        RequestedLimit{.bucket_age = matched.bucket_age, .match_count = traffic.sample_count});
     set_ordered_limit(
         limit.order, build_wire_limit(link, wire::DIRECTION_IN, decision, wire::PLACEMENT_INGRESS));
     limit.order.set_lifetime_ms(to_milliseconds(kDefaultLeaseLifetime));

@@ -90,7 +90,8 @@ HandshakeRates HandshakeMonitor::measure_rates(const Prefix& destination, Direct
         rates.answered_pps += weight;
         if (syn.is_completed) rates.completed_pps += weight;
       });
-  const double known_s = to_seconds(tracker.get_known_time(start, end));
+  rates.known_time = tracker.get_known_time(start, end);
+  const double known_s = to_seconds(rates.known_time);
   for (double* pps : {&rates.answered_pps, &rates.completed_pps}) {
     *pps = known_s > 0 ? *pps / std::max(known_s, to_seconds(kMinTrackerInterval)) : 0;
   }

@@ -12,6 +12,7 @@ struct HandshakeRates {
   double answered_pps = 0;
   double completed_pps = 0;
   double peak_answered_pps = 0;
+  Duration known_time{};
 };
 
 class HandshakeMonitor {

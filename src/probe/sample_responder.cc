@@ -83,6 +83,7 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
 
   const Prefix& destination = filter.destination;
   const HandshakeRates rates = handshakes.measure_rates(destination, direction, start, end);
+  report.set_known_ms(to_milliseconds(rates.known_time));
   report.set_answered_pps(rates.answered_pps);
   report.set_completed_pps(rates.completed_pps);
   report.set_peak_answered_pps(rates.peak_answered_pps);

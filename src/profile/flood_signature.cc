@@ -211,7 +211,8 @@ struct WeightedPrefix {
   double weight = 0;
 };
 
-std::vector<WeightedSource> sort_sources(const PacketPointers& packets, std::span<const Prefix> networks = {}) {
+std::vector<WeightedSource> sort_sources(const PacketPointers& packets,
+                                         std::span<const Prefix> networks = {}) {
   std::vector<WeightedSource> sources;
   sources.reserve(packets.size() + networks.size());
   for (const Prefix& network : networks) sources.push_back({network.address});
@@ -300,7 +301,8 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
 
 std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
-                                                   const PacketPointers& normal, std::span<const Prefix> verified_sources) {
+                                                   const PacketPointers& normal,
+                                                   std::span<const Prefix> verified_sources) {
   std::vector<WeightedPrefix> candidates;
   find_dense_prefixes(sort_sources(traffic), sort_sources(normal, verified_sources),
                       kMinPrefixFraction * sum_weights(traffic), candidates);

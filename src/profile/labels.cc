@@ -1,6 +1,7 @@
 #include "profile/labels.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -19,10 +20,12 @@ constexpr size_t kMaxSignatureCount = kMaxGroupCount - kVectorOrder.size() - kMa
 constexpr size_t kMaxSearchedSampleCount = 1024;
 // A ceiling is twice the peak, so traffic below this many ceilings can be a crowd of 8 times it.
 constexpr double kCrowdCeilingFactor = 4;
-// If a signature were normal, the profile would have this many packets of it. It then has none
-// with probability 1e-7.
-constexpr double kMinExpectedNormalCount = 16;
+// Packets with a normal value fall into the samples and the profile alike. The chance that the
+// profile gets none of a signature's must be below e to the minus this.
+constexpr double kMinSignatureLogOdds = 18;
 constexpr double kNormalCountFactor = 4;
+// With this many completed handshakes, a link that has none carries under 5% of the clients.
+constexpr size_t kMinLocatedClientCount = 64;
 // A count of n is at most n plus this, at 95% confidence for n = 0.
 constexpr double kCountMargin = 3;
 
@@ -91,7 +94,8 @@ class VectorLabeller {
       if (packet->handshake == Handshake::kComplete) normal_.push_back(packet);
     }
     plain_.may_hide_clients =
-        !normal_.empty() && normal_.size() - profile_.size() < kMinGroupSampleCount;
+        !normal_.empty() && normal_.size() - profile_.size() < kMinLocatedClientCount;
+    plain_.forges_verified_sources = has_forged_verified_sources();
   }
 
   // A limited signature stays a group, because the victim receives too little of it to find it
@@ -125,7 +129,8 @@ class VectorLabeller {
     consider(
         find_internal_signature(plain_.filter, traffic, normal_, input_.normal.internal_prefixes),
         false);
-    consider(find_source_signature(plain_.filter, traffic, normal_, input_.normal.verified_sources), true);
+    consider(find_source_signature(plain_.filter, traffic, normal_, input_.normal.verified_sources),
+             true);
     if (best) add_signature(*best);
     return best.has_value();
   }
@@ -153,7 +158,7 @@ class VectorLabeller {
 
   // True if handshakes or a signature show a flood, so that rates need not.
   bool has_labelled_flood() const {
-    return !signatures_.empty() ||
+    return !signatures_.empty() || (plain_.uses_handshakes && dropped_pps_ > sum_weights(rest_)) ||
            count_handshakes(rest_, Handshake::kIncomplete) >
                count_handshakes(rest_, Handshake::kComplete) + kMinGroupSampleCount;
   }
@@ -178,6 +183,17 @@ class VectorLabeller {
   }
 
  private:
+  bool has_forged_verified_sources() const {
+    const size_t incomplete_count = count_handshakes(rest_, Handshake::kIncomplete);
+    if (incomplete_count < kMinGroupSampleCount) return false;
+    const std::vector<Prefix> verified = normalize_prefixes(input_.normal.verified_sources);
+    const size_t forged_count = std::ranges::count_if(rest_, [&](const ObservedPacket* packet) {
+      return packet->handshake == Handshake::kIncomplete &&
+             std::ranges::binary_search(verified, get_source_network(packet->input.get_source()));
+    });
+    return forged_count > incomplete_count / 2;
+  }
+
   // True if the profile's lack of this vector means that the vector is not normal.
   bool can_lack_vector() const { return !input_.normal.packets.empty() && !plain_.uses_handshakes; }
 
@@ -194,16 +210,17 @@ class VectorLabeller {
     const bool fails_handshakes =
         count_handshakes(matched, Handshake::kIncomplete) >=
         kMinGroupSampleCount + kNormalCountFactor * count_handshakes(matched, Handshake::kComplete);
-    // New clients come from new prefixes, so the profile's lack of a source proves nothing.
-    if (may_be_new_clients) return exceeds_crowd || fails_handshakes;
+    const double fraction = sum_weights(matched) / sum_weights(rest_);
+    // New clients come from new prefixes, so the profile's lack of a source proves nothing. A flood
+    // from the clients' prefixes has a minority of sources that no client has used yet.
+    if (may_be_new_clients) return (exceeds_crowd || fails_handshakes) && fraction >= 0.5;
     if (!exceeds_crowd && !fails_handshakes && !has_many_sources(matched)) return false;
     if (fails_handshakes && !signature.pattern.sources.empty()) return true;
-    const double fraction = sum_weights(matched) / sum_weights(rest_);
     const auto normal_count = static_cast<double>(select_packets(normal_, signature).size());
-    if (fraction * static_cast<double>(normal_.size()) >=
-        kMinExpectedNormalCount + kNormalCountFactor * normal_count) {
-      return true;
-    }
+    const double log_odds =
+        static_cast<double>(matched.size()) *
+        std::log1p(static_cast<double>(normal_.size()) / static_cast<double>(rest_.size()));
+    if (log_odds >= kMinSignatureLogOdds + kNormalCountFactor * normal_count) return true;
     // A rare vector has too few packets in the profile for that test, but also a low ceiling.
     return normal_count == 0 && fraction >= 0.5 && can_lack_vector() && exceeds_ceiling(matched, 1);
   }
@@ -320,7 +337,8 @@ std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
   return group == groups.end() ? std::nullopt : std::optional<size_t>(group - groups.begin());
 }
 
-bool has_suspect_traffic(std::span<const TrafficGroup> groups, std::span<const ObservedPacket> samples) {
+bool has_suspect_traffic(std::span<const TrafficGroup> groups,
+                         std::span<const ObservedPacket> samples) {
   std::vector<PacketPointers> group_samples(groups.size());
   for (const ObservedPacket& packet : samples) {
     if (const auto index = find_group(groups, packet)) group_samples[*index].push_back(&packet);

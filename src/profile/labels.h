@@ -22,7 +22,7 @@ struct NormalTraffic {
   std::vector<ObservedPacket> packets;  // Of all vectors. Without any, they label nothing.
   std::optional<std::array<double, wire::Vector_ARRAYSIZE>> ceilings_pps;
   bool are_answers_visible = false;
-  std::vector<Prefix> verified_sources;   // Networks with completed handshakes, most frequent first.
+  std::vector<Prefix> verified_sources;  // Networks with completed handshakes, most frequent first.
   std::vector<Prefix> internal_prefixes;  // Of the destination's member.
 };
 
@@ -43,9 +43,10 @@ struct TrafficGroup {
   // The rest applies to `plain_filter`.
   std::optional<double> ceiling_pps;  // The destination's.
   bool uses_handshakes = false;
-  bool is_outside_flood = false;  // The flood is another group, so the rate test is off.
-  bool may_hide_clients = false;  // Too few handshakes completed to show the clients' links.
-  bool is_overlapped = false;     // `filter` also matches packets of an earlier group.
+  bool is_outside_flood = false;         // The flood is another group, so the rate test is off.
+  bool may_hide_clients = false;         // Too few handshakes completed to show the clients' links.
+  bool forges_verified_sources = false;  // Most incomplete handshakes come from them.
+  bool is_overlapped = false;            // `filter` also matches packets of an earlier group.
 
   bool operator==(const TrafficGroup&) const = default;
 };
@@ -65,7 +66,8 @@ std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
                                  const ObservedPacket& packet);
 
 // False if no link of `samples` is likely to get a flood verdict, so that they need not be traced.
-bool has_suspect_traffic(std::span<const TrafficGroup> groups, std::span<const ObservedPacket> samples);
+bool has_suspect_traffic(std::span<const TrafficGroup> groups,
+                         std::span<const ObservedPacket> samples);
 
 // True if `other`, an earlier group's filter, may match packets that `filter` matches.
 bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other);
