@@ -178,14 +178,24 @@ void IncidentTest::connect_replicas(bool is_connected) {
   is_connected ? network_.connect(first, second) : network_.disconnect(first, second);
 }
 
-void IncidentTest::edit_answers(char member, const AnswerEditor& editor) {
-  network_.set_interceptor([asn = get_asn(member), editor, sample_count = size_t{0}](
+void IncidentTest::edit_answers(char member, const AnswerEditor& editor,
+                                const QueryEditor& query_editor) {
+  network_.set_interceptor([asn = get_asn(member), editor, query_editor, sample_count = size_t{0},
+                            original_hashes = std::map<std::string, std::string>()](
                                const NodeId& sender, const NodeId& receiver,
                                wire::Envelope& envelope) mutable {
     if (wire::Request request; receiver.asn == asn && envelope.has_delegation() &&
                                request.ParseFromString(envelope.delegation().request().payload()) &&
                                request.has_query()) {
       sample_count = request.query().samples().ages_ms_size();
+      wire::Signed& message = *envelope.mutable_delegation()->mutable_request();
+      const std::string original_hash = hash_request(message);
+      if (query_editor) {
+        query_editor(*request.mutable_query());
+        message = FakeSigner(Asn{message.signer_asn()})
+                      .sign(SignatureDomain::kRequest, request.SerializeAsString());
+        original_hashes[hash_request(message)] = original_hash;
+      }
     }
     if (sender.asn != asn || !envelope.has_delegation_reply()) return true;
     for (wire::Signed& message : *envelope.mutable_delegation_reply()->mutable_answers()) {
@@ -193,6 +203,9 @@ void IncidentTest::edit_answers(char member, const AnswerEditor& editor) {
       answer.ParseFromString(message.payload());
       if (message.signer_asn() != asn.value || !answer.has_query()) continue;
       editor(*answer.mutable_query(), sample_count);
+      if (const auto hash = original_hashes.find(answer.request_hash()); hash != original_hashes.end()) {
+        answer.set_request_hash(hash->second);
+      }
       message = FakeSigner(asn).sign(SignatureDomain::kAnswer, answer.SerializeAsString());
     }
     return true;
@@ -270,9 +283,35 @@ void IncidentTest::set_tolerated_pps(double pps, int index) {
   }));
 }
 
+void IncidentTest::override_link(const std::string& link, LinkOverride::Mode mode,
+                                 std::optional<double> rate_pps) {
+  LinkOverride choice;
+  choice.set_asn(get_asn(link.front()).value);
+  choice.set_link(link);
+  choice.set_mode(mode);
+  if (rate_pps) choice.set_rate_pps(*rate_pps);
+  ASSERT_TRUE(wait_for_change([&](auto on_done) {
+    get_service().set_link_override(id_, choice, "test", std::move(on_done));
+  }));
+}
+
 void IncidentTest::open_incident(const Alert& alert) {
   run_for(3s);
   id_ = submit_alert(alert).value().incident.id;
+}
+
+std::string IncidentTest::revoke_lease(char member) {
+  OrderService& orders = get_manager(member).get_orders();
+  std::string lease_id = orders.list_leases().at(0).lease_id();
+  orders.revoke_lease(lease_id, "test", [](const auto& outcome) { EXPECT_TRUE(outcome); });
+  run_for(100ms);
+  return lease_id;
+}
+
+void IncidentTest::approve_lease(char member, const std::string& lease_id) {
+  get_manager(member).get_orders().approve_lease(lease_id, std::nullopt, "test",
+                                                 [](const auto& outcome) { EXPECT_TRUE(outcome); });
+  run_for(100ms);
 }
 
 std::vector<Rule> IncidentTest::get_rules() {

@@ -27,6 +27,7 @@ class IncidentTest : public testing::Test {
   using Path = IncidentTraffic::Path;
   using Flow = IncidentTraffic::Flow;
   using AnswerEditor = std::function<void(wire::QueryAnswer& answer, size_t sample_count)>;
+  using QueryEditor = std::function<void(wire::Query& query)>;
 
   inline static const Path kFromB = {"b-edge", "a-b", "a-victim"};
   inline static const Path kFromC = {"c-edge", "b-c", "a-b", "a-victim"};
@@ -55,8 +56,9 @@ class IncidentTest : public testing::Test {
   void start_probe(const std::string& end);
   void kill_probe(const std::string& end);
   void connect_replicas(bool is_connected);
-  // Alters and signs again each answer of `member` to a query.
-  void edit_answers(char member, const AnswerEditor& editor);
+  // Alters and signs again each answer of `member` to a query. `query_editor` alters the queries
+  // that it receives, which requires that it relays none.
+  void edit_answers(char member, const AnswerEditor& editor, const QueryEditor& query_editor = {});
 
   // SYNs from random sources, with the clients' headers. They complete no handshake.
   Flow& add_flow(const Path& path, double pps, std::string_view destination = "198.18.0.1");
@@ -78,10 +80,17 @@ class IncidentTest : public testing::Test {
   Result<IncidentChange> submit_alert(const Alert& alert, int index = 0);
   Result<IncidentChange> close_incident(int index = 0);
   void set_tolerated_pps(double pps, int index = 0);
+  // Applies to the inbound direction of the edge link `link`.
+  void override_link(const std::string& link, LinkOverride::Mode mode,
+                     std::optional<double> rate_pps = {});
   // Lets the flows run for 3 s, submits `alert` and sets `id_`.
   void open_incident(const Alert& alert = make_alert());
   IncidentView get_view(int index = 0) { return get_service(index).get_incident(id_).value(); }
   Names get_named_links(int index = 0) { return get_links(get_view(index).findings.ingress()); }
+
+  // Act on the only lease at `member`, as its operator. revoke_lease() returns the lease's id.
+  std::string revoke_lease(char member);
+  void approve_lease(char member, const std::string& lease_id);
 
   std::vector<Rule> get_rules();
   Names get_limited_links();

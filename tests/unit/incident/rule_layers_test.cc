@@ -1,0 +1,195 @@
+// What a rule matches on a link that carries both a flood and clients, for each kind of back end.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+// The parameter says whether the probes see the victim's answers.
+class RuleLayerTest : public IncidentTest, public testing::WithParamInterface<bool> {
+ protected:
+  RuleLayerTest() {
+    traffic_.are_answers_visible = GetParam();
+    traffic_.victim_answer_pps = 1000;
+    flood_.spec.headers.tcp_window = 512;  // No client has it.
+  }
+
+  void start_flood() {
+    start_alliance();
+    run_for(5s);
+    flood_.pps = 4000;
+    open_incident();
+    run_for(2s);
+  }
+
+  void exempt_sources(const Prefix& sources) {
+    for (const int index : {0, 1}) {
+      get_service(index).set_prefix_settings(
+          {{.prefix = make_alert().filter.destination, .exempt_sources = {sources}}});
+    }
+  }
+
+  // Release 0.3.0 ignores the fields that later ones added to a query, and sets none in an answer.
+  void emulate_release_0_3_0(char member) {
+    const auto edit_answer = [](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+      answer.mutable_enforcement()->clear_rule_support();
+      for (wire::LinkResult& link : *answer.mutable_links()) {
+        for (wire::DirectionResult& result : *link.mutable_results()) {
+          result.clear_further_rates();
+          result.mutable_rates()->clear_ceiling_pps();
+          result.mutable_rates()->clear_peak_age_ms();
+          result.mutable_rates()->clear_counted_ms();
+        }
+      }
+    };
+    data_plane_traits_[member] = {};
+    edit_answers(member, edit_answer, [](wire::Query& query) {
+      query.clear_limit_request();
+      if (query.has_watch()) query.mutable_watch()->clear_further_filters();
+    });
+  }
+
+  const Flow& clients_ = add_clients(kFromC, 150);
+  const Flow& other_clients_ = add_clients(kFromD, 150);
+  Flow& flood_ = add_flow(kFromC, 0);
+};
+
+TEST_P(RuleLayerTest, SignatureDropsFloodAndNoClient) {
+  start_flood();
+  EXPECT_EQ(get_rule("c-edge").match.filter.pattern.tcp_window, 512);
+  EXPECT_LT(measure_delivered_pps(flood_, 80s), 0.01 * flood_.pps);
+  EXPECT_EQ(get_rule("c-edge").match.filter.pattern.tcp_window, 512);
+  EXPECT_EQ(clients_.dropped_count + other_clients_.dropped_count, 0);
+}
+
+TEST_P(RuleLayerTest, SignatureFollowsChangingFlood) {
+  start_flood();
+  for (const uint16_t window : {1024, 2048, 512, 4096}) {
+    run_for(10s);
+    flood_.spec.headers.tcp_window = window;
+    run_for(3s);
+    EXPECT_LT(measure_delivered_pps(flood_, 3s), 0.02 * flood_.pps) << "window " << window;
+  }
+  run_for(65s);
+  EXPECT_EQ(get_rule("c-edge").match.filter.pattern.tcp_window, 4096);
+  EXPECT_EQ(clients_.dropped_count + other_clients_.dropped_count, 0);
+}
+
+TEST_P(RuleLayerTest, ClassesSpareClientsOnceFloodCopiesThem) {
+  start_flood();
+  flood_.spec.headers = {};
+  run_for(5s);
+  EXPECT_GT(measure_success_fraction(clients_, 65s), 0.95);
+  EXPECT_LT(measure_delivered_pps(flood_, 3s), 0.11 * flood_.pps);
+  EXPECT_EQ(get_rule("c-edge").match.filter, make_alert().filter);
+  EXPECT_TRUE(get_rule("c-edge").classes);
+  EXPECT_EQ(other_clients_.dropped_count, 0);
+}
+
+TEST_P(RuleLayerTest, ExemptSourcesAreNeverDropped) {
+  const Prefix sources = parse_prefix("203.0.113.0/24").value();
+  // With the flood's header value, only the exemption can spare these packets.
+  const Flow& monitoring = add_flow(kFromC, 50);
+  monitoring.spec.source_prefixes = {sources};
+  start_alliance();
+  exempt_sources(sources);
+  monitoring.spec.headers = flood_.spec.headers;
+  flood_.pps = 4000;
+  open_incident();
+  run_for(2s);
+  EXPECT_LT(measure_delivered_pps(flood_, 5s), 0.01 * flood_.pps);
+  flood_.spec.headers = {};
+  run_for(5s);
+  EXPECT_LT(measure_delivered_pps(flood_, 5s), 0.15 * flood_.pps);
+  EXPECT_EQ(monitoring.dropped_count, 0);
+}
+
+TEST_P(RuleLayerTest, ExemptionAppliesToRulesInForce) {
+  const Prefix sources = parse_prefix("203.0.113.0/24").value();
+  start_flood();
+  exempt_sources(sources);
+  run_for(6s);
+  const Flow& monitoring = add_flow(kFromC, 50);
+  monitoring.spec.source_prefixes = {sources};
+  monitoring.spec.headers = flood_.spec.headers;
+  EXPECT_LT(measure_delivered_pps(flood_, 75s), 0.02 * flood_.pps);
+  EXPECT_EQ(monitoring.dropped_count, 0);
+}
+
+TEST_P(RuleLayerTest, BackEndThatCannotExemptSourcesGetsNoRule) {
+  data_plane_traits_['c'] = {.features = kAllRuleFeatures & ~kFeatureExcludedSources};
+  start_alliance();
+  exempt_sources(parse_prefix("203.0.113.0/24").value());
+  flood_.pps = 4000;
+  open_incident();
+  expect_limits_throughout({}, 10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_EQ(get_view().findings.limits().at(0).status().refusal(), wire::REFUSAL_UNSUPPORTED);
+}
+
+TEST_P(RuleLayerTest, IngressOfRelease030GetsPlainRuleForAsLongAsFloodLasts) {
+  emulate_release_0_3_0('c');
+  start_flood();
+  expect_limits_throughout({"c-edge"}, 80s);
+  const Rule rule = get_rule("c-edge");
+  EXPECT_EQ(rule.match.filter, make_alert().filter);
+  EXPECT_FALSE(rule.classes);
+  EXPECT_THAT(rule.rate.pps, testing::AllOf(testing::Ge(clients_.pps), testing::Le(1100)));
+  flood_.pps = 0;
+  expect_limits_throughout({"c-edge"}, 55s);
+  run_for(20s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
+TEST_P(RuleLayerTest, IngressOfRelease030KeepsPortRuleWithoutItsCount) {
+  emulate_release_0_3_0('c');
+  flood_.spec.headers = {};
+  flood_.spec.destination_port = 22;
+  start_flood();
+  expect_limits_throughout({"c-edge"}, 150s);
+  EXPECT_EQ(get_rule("c-edge").match.filter.destination_port, 22);
+  EXPECT_EQ(clients_.dropped_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnswersVisible, RuleLayerTest, testing::Bool());
+
+class RouterWideLengthRuleTest : public IncidentTest {
+ protected:
+  // The flood differs from the legitimate packets only in its length.
+  void SetUp() override {
+    data_plane_traits_['c'] = {.is_router_wide = true};
+    legitimate_.spec.vector = flood_.spec.vector = wire::VECTOR_UDP;
+    flood_.spec.headers.payload_size = 900;
+    start_alliance();
+    flood_.pps = 3000;
+    open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
+    run_for(2s);
+    ASSERT_EQ(get_rule("").match.filter.upper_layer_length, 908);
+  }
+
+  const Flow& legitimate_ = add_flow(kFromC, 100);
+  Flow& flood_ = add_flow(kFromC, 0);
+};
+
+TEST_F(RouterWideLengthRuleTest, StaysNarrowWhileItWorks) {
+  EXPECT_LT(measure_delivered_pps(flood_, 80s), 0.01 * flood_.pps);
+  EXPECT_EQ(legitimate_.dropped_count, 0);
+}
+
+TEST_F(RouterWideLengthRuleTest, StaysNarrowIfOperatorLowersItsRate) {
+  set_tolerated_pps(2900);
+  run_for(30s);
+  set_tolerated_pps(10);
+  run_for(30s);
+  EXPECT_EQ(legitimate_.dropped_count, 0);
+}
+
+TEST_F(RouterWideLengthRuleTest, IsWidenedIfIpOptionsEvadeIt) {
+  flood_.has_ip_options = true;
+  run_for(20s);
+  for (int step = 0; step < 30; ++step) {
+    ASSERT_LT(measure_delivered_pps(flood_, 5s), 0.12 * flood_.pps) << "step " << step;
+  }
+}
+
+}  // namespace
+}  // namespace bifrost
