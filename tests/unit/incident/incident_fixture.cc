@@ -203,7 +203,8 @@ void IncidentTest::edit_answers(char member, const AnswerEditor& editor,
       answer.ParseFromString(message.payload());
       if (message.signer_asn() != asn.value || !answer.has_query()) continue;
       editor(*answer.mutable_query(), sample_count);
-      if (const auto hash = original_hashes.find(answer.request_hash()); hash != original_hashes.end()) {
+      if (const auto hash = original_hashes.find(answer.request_hash());
+          hash != original_hashes.end()) {
         answer.set_request_hash(hash->second);
       }
       message = FakeSigner(asn).sign(SignatureDomain::kAnswer, answer.SerializeAsString());

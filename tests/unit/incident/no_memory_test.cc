@@ -16,6 +16,7 @@ class SteadyFlood : public IncidentTest {
 
   explicit SteadyFlood(int seed) {
     traffic_.are_answers_visible = (seed & 1) != 0;
+    policies_['c'].revocation_hold = 0s;  // It is the ingress's policy to remember a revocation.
     add_clients(kFromC, 100);
     add_clients(kFromD, 100);
     start_alliance();
@@ -128,7 +129,8 @@ using ToleratedRateTest = NoMemoryTest;
 TEST_P(ToleratedRateTest, LoweringItRestoresLimitsAndWidensNoRule) {
   std::set<RuleMatch> matches;
   for (const Rule& rule : incident_.get_rules()) matches.insert(rule.match);
-  for (const auto& [tolerated_pps, duration_s] : {std::pair{1950, 75}, {20, 5}, {4000, 10}, {20, 5}}) {
+  for (const auto& [tolerated_pps, duration_s] :
+       {std::pair{1950, 75}, {20, 5}, {4000, 10}, {20, 5}}) {
     incident_.set_tolerated_pps(tolerated_pps);
     for (int second = 0; second < duration_s; ++second) {
       incident_.run_for(1s);

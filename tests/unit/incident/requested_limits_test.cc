@@ -13,17 +13,17 @@ class RequestedLimitTest : public IncidentTest {
   void open_incident_and_intercept_query() {
     start_alliance();
     add_flow(kFromC, 2000);
-    network_.set_interceptor([this](const NodeId& sender, const NodeId& receiver,
-                                    wire::Envelope& message) {
-      if (receiver.asn != get_asn('c') || sender.asn == receiver.asn) return true;
-      if (wire::Request request;
-          !query_ && request.ParseFromString(message.delegation().request().payload()) &&
-          request.query().has_limit_request()) {
-        query_ = message;
-        query_time_ = loop_.now();
-      }
-      return is_reachable_;
-    });
+    network_.set_interceptor(
+        [this](const NodeId& sender, const NodeId& receiver, wire::Envelope& message) {
+          if (receiver.asn != get_asn('c') || sender.asn == receiver.asn) return true;
+          if (wire::Request request;
+              !query_ && request.ParseFromString(message.delegation().request().payload()) &&
+              request.query().has_limit_request()) {
+            query_ = message;
+            query_time_ = loop_.now();
+          }
+          return is_reachable_;
+        });
     open_incident();
     run_for(100ms);
     ASSERT_TRUE(query_);
@@ -212,7 +212,8 @@ TEST_P(ReplayAfterLeaseEndTest, RestoresNoRule) {
   // The victim's member would withdraw a restored lease again.
   is_reachable_ = false;
   while (loop_.now() < query_time_ + kNonceLifetime) {
-    ASSERT_THAT(get_rules(), IsEmpty()) << "after " << to_seconds(loop_.now() - query_time_) << " s";
+    ASSERT_THAT(get_rules(), IsEmpty())
+        << "after " << to_seconds(loop_.now() - query_time_) << " s";
     deliver_query();
     if (loop_.now() > query_time_ + 5s && loop_.now() <= query_time_ + 5200ms) {
       kill_managers('c');
