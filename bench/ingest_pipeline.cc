@@ -6,6 +6,7 @@
 #include "bench/counting_file_system.h"
 #include "capture/frame_dispatcher.h"
 #include "common/protocol_limits.h"
+#include "packet/packet_builder.h"
 #include "probe/probe_service.h"
 #include "tests/support/simulated_network.h"
 
@@ -46,7 +47,10 @@ class ProbePipeline {
       if (warms_free_pages && pass % kPassesPerWarming == 0) warm_free_pages(kWarmedSize);
       const std::span<const ByteSpan> frames = traffic.generate_pass();
       if (pass % 5 == 4) samples_.push_back({traffic.sample_packet(), loop_.now()});
+      const bool has_answer = answers_syns_ && pass % 4 == 0;
+      if (has_answer) build_answer(traffic.sample_packet());
       cpu_time += measure_cpu_time([&] {
+        if (has_answer) sink_.record_packets(wire::DIRECTION_IN, answer_batch_);
         dispatcher_.dispatch_frames(frames, LinkType::kEthernet);
         dispatcher_.flush(loop_.now(), loop_.now());
         loop_.run_for(Duration(1s) / traffic.get_passes_per_second());
@@ -97,14 +101,30 @@ class ProbePipeline {
     network_.connect(manager_, probe_);
     wire::Envelope message;
     *message.mutable_probe_setup()->add_protected_prefixes() = network;
-    if (role == ProbeRole::kVictim) *message.mutable_probe_setup()->add_own_prefixes() = network;
+    const wire::Prefix own_prefix =
+        to_wire(*parse_prefix(role == ProbeRole::kHosting ? "0.0.0.0/1" : "192.0.2.0/24"));
+    *message.mutable_probe_setup()->add_protected_prefixes() = own_prefix;
+    *message.mutable_probe_setup()->add_own_prefixes() =
+        role == ProbeRole::kVictim ? network : own_prefix;
+    answers_syns_ = role == ProbeRole::kVictim || role == ProbeRole::kHosting;
     network_.get_transport(manager_).send(probe_, message);
-    if (role != ProbeRole::kTransit) {
+    if (role == ProbeRole::kWatching || role == ProbeRole::kVictim) {
       *message.mutable_lookup_request()->mutable_watch()->mutable_filter() =
           to_wire(TrafficFilter{{victim, victim.get_bit_count()}, wire::VECTOR_TCP_SYN});
       network_.get_transport(manager_).send(probe_, message);
     }
     loop_.run_for(2s);
+  }
+
+  void build_answer(const DigestInput& syn) {
+    answer_batch_.packet_count = 1;
+    answer_batch_.inputs[0] = build_digest_input(
+        {.source = syn.get_destination(),
+         .destination = syn.get_source(),
+         .source_port = *syn.get_destination_port(),
+         .destination_port = *syn.get_source_port(),
+         .tcp_acknowledgment = load_big_u32(&syn.bytes[DigestInput::kUpperLayerOffset + 4]) + 1,
+         .tcp_flags = kTcpFlagSyn | kTcpFlagAck});
   }
 
   std::vector<BucketResult> look_up_samples(Duration window) const {
@@ -123,6 +143,8 @@ class ProbePipeline {
   PacketSink& sink_;
   FrameDispatcher dispatcher_;
   std::vector<Sample> samples_;
+  bool answers_syns_ = false;
+  PacketBatch answer_batch_;
 };
 
 }  // namespace

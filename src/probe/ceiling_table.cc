@@ -16,6 +16,10 @@ constexpr float kMinGrowingPps = 5;
 // 4.5 times the peak behind the base, which leaves room for the jitter of two measurements.
 constexpr float kMaxRaiseFactor = 2.25;
 
+constexpr double kMaxUnseenSampleCount = 3;
+// The margin covers such a rate, so the long tail of a link's destinations needs no entries.
+constexpr float kMaxNegligiblePps = 2;
+
 struct RangeCount {
   AddressRange range;
   VectorRates packet_counts{};
@@ -127,19 +131,25 @@ void CeilingTable::set_watched_ranges(const RangeSet& ranges) {
 RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, TimePoint end) {
   const double duration_s = to_seconds(duration);
   const double resolution = sample.get_resolution();
-  const auto unseen_pps = float(compute_max_count(0, resolution) / duration_s);
+  // So few samples say little more than none, and most destinations of a busy link have no more.
+  const double max_unseen_count = resolution > 1 ? kMaxUnseenSampleCount * resolution : 0;
+  const auto unseen_pps = float(compute_max_count(max_unseen_count, resolution) / duration_s);
   open_unseen_pps_ = std::max(open_unseen_pps_, unseen_pps);
   const bool is_learning_second = learning_time_ > 0s || is_learning();
   if (is_learning_second) {
+    VectorRates unseen_bases;
+    unseen_bases.fill(compute_ceiling(unseen_pps));
     if (learning_time_ == 0s) interrupted_ = watched_;
-    for (Entry& entry : defaults_) {
-      for (float& pps : entry.bases) pps = std::max(pps, compute_ceiling(unseen_pps));
+    for (auto& [range, entry] : entries_) {
+      if (unlearned_.overlaps(range)) raise_rates(entry.bases, unseen_bases);
     }
+    for (Entry& entry : defaults_) raise_rates(entry.bases, unseen_bases);
   }
 
   std::vector<AddressRange> exceeded_ranges;
+  const double max_skipped_count = resolution > 1 ? max_unseen_count : kMaxNegligiblePps * duration_s;
   for (const auto& [range, packet_counts] : count_by_range(sample, *prefixes_)) {
-    if (watched_.overlaps(range)) continue;
+    if (packet_counts[wire::VECTOR_ANY] <= max_skipped_count || watched_.overlaps(range)) continue;
     Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
     const bool is_unlearned = unlearned_.overlaps(range);
     bool is_exceeded = false;
@@ -147,10 +157,10 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
     for (size_t vector = 0; vector < packet_counts.size(); ++vector) {
       const double count = packet_counts[vector];
       const double max_pps =
-          count > 0 ? compute_max_count(count, resolution) / duration_s : unseen_pps;
+          compute_max_count(count, resolution) / duration_s;
       float& base = entry.bases[vector];
       entry.open_peaks[vector] = std::max(entry.open_peaks[vector], float(max_pps));
-      if (count > 0) peaks[vector] = float(max_pps);
+      if (count > max_unseen_count) peaks[vector] = float(max_pps);
       if (is_unlearned) base = std::max(base, compute_ceiling(max_pps));
       is_exceeded |= count > base * duration_s &&
                      compute_min_count(count, count * (resolution - 1)) > base * duration_s;
@@ -311,7 +321,7 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   const auto add_parts = [&](const Entry& entry, double count) {
     const VectorRates ceilings = entry.get_ceilings();
     for (size_t vector = 0; vector < sums.size(); ++vector) {
-      sums[vector] += float(std::min(count * (ceilings[vector] - kMarginPps), 1e30));
+      sums[vector] += float(std::min(count * std::max(ceilings[vector] - kMarginPps, 2 * kMaxNegligiblePps), 1e30));
     }
   };
   for (auto item = entries_.lower_bound({range.first, range.first});

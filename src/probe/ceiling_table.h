@@ -90,7 +90,7 @@ class CeilingTable {
   std::map<AddressRange, Entry> entries_;
   std::array<Entry, kLevelCount> defaults_;
   std::map<AddressRange, std::vector<Raise>> pending_raises_;  // Each is higher than the last.
-  // The highest rate that may have left no sample, in the open and the closed minute.
+  // The highest rate that may have left no entry, in the open and the closed minute.
   float open_unseen_pps_ = 0;
   float closed_unseen_pps_ = 0;
   Duration minute_time_{};

@@ -6,6 +6,8 @@
 #include <functional>
 #include <utility>
 
+#include "packet/intrinsics.h"
+
 namespace bifrost {
 namespace {
 
@@ -14,10 +16,13 @@ constexpr size_t kTcpAcknowledgmentOffset = DigestInput::kUpperLayerOffset + 8;
 constexpr size_t kTcpFlagsOffset = DigestInput::kUpperLayerOffset + 13;
 constexpr uint8_t kHandshakeFlags = kTcpFlagSyn | kTcpFlagRst | kTcpFlagAck;
 
+constexpr size_t kPrefetchDistance = 8;
 // A full buffer is halved. It holds the budget of a slice and a half.
 constexpr double kBufferSeconds = 0.375;
-// The rate in a shorter slice is mostly that of one burst.
-constexpr double kMinRateSeconds = 0.1;
+constexpr auto kMaxSynCount = size_t(HandshakeRecorder::kMaxSynPps * kBufferSeconds);
+constexpr size_t kMaxGrownSynCount = 16384;
+// A short slice may hold one burst, whose rate says nothing.
+constexpr double kMinBurstCount = 4096;
 
 [[gnu::always_inline]] inline uint64_t fold_product(uint64_t left, uint64_t right) {
   const __uint128_t product = __uint128_t{left} * right;
@@ -31,27 +36,56 @@ struct FlagBits {
   InputBits acks{};
 };
 
-FlagBits read_flag_bits(const PacketBatch& batch) {
+FlagBits read_flag_bits_portable(const PacketBatch& batch) {
   FlagBits bits;
-  for (size_t start = 0; start < batch.packet_count; start += 8) {
-    uint64_t flags = 0;
-#pragma GCC unroll 8
-    for (size_t offset = 0; offset < 8; ++offset) {
-      flags |= uint64_t{batch.inputs[start + offset].bytes[kTcpFlagsOffset]} << 8 * offset;
-    }
-    // The product has the lowest bit of each byte in its top byte.
-    const auto gather_bits = [&](uint8_t flag) {
-      return (flags / flag & 0x0101010101010101) * 0x0102040810204080 >> 56 << start % 64;
-    };
-    bits.syns[start / 64] |= gather_bits(kTcpFlagSyn);
-    bits.acks[start / 64] |= gather_bits(kTcpFlagAck);
+  for (size_t index = 0; index < batch.packet_count; ++index) {
+    const uint64_t flags = batch.inputs[index].bytes[kTcpFlagsOffset];
+    bits.syns[index / 64] |= flags / kTcpFlagSyn % 2 << index % 64;
+    bits.acks[index / 64] |= flags / kTcpFlagAck % 2 << index % 64;
   }
   return bits;
 }
 
+#ifdef __x86_64__
+
+// Lane i of the result has the 4 bytes of inputs[i] that start one byte before the flags.
+template <int kLane = 7>
+[[BIFROST_AVX2_TARGET, gnu::always_inline]] inline __m256i load_flag_words(
+    const DigestInput* inputs) {
+  const __m256i words = load_256(&inputs[kLane].bytes[kTcpFlagsOffset - 1 - 4 * size_t{kLane}]);
+  if constexpr (kLane == 0) {
+    return words;
+  } else {
+    return _mm256_blend_epi32(load_flag_words<kLane - 1>(inputs), words, 1 << kLane);
+  }
+}
+
+[[BIFROST_AVX2_TARGET]] FlagBits read_flag_bits_avx2(const PacketBatch& batch) {
+  constexpr int kSynShift = 23 - std::countr_zero(kTcpFlagSyn);
+  constexpr int kAckShift = 23 - std::countr_zero(kTcpFlagAck);
+  std::array<uint8_t, sizeof(InputBits)> syns{};
+  std::array<uint8_t, sizeof(InputBits)> acks{};
+  const size_t group_count = (batch.packet_count + 7) / 8;
+  for (size_t group = 0; group < group_count; ++group) {
+    const __m256i words = load_flag_words(&batch.inputs[8 * group]);
+    syns[group] = _mm256_movemask_ps(__m256(_mm256_slli_epi32(words, kSynShift)));
+    acks[group] = _mm256_movemask_ps(__m256(_mm256_slli_epi32(words, kAckShift)));
+  }
+  return {std::bit_cast<InputBits>(syns), std::bit_cast<InputBits>(acks)};
+}
+
+#endif
+
+FlagBits read_flag_bits(const PacketBatch& batch, [[maybe_unused]] InstructionSet instruction_set) {
+#ifdef __x86_64__
+  if (instruction_set >= InstructionSet::kAvx2) return read_flag_bits_avx2(batch);
+#endif
+  return read_flag_bits_portable(batch);
+}
+
 // Returns the factor by which sampling must reduce `count` packets to stay within `max_pps`.
 double compute_reduction(double count, Duration duration, double max_pps) {
-  return std::max(count / (max_pps * std::max(to_seconds(duration), kMinRateSeconds)), 1.0);
+  return std::max(count / std::max(max_pps * to_seconds(duration), kMinBurstCount), 1.0);
 }
 
 uint32_t compute_next_max_rank(size_t count, uint32_t max_rank, Duration duration, double max_pps) {
@@ -59,20 +93,16 @@ uint32_t compute_next_max_rank(size_t count, uint32_t max_rank, Duration duratio
   return uint32_t(UINT32_MAX / compute_reduction(offered_count, duration, max_pps));
 }
 
-// Appends `record` if its flow is sampled.
+// Halves the sampled flows until `records` has room. One repeated segment can exclude every flow.
 template <typename Record>
-void append_by_rank(const Record& record, const auto& get_key, double max_pps,
-                    std::vector<Record>& records, uint32_t& max_rank) {
-  if (get_flow_rank(get_key(record)) > max_rank) return;
-  records.push_back(record);
-  const auto capacity = size_t(max_pps * kBufferSeconds);
-  if (records.size() < capacity) return;
-  do {
+void limit_by_rank(const auto& get_key, double max_pps, std::vector<Record>& records,
+                   uint32_t& max_rank) {
+  while (records.size() >= size_t(max_pps * kBufferSeconds)) {
     max_rank /= 2;
-    std::erase_if(records, [&](const Record& kept) {
-      return get_flow_rank(get_key(kept)) > max_rank || max_rank == 0;
+    std::erase_if(records, [&](const Record& record) {
+      return get_flow_rank(get_key(record)) > max_rank || max_rank == 0;
     });
-  } while (records.size() > capacity / 4 * 3);
+  }
 }
 
 }  // namespace
@@ -81,11 +111,20 @@ SegmentHash::SegmentHash(uint64_t seed) {
   std::ranges::generate(secrets_, std::mt19937_64(seed));
 }
 
+// Runs on every ACK, so it reads only the ports and an IPv4 client's address.
+uint32_t SegmentHash::get_rank(const DigestInput& input, bool is_from_client) const {
+  using boost::endian::load_little_u32;
+  const uint32_t ports = load_little_u32(&input.bytes[DigestInput::kUpperLayerOffset]);
+  const uint32_t client = load_little_u32(
+      &input.bytes[is_from_client ? DigestInput::kIpv4SourceOffset
+                                  : DigestInput::kIpv4DestinationOffset]);
+  const uint64_t flow = uint64_t{client} << 32 | (is_from_client ? ports : std::rotl(ports, 16));
+  return uint32_t(((flow ^ secrets_[5]) * (secrets_[6] | 1)) >> 32);
+}
+
 SegmentKey SegmentHash::get_key(const DigestInput& input, bool is_from_client,
                                 uint32_t number) const {
-  using boost::endian::load_little_u32;
   using boost::endian::load_little_u64;
-  const uint32_t ports = load_little_u32(&input.bytes[DigestInput::kUpperLayerOffset]);
   uint64_t addresses = load_little_u64(&input.bytes[DigestInput::kIpv4SourceOffset]);
   if (input.is_ipv6()) {
     const uint8_t* client = &input.bytes[DigestInput::kIpv6SourceOffset];
@@ -98,9 +137,8 @@ SegmentKey SegmentHash::get_key(const DigestInput& input, bool is_from_client,
   } else if (!is_from_client) {
     addresses = std::rotl(addresses, 32);
   }
-  const uint64_t flow = fold_product(addresses ^ secrets_[4],
-                                     (is_from_client ? ports : std::rotl(ports, 16)) ^ secrets_[0]);
-  return flow * 0x9e3779b97f4a7c15 ^ number;
+  const auto address_hash = uint32_t((addresses * (secrets_[4] | 1)) >> 32);
+  return uint64_t{get_rank(input, is_from_client)} << 32 | (address_hash ^ number);
 }
 
 SegmentKey SegmentHash::get_syn_key(const DigestInput& syn, uint32_t data_size) const {
@@ -109,7 +147,7 @@ SegmentKey SegmentHash::get_syn_key(const DigestInput& syn, uint32_t data_size) 
 
 void HandshakeRecorder::add_packets(const PacketBatch& batch, const InputBits& candidates,
                                     TimePoint now, uint32_t max_read_delay_ms) {
-  const FlagBits flags = read_flag_bits(batch);
+  const FlagBits flags = read_flag_bits(batch, instruction_set_);
   InputBits syns;
   InputBits answers;
   InputBits acks;
@@ -121,7 +159,7 @@ void HandshakeRecorder::add_packets(const PacketBatch& batch, const InputBits& c
   }
   add_syns(batch, syns, now, max_read_delay_ms);
   visit_inputs(answers, [&](size_t index) { add_answer(batch.inputs[index], now); });
-  visit_inputs(acks, [&](size_t index) { add_ack(batch.inputs[index]); });
+  if (acks != InputBits{}) add_acks(batch, acks);
 }
 
 void HandshakeRecorder::add_syns(const PacketBatch& batch, const InputBits& syns, TimePoint now,
@@ -133,10 +171,13 @@ void HandshakeRecorder::add_syns(const PacketBatch& batch, const InputBits& syns
       return;
     }
     RetainedSample& syn = segments_.syns.emplace_back();
+    __builtin_prefetch(&syn + kPrefetchDistance, 1);
     syn.sample = {input, now};
     syn.max_read_delay_ms = max_read_delay_ms;
     syn.ttl = batch.ttls[index];
   };
+  // Growth by doubling would copy, and fault in, the buffer twice at the start of a flood.
+  if (segments_.syns.size() > kMaxGrownSynCount) segments_.syns.reserve(kMaxSynCount + PacketBatch::kCapacity);
   if (segments_.syn_stride == 1) {
     visit_inputs(syns, add_syn);
   } else {
@@ -146,7 +187,7 @@ void HandshakeRecorder::add_syns(const PacketBatch& batch, const InputBits& syns
     }
     skip_count_ = index - batch.packet_count;
   }
-  if (segments_.syns.size() >= size_t(kMaxSynPps * kBufferSeconds)) halve_syns();
+  if (segments_.syns.size() >= kMaxSynCount) halve_syns();
 }
 
 void HandshakeRecorder::halve_syns() {
@@ -171,25 +212,32 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
       server, get_network_number(get_destination_key(input)),
       hash_.get_key(input, false, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset])),
       hash_.get_key(input, false, load_big_u32(&input.bytes[kTcpSequenceOffset]) + 1), now};
-  append_by_rank(answer, std::mem_fn(&AnswerRecord::syn_key), kMaxAnswerPps, segments_.answers,
-                 segments_.max_answer_rank);
+  if (get_flow_rank(answer.syn_key) > segments_.max_answer_rank) return;
+  segments_.answers.push_back(answer);
+  limit_by_rank(std::mem_fn(&AnswerRecord::syn_key), kMaxAnswerPps, segments_.answers,
+                segments_.max_answer_rank);
 }
 
-void HandshakeRecorder::add_ack(const DigestInput& input) {
-  if ((input.get_tcp_flags().value_or(0) & kHandshakeFlags) != kTcpFlagAck ||
-      !servers_->may_contain(input)) {
-    return;
-  }
-  const SegmentKey key =
-      hash_.get_key(input, true, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset]));
-  // The segments of an upload all acknowledge the same number.
-  if (!segments_.acks.empty() && segments_.acks.back() == key) return;
-  append_by_rank(key, std::identity(), kMaxAckPps, segments_.acks, segments_.max_ack_rank);
+[[gnu::flatten]] void HandshakeRecorder::add_acks(const PacketBatch& batch, const InputBits& acks) {
+  const uint32_t max_rank = segments_.max_ack_rank;
+  const auto is_sampled = [&](size_t index) {
+    return hash_.get_rank(batch.inputs[index], true) <= max_rank;
+  };
+  visit_inputs(max_rank == UINT32_MAX ? acks : select_inputs(acks, is_sampled), [&](size_t index) {
+    const DigestInput& input = batch.inputs[index];
+    if ((input.get_tcp_flags().value_or(0) & kHandshakeFlags) != kTcpFlagAck) return;
+    const SegmentKey key =
+        hash_.get_key(input, true, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset]));
+    // The segments of an upload repeat one key.
+    if (segments_.acks.empty() || segments_.acks.back() != key) segments_.acks.push_back(key);
+  });
+  limit_by_rank(std::identity(), kMaxAckPps, segments_.acks, segments_.max_ack_rank);
 }
 
 HandshakeSegments HandshakeRecorder::take_segments(Duration duration,
                                                    std::vector<RetainedSample> syn_buffer) {
   syn_buffer.clear();
+  if (syn_buffer.capacity() > 4 * segments_.syns.size()) syn_buffer.shrink_to_fit();
   const double syn_count = double(segments_.syns.size()) * segments_.syn_stride;
   HandshakeSegments next{
       .syns = std::move(syn_buffer),

@@ -15,8 +15,8 @@
 
 namespace bifrost {
 
-// The upper half is a hash of the addresses and ports, called the flow's rank. The lower half also
-// covers a sequence number.
+// The upper half is a hash of the flow, called its rank. The lower half covers the addresses and a
+// sequence number.
 using SegmentKey = uint64_t;
 
 inline uint32_t get_flow_rank(SegmentKey key) {
@@ -27,13 +27,14 @@ class SegmentHash {
  public:
   explicit SegmentHash(uint64_t seed);
 
+  uint32_t get_rank(const DigestInput& input, bool is_from_client) const;
   // Equals AnswerRecord::syn_key if the server acknowledges the SYN and `data_size` bytes.
   SegmentKey get_syn_key(const DigestInput& syn, uint32_t data_size) const;
   // `is_from_client` selects the order of the addresses and ports, so both directions agree.
   SegmentKey get_key(const DigestInput& input, bool is_from_client, uint32_t number) const;
 
  private:
-  std::array<uint64_t, 5> secrets_{};
+  std::array<uint64_t, 7> secrets_{};
 };
 
 struct AnswerRecord {
@@ -65,7 +66,8 @@ class HandshakeRecorder {
   static constexpr double kMaxAnswerPps = 1 << 15;
   static constexpr double kMaxAckPps = 1 << 19;
 
-  explicit HandshakeRecorder(uint64_t seed) : random_(seed), hash_(0) {}
+  explicit HandshakeRecorder(uint64_t seed, InstructionSet instruction_set = detect_instruction_set())
+      : instruction_set_(instruction_set), random_(seed), hash_(0) {}
 
   // Null `servers` stop the recording. All recorders of a probe need the same `hash`.
   void set_servers(std::shared_ptr<const PrefixIndex> servers, const SegmentHash& hash) {
@@ -88,9 +90,10 @@ class HandshakeRecorder {
                 uint32_t max_read_delay_ms);
   void halve_syns();
   void add_answer(const DigestInput& input, TimePoint now);
-  void add_ack(const DigestInput& input);
+  void add_acks(const PacketBatch& batch, const InputBits& acks);
   uint32_t generate_skip_count();
 
+  InstructionSet instruction_set_;
   SamplingRandom random_;
   SegmentHash hash_;
   std::shared_ptr<const PrefixIndex> servers_;

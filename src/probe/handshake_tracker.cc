@@ -1,6 +1,7 @@
 #include "probe/handshake_tracker.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 namespace bifrost {
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kMaxHandshakeInputLag = 1s;
 // A smaller loss of ACKs is also common upstream of the probe.
 constexpr double kMaxIgnoredLoss = 0.02;
+constexpr size_t kMinBitmapAckCount = 1024;
 constexpr double kTimeoutQuantile = 0.99;
 constexpr uint32_t kMaxDelaySampleCount = 4096;
 constexpr Duration kMinArchivedDuration = 200ms;
@@ -33,6 +35,8 @@ HandshakeTracker::HandshakeTracker(const SegmentHash& hash, uint64_t seed,
 void HandshakeTracker::add_input(HandshakeInput input) {
   if (!start_time_) start_time_ = archived_through_ = settled_through_ = input.now;
   add_gaps(input);
+  const size_t old_batch_count = batches_.size();
+  const size_t old_answer_count = expiries_.size();
   for (HandshakeSegments& segments : input.segments) {
     const uint32_t max_rank = std::min(segments.max_answer_rank, segments.max_ack_rank);
     if (max_rank != UINT32_MAX) rank_limits_.push_back({input.now, max_rank});
@@ -41,7 +45,10 @@ void HandshakeTracker::add_input(HandshakeInput input) {
     batches_.push_back({input.now, std::move(segments)});
   }
   // An ACK may have been read before its SYN-ACK, so those of earlier batches are tried again.
-  for (const Batch& batch : batches_) match_acks(batch.segments.acks);
+  for (size_t index = 0; index < batches_.size(); ++index) {
+    const size_t first_answer = index < old_batch_count ? old_answer_count : 0;
+    match_acks(batches_[index].segments.acks, std::span(expiries_).subspan(first_answer));
+  }
   settled_through_ =
       std::max({settled_through_, input.drained_through, input.now - kMaxHandshakeInputLag});
   update_timeout();
@@ -90,9 +97,19 @@ void HandshakeTracker::add_answer(const AnswerRecord& answer) {
   expiries_.push_back({answer.time, answer.syn_key, answer.ack_key});
 }
 
-void HandshakeTracker::match_acks(std::span<const SegmentKey> acks) {
-  if (awaited_acks_.empty()) return;
+void HandshakeTracker::match_acks(std::span<const SegmentKey> acks,
+                                  std::span<const Expiry> answers) {
+  if (awaited_acks_.empty() || answers.empty() || acks.empty()) return;
+  // Nearly all ACKs belong to established connections, and one bit rejects those.
+  const bool uses_bitmap = acks.size() > answers.size() + kMinBitmapAckCount;
+  std::vector<uint64_t> bitmap(uses_bitmap ? std::bit_ceil(answers.size()) : 1,
+                               uses_bitmap ? 0 : UINT64_MAX);
+  const size_t word_mask = bitmap.size() - 1;
+  for (const Expiry& answer : uses_bitmap ? answers : std::span<const Expiry>()) {
+    bitmap[answer.ack_key / 64 & word_mask] |= uint64_t{1} << answer.ack_key % 64;
+  }
   for (const SegmentKey key : acks) {
+    if ((bitmap[key / 64 & word_mask] >> key % 64 & 1) == 0) continue;
     const auto awaited = awaited_acks_.find(key);
     if (awaited == awaited_acks_.end()) continue;
     const auto entry = connections_.find(awaited->second);

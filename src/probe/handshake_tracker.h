@@ -85,7 +85,7 @@ class HandshakeTracker {
 
   void add_gaps(const HandshakeInput& input);
   void add_answer(const AnswerRecord& answer);
-  void match_acks(std::span<const SegmentKey> acks);
+  void match_acks(std::span<const SegmentKey> acks, std::span<const Expiry> answers);
   void record_ack_delay(Duration delay);
   void update_timeout();
   void join_syns(Batch& batch, uint32_t max_rank);

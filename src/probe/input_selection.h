@@ -26,4 +26,19 @@ inline bool has_input(const InputBits& bits, size_t index) {
   }
 }
 
+// Returns the set bits for which is_selected(size_t index) holds, without a branch on the result.
+[[gnu::always_inline]] inline InputBits select_inputs(const InputBits& bits,
+                                                      const auto& is_selected) {
+  InputBits selected;
+  for (size_t word = 0; word < bits.size(); ++word) {
+    uint64_t result = 0;
+    for (uint64_t rest = bits[word]; rest != 0; rest &= rest - 1) {
+      const int offset = std::countr_zero(rest);
+      result |= uint64_t{is_selected(64 * word + offset)} << offset;
+    }
+    selected[word] = result;
+  }
+  return selected;
+}
+
 }  // namespace bifrost

@@ -41,7 +41,6 @@ void ProfileKeeper::set_own_prefixes(std::span<const Prefix> prefixes) {
 }
 
 void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecond> seconds) {
-  if (!start_time_) return;
   ProfileTable& table = tables_[direction];
   HandshakeTracker& tracker = handshakes_.get_tracker(direction);
   const TimePoint known_through = tracker.get_known_through();
@@ -50,6 +49,7 @@ void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecon
                              table.mark_answering(get_destination_key(syn.sample.input));
                            });
   table.add_verified_clients(tracker.take_verified_clients());
+  if (!start_time_) return;
 
   std::vector<RecordedSecond>& pending = pending_seconds_[direction];
   std::ranges::move(seconds, std::back_inserter(pending));

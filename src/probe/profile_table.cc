@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "common/metrics.h"
@@ -107,18 +108,26 @@ bool is_valid_count(float count) {
 
 void ProfileTable::add_second(const ProfileSecond& second) {
   std::set<AddressKey> syn_destinations;
-  const auto find_learning_host = [&](const RetainedSample& retained) -> Host* {
+  // A full table admits a new host as rarely as the next eviction would keep it, and then raises
+  // the packet's weight to match.
+  const auto find_learning_host = [&](RetainedSample& retained) -> Host* {
     const AddressKey destination = get_destination_key(retained.sample.input);
-    return second.excluded_ranges.contains(destination) ? nullptr : &hosts_[destination];
+    if (second.excluded_ranges.contains(destination)) return nullptr;
+    if (const auto entry = hosts_.find(destination); entry != hosts_.end()) return &entry->second;
+    if (const double share = 1 / (retained.probability * admission_weight_); share < 1) {
+      if (random_.generate_fraction() > share) return nullptr;
+      retained.probability *= float(share);
+    }
+    return &hosts_[destination];
   };
-  for (const RetainedSample& handshake : second.handshakes) {
+  for (RetainedSample handshake : second.handshakes) {
     mark_answering(get_destination_key(handshake.sample.input));
     Host* host = find_learning_host(handshake);
     if (host == nullptr || !handshake.is_completed) continue;
     host->completed_count += 1 / handshake.probability;
     add_packet(*host, handshake);
   }
-  for (const RetainedSample& packet : second.packets) {
+  for (RetainedSample packet : second.packets) {
     Host* host = find_learning_host(packet);
     if (host == nullptr) continue;
     if (!host->answers_syns || !matches_vector(packet.sample.input, wire::VECTOR_TCP_SYN)) {
@@ -172,6 +181,7 @@ void ProfileTable::add_verified_clients(std::span<const VerifiedClient> clients)
 
 void ProfileTable::halve_counts() {
   learned_s_ /= 2;
+  admission_weight_ /= 2;
   for (auto& [address, host] : hosts_) {
     // A host that was excluded for most of the time keeps the little that it has learned.
     const double host_s = 2 * learned_s_ - host.skipped_s;
@@ -198,6 +208,7 @@ void ProfileTable::limit_hosts() {
   }
   const std::vector<double> new_weights = resample_weights(weights, kMaxHostCount / 2, random_);
   auto entry = hosts_.begin();
+  admission_weight_ = std::ranges::min(new_weights | std::views::filter([](double weight) { return weight > 0; }));
   for (size_t index = 0; index < weights.size(); ++index) {
     Host& host = entry->second;
     const auto factor = float(new_weights[index] / weights[index]);

@@ -85,6 +85,7 @@ class ProfileTable {
   size_t sample_count_ = 0;
   size_t source_count_ = 0;
   bool has_evicted_hosts_ = false;
+  double admission_weight_ = 1;  // The lowest packet count of a host after the last eviction.
 };
 
 }  // namespace bifrost

@@ -5,10 +5,10 @@
 
 namespace bifrost {
 
-InputBits SampleRing::add_packets(const PacketBatch& batch, TimePoint now,
+[[gnu::flatten]] InputBits SampleRing::add_packets(const PacketBatch& batch, TimePoint now,
                                   uint32_t max_read_delay_ms) {
   const PrefixIndex& destinations = *destinations_;
-  const auto retain_input = [&](size_t index) {
+  const auto retain_input = [&](size_t index) __attribute__((noinline)) {
     retain_sample({.sample = {batch.inputs[index], now},
                    .max_read_delay_ms = max_read_delay_ms,
                    .ttl = batch.ttls[index]});
@@ -33,18 +33,31 @@ InputBits SampleRing::add_packets(const PacketBatch& batch, TimePoint now,
     }
     skip_counts_[partition] = index - batch.packet_count;
   }
-  visit_inputs(remaining.words, [&](size_t index) {
-    if (!destinations.may_contain(batch.inputs[index])) return;
-    selected[index / 64] |= uint64_t{1} << index % 64;
-    const uint8_t partition = get_sample_partition(batch.inputs[index]);
-    if (skip_counts_[partition]-- > 0) return;
-    retain_input(index);
-    skip_counts_[partition] = generate_skip_count(partition);
-  });
+  for (size_t word = 0; word < selected.size(); ++word) {
+    uint64_t bits = 0;
+    const auto add_input = [&](const DigestInput& input, uint64_t bit) {
+      if (!destinations.may_contain(input)) return;
+      bits |= bit;
+      const uint8_t partition = get_sample_partition(input);
+      if (skip_counts_[partition]-- > 0) return;
+      retain_input(&input - batch.inputs.data());
+      skip_counts_[partition] = generate_skip_count(partition);
+    };
+    const DigestInput* input = &batch.inputs[64 * word];
+    if (remaining.words[word] == UINT64_MAX) {
+#pragma GCC unroll 4
+      for (uint64_t bit = 1; bit != 0; bit *= 2) add_input(*input++, bit);
+    } else {
+      for (uint64_t rest = remaining.words[word]; rest != 0; rest &= rest - 1) {
+        add_input(input[std::countr_zero(rest)], rest & -rest);
+      }
+    }
+    selected[word] |= bits;
+  }
   return selected;
 }
 
-void SampleRing::retain_sample(RetainedSample retained) {
+[[gnu::noinline]] void SampleRing::retain_sample(RetainedSample retained) {
   const uint8_t partition = get_sample_partition(retained.sample.input);
   if (destinations_->contains(get_destination_key(retained.sample.input))) {
     retained.probability = probabilities_[partition];

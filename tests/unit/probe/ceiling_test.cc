@@ -217,6 +217,16 @@ TEST_F(CeilingTableTest, HalvesInTwoHoursDownToTheMargin) {
   EXPECT_EQ(table_.get_entry_count(), 0);
 }
 
+TEST_F(CeilingTableTest, NegligibleHostsHaveNoEntryButCountTowardTheirPrefixes) {
+  std::map<uint32_t, float> rates;
+  for (uint32_t host = 0; host < 128; ++host) rates[host] = 2;
+  add_seconds(rates, 4);
+  EXPECT_EQ(table_.get_entry_count(), 2);
+  EXPECT_EQ(get_ceiling(1), 20);
+  EXPECT_EQ(get_ceiling(0, 26), 276);
+  EXPECT_EQ(get_ceiling(0, 24), 532);
+}
+
 TEST_F(CeilingTableTest, LearnsAPrefixThatJoinsLater) {
   add_seconds({{1, 90}}, 10);
   set_prefixes({"10.0.0.0/8", "11.0.0.0/24"});

@@ -64,6 +64,34 @@ RC_GTEST_FIXTURE_PROP(HandshakeTest, JoinsSegmentsReadInAnyOrder, (bool is_ipv6,
   RC_ASSERT(request_outcomes(50ms) == Outcomes(1, 1));
 }
 
+RC_GTEST_PROP(HandshakeRecorderTest, InstructionSetsAgree, (std::vector<uint8_t> flags)) {
+  PacketBatch batch;
+  flags.resize(std::min(flags.size(), PacketBatch::kCapacity));
+  PacketSpec spec = make_spec("198.18.0.1");
+  // Stale inputs beyond the batch's end must not count.
+  spec.tcp_flags = kTcpFlagSyn | kTcpFlagAck;
+  batch.inputs.fill(build_digest_input(spec));
+  for (const uint8_t value : flags) {
+    spec.tcp_flags = value;
+    ++spec.tcp_acknowledgment;
+    batch.inputs[batch.packet_count++] = build_digest_input(spec);
+  }
+  const auto count_flags = [&](uint8_t expected) {
+    return size_t(std::ranges::count(flags, expected, [](uint8_t value) {
+      return value & (kTcpFlagSyn | kTcpFlagRst | kTcpFlagAck);
+    }));
+  };
+  for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
+    HandshakeRecorder recorder(1, instruction_set);
+    recorder.set_servers(make_prefix_set({to_address_range(*parse_prefix("198.18.0.0/24"))}), SegmentHash(1));
+    recorder.add_packets(batch, InputSet::make_full(batch.packet_count).words, {}, 0);
+    const HandshakeSegments segments = recorder.take_segments(1s, {});
+    RC_ASSERT(segments.syns.size() == count_flags(kTcpFlagSyn));
+    RC_ASSERT(segments.answers.size() == count_flags(kTcpFlagSyn | kTcpFlagAck));
+    RC_ASSERT(segments.acks.size() == count_flags(kTcpFlagAck));
+  }
+}
+
 TEST_F(HandshakeTest, OnlyTheRightNumberCompletes) {
   const PacketSpec ack = make_ack(record_answered_syn());
   PacketSpec wrong = ack;
