@@ -60,7 +60,10 @@ std::vector<IngestCase> list_cases() {
       {"million_packets_repeated_45m", {rate, duration, mix, 1'000'000}, probe},
       {"watching_45m", kFlood, make_probe({ProbeRole::kWatching})},
       {"victim_45m", kFlood, make_probe({ProbeRole::kVictim})},
-      {"victim_mixed_frames_45m", {rate, duration, FrameMix::kMixed}, make_probe({ProbeRole::kVictim})},
+      {"victim_mixed_frames_45m",
+       {rate, duration, FrameMix::kMixed},
+       make_probe({ProbeRole::kVictim})},
+      {"victim_4m", {{4e6}, 40s}, make_probe({ProbeRole::kVictim})},
       {"hosting_2m", kOrdinaryLoad, make_probe({ProbeRole::kHosting})},
   };
 }

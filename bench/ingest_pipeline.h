@@ -12,7 +12,7 @@ namespace bifrost::bench {
 enum class ProbeRole {
   kTransit,
   kWatching,  // Also counts the flood exactly, as every probe on its path does during an incident.
-  kVictim,    // Also keeps samples of it, and the victim answers 4,500 SYNs a second.
+  kVictim,    // Also keeps samples of it, and the victim answers one SYN in 10,000.
   kHosting,   // Half of the other traffic goes to the member's own prefixes.
 };
 

@@ -147,7 +147,8 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
   }
 
   std::vector<AddressRange> exceeded_ranges;
-  const double max_skipped_count = resolution > 1 ? max_unseen_count : kMaxNegligiblePps * duration_s;
+  const double max_skipped_count =
+      resolution > 1 ? max_unseen_count : kMaxNegligiblePps * duration_s;
   for (const auto& [range, packet_counts] : count_by_range(sample, *prefixes_)) {
     if (packet_counts[wire::VECTOR_ANY] <= max_skipped_count || watched_.overlaps(range)) continue;
     Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
@@ -156,8 +157,7 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
     VectorRates peaks{};
     for (size_t vector = 0; vector < packet_counts.size(); ++vector) {
       const double count = packet_counts[vector];
-      const double max_pps =
-          compute_max_count(count, resolution) / duration_s;
+      const double max_pps = compute_max_count(count, resolution) / duration_s;
       float& base = entry.bases[vector];
       entry.open_peaks[vector] = std::max(entry.open_peaks[vector], float(max_pps));
       if (count > max_unseen_count) peaks[vector] = float(max_pps);
@@ -321,7 +321,8 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   const auto add_parts = [&](const Entry& entry, double count) {
     const VectorRates ceilings = entry.get_ceilings();
     for (size_t vector = 0; vector < sums.size(); ++vector) {
-      sums[vector] += float(std::min(count * std::max(ceilings[vector] - kMarginPps, 2 * kMaxNegligiblePps), 1e30));
+      sums[vector] += float(
+          std::min(count * std::max(ceilings[vector] - kMarginPps, 2 * kMaxNegligiblePps), 1e30));
     }
   };
   for (auto item = entries_.lower_bound({range.first, range.first});

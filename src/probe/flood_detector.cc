@@ -117,11 +117,9 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
     if (now < candidate.next_check_time) continue;
     const Duration age = now - candidate.start;
     if (const auto reason = judge_candidate(filter, rate, table, age)) {
-      alerts.push_back(
-          {filter,
-           measure_rate(table.get_recent_slices(std::min(age, kMinSecondDuration) + 1ns), filter,
-                        kMinLabelledDuration),
-           *reason});
+      // The slice in which the rate passed the threshold began before the flood.
+      const auto flooded = table.get_recent_slices(std::clamp(age, 1ns, kMinSecondDuration));
+      alerts.push_back({filter, measure_rate(flooded, filter, kMinLabelledDuration), *reason});
       candidate.next_check_time = now + kRepeatInterval - kTimerTolerance;
     } else if (age > kNewCandidateDuration) {
       candidate.next_check_time = now + kCheckInterval;
@@ -145,9 +143,9 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
   const bool has_lasted = age >= min_duration_.value_or(kMinUnlabelledDuration);
   // A burst stays in the last second after it has ended.
   const std::span<const RateSlice> newest = table.get_recent_slices(kMinLabelledDuration);
-  if (!has_lasted &&
-      measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s) < rate * 0.5)
-    return std::nullopt;
+  const PacketRate current_rate =
+      measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s);
+  if (!has_lasted && current_rate < rate * 0.5) return std::nullopt;
 
   if (filter.vector == wire::VECTOR_TCP_SYN) {
     const HandshakeEvidence handshakes = evidence_.judge_handshakes(filter);
@@ -169,7 +167,7 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
     return std::nullopt;
   }
   if (has_lasted) return "rate";
-  if (evidence_.has_signature(filter, start)) return "signature";
+  if (evidence_.has_signature(filter, start, rate)) return "signature";
   return std::nullopt;
 }
 

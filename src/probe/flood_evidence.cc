@@ -93,20 +93,23 @@ bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start,
   });
 }
 
-bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start) const {
-  const std::vector<ObservedPacket> packets = draw_packets(filter, start);
-  const NormalTraffic normal{
-      .packets = draw_normal_packets(filter.destination),
-      .are_answers_visible =
-          profiles_.get_table(direction_).are_answers_visible(filter.destination)};
-  if (normal.packets.empty() ||
-      (normal.are_answers_visible && filter.vector == wire::VECTOR_TCP_SYN)) {
-    return false;
-  }
+bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start,
+                                  PacketRate rate) const {
+  NormalTraffic normal{.packets = draw_normal_packets(filter.destination)};
+  const auto ceilings = ceilings_.get_table(direction_).find_ceilings(filter.destination);
+  const bool awaits_handshakes =
+      filter.vector == wire::VECTOR_TCP_SYN &&
+      profiles_.get_table(direction_).are_answers_visible(filter.destination);
+  if (normal.packets.empty() || !ceilings || awaits_handshakes) return false;
+  std::ranges::copy(*ceilings, normal.ceilings_pps.emplace().begin());
+  std::vector<ObservedPacket> packets = draw_packets(filter, start);
+  for (ObservedPacket& packet : packets) packet.weight_pps = rate.pps / double(packets.size());
   const std::vector<TrafficGroup> groups =
-      label_samples({.filter = filter, .samples = packets, .has_rates = false, .normal = normal});
+      label_samples({.filter = filter, .samples = packets, .normal = normal});
   return std::ranges::any_of(groups, [&](const TrafficGroup& group) {
-    return group.is_signature && count_sources(packets, group.filter) >= kMinFloodSourceCount;
+    // A crowd may come from a few new prefixes.
+    return group.is_signature && group.filter.pattern.sources.empty() &&
+           count_sources(packets, group.filter) >= kMinFloodSourceCount;
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "common/packet_rate.h"
 #include "probe/ceiling_keeper.h"
 #include "probe/packet_sampler.h"
 #include "probe/profile_keeper.h"
@@ -34,7 +35,7 @@ class FloodEvidence {
   // `excludes_dns`.
   bool has_reflection(const TrafficFilter& filter, TimePoint start, bool excludes_dns) const;
   // True if many sources send packets of a flood signature.
-  bool has_signature(const TrafficFilter& filter, TimePoint start) const;
+  bool has_signature(const TrafficFilter& filter, TimePoint start, PacketRate rate) const;
 
  private:
   std::vector<ObservedPacket> draw_packets(const TrafficFilter& filter, TimePoint start) const;

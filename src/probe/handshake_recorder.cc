@@ -20,6 +20,9 @@ constexpr size_t kPrefetchDistance = 8;
 // A full buffer is halved. It holds the budget of a slice and a half.
 constexpr double kBufferSeconds = 0.375;
 constexpr auto kMaxSynCount = size_t(HandshakeRecorder::kMaxSynPps * kBufferSeconds);
+// Keeping a SYN costs about four times as much as digesting it.
+constexpr double kAffordableSynStride = 64;
+constexpr Duration kMinSynPeriod = 200ms;
 constexpr size_t kMaxGrownSynCount = 16384;
 // A short slice may hold one burst, whose rate says nothing.
 constexpr double kMinBurstCount = 4096;
@@ -83,14 +86,10 @@ FlagBits read_flag_bits(const PacketBatch& batch, [[maybe_unused]] InstructionSe
   return read_flag_bits_portable(batch);
 }
 
-// Returns the factor by which sampling must reduce `count` packets to stay within `max_pps`.
-double compute_reduction(double count, Duration duration, double max_pps) {
-  return std::max(count / std::max(max_pps * to_seconds(duration), kMinBurstCount), 1.0);
-}
-
 uint32_t compute_next_max_rank(size_t count, uint32_t max_rank, Duration duration, double max_pps) {
   const double offered_count = double(count) * 0x1p32 / (max_rank + 1.0);
-  return uint32_t(UINT32_MAX / compute_reduction(offered_count, duration, max_pps));
+  const double max_count = std::max(max_pps * to_seconds(duration), kMinBurstCount);
+  return uint32_t(UINT32_MAX / std::max(offered_count / max_count, 1.0));
 }
 
 // Halves the sampled flows until `records` has room. One repeated segment can exclude every flow.
@@ -115,9 +114,9 @@ SegmentHash::SegmentHash(uint64_t seed) {
 uint32_t SegmentHash::get_rank(const DigestInput& input, bool is_from_client) const {
   using boost::endian::load_little_u32;
   const uint32_t ports = load_little_u32(&input.bytes[DigestInput::kUpperLayerOffset]);
-  const uint32_t client = load_little_u32(
-      &input.bytes[is_from_client ? DigestInput::kIpv4SourceOffset
-                                  : DigestInput::kIpv4DestinationOffset]);
+  const uint32_t client =
+      load_little_u32(&input.bytes[is_from_client ? DigestInput::kIpv4SourceOffset
+                                                  : DigestInput::kIpv4DestinationOffset]);
   const uint64_t flow = uint64_t{client} << 32 | (is_from_client ? ports : std::rotl(ports, 16));
   return uint32_t(((flow ^ secrets_[5]) * (secrets_[6] | 1)) >> 32);
 }
@@ -177,7 +176,8 @@ void HandshakeRecorder::add_syns(const PacketBatch& batch, const InputBits& syns
     syn.ttl = batch.ttls[index];
   };
   // Growth by doubling would copy, and fault in, the buffer twice at the start of a flood.
-  if (segments_.syns.size() > kMaxGrownSynCount) segments_.syns.reserve(kMaxSynCount + PacketBatch::kCapacity);
+  if (segments_.syns.size() > kMaxGrownSynCount)
+    segments_.syns.reserve(kMaxSynCount + PacketBatch::kCapacity);
   if (segments_.syn_stride == 1) {
     visit_inputs(syns, add_syn);
   } else {
@@ -234,14 +234,26 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
   limit_by_rank(std::identity(), kMaxAckPps, segments_.acks, segments_.max_ack_rank);
 }
 
+uint32_t HandshakeRecorder::compute_next_syn_stride(Duration duration) {
+  syn_period_.duration += duration;
+  syn_period_.kept_count += segments_.syns.size();
+  syn_period_.offered_count += double(segments_.syns.size()) * segments_.syn_stride;
+  if (syn_period_.duration < kMinSynPeriod && syn_period_.kept_count < kMaxSynCount) {
+    return segments_.syn_stride;
+  }
+  const SynPeriod period = std::exchange(syn_period_, {});
+  const double offered_pps = period.offered_count / to_seconds(period.duration);
+  const double kept_pps = std::clamp(offered_pps / kAffordableSynStride, kMinSynPps, kMaxSynPps);
+  return std::max(uint32_t(std::ceil(offered_pps / kept_pps)), 1U);
+}
+
 HandshakeSegments HandshakeRecorder::take_segments(Duration duration,
                                                    std::vector<RetainedSample> syn_buffer) {
   syn_buffer.clear();
   if (syn_buffer.capacity() > 4 * segments_.syns.size()) syn_buffer.shrink_to_fit();
-  const double syn_count = double(segments_.syns.size()) * segments_.syn_stride;
   HandshakeSegments next{
       .syns = std::move(syn_buffer),
-      .syn_stride = uint32_t(std::ceil(compute_reduction(syn_count, duration, kMaxSynPps))),
+      .syn_stride = compute_next_syn_stride(duration),
       .max_answer_rank = compute_next_max_rank(segments_.answers.size(), segments_.max_answer_rank,
                                                duration, kMaxAnswerPps),
       .max_ack_rank = compute_next_max_rank(segments_.acks.size(), segments_.max_ack_rank, duration,

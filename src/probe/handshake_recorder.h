@@ -62,11 +62,14 @@ struct HandshakeSegments {
 
 class HandshakeRecorder {
  public:
+  // A faster SYN flood is sampled at a rate between these.
+  static constexpr double kMinSynPps = 1 << 16;
   static constexpr double kMaxSynPps = 1 << 19;
   static constexpr double kMaxAnswerPps = 1 << 15;
   static constexpr double kMaxAckPps = 1 << 19;
 
-  explicit HandshakeRecorder(uint64_t seed, InstructionSet instruction_set = detect_instruction_set())
+  explicit HandshakeRecorder(uint64_t seed,
+                             InstructionSet instruction_set = detect_instruction_set())
       : instruction_set_(instruction_set), random_(seed), hash_(0) {}
 
   // Null `servers` stop the recording. All recorders of a probe need the same `hash`.
@@ -86,18 +89,26 @@ class HandshakeRecorder {
   HandshakeSegments take_segments(Duration duration, std::vector<RetainedSample> syn_buffer);
 
  private:
+  struct SynPeriod {
+    Duration duration{};
+    size_t kept_count = 0;
+    double offered_count = 0;
+  };
+
   void add_syns(const PacketBatch& batch, const InputBits& syns, TimePoint now,
                 uint32_t max_read_delay_ms);
   void halve_syns();
   void add_answer(const DigestInput& input, TimePoint now);
   void add_acks(const PacketBatch& batch, const InputBits& acks);
   uint32_t generate_skip_count();
+  uint32_t compute_next_syn_stride(Duration duration);
 
   InstructionSet instruction_set_;
   SamplingRandom random_;
   SegmentHash hash_;
   std::shared_ptr<const PrefixIndex> servers_;
   HandshakeSegments segments_;
+  SynPeriod syn_period_;  // Since the stride was last computed.
   size_t skip_count_ = 0;
 };
 

@@ -208,7 +208,8 @@ void ProfileTable::limit_hosts() {
   }
   const std::vector<double> new_weights = resample_weights(weights, kMaxHostCount / 2, random_);
   auto entry = hosts_.begin();
-  admission_weight_ = std::ranges::min(new_weights | std::views::filter([](double weight) { return weight > 0; }));
+  admission_weight_ =
+      std::ranges::min(new_weights | std::views::filter([](double weight) { return weight > 0; }));
   for (size_t index = 0; index < weights.size(); ++index) {
     Host& host = entry->second;
     const auto factor = float(new_weights[index] / weights[index]);

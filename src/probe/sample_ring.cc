@@ -6,7 +6,7 @@
 namespace bifrost {
 
 [[gnu::flatten]] InputBits SampleRing::add_packets(const PacketBatch& batch, TimePoint now,
-                                  uint32_t max_read_delay_ms) {
+                                                   uint32_t max_read_delay_ms) {
   const PrefixIndex& destinations = *destinations_;
   const auto retain_input = [&](size_t index) __attribute__((noinline)) {
     retain_sample({.sample = {batch.inputs[index], now},

@@ -128,6 +128,25 @@ TEST_F(FloodDetectorTest, AlertsWithin200MsForASignature) {
   EXPECT_LE(wait_for_alert(), 200ms);
 }
 
+TEST_F(FloodDetectorTest, AlertsWithin200MsForAVectorThatTheProfileLacks) {
+  add_flow(make_clients(200));
+  restart_and_learn();
+  add_flow(
+      {.spec = make_spec(kVictim, wire::VECTOR_TCP_SYN_ACK), .pps = 45'000, .source_count = 1000});
+  EXPECT_LE(wait_for_alert(), 200ms);
+  EXPECT_NEAR(received_[wire::Envelope::kFloodAlert].at(0).flood_alert().observed_pps(), 45'000,
+              2000);
+}
+
+TEST_F(FloodDetectorTest, IgnoresACrowdWithoutVisibleAnswersForTwoSeconds) {
+  Flow& clients = add_flow(
+      {.spec = make_spec(kVictim), .pps = 200, .has_random_ports = true, .source_count = 1 << 20});
+  restart_and_learn();
+  drain_flows();
+  clients.pps = 45'000;
+  EXPECT_GE(wait_for_alert(), 2s);
+}
+
 TEST_F(FloodDetectorTest, ExplicitMinDurationAlsoDelaysALabelledFlood) {
   options_.detector.min_duration = 5s;
   restart_and_learn();

@@ -38,7 +38,7 @@ class ProbeTest : public testing::Test {
     uint32_t host_count = 1;  // Destinations, consecutive from that of `spec`.
     bool has_identical_packets = false;
     bool has_random_ports = false;
-    uint32_t source_count = 1;   // Sources, consecutive from that of `spec`.
+    uint32_t source_count = 1;   // That of `spec`, and others that are scattered.
     double answered_share = 0;   // Of the SYNs. Each then has a random source port.
     double completed_share = 0;  // Of the answered SYNs.
     Duration ack_delay = 40ms;
@@ -148,7 +148,8 @@ class ProbeTest : public testing::Test {
       uint8_t* host = &spec.destination.bytes[spec.destination.get_bytes().size() - 4];
       store_big_u32(host, load_big_u32(host) + loop_.generate_random() % flow.host_count);
       uint8_t* source = &spec.source.bytes[spec.destination.get_bytes().size() - 4];
-      store_big_u32(source, load_big_u32(source) + packet_number_ % flow.source_count);
+      store_big_u32(source,
+                    load_big_u32(source) + packet_number_ % flow.source_count * 2654435761U);
       samples.push_back({build_digest_input(spec), loop_.now()});
     }
     return samples;
