@@ -45,7 +45,9 @@ std::optional<TrafficFilter> find_dense_aggregate(const TrafficFilter& filter,
     const Prefix prefix = make_prefix(filter.destination.address, length);
     const double added_addresses = count_addresses(prefix) - aggregated_addresses;
     if (length < filter.destination.length && alert_count >= kMinAggregatedAlertCount &&
-        (2 * alerted_addresses > added_addresses || added_addresses == 0) && is_allowed(prefix)) {
+        (2 * alerted_addresses > added_addresses ||
+         added_addresses <= count_addresses(prefix) / 8) &&
+        is_allowed(prefix)) {
       aggregate = {.destination = prefix, .vector = filter.vector};
     }
   }

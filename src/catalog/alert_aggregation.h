@@ -24,8 +24,8 @@ struct FloodedTarget {
 using PrefixPredicate = std::function<bool(const Prefix&)>;
 
 // Returns the filter for the shortest allowed prefix around `filter` in which `targets` of its
-// vector hold over half of the addresses that no aggregate covers yet. The prefix must also hold an
-// aggregate or kMinAggregatedAlertCount targets.
+// vector hold over half of the addresses that no aggregate covers yet, or in which aggregates cover
+// seven eighths. The prefix must also hold an aggregate or kMinAggregatedAlertCount targets.
 std::optional<TrafficFilter> find_dense_aggregate(const TrafficFilter& filter,
                                                   std::span<const FloodedTarget> targets,
                                                   const PrefixPredicate& is_allowed);

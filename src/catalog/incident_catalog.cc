@@ -41,12 +41,12 @@ bool precedes_close(const IncidentRecord& record, const Closure& closure,
 }
 
 bool covers_record(const IncidentRecord* closed, const IncidentRecord& record) {
-  return closed != nullptr && closed->covers(record.filter);
+  return closed != nullptr && closed->covers(record);
 }
 
 }  // namespace
 
-bool IncidentRecord::covers(const TrafficFilter& other) const {
+bool IncidentRecord::covers_filter(const TrafficFilter& other) const {
   const auto covers_field = [&](auto field) {
     return !(filter.*field) || filter.*field == other.*field;
   };
@@ -104,6 +104,7 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
     record.latest_close_time = from_unix_ms(opened.latest_close_unix_ms());
   }
   record.is_aggregate = opened.is_aggregate();
+  if (opened.sole_member_asn() != 0) record.sole_member = Asn{opened.sole_member_asn()};
   record.is_local |= event.logical_time() == 0;
   if (!record.closure) open_ids_.insert(record.id);
   groups_.reset();
@@ -170,8 +171,9 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
   // another replica may not list the id of a refused alert.
   std::ranges::stable_sort(records, [&](const IncidentRecord* left, const IncidentRecord* right) {
     if (const auto order = left->filter <=> right->filter; order != 0) return order < 0;
-    return std::tuple(!is_verified(*left), left->is_refused, left->alert->order) <
-           std::tuple(!is_verified(*right), right->is_refused, right->alert->order);
+    return std::tuple(left->sole_member, !is_verified(*left), left->is_refused,
+                      left->alert->order) < std::tuple(right->sole_member, !is_verified(*right),
+                                                       right->is_refused, right->alert->order);
   });
 
   Groups& groups = groups_.emplace();
@@ -182,11 +184,12 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
       return !primary->filter.destination.contains(filter.destination);
     });
     const auto primary = std::ranges::find_if(enclosing, [&](const IncidentRecord* candidate) {
-      return candidate->covers(filter) && (is_verified(*candidate) || !is_verified(*record));
+      return candidate->covers(*record) && (is_verified(*candidate) || !is_verified(*record));
     });
     if (primary == enclosing.end()) {
       enclosing.push_back(record);
       groups.primaries.push_back(record);
+      if (record->sole_member) groups.member_aggregates.push_back(record);
       groups.primaries_by_id[record->id] = record;
     } else {
       groups.primaries_by_id[record->id] = *primary;
@@ -206,6 +209,17 @@ const IncidentRecord* IncidentCatalog::find_primary(const std::string& id) const
 
 const std::vector<const IncidentRecord*>& IncidentCatalog::get_open_primaries() const {
   return get_groups().primaries;
+}
+
+std::vector<const IncidentRecord*> IncidentCatalog::find_member_aggregates(
+    const IncidentRecord& primary) const {
+  std::vector<const IncidentRecord*> aggregates;
+  for (const IncidentRecord* aggregate : get_groups().member_aggregates) {
+    if (!primary.sole_member && !primary.closure && aggregate->covers_filter(primary.filter)) {
+      aggregates.push_back(aggregate);
+    }
+  }
+  return aggregates;
 }
 
 std::vector<const IncidentRecord*> IncidentCatalog::get_closed_primaries(size_t max_count) const {
@@ -239,8 +253,9 @@ std::vector<const IncidentRecord*> IncidentCatalog::get_records(
 const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert) const {
   const IncidentRecord* narrower = nullptr;
   for (const IncidentRecord* incident : get_open_primaries()) {
-    if (!is_verified(*incident) || has_only_refused_alerts(*incident)) continue;
-    if (incident->covers(alert.filter)) return incident;
+    if (incident->sole_member || !is_verified(*incident) || has_only_refused_alerts(*incident))
+      continue;
+    if (incident->covers_filter(alert.filter)) return incident;
     if (alert.infers_vector && narrower == nullptr && !incident->is_aggregate &&
         incident->filter.destination == alert.filter.destination) {
       narrower = incident;

@@ -57,6 +57,8 @@ struct IncidentRecord {
   bool is_refused = false;      // The opening alert was answered with an error.
   std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
   bool is_aggregate = false;
+  // Such an aggregate limits at this member only, and the incidents under it stay primary ones.
+  std::optional<Asn> sole_member;
   // Of the event with which an alert without a vector was given to this record.
   std::optional<EventRank> widening_order;
   bool is_local = false;  // Opened by this process.
@@ -74,7 +76,10 @@ struct IncidentRecord {
   bool is_newer_than(Duration age, const Clock& clock) const {
     return std::chrono::abs(clock.wall_now() - opened_at) < age;
   }
-  bool covers(const TrafficFilter& other) const;
+  bool covers_filter(const TrafficFilter& other) const;
+  bool covers(const IncidentRecord& other) const {
+    return (!sole_member || sole_member == other.sole_member) && covers_filter(other.filter);
+  }
 };
 
 class IncidentCatalog {
@@ -94,6 +99,8 @@ class IncidentCatalog {
   const IncidentRecord* find_primary(const std::string& id) const;
   // Sorted by destination.
   const std::vector<const IncidentRecord*>& get_open_primaries() const;
+  // Returns the open aggregates that hold the rules of `primary` at their sole members.
+  std::vector<const IncidentRecord*> find_member_aggregates(const IncidentRecord& primary) const;
   // Newest first.
   std::vector<const IncidentRecord*> get_closed_primaries(size_t max_count) const;
   std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
@@ -120,6 +127,7 @@ class IncidentCatalog {
  private:
   struct Groups {
     std::vector<const IncidentRecord*> primaries;
+    std::vector<const IncidentRecord*> member_aggregates;  // The primaries with a sole member.
     std::map<std::string, const IncidentRecord*> primaries_by_id;
     std::map<std::string, std::set<std::string>> merged_ids;
   };

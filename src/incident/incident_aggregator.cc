@@ -21,15 +21,16 @@ bool lacks_capacity(const wire::IncidentFindings::Lease& lease) {
 
 std::optional<TrafficFilter> IncidentAggregator::find_dense_aggregate(
     const IncidentRecord& incident) const {
+  if (incident.sole_member) return std::nullopt;
   std::vector<FloodedTarget> targets;
   for (const IncidentRecord* other : find_candidates()) {
-    targets.push_back({other->filter, other->is_aggregate});
+    if (!other->sole_member) targets.push_back({other->filter, other->is_aggregate});
   }
   return bifrost::find_dense_aggregate(incident.filter, targets,
                                        std::bind_front(&IncidentAggregator::is_allowed, this));
 }
 
-std::vector<TrafficFilter> IncidentAggregator::find_capacity_aggregates() {
+std::vector<Aggregate> IncidentAggregator::find_capacity_aggregates() {
   const TimePoint now = clock_.now();
   auto previous_times = std::exchange(refusal_times_, {});
   std::set<Asn> full_members;
@@ -44,13 +45,19 @@ std::vector<TrafficFilter> IncidentAggregator::find_capacity_aggregates() {
     }
   }
   if (now < next_capacity_check_time_) return {};
+  // In a flood of many hosts, a driver for each host and for each member's aggregates would
+  // overload the alliance, so the aggregates replace the hosts' incidents at every member.
+  const bool is_mass_refusal = refusal_times_.size() >= kMinAggregatedAlertCount;
+  std::vector<Aggregate> aggregates;
   for (const Asn asn : full_members) {
-    std::vector<TrafficFilter> filters = fit_member_capacity(asn, find_candidates());
-    if (filters.empty()) continue;
-    next_capacity_check_time_ = clock_.now() + kAggregateSettleTime;
-    return filters;
+    for (TrafficFilter& filter : fit_member_capacity(asn, find_candidates())) {
+      aggregates.push_back(
+          {std::move(filter), is_mass_refusal ? std::nullopt : std::optional(asn)});
+    }
+    if (is_mass_refusal && !aggregates.empty()) break;
   }
-  return {};
+  if (!aggregates.empty()) next_capacity_check_time_ = now + kAggregateSettleTime;
+  return aggregates;
 }
 
 std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
@@ -72,6 +79,11 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
       is_refused |= lacks_capacity(lease);
       if (lease.status().expires_in_ms() > 0) holder_ids.insert(lease.status().incident_id());
     }
+    // It withdraws the rules that it replaces, and then orders again.
+    if (is_refused && incident->is_aggregate &&
+        incident->is_newer_than(kAggregateSettleTime, clock_)) {
+      return {};
+    }
     if (is_refused || !holder_ids.empty()) filters.push_back(incident->filter);
     holds_rule |= !holder_ids.empty();
     if (is_refused) holder_ids.erase(incident->id);
@@ -84,6 +96,13 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
 }
 
 bool IncidentAggregator::has_ended(const IncidentRecord& incident) const {
+  const auto is_covered = [&](const IncidentRecord* other) {
+    return !other->sole_member && incident.covers_filter(other->filter);
+  };
+  if (incident.sole_member &&
+      std::ranges::count_if(catalog_.get_open_primaries(), is_covered) < 2) {
+    return true;
+  }
   const IncidentReplica* replica = supervisor_.find_replica(incident.id);
   return incident.is_aggregate && supervisor_.is_idle(incident) &&
          replica->get_driver() != nullptr &&

@@ -7,6 +7,11 @@
 
 namespace bifrost {
 
+struct Aggregate {
+  TrafficFilter filter;
+  std::optional<Asn> sole_member;
+};
+
 class IncidentAggregator {
  public:
   // The references must outlive the aggregator.
@@ -20,10 +25,11 @@ class IncidentAggregator {
 
   // Returns the filter of an aggregate that should cover `incident`, which has just been opened.
   std::optional<TrafficFilter> find_dense_aggregate(const IncidentRecord& incident) const;
-  // Returns the filters of aggregates that make room at a member that refused a rule of an incident
+  // Returns the aggregates that make room at a member that refused a rule of an incident
   // that this replica drives.
-  std::vector<TrafficFilter> find_capacity_aggregates();
-  // True for an aggregate without a flood and without a lease.
+  std::vector<Aggregate> find_capacity_aggregates();
+  // True for an aggregate without a flood and without a lease, and for one with a sole member
+  // that covers fewer than two incidents.
   bool has_ended(const IncidentRecord& incident) const;
 
  private:

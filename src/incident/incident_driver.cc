@@ -350,6 +350,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
 
 // A member that decides by itself knows neither a close nor the operator's choices.
 bool IncidentDriver::may_send_limit_request() const {
+  if (!settings_.members.is_whole_alliance()) return false;
   return !callbacks_.may_lack_close() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {
            return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED;

@@ -73,7 +73,7 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
     spdlog::warn("refused the alert for {}: {}", alert.filter, error.value().message);
     return post_result(std::move(on_done), error);
   }
-  const std::string id = covering != nullptr ? covering->id : open_incident(alert, false);
+  const std::string id = covering != nullptr ? covering->id : open_incident(alert, nullptr);
   supervisor_.get_replica(catalog_.find_primary(id)->id).record_alert();
   if (covering != nullptr) on_done = chain_alert_changes(alert, *covering, std::move(on_done));
   store_opening(id);
@@ -121,14 +121,16 @@ Result<> IncidentService::validate_alert(const Alert& alert) const {
   return {};
 }
 
-std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate) {
+std::string IncidentService::open_incident(const Alert& alert, const Aggregate* aggregate) {
   std::string id = fmt::format("{:016x}", loop_.generate_random());
   wire::IncidentEvent change;
   change.set_incident_id(id);
   wire::IncidentEvent::Opened& opened = *change.mutable_opened();
   *opened.mutable_filter() = to_wire(alert.filter);
   opened.set_infers_vector(alert.infers_vector);
-  opened.set_is_aggregate(is_aggregate);
+  opened.set_is_aggregate(aggregate != nullptr);
+  if (aggregate && aggregate->sole_member)
+    opened.set_sole_member_asn(aggregate->sole_member->value);
   opened.set_latest_close_unix_ms(to_unix_ms(catalog_.get_latest_close_time()));
   if (alert.observed_rate) opened.set_observed_pps(alert.observed_rate->pps);
   if (alert.tolerated_rate) opened.set_tolerated_pps(alert.tolerated_rate->pps);
@@ -141,8 +143,8 @@ std::string IncidentService::open_incident(const Alert& alert, bool is_aggregate
   store_opening(id);
   const IncidentRecord& incident = *catalog_.find_primary(id);
   if (incident.id != id) return id;
-  if (const auto aggregate = aggregator_.find_dense_aggregate(incident)) {
-    open_aggregate(*aggregate);
+  if (const auto filter = aggregator_.find_dense_aggregate(incident)) {
+    open_aggregate({*filter});
   } else {
     supervisor_.start_driving(incident);
     offer_samples(incident, recent_flow_samples_.get_samples());
@@ -168,10 +170,11 @@ bool IncidentService::reserve_incident_slot() {
   return true;
 }
 
-void IncidentService::open_aggregate(const TrafficFilter& filter) {
+void IncidentService::open_aggregate(const Aggregate& aggregate) {
+  const TrafficFilter& filter = aggregate.filter;
   open_incident(
       {.filter = filter, .infers_vector = filter.vector == wire::VECTOR_ANY, .actor = kSystemActor},
-      true);
+      &aggregate);
 }
 
 void IncidentService::store_opening(const std::string& id) {
@@ -430,6 +433,9 @@ IncidentView IncidentService::build_view(const IncidentRecord& incident,
   if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
     replica->fill_view(view, includes_history);
   }
+  for (const IncidentRecord* aggregate : catalog_.find_member_aggregates(incident)) {
+    view.findings.mutable_limits()->MergeFrom(build_view(*aggregate, false).findings.limits());
+  }
   set_displayed_vector(catalog_, incident, view);
   PrefixSettings prefix = resolve_prefix_settings(get_prefix_settings(), view.filter.destination);
   view.capacity = prefix.capacity;
@@ -497,7 +503,9 @@ void IncidentService::update_incidents() {
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     close_if_idle(*incident);
   }
-  for (const TrafficFilter& filter : aggregator_.find_capacity_aggregates()) open_aggregate(filter);
+  for (const Aggregate& aggregate : aggregator_.find_capacity_aggregates()) {
+    open_aggregate(aggregate);
+  }
   open_gauge.Set(catalog_.get_open_primaries().size());
   if (!catalog_.get_open_primaries().empty() || !pending_alerts_.empty()) {
     schedule_update(kUpdateInterval);

@@ -82,10 +82,10 @@ class IncidentService {
   Result<> validate_alert(const Alert& alert) const;
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
   Result<const IncidentRecord*> find_open_incident(const std::string& id) const;
-  std::string open_incident(const Alert& alert, bool is_aggregate);
+  std::string open_incident(const Alert& alert, const Aggregate* aggregate);
   // Closes the oldest idle incident if the table is full. False if none is idle.
   bool reserve_incident_slot();
-  void open_aggregate(const TrafficFilter& filter);
+  void open_aggregate(const Aggregate& aggregate);
   Result<> validate_override(const IncidentRecord& incident, const LinkOverride& choice) const;
   // Returns a callback that stores the changes of `alert` to `covering` and then runs `on_done`.
   ChangeCallback chain_alert_changes(const Alert& alert, const IncidentRecord& covering,

@@ -6,11 +6,24 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "common/identifiers.h"
 #include "common/packet_rate.h"
 #include "packet/traffic_filter.h"
 #include "proto/incident_event.pb.h"
 
 namespace bifrost {
+
+// The members at which an incident orders, renews and withdraws leases. At a member that lacks the
+// capacity for host rules, an aggregate does that in place of the hosts' incidents.
+struct MemberScope {
+  std::optional<Asn> sole_member;
+  std::set<Asn> excluded_members;
+
+  bool includes(Asn asn) const {
+    return sole_member.value_or(asn) == asn && !excluded_members.contains(asn);
+  }
+  bool is_whole_alliance() const { return !sole_member && excluded_members.empty(); }
+};
 
 struct IncidentSettings {
   std::string id;
@@ -24,6 +37,7 @@ struct IncidentSettings {
   // From the manager's settings for the longest prefix that contains the destination.
   std::optional<PacketRate> capacity;
   std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the destination's family.
+  MemberScope members;
 };
 
 }  // namespace bifrost

@@ -149,7 +149,7 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
   std::ranges::stable_partition(ids, [&](const auto& each) { return leased_ids.contains(each); });
   std::map<std::string, std::optional<TimedFilter>> operator_closes;
   const IncidentRecord* primary = catalog_.find_primary(id);
-  if (operator_close_time && primary != nullptr) {
+  if (operator_close_time && primary != nullptr && !primary->sole_member) {
     operator_closes[id] = {primary->filter, *operator_close_time};
   }
   for (const std::string& closed_id : ids) {
@@ -193,6 +193,10 @@ const IncidentReplica* IncidentSupervisor::find_replica(const std::string& id) c
 
 IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incident) const {
   PrefixSettings prefix = resolve_prefix_settings(prefix_settings_, incident.filter.destination);
+  MemberScope members{incident.sole_member};
+  for (const IncidentRecord* aggregate : catalog_.find_member_aggregates(incident)) {
+    members.excluded_members.insert(*aggregate->sole_member);
+  }
   return {.id = incident.id,
           .filter = incident.filter,
           .merged_ids = catalog_.get_merged_ids(incident),
@@ -201,7 +205,8 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .latest_alert_time = find_latest_alert_time(incident),
           .link_overrides = catalog_.get_link_overrides(incident),
           .capacity = prefix.capacity,
-          .exempt_sources = std::move(prefix.exempt_sources)};
+          .exempt_sources = std::move(prefix.exempt_sources),
+          .members = std::move(members)};
 }
 
 DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {

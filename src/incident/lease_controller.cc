@@ -102,6 +102,7 @@ void LeaseController::apply_settings(const IncidentSettings& settings) {
   // A new lease keeps the first id, so that a merge does not order the limits again.
   if (incident_id_.empty()) incident_id_ = settings.id;
   filter_ = settings.filter;
+  scope_ = settings.members;
   merged_ids_ = settings.merged_ids;
   merged_ids_.insert(settings.id);
   const std::optional<TimePoint>& time = settings.latest_alert_time;
@@ -135,8 +136,8 @@ bool LeaseController::is_own_id(const std::string& incident_id) const {
 std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseStatus& status) const {
   const wire::Limit& limit = status.limit();
   const auto rule = from_wire(limit.filter());
-  if (!rule || !validate_name(limit.link()) || !validate_name(status.incident_id()) ||
-      !wire::Direction_IsValid(limit.direction())) {
+  if (!rule || !scope_.includes(asn) || !validate_name(limit.link()) ||
+      !validate_name(status.incident_id()) || !wire::Direction_IsValid(limit.direction())) {
     return std::nullopt;
   }
   const bool is_covered = (filter_ == TrafficFilter{filter_.destination, rule->vector} ||
@@ -242,6 +243,7 @@ void LeaseController::expire_leases() {
 void LeaseController::send_orders(const DesiredLimits& desired, bool may_create) {
   std::map<LimitKey, LeaseKey> primary_keys;
   for (const auto& [key, limit] : desired) {
+    if (!scope_.includes(key.link.asn)) continue;
     const bool is_held =
         std::ranges::any_of(find_link_leases(key.link), [&key = key](const auto& element) {
           return element.first.rule == key.rule && element.second.is_held();
@@ -257,7 +259,8 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   std::erase_if(leases_, [&](const auto& element) {
     const auto& [key, lease] = element;
     const LeaseKey* primary_key = find_value(primary_keys, key);
-    return !lease.is_held() && !members_[key.link.asn].has_order_in_flight &&
+    return (!lease.is_held() || !scope_.includes(key.link.asn)) &&
+           !members_[key.link.asn].has_order_in_flight &&
            (primary_key == nullptr || *primary_key != key);
   });
 
@@ -399,6 +402,11 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
       leases_.at(key).status->set_state(wire::LEASE_STATE_WITHDRAWN);
       spdlog::info("incident {}: withdrew the limit at {} link {}", incident_id_, asn, key.link.id);
     }
+  }
+  if (plan.withdrawals.empty()) return;
+  // The withdrawals may have made room for the limits that replace them.
+  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+    if (lease.is_refused_for(wire::REFUSAL_CAPACITY)) lease.next_order_time = loop_.now();
   }
 }
 

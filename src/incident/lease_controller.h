@@ -156,6 +156,7 @@ class LeaseController {
   Requester& requester_;
   std::string incident_id_;
   TrafficFilter filter_;
+  MemberScope scope_;
   std::set<std::string> merged_ids_;
   Duration min_order_timeout_{};
   std::optional<TimePoint> latest_alert_time_;

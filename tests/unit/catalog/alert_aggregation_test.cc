@@ -42,6 +42,15 @@ TEST(AggregationTest, AggregateGrowsOnlyIfMostAddedAddressesAreFlooded) {
             make_filter("10.0.0.0/27"));
 }
 
+TEST(AggregationTest, AggregatesThatCoverSevenEighthsOfPrefixAreJoined) {
+  std::vector<FloodedTarget> targets = {{make_filter("10.0.0.0/25"), true},
+                                        {make_filter("10.0.0.128/26"), true}};
+  EXPECT_EQ(find_dense_aggregate(targets.back().filter, targets, is_within_subnet), std::nullopt);
+  targets.push_back({make_filter("10.0.0.192/27"), true});
+  EXPECT_EQ(find_dense_aggregate(targets.back().filter, targets, is_within_subnet),
+            make_filter("10.0.0.0/24"));
+}
+
 TEST(AggregationTest, JoinsClosestFiltersUntilTheyFitCapacity) {
   const std::vector<TrafficFilter> filters = {
       make_filter("10.0.0.200"), make_filter("10.0.0.1"),

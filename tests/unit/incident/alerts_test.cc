@@ -92,18 +92,14 @@ TEST_F(AlertTest, HostAlertBurstFitsRuleCapacity) {
     run_for(4ms);
   }
   run_for(5s);
-  Names destinations = get_limited_destinations();
-  EXPECT_EQ(get_service().list_incidents().size(), destinations.size());
-  EXPECT_EQ(destinations.erase("198.18.9.9/32"), 1);
-  for (const std::string& destination : destinations) {
-    EXPECT_TRUE(parse_prefix("198.18.0.0/22")->contains(*parse_prefix(destination))) << destination;
-  }
+  EXPECT_EQ(get_limited_destinations(), (Names{"198.18.0.0/22", "198.18.9.9/32"}));
+  EXPECT_EQ(get_service().list_incidents().size(), 2);
   EXPECT_LT(measure_delivered_pps(carpet_flood, 2s), 200);
 
   id_ = submit_alert(make_alert("198.18.2.7"))->incident.id;
   ASSERT_TRUE(close_incident());
   run_for(200ms);
-  EXPECT_EQ(get_rules().size(), destinations.size());
+  EXPECT_EQ(get_rules().size(), 1);
 }
 
 TEST_F(AlertTest, OnlyClosestHostsAreAggregatedForLackOfCapacity) {
@@ -116,6 +112,33 @@ TEST_F(AlertTest, OnlyClosestHostsAreAggregatedForLackOfCapacity) {
   run_for(12s);
   EXPECT_EQ(get_limited_destinations(),
             (Names{"198.18.0.0/30", "198.18.0.100/32", "198.18.3.1/32"}));
+}
+
+TEST_F(AlertTest, AggregateReplacesHostRulesOnlyAtMemberWithoutCapacity) {
+  policies_['c'].defaults.max_rules = 1;
+  start_alliance();
+  for (const char* host : {"198.18.0.1", "198.18.0.2"}) {
+    add_flow(kFromC, 1000, host);
+    add_flow(kFromD, 1000, host);
+    open_incident(make_alert(host));
+  }
+  const auto list_rules = [&] {
+    Names rules;
+    for (const Rule& rule : get_rules()) {
+      rules.insert(fmt::format("{} {}", rule.match.link, rule.match.filter.destination));
+    }
+    return rules;
+  };
+  for (const Duration duration : {5s, 70s}) {
+    run_for(duration);
+    EXPECT_EQ(list_rules(),
+              (Names{"c-edge 198.18.0.0/30", "d-edge 198.18.0.1/32", "d-edge 198.18.0.2/32"}));
+  }
+  EXPECT_EQ(get_view().findings.limits_size(), 2);
+
+  ASSERT_TRUE(close_incident());
+  run_for(3s);
+  EXPECT_EQ(list_rules(), (Names{"c-edge 198.18.0.1/32", "d-edge 198.18.0.1/32"}));
 }
 
 TEST_F(AlertTest, IdleIncidentsDoNotWidenRule) {
