@@ -8,8 +8,6 @@ namespace {
 
 using Round = EvidenceWindow::Round;
 
-constexpr double kMinReentryFraction = 0.9;
-
 // The evidence test of P2, for subsets of a link's samples.
 class LinkConfirmer {
  public:
@@ -73,16 +71,19 @@ double bound_own_pps(const RoundResult& round, const DirectedLink& link) {
   if (observation == nullptr) return 0;
   double own_pps = observation->get_offered_pps();
   if (observation->is_inbound()) return own_pps;
-  for (const LinkObservation& other : round.find_member(link.asn)->links) {
+  const MemberObservation& member = *round.find_member(link.asn);
+  if (!member.unprobed_peers.empty()) return 0;
+  for (const LinkObservation& other : member.links) {
+    if (other.is_inbound() && other.rates.empty()) return 0;
     if (other.is_inbound()) own_pps -= other.get_offered_pps();
   }
   return std::max(0.0, own_pps);
 }
 
-std::map<DirectedLink, double> measure_own_fractions(const EvidenceWindow& window) {
+std::map<DirectedLink, Transit> measure_transit(const EvidenceWindow& window) {
   struct Counts {
     size_t matched_count = 0;
-    size_t transit_count = 0;
+    boost::unordered_flat_map<const DirectedLink*, size_t> transit_counts;  // By first entry.
   };
   std::map<DirectedLink, Counts> counts;
   for (const Round& round : window.get_rounds()) {
@@ -93,23 +94,28 @@ std::map<DirectedLink, double> measure_own_fractions(const EvidenceWindow& windo
     }
     for (const MemberObservation& member : round.result->get_members() | std::views::values) {
       for (const LinkObservation& link : member.links) {
-        if ((link.is_edge() && link.is_inbound()) || link.matched_samples.empty()) continue;
+        if (link.matched_samples.empty()) continue;
         Counts& link_counts = counts[link.link];
         link_counts.matched_count += link.matched_samples.size();
-        link_counts.transit_count +=
-            std::ranges::count_if(link.matched_samples, [&](uint32_t sample) {
-              return first_links[sample] != nullptr && *first_links[sample] != link.link;
-            });
+        for (const uint32_t sample : link.matched_samples)
+          ++link_counts.transit_counts[first_links[sample]];
       }
     }
   }
-  std::map<DirectedLink, double> fractions;
+  std::map<DirectedLink, Transit> links;
   for (const auto& [link, link_counts] : counts) {
     if (link_counts.matched_count < kMinGroupSampleCount) continue;
-    fractions[link] = 1 - static_cast<double>(link_counts.transit_count) /
-                              static_cast<double>(link_counts.matched_count);
+    Transit& transit = links[link];
+    size_t own_count = link_counts.matched_count;
+    for (const auto& [first_link, count] : link_counts.transit_counts) {
+      if (first_link == nullptr || *first_link == link) continue;
+      own_count -= count;
+      if (count > 1) transit.first_entries.insert(*first_link);  // One may be a false match.
+    }
+    transit.own_fraction =
+        static_cast<double>(own_count) / static_cast<double>(link_counts.matched_count);
   }
-  return fractions;
+  return links;
 }
 
 // The interval in which the window knows handshakes, and the part of its SYNs that have one.
@@ -205,7 +211,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
   const double pps_per_packet = get_pps_per_packet(batches);
   const HandshakeCoverage handshakes(batches);
   FoundEntries found{.totals = std::vector<LinkTraffic>(groups.size()),
-                     .own_fractions = measure_own_fractions(window)};
+                     .transit = measure_transit(window)};
   std::map<EntryKey, EntryCandidate> candidates;
   double total_weight = 0;
   for (const Round& round : rounds) {
@@ -246,11 +252,12 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
     if (!confirmation) continue;
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));
-    // A link is judged on all packets that enter there. It is shown as a reentry if nearly all of
-    // them have been in the alliance before.
-    entry.key.kind = candidate.reentry_count > kMinReentryFraction * candidate.input_hashes.size()
+    // A link is judged on all packets that enter there. It is shown as a reentry if most of them
+    // have been in the alliance before.
+    entry.key.kind = 2 * candidate.reentry_count > candidate.input_hashes.size()
                          ? EntryKind::kReentry
                          : key.kind;
+    entry.has_reentries = candidate.reentry_count > 0;
     entry.confirmation = *confirmation;
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;

@@ -27,6 +27,7 @@ struct ConfirmedEntry {
   double delivered_pps = 0;    // Zero if the weights are only relative.
   // For a link with transit: the most that can have entered behind it, by the latest counts.
   double max_own_pps = 0;
+  bool has_reentries = false;
   bool is_in_latest_round = false;
   TimePoint oldest_time;  // Of the rounds in which the link is this kind of entry.
   TimePoint newest_time;
@@ -35,12 +36,16 @@ struct ConfirmedEntry {
   std::vector<GroupEvidence> groups;
 };
 
+// The packets on a link that entered the alliance on another one.
+struct Transit {
+  double own_fraction = 1;  // The link's other packets.
+  std::set<DirectedLink> first_entries;
+};
+
 struct FoundEntries {
   std::vector<ConfirmedEntry> entries;
-  std::vector<LinkTraffic> totals;  // By group, of all samples.
-  // For each outbound or member link with enough matches: the part of them that did not enter the
-  // alliance on another link.
-  std::map<DirectedLink, double> own_fractions;
+  std::vector<LinkTraffic> totals;          // By group, of all samples.
+  std::map<DirectedLink, Transit> transit;  // For each link with enough matches.
 };
 
 FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,

@@ -26,6 +26,7 @@ constexpr double kBackoffResetsPerSecond = 1.0 / 10;
 // Half of the smallest entry that must be found.
 constexpr double kMinSoughtFraction = 0.005;
 constexpr double kRiseDeviations = 4;
+constexpr double kMeanRateGain = 0.05;  // Per poll.
 constexpr Duration kYoungFloodAge = 1s;
 constexpr Duration kHistoryRoundInterval = 700ms;
 
@@ -83,11 +84,11 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
       },
       silent_members, findings);
   leases_.add_limits(findings);
-  findings.set_offered_pps(victim_.offered_pps + leases_.estimate_dropped_pps());
-  findings.set_delivered_pps(victim_.offered_pps);
   // The victim's mean still includes packets from before a new limit, which count as dropped too.
   const FloodFigures figures = get_figures();
-  findings.set_offered_pps(std::min(findings.offered_pps(), figures.flood_pps));
+  findings.set_offered_pps(
+      std::min(victim_.offered_pps + leases_.estimate_dropped_pps(), figures.flood_pps));
+  findings.set_delivered_pps(victim_.offered_pps);
   findings.set_tolerated_pps(
       figures.tolerated_pps.value_or(kDefaultToleratedFraction * figures.flood_pps));
   if (profile_.completed_pps) findings.set_handshakes_per_s(*profile_.completed_pps);
@@ -249,7 +250,8 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
 void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measurement) {
   next_poll_time_ = loop_.now() + kPollInterval;
   sampling_deadline_ = TimePoint::min();
-  has_reachable_probe_ = measurement.is_available;
+  // A poll asks only the probes that had traffic.
+  has_reachable_probe_ = measurement.is_available || (stream == nullptr && has_reachable_probe_);
   if (stream != nullptr) stream->unsent_samples = std::exchange(measurement.samples, {});
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &own_stream_) {
@@ -286,16 +288,12 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
 // A new entry, a pulse or a changed signature shows first as a rise at the victim.
 void IncidentDriver::detect_rise(const Measurement& measurement) {
   const double pps = measurement.offered_pps;
-  const double lowest_pps = std::min(lowest_victim_pps_.value_or(pps), pps);
-  const FloodFigures figures = get_figures();
+  const double change_pps = pps - mean_victim_pps_.value_or(pps);
   const double noise_pps =
       kRiseDeviations * pps / std::sqrt(std::max(1.0, measurement.packet_count));
-  lowest_victim_pps_ = lowest_pps;
-  if (pps - lowest_pps <=
-      std::max({figures.get_negligible_pps(), noise_pps, kMinSoughtFraction * figures.flood_pps})) {
-    return;
-  }
-  lowest_victim_pps_ = pps;
+  const bool is_step = std::abs(change_pps) > std::max(get_sought_pps(), noise_pps);
+  mean_victim_pps_ = is_step ? pps : pps - (1 - kMeanRateGain) * change_pps;
+  if (!is_step || change_pps < 0) return;
   const TimePoint now = loop_.now();
   const bool is_new_rise = std::exchange(rise_time_, now) < now - kMaxSampledDuration;
   if (is_new_rise && reset_budget_.take_token(kBackoffResetsPerSecond, now)) {
@@ -467,6 +465,12 @@ FloodFigures IncidentDriver::get_figures() const {
           .answered_pps = profile_.peak_answered_pps};
 }
 
+// It rests on the victim's own rate, so that no other member's counts can hide an entry.
+double IncidentDriver::get_sought_pps() const {
+  const FloodFigures figures = get_figures();
+  return std::max(figures.get_negligible_pps(), kMinSoughtFraction * figures.victim_pps);
+}
+
 // Returns true if an entry is newly named.
 bool IncidentDriver::reconcile_limits() {
   const TimePoint now = loop_.now();
@@ -476,8 +480,7 @@ bool IncidentDriver::reconcile_limits() {
   }
   const FloodFigures figures = get_figures();
   const LimitPlan plan = plan_limits({settings_, streams_, counts_, leases_, figures, now});
-  has_unexplained_flood_ = plan.unexplained_pps > std::max(figures.get_negligible_pps(),
-                                                           kMinSoughtFraction * figures.flood_pps);
+  has_unexplained_flood_ = plan.unexplained_pps > get_sought_pps();
   for (const DesiredLimit& limit : plan.limits | std::views::values) {
     flood_time_ = std::max(flood_time_, limit.flood_time);
     last_activity_time_ = now;

@@ -88,6 +88,7 @@ class IncidentDriver {
   void handle_status_outcome(const RoundOutcome& outcome);
   void record_reports(const RoundOutcome& outcome);
   FloodFigures get_figures() const;
+  double get_sought_pps() const;
   bool reconcile_limits();
 
   DriverEnvironment environment_;
@@ -117,7 +118,7 @@ class IncidentDriver {
   // When to send what.
   SampleStream* latest_stream_ = &own_stream_;
   bool has_unexplained_flood_ = true;
-  std::optional<double> lowest_victim_pps_;  // Since the latest rise.
+  std::optional<double> mean_victim_pps_;  // Since its latest step.
   TimePoint rise_time_ = TimePoint::min();
   TokenBucket reset_budget_;
   TimePoint link_sample_time_ = start_time_;

@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "common/text.h"
+#include "evidence/limit_decision.h"
 #include "lease/lease.h"
 
 namespace bifrost {
@@ -56,7 +57,8 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
              kMinRateChangeFactor * requested.classes().verified_pps() + 1 ||
          limit.classes().retransmitted_pps() >
              kMinRateChangeFactor * requested.classes().retransmitted_pps() + 1 ||
-         requested.placement() != limit.placement();
+         (requested.placement() == wire::PLACEMENT_FALLBACK) !=
+             (limit.placement() == wire::PLACEMENT_FALLBACK);
 }
 
 template <typename Function>
@@ -494,6 +496,8 @@ double LeaseController::estimate_dropped_pps() const {
   return sum_link_maxima(leases_, [](const TrackedLease& lease, const LinkCount& count) {
     if (!lease.is_in_force()) return 0.0;
     const wire::Limit& limit = lease.status->limit();
+    // A new signature has no count yet, but its limit is a known part of the flood.
+    if (count.counted_duration < 1s) return limit.rate_pps() / kDefaultToleratedFraction;
     return count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2;
   });
 }

@@ -130,11 +130,26 @@ class LimitPlanner {
   double get_own_fraction(const DirectedLink& link) const {
     std::optional<double> fraction;
     for (const SampleStream* stream : input_.streams) {
-      const auto found = stream->found.own_fractions.find(link);
-      if (found == stream->found.own_fractions.end()) continue;
-      fraction = std::max(fraction.value_or(0), found->second);
+      const auto found = stream->found.transit.find(link);
+      if (found == stream->found.transit.end()) continue;
+      fraction = std::max(fraction.value_or(0), found->second.own_fraction);
     }
     return fraction.value_or(1);
+  }
+
+  // A rule upstream passes only a client's retransmission, which this link would take for a first
+  // SYN.
+  bool follows_retransmitted_class(const DirectedLink& link) const {
+    const std::map<DirectedLink, Transit>& transit = input_.streams.front()->found.transit;
+    const auto found = transit.find(link);
+    return found != transit.end() &&
+           std::ranges::any_of(found->second.first_entries, [&](const DirectedLink& first) {
+             return std::ranges::any_of(
+                 input_.leases.find_link_leases(first), [](const auto& element) {
+                   return element.second.is_in_force() &&
+                          element.second.requested.classes().retransmitted_pps() > 0;
+                 });
+           });
   }
 
   // FlowSpec counts IP options in a packet's length, so a flood can evade a rule with a length.
@@ -164,6 +179,7 @@ class LimitPlanner {
     if (group.is_signature && is_evaded(link, group, judgement.traffic)) {
       layers.has_signature = false;
     }
+    if (follows_retransmitted_class(link)) layers.has_retransmitted_class = false;
     judgement.decision = decide_limit(judgement.traffic, group, input_.figures, layers);
     return judgement;
   }
@@ -219,6 +235,7 @@ class LimitPlanner {
     const bool is_limit_allowed = may_limit(entry);
     if (entry.key.kind == EntryKind::kAdjacent && !is_limit_allowed) return;
     JudgedEntry judged{.kind = entry.key.kind,
+                       .has_reentries = entry.has_reentries,
                        .upstream_asn = entry.upstream_asn,
                        .confirmation = entry.confirmation};
     double dropped_pps = 0;

@@ -67,9 +67,12 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
                                                       .offered_pps = outbound.offered_pps,
                                                       .peak_pps = outbound.peak_pps});
     survey_points(get_points(wire::DIRECTION_IN), [this, kept](const Survey& inbound) {
+      // Without traffic to a customer, the outbound probes may see only a detour.
+      const double min_ratio =
+          has_active_customer(*kept) ? kMinInboundRateRatio : 1 / kMinInboundRateRatio;
       const bool prefers_inbound = kept->responses.empty() ||
                                    (kept->peak_pps == 0 && inbound.peak_pps > 0) ||
-                                   inbound.offered_pps > kMinInboundRateRatio * kept->offered_pps;
+                                   inbound.offered_pps > min_ratio * kept->offered_pps;
       finish_measurement(prefers_inbound ? inbound : *kept);
     });
   });
@@ -138,6 +141,14 @@ void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points,
   }
 }
 
+bool VictimMonitor::has_active_customer(const Survey& survey) const {
+  return std::ranges::any_of(probes_.get_links(), [&](const Link& link) {
+    const auto response = survey.responses.find({link.id, wire::DIRECTION_OUT});
+    return link.kind == wire::LINK_KIND_CUSTOMER && response != survey.responses.end() &&
+           response->second.rates().peak_pps() > 0;
+  });
+}
+
 bool VictimMonitor::is_complete(const Survey& survey) const {
   if (active_points_.empty()) return false;
   const std::vector<Link>& links = probes_.get_links();
@@ -145,18 +156,13 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
     return survey.responses.size() == links.size();
   }
   // Any edge link may carry only a detour, while the victim's own link has no working probe.
-  bool has_active_customer = false;
   bool has_unobserved_edge = false;
   for (const Link& link : links) {
-    const SamplingPoint point{link.id, wire::DIRECTION_OUT};
-    const bool is_observed = survey.responses.contains(point);
-    if (link.kind == wire::LINK_KIND_CUSTOMER) {
-      if (link.probe && !is_observed) return false;
-      has_active_customer |= std::ranges::count(active_points_, point) > 0;
-    }
+    const bool is_observed = survey.responses.contains({link.id, wire::DIRECTION_OUT});
+    if (link.kind == wire::LINK_KIND_CUSTOMER && link.probe && !is_observed) return false;
     has_unobserved_edge |= link.is_edge() && !is_observed;
   }
-  return has_active_customer || !has_unobserved_edge;
+  return has_active_customer(survey) || !has_unobserved_edge;
 }
 
 void VictimMonitor::finish_measurement(const Survey& survey) {

@@ -214,7 +214,8 @@ class VectorLabeller {
     // New clients come from new prefixes, so the profile's lack of a source proves nothing. A flood
     // from the clients' prefixes has a minority of sources that no client has used yet.
     if (may_be_new_clients) return (exceeds_crowd || fails_handshakes) && fraction >= 0.5;
-    if (!exceeds_crowd && !fails_handshakes && !has_many_sources(matched)) return false;
+    if (!fails_handshakes && !has_many_sources(matched) && !exceeds_ceiling(matched, 1))
+      return false;
     if (fails_handshakes && !signature.pattern.sources.empty()) return true;
     const auto normal_count = static_cast<double>(select_packets(normal_, signature).size());
     const double log_odds =

@@ -67,7 +67,8 @@ class LabelsTest : public testing::Test {
       std::string text = to_string(group.filter);
       text.erase(text.find(" to "), std::string_view(" to 198.18.0.1/32").size());
       if (group.is_signature) descriptions.push_back(text);
-      if (!group.is_signature && !group.is_outside_flood && !group.uses_handshakes) descriptions.push_back("rate of " + text);
+      if (!group.is_signature && !group.is_outside_flood && !group.uses_handshakes)
+        descriptions.push_back("rate of " + text);
     }
     return descriptions;
   }
@@ -175,6 +176,7 @@ TEST_F(LabelsTest, AcknowledgmentsOfCrowdAreNotJudgedByRate) {
   filter_.vector = wire::VECTOR_ANY;
   normal_.are_answers_visible = true;
   add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_clients(wire::VECTOR_TCP_ACK, 100);
   add_flood(wire::VECTOR_TCP_SYN, 3000, {}, Handshake::kComplete);
   add_flood(wire::VECTOR_TCP_ACK, 3000);
   EXPECT_THAT(describe_groups(), IsEmpty());
