@@ -61,11 +61,6 @@ bool completes_handshakes(const LinkTraffic& traffic) {
 }
 
 bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& group) {
-  // The link knows this vector from packets that bypass the victim's probes.
-  if (group.filter == group.plain_filter && group.ceiling_pps &&
-      traffic.ceiling_pps > 2 * *group.ceiling_pps && !exceeds_ceiling(traffic, group)) {
-    return false;
-  }
   return get_lower_bound(traffic.sample_count) >
              group.normal_ratio * (traffic.vector_sample_count - traffic.sample_count) &&
          traffic.get_rate_pps() > kMaxCrowdFactor * group.normal_pps;
@@ -106,16 +101,25 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
 // Takes the first layer that the back end supports: the signature, classes, or a plain limit.
 LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
                           const FloodFigures& figures, const RuleLayers& layers) {
-  const double link_pps = std::max(traffic.peak_pps, traffic.delivered_pps);
+  const double ceiling_pps = get_ceiling(traffic, group).value_or(0);
+  // The peak keeps a rule steady between pulses, but it may also be a backlog's.
+  const bool is_past_peak =
+      traffic.offered_pps > ceiling_pps && traffic.offered_pps < traffic.peak_pps / 4;
+  const double link_pps =
+      is_past_peak ? traffic.offered_pps : std::max(traffic.peak_pps, traffic.delivered_pps);
   const double flood_pps = std::max({figures.flood_pps, link_pps, kMinFloodPps});
   const double link_fraction = link_pps / flood_pps;
   const double share_pps =
       link_fraction * figures.tolerated_pps.value_or(kDefaultToleratedFraction * flood_pps);
-  const double ceiling_pps = get_ceiling(traffic, group).value_or(0);
   if (group.is_signature && layers.has_signature) {
     const double normal_pps = std::max(traffic.client_pps, std::min(group.normal_pps, ceiling_pps));
     const double rate_pps = 2 * normal_pps + share_pps;
-    return {.filter = group.filter, .rate_pps = rate_pps, .flood_threshold_pps = rate_pps};
+    const bool spares_clients = normal_pps > 0 && layers.has_retransmitted_class &&
+                                group.filter.vector == wire::VECTOR_TCP_SYN;
+    return {.filter = group.filter,
+            .rate_pps = rate_pps,
+            .retransmitted_pps = spares_clients ? 2 * normal_pps : 0,
+            .flood_threshold_pps = rate_pps};
   }
 
   const bool knows_clients =
@@ -165,7 +169,7 @@ void LinkTraffic::add_sample(Handshake handshake, double weight_pps, double hand
 double LinkTraffic::get_rate_pps() const {
   const double implied_pps =
       sample_count == 0 ? 0 : delivered_pps * get_lower_bound(sample_count) / sample_count;
-  return std::max({peak_pps, offered_pps, implied_pps});
+  return std::max({peak_pps, offered_pps, is_counted ? 0 : implied_pps});
 }
 
 void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic) {
@@ -186,8 +190,15 @@ double FloodFigures::get_negligible_pps() const {
   return std::max(kMinFloodPps, kNegligibleFraction * victim_pps);
 }
 
-LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& group,
+LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& labelled_group,
                            const FloodFigures& figures, const RuleLayers& layers) {
+  // The victim's profile lacks this vector, but the link knows it from packets that take another
+  // way.
+  TrafficGroup group = labelled_group;
+  if (group.filter == group.plain_filter && group.ceiling_pps &&
+      traffic.ceiling_pps > 2 * *group.ceiling_pps) {
+    group.is_signature = false;
+  }
   LimitDecision decision = choose_rule(traffic, group, figures, layers);
   decision.rate_pps = std::max(kMinLimitPps, std::ceil(decision.rate_pps));
   decision.verified_pps = std::ceil(decision.verified_pps);

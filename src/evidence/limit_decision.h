@@ -26,7 +26,8 @@ struct LinkTraffic {
   double client_pps = 0;  // Of the SYNs whose handshakes complete.
   // The probe's counts, which are before any limit. Both are 0 if unknown.
   double offered_pps = 0;
-  double peak_pps = 0;  // Of the retention window.
+  double peak_pps = 0;      // Of the retention window.
+  bool is_counted = false;  // They cover the samples' time, and exactly this traffic.
   std::optional<double> ceiling_pps;
   // The sums over all groups with the same plain filter. See sum_vector_traffic().
   uint32_t vector_sample_count = 0;
@@ -74,7 +75,7 @@ struct LimitDecision {
   bool operator==(const LimitDecision&) const = default;
 };
 
-LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& group,
+LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& labelled_group,
                            const FloodFigures& figures, const RuleLayers& layers);
 
 }  // namespace bifrost

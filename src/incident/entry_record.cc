@@ -115,7 +115,8 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
   for (const auto& [link, previous] : entries_) {
     if (!is_named(previous) || !has_capacity_for(entries, link)) continue;
     JudgedEntry& entry = entries[link];
-    const double rate_pps = std::max(entry.rate_pps, previous.rate_pps);
+    const double rate_pps =
+        std::max(entry.is_rate_measured ? entry.rate_pps : 0, previous.rate_pps);
     if (!is_named(entry)) entry = previous;
     // Once the first entry is limited, most of a reentry's samples are those of its own clients.
     if (previous.kind == EntryKind::kReentry && entry.has_reentries) entry.kind = previous.kind;

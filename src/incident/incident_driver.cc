@@ -274,6 +274,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   if (get_ceiling(normal) < get_ceiling(profile_.normal) &&
       (is_profile_complete_ || !is_complete)) {
     normal.ceilings_pps = profile_.normal.ceilings_pps;
+    normal.is_silent = profile_.normal.is_silent;
     normal.packets = std::move(profile_.normal.packets);
   } else {
     is_profile_complete_ = is_complete;

@@ -171,8 +171,10 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
                  key.link.asn, key.link.id, to_string(status.state()),
                  status.detail().empty() ? "" : ": " + quote_text(status.detail()));
   }
+  const bool is_lowered =
+      was_in_force && kMinRateChangeFactor * rate_pps < lease.status->limit().rate_pps();
   lease.status = status;
-  if (lease.is_in_force() != was_in_force) lease.state_time = loop_.now();
+  if (lease.is_in_force() != was_in_force || is_lowered) lease.state_time = loop_.now();
   const TimePoint assumed_expiry_time = lease.expiry_time;
   lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
                                                 kMaxRuleLifetime);

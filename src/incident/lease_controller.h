@@ -51,7 +51,7 @@ struct TrackedLease {
   TimePoint next_withdrawal_time;
   wire::Limit requested;  // The member's policy may grant a higher rate.
   int failure_count = 0;
-  TimePoint state_time;  // Since when is_in_force() has had its value.
+  TimePoint state_time;  // When is_in_force() last changed, or the rate fell.
 
   // The times of observations. A lease that another process ordered starts with its discovery.
   TimePoint flood_time = state_time;

@@ -89,7 +89,8 @@ class LimitPlanner {
   LimitPlan plan_limits() {
     for (const SampleStream* stream : input_.streams) judge_stream(*stream);
     for (const auto& [key, lease] : input_.leases.get_leases()) {
-      if (lease.is_held()) keep_limit({key.link, key.rule}, lease);
+      if (lease.is_held() && !has_outdated_exemptions(key.rule))
+        keep_limit({key.link, key.rule}, lease);
     }
     for (const auto& [key, judgement] : judgements_) create_limit(key, judgement);
     for (const LinkOverride& choice : input_.settings.link_overrides) order_limit(choice);
@@ -168,12 +169,15 @@ class LimitPlanner {
   }
 
   Judgement judge_group(const DirectedLink& link, std::span<const TrafficGroup> groups,
-                        const TrafficGroup& group, LinkTraffic traffic, double own_fraction) const {
+                        const TrafficGroup& group, LinkTraffic traffic, double own_fraction,
+                        bool is_current) const {
     Judgement judgement{&group, traffic, count_group(input_.counts, link, groups, group, now_)};
     if (std::optional<LinkCount>& count = judgement.count) {
       judgement.traffic.offered_pps = count->offered_pps *= own_fraction;
       judgement.traffic.peak_pps = count->peak_pps *= own_fraction;
       judgement.traffic.ceiling_pps = count->ceiling_pps;
+      judgement.traffic.is_counted = own_fraction == 1 && !group.is_overlapped &&
+                                     count->counted_duration >= kEvidenceWindow && is_current;
     }
     RuleLayers layers = get_rule_layers(group, input_.leases.get_rule_support(link).features());
     if (group.is_signature && is_evaded(link, group, judgement.traffic)) {
@@ -245,7 +249,8 @@ class LimitPlanner {
       if (entry.traffic[index].sample_count == 0) continue;
       const TrafficGroup& group = stream.found_groups[index];
       Judgement judgement = judge_group(link, stream.found_groups, group, entry.traffic[index],
-                                        get_count_fraction(entry, group.filter));
+                                        get_count_fraction(entry, group.filter),
+                                        stream.source == SampleSource::kVictim);
       const LinkTraffic& traffic = judgement.traffic;
       const LimitDecision& decision = judgement.decision;
       judgement.placement = get_placement(entry.key.kind);
@@ -269,12 +274,16 @@ class LimitPlanner {
       }
       if (is_limit_allowed) add_judgement({link, decision.filter}, judgement);
     }
+    judged.is_rate_measured = entry.delivered_pps > 0;
     judged.rate_pps = entry.delivered_pps > 0 ? entry.delivered_pps + dropped_pps
                                               : entry.sample_fraction * total_pps;
     if (stream.source == SampleSource::kVictim &&
         !has_transit(link, get_placement(entry.key.kind))) {
       const auto count = input_.counts.find_count(link, input_.settings.filter, now_);
-      if (count) judged.rate_pps = std::max(entry.delivered_pps, count->offered_pps);
+      // Identical packets on two links match at both, so the samples can overstate either.
+      if (count && count->peak_pps > 0)
+        judged.rate_pps =
+            std::max(std::min(entry.delivered_pps, count->peak_pps), count->offered_pps);
     }
     const bool is_listed = entry.key.kind <= EntryKind::kReentry ||
                            (entry.key.kind == EntryKind::kBoundary && entry.is_in_latest_round);
@@ -336,7 +345,7 @@ class LimitPlanner {
     const wire::Placement placement = lease.requested.placement();
     Judgement judgement =
         judge_group(key.link, groups, *group, {},
-                    has_transit(key.link, placement) ? get_own_fraction(key.link) : 1);
+                    has_transit(key.link, placement) ? get_own_fraction(key.link) : 1, true);
     judgement.placement = placement;
     return judgement.decision.filter == key.rule ? std::optional(judgement) : std::nullopt;
   }
@@ -369,8 +378,9 @@ class LimitPlanner {
       count = judgement->count;
       threshold_pps = judgement->decision.flood_threshold_pps;
     }
-    // Without a count, the link's share of the flood is unknown.
-    if (!count) desired.limit = lease.requested;
+    // Without a count, the link's share of the flood is unknown, and without samples its transit.
+    if (!count || (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement())))
+      desired.limit = lease.requested;
     TimePoint& flood_time = desired.flood_time;
     flood_time = std::max(flood_time, lease.flood_time);
     if (!count) {
@@ -410,6 +420,11 @@ class LimitPlanner {
   bool has_limit(const DirectedLink& link) const {
     const auto limit = plan_.limits.lower_bound({link});
     return limit != plan_.limits.end() && limit->first.link == link;
+  }
+
+  bool has_outdated_exemptions(const TrafficFilter& rule) const {
+    return rule.destination == input_.settings.filter.destination &&
+           rule.pattern.excluded_sources != input_.settings.exempt_sources;
   }
 
   // A host's rule stays until the rule of its aggregate is in force, or needs its capacity.

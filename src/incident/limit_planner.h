@@ -20,7 +20,8 @@ struct JudgedEntry {
   Confirmation confirmation;
   wire::Verdict verdict = wire::VERDICT_UNDECIDED;
   wire::VerdictReason reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
-  double rate_pps = 0;  // Before any limit. The basis of the entry's share.
+  double rate_pps = 0;            // Before any limit. The basis of the entry's share.
+  bool is_rate_measured = false;  // Otherwise it is scaled from the other entries' counts.
   std::optional<double> ceiling_pps;
   uint32_t suspect_count = 0;
   uint32_t normal_count = 0;

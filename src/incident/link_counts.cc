@@ -17,14 +17,15 @@ std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> 
     const wire::RateReport& report = reports[index];
     if (report.counted_ms() == 0 && report.offered_pps() == 0 && !report.has_ceiling_pps())
       continue;
-    counts[filters[index]] = {.time = time,
-                              .offered_pps = report.offered_pps(),
-                              .peak_pps = report.peak_pps(),
-                              .peak_time = time - 1ms * report.peak_age_ms(),
-                              .counted_duration = 1ms * report.counted_ms(),
-                              .ceiling_pps = report.has_ceiling_pps()
-                                                 ? std::optional(report.ceiling_pps())
-                                                 : std::nullopt};
+    counts[filters[index]] = {
+        .time = time,
+        .offered_pps = report.offered_pps(),
+        // Release 0.3.0 does not date its peak.
+        .peak_pps = report.counted_ms() > 0 ? report.peak_pps() : report.offered_pps(),
+        .peak_time = time - 1ms * report.peak_age_ms(),
+        .counted_duration = 1ms * report.counted_ms(),
+        .ceiling_pps =
+            report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt};
   }
   return counts;
 }

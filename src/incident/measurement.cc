@@ -109,6 +109,7 @@ void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
                               .ttl = get_ttl(message.ttls(), index),
                               .weight_pps = message.weights_pps(static_cast<int>(index))});
   }
+  normal.is_silent &= message.learned_ms() > 0 && batch.empty();
   if (message.ceilings_pps_size() < wire::Vector_ARRAYSIZE) normal.ceilings_pps.reset();
   if (normal.ceilings_pps) {
     std::ranges::transform(*normal.ceilings_pps, message.ceilings_pps(),
@@ -141,6 +142,7 @@ std::vector<Prefix> merge_verified_sources(std::span<const wire::SampleResponse*
 VictimProfile combine_profiles(std::span<const wire::SampleResponse* const> responses) {
   VictimProfile profile;
   profile.normal.ceilings_pps.emplace();
+  profile.normal.is_silent = true;
   for (const wire::SampleResponse* response : responses) add_profile(*response, profile);
   profile.normal.verified_sources = merge_verified_sources(responses);
   return profile;
@@ -183,7 +185,8 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   *response.mutable_samples() =
       encode_sample_batch(samples, {}, batch.get_window_before(), batch.get_window_after());
   response.set_ttls(std::move(ttls));
-  response.clear_rates();
+  response.mutable_rates()->clear_offered_pps();
+  response.mutable_rates()->clear_observed_packet_count();
 }
 
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,

@@ -27,8 +27,8 @@ struct Measurement {
 
 bool is_valid_response(const wire::SampleResponse& response);
 
-// Removes what `rules` match from the samples, and the rates, which include it. The answered SYNs
-// stay, because they passed.
+// Removes what `rules` match from the samples, and the current rate, which includes it. The
+// answered SYNs stay, because they passed.
 void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response);
 
 struct SampleSelection {

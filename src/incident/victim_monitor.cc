@@ -68,11 +68,10 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
                                                       .peak_pps = outbound.peak_pps});
     survey_points(get_points(wire::DIRECTION_IN), [this, kept](const Survey& inbound) {
       // Without traffic to a customer, the outbound probes may see only a detour.
-      const double min_ratio =
-          has_active_customer(*kept) ? kMinInboundRateRatio : 1 / kMinInboundRateRatio;
-      const bool prefers_inbound = kept->responses.empty() ||
-                                   (kept->peak_pps == 0 && inbound.peak_pps > 0) ||
-                                   inbound.offered_pps > min_ratio * kept->offered_pps;
+      const bool prefers_inbound =
+          has_active_customer(*kept)
+              ? inbound.offered_pps > kMinInboundRateRatio * kept->offered_pps
+              : kept->responses.empty() || kMinInboundRateRatio * inbound.peak_pps > kept->peak_pps;
       finish_measurement(prefers_inbound ? inbound : *kept);
     });
   });
@@ -169,10 +168,7 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   std::vector<const wire::SampleResponse*> responses;
   active_points_.clear();
   for (const auto& [point, response] : survey.responses) {
-    if (response.rates().peak_pps() == 0 && response.offered_count() == 0 &&
-        response.handshakes().samples().ages_ms().empty()) {
-      continue;
-    }
+    if (response.rates().peak_pps() == 0 && response.offered_count() == 0) continue;
     active_points_.push_back(point);
     responses.push_back(&response);
   }

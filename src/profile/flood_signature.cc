@@ -127,11 +127,13 @@ struct Coverage {
 
 class HeaderSearch {
  public:
-  HeaderSearch(const PacketPointers& traffic, const PacketPointers& normal)
+  HeaderSearch(const PacketPointers& traffic, const PacketPointers& normal,
+               double max_normal_fraction)
       : traffic_(traffic),
         normal_(normal),
         traffic_weight_(sum_weights(traffic)),
-        normal_count_(static_cast<double>(normal.size())) {}
+        normal_count_(static_cast<double>(normal.size())),
+        max_normal_count_(max_normal_fraction * normal_count_) {}
 
   std::optional<TrafficFilter> narrow_filter(TrafficFilter filter) {
     for (size_t count = 0; count < kMaxConditionCount && !normal_.empty(); ++count) {
@@ -145,9 +147,7 @@ class HeaderSearch {
   }
 
  private:
-  bool is_precise() const {
-    return static_cast<double>(normal_.size()) <= kMaxNormalFraction * normal_count_;
-  }
+  bool is_precise() const { return static_cast<double>(normal_.size()) <= max_normal_count_; }
 
   // One unseen normal packet is assumed, so that a rare value does not look perfect.
   double compute_log_precision(const Coverage& coverage) const {
@@ -199,6 +199,7 @@ class HeaderSearch {
   PacketPointers normal_;
   const double traffic_weight_;
   const double normal_count_;
+  const double max_normal_count_;
 };
 
 struct WeightedSource {
@@ -295,8 +296,9 @@ PacketPointers select_packets(const PacketPointers& packets, const TrafficFilter
 
 std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
-                                                   const PacketPointers& normal) {
-  return HeaderSearch(traffic, normal).narrow_filter(base);
+                                                   const PacketPointers& normal,
+                                                   double max_normal_fraction) {
+  return HeaderSearch(traffic, normal, max_normal_fraction).narrow_filter(base);
 }
 
 std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,

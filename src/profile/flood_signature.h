@@ -12,15 +12,14 @@ namespace bifrost {
 
 using PacketPointers = std::vector<const ObservedPacket*>;
 
-// A signature may match this part of the normal packets.
-inline constexpr double kMaxNormalFraction = 0.005;
-
 // Narrows `base` by header fields, so that it keeps as much of `traffic` as the greedy search can
-// and almost none of `normal`. All packets must fit `base`. Of equally good conditions it takes the
-// one that more back ends support. Without normal packets the result is `base`.
+// and at most `max_normal_fraction` of `normal`. All packets must fit `base`. Of equally good
+// conditions it takes the one that more back ends support. Without normal packets the result is
+// `base`.
 std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
-                                                   const PacketPointers& normal);
+                                                   const PacketPointers& normal,
+                                                   double max_normal_fraction);
 
 // Narrows `base` to the few long prefixes in which sources of `traffic` concentrate, and neither
 // `normal` nor `verified_sources` has any. The complement of the normal sources is never a result,

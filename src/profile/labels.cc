@@ -20,6 +20,12 @@ constexpr size_t kMaxSignatureCount = kMaxGroupCount - kVectorOrder.size() - kMa
 constexpr size_t kMaxSearchedSampleCount = 1024;
 // A ceiling is twice the peak, so traffic below this many ceilings can be a crowd of 8 times it.
 constexpr double kCrowdCeilingFactor = 4;
+// Rerouting moves traffic between links, but does not take the destination above its earlier peak.
+constexpr double kMinRiseCeilingFactor = 0.6;
+// The parts of the normal packets that a signature may match. The second is for a profile that has
+// learned the start of a flood, where the alternative is a limit on all normal packets.
+constexpr double kMaxNormalFraction = 0.005;
+constexpr double kMaxLooseNormalFraction = 0.15;
 // Packets with a normal value fall into the samples and the profile alike. The chance that the
 // profile gets none of a signature's must be below e to the minus this.
 constexpr double kMinSignatureLogOdds = 18;
@@ -125,12 +131,17 @@ class VectorLabeller {
         best_weight = sum_weights(matched);
       }
     };
-    consider(find_header_signature(plain_.filter, traffic, normal), false);
+    consider(find_header_signature(plain_.filter, traffic, normal, kMaxNormalFraction), false);
     consider(
         find_internal_signature(plain_.filter, traffic, normal_, input_.normal.internal_prefixes),
         false);
     consider(find_source_signature(plain_.filter, traffic, normal_, input_.normal.verified_sources),
              true);
+    if (!plain_.uses_handshakes && best_weight < sum_weights(rest_) / 2) {
+      best_weight *= 2;
+      consider(find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction),
+               false);
+    }
     if (best) add_signature(*best);
     return best.has_value();
   }
@@ -171,7 +182,7 @@ class VectorLabeller {
     TrafficGroup group = plain_;
     // An alert that names the vector is itself the sign that the vector floods.
     const bool is_named = input_.filter.vector != wire::VECTOR_ANY;
-    const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor : 1;
+    const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor : kMinRiseCeilingFactor;
     if (input_.has_rates && plain_.ceiling_pps) {
       group.is_outside_flood =
           (has_labelled_flood || !is_named) &&
@@ -195,7 +206,9 @@ class VectorLabeller {
   }
 
   // True if the profile's lack of this vector means that the vector is not normal.
-  bool can_lack_vector() const { return !input_.normal.packets.empty() && !plain_.uses_handshakes; }
+  bool can_lack_vector() const {
+    return (!input_.normal.packets.empty() || input_.normal.is_silent) && !plain_.uses_handshakes;
+  }
 
   bool exceeds_ceiling(const PacketPointers& packets, double factor) const {
     return input_.has_rates && plain_.ceiling_pps &&

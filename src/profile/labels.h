@@ -19,7 +19,9 @@ inline constexpr size_t kMaxGroupCount = 24;
 
 // What the destination's probes know about its traffic without a flood.
 struct NormalTraffic {
-  std::vector<ObservedPacket> packets;  // Of all vectors. Without any, they label nothing.
+  std::vector<ObservedPacket> packets;  // Of all vectors.
+  bool is_silent =
+      false;  // There are none although the probes have learned. Else none label nothing.
   std::optional<std::array<double, wire::Vector_ARRAYSIZE>> ceilings_pps;
   bool are_answers_visible = false;
   std::vector<Prefix> verified_sources;  // Networks with completed handshakes, most frequent first.
