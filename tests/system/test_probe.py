@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from support.lab import REPOSITORY, run_program, send_request, run_program, wait_until
+from support.lab import REPOSITORY, run_program, send_request, wait_until
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM_ASN, find_link_end, make_chain
 

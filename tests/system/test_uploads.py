@@ -2,7 +2,6 @@
 
 import contextlib
 import gzip
-import json
 import resource
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -67,8 +66,8 @@ def test_largest_uploads_stay_within_the_documented_memory(manager, destination)
     assert response.body["accepted_count"] == 4096 * copy_count
 
     with ThreadPoolExecutor(3) as executor:
-        futures = [executor.submit(manager.request, "POST", "/v1/traces", capture) for _ in range(3)]
-    first, *others = sorted((future.result() for future in futures), key=lambda each: each.status)
-    assert len(json.loads(first.text)["packets"]) == 4096 * copy_count
+        responses = executor.map(lambda _: manager.request("POST", "/v1/traces", capture), range(3))
+    first, *others = sorted(responses, key=lambda response: response.status)
+    assert len(first.body["packets"]) == 4096 * copy_count
     assert {response.status for response in others} <= {200, 503}
     assert manager.get_peak_memory_mib() < 256

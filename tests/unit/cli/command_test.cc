@@ -7,7 +7,7 @@ namespace {
 
 // Returns nullopt for a usage error.
 template <typename T>
-std::optional<T> parse_option(std::string text) {
+std::optional<T> parse_option(const std::string& text) {
   CLI::App app;
   T value{};
   app.add_subcommand("outer")

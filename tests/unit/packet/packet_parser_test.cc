@@ -190,6 +190,10 @@ TEST(PacketParserTest, BatchEqualsSinglePacketForEveryTruncationAndByteValueOfCo
 const std::string kMacAddresses = "020000000001 020000000002";
 const std::string kUdpPacket = "4500 001c 0001 0000 4011 0000 c0000201 c6120001" + kUdpHeader;
 
+std::string wrap_udp_packet(const std::string& headers) {
+  return kMacAddresses + headers + kUdpPacket;
+}
+
 TEST(PacketParserTest, RemovesEachLinkHeaderOrReportsItsTruncation) {
   for (const std::string& headers : std::vector<std::string>{
            "893f 000000000000 0800",                                        // 802.1BR
@@ -201,7 +205,7 @@ TEST(PacketParserTest, RemovesEachLinkHeaderOrReportsItsTruncation) {
            "894f 0fc3 0203 000001ff 00000000" + kMacAddresses + "0800",     // NSH with Ethernet
            "0024 aaaa03 000000 0800", "8870 aaaa03 0000f8 8100 0001 0800",  // SNAP
            "8864 1100 0001 0022 0281 00002140"}) {                          // MPLS in PPPoE
-    const std::string frame = kMacAddresses + headers + kUdpPacket;
+    const std::string frame = wrap_udp_packet(headers);
     EXPECT_EQ(parse_hex(frame, LinkType::kEthernet), parse_hex(kUdpPacket)) << headers;
     const std::string bytes = decode_hex(frame);
     for (size_t size = 0; size < bytes.size(); ++size) {
@@ -220,8 +224,7 @@ TEST(PacketParserTest, UnreadableFrameIsACoverageLoss) {
            "8847 00002140 00000000" + kMacAddresses + "0800",  // Pseudowires
            "8847 00002140 480000000100 020000000002 0800",
            "8847 00002140 100000000100 020000000002 0800"}) {
-    EXPECT_EQ(parse_hex(kMacAddresses + headers + kUdpPacket, LinkType::kEthernet),
-              "unsupported_link_type")
+    EXPECT_EQ(parse_hex(wrap_udp_packet(headers), LinkType::kEthernet), "unsupported_link_type")
         << headers;
   }
 }
