@@ -150,7 +150,9 @@ def test_read_only_user_sees_failures(start_lab, console):
         return any(entry["offered_pps"] > 900 for entry in incident["boundaries"]) and incident
 
     # Half of the flood comes through the silent member, and counts once.
-    assert wait_until(get_incident_with_full_boundary)["offered_pps"] < 2400
+    incident = wait_until(get_incident_with_full_boundary)
+    assert incident["offered_pps"] < 2400
+    assert {entry["link"]: entry["share"] for entry in incident["ingress"]}["b-edge"] > 0.4
 
     lab.get_probe(VICTIM_ASN, "a-b").kill()
     console.click_label("Health")
