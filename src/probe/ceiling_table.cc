@@ -1,5 +1,7 @@
 #include "probe/ceiling_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <functional>
@@ -286,6 +288,9 @@ void CeilingTable::evict_entries() {
   }
   get_counter("probe_evicted_ceilings_total", "Ceilings that were merged into the default one.")
       .Increment(double(evicted_count));
+  if (std::exchange(has_logged_eviction_, true)) return;
+  spdlog::warn("more than {} destinations have traffic; the quietest now share a higher ceiling",
+               kMaxEntryCount);
 }
 
 CeilingTable::Level CeilingTable::get_level(const AddressRange& range) {

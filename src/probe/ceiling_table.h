@@ -95,6 +95,7 @@ class CeilingTable {
   float closed_unseen_pps_ = 0;
   Duration minute_time_{};
   bool has_closed_minute_ = false;
+  bool has_logged_eviction_ = false;
   RangeSet watched_;
   RangeSet open_watched_;
   RangeSet closed_watched_;

@@ -1,6 +1,7 @@
 #include "probe/filter_rate.h"
 
 #include <ranges>
+#include <utility>
 
 #include "common/protocol_limits.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 // A slow filter needs more than a second's packets for its mean TTL.
 constexpr Duration kMeanTtlWindow = 3s;
+// After the slice in which a silence ends.
+constexpr Duration kBacklogDrainTime = 750ms;
 // Mirrored packets arrive in bursts, so the count of a shorter time gives no rate.
 constexpr double kMinOfferedSeconds = 0.2;
 
@@ -38,7 +41,26 @@ struct SliceSum {
 
 }  // namespace
 
-void FilterRate::add_slice(const CountedSlice& slice) {
+void FilterRate::discount_backlog(CountedSlice& slice) {
+  TrafficCount& count = slice.count;
+  if (count.packet_count == 0) {
+    silent_time_ += slice.end - slice.start;
+    return;
+  }
+  if (const Duration silence = std::exchange(silent_time_, {}); silence >= kMinSecondDuration) {
+    backlog_end_ = slice.end + kBacklogDrainTime;
+    backlog_fraction_ = to_seconds(silence) / to_seconds(silence + 1s);
+    max_backlog_count_ = max_normal_pps_ * to_seconds(silence);
+  }
+  if (slice.start >= backlog_end_) return;
+  const double late_count = std::min(count.packet_count * backlog_fraction_, max_backlog_count_);
+  max_backlog_count_ -= late_count;
+  count.ttl_sum *= 1 - late_count / count.packet_count;
+  count.packet_count -= late_count;
+}
+
+void FilterRate::add_slice(CountedSlice slice) {
+  discount_backlog(slice);
   std::erase_if(slices_,
                 [&](const CountedSlice& old) { return old.end <= slice.end - kMeanTtlWindow; });
   slices_.push_back(slice);

@@ -21,8 +21,12 @@ struct CountedSlice {
 
 class FilterRate {
  public:
+  // A queue upstream or a held mirror shows as silence and then a burst. If the filter normally has
+  // traffic, of at most `max_normal_pps`, the second after a silence is spread over that silence.
+  explicit FilterRate(double max_normal_pps = 0) : max_normal_pps_(max_normal_pps) {}
+
   // `slice` starts where the last one ended.
-  void add_slice(const CountedSlice& slice);
+  void add_slice(CountedSlice slice);
 
   // Sets the fields from offered_pps to mean_ttl, peak_pps and peak_age_ms.
   void fill_report(TimePoint reference_time, wire::RateReport& report) const;
@@ -33,6 +37,14 @@ class FilterRate {
     double pps = 0;
   };
 
+  void discount_backlog(CountedSlice& slice);
+
+  double max_normal_pps_;
+  Duration silent_time_{};  // Up to the newest slice.
+  // Until `backlog_end_`, this part of the packets arrived late, but at most this many.
+  TimePoint backlog_end_ = TimePoint::min();
+  double backlog_fraction_ = 0;
+  double max_backlog_count_ = 0;
   std::vector<CountedSlice> slices_;  // The last seconds, oldest first.
   std::vector<Peak> peaks_;           // Each is newer and lower than the one before it.
 };

@@ -1,5 +1,7 @@
 #include "probe/profile_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -198,7 +200,10 @@ void ProfileTable::halve_counts() {
 // The hosts that remain stand for the evicted ones, so a prefix keeps its rate.
 void ProfileTable::limit_hosts() {
   if (hosts_.size() <= kMaxHostCount) return;
-  has_evicted_hosts_ = true;
+  if (!std::exchange(has_evicted_hosts_, true)) {
+    spdlog::warn("more than {} hosts have traffic; the quietest lose their profiles",
+                 kMaxHostCount);
+  }
   std::vector<double> weights;
   for (const auto& [address, host] : hosts_) {
     double& weight = weights.emplace_back(1 + host.source_counts.size());

@@ -130,7 +130,13 @@ void TrafficMonitor::collect_counts(bool have_watches_changed) {
 TrafficMonitor::Watch TrafficMonitor::make_watch(const TrafficFilter& filter) const {
   Watch watch{.start = loop_.now()};
   if (!filter.pattern.is_empty()) return watch;
+  // A ceiling says nothing about whether a narrower filter normally has traffic.
+  const bool is_whole_vector = filter == TrafficFilter{filter.destination, filter.vector};
   for (const Direction direction : kDirections) {
+    const auto ceilings = ceilings_.get_table(direction).find_ceilings(filter.destination);
+    if (is_whole_vector && ceilings && (*ceilings)[filter.vector] > CeilingTable::kMarginPps) {
+      watch.directions[direction].rate = FilterRate((*ceilings)[filter.vector]);
+    }
     for (const RateSlice& slice : get_rate_table(direction).get_recent_slices(kRetentionWindow)) {
       watch.directions[direction].rate.add_slice(estimate_slice(slice, filter));
     }

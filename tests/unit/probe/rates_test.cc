@@ -90,6 +90,31 @@ TEST_F(RatesTest, BacklogOfAStallDoesNotInflateThePeak) {
   }
 }
 
+TEST_F(RatesTest, BurstAfterASilenceIsABacklogOnlyUpToTheCeiling) {
+  for (const bool is_watched : {false, true}) {
+    for (const size_t burst_count : {900, 30'000}) {
+      Flow& flow = add_flow({make_spec(kVictim), 100});
+      rate_disk_->files.clear();
+      start_probe();
+      loop_.run_for(10s);
+      if (is_watched) watch_rates(make_filter(kVictim));
+      drain_flows();
+      flow.pps = 0;
+      loop_.run_for(9s);
+      record_packets(flow, burst_count);
+      flow.pps = 100;
+      loop_.run_for(6s);
+      const wire::RateReport report = watch_rates(make_filter(kVictim));
+      flow.pps = 0;
+      if (burst_count == 900) {
+        EXPECT_LT(report.peak_pps(), 150);
+      } else {
+        EXPECT_GT(report.peak_pps(), 25'000);
+      }
+    }
+  }
+}
+
 TEST_F(RatesTest, SamplingErrorDoesNotLiftThePeakOfAQuietHostAboveItsCeiling) {
   add_flow({make_spec(kVictim), 5});
   start_probe();
