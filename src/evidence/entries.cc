@@ -163,10 +163,11 @@ struct EntryCandidate {
   size_t reentry_count = 0;
 };
 
-void add_attribution(const Round& round, const Attribution& attribution,
+void add_attribution(const Round& round, const Attribution& attribution, bool is_reentry,
                      std::span<const std::optional<size_t>> group_indexes, double pps_per_packet,
                      const HandshakeCoverage& handshakes, EntryCandidate& candidate) {
   const WeightedSamples& samples = round.result->get_samples();
+  if (is_reentry) candidate.reentry_count += attribution.samples.size();
   candidate.entry.upstream_asn = attribution.upstream_asn;
   for (GroupEvidence& group : candidate.entry.groups) group.samples.widen_errors(samples);
   for (const uint32_t index : attribution.samples) {
@@ -179,6 +180,9 @@ void add_attribution(const Round& round, const Attribution& attribution,
     LinkTraffic& traffic = candidate.entry.traffic[*group_index];
     traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
                        detail.handshake_weight * pps_per_packet);
+    if (!is_reentry)
+      candidate.entry.own_traffic[*group_index].add_sample(detail.handshake,
+                                                           detail.weight * pps_per_packet, 0);
     if (handshakes.covers(samples.samples[index])) {
       traffic.expected_handshake_count += handshakes.known_fraction;
     }
@@ -232,18 +236,17 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
           {key.link, key.kind == EntryKind::kReentry ? EntryKind::kIngress : key.kind});
       ConfirmedEntry& entry = candidate->second.entry;
       if (is_new) {
-        entry = {.key = key,
+        entry = {.key = candidate->first,
                  .oldest_time = round.oldest_time,
                  .confirmed_duration = rounds.back().newest_time - round.newest_time};
         entry.traffic.resize(groups.size());
+        entry.own_traffic.resize(groups.size());
         entry.groups.resize(groups.size());
       }
-      if (key.kind == EntryKind::kReentry)
-        candidate->second.reentry_count += attribution.samples.size();
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
-      add_attribution(round, attribution, group_indexes, pps_per_packet, handshakes,
-                      candidate->second);
+      add_attribution(round, attribution, key.kind == EntryKind::kReentry, group_indexes,
+                      pps_per_packet, handshakes, candidate->second);
     }
   }
 
@@ -252,12 +255,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
     if (!confirmation) continue;
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));
-    // A link is judged on all packets that enter there. It is shown as a reentry if most of them
-    // have been in the alliance before.
-    entry.key.kind = 2 * candidate.reentry_count > candidate.input_hashes.size()
-                         ? EntryKind::kReentry
-                         : key.kind;
-    entry.has_reentries = candidate.reentry_count > 0;
+    entry.has_reentries = candidate.reentry_count > 1;  // One may be a false match.
     entry.confirmation = *confirmation;
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;

@@ -20,7 +20,7 @@ struct GroupEvidence {
 };
 
 struct ConfirmedEntry {
-  EntryKey key;
+  EntryKey key;  // Never kReentry: a link is judged on all packets that enter there.
   Asn upstream_asn;
   Confirmation confirmation;
   double sample_fraction = 0;  // By weight, of all samples in the window.
@@ -31,8 +31,9 @@ struct ConfirmedEntry {
   bool is_in_latest_round = false;
   TimePoint oldest_time;  // Of the rounds in which the link is this kind of entry.
   TimePoint newest_time;
-  Duration confirmed_duration{};     // From the first of those rounds to the latest round.
-  std::vector<LinkTraffic> traffic;  // By group, without the probe's counts.
+  Duration confirmed_duration{};         // From the first of those rounds to the latest round.
+  std::vector<LinkTraffic> traffic;      // By group, without the probe's counts.
+  std::vector<LinkTraffic> own_traffic;  // The same without the packets that reenter.
   std::vector<GroupEvidence> groups;
 };
 

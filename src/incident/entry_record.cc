@@ -118,8 +118,6 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
     const double rate_pps =
         std::max(entry.is_rate_measured ? entry.rate_pps : 0, previous.rate_pps);
     if (!is_named(entry)) entry = previous;
-    // Once the first entry is limited, most of a reentry's samples are those of its own clients.
-    if (previous.kind == EntryKind::kReentry && entry.has_reentries) entry.kind = previous.kind;
     entry.rate_pps = rate_pps;
   }
   add_limited_entries(plan, leases, entries);

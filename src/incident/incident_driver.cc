@@ -119,10 +119,10 @@ void IncidentDriver::run_step() {
 
   SampleStream& stream =
       *std::ranges::min(streams_, {}, [&](const auto* each) { return get_due_time(*each); });
-  const size_t limited_member_count = get_limited_members().size();
+  const size_t status_member_count = get_status_members().size();
   const TimePoint status_round_time =
-      limited_member_count == 0 ? TimePoint::max()
-                                : last_round_time_ + get_status_interval(limited_member_count);
+      status_member_count == 0 ? TimePoint::max()
+                               : last_round_time_ + get_status_interval(status_member_count);
   const TimePoint round_time =
       std::max({next_evaluation_time_, sampling_deadline_,
                 rounds_.get_pacer().get_earliest_round_time(), get_due_time(stream)});
@@ -170,6 +170,8 @@ bool IncidentDriver::is_urgent() const {
 }
 
 bool IncidentDriver::is_urgent(const SampleStream& stream) const {
+  if (stream.source == SampleSource::kLinks && recovery_time_ > loop_.now() - kEvidenceWindow)
+    return true;
   if (stream.source != SampleSource::kOffered) return is_urgent();
   return !record_.has_named_entry() || !victim_.is_complete || victim_.offered_pps == 0;
 }
@@ -204,17 +206,21 @@ TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
                      : TimePoint::max();
 }
 
-std::set<Asn> IncidentDriver::get_limited_members() const {
+std::set<Asn> IncidentDriver::get_status_members() const {
   std::set<Asn> members;
   for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
+  // A status query also shows when the member behind a boundary recovers.
+  if (has_unexplained_flood_ && !get_unreached().empty()) members.insert(environment_.local_asn);
   return members;
 }
 
-// A limit that is not on a first entry drops the packets of the entries behind it.
+// A limit that is not on a first entry drops the packets of the entries behind it. Any entry may be
+// a reentry from a member that has just recovered.
 std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
   std::vector<DirectedLink> links;
   for (const auto& [key, lease] : leases_.get_leases()) {
-    const bool is_first_entry = key.link.direction == wire::DIRECTION_IN &&
+    const bool is_first_entry = recovery_time_ < loop_.now() - kEvidenceWindow &&
+                                key.link.direction == wire::DIRECTION_IN &&
                                 lease.requested.placement() == wire::PLACEMENT_INGRESS;
     if (lease.is_in_force() && !is_first_entry && links.size() < kMaxSampledLinkCount &&
         (key.link.asn == environment_.local_asn || leases_.shares_samples(key.link.asn)) &&
@@ -368,7 +374,7 @@ bool IncidentDriver::resume_round() {
 void IncidentDriver::start_status_round() {
   // Renewals depend on status rounds, so overload must not shed them first.
   RoundRequest request = build_request(true);
-  request.members = get_limited_members();
+  request.members = get_status_members();
   last_round_time_ = loop_.now();
   rounds_.send_status_query(std::move(request),
                             std::bind_front(&IncidentDriver::handle_status_outcome, this));
@@ -446,6 +452,7 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   if (!rounds_.take_recovery() || !reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
     return;
   }
+  recovery_time_ = loop_.now();
   history_time_ = start_time_ - kMaxSampledDuration;
   for (SampleStream* stream : {&own_stream_, &link_stream_}) {
     stream->schedule.request_round();

@@ -68,7 +68,7 @@ class IncidentDriver {
   TimePoint get_history_due_time() const;
   TimePoint get_due_time(const SampleStream& stream) const;
   size_t get_member_count() const { return environment_.roster.get()->get_members().size(); }
-  std::set<Asn> get_limited_members() const;
+  std::set<Asn> get_status_members() const;
   std::vector<DirectedLink> list_hiding_links() const;
 
   void measure_victim(SampleStream* stream);
@@ -120,6 +120,7 @@ class IncidentDriver {
   bool has_unexplained_flood_ = true;
   std::optional<double> mean_victim_pps_;  // Since its latest step.
   TimePoint rise_time_ = TimePoint::min();
+  TimePoint recovery_time_ = TimePoint::min();  // Of an unreached member.
   TokenBucket reset_budget_;
   TimePoint link_sample_time_ = start_time_;
   TimePoint history_time_ = start_time_ - kMaxSampledDuration;  // Later history has been sampled.

@@ -57,8 +57,7 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
              kMinRateChangeFactor * requested.classes().verified_pps() + 1 ||
          limit.classes().retransmitted_pps() >
              kMinRateChangeFactor * requested.classes().retransmitted_pps() + 1 ||
-         (requested.placement() == wire::PLACEMENT_FALLBACK) !=
-             (limit.placement() == wire::PLACEMENT_FALLBACK);
+         requested.placement() != limit.placement();
 }
 
 template <typename Function>

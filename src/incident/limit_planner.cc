@@ -193,8 +193,7 @@ class LimitPlanner {
   double get_count_fraction(const ConfirmedEntry& entry, const TrafficFilter& filter) const {
     const DirectedLink& link = entry.key.link;
     if (!has_transit(link, get_placement(entry.key.kind))) return 1;
-    const bool is_relayed =
-        entry.key.kind == EntryKind::kReentry || entry.key.kind == EntryKind::kAdjacent;
+    const bool is_relayed = entry.has_reentries || entry.key.kind == EntryKind::kAdjacent;
     const double own_fraction = is_relayed ? 1 : get_own_fraction(link);
     if (input_.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
     const std::optional<LinkCount> count = input_.counts.find_count(link, filter, now_);
@@ -214,6 +213,30 @@ class LimitPlanner {
       if (count->peak_pps > ceiling_pps) return count->peak_time;
     }
     return evidence.samples.get_newest_time();
+  }
+
+  // For display: packets reenter on the link, and its other packets are no flood. Once the first
+  // entry is limited, the samples may miss the few that still do.
+  bool is_reentry(const SampleStream& stream, const ConfirmedEntry& entry) const {
+    const auto leases = input_.leases.find_link_leases(entry.key.link) | std::views::values;
+    const auto is_on_reentry = [](const TrackedLease& lease) {
+      return lease.requested.placement() == wire::PLACEMENT_REENTRY;
+    };
+    if (entry.key.kind != EntryKind::kIngress ||
+        (!entry.has_reentries && std::ranges::none_of(leases, is_on_reentry))) {
+      return false;
+    }
+    for (size_t index = 0; index < entry.own_traffic.size(); ++index) {
+      LinkTraffic own = entry.own_traffic[index];
+      if (own.sample_count == 0) continue;
+      const TrafficGroup& group = stream.found_groups[index];
+      if (const auto count = input_.counts.find_count(entry.key.link, group.filter, now_)) {
+        own.ceiling_pps = count->ceiling_pps;
+        own.offered_pps = count->offered_pps * own.sample_count / entry.traffic[index].sample_count;
+      }
+      if (decide_limit(own, group, input_.figures, {}).is_flood()) return false;
+    }
+    return true;
   }
 
   void judge_stream(const SampleStream& stream) {
@@ -238,8 +261,7 @@ class LimitPlanner {
     const DirectedLink& link = entry.key.link;
     const bool is_limit_allowed = may_limit(entry);
     if (entry.key.kind == EntryKind::kAdjacent && !is_limit_allowed) return;
-    JudgedEntry judged{.kind = entry.key.kind,
-                       .has_reentries = entry.has_reentries,
+    JudgedEntry judged{.kind = is_reentry(stream, entry) ? EntryKind::kReentry : entry.key.kind,
                        .upstream_asn = entry.upstream_asn,
                        .confirmation = entry.confirmation};
     double dropped_pps = 0;
@@ -253,7 +275,7 @@ class LimitPlanner {
                                         stream.source == SampleSource::kVictim);
       const LinkTraffic& traffic = judgement.traffic;
       const LimitDecision& decision = judgement.decision;
-      judgement.placement = get_placement(entry.key.kind);
+      judgement.placement = get_placement(judged.kind);
       judgement.evidence = &evidence.samples;
       if (decision.is_flood()) {
         judgement.flood_time = get_flood_time(judgement, evidence);

@@ -15,7 +15,6 @@ inline constexpr Duration kLimitHoldTime = 65s;
 
 struct JudgedEntry {
   EntryKind kind = EntryKind::kIngress;
-  bool has_reentries = false;
   Asn upstream_asn;
   Confirmation confirmation;
   wire::Verdict verdict = wire::VERDICT_UNDECIDED;

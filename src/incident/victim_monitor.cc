@@ -67,11 +67,15 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
                                                       .offered_pps = outbound.offered_pps,
                                                       .peak_pps = outbound.peak_pps});
     survey_points(get_points(wire::DIRECTION_IN), [this, kept](const Survey& inbound) {
-      // Without traffic to a customer, the outbound probes may see only a detour.
-      const bool prefers_inbound =
-          has_active_customer(*kept)
-              ? inbound.offered_pps > kMinInboundRateRatio * kept->offered_pps
-              : kept->responses.empty() || kMinInboundRateRatio * inbound.peak_pps > kept->peak_pps;
+      bool prefers_inbound = inbound.offered_pps > kMinInboundRateRatio * kept->offered_pps;
+      if (!has_active_customer(*kept)) {
+        // The outbound probes may see only a detour. If the inbound ones miss traffic too, they
+        // take turns.
+        is_inbound_turn_ ^= request_.max_sample_count > 0;
+        prefers_inbound = kept->responses.empty() ||
+                          kMinInboundRateRatio * inbound.peak_pps > kept->peak_pps ||
+                          (is_inbound_turn_ && inbound.peak_pps > 0);
+      }
       finish_measurement(prefers_inbound ? inbound : *kept);
     });
   });

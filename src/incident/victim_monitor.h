@@ -64,6 +64,7 @@ class VictimMonitor {
   // Outcomes are known only after a delay, so handshakes lag behind the other samples.
   TimePoint handshakes_through_ = TimePoint::min();
   bool has_measured_ = false;
+  bool is_inbound_turn_ = true;
   std::vector<SamplingPoint> active_points_;
   CallbackGuard guard_;
 };
