@@ -1,0 +1,80 @@
+# The XDP back end
+
+## Problem
+
+Admitting retransmitted SYNs needs state for every SYN of a flood. nftables spends about 2.7 µs and
+a set element on each, so it covers a few hundred kpps per core. A 30 Gbps flood has 45 Mpps.
+
+## The retransmission table
+
+The deciding figure is the false-positive rate, not the memory. Every false positive takes a token
+from the clients' class. If that class allows 1,000 pps, a 45 Mpps flood needs a rate far below 2e-5.
+These were calculated, and only the last was built:
+
+| Option, 512 MiB at 45 Mpps | False positives | When overloaded |
+|---|---|---|
+| Seven rotating Bloom words per cache line | About 4e-3: 180 kpps | Admits the whole flood |
+| 13-bit fingerprints, 32 per line | About 4e-3 | Forgets sooner |
+| 24-bit fingerprints with an 8-bit timestamp, a ring of 15 per line | At most 15 / 2^24 = 9e-7 | Forgets sooner |
+
+The ring needs no clearing and touches one cache line. An entry survives 1 s at 45 Mpps with a
+probability of 99.95%, 2.5 s with 63% and 3 s with 36%, so stacks that wait 3 s suffer at the design
+rate. A unit test checks both the survival and the false positives at that load per line.
+
+The hash is multilinear with random keys, not a PRF. Finding a collision gains an attacker nothing
+over sending a SYN twice, and evicting a chosen client needs its sequence number.
+
+The first version counted every later copy as a retransmission. A flood of identical packets then
+took the whole class. Now a SYN counts at most once in 0.5 s. That made two overlapping rules
+interfere, so the rule's slot is part of the hash.
+
+## Speed
+
+`bifrost-bench dataplane`, on a shared 32-core AMD EPYC VM at a load average of 15 to 25. The first
+plan was to generate packets with the live-frames mode of `BPF_PROG_TEST_RUN`. The development kernel
+refuses that mode, so packet sockets send them, at about 2 µs each, and a control interface gives the
+cost to subtract. The first control used an unknown EtherType. That spared the sender work which IP
+frames cause, and made a plain XDP rule cost 240 to 280 ns; with IP frames for another MAC address it
+is 135 to 150 ns.
+
+| ns per packet, three runs | Plain rule | With classes |
+|---|---|---|
+| nftables | 591 to 763 | 2,631 to 2,887 |
+| tc hook | 232 to 258 | 604 to 716 |
+| XDP | 135 to 150 | 542 to 685 |
+| XDP, table of 1 MB | | 257 to 377 |
+| XDP, 1,000 rules (one run) | 266 | 1,106 |
+| One dependent random access to 512 MiB in user space, 4 KiB pages | | 349 to 397 |
+| The same with huge pages | | 208 to 231 |
+
+The profile puts over 80% of the programs' samples in the function that reads the table, and classes
+add little more than one random access. That is the roofline of this design on this machine: BPF has
+no prefetch instruction, and maps use small pages. Shrinking the table at low flood rates would double
+the benchmark's figure and change nothing at the rates that need the speed, so it was not built.
+
+Smaller choices, not measured alone: the coarse clock instead of the exact one; a bucket that drops
+without a write; a bitmap in front of the binary search of verified sources.
+
+## State across restarts
+
+| Option | Assessment |
+|---|---|
+| Find the attached program's maps by ID | Needs `CAP_SYS_ADMIN` |
+| A file in the data directory | A restored disk would revive a revoked rule |
+| Pin all maps and keep the old program | Fixes the tables' layout for every later version |
+| Pin one Protocol Buffers record per rule, rebuild, and swap the program atomically | Chosen. The counters and the SYN table are pinned too |
+
+Expiry is an absolute time on the kernel's monotonic clock, so a frozen enforcer cannot extend a rule
+and the two transactions of the nftables back end are unnecessary.
+
+## Surprises
+
+- XDP drops packets before `AF_PACKET` sees them, so a probe on the router counts only what passes.
+  Generic XDP has the same effect and is slower, so the fallback is a tc filter instead. In runs of
+  170 s, leases under native XDP were renewed throughout.
+- A recent kernel accepted the program at once. Debian's 6.1, under QEMU, rejected it twice: it lost
+  an index's bound across a 32-bit subtraction, and derived no lower bound from `!= 0`. **Load every
+  change to the BPF source on 6.1.** All unit tests pass there.
+- Returning one of libbpf's option structures by value leaves its padding undefined, and libbpf then
+  answers `EINVAL`.
+- An `ingress` qdisc accepts a filter for egress and runs it on inbound packets.
