@@ -23,3 +23,29 @@ traffic, so the figures 100,000 packets/s and 5 times are judgment, not measurem
 
 A flash crowd that multiplies a host's SYN rate by five and passes 100,000 a second is still
 indistinguishable from a flood by rates alone. Such a host needs its own threshold.
+
+## Labels instead of an earlier rate
+
+The rules above missed every UDP reflection flood but DNS, fired on crowds, and took 1.8 to 3 s. The earlier rate
+is now the peak behind the ceiling, and the packets decide where they can.
+
+| Option | Outcome |
+|---|---|
+| Any signature for `udp` | Rejected: a transfer has constant ports and lengths too |
+| Many sources for `udp` | Rejected: so has a crowd of QUIC or game clients |
+| Many sources on one source port that the profile lacks | Chosen. A flood with random source ports still needs a threshold that names `udp` |
+| Half of the handshakes incomplete, at once | Rejected: after 250 ms, a distant crowd looks like that. Half counts after 2 s, and 90% at once |
+| A check every 25 ms | Rejected: wakeups are most of an idle probe's cost. The recorder wakes the detector when a slice has twice its usual packets |
+
+Five public captures (L.F. Haaijer, DDoS Packet Capture Collection, 2022), replayed in simulated time at 45,000
+packets/s against a threshold of 1,000, beside 200 packets/s of clients:
+
+| Capture | First alert |
+|---|---|
+| ISAKMP reflection | 0.13 s |
+| SNMP reflection | 0.14 s |
+| SYN-ACK reflection | 0.14 s; 2.5 s before the labels were given the ceilings |
+| Spoofed SYNs | 0.28 s |
+| DNS reflection | 2.2 s. Its 1,500 packets have 20 sources, and one sends two thirds |
+
+A flood of 45 Mpps on one capture thread takes 0.55 s, because 32 outcomes take that long to sample.

@@ -1,5 +1,7 @@
 # Rates for a filter that nobody has asked about yet
 
+The baselines described here were replaced by [ceilings](ceilings.md); the table now keeps 60 s.
+
 ## Problem
 
 The first round decides on limits, so it needs each link's offered rate and baseline for a filter that
