@@ -172,8 +172,10 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
   }
   if (entries_.size() > kMaxEntryCount) evict_entries();
 
-  if (is_learning_second && (learning_time_ += duration) >= kLearningTime) finish_learning_period();
-  if ((minute_time_ += duration) >= 1min) finish_minute();
+  if (is_learning_second) learning_time_ += duration;
+  minute_time_ += duration;
+  if (learning_time_ >= kLearningTime) finish_learning_period();
+  if (minute_time_ >= 1min) finish_minute();
   return RangeSet(std::move(exceeded_ranges));
 }
 
@@ -321,7 +323,8 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   const AddressRange subnet = get_subnet_range(range.first);
   const Level level = subnet.contains(range) ? kHost : kSubnet;
   const AddressKey part_size = level == kHost ? 1 : subnet.last - subnet.first + 1;
-  double default_count = double((range.last - range.first) / part_size) + 1;
+  const AddressKey last_part = (range.last - range.first) / part_size;
+  double default_count = double(last_part) + 1;
   VectorRates sums = Entry().bases;
   const auto add_parts = [&](const Entry& entry, double count) {
     const VectorRates ceilings = entry.get_ceilings();

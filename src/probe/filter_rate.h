@@ -23,7 +23,8 @@ class FilterRate {
  public:
   // A queue upstream or a held mirror shows as silence and then a burst. If the filter normally has
   // traffic, of at most `max_normal_pps`, the second after a silence is spread over that silence.
-  explicit FilterRate(double max_normal_pps = 0) : max_normal_pps_(max_normal_pps) {}
+  FilterRate() = default;
+  explicit FilterRate(double max_normal_pps) : max_normal_pps_(max_normal_pps) {}
 
   // `slice` starts where the last one ended.
   void add_slice(CountedSlice slice);
@@ -39,7 +40,7 @@ class FilterRate {
 
   void discount_backlog(CountedSlice& slice);
 
-  double max_normal_pps_;
+  double max_normal_pps_ = 0;
   Duration silent_time_{};  // Up to the newest slice.
   // Until `backlog_end_`, this part of the packets arrived late, but at most this many.
   TimePoint backlog_end_ = TimePoint::min();

@@ -186,6 +186,7 @@ class CeilingTableTest : public testing::Test {
                    size_t max_entry_count = 1 << 20) {
     for (int index = 0; index < count; ++index) {
       std::vector<RateEntry> entries;
+      entries.reserve(rates.size());
       for (const auto& [offset, pps] : rates) {
         entries.push_back(
             {.destination = kFirstHost + offset, .packet_count = pps, .vector_mask = 1});
