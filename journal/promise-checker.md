@@ -49,6 +49,8 @@ amendments. A pair counts only if L4 demands in one world what L2 or L3 forbids 
 | Handshakes make all of a mixed flood due | A `rate` violation for its other seven vectors | Each vector is a flood of its own |
 | 256 packets show every source of a flood | A rule for the tail of a Zipf pool was reported as innocent | A link's innocence ignores the rule's sources |
 | Probes around an unprobed entry always single it out | Packets that leave, reenter elsewhere and cross the first network again match the same probes as the reverse order | That entry is not due |
+| Any probe of the victim will do as the record for a header value | Only the last one is known to have seen all clients | That one. The rate condition still accepts any, since the entry's own probe has the peak |
+| A reentry's rule must go when the limit upstream leaves it nothing to drop | No promise says so while the flood still crosses the link | It must go after the flood |
 | An incident has its alert's destination | Names in an incident that had absorbed other hosts failed P2 | Names are judged by the incident's destination, rules by `scope` |
 
 ## Results

@@ -43,7 +43,12 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
   const Scenario& scenario = truth.get_scenario();
   const Selection clients =
       select_legitimate(truth.get_traffic().select_packets(entry.filter, *entry.side));
-  legitimate_counts_ = sum_series(clients, &Stream::offered);
+  // A probe that lost its disk has only the destination's rate to go by.
+  const bool has_lost_disk = truth.get_faults().has_fault(
+      entry.side->get_probe(), FaultEffect::kDiskLost, -kNever, incident.end_s);
+  legitimate_counts_ = sum_series(
+      has_lost_disk ? select_legitimate(truth.get_traffic().select_packets(entry.filter)) : clients,
+      &Stream::offered);
   const bool has_faults = !truth.get_faults().get_fault_times(FaultEffect::kDisconnected).empty();
 
   // A limit that rests on rates may pass up to the rate at which L4 demands one.

@@ -136,6 +136,12 @@ TimeSet find_recorded_times(const GroundTruth& truth, const NodeId& probe, doubl
   return times;
 }
 
+bool has_history(const GroundTruth& truth, const NodeId& probe, double flood_start_s,
+                 double time_s) {
+  return boost::icl::length(find_recorded_times(truth, probe, flood_start_s, time_s)) >=
+         kMinRecordedSeconds;
+}
+
 double compute_earlier_peak(const GroundTruth& truth, const Selection& parts, const NodeId& probe,
                             const Prefix& destination, double time_s) {
   const double end_s = std::min(time_s, find_history_end(truth, destination));

@@ -25,6 +25,9 @@ double find_history_end(const GroundTruth& truth, const Prefix& destination);
 // Returns the times before `to_s` that `probe` recorded and still holds at `time_s`.
 TimeSet find_recorded_times(const GroundTruth& truth, const NodeId& probe, double to_s,
                             double time_s);
+// True if those before `flood_start_s` sum to 10 s.
+bool has_history(const GroundTruth& truth, const NodeId& probe, double flood_start_s,
+                 double time_s);
 // Returns the earlier peak of L2 and L3 for the legitimate `parts`, as `probe` holds it at
 // `time_s`.
 double compute_earlier_peak(const GroundTruth& truth, const Selection& parts, const NodeId& probe,

@@ -15,8 +15,9 @@ std::vector<FaultEffect> list_effects(FaultAction action) {
       return {kDisconnected};
     case FaultAction::kSlow:
     case FaultAction::kFullDisk:
-    case FaultAction::kHoldMirror:
       return {kDisconnected, kNotRecording};
+    case FaultAction::kHoldMirror:
+      return {kDisconnected, kNotRecording, kMirrorHeld};
     case FaultAction::kPause:
       return {kDisconnected, kNotRecording, kNotRunning};
     case FaultAction::kKill:

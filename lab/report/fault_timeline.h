@@ -14,6 +14,7 @@ enum class FaultEffect {
   kMemoryLost,
   kDiskLost,
   kNotRecording,  // A probe misses packets, stamps them late or cannot store them.
+  kMirrorHeld,    // A probe gets its packets late, and cannot know it.
   kClockStepped,
 };
 

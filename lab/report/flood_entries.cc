@@ -58,12 +58,6 @@ void add_flood(const Scenario& scenario, StreamPart part, FloodEntry& entry) {
                         has_other_way_in(scenario, part.get_flow(), networks, entry.link);
 }
 
-bool has_history(const GroundTruth& truth, const NodeId& probe, double flood_start_s,
-                 double time_s) {
-  return boost::icl::length(find_recorded_times(truth, probe, flood_start_s, time_s)) >=
-         kMinRecordedSeconds;
-}
-
 // Evaluates the conditions of L4 for one entry, at the end of each second.
 class DueTimeFinder {
  public:
@@ -99,6 +93,7 @@ class DueTimeFinder {
           !has_share(second - kEvidenceSeconds, second + scenario_.name_deadline_s)) {
         continue;
       }
+      if (!can_be_confirmed(second)) continue;
       const Evidence evidence = collect_evidence(second);
       const double min_count = kMinEntryPacketCount / vector_fraction_;
       if (evidence.sampled_count + evidence.uploaded_count < min_count) continue;
@@ -110,7 +105,8 @@ class DueTimeFinder {
       if (is_rated) times.rated += interval;
       if (!is_labelled && !is_rated) continue;
       times.due += interval;
-      if (evidence.sampled_count >= min_count) times.retained += retain_evidence(second);
+      if (evidence.sampled_count >= min_count && !has_few_packets_)
+        times.retained += retain_evidence(second);
     }
     times.retained += times.due;
     return times;
@@ -184,16 +180,30 @@ class DueTimeFinder {
     return evidence.answered_count >= std::max(kMinAnswerCount, kMinAnswerShare * link_count);
   }
 
+  // The entry's probe has the earlier rate, and some probe of the victim on each path has one too.
   bool has_earlier_record(int second) const {
+    const auto has_record = [&](const NodeId& probe) {
+      return has_history(truth_, probe, flood_start_s_, second);
+    };
     return find_first_alert_time(scenario_, incident_.filter.destination) <=
                flood_start_s_ + kMaxUnreportedSeconds &&
-           has_history(truth_, entry_.side->get_probe(), flood_start_s_, second) &&
+           has_record(entry_.side->get_probe()) &&
+           std::ranges::all_of(victim_probes_, [&](const std::vector<NodeId>& probes) {
+             return std::ranges::any_of(probes, has_record);
+           });
+  }
+
+  bool shows_header_value(int second) const {
+    return entry_.has_header_value && has_earlier_record(second) &&
            has_victim_history(truth_, entry_.floods, incident_.alert.asn,
                               incident_.filter.destination, second);
   }
 
-  bool shows_header_value(int second) const {
-    return entry_.has_header_value && has_earlier_record(second);
+  // P2 counts a repeated packet once per bucket, so a few such packets need a flood that goes on.
+  bool can_be_confirmed(int second) const {
+    const double deadline_s = std::min(second + scenario_.name_deadline_s, incident_.end_s - 1);
+    return !has_few_packets_ ||
+           (second + 1 > incident_.sent_s && covers_interval(active_times_, second, deadline_s));
   }
 
   bool shows_rate(const Evidence& evidence, int second) const {
@@ -240,7 +250,11 @@ class DueTimeFinder {
   const double vector_fraction_ =
       entry_.filter.vector == wire::VECTOR_ANY ? 1.0 / static_cast<int>(wire::Vector_MAX) : 1;
   const double flood_start_s_ = find_flood_start(truth_, incident_.filter.destination);
-  const double entry_start_s_ = merge_active_times(entry_.floods).begin()->lower();
+  const TimeSet active_times_ = merge_active_times(entry_.floods);
+  const double entry_start_s_ = active_times_.begin()->lower();
+  const bool has_few_packets_ = std::ranges::all_of(entry_.floods, [](const StreamPart& part) {
+    return part.get_flow().distinct_packet_count.value_or(UINT64_MAX) < kMinEvidenceCount;
+  });
   const CountSeries counts_ = sum_series(entry_.floods, &Stream::scheduled);
   const CountSeries delivered_counts_ = sum_series(
       truth_.get_traffic().select_packets({incident_.filter.destination}), &Stream::delivered);
@@ -305,13 +319,12 @@ DueTimes find_due_times(const GroundTruth& truth, const OpenIncident& incident,
   return DueTimeFinder(truth, incident, entry).find_times();
 }
 
-bool has_victim_history(const GroundTruth& truth, const Selection& floods, Asn victim,
+bool has_victim_history(const GroundTruth& truth, const Selection& parts, Asn victim,
                         const Prefix& destination, double time_s) {
   const double flood_start_s = find_flood_start(truth, destination);
-  return std::ranges::all_of(floods, [&](const StreamPart& part) {
-    return std::ranges::any_of(
-        list_probes(truth.get_scenario(), *part.stream, victim),
-        [&](const NodeId& probe) { return has_history(truth, probe, flood_start_s, time_s); });
+  return std::ranges::all_of(parts, [&](const StreamPart& part) {
+    const std::vector<NodeId> probes = list_probes(truth.get_scenario(), *part.stream, victim);
+    return !probes.empty() && has_history(truth, probes.back(), flood_start_s, time_s);
   });
 }
 

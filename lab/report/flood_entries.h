@@ -50,9 +50,9 @@ struct DueTimes {
 DueTimes find_due_times(const GroundTruth& truth, const OpenIncident& incident,
                         const FloodEntry& entry);
 
-// True if, for each of `floods`, a probe of `victim` recorded 10 s before the first flood to
-// `destination` and still holds them at `time_s`.
-bool has_victim_history(const GroundTruth& truth, const Selection& floods, Asn victim,
+// True if the last probe of `victim` on each of `parts` recorded 10 s before the first flood to
+// `destination` and still holds them at `time_s`. An earlier probe may have seen only some clients.
+bool has_victim_history(const GroundTruth& truth, const Selection& parts, Asn victim,
                         const Prefix& destination, double time_s);
 
 }  // namespace bifrost::lab

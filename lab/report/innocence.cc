@@ -123,18 +123,13 @@ class ProtectionFinder {
       return false;
     }
     const Selection all_parts = select_legitimate(traffic.select_packets(filter_));
-    const double end_s = find_history_end(truth_, filter_.destination);
+    const double flood_start_s = find_flood_start(truth_, filter_.destination);
     return std::ranges::all_of(victims_, [&](Asn victim) {
-      return std::ranges::any_of(
-          list_probes(scenario_, *active_parts_[0].stream, victim), [&](const NodeId& probe) {
-            const TimeSet recorded_times = find_recorded_times(
-                truth_, probe, std::max(end_s, find_flood_start(truth_, filter_.destination)),
-                time_s_);
-            return boost::icl::length(recorded_times) >= kMinRecordedSeconds &&
-                   find_recent_peak(all_parts) <
-                       kCrowdPeakFactor * compute_earlier_peak(truth_, all_parts, probe,
-                                                               filter_.destination, time_s_);
-          });
+      const std::vector<NodeId> probes = list_probes(scenario_, *active_parts_[0].stream, victim);
+      return !probes.empty() && has_history(truth_, probes.back(), flood_start_s, time_s_) &&
+             find_recent_peak(all_parts) <
+                 kCrowdPeakFactor * compute_earlier_peak(truth_, all_parts, probes.back(),
+                                                         filter_.destination, time_s_);
     });
   }
 

@@ -80,13 +80,10 @@ class RuleChecker {
     }
   }
 
-  // Returns the times at which the rule had something to limit: a flood that no limit upstream had
-  // removed, or more than its rate of traffic that handshakes do not show to be legitimate.
+  // Returns the times at which the rule had something to limit: a flood, or more than its rate of
+  // traffic that handshakes do not show to be legitimate.
   TimeSet find_needed_times() const {
     const Selection parts = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
-    const Selection floods = select_floods(parts);
-    const CountSeries flood_counts = sum_arrivals(floods);
-    const CountSeries sent_counts = sum_series(floods, &Stream::offered);
     const CountSeries all_counts = sum_arrivals(parts);
     const bool has_only_clients =
         rule_.filter.pattern.is_empty() &&
@@ -99,14 +96,12 @@ class RuleChecker {
         });
     const double rate_pps =
         std::ranges::min(rule_.updates, {}, &RuleUpdate::own_rate_pps).own_rate_pps;
-    TimeSet times;
+    TimeSet times = merge_active_times(select_floods(parts));
+    if (has_only_clients) return times;
     for (int second = rule_.begin_s; second < std::min(rule_.end_s, scenario_.duration_s);
          ++second) {
-      const double flood_count = flood_counts.get_count(second);
       const double count = all_counts.get_count(second);
-      if ((flood_count > 0 && 2 * flood_count >= sent_counts.get_count(second)) ||
-          (count + compute_counting_error(count) > rate_pps && count > 0 &&
-           (flood_count > 0 || !has_only_clients))) {
+      if (count > 0 && count + compute_counting_error(count) > rate_pps) {
         times += TimeInterval(second, second + 1);
       }
     }

@@ -18,10 +18,28 @@ double find_evidence_start(const GroundTruth& truth, double time_s) {
   return time_s - kFloodlessSeconds - (may_be_delayed ? kOrderSeconds : kRecoverySeconds);
 }
 
+// True if a flood that leaves a network on `side` entered it past a probe whose mirror was late. P2
+// assumes that it is not: the probe denies the packets, which then seem to enter unprobed.
+bool has_late_mirror(const GroundTruth& truth, const LinkSide& side, const TrafficFilter& filter,
+                     double from_s, double to_s) {
+  return side.direction == "out" &&
+         std::ranges::any_of(select_floods(truth.get_traffic().select_packets(filter, side)),
+                             [&](const StreamPart& part) {
+                               return std::ranges::any_of(
+                                   std::span(part.stream->sides).first(part.side_index),
+                                   [&](const LinkSide& upstream) {
+                                     return truth.get_faults().has_fault(upstream.get_probe(),
+                                                                         FaultEffect::kMirrorHeld,
+                                                                         from_s, to_s);
+                                   });
+                             });
+}
+
 // `subject` was named or limited at `time_s`, and no flood entered there since `from_s`.
 void check_floodless_link(const GroundTruth& truth, const LinkSide& side,
                           const TrafficFilter& filter, double from_s, double time_s,
                           const std::string& subject, Report& report) {
+  if (has_late_mirror(truth, side, filter, from_s, time_s)) return;
   if (select_active(select_limitable(truth, side, filter), from_s, time_s).empty()) {
     const bool is_transit =
         !select_active(truth.get_traffic().select_packets(filter, side), from_s, time_s).empty();

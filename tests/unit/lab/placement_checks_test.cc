@@ -142,13 +142,20 @@ TEST_F(ReportTest, TransitMayBeLimitedOnlyAsAnAllowedFallback) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
 }
 
-TEST_F(ReportTest, ReentryMayBeLimitedUntilItHasNothingToDrop) {
+TEST_F(ReportTest, ReentryIsLimitedLikeAnyEntry) {
   add_detour();
-  add_rule("reentry", "install", 9).update({{"asn", 64512}, {"link", "a-edge"}, {"rate_pps", 300}});
-  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  add_rule("reentry", "install", 9).update({{"asn", 64512}, {"link", "a-edge"}});
   scenario_["duration_s"] = 100;
-  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
-  events_["reentry"]["rate_pps"] = 100;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, OnlyALateMirrorUpstreamExcusesALimitOnAnOutboundTransitLink) {
+  add_rule("transit", "install", 12)
+      .update({{"asn", 64512}, {"link", "a-victim"}, {"direction", "out"}});
+  add_fault("pause", "probe:a-b@64512", 9, 11);
+  add_fault("hold_mirror", "probe:a-edge@64512", 9, 11);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
+  add_fault("hold_mirror", "probe:a-b@64512", 9, 11);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 

@@ -128,6 +128,25 @@ TEST_F(ProgressTest, HistoryIsLostOnlyWithItsDisk) {
   EXPECT_FALSE(is_due());
 }
 
+TEST_F(ProgressTest, HeaderValueNeedsTheHistoryOfTheVictimsLastProbe) {
+  scenario_["handshakes"] = false;
+  add_flow(45000, kMainPath);
+  get_flood()["source_port"] = 7;
+  Json& fault = add_fault("wipe_disk", "probe:a-b@64512", 6, 7);
+  EXPECT_TRUE(is_due());
+  fault["target"] = "probe:a-victim@64512";
+  EXPECT_FALSE(is_due());
+}
+
+TEST_F(ProgressTest, ShortFloodNeedsSixteenDistinctPackets) {
+  get_flood().update({{"stop_s", 10}, {"distinct_packet_count", 16}});
+  EXPECT_TRUE(is_due());
+  get_flood()["distinct_packet_count"] = 15;
+  EXPECT_FALSE(is_due());
+  get_flood()["stop_s"] = 20;
+  EXPECT_TRUE(is_due());
+}
+
 TEST_F(ProgressTest, CopyBehindADecoyMustRaiseTheDestinationsRateTenfold) {
   scenario_["handshakes"] = false;
   add_flow(100, {"a-edge", "a-victim"});
