@@ -23,6 +23,7 @@ TEST(ShrinkerTest, KeepsOnlyWhatThePredicateNeeds) {
     "faults": [{"action": "kill", "target": "manager:2"}]})");
   shrink_scenario(document, [](const lab::Scenario& scenario) {
     return !scenario.alerts.empty() && !scenario.has_probe(Asn{1}, "near") &&
+           !scenario.flows.empty() && scenario.flows.back().is_attack &&
            scenario.flows.back().paths.back().hops[0].inbound_link == "near";
   });
   EXPECT_EQ(document, lab::Json::parse(R"({
