@@ -35,3 +35,22 @@ its identifier stays valid. A profile of the first version had the CRC-32 as its
 
 A member with a single replica has 40 s to restart it before its own leases can expire. At this volume it
 reaches that after 15 to 20 years.
+
+## A checkpoint
+
+A snapshot of the folded state was rejected above for its formats. A checkpoint avoids them: it holds copies of the
+old events that still matter (open incidents and operators' decisions), and each writer's position. A start replays
+it and the last 50,000 events. A trigger deletes it when an older event arrives, also under an earlier release.
+SQLite row ids were considered as the boundary, but `VACUUM` may renumber them. The catalog keeps 10,000 closed records.
+
+Old and new alternated on a loaded machine; three runs for one year, one for ten.
+
+| | One year, before | After | Ten years, before | After |
+|---|---|---|---|---|
+| Start | 1.24 to 1.58 s | 0.12 to 0.19 s | 17.8 s | 0.14 s |
+| Start that builds the first checkpoint | | 0.59 to 0.89 s | | 8.4 s |
+| Heap | 76 MB | 24 MB | 460 MB | 25 MB |
+| Catch-up of an empty replica | 7.0 to 8.3 s | 8.1 to 9.1 s | 113 s | 108 s |
+
+The checkpoint advances only at a start, so one start also reads the events of the previous run. The file, a
+catch-up and an audit search still grow, because they carry the audit records.

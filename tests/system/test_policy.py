@@ -1,5 +1,8 @@
 """A member's policy and its operator's decisions, on running daemons."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 
 from support.enforcement import INGRESS_ASN, list_leases, wait_for_leases
@@ -83,3 +86,34 @@ def test_revocation_outlasts_restarts_and_new_incidents(start_lab, path):
     wait_for_limit_states(lab, {"b-edge": "active"})
     assert lease["id"] in managers[1].request("GET", "/v1/audit").text
     assert list_leases(managers[0], id=lease["id"]) == []
+
+
+def test_revocation_outlasts_empty_disks_while_its_last_holder_is_down(start_lab):
+    lab = start_lab(make_policy_scenario({}))
+    managers = [lab.get_manager(INGRESS_ASN, index) for index in range(2)]
+    (lease,) = wait_for_leases(managers[0], state="active")
+    assert managers[0].request("DELETE", f"/v1/leases/{lease['id']}").body["copy_count"] == 2
+    enforcer = lab.get_enforcer(INGRESS_ASN)
+    for node in (*managers, enforcer):
+        node.kill()
+    for node in (managers[0], enforcer):
+        shutil.rmtree(node.data_directory)
+        Path(node.data_directory).mkdir()
+        node.restart()
+    wait_for_limit_states(lab, {"b-edge": "awaiting_approval"})
+
+    managers[1].restart()
+    wait_for_limit_states(lab, {"b-edge": "revoked"})
+    assert len(lab.read_history("rule", action="install")) == 1
+
+
+def test_rule_returns_after_each_approval(start_lab):
+    lab = start_lab(make_policy_scenario({}))
+    managers = [lab.get_manager(INGRESS_ASN, index) for index in range(2)]
+    for index, delay_s in enumerate((0, 0.1, 1, 3)):
+        (lease,) = wait_for_leases(managers[index // 2], state="active")
+        path = f"/v1/leases/{lease['id']}"
+        assert managers[index // 2].request("DELETE", path).status == 200
+        lab.sleep_until(lab.get_time_s() + delay_s)
+        assert managers[index % 2].request("POST", f"{path}/approval").status == 200
+        wait_for_leases(managers[0], state="active")
