@@ -397,7 +397,7 @@ Result<wire::LeaseStatus> OrderService::find_live_or_revoked_lease(
 
 void OrderService::approve_lease(const std::string& lease_id,
                                  std::optional<wire::LeaseState> expected_state,
-                                 const std::string& actor, DecisionCallback on_done) {
+                                 const std::string& actor, const DecisionCallback& on_done) {
   const auto status = find_live_or_revoked_lease(lease_id);
   if (!status) return on_done(tl::make_unexpected(status.error()));
   if (expected_state && status->state() != *expected_state && !has_rule(status->state())) {
@@ -408,14 +408,14 @@ void OrderService::approve_lease(const std::string& lease_id,
     return on_done(make_input_error("lease {} is in dry run; change the policy mode for {}",
                                     lease_id, Asn{status->requester_asn()}));
   }
-  record_decision(wire::LEASE_ACTION_APPROVED, {*status}, actor, std::move(on_done));
+  record_decision(wire::LEASE_ACTION_APPROVED, {*status}, actor, on_done);
 }
 
 void OrderService::revoke_lease(const std::string& lease_id, const std::string& actor,
-                                DecisionCallback on_done) {
+                                const DecisionCallback& on_done) {
   const auto status = find_live_or_revoked_lease(lease_id);
   if (!status) return on_done(tl::make_unexpected(status.error()));
-  record_decision(wire::LEASE_ACTION_REVOKED, {*status}, actor, std::move(on_done));
+  record_decision(wire::LEASE_ACTION_REVOKED, {*status}, actor, on_done);
 }
 
 void OrderService::revoke_all_leases(const std::string& actor, DecisionCallback on_done) {
@@ -431,11 +431,11 @@ void OrderService::revoke_all_leases(const std::string& actor, DecisionCallback 
                          outcome->leases.size(), name));
     };
   }
-  record_decision(wire::LEASE_ACTION_REVOKED_ALL, list_leases(), actor, std::move(on_done));
+  record_decision(wire::LEASE_ACTION_REVOKED_ALL, list_leases(), actor, on_done);
 }
 
 void OrderService::record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,
-                                   const std::string& actor, DecisionCallback on_done) {
+                                   const std::string& actor, const DecisionCallback& on_done) {
   if (action != wire::LEASE_ACTION_APPROVED) set_final_state(leases, LeaseVerdict::kRevoked);
   spdlog::info("decision {} by {} for {} leases", get_action_name(action), quote_text(actor),
                leases.size());

@@ -64,9 +64,9 @@ class OrderService {
   // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument. Fails
   // with kConflict if the lease is no longer in `expected_state`, unless it has a rule now.
   void approve_lease(const std::string& lease_id, std::optional<wire::LeaseState> expected_state,
-                     const std::string& actor, DecisionCallback on_done);
+                     const std::string& actor, const DecisionCallback& on_done);
   void revoke_lease(const std::string& lease_id, const std::string& actor,
-                    DecisionCallback on_done);
+                    const DecisionCallback& on_done);
   void revoke_all_leases(const std::string& actor, DecisionCallback on_done);
 
   // For a reload. Ends the leases that `policy` forbids; the rest follow it from their next
@@ -89,7 +89,7 @@ class OrderService {
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
   Result<wire::LeaseStatus> find_live_or_revoked_lease(const std::string& lease_id) const;
   void record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,
-                       const std::string& actor, DecisionCallback on_done);
+                       const std::string& actor, const DecisionCallback& on_done);
   Result<> check_durability(const DecisionOutcome& outcome, const Result<int>& copy_count) const;
   size_t get_replica_count() const;
   wire::DecisionHistory get_history() const;

@@ -177,7 +177,8 @@ EnforcerProcess::EnforcerProcess(World& world, Host& host, lab::RuleTable& route
       service_(loop, transport, data_plane_, world.scenario.get_network(host.node.asn).max_rules) {
   // As in the daemon, the write is asynchronous, so a kill can lose it.
   service_.attach_decision_storage(
-      host.disk.decisions, [this, &host](const wire::StoredDecisions& decisions, auto on_done) {
+      host.disk.decisions,
+      [this, &host](const wire::StoredDecisions& decisions, const auto& on_done) {
         const bool has_space = host.full_disk_count == 0;
         loop.run_blocking(
             [&host, decisions, has_space] {

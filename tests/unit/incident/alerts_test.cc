@@ -20,8 +20,9 @@ class AlertTest : public IncidentTest {
   }
 
   Result<IncidentChange> set_override(const LinkOverride& choice) {
-    return wait_for_change(
-        [&](auto on_done) { get_service().set_link_override(id_, choice, "test", on_done); });
+    return wait_for_change([&](const auto& on_done) {
+      get_service().set_link_override(id_, choice, "test", on_done);
+    });
   }
 };
 
