@@ -74,7 +74,7 @@ and the two transactions of the nftables back end are unnecessary.
   170 s, leases under native XDP were renewed throughout.
 - A recent kernel accepted the program at once. Debian's 6.1, under QEMU, rejected it twice: it lost
   an index's bound across a 32-bit subtraction, and derived no lower bound from `!= 0`. **Load every
-  change to the BPF source on 6.1.** All unit tests pass there.
+  change to the BPF source on 6.1.** All unit tests pass there, and the systemd unit starts and restarts.
 - Returning one of libbpf's option structures by value leaves its padding undefined, and libbpf then
   answers `EINVAL`.
 - An `ingress` qdisc accepts a filter for egress and runs it on inbound packets.
