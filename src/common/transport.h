@@ -37,6 +37,13 @@ struct PeerStatus {
   // timeout that declares the peer failed, because a failover would add load.
   Duration overload_allowance{};
   Duration reply_age{};  // Of the latest heartbeat reply.
+  // Of the oldest ping since the peer's latest heartbeat or message; otherwise 0.
+  Duration ping_age{};
+
+  // True when the peer has sent nothing for `margin` after a ping's reply was due.
+  bool is_silent(Duration margin) const {
+    return ping_age > round_trip + margin + overload_allowance;
+  }
 
   // Both saturate, so they are safe on any value that a peer sends.
   TimePoint to_local_time(int64_t peer_time_ns) const;
@@ -64,6 +71,10 @@ class Transport {
 
   // Returns false when `peer` is not connected or its send queue is full. Calls no handler.
   virtual bool send(const NodeId& peer, const wire::Envelope& message) = 0;
+
+  // Requests an immediate heartbeat reply, which distinguishes a slow peer from a frozen one. See
+  // PeerStatus::ping_age. Does nothing when `peer` is not connected. Calls no handler.
+  virtual void send_ping(const NodeId& peer) = 0;
 
   // Returns nullopt when `peer` is not connected.
   virtual std::optional<PeerStatus> get_peer_status(const NodeId& peer) const = 0;

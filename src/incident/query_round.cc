@@ -6,12 +6,14 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kRoundTimeout = 3s;
-// As long as a member waits for a probe that has just failed.
+// As long as a member waits for a probe that has just frozen.
+constexpr Duration kProbeFailureDelay = 200ms;
+// Many missing members indicate overload or a partition, which an early evaluation does not help.
 constexpr Duration kMinOverdueDelay = 1s;
 // Of one hop of the delegation tree.
 constexpr Duration kMaxHopRoundTrip = 500ms;
-// Answers that arrive after an evaluation are collected for this long.
-constexpr Duration kUpdateDelay = 500ms;
+// Answers that arrive after an evaluation are collected for up to this long.
+constexpr Duration kMaxUpdateDelay = 500ms;
 
 // A large alliance is surveyed first, which takes a second pass over the delegation tree.
 Duration get_survey_allowance(const RoundRequest& request) {
@@ -59,7 +61,9 @@ class QueryRound {
     answers_.emplace_back(responder, std::move(answer));
     outcome_.last_answer_time = loop_.now();
     count_response(get_elapsed_time() > usual_timeout_ / 2);
-    if (outcome_.is_update && answers_.size() == 1) schedule_outcome(kUpdateDelay);
+    if (outcome_.is_update && answers_.size() == 1) {
+      schedule_outcome(std::min(kMaxUpdateDelay, get_elapsed_time() / 2));
+    }
     stop_awaiting(responder);
   }
 
@@ -116,8 +120,12 @@ class QueryRound {
       // A healthy member may be one hop beyond the latest responder, and may await a failed probe.
       const Duration hop_round_trip =
           has_remote_answer_ ? std::min(elapsed, kMaxHopRoundTrip) : kMaxHopRoundTrip;
+      // Only a survey or a slow earlier round raises `min_overdue_delay_`.
       const Duration overdue_delay =
-          std::max(min_overdue_delay_, kMinOverdueDelay + 2 * hop_round_trip);
+          std::max(min_overdue_delay_ > kMinOverdueDelay ? min_overdue_delay_ : 0s,
+                   kProbeFailureDelay + 2 * hop_round_trip +
+                       std::min(compute_overload_allowance(loop_.get_scheduling_delay()),
+                                kMinOverdueDelay));
       schedule_outcome(std::max({overdue_delay - elapsed, elapsed / 4, hop_round_trip}));
     } else if (awaited_members_.size() < member_count_ / 2) {
       schedule_outcome(std::max(min_overdue_delay_, elapsed));

@@ -9,6 +9,9 @@ namespace {
 
 // A probe that has answered none of its requests for this long is taken for frozen.
 constexpr Duration kSilenceTimeout = 1s;
+constexpr Duration kSilencePollInterval = 20ms;
+// A probe has no replica, so this allows for a TCP retransmission or a long lookup.
+constexpr Duration kProbePingMargin = 160ms;
 
 // The downcast is safe because a call accepts only its own response type.
 template <typename Response>
@@ -92,6 +95,27 @@ bool ProbePool::is_available(const LinkId& link) const {
                                       kSilenceTimeout + status->overload_allowance;
 }
 
+bool ProbePool::detect_silence(const LinkId& link) {
+  const NodeId node = get_node(link);
+  const auto status = transport_.get_peer_status(node);
+  if (!status) return false;
+  const std::optional<TimePoint>& request_time = probes_.at(link).first_request_time;
+  if (request_time && loop_.now() - *request_time >=
+                          status->round_trip + kSilencePollInterval + status->overload_allowance) {
+    transport_.send_ping(node);
+  }
+  return status->is_silent(kProbePingMargin);
+}
+
+void ProbePool::poll_silence(Timer& timer, std::function<void()> check) {
+  const TimePoint due_time = loop_.now() + kSilencePollInterval;
+  timer = loop_.schedule(kSilencePollInterval, [this, &timer, due_time, check = std::move(check)] {
+    poll_silence(timer, check);
+    // After a stall of this process, replies may be waiting in its sockets.
+    if (loop_.now() - due_time < kSilencePollInterval) check();
+  });
+}
+
 // Includes this manager.
 size_t ProbePool::count_connected_replicas() const {
   const auto roster = roster_.get();
@@ -157,8 +181,13 @@ void ProbePool::request_samples(const LinkId& link, wire::SampleRequest request,
     }
     on_translated(std::move(response));
   };
+  const uint64_t id = next_call_id_;
   start_call(&wire::Envelope::mutable_sample_request, std::move(request), timeout,
              {link, wire::Envelope::kSampleResponse, make_response_handler(std::move(on_done))});
+  // An incident cannot start without samples, and another probe may have them.
+  poll_silence(calls_.at(id).silence_timer, [this, id, link] {
+    if (detect_silence(link)) fail_call(id, ErrorCode::kTimeout);
+  });
 }
 
 void ProbePool::request_evidence(const LinkId& link, wire::EvidenceRequest request,

@@ -38,6 +38,11 @@ class ProbePool final : public ProbeClient {
 
   // False when a call would fail at once with kUnavailable.
   bool is_available(const LinkId& link) const;
+  // Pings a probe that has been slow to respond. Returns true once it has not replied to that
+  // either. Call it from poll_silence().
+  bool detect_silence(const LinkId& link);
+  // Runs `check` periodically until `timer` is canceled or destroyed.
+  void poll_silence(Timer& timer, std::function<void()> check);
   // For a caller that stops waiting before its call's timeout. Returns the error to report.
   tl::unexpected<Error> record_failure(const LinkId& link, ErrorCode code);
 
@@ -69,6 +74,7 @@ class ProbePool final : public ProbeClient {
     ResponseHandler on_done;
     Timer timer;
     size_t charged_byte_count = 0;  // Against the probe's LookupBudget.
+    Timer silence_timer;
   };
 
   NodeId get_node(const LinkId& link) const;

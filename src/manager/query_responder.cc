@@ -116,6 +116,7 @@ struct QueryResponder::PendingQuery {
   std::vector<const Link*> pending_links;     // Empty once the query is answered.
   std::optional<wire::LookupRequest> lookup;  // Built for the first probe that needs it.
   Timer timer;
+  Timer silence_timer;
   std::vector<Timer> placement_timers;
 
   const wire::Query& get_message() const { return request.request->query(); }
@@ -160,6 +161,10 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   if (query->pending_links.empty()) return send_answer(*query);
 
   schedule_expiry(*query);
+  if (message.has_watch() && !message.is_survey() && !message.samples().ages_ms().empty()) {
+    probes_.poll_silence(query->silence_timer,
+                         [this, &pending = *query] { skip_silent_probes(pending); });
+  }
   std::shared_ptr<const QueryScope> scope;
   if (auto value = get_query_scope(message, request.reference)) {
     value->max_summary_age = get_max_summary_age(message, pruners_.size());
@@ -211,6 +216,13 @@ void QueryResponder::handle_response(const std::shared_ptr<PendingQuery>& query,
   query->placement_timers.push_back(loop_.schedule(kMaxPlacementWait, finish));
 }
 
+void QueryResponder::skip_silent_probes(PendingQuery& query) {
+  for (const Link* link : std::vector(query.pending_links)) {
+    if (!probes_.detect_silence(link->id)) continue;
+    finish_link(query, link, probes_.record_failure(link->id, ErrorCode::kTimeout));
+  }
+}
+
 // The timer belongs to `query`, so the reference is valid when it fires.
 void QueryResponder::schedule_expiry(PendingQuery& query) {
   query.timer = loop_.schedule(query.get_expiry_time() - loop_.now(), [this, &query] {
@@ -239,6 +251,7 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
 
 void QueryResponder::send_answer(PendingQuery& query) const {
   query.timer.cancel();
+  query.silence_timer.cancel();
   const wire::Query& message = query.get_message();
   if (message.has_watch()) {
     *query.answer.mutable_enforcement() = report_enforcement_(

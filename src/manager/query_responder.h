@@ -33,6 +33,7 @@ class QueryResponder {
                       bool needs_lookup);
   void handle_response(const std::shared_ptr<PendingQuery>& query, const Link* link,
                        Result<wire::LookupResponse> response);
+  void skip_silent_probes(PendingQuery& query);
   void schedule_expiry(PendingQuery& query);
   void finish_link(PendingQuery& query, const Link* link,
                    Result<wire::LookupResponse> response) const;

@@ -76,6 +76,12 @@ void PeerConnection::send_heartbeat(bool expects_reply) {
   flush_frames();
 }
 
+void PeerConnection::send_ping() {
+  if (ping_time_) return;
+  ping_time_ = loop_.now();
+  send_heartbeat(true);
+}
+
 void PeerConnection::send_certificate_update(const CertifiedKey& node) {
   const Result<std::string> secret = session_.export_secret(kUpdateExporterLabel);
   if (!secret) return schedule_close(0s, secret.error().message);
@@ -113,6 +119,7 @@ void PeerConnection::schedule_close(Duration delay, std::string cause) {
 void PeerConnection::receive_ciphertext(std::string_view ciphertext) {
   const auto self = shared_from_this();
   get_transport_metrics().received_bytes.Increment(static_cast<double>(ciphertext.size()));
+  ping_time_.reset();
   const bool was_established = session_.is_established();
   Result<> result = session_.decrypt(ciphertext, received_frames_);
   write_ciphertext();  // Handshake messages, or the alert that explains a failure.

@@ -40,6 +40,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   // The messages of one loop iteration leave in one write. Returns false if `message` is too large.
   bool send_message(const wire::Envelope& message);
   void send_heartbeat(bool expects_reply);
+  // Does nothing while an earlier ping is unanswered.
+  void send_ping();
   // Proves possession of a renewed certificate. A peer that rejects it keeps using the old one.
   void send_certificate_update(const CertifiedKey& node);
   // Checks the peer's rejected update again: it may have arrived before the roster with its CA.
@@ -47,6 +49,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
 
   size_t get_queued_bytes() const;
   bool is_queue_full() const;
+  Duration get_ping_age() const { return ping_time_ ? loop_.now() - *ping_time_ : 0s; }
   bool is_closed() const { return !stream_; }
   bool uses_context(const SSL_CTX& context) const { return session_.uses_context(context); }
   const std::optional<NodeId>& get_dialed_node() const { return dialed_node_; }
@@ -79,6 +82,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   PeerClock peer_clock_;
   std::optional<Duration> peer_scheduling_delay_;
   Duration sent_scheduling_delay_{};
+  std::optional<TimePoint> ping_time_;  // Reset by any input.
   std::string received_frames_;
   std::string unsent_frames_;
   bool is_flush_posted_ = false;

@@ -84,6 +84,11 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     return true;
   }
 
+  void send_ping(const NodeId& node) override {
+    const auto peer = peers_.find(node);
+    if (peer != peers_.end() && peer->second.connection) peer->second.connection->send_ping();
+  }
+
   std::optional<PeerStatus> get_peer_status(const NodeId& node) const override {
     const auto peer = peers_.find(node);
     if (peer == peers_.end() || !peer->second.connection) return std::nullopt;
@@ -92,6 +97,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
         peer->second.connection->get_peer_clock().get_estimate(now, loop_.wall_now());
     status.is_responsive = get_overdue_time(peer->second, now) <= Duration(0);
     status.reply_age = now - peer->second.last_reply_time.value_or(now);
+    status.ping_age = peer->second.connection->get_ping_age();
     status.overload_allowance = get_overload_allowance(*peer->second.connection);
     return status;
   }

@@ -36,6 +36,7 @@ struct DelegationContext {
   EventLoop& loop;
   Transport& transport;
   std::shared_ptr<const RoutingGraph> graph;
+  bool duplicates_first_rounds = false;  // See DelegationLimits.
   QueueDelayMonitor queue_delays{loop};
   NeighborMonitor neighbors{loop, transport, queue_delays};
   FailedHopTable failed_hops{loop};

@@ -20,6 +20,11 @@ struct DelegationLimits {
   // Memory for neighbors' open delegations, per priority. An origin may take half of what the
   // other origins leave, so a new origin always finds some.
   size_t max_relayed_bytes = 96 << 20;
+  // Sends each first round a second time, to the other replicas and along other routes. A frozen
+  // manager then costs no time instead of a ping's timeout. It is off because it doubles the
+  // delegations and the lookups of every round; turn it on only in a small alliance with spare
+  // capacity and long round trips. See journal/first-round-failover.md.
+  bool duplicates_first_rounds = false;
 };
 
 class DelegationService final : public Requester {

@@ -9,6 +9,20 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kCheckInterval = 50ms;
+constexpr Duration kFastCheckInterval = 10ms;
+// A reply normally arrives within a round trip plus this, which makes a ping unnecessary.
+constexpr Duration kPingDelay = 25ms;
+// A larger message may exceed TCP's initial congestion window and take several round trips, so its
+// ping precedes it.
+constexpr size_t kMaxSmallRequestBytes = 10'000;
+
+bool is_urgent(const VerifiedRequest& request) {
+  return request.priority <= wire::PRIORITY_FIRST_ROUND && !follows_matches(request);
+}
+
+bool is_large(const wire::Envelope& envelope) {
+  return envelope.delegation().request().payload().size() > kMaxSmallRequestBytes;
+}
 
 // A trace has no result before its last outcome, so it gives up on a silent neighbor with half of
 // its time left. An incident uses answers as they arrive, and a starved hub may yet deliver them.
@@ -36,12 +50,13 @@ wire::Envelope make_delegation(wire::Signed message, TimeEstimate reference) {
 }
 
 DelegationTask::DelegationTask(DelegationContext& context, const VerifiedRequest& request,
-                               wire::Envelope& envelope, RouteTree routes, Callbacks callbacks)
+                               wire::Envelope& envelope, RouteTree routes, uint32_t replica_offset, Callbacks callbacks)
     : context_(context),
       graph_(context.graph),
       request_(request),
       envelope_(envelope),
       routes_(std::move(routes)),
+      replica_offset_(replica_offset),
       callbacks_(std::move(callbacks)),
       max_silence_(get_max_silence(request, context.loop.now())) {}
 
@@ -88,19 +103,30 @@ bool DelegationTask::send_to_member(Asn neighbor, const std::vector<Asn>& target
                                     std::set<NodeId> tried_peers) {
   const Member* member = graph_->get_roster().find_member(neighbor);
   if (member == nullptr) return false;
-  const uint64_t seed = get_replica_seed(request_, *member);
+  const uint64_t seed = get_replica_seed(request_, *member) + replica_offset_;
   while (const auto peer =
              context_.neighbors.choose_replica(*member, seed, tried_peers, max_silence_)) {
     tried_peers.insert(*peer);
     const auto id = send_to_peer(*peer, targets);
     if (!id) continue;
     context_.tasks.emplace_hint(context_.tasks.end(), *id, this);
-    branches_.emplace_hint(branches_.end(), *id,
-                           Branch{*peer, std::move(tried_peers), {targets.begin(), targets.end()}});
+    Branch branch{*peer, std::move(tried_peers), {targets.begin(), targets.end()}};
+    if (is_urgent(request_)) prepare_ping(branch);
+    branches_.emplace_hint(branches_.end(), *id, std::move(branch));
     for (const Asn asn : targets) ++branch_counts_.at(asn);
     return true;
   }
   return false;
+}
+
+void DelegationTask::prepare_ping(Branch& branch) const {
+  const PeerStatus status = *context_.transport.get_peer_status(branch.peer);
+  TimePoint ping_time = context_.loop.now();
+  if (!is_large(envelope_)) {
+    ping_time += status.round_trip + kPingDelay + status.overload_allowance;
+    branch.ping_time = ping_time;
+  }
+  branch.fast_check_end = ping_time + status.round_trip + kPingMargin + 2 * kFastCheckInterval;
 }
 
 // Returns the delegation's identifier.
@@ -108,7 +134,9 @@ std::optional<uint64_t> DelegationTask::send_to_peer(const NodeId& peer,
                                                      const std::vector<Asn>& targets) {
   const auto status = context_.transport.get_peer_status(peer);
   if (!status) return std::nullopt;
+  if (is_urgent(request_) && is_large(envelope_)) context_.transport.send_ping(peer);
   wire::Delegation& delegation = *envelope_.mutable_delegation();
+  delegation.set_replica_offset(replica_offset_);
   delegation.set_delegation_id(context_.next_delegation_id++);
   delegation.set_deadline_ns(
       (request_.deadline - status->round_trip / 2).time_since_epoch().count());
@@ -191,6 +219,7 @@ bool DelegationTask::can_retry_after(wire::FailureReason reason) {
 void DelegationTask::handle_reply(const NodeId& peer, wire::DelegationReply& reply) {
   Branch& branch = branches_.at(reply.delegation_id());
   if (branch.peer != peer) return;
+  branch.ping_time = branch.fast_check_end = std::nullopt;
   if (reply.has_rejection()) {
     fail_branch(reply.delegation_id(), from_wire(reply.rejection()));
     return;
@@ -256,24 +285,38 @@ void DelegationTask::erase_branch(uint64_t delegation_id) {
   context_.tasks.erase(delegation_id);
 }
 
+Duration DelegationTask::get_check_interval() const {
+  const TimePoint now = context_.loop.now();
+  const bool needs_fast_check = std::ranges::any_of(
+      branches_, [&](const auto& entry) { return entry.second.fast_check_end > now; });
+  return context_.queue_delays.scale_interval(needs_fast_check ? kFastCheckInterval
+                                                               : kCheckInterval);
+}
+
 void DelegationTask::schedule_check() {
   if (branches_.empty() || branch_counts_.empty()) return;
   const TimePoint now = context_.loop.now();
-  const TimePoint due_time =
-      get_next_multiple(now, context_.queue_delays.scale_interval(kCheckInterval));
-  check_timer_ = context_.loop.schedule(due_time - now, [this, due_time] {
+  const Duration interval = get_check_interval();
+  const TimePoint due_time = get_next_multiple(now, interval);
+  check_timer_ = context_.loop.schedule(due_time - now, [this, due_time, interval] {
     const Duration delay = context_.loop.now() - due_time;
     context_.queue_delays.record_timer_delay(delay);
     // After a stall of this process, replies may be waiting in its sockets.
-    if (delay < kCheckInterval) check_branches();
+    if (delay < std::min(interval, kCheckInterval)) check_branches();
     schedule_check();
   });
 }
 
 void DelegationTask::check_branches() {
   std::vector<uint64_t> late_ids;
-  for (const auto& [id, branch] : branches_) {
+  for (auto& [id, branch] : branches_) {
     context_.neighbors.expect_reply(branch.peer);
+    if (branch.ping_time && *branch.ping_time <= context_.loop.now()) {
+      branch.ping_time.reset();
+      if (context_.neighbors.owes_reply_for(branch.peer, kPingDelay)) {
+        context_.transport.send_ping(branch.peer);
+      }
+    }
     if (context_.neighbors.is_late(branch.peer)) late_ids.push_back(id);
   }
   for (const uint64_t id : late_ids) {

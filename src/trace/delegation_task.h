@@ -2,7 +2,8 @@
 // tree. A relay runs one task per delegation, and the origin one for each tree that it computes.
 //
 // A neighbor's manager that disconnects, rejects the delegation or falls silent is replaced by
-// another replica. A silent one is hedged: it may still answer. A task never changes a route. It
+// another replica. A silent one is hedged: it may still answer. For an order or a first round, a
+// ping detects the silence within one or two round trips. A task never changes a route. It
 // reports the failed hop, and the origin reroutes, because retries at every level would multiply
 // with the depth of the tree.
 #pragma once
@@ -37,7 +38,7 @@ class DelegationTask {
   // `request` and `envelope`, which is from make_delegation(), outlive the task. Tasks may share
   // `envelope`, so that the signed request is not copied.
   DelegationTask(DelegationContext& context, const VerifiedRequest& request,
-                 wire::Envelope& envelope, RouteTree routes, Callbacks callbacks);
+                 wire::Envelope& envelope, RouteTree routes, uint32_t replica_offset, Callbacks callbacks);
   DelegationTask(const DelegationTask&) = delete;
   DelegationTask& operator=(const DelegationTask&) = delete;
   ~DelegationTask();
@@ -60,6 +61,9 @@ class DelegationTask {
     NodeId peer;
     std::set<NodeId> tried_peers;  // `peer` and the replicas that it replaces.
     std::set<Asn> pending;
+    // For an urgent request. Any reply from `peer` to this delegation resets both.
+    std::optional<TimePoint> ping_time;       // When to send a ping.
+    std::optional<TimePoint> fast_check_end;  // Until when to check it at short intervals.
     bool is_hedged = false;
     std::set<Asn> failed_next_hops;  // The neighbors that `peer` cannot reach.
   };
@@ -67,6 +71,7 @@ class DelegationTask {
   bool send_to_member(Asn neighbor, const std::vector<Asn>& targets,
                       std::set<NodeId> tried_peers = {});
   std::optional<uint64_t> send_to_peer(const NodeId& peer, const std::vector<Asn>& targets);
+  void prepare_ping(Branch& branch) const;
   bool is_available(Asn neighbor, const std::set<NodeId>& excluded = {}) const;
   void report_failed_hop(Asn neighbor);
   std::set<Asn> forward_failed_hops(Asn neighbor, const wire::DelegationReply& reply);
@@ -77,6 +82,7 @@ class DelegationTask {
   bool can_retry_after(wire::FailureReason reason);
   void fail_branch(uint64_t delegation_id, const MemberFailure& cause);
   void erase_branch(uint64_t delegation_id);
+  Duration get_check_interval() const;
   void schedule_check();
   void check_branches();
   void hedge_branch(Branch& branch);
@@ -86,6 +92,7 @@ class DelegationTask {
   const VerifiedRequest& request_;
   wire::Envelope& envelope_;
   RouteTree routes_;
+  uint32_t replica_offset_;
   Callbacks callbacks_;
   Duration max_silence_;
   std::map<Asn, int> branch_counts_;  // For each target without an outcome.

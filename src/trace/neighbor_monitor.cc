@@ -51,9 +51,12 @@ bool NeighborMonitor::is_late(const NodeId& peer) const {
   // Routes avoid a late peer, so without this limit one lost reply would exclude it permanently.
   if (clock_.now() - state.last_delegation_time > kMaxRequestTimeout) return false;
   const Duration silence = get_silence(state);
-  if (silence <= 2 * kProgressInterval) return false;
+  if (silence == 0s) return false;
   const auto status = transport_.get_peer_status(peer);
   if (!status) return true;
+  if (status->is_silent(kPingMargin + kQueueDelayFactor * queue_delays_.get_delay(peer.asn))) {
+    return true;
+  }
   const Duration allowance = is_responsive(peer)
                                  ? std::max(kQueueDelayFactor * queue_delays_.get_delay(peer.asn),
                                             status->overload_allowance)

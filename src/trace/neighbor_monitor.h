@@ -19,6 +19,9 @@ namespace bifrost {
 // silence means that the relay itself is late and not a member behind it.
 inline constexpr Duration kProgressInterval = 100ms;
 
+// A healthy manager replies to a ping within this time, unless it reports a queue delay.
+inline constexpr Duration kPingMargin = 30ms;
+
 // The interval once `report` has passed between the two managers, in either direction. The waiting
 // manager then tolerates twice as long a silence.
 Duration get_progress_interval(const wire::QueueReport& report);
@@ -37,7 +40,13 @@ class NeighborMonitor {
   // Called periodically for each open delegation, to which `peer` owes progress replies.
   void expect_reply(const NodeId& peer);
 
-  // True when `peer` has owed a reply for longer than the round trip and queue delays explain.
+  // True when `peer` has replied to none of its delegations for longer than `duration`.
+  bool owes_reply_for(const NodeId& peer, Duration duration) const {
+    return get_silence(peers_.at(peer)) > duration;
+  }
+
+  // True when `peer` has owed a reply or a ping's reply for longer than the round trip and queue
+  // delays explain.
   bool is_late(const NodeId& peer) const;
 
   // True when `peer` is disconnected, or misses heartbeats and has owed a reply for `max_silence`.

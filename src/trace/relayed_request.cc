@@ -48,6 +48,7 @@ RelayedRequest::RelayedRequest(DelegationContext& context, NodeId sender,
       task_(context, request_, delegation_,
             follows_matches(request_) ? RouteTree(context.get_local_asn())
                                       : get_routes(context, delegation),
+            delegation.replica_offset(),
             {.on_answer = [this](wire::Signed& answer) -> Result<> {
                add_outcome(std::move(answer));
                return {};

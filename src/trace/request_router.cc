@@ -46,10 +46,31 @@ void RequestRouter::start(const std::vector<Asn>& targets) {
     paths.try_emplace(paths.end(), asn, routes.get_path(asn));
   }
   start_task(std::move(paths));
+  if (context_.duplicates_first_rounds && request_.priority == wire::PRIORITY_FIRST_ROUND) {
+    start_duplicate_task(targets);
+  }
   overdue_timer_ = context_.loop.schedule((request_.deadline - start_time_) / 2, [this] {
     is_overdue_ = true;
     schedule_update();
   });
+}
+
+void RequestRouter::start_duplicate_task(const std::vector<Asn>& asns) {
+  if (follows_matches(request_)) return;
+  const RouteTree routes = find_other_routes(asns, context_.compute_route_costs());
+  Paths paths;
+  for (const Asn asn : asns) paths.try_emplace(paths.end(), asn, routes.get_path(asn));
+  start_task(std::move(paths), 1);
+}
+
+// Avoids the relays of the earlier attempts where possible.
+RouteTree RequestRouter::find_other_routes(const std::vector<Asn>& asns, RouteCosts costs) const {
+  for (const Asn asn : asns) {
+    for (const Attempt& attempt : targets_.at(asn).attempts) {
+      for (const Hop hop : attempt.path) costs.relays[hop.from] += kSuspectRelayCost;
+    }
+  }
+  return context_.graph->find_routes(request_.origin, asns, costs);
 }
 
 void RequestRouter::follow_matches(const MemberOutcome& local_outcome) {
@@ -62,7 +83,7 @@ void RequestRouter::fail_remaining_targets() {
   }
 }
 
-void RequestRouter::start_task(Paths paths) {
+void RequestRouter::start_task(Paths paths, uint32_t replica_offset) {
   if (paths.empty()) return;
   const size_t task_index = tasks_.size();
   if (task_index > 0) {
@@ -86,7 +107,7 @@ void RequestRouter::start_task(Paths paths) {
         context_.failed_hops.add_report(hop);
         schedule_update();
       }};
-  tasks_.emplace_back(context_, request_, envelope_, std::move(routes), std::move(callbacks))
+  tasks_.emplace_back(context_, request_, envelope_, std::move(routes), replica_offset, std::move(callbacks))
       .start(asns);
 }
 
@@ -217,13 +238,7 @@ std::vector<Asn> RequestRouter::reroute_targets(const std::vector<Asn>& asns,
 
 void RequestRouter::retry_targets(const std::vector<Asn>& asns, const RouteCosts& costs) {
   if (asns.empty()) return;
-  RouteCosts retry_costs = costs;
-  for (const Asn asn : asns) {
-    for (const Attempt& attempt : targets_.at(asn).attempts) {
-      for (const Hop hop : attempt.path) retry_costs.relays[hop.from] += kSuspectRelayCost;
-    }
-  }
-  const RouteTree routes = context_.graph->find_routes(request_.origin, asns, retry_costs);
+  const RouteTree routes = find_other_routes(asns, costs);
   Paths paths;
   for (const Asn asn : asns) {
     Target& target = targets_.at(asn);

@@ -59,7 +59,9 @@ class RequestRouter {
     bool has_tried(const HopPath& path) const;
   };
 
-  void start_task(Paths paths);
+  void start_task(Paths paths, uint32_t replica_offset = 0);
+  void start_duplicate_task(const std::vector<Asn>& asns);
+  RouteTree find_other_routes(const std::vector<Asn>& asns, RouteCosts costs) const;
   Result<> handle_answer(size_t task_index, wire::Signed& answer);
   void handle_failure(size_t task_index, MemberFailure failure);
   void schedule_update();

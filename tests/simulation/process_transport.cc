@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kDisconnectDelay = 5s;
 constexpr Duration kMaxHeartbeatInterval = 3s;
 
+// Identified by its address. The reply is any other empty message.
+const auto kPing = std::make_shared<wire::Envelope>();
+
 Duration get_heartbeat_timeout(const NodeId& left, const NodeId& right) {
   return left.role == Role::kManager && right.role == Role::kManager ? 1200ms : 7200ms;
 }
@@ -23,6 +26,7 @@ struct ProcessTransport::Connection {
     WallTime peer_epoch;
     Duration silent_time{};
     std::optional<TimePoint> reset_time;
+    std::optional<TimePoint> ping_time;
     std::deque<std::pair<TimePoint, std::shared_ptr<wire::Envelope>>> incoming;
   };
   std::array<Side, 2> sides;
@@ -44,6 +48,15 @@ bool ProcessTransport::send(const NodeId& peer, const wire::Envelope& message) {
   return end != ends_.end();
 }
 
+void ProcessTransport::send_ping(const NodeId& peer) {
+  const auto end = ends_.find(peer);
+  if (end == ends_.end()) return;
+  std::optional<TimePoint>& ping_time = end->second.connection->sides[end->second.index].ping_time;
+  if (ping_time) return;
+  ping_time = loop_.now();
+  transmit(end->second, kPing);
+}
+
 std::optional<PeerStatus> ProcessTransport::get_peer_status(const NodeId& peer) const {
   const auto end = ends_.find(peer);
   if (end == ends_.end()) return std::nullopt;
@@ -51,6 +64,7 @@ std::optional<PeerStatus> ProcessTransport::get_peer_status(const NodeId& peer) 
   PeerStatus status = side.peer_status;
   status.wall_clock_offset = side.peer_epoch + loop_.now().time_since_epoch() - loop_.wall_now();
   status.reply_age = side.silent_time;
+  if (side.ping_time) status.ping_age = loop_.now() - *side.ping_time;
   return status;
 }
 
@@ -148,6 +162,8 @@ void ProcessTransport::receive_messages(const End& end) {
   for (; !incoming.empty() && incoming.front().first <= world_.loop.now(); incoming.pop_front()) {
     loop_.deliver_input([this, end, &sender, message = std::move(incoming.front().second)] {
       if (end.connection->sides[end.index].transport == nullptr) return;
+      end.connection->sides[end.index].ping_time.reset();
+      if (message == kPing) return transmit(end, std::make_shared<wire::Envelope>());
       if (!message || !dispatch_message(sender.node, *message)) close_end(sender.node);
     });
   }

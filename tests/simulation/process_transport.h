@@ -24,6 +24,7 @@ class ProcessTransport final : public Transport {
   ~ProcessTransport() override;
 
   bool send(const NodeId& peer, const wire::Envelope& message) override;
+  void send_ping(const NodeId& peer) override;
   std::optional<PeerStatus> get_peer_status(const NodeId& peer) const override;
 
   // Does nothing if this end is connected, or if the handshake could not complete now.

@@ -11,7 +11,7 @@ namespace bifrost {
 
 class SimulatedNetwork {
  public:
-  // May alter the message; returns false to drop it.
+  // May alter the message; returns false to drop it. A ping and its reply are empty messages.
   using Interceptor =
       std::function<bool(const NodeId& sender, const NodeId& receiver, wire::Envelope& message)>;
 

@@ -94,9 +94,12 @@ TestAlliance::TestAlliance(const Edges& edges, int replica_count, DelegationLimi
   }
   network.set_interceptor(
       [this](const NodeId& sender, const NodeId& receiver, wire::Envelope& message) {
-        ++(message.has_delegation() ? delegation_count : reply_counts[sender.asn.value]);
+        if (message.has_delegation()) ++delegation_count;
+        if (message.has_delegation_reply()) ++reply_counts[sender.asn.value];
         if (frozen_.contains(sender) || frozen_.contains(receiver)) return false;
-        return !interceptor || interceptor(sender, receiver, message);
+        const bool is_ping = message.body_case() == wire::Envelope::BODY_NOT_SET;
+        ping_count += is_ping ? 1 : 0;
+        return is_ping || !interceptor || interceptor(sender, receiver, message);
       });
 }
 

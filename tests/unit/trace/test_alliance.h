@@ -61,7 +61,7 @@ class TestAlliance {
   SimulatedLoop loop;
   SimulatedNetwork network{loop};
   std::map<NodeId, Manager> managers;
-  SimulatedNetwork::Interceptor interceptor;
+  SimulatedNetwork::Interceptor interceptor;  // Sees no pings.
   // If set, receives the callback of each due timer of a manager, and must run it.
   std::function<void(const NodeId&, std::function<void()>)> timer_interceptor;
   // Replaces a member's default, an empty QueryAnswer after 5 ms.
@@ -69,6 +69,7 @@ class TestAlliance {
   std::map<uint32_t, int> execution_counts;
   std::map<uint32_t, int> reply_counts;  // By sender.
   int delegation_count = 0;
+  int ping_count = 0;  // Includes the replies.
 
  private:
   void add_manager(const NodeId& node, const std::shared_ptr<const Roster>& roster,
