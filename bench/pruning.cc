@@ -7,6 +7,7 @@
 
 #include "bench/counting_file_system.h"
 #include "common/protocol_limits.h"
+#include "digest/protected_space.h"
 #include "packet/traffic_filter.h"
 #include "probe/search_answers.h"
 #include "tests/support/simulated_loop.h"
@@ -14,6 +15,11 @@
 
 namespace bifrost::bench {
 namespace {
+
+constexpr uint64_t kProtectedSpaceId = 1;
+// The victims are in these random prefixes, which are 0.4% of IPv4.
+constexpr int kProtectedPrefixCount = 1000;
+constexpr int kProtectedPrefixLength = 18;
 
 // Each direction has `host_count` destinations with Zipf popularity, which are spread evenly over
 // `network_count` IPv4 /16s, and two packets per destination and second.
@@ -30,6 +36,12 @@ class PruningFixture {
                                  {.link_rate = {2.0 * model.host_count},
                                   .max_inline_seal_packet_count = SIZE_MAX})
                    .value()) {
+    for (int index = 0; index < kProtectedPrefixCount; ++index) {
+      IpAddress address;
+      store_big_u32(address.bytes.data(), random_());
+      protected_prefixes_.push_back(make_prefix(address, kProtectedPrefixLength));
+    }
+    store_->set_protected_space(std::make_shared<ProtectedSpace>(kProtectedSpaceId, protected_prefixes_));
     const std::array writers = {&store_->add_writer(kDirections[0]),
                                 &store_->add_writer(kDirections[1])};
     const std::array hosts = {draw_hosts(model), draw_hosts(model)};
@@ -43,13 +55,13 @@ class PruningFixture {
     std::ranges::sort(destinations_);
   }
 
-  wire::SummaryResponse build_summary() const {
+  wire::SummaryResponse build_summary(uint64_t protected_space_id) const {
     wire::SampleBatch batch;
     batch.set_window_before_ms(to_milliseconds(kEvidenceWindow));
     return encode_summary({SampleBatchView::create(batch).value(),
                            {loop_.now()},
                            {{kDirections[0]}, {kDirections[1]}}},
-                          *store_);
+                          *store_, protected_space_id);
   }
 
   // Returns the fraction by prefix length, or null where every prefix had traffic.
@@ -57,12 +69,12 @@ class PruningFixture {
     DestinationIndex index;
     index.add_summary(summary, loop_.now() - kEvidenceWindow, loop_.now());
     Report report;
-    for (const int length : {32, 24, 20, 16}) {
+    for (const int length : {32, 24, 20, kProtectedPrefixLength}) {
       double absent_count = 0;
       double skipped_count = 0;
       for (int trial = 0; trial < 10'000; ++trial) {
-        IpAddress address;
-        store_big_u32(address.bytes.data(), random_());
+        IpAddress address = protected_prefixes_[random_() % kProtectedPrefixCount].address;
+        store_big_u32(address.bytes.data(), get_address_bits(address) | uint32_t(random_()) >> kProtectedPrefixLength);
         const Prefix victim = make_prefix(address, length);
         const bool is_absent = !has_traffic(victim);
         const bool is_skipped = is_excluded(index, victim);
@@ -115,6 +127,7 @@ class PruningFixture {
   std::mt19937 random_{std::random_device()()};
   SimulatedLoop loop_;
   std::unique_ptr<DigestStore> store_;
+  std::vector<Prefix> protected_prefixes_;
   std::vector<uint32_t> destinations_;  // Of every packet.
 };
 
@@ -127,11 +140,14 @@ Result<Report> run_pruning() {
                                 {1'000'000, 15'000},
                                 {1'000'000, 65'536}}) {
     PruningFixture fixture(model);
-    wire::SummaryResponse summary = fixture.build_summary();
+    wire::SummaryResponse summary = fixture.build_summary(kProtectedSpaceId);
     Report& entry =
         report[fmt::format("{}_hosts_in_{}_networks", model.host_count, model.network_count)];
     entry["summary_bytes"] = summary.ByteSizeLong();
     BIFROST_ASSIGN(entry["skipped"], fixture.measure_skipped_fractions(summary));
+    summary = fixture.build_summary(0);
+    entry["summary_bytes_of_all_destinations"] = summary.ByteSizeLong();
+    BIFROST_ASSIGN(entry["skipped_with_all_destinations"], fixture.measure_skipped_fractions(summary));
     for (wire::BucketSummary& bucket : *summary.mutable_buckets()) bucket.clear_network_slots();
     BIFROST_ASSIGN(entry["skipped_without_networks"], fixture.measure_skipped_fractions(summary));
   }

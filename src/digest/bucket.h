@@ -33,6 +33,9 @@ struct Bucket {
   StagingAreas areas;
   std::shared_ptr<const DestinationSummary> destinations;  // Set once sealed.
   std::shared_ptr<const DestinationSummary> networks;      // The same, but lost in a restart.
+  // Null if the bucket was recorded without one, or before a restart.
+  std::shared_ptr<const ProtectedSpace> protected_space;
+  std::shared_ptr<const DestinationSummary> protected_destinations;  // Like `networks`.
   std::shared_ptr<const FingerprintFilter> filter;
   std::optional<FilterLocation> location;
 

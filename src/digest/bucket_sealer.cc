@@ -13,6 +13,7 @@ constexpr size_t kMaxThreadCount = 4;
 SealedContents build_contents(const StagingAreas& areas) {
   return {std::make_shared<const DestinationSummary>(get_destination_slots(areas)),
           std::make_shared<const DestinationSummary>(get_network_slots(areas)),
+          std::make_shared<const DestinationSummary>(get_protected_slots(areas)),
           std::make_shared<const FingerprintFilter>(FingerprintFilter::build(areas))};
 }
 

@@ -17,6 +17,7 @@ namespace bifrost {
 struct SealedContents {
   std::shared_ptr<const DestinationSummary> destinations;
   std::shared_ptr<const DestinationSummary> networks;
+  std::shared_ptr<const DestinationSummary> protected_destinations;
   std::shared_ptr<const FingerprintFilter> filter;
 };
 

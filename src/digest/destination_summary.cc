@@ -4,6 +4,7 @@
 #include <bit>
 #include <numeric>
 
+#include "digest/protected_space.h"
 #include "packet/destination_split.h"
 #include "packet/intrinsics.h"
 #include "packet/network_slot.h"
@@ -21,15 +22,23 @@ void insert_distinct_slots(std::span<const DigestInput> inputs, const auto& inse
 }
 
 void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
-                  DestinationBitmap& networks) {
+                  DestinationBitmap& networks, ProtectedDestinations& protected_destinations) {
+  const ProtectedSpace* const space = protected_destinations.space.get();
+  const auto insert_network = [&](uint64_t address_bits) {
+    const size_t slot = hash_network(address_bits);
+    networks.insert(slot);
+    if (space != nullptr && space->has_network(slot)) [[unlikely]] {
+      space->insert_if_protected(address_bits, protected_destinations.slots);
+    }
+  };
   if (destinations.is_saturated()) {
     return insert_distinct_slots(
-        inputs, [&](const DigestInput& input) { networks.insert(get_network_slot(input)); });
+        inputs, [&](const DigestInput& input) { insert_network(get_destination_bits(input)); });
   }
   insert_distinct_slots(inputs, [&](const DigestInput& input) {
     const uint64_t address_bits = get_destination_bits(input);
     destinations.insert(hash_destination(address_bits));
-    networks.insert(hash_network(address_bits));
+    insert_network(address_bits);
   });
 }
 
@@ -38,8 +47,8 @@ void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& destin
 // The same code needs a quarter fewer instructions with MOVBE and BMI2.
 [[BIFROST_AVX2_TARGET, gnu::flatten]] void insert_slots_avx2(std::span<const DigestInput> inputs,
                                                              DestinationBitmap& destinations,
-                                                             DestinationBitmap& networks) {
-  insert_slots(inputs, destinations, networks);
+                                                             DestinationBitmap& networks, ProtectedDestinations& protected_destinations) {
+  insert_slots(inputs, destinations, networks, protected_destinations);
 }
 
 // Returns get_destination_bits() of eight inputs, one per 64-bit lane.
@@ -74,22 +83,27 @@ void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& destin
 
 // Reads `addresses` up to the next multiple of eight.
 template <__m512i (*kHash)(__m512i)>
-[[BIFROST_AVX512_TARGET]] inline void insert_addresses(std::span<const uint64_t> addresses,
-                                                       DestinationBitmap& bitmap) {
-  if (bitmap.is_saturated()) return;
+[[BIFROST_AVX512_TARGET]] inline void visit_slots(std::span<const uint64_t> addresses, const auto& visit) {
   std::array<DestinationSlot, InputSet::kCapacity> slots;
   for (size_t index = 0; index < addresses.size(); index += 8) {
     _mm_storeu_si128(reinterpret_cast<__m128i_u*>(&slots[index]),
                      _mm512_cvtepi64_epi16(kHash(_mm512_loadu_si512(&addresses[index]))));
   }
 #pragma GCC unroll 8
-  for (const DestinationSlot slot : std::span(slots).first(addresses.size())) bitmap.insert(slot);
+  for (size_t index = 0; index < addresses.size(); ++index) visit(slots[index], index);
+}
+
+template <__m512i (*kHash)(__m512i)>
+[[BIFROST_AVX512_TARGET]] inline void insert_addresses(std::span<const uint64_t> addresses,
+                                                       DestinationBitmap& bitmap) {
+  if (bitmap.is_saturated()) return;
+  visit_slots<kHash>(addresses, [&](size_t slot, size_t) { bitmap.insert(slot); });
 }
 
 // Drops the repeats of the first input's destination, which are most inputs during a flood.
 [[BIFROST_AVX512_TARGET, gnu::flatten]] void insert_slots_avx512(
     std::span<const DigestInput> inputs, DestinationBitmap& destinations,
-    DestinationBitmap& networks) {
+    DestinationBitmap& networks, ProtectedDestinations& protected_destinations) {
   alignas(64) std::array<uint64_t, InputSet::kCapacity + 8> addresses;
   addresses[0] = get_destination_bits(inputs[0]);
   const __m512i first_address = _mm512_set1_epi64(addresses[0]);
@@ -106,6 +120,13 @@ template <__m512i (*kHash)(__m512i)>
   _mm512_storeu_si512(&addresses[count], first_address);
   insert_addresses<hash_eight_destinations>({addresses.data(), count}, destinations);
   insert_addresses<hash_eight_networks>({addresses.data(), count}, networks);
+  const ProtectedSpace* const space = protected_destinations.space.get();
+  if (space == nullptr) return;
+  visit_slots<hash_eight_networks>({addresses.data(), count}, [&](size_t slot, size_t index) {
+    if (space->has_network(slot)) [[unlikely]] {
+      space->insert_if_protected(addresses[index], protected_destinations.slots);
+    }
+  });
 }
 
 #endif
@@ -121,9 +142,10 @@ auto select_slot_inserter([[maybe_unused]] InstructionSet instruction_set) {
 }  // namespace
 
 void insert_destinations(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
-                         DestinationBitmap& networks, InstructionSet instruction_set) {
-  if (inputs.empty() || (destinations.is_saturated() && networks.is_saturated())) return;
-  select_slot_inserter(instruction_set)(inputs, destinations, networks);
+                         DestinationBitmap& networks, ProtectedDestinations& protected_destinations, InstructionSet instruction_set) {
+  const bool is_saturated = destinations.is_saturated() && networks.is_saturated();
+  if (inputs.empty() || (is_saturated && !protected_destinations.space)) return;
+  select_slot_inserter(instruction_set)(inputs, destinations, networks, protected_destinations);
   destinations.saturate_at(kSaturatedDestinationCount);
   networks.saturate_at(kSaturatedNetworkCount);
 }

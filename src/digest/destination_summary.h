@@ -50,10 +50,18 @@ class DestinationBitmap {
 inline constexpr size_t kSaturatedDestinationCount = kDestinationSlotCount / 4;
 inline constexpr size_t kSaturatedNetworkCount = kDestinationSlotCount / 2;
 
-// Inserts each input's destination slot and network slot, and saturates the bitmaps at those
-// counts. Requires at most InputSet::kCapacity inputs.
+class ProtectedSpace;
+
+// The destinations in `space`. Without a space, none are recorded.
+struct ProtectedDestinations {
+  std::shared_ptr<const ProtectedSpace> space;
+  DestinationBitmap slots;
+};
+
+// Inserts each input's destination slot and network slot, and saturates the first two bitmaps at
+// those counts. Requires at most InputSet::kCapacity inputs.
 void insert_destinations(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
-                         DestinationBitmap& networks,
+                         DestinationBitmap& networks, ProtectedDestinations& protected_destinations,
                          InstructionSet instruction_set = detect_instruction_set());
 
 // For a sealed bucket: 2 bytes per slot, and at most 8 KiB.

@@ -12,6 +12,7 @@
 #include "digest/degraded_mode.h"
 #include "digest/disk_search.h"
 #include "digest/open_bucket.h"
+#include "digest/protected_space.h"
 #include "digest/recovery.h"
 #include "digest/segment_format.h"
 #include "digest/sync_queue.h"
@@ -32,7 +33,8 @@ uint64_t get_boot_hash(const DigestStoreOptions& options) {
 size_t get_closed_bucket_bytes(const Bucket& bucket) {
   return sizeof(Bucket) + bucket.get_filter_size_bytes() +
          (bucket.destinations ? bucket.destinations->get_size_bytes() : 0) +
-         (bucket.networks ? bucket.networks->get_size_bytes() : 0);
+         (bucket.networks ? bucket.networks->get_size_bytes() : 0) +
+(bucket.protected_destinations ? bucket.protected_destinations->get_size_bytes() : 0);
 }
 
 struct DirectionState {
@@ -44,6 +46,25 @@ struct DirectionState {
   Coverage coverage;
   Coverage unsaved_gaps;  // Added since the last rotation.
 };
+
+std::optional<std::vector<uint32_t>> list_networks(const Bucket& bucket) {
+  if (bucket.is_staged()) return get_network_slots(bucket.areas);
+  return bucket.networks ? std::optional(bucket.networks->get_slots()) : std::nullopt;
+}
+
+BucketDestinations list_destinations(const Bucket& bucket) {
+  return {bucket.info,
+          bucket.is_staged() ? get_destination_slots(bucket.areas) : bucket.destinations->get_slots(),
+          list_networks(bucket)};
+}
+
+BucketDestinations list_protected_destinations(const Bucket& bucket) {
+  std::vector<uint32_t> networks = *list_networks(bucket);
+  std::erase_if(networks, [&](uint32_t slot) { return !bucket.protected_space->has_network(slot); });
+  return {bucket.info,
+          bucket.is_staged() ? get_protected_slots(bucket.areas) : bucket.protected_destinations->get_slots(),
+          std::move(networks)};
+}
 
 class DigestStoreImpl final : public DigestStore {
  public:
@@ -76,7 +97,7 @@ class DigestStoreImpl final : public DigestStore {
   void rotate_bucket(Direction direction, TimePoint next_start) override {
     DirectionState& state = directions_[direction];
     Bucket bucket = get_open_bucket(direction);
-    StagedPackets staged = state.open_bucket->take_packets(generate_hash());
+    StagedPackets staged = state.open_bucket->take_packets(generate_hash(), protected_space_);
     const TimePoint start = bucket.info.start;
     const TimePoint end = loop_.now();  // Read after the last append to the bucket.
     if (staged.dropped_count != 0) report_dropped_packets(direction, staged, start, end);
@@ -176,19 +197,18 @@ class DigestStoreImpl final : public DigestStore {
   }
 
   std::vector<BucketDestinations> get_destinations(Direction direction, TimePoint start,
-                                                   TimePoint end) const override {
+                                                   TimePoint end, std::optional<uint64_t> protected_space_id) const override {
     std::vector<BucketDestinations> result;
     visit_buckets(direction, [&](const Bucket& bucket) {
       if (!bucket.overlaps(start, end)) return;
-      if (bucket.is_staged()) {
-        result.push_back(
-            {bucket.info, get_destination_slots(bucket.areas), get_network_slots(bucket.areas)});
-        return;
-      }
-      result.push_back({bucket.info, bucket.destinations->get_slots()});
-      if (bucket.networks) result.back().network_slots = bucket.networks->get_slots();
+      const bool has_space = bucket.protected_space && bucket.protected_space->get_id() == protected_space_id;
+      result.push_back(has_space ? list_protected_destinations(bucket) : list_destinations(bucket));
     });
     return result;
+  }
+
+  void set_protected_space(std::shared_ptr<const ProtectedSpace> space) override {
+    protected_space_ = std::move(space);
   }
 
   std::optional<TimePoint> get_sealed_through() const override {
@@ -272,7 +292,8 @@ class DigestStoreImpl final : public DigestStore {
     const DirectionState& state = directions_[direction];
     return {.info = {state.open_bucket_id, state.open_bucket_start, loop_.now()},
             .hash = state.open_bucket->get_hash(),
-            .areas = state.open_bucket->get_areas()};
+            .areas = state.open_bucket->get_areas(),
+.protected_space = state.open_bucket->get_protected_space()};
   }
 
   // Visits the buckets that have packets, oldest first.
@@ -309,6 +330,7 @@ class DigestStoreImpl final : public DigestStore {
                        [this, &state, bucket](const SealedContents& contents) {
                          bucket->destinations = contents.destinations;
                          bucket->networks = contents.networks;
+bucket->protected_destinations = contents.protected_destinations;
                          bucket->filter = contents.filter;
                          state.open_bucket->recycle_areas(std::exchange(bucket->areas, {}));
                          closed_bytes_bound_ += get_closed_bucket_bytes(*bucket);
@@ -379,6 +401,7 @@ class DigestStoreImpl final : public DigestStore {
   std::array<DirectionState, kDirectionCount> directions_;
   SyncQueue sync_queue_;
   DiskSearch disk_search_;
+  std::shared_ptr<const ProtectedSpace> protected_space_;
   BucketSealer sealer_;
 };
 

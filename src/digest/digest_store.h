@@ -44,6 +44,8 @@ struct DigestStoreOptions {
   HashImplementation hash_implementation = detect_hash_implementation();
 };
 
+class ProtectedSpace;
+
 struct DigestLookupResult {
   std::vector<BucketResult> buckets;  // Those with at least one trial, oldest first.
   // Buckets that may hold a sample but were not searched. Until they are, each is a gap for the
@@ -101,9 +103,12 @@ class DigestStore {
                                std::function<void(DigestLookupResult)> on_done) = 0;
 
   // Lists the destinations of every bucket that overlaps [start, end] and has packets, whether it
-  // is open, in memory, on disk or recovered.
+  // is open, in memory, on disk or recovered. A bucket that was recorded with the space
+  // `protected_space_id` lists only the destinations in it.
   virtual std::vector<BucketDestinations> get_destinations(Direction direction, TimePoint start,
-                                                           TimePoint end) const = 0;
+                                                           TimePoint end, std::optional<uint64_t> protected_space_id) const = 0;
+  // Applies from each direction's next bucket.
+  virtual void set_protected_space(std::shared_ptr<const ProtectedSpace> space) = 0;
 
   // The seal acknowledgment (P4): everything recorded before this time, in both directions,
   // survives a power loss. Absent until the first sync on an empty disk.

@@ -25,9 +25,10 @@ size_t choose_partition_count(PacketRate link_rate) {
 
 // The state that the writers of one bucket share.
 struct OpenBucket::Generation {
-  explicit Generation(const KeyedHash& bucket_hash) : hash(bucket_hash) {}
+  explicit Generation(const KeyedHash& bucket_hash, std::shared_ptr<const ProtectedSpace> space = nullptr) : hash(bucket_hash), protected_space(std::move(space)) {}
 
   const KeyedHash hash;
+  const std::shared_ptr<const ProtectedSpace> protected_space;
   StagingAreas areas;
   alignas(64) std::atomic<size_t> packet_count = 0;
   std::atomic<size_t> dropped_count = 0;
@@ -87,6 +88,10 @@ const KeyedHash& OpenBucket::get_hash() const {
   return generation_->hash;
 }
 
+const std::shared_ptr<const ProtectedSpace>& OpenBucket::get_protected_space() const {
+  return generation_->protected_space;
+}
+
 bool OpenBucket::is_full() const {
   return generation_->packet_count >= partition_count_ * kTargetPartitionSize;
 }
@@ -101,8 +106,8 @@ StagingAreas OpenBucket::get_areas() const {
   return generation_->areas;
 }
 
-StagedPackets OpenBucket::take_packets(const KeyedHash& next_hash) {
-  const auto closed = std::exchange(generation_, std::make_unique<Generation>(next_hash));
+StagedPackets OpenBucket::take_packets(const KeyedHash& next_hash, std::shared_ptr<const ProtectedSpace> next_space) {
+  const auto closed = std::exchange(generation_, std::make_unique<Generation>(next_hash, std::move(next_space)));
   for (const auto& writer : writers_) writer->set_generation(*generation_);
   return {std::move(closed->areas), closed->packet_count, closed->dropped_count};
 }
@@ -134,6 +139,7 @@ std::shared_ptr<StagingArea> OpenBucket::create_area() {
 StagingArea& OpenBucket::acquire_area(Generation& generation) {
   const std::scoped_lock lock(area_mutex_);
   if (spare_areas_.empty()) spare_areas_.push_back(create_area());
+  spare_areas_.back()->set_protected_space(generation.protected_space);
   generation.areas.push_back(std::move(spare_areas_.back()));
   spare_areas_.pop_back();
   return *generation.areas.back();

@@ -31,13 +31,14 @@ class OpenBucket {
   DigestWriter& add_writer();
 
   const KeyedHash& get_hash() const;
+  const std::shared_ptr<const ProtectedSpace>& get_protected_space() const;
   bool is_full() const;
   double get_dropped_fraction() const;
   // The areas that hold packets. Writers may still append to them.
   StagingAreas get_areas() const;
 
   // Moves the writers to an empty bucket that uses `next_hash`, and returns what they had staged.
-  StagedPackets take_packets(const KeyedHash& next_hash);
+  StagedPackets take_packets(const KeyedHash& next_hash, std::shared_ptr<const ProtectedSpace> next_space);
   // Takes back the areas of take_packets() once nothing reads them.
   void recycle_areas(StagingAreas areas);
 

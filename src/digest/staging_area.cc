@@ -83,7 +83,7 @@ void StagingArea::append(const KeyedHash& hash, std::span<const DigestInput> inp
                                    previous_block_ends_.get(), &block_count_};
   for (size_t offset = 0; offset < inputs.size(); offset += kChunkSize) {
     const auto chunk = inputs.subspan(offset, std::min(kChunkSize, inputs.size() - offset));
-    insert_destinations(chunk, destinations_, networks_);
+    insert_destinations(chunk, destinations_, networks_, protected_destinations_);
     const size_t appended_count = hash.hash_and_append(chunk, hashes.data(), appender);
     appender.append_hashes(
         drop_consecutive_duplicates(std::span(hashes).first(chunk.size()).subspan(appended_count)));
@@ -116,6 +116,7 @@ void StagingArea::clear() {
   block_count_ = 0;
   destinations_.clear();
   networks_.clear();
+  protected_destinations_.slots.clear();
 }
 
 std::vector<uint32_t> get_destination_slots(const StagingAreas& areas) {
@@ -124,6 +125,10 @@ std::vector<uint32_t> get_destination_slots(const StagingAreas& areas) {
 
 std::vector<uint32_t> get_network_slots(const StagingAreas& areas) {
   return merge_slots(areas, &StagingArea::get_networks);
+}
+
+std::vector<uint32_t> get_protected_slots(const StagingAreas& areas) {
+  return merge_slots(areas, &StagingArea::get_protected_slots);
 }
 
 void match_staged_hashes(const StagingAreas& areas, std::span<const uint64_t> hashes,

@@ -30,11 +30,16 @@ class StagingArea {
   void append(const KeyedHash& hash, std::span<const DigestInput> inputs);
   // Requires that no other thread uses the area.
   void clear();
+  // Requires an empty area that no other thread uses.
+  void set_protected_space(std::shared_ptr<const ProtectedSpace> space) {
+    protected_destinations_.space = std::move(space);
+  }
 
   size_t get_partition_count() const { return cursors_.size(); }
   size_t get_partition_size(size_t partition_index) const;
   const DestinationBitmap& get_destinations() const { return destinations_; }
   const DestinationBitmap& get_networks() const { return networks_; }
+  const DestinationBitmap& get_protected_slots() const { return protected_destinations_.slots; }
 
   // Calls `visit` with each std::span<const uint32_t> of remainders in the partition.
   template <typename Visitor>
@@ -71,6 +76,7 @@ class StagingArea {
   uint32_t block_count_ = 0;
   DestinationBitmap destinations_;
   DestinationBitmap networks_;
+  ProtectedDestinations protected_destinations_;
 };
 
 // The areas of one bucket. They have the same partition count.
@@ -78,6 +84,7 @@ using StagingAreas = std::vector<std::shared_ptr<StagingArea>>;
 
 std::vector<uint32_t> get_destination_slots(const StagingAreas& areas);
 std::vector<uint32_t> get_network_slots(const StagingAreas& areas);
+std::vector<uint32_t> get_protected_slots(const StagingAreas& areas);
 
 // Sets matches[i] to 1 if hashes[i] is staged, otherwise to 0. Scans each partition at most once,
 // however many hashes fall into it. `areas` must not be empty.

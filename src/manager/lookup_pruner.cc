@@ -22,6 +22,7 @@ constexpr size_t kMaxWaiterCount = 4096;
 
 void LookupPruner::check_query(std::shared_ptr<const QueryScope> scope, Duration summary_interval,
                                Callback on_done) {
+  clear_outdated_index();
   const TimePoint now = loop_.now();
   // The reference time comes from other members, and must not hold up a shared request.
   const bool is_in_range =
@@ -39,6 +40,14 @@ void LookupPruner::check_query(std::shared_ptr<const QueryScope> scope, Duration
     next_request_time_ = request_time;
     schedule_request();
   }
+}
+
+// Summaries prove nothing about a prefix that was not protected when they were requested.
+void LookupPruner::clear_outdated_index() {
+  const uint64_t id = probes_.get_protected_space_id();
+  if (std::exchange(protected_space_id_, id) == id) return;
+  index_ = {};
+  for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.on_done(true);
 }
 
 void LookupPruner::schedule_request() {
@@ -61,11 +70,12 @@ void LookupPruner::request_summary() {
   wire::SummaryRequest request;
   *request.mutable_reference() = to_wire(TimeEstimate{reference});
   request.set_start_age_ms(to_milliseconds(reference - start) + 1);
+  request.set_protected_space_id(protected_space_id_);
   request.set_timeout_ms(to_milliseconds(kMaxInputWait));
-  auto on_done = [this, start, reference, waiters = std::exchange(waiters_, {})](
+  auto on_done = [this, start, reference, space_id = protected_space_id_, waiters = std::exchange(waiters_, {})](
                      const Result<wire::SummaryResponse>& summary) {
     is_request_in_flight_ = false;
-    if (summary) index_.add_summary(*summary, start, reference);
+    if (summary && space_id == protected_space_id_) index_.add_summary(*summary, start, reference);
     for (const Waiter& waiter : waiters) {
       waiter.on_done(index_.check_scope(*waiter.scope) != Verdict::kAbsent);
     }

@@ -30,6 +30,7 @@ class LookupPruner {
     Callback on_done;
   };
 
+  void clear_outdated_index();
   void schedule_request();
   void request_summary();
   void release_decided_waiters();
@@ -38,6 +39,7 @@ class LookupPruner {
   ProbePool& probes_;
   LinkId link_;
   DestinationIndex index_;
+  uint64_t protected_space_id_ = 0;  // Of the summaries in `index_`.
   std::vector<Waiter> waiters_;  // For the next request.
   bool is_request_in_flight_ = false;
   TimePoint last_request_time_ = TimePoint::min();

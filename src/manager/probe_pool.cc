@@ -1,5 +1,7 @@
 #include "manager/probe_pool.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "common/fault_counter.h"
@@ -70,7 +72,9 @@ ProbePool::ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster
   transport.add_connection_handler([this](const NodeId& peer, bool is_connected) {
     handle_connection_change(peer, is_connected);
   });
+  build_setup();
   roster.subscribe([this] {
+    build_setup();
     for (const Link& link : links_) send_setup(link);
   });
 }
@@ -249,19 +253,23 @@ void ProbePool::handle_connection_change(const NodeId& peer, bool is_connected) 
   }
 }
 
-void ProbePool::send_setup(const Link& link) {
-  const NodeId node = get_node(link.id);
-  if (!transport_.get_peer_status(node)) return;
-  wire::Envelope message;
-  wire::ProbeSetup& setup = *message.mutable_probe_setup();
+void ProbePool::build_setup() {
+  wire::ProbeSetup& setup = *setup_.mutable_probe_setup();
+  setup.Clear();
+  const Asn local_asn = transport_.get_local_node().asn;
   const auto roster = roster_.get();
   for (const Member& member : roster->get_members()) {
     for (const Prefix& prefix : member.prefixes) {
       *setup.add_protected_prefixes() = to_wire(prefix);
-      if (member.asn == node.asn) *setup.add_own_prefixes() = to_wire(prefix);
+      if (member.asn == local_asn) *setup.add_own_prefixes() = to_wire(prefix);
     }
   }
-  transport_.send(node, message);
+  const std::string bytes = setup.SerializeAsString();
+  setup.set_protected_space_id(XXH3_64bits(bytes.data(), bytes.size()) | 1);
+}
+
+void ProbePool::send_setup(const Link& link) {
+  transport_.send(get_node(link.id), setup_);
 }
 
 std::vector<ProbeView> ProbePool::get_probes() const {

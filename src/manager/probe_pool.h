@@ -36,6 +36,9 @@ class ProbePool final : public ProbeClient {
   void request_summary(const LinkId& link, wire::SummaryRequest request, Duration timeout,
                        Callback<wire::SummaryResponse> on_done);
 
+  // Changes with the protected prefixes. A summary may omit the destinations outside them.
+  uint64_t get_protected_space_id() const { return setup_.probe_setup().protected_space_id(); }
+
   // False when a call would fail at once with kUnavailable.
   bool is_available(const LinkId& link) const;
   // Pings a probe that has been slow to respond. Returns true once it has not replied to that
@@ -90,6 +93,7 @@ class ProbePool final : public ProbeClient {
   void fail_call(uint64_t id, ErrorCode code);
   void handle_status(const NodeId& sender, const wire::ProbeStatus& status);
   void handle_connection_change(const NodeId& peer, bool is_connected);
+  void build_setup();
   void send_setup(const Link& link);
 
   EventLoop& loop_;
@@ -97,6 +101,7 @@ class ProbePool final : public ProbeClient {
   const RosterHolder& roster_;
   std::vector<Link> links_;
   std::map<LinkId, Probe> probes_;
+  wire::Envelope setup_;
   uint64_t next_call_id_;
   std::map<uint64_t, Call> calls_;
   AlertHandler alert_handler_;

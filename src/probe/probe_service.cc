@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/protocol_limits.h"
+#include "digest/protected_space.h"
 #include "probe/search_answers.h"
 #include "trace/validation.h"
 
@@ -143,6 +144,10 @@ void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
   sampler_.set_own_prefixes(*own_prefixes);
   if (learns_profiles_) profiles_.set_own_prefixes(*own_prefixes);
   monitor_.set_protected_prefixes(*protected_prefixes);
+  // A manager of version 0.3.0 or earlier sends no identifier, and requests unfiltered summaries.
+  if (setup.protected_space_id() == 0) return;
+  store_.set_protected_space(
+      std::make_shared<ProtectedSpace>(setup.protected_space_id(), *protected_prefixes));
 }
 
 Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest& request) {
@@ -202,9 +207,9 @@ Result<> ProbeService::handle_summary_request(const NodeId& manager,
   search_request.samples.set_window_before_ms(request.start_age_ms());
   return searcher_.start_search(
       std::move(search_request),
-      [this, manager, request_id = request.request_id()](const SearchResult& search) {
+      [this, manager, request_id = request.request_id(), space_id = request.protected_space_id()](const SearchResult& search) {
         Envelope message;
-        *message.mutable_summary_response() = encode_summary(search, store_);
+        *message.mutable_summary_response() = encode_summary(search, store_, space_id);
         message.mutable_summary_response()->set_request_id(request_id);
         transport_.send(manager, message);
       });

@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "digest/protected_space.h"
 #include "packet/network_slot.h"
 #include "packet/packet_builder.h"
 
@@ -32,7 +33,8 @@ TEST(DestinationBitmapTest, HasTheSlotOfEachAddressWithEveryInstructionSet) {
     for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
       DestinationBitmap bitmap;
       DestinationBitmap networks;
-      insert_destinations(inputs, bitmap, networks, instruction_set);
+      ProtectedDestinations unused;
+      insert_destinations(inputs, bitmap, networks, unused, instruction_set);
       ASSERT_TRUE(std::ranges::equal(networks.get_slots(), expected_networks))
           << count << " inputs";
       ASSERT_TRUE(std::ranges::equal(bitmap.get_slots(), expected)) << count << " inputs";
@@ -43,6 +45,7 @@ TEST(DestinationBitmapTest, HasTheSlotOfEachAddressWithEveryInstructionSet) {
 TEST(DestinationBitmapTest, IsExactUntilSaturatedAndThenContainsEverySlotUntilCleared) {
   DestinationBitmap bitmap;
   DestinationBitmap networks;
+  ProtectedDestinations unused;
   for (int bucket = 0; bucket < 2; ++bucket) {
     std::set<uint32_t> expected;
     uint32_t address = 0;
@@ -50,7 +53,7 @@ TEST(DestinationBitmapTest, IsExactUntilSaturatedAndThenContainsEverySlotUntilCl
       while (expected.size() < slot_count) {
         DigestInput input{{4}};
         store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], ++address);
-        insert_destinations({&input, 1}, bitmap, networks);
+        insert_destinations({&input, 1}, bitmap, networks, unused);
         expected.insert(get_destination_slot(input));
       }
     };
@@ -68,8 +71,43 @@ TEST(DestinationBitmapTest, RecordsNetworksAfterDestinationsSaturate) {
     DestinationBitmap networks;
     destinations.saturate_at(0);
     const DigestInput input = build_digest_input({.destination = *parse_address("10.1.2.3")});
-    insert_destinations({&input, 1}, destinations, networks, instruction_set);
+    ProtectedDestinations unused;
+    insert_destinations({&input, 1}, destinations, networks, unused, instruction_set);
     EXPECT_EQ(networks.get_slots(), std::vector<uint32_t>{0x0a01});
+  }
+}
+
+TEST(DestinationBitmapTest, RecordsExactlyTheProtectedDestinationsOfASaturatedLink) {
+  const std::vector<std::vector<std::string>> prefix_sets = {
+      {"10.1.4.0/22", "10.1.5.0/24", "10.1.9.7/32", "2001:db8:1::/48", "2001:db8:2:3::1/128"},
+      {"10.0.0.0/7", "2001:db8::/31"},
+      {"0.0.0.0/0", "2000::/3"},
+      {}};
+  std::vector<IpAddress> addresses;
+  std::vector<DigestInput> inputs;
+  for (const char* text : {"10.1.3.255", "10.1.4.0", "10.1.7.255", "10.1.8.0", "10.1.9.7",
+                           "10.1.9.8", "11.255.255.255", "12.0.0.0", "2001:db8:1:ffff::1",
+                           "2001:db8:2::1", "2001:db8:2:3::1", "2001:db9::1", "2001:dba::1"}) {
+    const IpAddress& address = addresses.emplace_back(*parse_address(text));
+    inputs.push_back(build_digest_input({.source = address, .destination = address}));
+  }
+  for (const std::vector<std::string>& texts : prefix_sets) {
+    std::vector<Prefix> prefixes;
+    std::set<uint32_t> expected;
+    for (const std::string& text : texts) {
+      const Prefix& prefix = prefixes.emplace_back(*parse_prefix(text));
+      for (const IpAddress& address : addresses) {
+        if (prefix.contains(address)) expected.insert(get_destination_slot(address));
+      }
+    }
+    for (const InstructionSet instruction_set : list_supported_instruction_sets()) {
+      DestinationBitmap saturated;
+      saturated.saturate_at(0);
+      ProtectedDestinations recorded{std::make_shared<ProtectedSpace>(1, prefixes)};
+      insert_destinations(inputs, saturated, saturated, recorded, instruction_set);
+      EXPECT_TRUE(std::ranges::equal(recorded.slots.get_slots(), expected))
+          << testing::PrintToString(texts);
+    }
   }
 }
 

@@ -1,3 +1,4 @@
+#include "digest/protected_space.h"
 #include "digest/digest_store.h"
 
 #include <atomic>
@@ -68,11 +69,29 @@ TEST_F(StoreTest, SkipsSamplesTowardUnseenDestinations) {
     EXPECT_EQ(answer.buckets[0].trial_count, 1);
     EXPECT_THAT(answer.buckets[0].matched_indexes, ElementsAre(50));
     const auto destinations =
-        store->get_destinations(wire::DIRECTION_IN, recorded.time, loop.now());
+        store->get_destinations(wire::DIRECTION_IN, recorded.time, loop.now(), std::nullopt);
     ASSERT_THAT(destinations, SizeIs(1));
     EXPECT_THAT(destinations[0].slots, ElementsAre(get_destination_slot(recorded.inputs[0])));
     EXPECT_THAT(destinations[0].network_slots.value(),
                 ElementsAre(get_network_slot(recorded.inputs[0])));
+  }
+}
+
+TEST_F(StoreTest, OmitsDestinationsOnlyForTheSpaceThatABucketWasRecordedWith) {
+  store->set_protected_space(
+      std::make_shared<ProtectedSpace>(7, std::vector{*parse_prefix("10.99.0.0/16")}));
+  const auto count_slots = [&](const PacketGroup& group, uint64_t space_id) {
+    return store->get_destinations(wire::DIRECTION_IN, group.time, group.time, space_id)
+        .back()
+        .slots.size();
+  };
+  EXPECT_EQ(count_slots(record_packets(1), 7), 1);
+  rotate_buckets(2);
+  const PacketGroup group = record_packets(1);
+  for (const bool is_sealed : {false, true}) {
+    if (is_sealed) rotate_buckets();
+    EXPECT_EQ(count_slots(group, 7), 0);
+    EXPECT_EQ(count_slots(group, 9), 1);
   }
 }
 

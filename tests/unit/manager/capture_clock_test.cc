@@ -13,6 +13,7 @@ namespace {
 struct OffsetTransport final : Transport {
   OffsetTransport() : Transport({{1}, Role::kManager, "0"}) {}
   bool send(const NodeId&, const wire::Envelope&) override { return false; }
+  void send_ping(const NodeId&) override {}
   std::optional<PeerStatus> get_peer_status(const NodeId&) const override { return status; }
 
   std::optional<PeerStatus> status;

@@ -173,6 +173,39 @@ TEST_F(QueryResponderTest, SilentProbeIsSkippedUntilItsNextStatus) {
   EXPECT_TRUE(causes_lookup());
 }
 
+TEST_F(QueryResponderTest, RoundSkipsProbeThatIgnoresPings) {
+  network_.set_interceptor([](auto&&...) { return false; });
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(220ms);
+  ASSERT_EQ(answers_.size(), 1);
+  EXPECT_EQ(get_unreached_reason(), "probe_down");
+}
+
+TEST_F(QueryResponderTest, RoundAwaitsProbeThatAnswersPings) {
+  network_.set_interceptor([](auto&&, auto&&, const wire::Envelope& message) {
+    return !message.has_summary_response();
+  });
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(900ms);
+  EXPECT_TRUE(answers_.empty());
+}
+
+TEST_F(QueryResponderTest, SampleRequestFailsWhenProbeIgnoresPings) {
+  network_.set_interceptor([](auto&&...) { return false; });
+  bool has_failed = false;
+  probes_.request_samples({"edge"}, {}, 1s, [&](const auto& response) { has_failed = !response; });
+  loop_.run_for(220ms);
+  EXPECT_TRUE(has_failed);
+}
+
+TEST_F(QueryResponderTest, NewProtectedPrefixInvalidatesCachedSummaries) {
+  EXPECT_FALSE(causes_lookup(1s));
+  add_bucket(kVictim, 0s);
+  EXPECT_FALSE(causes_lookup(1300ms));
+  roster_.set(make_test_roster({make_test_member(kAsn, {"10.0.0.0/7"})}));
+  EXPECT_TRUE(causes_lookup(1600ms));
+}
+
 TEST_F(QueryResponderTest, SlowProbeIsAwaitedWhileItMakesProgress) {
   network_.disconnect(kManager, kProbe);
   network_.connect(kManager, kProbe, 900ms);

@@ -39,6 +39,16 @@ TEST_F(TlsTransportTest, CoalescesMessagesOfOneIterationIntoOneWrite) {
   EXPECT_LT(metrics_.writes.Value() - initial_write_count, 10);  // Heartbeats are writes too.
 }
 
+TEST_F(TlsTransportTest, PingAgesUntilThePeerReplies) {
+  ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
+  const auto get_ping_age = [&] { return acceptor_.transport->get_peer_status(kManagerA)->ping_age; };
+  const double initial_write_count = metrics_.writes.Value();
+  for (int index = 0; index < 100; ++index) acceptor_.transport->send_ping(kManagerA);
+  EXPECT_EQ(metrics_.writes.Value() - initial_write_count, 1);
+  EXPECT_GT(get_ping_age(), 0s);
+  EXPECT_TRUE(run_until([&] { return get_ping_age() == 0s; }));
+}
+
 TEST_F(TlsTransportTest, RefusesOversizedMessageAndUnknownPeer) {
   const CounterWatcher refused_sends("rpc_refused_sends_total");
   ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
