@@ -86,7 +86,8 @@ class LookupFixture {
   uint32_t get_unseen_address() {
     if (unseen_address_) return *unseen_address_;
     std::vector<bool> is_seen(kDestinationSlotCount);
-    for (const auto& bucket : store_->get_destinations(kLookupDirection, {}, loop_.now(), std::nullopt)) {
+    for (const auto& bucket :
+         store_->get_destinations(kLookupDirection, {}, loop_.now(), std::nullopt)) {
       for (const uint32_t slot : bucket.slots) is_seen[slot] = true;
     }
     unseen_address_ = 0;

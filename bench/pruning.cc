@@ -41,7 +41,8 @@ class PruningFixture {
       store_big_u32(address.bytes.data(), random_());
       protected_prefixes_.push_back(make_prefix(address, kProtectedPrefixLength));
     }
-    store_->set_protected_space(std::make_shared<ProtectedSpace>(kProtectedSpaceId, protected_prefixes_));
+    store_->set_protected_space(
+        std::make_shared<ProtectedSpace>(kProtectedSpaceId, protected_prefixes_));
     const std::array writers = {&store_->add_writer(kDirections[0]),
                                 &store_->add_writer(kDirections[1])};
     const std::array hosts = {draw_hosts(model), draw_hosts(model)};
@@ -74,7 +75,8 @@ class PruningFixture {
       double skipped_count = 0;
       for (int trial = 0; trial < 10'000; ++trial) {
         IpAddress address = protected_prefixes_[random_() % kProtectedPrefixCount].address;
-        store_big_u32(address.bytes.data(), get_address_bits(address) | uint32_t(random_()) >> kProtectedPrefixLength);
+        store_big_u32(address.bytes.data(),
+                      get_address_bits(address) | uint32_t(random_()) >> kProtectedPrefixLength);
         const Prefix victim = make_prefix(address, length);
         const bool is_absent = !has_traffic(victim);
         const bool is_skipped = is_excluded(index, victim);
@@ -120,8 +122,9 @@ class PruningFixture {
   bool is_excluded(const DestinationIndex& index, const Prefix& victim) const {
     wire::Query query;
     *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{victim});
-    return index.check_scope(get_query_scope(query, {loop_.now()}).value()) ==
-           DestinationIndex::Verdict::kAbsent;
+    QueryScope scope = get_query_scope(query, {loop_.now()}).value();
+    scope.traffic_start = loop_.now() - kEvidenceWindow;
+    return index.check_scope(scope) == DestinationIndex::Verdict::kAbsent;
   }
 
   std::mt19937 random_{std::random_device()()};
@@ -147,7 +150,8 @@ Result<Report> run_pruning() {
     BIFROST_ASSIGN(entry["skipped"], fixture.measure_skipped_fractions(summary));
     summary = fixture.build_summary(0);
     entry["summary_bytes_of_all_destinations"] = summary.ByteSizeLong();
-    BIFROST_ASSIGN(entry["skipped_with_all_destinations"], fixture.measure_skipped_fractions(summary));
+    BIFROST_ASSIGN(entry["skipped_with_all_destinations"],
+                   fixture.measure_skipped_fractions(summary));
     for (wire::BucketSummary& bucket : *summary.mutable_buckets()) bucket.clear_network_slots();
     BIFROST_ASSIGN(entry["skipped_without_networks"], fixture.measure_skipped_fractions(summary));
   }

@@ -45,9 +45,9 @@ void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& destin
 #ifdef __x86_64__
 
 // The same code needs a quarter fewer instructions with MOVBE and BMI2.
-[[BIFROST_AVX2_TARGET, gnu::flatten]] void insert_slots_avx2(std::span<const DigestInput> inputs,
-                                                             DestinationBitmap& destinations,
-                                                             DestinationBitmap& networks, ProtectedDestinations& protected_destinations) {
+[[BIFROST_AVX2_TARGET, gnu::flatten]] void insert_slots_avx2(
+    std::span<const DigestInput> inputs, DestinationBitmap& destinations,
+    DestinationBitmap& networks, ProtectedDestinations& protected_destinations) {
   insert_slots(inputs, destinations, networks, protected_destinations);
 }
 
@@ -83,7 +83,8 @@ void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& destin
 
 // Reads `addresses` up to the next multiple of eight.
 template <__m512i (*kHash)(__m512i)>
-[[BIFROST_AVX512_TARGET]] inline void visit_slots(std::span<const uint64_t> addresses, const auto& visit) {
+[[BIFROST_AVX512_TARGET]] inline void visit_slots(std::span<const uint64_t> addresses,
+                                                  const auto& visit) {
   std::array<DestinationSlot, InputSet::kCapacity> slots;
   for (size_t index = 0; index < addresses.size(); index += 8) {
     _mm_storeu_si128(reinterpret_cast<__m128i_u*>(&slots[index]),
@@ -142,7 +143,8 @@ auto select_slot_inserter([[maybe_unused]] InstructionSet instruction_set) {
 }  // namespace
 
 void insert_destinations(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
-                         DestinationBitmap& networks, ProtectedDestinations& protected_destinations, InstructionSet instruction_set) {
+                         DestinationBitmap& networks, ProtectedDestinations& protected_destinations,
+                         InstructionSet instruction_set) {
   const bool is_saturated = destinations.is_saturated() && networks.is_saturated();
   if (inputs.empty() || (is_saturated && !protected_destinations.space)) return;
   select_slot_inserter(instruction_set)(inputs, destinations, networks, protected_destinations);

@@ -34,7 +34,7 @@ size_t get_closed_bucket_bytes(const Bucket& bucket) {
   return sizeof(Bucket) + bucket.get_filter_size_bytes() +
          (bucket.destinations ? bucket.destinations->get_size_bytes() : 0) +
          (bucket.networks ? bucket.networks->get_size_bytes() : 0) +
-(bucket.protected_destinations ? bucket.protected_destinations->get_size_bytes() : 0);
+         (bucket.protected_destinations ? bucket.protected_destinations->get_size_bytes() : 0);
 }
 
 struct DirectionState {
@@ -53,16 +53,19 @@ std::optional<std::vector<uint32_t>> list_networks(const Bucket& bucket) {
 }
 
 BucketDestinations list_destinations(const Bucket& bucket) {
-  return {bucket.info,
-          bucket.is_staged() ? get_destination_slots(bucket.areas) : bucket.destinations->get_slots(),
-          list_networks(bucket)};
+  return {
+      bucket.info,
+      bucket.is_staged() ? get_destination_slots(bucket.areas) : bucket.destinations->get_slots(),
+      list_networks(bucket)};
 }
 
 BucketDestinations list_protected_destinations(const Bucket& bucket) {
   std::vector<uint32_t> networks = *list_networks(bucket);
-  std::erase_if(networks, [&](uint32_t slot) { return !bucket.protected_space->has_network(slot); });
+  std::erase_if(networks,
+                [&](uint32_t slot) { return !bucket.protected_space->has_network(slot); });
   return {bucket.info,
-          bucket.is_staged() ? get_protected_slots(bucket.areas) : bucket.protected_destinations->get_slots(),
+          bucket.is_staged() ? get_protected_slots(bucket.areas)
+                             : bucket.protected_destinations->get_slots(),
           std::move(networks)};
 }
 
@@ -196,12 +199,14 @@ class DigestStoreImpl final : public DigestStore {
     disk_search_.push_request(std::move(request));
   }
 
-  std::vector<BucketDestinations> get_destinations(Direction direction, TimePoint start,
-                                                   TimePoint end, std::optional<uint64_t> protected_space_id) const override {
+  std::vector<BucketDestinations> get_destinations(
+      Direction direction, TimePoint start, TimePoint end,
+      std::optional<uint64_t> protected_space_id) const override {
     std::vector<BucketDestinations> result;
     visit_buckets(direction, [&](const Bucket& bucket) {
       if (!bucket.overlaps(start, end)) return;
-      const bool has_space = bucket.protected_space && bucket.protected_space->get_id() == protected_space_id;
+      const bool has_space =
+          bucket.protected_space && bucket.protected_space->get_id() == protected_space_id;
       result.push_back(has_space ? list_protected_destinations(bucket) : list_destinations(bucket));
     });
     return result;
@@ -293,7 +298,7 @@ class DigestStoreImpl final : public DigestStore {
     return {.info = {state.open_bucket_id, state.open_bucket_start, loop_.now()},
             .hash = state.open_bucket->get_hash(),
             .areas = state.open_bucket->get_areas(),
-.protected_space = state.open_bucket->get_protected_space()};
+            .protected_space = state.open_bucket->get_protected_space()};
   }
 
   // Visits the buckets that have packets, oldest first.
@@ -330,7 +335,7 @@ class DigestStoreImpl final : public DigestStore {
                        [this, &state, bucket](const SealedContents& contents) {
                          bucket->destinations = contents.destinations;
                          bucket->networks = contents.networks;
-bucket->protected_destinations = contents.protected_destinations;
+                         bucket->protected_destinations = contents.protected_destinations;
                          bucket->filter = contents.filter;
                          state.open_bucket->recycle_areas(std::exchange(bucket->areas, {}));
                          closed_bytes_bound_ += get_closed_bucket_bytes(*bucket);

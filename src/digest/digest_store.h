@@ -105,8 +105,9 @@ class DigestStore {
   // Lists the destinations of every bucket that overlaps [start, end] and has packets, whether it
   // is open, in memory, on disk or recovered. A bucket that was recorded with the space
   // `protected_space_id` lists only the destinations in it.
-  virtual std::vector<BucketDestinations> get_destinations(Direction direction, TimePoint start,
-                                                           TimePoint end, std::optional<uint64_t> protected_space_id) const = 0;
+  virtual std::vector<BucketDestinations> get_destinations(
+      Direction direction, TimePoint start, TimePoint end,
+      std::optional<uint64_t> protected_space_id) const = 0;
   // Applies from each direction's next bucket.
   virtual void set_protected_space(std::shared_ptr<const ProtectedSpace> space) = 0;
 

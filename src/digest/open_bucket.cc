@@ -25,7 +25,9 @@ size_t choose_partition_count(PacketRate link_rate) {
 
 // The state that the writers of one bucket share.
 struct OpenBucket::Generation {
-  explicit Generation(const KeyedHash& bucket_hash, std::shared_ptr<const ProtectedSpace> space = nullptr) : hash(bucket_hash), protected_space(std::move(space)) {}
+  explicit Generation(const KeyedHash& bucket_hash,
+                      std::shared_ptr<const ProtectedSpace> space = nullptr)
+      : hash(bucket_hash), protected_space(std::move(space)) {}
 
   const KeyedHash hash;
   const std::shared_ptr<const ProtectedSpace> protected_space;
@@ -106,8 +108,10 @@ StagingAreas OpenBucket::get_areas() const {
   return generation_->areas;
 }
 
-StagedPackets OpenBucket::take_packets(const KeyedHash& next_hash, std::shared_ptr<const ProtectedSpace> next_space) {
-  const auto closed = std::exchange(generation_, std::make_unique<Generation>(next_hash, std::move(next_space)));
+StagedPackets OpenBucket::take_packets(const KeyedHash& next_hash,
+                                       std::shared_ptr<const ProtectedSpace> next_space) {
+  const auto closed =
+      std::exchange(generation_, std::make_unique<Generation>(next_hash, std::move(next_space)));
   for (const auto& writer : writers_) writer->set_generation(*generation_);
   return {std::move(closed->areas), closed->packet_count, closed->dropped_count};
 }

@@ -38,7 +38,8 @@ class OpenBucket {
   StagingAreas get_areas() const;
 
   // Moves the writers to an empty bucket that uses `next_hash`, and returns what they had staged.
-  StagedPackets take_packets(const KeyedHash& next_hash, std::shared_ptr<const ProtectedSpace> next_space);
+  StagedPackets take_packets(const KeyedHash& next_hash,
+                             std::shared_ptr<const ProtectedSpace> next_space);
   // Takes back the areas of take_packets() once nothing reads them.
   void recycle_areas(StagingAreas areas);
 

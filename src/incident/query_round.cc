@@ -121,11 +121,10 @@ class QueryRound {
       const Duration hop_round_trip =
           has_remote_answer_ ? std::min(elapsed, kMaxHopRoundTrip) : kMaxHopRoundTrip;
       // Only a survey or a slow earlier round raises `min_overdue_delay_`.
-      const Duration overdue_delay =
-          std::max(min_overdue_delay_ > kMinOverdueDelay ? min_overdue_delay_ : 0s,
-                   kProbeFailureDelay + 2 * hop_round_trip +
-                       std::min(compute_overload_allowance(loop_.get_scheduling_delay()),
-                                kMinOverdueDelay));
+      const Duration overdue_delay = std::max(
+          min_overdue_delay_ > kMinOverdueDelay ? min_overdue_delay_ : 0s,
+          kProbeFailureDelay + 2 * hop_round_trip +
+              std::min(compute_overload_allowance(loop_.get_scheduling_delay()), kMinOverdueDelay));
       schedule_outcome(std::max({overdue_delay - elapsed, elapsed / 4, hop_round_trip}));
     } else if (awaited_members_.size() < member_count_ / 2) {
       schedule_outcome(std::max(min_overdue_delay_, elapsed));

@@ -72,8 +72,9 @@ void LookupPruner::request_summary() {
   request.set_start_age_ms(to_milliseconds(reference - start) + 1);
   request.set_protected_space_id(protected_space_id_);
   request.set_timeout_ms(to_milliseconds(kMaxInputWait));
-  auto on_done = [this, start, reference, space_id = protected_space_id_, waiters = std::exchange(waiters_, {})](
-                     const Result<wire::SummaryResponse>& summary) {
+  auto on_done = [this, start, reference, space_id = protected_space_id_,
+                  waiters =
+                      std::exchange(waiters_, {})](const Result<wire::SummaryResponse>& summary) {
     is_request_in_flight_ = false;
     if (summary && space_id == protected_space_id_) index_.add_summary(*summary, start, reference);
     for (const Waiter& waiter : waiters) {

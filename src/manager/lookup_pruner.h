@@ -40,7 +40,7 @@ class LookupPruner {
   LinkId link_;
   DestinationIndex index_;
   uint64_t protected_space_id_ = 0;  // Of the summaries in `index_`.
-  std::vector<Waiter> waiters_;  // For the next request.
+  std::vector<Waiter> waiters_;      // For the next request.
   bool is_request_in_flight_ = false;
   TimePoint last_request_time_ = TimePoint::min();
   TimePoint next_request_time_ = TimePoint::max();

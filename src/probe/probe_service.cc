@@ -207,7 +207,8 @@ Result<> ProbeService::handle_summary_request(const NodeId& manager,
   search_request.samples.set_window_before_ms(request.start_age_ms());
   return searcher_.start_search(
       std::move(search_request),
-      [this, manager, request_id = request.request_id(), space_id = request.protected_space_id()](const SearchResult& search) {
+      [this, manager, request_id = request.request_id(),
+       space_id = request.protected_space_id()](const SearchResult& search) {
         Envelope message;
         *message.mutable_summary_response() = encode_summary(search, store_, space_id);
         message.mutable_summary_response()->set_request_id(request_id);

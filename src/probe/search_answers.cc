@@ -79,14 +79,16 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
   return message;
 }
 
-wire::SummaryResponse encode_summary(const SearchResult& search, const DigestStore& store, uint64_t protected_space_id) {
+wire::SummaryResponse encode_summary(const SearchResult& search, const DigestStore& store,
+                                     uint64_t protected_space_id) {
   // A packet stamped at t is found for samples taken in [t - before, t + after].
   const Duration after = search.reference.error;
   const Duration before = after + search.samples.get_window_after();
   wire::SummaryResponse summary;
   for (const DirectionSearchResult& result : search.directions) {
-    for (const auto& [bucket, slots, network_slots] : store.get_destinations(
-             result.direction, search.get_window_start(0s), search.get_window_end(0s), protected_space_id)) {
+    for (const auto& [bucket, slots, network_slots] :
+         store.get_destinations(result.direction, search.get_window_start(0s),
+                                search.get_window_end(0s), protected_space_id)) {
       wire::BucketSummary& message = *summary.add_buckets();
       message.set_bucket_id(bucket.id);
       set_ages(bucket.start - before, bucket.end + after, search.reference.time, message);

@@ -11,7 +11,8 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
                                               bool includes_bucket_times);
 
 // `search` is the result of a request with `is_summary`.
-wire::SummaryResponse encode_summary(const SearchResult& search, const DigestStore& store, uint64_t protected_space_id);
+wire::SummaryResponse encode_summary(const SearchResult& search, const DigestStore& store,
+                                     uint64_t protected_space_id);
 
 // Keeps the samples that fit `filter` and lie in the evidence window that ends at the newest such
 // sample.

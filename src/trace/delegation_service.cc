@@ -35,7 +35,8 @@ DelegationService::DelegationService(EventLoop& loop, Transport& transport, Rost
                                      const Signer& signer, DelegationLimits limits)
     : signer_(signer),
       limits_(limits),
-      context_{loop, transport, std::make_shared<RoutingGraph>(roster.get()), limits.duplicates_first_rounds},
+      context_{loop, transport, std::make_shared<RoutingGraph>(roster.get()),
+               limits.duplicates_first_rounds},
       responder_(loop, roster, signer, context_.neighbors, transport.get_local_node().asn,
                  limits.admission) {
   roster.subscribe(

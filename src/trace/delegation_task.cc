@@ -50,7 +50,8 @@ wire::Envelope make_delegation(wire::Signed message, TimeEstimate reference) {
 }
 
 DelegationTask::DelegationTask(DelegationContext& context, const VerifiedRequest& request,
-                               wire::Envelope& envelope, RouteTree routes, uint32_t replica_offset, Callbacks callbacks)
+                               wire::Envelope& envelope, RouteTree routes, uint32_t replica_offset,
+                               Callbacks callbacks)
     : context_(context),
       graph_(context.graph),
       request_(request),

@@ -38,7 +38,8 @@ class DelegationTask {
   // `request` and `envelope`, which is from make_delegation(), outlive the task. Tasks may share
   // `envelope`, so that the signed request is not copied.
   DelegationTask(DelegationContext& context, const VerifiedRequest& request,
-                 wire::Envelope& envelope, RouteTree routes, uint32_t replica_offset, Callbacks callbacks);
+                 wire::Envelope& envelope, RouteTree routes, uint32_t replica_offset,
+                 Callbacks callbacks);
   DelegationTask(const DelegationTask&) = delete;
   DelegationTask& operator=(const DelegationTask&) = delete;
   ~DelegationTask();

@@ -107,7 +107,9 @@ void RequestRouter::start_task(Paths paths, uint32_t replica_offset) {
         context_.failed_hops.add_report(hop);
         schedule_update();
       }};
-  tasks_.emplace_back(context_, request_, envelope_, std::move(routes), replica_offset, std::move(callbacks))
+  tasks_
+      .emplace_back(context_, request_, envelope_, std::move(routes), replica_offset,
+                    std::move(callbacks))
       .start(asns);
 }
 

@@ -1,9 +1,9 @@
-#include "digest/protected_space.h"
 #include "digest/digest_store.h"
 
 #include <atomic>
 #include <thread>
 
+#include "digest/protected_space.h"
 #include "packet/network_slot.h"
 #include "tests/unit/digest/store_fixture.h"
 

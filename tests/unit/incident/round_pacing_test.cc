@@ -226,14 +226,14 @@ TEST_F(RoundPacingTest, OwnAnswerDoesNotMeasureHop) {
 }
 
 TEST_F(RoundPacingTest, MemberThatAwaitsFailedProbeIsAwaited) {
-  set_latencies([](uint32_t asn) { return asn < 3 ? 100ms : 1150ms; });
+  set_latencies([](uint32_t asn) { return asn < 3 ? 100ms : 350ms; });
   EXPECT_THAT(run_small_round(2s), testing::ElementsAre(0));
 }
 
 TEST_F(RoundPacingTest, RecoveredMemberIsAwaitedAgain) {
   RoundSender sender(loop_, *this, *roster_, Asn{1});
   sender.inherit_state({}, {{Asn{2}, MemberFailure{.asn = Asn{2}}}});
-  set_latencies([](uint32_t asn) { return asn == 2 ? 500ms : 50ms; });
+  set_latencies([](uint32_t asn) { return asn == 2 ? 250ms : 50ms; });
   sender.send_status_query({.filters = {{}}, .members = {Asn{1}}},
                            [](const RoundOutcome& /*outcome*/) {});
   loop_.run_for(1s);

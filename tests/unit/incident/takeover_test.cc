@@ -148,18 +148,18 @@ TEST_P(RepeatedAlertTest, SlowReplicationCausesNoSecondFirstRound) {
   add_flow(kFromC, 2000);
   run_for(3s);
   const TimePoint replication_time = loop_.now() + 200ms;
-  // Member d's silence keeps the first round open until after the merge.
+  std::set<NodeId> origins;
   network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (message.delegation().upstream_asns_size() == 1) origins.insert(sender);
     return sender.asn != get_asn('d') &&
            (!message.has_replica_sync() || loop_.now() > replication_time);
   });
-  const CounterWatcher rounds("incident_rounds_total");
   get_service(GetParam()).submit_alert(make_alert(), nullptr);
   run_for(100ms);
   get_service(1 - GetParam()).submit_alert(make_alert(), nullptr);
   run_for(500ms);
   EXPECT_EQ(get_service().list_incidents().at(0).merged_ids.size(), 1);
-  EXPECT_EQ(rounds.get_increase(), 1);
+  EXPECT_EQ(origins.size(), 1);
   run_for(600ms);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }

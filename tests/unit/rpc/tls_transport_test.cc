@@ -41,7 +41,9 @@ TEST_F(TlsTransportTest, CoalescesMessagesOfOneIterationIntoOneWrite) {
 
 TEST_F(TlsTransportTest, PingAgesUntilThePeerReplies) {
   ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
-  const auto get_ping_age = [&] { return acceptor_.transport->get_peer_status(kManagerA)->ping_age; };
+  const auto get_ping_age = [&] {
+    return acceptor_.transport->get_peer_status(kManagerA)->ping_age;
+  };
   const double initial_write_count = metrics_.writes.Value();
   for (int index = 0; index < 100; ++index) acceptor_.transport->send_ping(kManagerA);
   EXPECT_EQ(metrics_.writes.Value() - initial_write_count, 1);

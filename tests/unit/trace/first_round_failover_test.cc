@@ -27,7 +27,8 @@ wire::Request make_large_query() {
   return request;
 }
 
-// Freezes the replicas of `frozen_asn` whose bits are set in `replica_mask`, and then sends a round.
+// Freezes the replicas of `frozen_asn` whose bits are set in `replica_mask`, and then sends a
+// round.
 RoundCost measure_round(bool is_duplicated, uint32_t frozen_asn, int replica_mask) {
   TestAlliance alliance(generate_edges(kFailoverMemberCount, 1), 2,
                         {.duplicates_first_rounds = is_duplicated});
