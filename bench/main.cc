@@ -1,6 +1,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "bench/alternatives/decision.h"
 #include "bench/alternatives/filters.h"
 #include "bench/clients/clients.h"
 #include "bench/data_plane.h"
@@ -31,6 +32,7 @@ int main(int argc, char** argv) {
   bifrost::bench::add_lookup_benchmark(app);
   bifrost::bench::add_pruning_benchmark(app);
   bifrost::bench::add_filters_benchmark(app);
+  bifrost::bench::add_decision_benchmark(app);
   bifrost::bench::add_rpc_benchmark(app);
   bifrost::bench::add_history_benchmark(app);
   return bifrost::run_command_line(app, argc, argv);
