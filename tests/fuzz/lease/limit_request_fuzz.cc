@@ -15,6 +15,7 @@ constexpr uint32_t kMatchCount = 48;
 wire::Query build_query() {
   const Prefix destination = parse_prefix("198.18.0.1").value();
   std::vector<Sample> samples;
+  samples.reserve(kSampleCount);
   for (uint32_t index = 0; index < kSampleCount; ++index) {
     samples.push_back(
         {build_digest_input({.destination = destination.address, .tcp_sequence = index})});
