@@ -48,13 +48,15 @@ class ClientChecker {
       if (part_layer == nullptr) continue;
       layer = part_layer;
       const Stream& stream = *part.stream;
-      // A client that gets a retransmission through is not lost.
+      // A client that gets a retransmission through is not lost. Behind a second rule, it may need
+      // more retransmissions than it sends, so what other links dropped does not count.
       const double count = stream.scheduled.sum_counts(from_s, to_s);
+      const double dropped_count = stream.drops[part.side_index].sum_counts(from_s, to_s);
+      double missing_count = count - stream.delivered.sum_counts(from_s, to_s) + dropped_count;
+      for (const CountSeries& drops : stream.drops) missing_count -= drops.sum_counts(from_s, to_s);
       sent_count += count;
-      lost_count +=
-          std::clamp(count - stream.delivered.sum_counts(from_s, to_s), 0.0,
-                     std::max(0.0, stream.drops[part.side_index].sum_counts(from_s, to_s)));
-    }
+      lost_count += std::clamp(missing_count, 0.0, dropped_count);
+}
     const double max_count = kMaxClientLoss * sent_count;
     if (lost_count <= max_count + compute_counting_error(max_count)) return;
     add_violation(

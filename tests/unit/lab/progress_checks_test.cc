@@ -316,6 +316,16 @@ TEST_F(ReportTest, DetectsAMissedEntryThatStartsAfterTheAlert) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
+TEST_F(ReportTest, FloodThatChangesItsHeadersHasANewDeadline) {
+  scenario_["flows"][0].update({{"source_port", 7}, {"stop_s", 20}});
+  events_["rule"]["pattern"] = {{"ttls", {1, 128}}};
+  add_flow(45000, kMainPath).update({{"attack", true}, {"start_s", 20}, {"headers", {{"ttl", 250}}}});
+  scenario_["duration_s"] = 60;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["duration_s"] = 68;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
+}
+
 TEST_F(ReportTest, OnlyALinkWithClientsMayPassWhatTheVictimServes) {
   add_flow(10, {"a-edge", "a-victim"});
   events_["rule"]["rate_pps"] = 5000;
