@@ -56,7 +56,7 @@ class ClientChecker {
       for (const CountSeries& drops : stream.drops) missing_count -= drops.sum_counts(from_s, to_s);
       sent_count += count;
       lost_count += std::clamp(missing_count, 0.0, dropped_count);
-}
+    }
     const double max_count = kMaxClientLoss * sent_count;
     if (lost_count <= max_count + compute_counting_error(max_count)) return;
     add_violation(

@@ -18,8 +18,8 @@ double find_evidence_start(const GroundTruth& truth, double time_s) {
   return time_s - kFloodlessSeconds - (may_be_delayed ? kOrderSeconds : kRecoverySeconds);
 }
 
-// True if a flood that leaves a network on `side` has passed a probe whose mirror was late, which P2
-// assumes away. The probes then disagree on a packet's time, so that it seems to enter unprobed.
+// True if a flood that leaves a network on `side` has passed a probe whose mirror was late, which
+// P2 assumes away. The probes then disagree on a packet's time, so that it seems to enter unprobed.
 bool has_late_mirror(const GroundTruth& truth, const LinkSide& side, const TrafficFilter& filter,
                      double from_s, double to_s) {
   return side.direction == "out" &&

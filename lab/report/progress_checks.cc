@@ -215,7 +215,8 @@ class ProgressChecker {
     if (due_times.empty()) return;
     CountSeries passed_counts = offered_counts_;
     passed_counts.add_series(sum_drops(entry_.floods), -1);
-    TimeSet times = (limited_times_ & find_reachable_times(truth_.get_faults()) & order_times_ &
+    TimeSet times =
+        (limited_times_ & find_reachable_times(truth_.get_faults()) & order_times_ &
          make_time_set(due_times.begin()->lower(), truth_.get_traffic().get_counted_end())) -
         full_table_times_ - revoked_times_;
     // A further flood may have other headers than the rules, and has a deadline of its own.
@@ -225,7 +226,7 @@ class ProgressChecker {
         times -= make_time_set(start_s, start_s + scenario_.limit_deadline_s);
       }
     }
-for (const auto& part : times) {
+    for (const auto& part : times) {
       for (double from_s = std::ceil(part.lower()) + 1; from_s + kEvidenceSeconds <= part.upper();
            from_s += kEvidenceSeconds / 2) {
         const double to_s = from_s + kEvidenceSeconds;

@@ -319,7 +319,8 @@ TEST_F(ReportTest, DetectsAMissedEntryThatStartsAfterTheAlert) {
 TEST_F(ReportTest, FloodThatChangesItsHeadersHasANewDeadline) {
   scenario_["flows"][0].update({{"source_port", 7}, {"stop_s", 20}});
   events_["rule"]["pattern"] = {{"ttls", {1, 128}}};
-  add_flow(45000, kMainPath).update({{"attack", true}, {"start_s", 20}, {"headers", {{"ttl", 250}}}});
+  add_flow(45000, kMainPath)
+      .update({{"attack", true}, {"start_s", 20}, {"headers", {{"ttl", 250}}}});
   scenario_["duration_s"] = 60;
   EXPECT_THAT(list_broken_promises(), IsEmpty());
   scenario_["duration_s"] = 68;
