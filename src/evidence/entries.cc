@@ -80,10 +80,10 @@ double bound_own_pps(const RoundResult& round, const DirectedLink& link) {
   return std::max(0.0, own_pps);
 }
 
-std::map<DirectedLink, Transit> measure_transit(const EvidenceWindow& window) {
+std::map<DirectedLink, double> measure_own_fractions(const EvidenceWindow& window) {
   struct Counts {
     size_t matched_count = 0;
-    boost::unordered_flat_map<const DirectedLink*, size_t> transit_counts;  // By first entry.
+    size_t transit_count = 0;
   };
   std::map<DirectedLink, Counts> counts;
   for (const Round& round : window.get_rounds()) {
@@ -94,60 +94,43 @@ std::map<DirectedLink, Transit> measure_transit(const EvidenceWindow& window) {
     }
     for (const MemberObservation& member : round.result->get_members() | std::views::values) {
       for (const LinkObservation& link : member.links) {
-        if (link.matched_samples.empty()) continue;
+        if ((link.is_edge() && link.is_inbound()) || link.matched_samples.empty()) continue;
         Counts& link_counts = counts[link.link];
         link_counts.matched_count += link.matched_samples.size();
-        for (const uint32_t sample : link.matched_samples)
-          ++link_counts.transit_counts[first_links[sample]];
+        link_counts.transit_count +=
+            std::ranges::count_if(link.matched_samples, [&](uint32_t sample) {
+              return first_links[sample] != nullptr && *first_links[sample] != link.link;
+            });
       }
     }
   }
-  std::map<DirectedLink, Transit> links;
+  std::map<DirectedLink, double> fractions;
   for (const auto& [link, link_counts] : counts) {
     if (link_counts.matched_count < kMinGroupSampleCount) continue;
-    Transit& transit = links[link];
-    size_t own_count = link_counts.matched_count;
-    for (const auto& [first_link, count] : link_counts.transit_counts) {
-      if (first_link == nullptr || *first_link == link) continue;
-      own_count -= count;
-      if (count > 1) transit.first_entries.insert(*first_link);  // One may be a false match.
-    }
-    transit.own_fraction =
-        static_cast<double>(own_count) / static_cast<double>(link_counts.matched_count);
+    fractions[link] = 1 - static_cast<double>(link_counts.transit_count) /
+                              static_cast<double>(link_counts.matched_count);
   }
-  return links;
+  return fractions;
 }
 
-// The interval in which the window knows handshakes, and the part of its SYNs that have one.
+// The interval in which the window knows the SYNs' handshakes.
 struct HandshakeCoverage {
   TimePoint start = TimePoint::max();
   TimePoint end = TimePoint::min();
-  double known_fraction = 0;
 
   explicit HandshakeCoverage(std::span<const WeightedSamples* const> batches) {
-    double known_count = 0;
     for (const WeightedSamples* batch : batches) {
       for (size_t index = 0; index < batch->samples.size(); ++index) {
         if (batch->details[index].handshake == Handshake::kUnknown) continue;
-        ++known_count;
         start = std::min(start, batch->samples[index].time);
         end = std::max(end, batch->samples[index].time);
       }
     }
-    if (known_count == 0) {
-      // The victim has stopped answering. Without that proof, a gap may hide the answers.
-      if (batches.empty() || batches.back()->unanswered_duration == Duration::zero()) return;
+    // The victim has stopped answering. Without that proof, a gap may hide the answers.
+    if (start > end && !batches.empty() && batches.back()->unanswered_duration > Duration::zero()) {
       end = batches.back()->unanswered_end;
       start = end - batches.back()->unanswered_duration;
-      known_fraction = 1;
-      return;
     }
-    double covered_count = 0;
-    for (const WeightedSamples* batch : batches) {
-      covered_count += static_cast<double>(std::ranges::count_if(
-          batch->samples, [&](const Sample& sample) { return covers(sample); }));
-    }
-    known_fraction = known_count / covered_count;
   }
 
   bool covers(const Sample& sample) const {
@@ -183,9 +166,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     if (!is_reentry)
       candidate.entry.own_traffic[*group_index].add_sample(detail.handshake,
                                                            detail.weight * pps_per_packet, 0);
-    if (handshakes.covers(samples.samples[index])) {
-      traffic.expected_handshake_count += handshakes.known_fraction;
-    }
+    if (handshakes.covers(samples.samples[index])) ++traffic.expected_handshake_count;
     group.samples.samples.push_back(samples.samples[index]);
     if (detail.handshake == Handshake::kIncomplete) {
       group.newest_incomplete_time =
@@ -205,6 +186,24 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   }
 }
 
+// Scales the counts of covered SYNs by the part that has a handshake on the links with answers.
+void scale_expected_handshakes(std::map<EntryKey, EntryCandidate>& candidates) {
+  double known_count = 0;
+  double covered_count = 0;
+  for (const EntryCandidate& candidate : candidates | std::views::values) {
+    for (const LinkTraffic& traffic : candidate.entry.traffic) {
+      if (traffic.complete_count + traffic.incomplete_count == 0) continue;
+      known_count += traffic.complete_count + traffic.incomplete_count;
+      covered_count += traffic.expected_handshake_count;
+    }
+  }
+  if (covered_count == 0) return;
+  for (EntryCandidate& candidate : candidates | std::views::values) {
+    for (LinkTraffic& traffic : candidate.entry.traffic)
+      traffic.expected_handshake_count *= known_count / covered_count;
+  }
+}
+
 }  // namespace
 
 FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,
@@ -215,7 +214,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
   const double pps_per_packet = get_pps_per_packet(batches);
   const HandshakeCoverage handshakes(batches);
   FoundEntries found{.totals = std::vector<LinkTraffic>(groups.size()),
-                     .transit = measure_transit(window)};
+                     .own_fractions = measure_own_fractions(window)};
   std::map<EntryKey, EntryCandidate> candidates;
   double total_weight = 0;
   for (const Round& round : rounds) {
@@ -250,6 +249,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     }
   }
 
+  scale_expected_handshakes(candidates);
   const LinkConfirmer confirmer(window, test);
   for (auto& [key, candidate] : candidates) {
     const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
@@ -261,6 +261,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     entry.delivered_pps = candidate.weight * pps_per_packet;
     entry.max_own_pps = bound_own_pps(*rounds.back().result, key.link);
     sum_vector_traffic(groups, entry.traffic);
+    sum_vector_traffic(groups, entry.own_traffic);
   }
   return found;
 }

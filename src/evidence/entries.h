@@ -37,16 +37,12 @@ struct ConfirmedEntry {
   std::vector<GroupEvidence> groups;
 };
 
-// The packets on a link that entered the alliance on another one.
-struct Transit {
-  double own_fraction = 1;  // The link's other packets.
-  std::set<DirectedLink> first_entries;
-};
-
 struct FoundEntries {
   std::vector<ConfirmedEntry> entries;
-  std::vector<LinkTraffic> totals;          // By group, of all samples.
-  std::map<DirectedLink, Transit> transit;  // For each link with enough matches.
+  std::vector<LinkTraffic> totals;  // By group, of all samples.
+  // For each outbound or member link with enough matches: the part of them that did not enter the
+  // alliance on another link.
+  std::map<DirectedLink, double> own_fractions;
 };
 
 FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,

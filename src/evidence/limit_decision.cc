@@ -136,7 +136,8 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
                                 : share_pps;
   LimitDecision rule{.filter = group.plain_filter,
                      .rate_pps = std::max(allowance_pps + share_pps, served_pps),
-                     .flood_threshold_pps = allowance_pps + share_pps};
+                     .flood_threshold_pps = allowance_pps + share_pps,
+                     .awaits_labels = !knows_clients && uses_handshakes(traffic, group)};
   if (group.plain_filter.vector != wire::VECTOR_TCP_SYN) return rule;
   if (layers.has_verified_class && !group.forges_verified_sources)
     rule.verified_pps = 2 * client_pps;
@@ -149,7 +150,7 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
     // A flood that counts cannot show must remain visible in the handshakes.
     const bool is_counted = std::max(traffic.offered_pps, traffic.delivered_pps) >
                             kMinCountedFloodFactor * client_pps + share_pps;
-    rule.rate_pps = (is_counted ? 0 : client_pps) + share_pps;
+    rule.rate_pps = (is_counted ? 0 : allowance_pps) + share_pps;
     rule.flood_threshold_pps += client_pps;
   }
   return rule;

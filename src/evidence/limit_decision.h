@@ -69,6 +69,8 @@ struct LimitDecision {
   double verified_pps = 0;
   double retransmitted_pps = 0;
   double flood_threshold_pps = 0;  // A higher count of the rule's match shows that the flood lasts.
+  bool awaits_labels =
+      false;  // Its handshakes are not known yet, so the rule rests on the ceiling.
 
   bool is_flood() const { return verdict == wire::VERDICT_FLOOD; }
   bool has_classes() const { return verified_pps > 0 || retransmitted_pps > 0; }

@@ -131,26 +131,11 @@ class LimitPlanner {
   double get_own_fraction(const DirectedLink& link) const {
     std::optional<double> fraction;
     for (const SampleStream* stream : input_.streams) {
-      const auto found = stream->found.transit.find(link);
-      if (found == stream->found.transit.end()) continue;
-      fraction = std::max(fraction.value_or(0), found->second.own_fraction);
+      const auto found = stream->found.own_fractions.find(link);
+      if (found == stream->found.own_fractions.end()) continue;
+      fraction = std::max(fraction.value_or(0), found->second);
     }
     return fraction.value_or(1);
-  }
-
-  // A rule upstream passes only a client's retransmission, which this link would take for a first
-  // SYN.
-  bool follows_retransmitted_class(const DirectedLink& link) const {
-    const std::map<DirectedLink, Transit>& transit = input_.streams.front()->found.transit;
-    const auto found = transit.find(link);
-    return found != transit.end() &&
-           std::ranges::any_of(found->second.first_entries, [&](const DirectedLink& first) {
-             return std::ranges::any_of(
-                 input_.leases.find_link_leases(first), [](const auto& element) {
-                   return element.second.is_in_force() &&
-                          element.second.requested.classes().retransmitted_pps() > 0;
-                 });
-           });
   }
 
   // FlowSpec counts IP options in a packet's length, so a flood can evade a rule with a length.
@@ -183,7 +168,6 @@ class LimitPlanner {
     if (group.is_signature && is_evaded(link, group, judgement.traffic)) {
       layers.has_signature = false;
     }
-    if (follows_retransmitted_class(link)) layers.has_retransmitted_class = false;
     judgement.decision = decide_limit(judgement.traffic, group, input_.figures, layers);
     return judgement;
   }
@@ -400,9 +384,11 @@ class LimitPlanner {
       count = judgement->count;
       threshold_pps = judgement->decision.flood_threshold_pps;
     }
-    // Without a count, the link's share of the flood is unknown, and without samples its transit.
-    if (!count || (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement())))
+    // The rule stays as it is while its link's share of the flood, transit or clients are unknown.
+    if (!count || (judgement && judgement->decision.awaits_labels) ||
+        (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {
       desired.limit = lease.requested;
+    }
     TimePoint& flood_time = desired.flood_time;
     flood_time = std::max(flood_time, lease.flood_time);
     if (!count) {

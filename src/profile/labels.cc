@@ -148,7 +148,7 @@ class VectorLabeller {
 
   // The SYNs that are not shown to be forged, as a multiple of the usual ones.
   double estimate_client_growth() const {
-    if (plain_.filter.vector != wire::VECTOR_TCP_SYN || !input_.has_rates) return 1;
+    if (plain_.filter.vector != wire::VECTOR_TCP_SYN || !input_.has_rates) return 0;
     const auto incomplete_count =
         static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
     const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
@@ -161,6 +161,7 @@ class VectorLabeller {
     if (plain_.filter.vector == wire::VECTOR_TCP_ACK ||
         plain_.filter.vector == wire::VECTOR_TCP_RST) {
       client_growth_ = std::max(client_growth_, growth);
+      follows_clients_ |= growth > 0;
     }
   }
 
@@ -182,7 +183,9 @@ class VectorLabeller {
     TrafficGroup group = plain_;
     // An alert that names the vector is itself the sign that the vector floods.
     const bool is_named = input_.filter.vector != wire::VECTOR_ANY;
-    const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor : kMinRiseCeilingFactor;
+    const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor
+                                  : follows_clients_ ? 1
+                                                     : kMinRiseCeilingFactor;
     if (input_.has_rates && plain_.ceiling_pps) {
       group.is_outside_flood =
           (has_labelled_flood || !is_named) &&
@@ -258,6 +261,7 @@ class VectorLabeller {
   std::vector<TrafficGroup> signatures_;
   double dropped_pps_ = 0;
   double client_growth_ = 1;
+  bool follows_clients_ = false;
 };
 
 // Returns a labeller for each vector that has samples or a limit, in the order of kVectorOrder.

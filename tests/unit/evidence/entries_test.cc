@@ -149,7 +149,7 @@ TEST_F(EntriesTest, OutboundLinkHasOnlyTheRateOfItsOwnSamples) {
   EXPECT_EQ(entry.key.link.id.value, "outbound");
   EXPECT_EQ(entry.delivered_pps, 100);
   EXPECT_EQ(entry.max_own_pps, 50);
-  EXPECT_NEAR(found.transit.at(entry.key.link).own_fraction, 0.1, 1e-9);
+  EXPECT_NEAR(found.own_fractions.at(entry.key.link), 0.1, 1e-9);
 }
 
 TEST(RoundResultTest, BoundsTheTrialsOfAnAnswerWithManyLinks) {
