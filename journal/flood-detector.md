@@ -35,6 +35,7 @@ is now the peak behind the ceiling, and the packets decide where they can.
 | Many sources for `udp` | Rejected: so has a crowd of QUIC or game clients |
 | Many sources on one source port that the profile lacks | Chosen. A flood with random source ports still needs a threshold that names `udp` |
 | Half of the handshakes incomplete, at once | Rejected: after 250 ms, a distant crowd looks like that. Half counts after 2 s, and 90% at once |
+| No alert while most handshakes complete | Rejected: a flood on a closed port has no handshakes, and the clients' hid it. A signature without answers now alerts |
 | A check every 25 ms | Rejected: wakeups are most of an idle probe's cost. The recorder wakes the detector when a slice has twice its usual packets |
 
 Five public captures (L.F. Haaijer, DDoS Packet Capture Collection, 2022), replayed in simulated time at 45,000

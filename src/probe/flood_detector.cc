@@ -147,13 +147,16 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
       measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s);
   if (!has_lasted && current_rate < rate * 0.5) return std::nullopt;
 
+  HandshakeEvidence handshakes = HandshakeEvidence::kNone;
   if (filter.vector == wire::VECTOR_TCP_SYN) {
-    const HandshakeEvidence handshakes = evidence_.judge_handshakes(filter);
+    handshakes = evidence_.judge_handshakes(filter);
     if (handshakes == HandshakeEvidence::kNearlyAllIncomplete ||
         (handshakes == HandshakeEvidence::kMostlyIncomplete && has_lasted)) {
       return "handshakes_incomplete";
     }
-    if (handshakes != HandshakeEvidence::kNone) return std::nullopt;
+    if (!has_lasted && evidence_.awaits_handshakes(filter, newest.back().end - age)) {
+      return std::nullopt;
+    }
   }
   if (min_increase_factor_ > 0) {
     const std::optional<PacketRate> peak = evidence_.find_normal_peak(filter);
@@ -166,7 +169,7 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
     if (evidence_.has_reflection(filter, start, checks_dns)) return "reflection";
     return std::nullopt;
   }
-  if (has_lasted) return "rate";
+  if (has_lasted && handshakes == HandshakeEvidence::kNone) return "rate";
   if (evidence_.has_signature(filter, start, rate)) return "signature";
   return std::nullopt;
 }

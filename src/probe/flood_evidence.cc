@@ -77,6 +77,11 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
                             : HandshakeEvidence::kMostlyIncomplete;
 }
 
+bool FloodEvidence::awaits_handshakes(const TrafficFilter& filter, TimePoint time) const {
+  return profiles_.get_table(direction_).are_answers_visible(filter.destination) &&
+         sampler_.get_handshakes().get_tracker(direction_).get_known_through() < time;
+}
+
 bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start,
                                    bool excludes_dns) const {
   const std::vector<ObservedPacket> packets = draw_packets(filter, start);
@@ -97,19 +102,20 @@ bool FloodEvidence::has_signature(const TrafficFilter& filter, TimePoint start,
                                   PacketRate rate) const {
   NormalTraffic normal{.packets = draw_normal_packets(filter.destination)};
   const auto ceilings = ceilings_.get_table(direction_).find_ceilings(filter.destination);
-  const bool awaits_handshakes =
-      filter.vector == wire::VECTOR_TCP_SYN &&
-      profiles_.get_table(direction_).are_answers_visible(filter.destination);
-  if (normal.packets.empty() || !ceilings || awaits_handshakes) return false;
+  if (normal.packets.empty() || !ceilings) return false;
   std::ranges::copy(*ceilings, normal.ceilings_pps.emplace().begin());
   std::vector<ObservedPacket> packets = draw_packets(filter, start);
   for (ObservedPacket& packet : packets) packet.weight_pps = rate.pps / double(packets.size());
   const std::vector<TrafficGroup> groups =
       label_samples({.filter = filter, .samples = packets, .normal = normal});
+  const HandshakeTracker& tracker = sampler_.get_handshakes().get_tracker(direction_);
   return std::ranges::any_of(groups, [&](const TrafficGroup& group) {
     // A crowd may come from a few new prefixes.
-    return group.is_signature && group.filter.pattern.sources.empty() &&
-           count_sources(packets, group.filter) >= kMinFloodSourceCount;
+    if (!group.is_signature || !group.filter.pattern.sources.empty()) return false;
+    bool is_answered = false;
+    tracker.visit_joined_syns(
+        [&](const RetainedSample& syn) { is_answered |= syn.matches(group.filter); });
+    return !is_answered && count_sources(packets, group.filter) >= kMinFloodSourceCount;
   });
 }
 

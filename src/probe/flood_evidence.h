@@ -29,12 +29,14 @@ class FloodEvidence {
   // The peak second that the ceiling stands for. Returns nullopt if that is unknown.
   std::optional<PacketRate> find_normal_peak(const TrafficFilter& filter) const;
   HandshakeEvidence judge_handshakes(const TrafficFilter& filter) const;
+  // True if the destination answers SYNs, and the outcomes of those at `time` are not known yet.
+  bool awaits_handshakes(const TrafficFilter& filter, TimePoint time) const;
 
   // These two judge the packets that arrived after `start`.
   // True if many sources send from one port that normal traffic rarely has, other than DNS's if
   // `excludes_dns`.
   bool has_reflection(const TrafficFilter& filter, TimePoint start, bool excludes_dns) const;
-  // True if many sources send packets of a flood signature.
+  // True if many sources send packets of a flood signature, and none of those is an answered SYN.
   bool has_signature(const TrafficFilter& filter, TimePoint start, PacketRate rate) const;
 
  private:

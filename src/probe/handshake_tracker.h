@@ -50,6 +50,10 @@ class HandshakeTracker {
       if (start < time && time <= end && is_known(handshake)) visit(handshake.syn);
     }
   }
+  // The same for those of the last kLifetime, whether or not their outcome is known.
+  void visit_joined_syns(const auto& visit) const {
+    for (const JoinedSyn& handshake : recent_) visit(handshake.syn);
+  }
   // The outcomes of later SYNs are not known yet.
   TimePoint get_known_through() const { return settled_through_ - timeout_; }
   // Returns the part of [start, end] whose outcomes are known and retained.

@@ -250,6 +250,7 @@ void ProfileTable::limit_samples() {
 void ProfileTable::limit_sources() {
   if (source_count_ <= kMaxSourceCount) return;
   std::vector<size_t> counts;
+  counts.reserve(hosts_.size());
   for (const auto& [address, host] : hosts_) counts.push_back(host.source_counts.size());
   const size_t share = find_fair_share(counts, kMaxSourceCount / 2);
   source_count_ = 0;
@@ -293,6 +294,7 @@ std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination
     }
   }
   std::vector<size_t> counts;
+  counts.reserve(strata.size());
   for (const auto& [mask, stratum] : strata) counts.push_back(stratum.size());
   const size_t share = std::max<size_t>(find_fair_share(counts, max_count), 1);
 

@@ -147,6 +147,39 @@ TEST_F(FloodDetectorTest, IgnoresACrowdWithoutVisibleAnswersForTwoSeconds) {
   EXPECT_GE(wait_for_alert(), 2s);
 }
 
+TEST_F(FloodDetectorTest, SignatureDecidesOnceTheVictimHasNotAnswered) {
+  Flow clients = make_clients(10);
+  clients.source_count = 1 << 20;
+  add_flow(clients);
+  restart_and_learn();
+  Flow flood{.spec = make_spec(kVictim), .pps = 45'000, .source_count = 1 << 20};
+  flood.spec.tcp_window = 512;
+  add_flow(flood);
+  const Duration delay = wait_for_alert();
+  EXPECT_GE(delay, 250ms);
+  EXPECT_LE(delay, 350ms);
+}
+
+TEST_F(FloodDetectorTest, CompletedHandshakesOfClientsDoNotHideAnUnansweredFlood) {
+  add_flow(make_clients(200));
+  restart_and_learn();
+  Flow flood{.spec = make_spec(kVictim), .pps = 45'000, .source_count = 1 << 20};
+  flood.spec.destination_port = 81;
+  add_flow(flood);
+  EXPECT_LE(wait_for_alert(), 350ms);
+}
+
+TEST_F(FloodDetectorTest, IgnoresACrowdWithANewHeaderValue) {
+  add_flow(make_clients(200));
+  restart_and_learn();
+  Flow crowd = make_clients(45'000);
+  crowd.source_count = 1 << 20;
+  crowd.answered_share = 0.1;
+  crowd.spec.tcp_window = 512;
+  add_flow(crowd);
+  EXPECT_EQ(wait_for_alert(), 10s);
+}
+
 TEST_F(FloodDetectorTest, ExplicitMinDurationAlsoDelaysALabelledFlood) {
   options_.detector.min_duration = 5s;
   restart_and_learn();
