@@ -52,3 +52,29 @@ standby takes over. The 1,000-network case was not repeated here.
 Those runs also paused after a slow round that was complete. In seed 1125379 the answers were late
 because a partition had just healed, and the pause cost the deadline. A driver now pauses only after it
 has lost answers; the lab runs were not repeated.
+
+## The resulting timing
+
+A round sends samples to every member, with a timeout of 3 s. It is evaluated when all answers have
+arrived, or earlier without the missing ones, and again within 0.5 s of each later answer. With 100
+members or more, the timeout and the 1 s below are 1 s longer. Answers are still accepted for 10 ms per
+member, up to 10 s, and the evaluation waits while they keep arriving.
+
+| Missing members | Evaluation |
+|---|---|
+| Only those that missed the previous round or have no route | After half as long again as the others took |
+| At most two, or a tenth | 1 s and two hops after the start, and at least one hop after the latest answer. A hop is the time that this answer took, up to 0.5 s, and 0.5 s until another member has answered |
+| Fewer than half | After 1 s without an answer, or as long as the round had taken |
+
+A round is *slow* if a quarter of its responses, and at least two, are `busy` or take over half of the
+usual timeout. Members that never respond do not count, so an outage delays no round.
+
+| After a slow round | Value |
+|---|---|
+| Timeout of queries and orders | Three times the last answer's latency, up to 10 s |
+| Next round | Only after this one has ended |
+| If members timed out or were busy | A random delay of up to the round's duration follows, doubling each time to at most 4 durations or 20 s. The next query sends the same samples to only those members, if the round is under 30 s old |
+| Takeover by another replica for missing answers | None, because it would add load |
+
+The first new round that is not slow restores the usual timeouts. A manager that is short of CPU time
+also spaces its rounds and delays takeovers by its [overload allowance](overload.md).
