@@ -60,9 +60,13 @@ all in which a predicate that does not use the checker's conditions says that it
 
 | Mutant | Matters if | Schedules |
 |---|---|---|
-| `installs-nothing` | A rule removed most of an answered SYN flood for 30 s | 135 |
+| `installs-nothing` | A rule removed most of an answered SYN flood for 30 s | 138 |
 | `limits-every-link` | Alerted traffic crosses a second probe | 186 |
 | `limits-every-entry` | Only completing clients enter on some link | 91 |
-| `never-withdraws` | Every rule was withdrawn 16 s before the end | 53 |
+| `never-withdraws` | Every rule was withdrawn 16 s before the end | 54 |
 
 For `installs-nothing`, an unchecked deadline counts as a failure.
+
+Seventeen scenarios were known to go wrong on the onset rule, and the former checker passed several. In the
+simulation, this one fails all of them on that rule. Checking a history takes no measurable time beside
+reading it: 0.09 s for both on 6,710 events.
