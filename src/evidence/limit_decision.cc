@@ -102,11 +102,8 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
 LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
                           const FloodFigures& figures, const RuleLayers& layers) {
   const double ceiling_pps = get_ceiling(traffic, group).value_or(0);
-  // The peak keeps a rule steady between pulses, but it may also be a backlog's.
-  const bool is_past_peak =
-      traffic.offered_pps > ceiling_pps && traffic.offered_pps < traffic.peak_pps / 4;
-  const double link_pps =
-      is_past_peak ? traffic.offered_pps : std::max(traffic.peak_pps, traffic.delivered_pps);
+  // The peak keeps a rule steady between pulses, and while XDP hides the flood from the probe.
+  const double link_pps = std::max(traffic.peak_pps, traffic.delivered_pps);
   const double flood_pps = std::max({figures.flood_pps, link_pps, kMinFloodPps});
   const double link_fraction = link_pps / flood_pps;
   const double share_pps =

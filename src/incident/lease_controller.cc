@@ -477,6 +477,10 @@ bool LeaseController::has_unenforced_limit(Asn asn, TimePoint time) const {
   });
 }
 
+bool LeaseController::enforces_all_limits(Asn asn) const {
+  return !find_member_leases(leases_, asn).empty() && !has_unenforced_limit(asn, TimePoint::max());
+}
+
 const wire::EnforcementReport& LeaseController::get_report(Asn asn) const {
   const auto member = members_.find(asn);
   return member == members_.end() ? wire::EnforcementReport::default_instance()

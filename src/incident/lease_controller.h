@@ -106,6 +106,8 @@ class LeaseController {
   const TrackedLease* find_enforced_lease(const LimitKey& key) const;
   // True if a limit at `asn` has been desired but not in force since `time`.
   bool has_unenforced_limit(Asn asn, TimePoint time) const;
+  // The member has at least one lease, and all are in force.
+  bool enforces_all_limits(Asn asn) const;
   bool allows_fallback(Asn asn) const { return get_report(asn).allows_fallback(); }
   bool shares_samples(Asn asn) const { return get_report(asn).shares_samples(); }
   const wire::RuleSupport& get_rule_support(const DirectedLink& link) const;

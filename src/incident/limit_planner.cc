@@ -318,6 +318,11 @@ class LimitPlanner {
     }
   }
 
+  void apply_operator_rate(const DirectedLink& link, wire::Limit& limit) const {
+    const LinkOverride* choice = find_override(link);
+    if (choice != nullptr && choice->has_rate_pps()) limit.set_rate_pps(choice->rate_pps());
+  }
+
   DesiredLimit build_limit(const LimitKey& key, const Judgement& judgement) const {
     DesiredLimit desired{.limit = build_wire_limit(key.link.id, key.link.direction,
                                                    judgement.decision, judgement.placement),
@@ -327,10 +332,7 @@ class LimitPlanner {
         judgement.placement == wire::PLACEMENT_REENTRY) {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
     }
-    if (const LinkOverride* choice = find_override(key.link);
-        choice != nullptr && choice->has_rate_pps()) {
-      desired.limit.set_rate_pps(choice->rate_pps());
-    }
+    apply_operator_rate(key.link, desired.limit);
     desired.count = input_.counts.find_count(key.link, key.rule, now_);
     desired.legitimate_loss =
         estimate_legitimate_loss(judgement.traffic, *judgement.group, key.rule, desired.limit);
@@ -373,6 +375,22 @@ class LimitPlanner {
                                                                                 : TimePoint::min();
   }
 
+  // The link's samples lead to entries of the next member, whose limits now remove the flood.
+  bool is_superseded_fallback(const DirectedLink& link, const TrackedLease& lease) const {
+    if (lease.requested.placement() != wire::PLACEMENT_FALLBACK) return false;
+    const std::optional<LinkCount> count =
+        input_.counts.find_count(link, input_.settings.filter, now_);
+    if (!count || count->offered_pps > count->peak_pps / 2) return false;
+    bool is_superseded = false;
+    for (const ConfirmedEntry& entry : input_.streams.front()->found.entries) {
+      if (entry.key.link != link) continue;
+      if (may_limit(entry)) return false;
+      is_superseded |= entry.key.kind == EntryKind::kAdjacent &&
+                       input_.leases.enforces_all_limits(entry.upstream_asn);
+    }
+    return is_superseded;
+  }
+
   void keep_limit(const LimitKey& key, const TrackedLease& lease) {
     const std::optional<Judgement> judgement = judge_lease(key, lease);
     DesiredLimit desired{.limit = lease.requested,
@@ -385,9 +403,13 @@ class LimitPlanner {
       threshold_pps = judgement->decision.flood_threshold_pps;
     }
     // The rule stays as it is while its link's share of the flood, transit or clients are unknown.
-    if (!count || (judgement && judgement->decision.awaits_labels) ||
+    const bool lacks_samples = judgement && judgement->evidence == nullptr &&
+                               !judgement->group->is_signature &&
+                               desired.limit.rate_pps() < lease.requested.rate_pps();
+    if (!count || lacks_samples || (judgement && judgement->decision.awaits_labels) ||
         (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {
       desired.limit = lease.requested;
+      apply_operator_rate(key.link, desired.limit);
     }
     TimePoint& flood_time = desired.flood_time;
     flood_time = std::max(flood_time, lease.flood_time);
@@ -399,6 +421,7 @@ class LimitPlanner {
     }
     const LinkOverride::Mode mode = get_mode(key.link);
     desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
+    if (!desired.is_manual && is_superseded_fallback(key.link, lease)) return;
     if (flood_time > now_ - kLimitHoldTime || mode == LinkOverride::MODE_PINNED ||
         (mode == LinkOverride::MODE_ORDERED && desired.get_peak_pps() > desired.limit.rate_pps())) {
       plan_.limits.insert_or_assign(key, std::move(desired));
