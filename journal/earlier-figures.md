@@ -1,0 +1,268 @@
+# Figures of releases 0.1.0 to 0.3.0
+
+These were measured before limits followed from labelled packets, and before probes kept handshakes, profiles and
+ceilings. They are the reference for later runs of the same commands. Current figures are in
+[docs/performance.md](../docs/performance.md).
+
+## From alert to limit (0.3.0)
+
+`bifrost-bench incident`, one run on a 32-core AMD EPYC VM. In 505 s it plays six labs
+of 40 networks and 600 probes with fresh seeds and a 20 ms round trip between neighbors. Each lab has
+ten waves of 20 concurrent floods with Zipf sizes, whose alerts arrive within 1 s. A time runs from
+sending the alert to the rule at the router of the last entry that carries 1% or more.
+
+| Measurement | Target | Result |
+|---|---|---|
+| Limited, p99 of 1,000 incidents | 1 s | 0.272 s (0.216 to 0.340 s by lab) |
+| Limited, p50 | 0.18 s: twice the floor plus 0.1 s | 0.156 s (0.150 to 0.173 s by lab) |
+| Named, p99, polled every 40 ms | | 0.228 s |
+| Limited with failing managers, p99 of one lab | 3 s | **Missed:** 5.90 s (p50 0.364 s) while tests shared the machine; 3.06 s (p50 0.292 s) for the same seed alone |
+| Innocent limits; reachable entries missed | 0 | 0; 0 |
+| Flood removed | 98% | 99.1% (worst incident 88%) |
+| Legitimate packets lost | | 8.4% |
+| Propagation floor, p50: one way to the farthest entry | | 0.04 s |
+| Protocol floor, p50: a round trip to the farthest member, then the order | | 0.12 s |
+
+In the lab with faults, a replica of four members on the floods' paths is killed or frozen during each
+wave's alerts. In every second wave one of them loses both replicas; the 88 entries that this made
+unreachable are not counted. `--alert-spread-s 0` sends a wave's alerts at the same instant.
+
+[baseline.md](baseline.md) compares the time to limit with the `baseline` tag.
+
+## Traces (0.1.0)
+
+`bifrost-bench trace --runs 1 --phase-s 4`, run three times on version 0.1.0 with fresh seeds, on an otherwise idle
+32-core AMD EPYC VM: 40 networks, 600 probes, 20 ms round trips, and 20 Zipf victims with twelve entries
+each. The clients share those cores, use `POST /v1/traces` and check every packet's path; none was
+wrong. Packets are traced faster than they are recorded, so some are traced more than once. No daemon
+caches by packet.
+
+| Recursion | Packets per upload | Samples/s, median (range) | Worst p99 | Calls per sample | Bytes per sample |
+|---|---|---|---|---|---|
+| Complete | 4,096 | 653,000 (640,100 to 668,500) | 0.46 s | 0.042 | 1,690 |
+| Following matches | 4,096 | 442,500 (442,400 to 445,000) | 0.68 s | 0.038 | 1,548 |
+| Following matches (classic) | 1 | 3,505 (3,140 to 3,759) | 0.45 s | 24.6 | 5,995 |
+| Complete, coalesced by the manager | 1 | 2,326 (2,287 to 2,420) | 0.48 s | 9.2 | 4,635 |
+
+The first row is 178 to 208 times the classic one in the same run (median 183). Send many packets in
+each upload. At this rate the busiest manager uses 0.37 to 0.47 cores and 34 to 40 MiB, and the busiest
+probe receives 79 to 87 Mbit/s. Up to 18 uploads per phase got `busy`.
+
+| Load | Range of the three runs |
+|---|---|
+| 5,000 samples/s in ten uploads a second, Zipf victims | Busiest manager 3.6 to 4.0% of a core; busiest probe 0.6 to 0.7 Mbit/s; p50 0.09 to 0.12 s, p99 0.16 to 0.29 s |
+| The same load, all at one manager | 2.6 to 3.2% of a core (target: under 5%); p50 0.24 s, p99 0.34 s, coalescing delay included |
+| Capacity of one manager, closed loop | 483,200 to 533,500 samples/s |
+| Ten times that capacity, open loop | Goodput 114 to 121% of the closed-loop rate; all other uploads get `busy`; p99 1.3 to 1.7 s; 226 to 228 MiB |
+
+[trace-throughput.md](trace-throughput.md) has the roofline and the profiles, and
+[trace-coalescing.md](trace-coalescing.md) covers the coalescing of small uploads.
+
+## Unusual traffic (0.2.0) and lookups (0.1.0)
+
+`bifrost-bench ingest`, Mpps per core on an idle Zen 3 VM, where plain IPv4 reached 89: the median of 3 runs, and their range.
+
+| Probe at 45 Mpps, on the Zen 3 | Mpps | Relative to plain IPv4 |
+|---|---|---|
+| A flood's first second | 88 (86–89) | 0.99 |
+| One packet, repeated | 132 (94–137) | 1.48 |
+| A million packets, repeated | 87 (68–89) | 0.98 |
+| Counting the flood for an incident | 86 (80–86) | 0.96 |
+| Also sampling it, at the victim | 78 (78–79) | 0.88 |
+| IPv6 | 72 (68–72) | 0.81 |
+| A random mix of IPv4, IPv6, VLAN and MPLS | 60 (60–61) | 0.68 |
+
+These figures require AVX2. Its parser handles Ethernet frames with at most one VLAN tag and one MPLS
+label, no IP options or extension headers, and at least 16 upper-layer bytes. Other frames, and
+counting with more than four watches, take slower general paths.
+
+`lookup` searches one direction's last 9 s, including a nearly full open bucket. Microseconds per
+call, on Zen 5:
+
+| Link rate | 1 sample | 100 samples | 5,000 samples | 5,000 toward a destination that the probe did not see |
+|---|---|---|---|---|
+| 50,000 pps | 5.4 | 73 | 780 | 0.3 |
+| 2 Mpps | 13 | 590 | 3,300 | 0.3 |
+| 45 Mpps | 92 | 1,500 | 16,000 | 1.3 |
+
+## Probe process (0.1.0)
+
+`bifrost-bench probe` starts a real probe, confined to four cores, in its most expensive role: it
+digests, samples and watches a SYN flood toward its own member, syncs its buckets to disk, and answers
+5,000 lookups a second over TLS. A run is lossless if the senders kept their rate, every packet was
+recorded and no answer was unknown. Measured on an otherwise idle 32-core AMD EPYC VM over loopback. No
+run answered "not seen" for a packet that was sent.
+
+| Input, rate and duration | Runs | Packets lost | Unknown answers | Cores used | Peak memory |
+|---|---|---|---|---|---|
+| pcap streams, 2 Mpps, 90 s | 1 | 0 | 0 | 0.57 | 390 MiB |
+| pcap streams, 30 Mpps, 30 s (`--mpps 30 45 --duration-s 30`) | 1 | 0 | 0 | 2.4 | 2.2 GiB |
+| pcap streams, 45 Mpps, 30 s | 1 | 0 | 0 | 2.9 | 3.2 GiB |
+
+In 0.4.0, with `--threads 14 --mpps 8 --duration-s 4`, AF_PACKET took 1.65 to 1.68 cores and pcap streams 1.50 to 1.66,
+in four lossless runs each. With AF_PACKET, the kernel fills the rings on the senders' cores, which are not counted.
+
+The 99th percentile of lookup latency was 19 to 20 ms at 30 and 45 Mpps, and 50 to 60 ms with
+AF_PACKET up to 8 Mpps. Four cores leave about one core of margin at 45 Mpps. Memory at that rate grows by about
+100 MiB a second for 75 s unless `memory_limit_bytes` is set.
+
+## Scale (0.2.0)
+
+AMD EPYC virtual machines with 8 cores, in three sites with round trips of 20, 130 and 150 ms: 15 hosts,
+or 72 for 1,000 networks. Hosts differ in speed by up to a factor of 2, and their traffic is tunneled.
+Networks are spread over the sites regardless of the topology. All alerts fall within 1 s, and each
+victim uploads up to 5,000 samples/s. An incident's time is that of its last reachable entry with 1% or
+more of the flood. One run per row; none missed such an entry, had an innocent limit or broke P1 to P5.
+
+| Networks, probes, incidents | Seed | Site cut off | Alert to limits, p50 | p99 | Target |
+|---|---|---|---|---|---|
+| 40, 600, 20 | 1 | | 0.68 s | 1.02 s | |
+| 200, 3,000, 20 | 1 | | 0.97 s | 1.48 s | |
+| 1,000, 15,000, 20 | 1 | | 1.12 s | 1.66 s | |
+| 1,000, 15,000, 100 | 1 | | 1.84 s | 2.40 s | 3 s |
+| The same | 4 | | 1.25 s | 1.79 s | 3 s |
+| The same, one flood with 300 entries | 2 | | 1.33 s | 1.90 s | 3 s |
+| 1,000, 15,000, 100; 2% of the managers killed or paused | 3 | Its managers, 1 s before the alerts | 1.21 s | 2.25 s | 5 s |
+| The same | 6 | Its managers, during the first rounds | 3.02 s | 3.76 s | 5 s |
+| The same | 7 | Its hosts, during the first rounds | 2.24 s | 4.03 s | 5 s |
+
+The last three rows cover the 47 to 58 incidents outside the lost site that have a reachable entry, so
+their p99 is the maximum. Managers are cut off by the lab's `partition` fault, and hosts by dropping
+their packets. The flood with 300 entries had lost 96% of its volume in the sixth second (target: 95%
+within 10 s).
+
+| Resource, over the 4.5 s that contain the first rounds | Target | No faults | Site cut off, seed 3 | Seeds 6 and 7 |
+|---|---|---|---|---|
+| Busiest manager | 2 cores | 0.30 to 0.35 | 0.37 | Up to 0.53 |
+| Largest manager, at any time | 1 GiB | 52 to 57 MiB | 53 MiB | Up to 143 MiB |
+| Most received by a probe | 10 Mbit/s | 6.1 to 8.1 | 7.8 | 8.0 and 9.4 |
+
+Seed 3 ran at commit `111ef76`. The other runs predate the [budget](../docs/queries.md) that
+bounds incidents' samples at 8.8 Mbit/s, and the overload allowance.
+
+```sh
+bifrost-lab generate --networks 1000 --probes 15000 --incidents 100 --min-flood-pps 5000 \
+  --samples-per-s 500000 --duration-s 25 --round-trip-ms 0 --seed 4
+```
+
+[lab.md](../docs/lab.md) has the commands.
+
+## Enforcement (0.1.0)
+
+Measured on a shared 32-core AMD EPYC VM, in at least two runs each, one of them confined to two
+cores. The tests print these figures:
+
+```sh
+sudo /usr/bin/python3 -m pytest -rP tests/system/test_{lease_expiry,linux_routers,flowspec}.py
+```
+
+| Measurement | Bound | Result |
+|---|---|---|
+| Last renewal to the end of the rule, in 26 combinations of killed and frozen nodes | 120 s | 58.9 to 59.4 s |
+| Start of a 4,000 pps flood to an nftables limit, on four Linux routers, detection included | | 1.8 to 2.6 s |
+| The victim's rate under that limit of 100 pps | | 99 to 101 pps |
+| Killing every daemon to the end of that limit | 120 s | 59 to 60 s |
+| Killing the enforcer to BIRD losing its FlowSpec rules | | 0.11 to 0.15 s |
+| Freezing it, with a hold time of 9 s | 29 s | 7.7 to 8.5 s |
+
+## Transport and roster (0.1.0)
+
+`taskset -c 29 bifrost-bench rpc`, on one core of a busy 32-core AMD EPYC VM; the range of three
+runs. CPU time counts both ends.
+
+| Measurement | CPU time |
+|---|---|
+| Echoed call of 200 bytes, alone and with 16 in flight | 24 to 30 µs, 2.2 to 3.1 µs |
+| Echoed call of 16 kB, alone and with 16 in flight | 42 to 56 µs, 38 to 56 µs |
+| New connection | 2.0 to 2.6 ms |
+| Idle connection between managers | 154 to 169 µs per second |
+| Loading and verifying a roster of 1,000 members | 93 to 102 ms |
+## Resources of a member (0.2.0)
+
+| | 40 networks | 200 networks | 1,000 networks | 1,000 networks |
+|---|---|---|---|---|
+| Probes in the alliance | 600 | 3,000 | 15,000 | 15,000 |
+| Incidents that open within 1 s | 20 | 20 | 20 | 100 |
+| Mean manager, idle (cores) | 0.007 | 0.006 | 0.004 | 0.005 |
+| Busiest manager, idle (cores) | 0.02 | 0.03 | 0.08 | 0.07 |
+| Busiest manager, loaded (cores) | 0.10 | 0.09 | 0.15 | 0.30 |
+| Largest manager (MiB resident) | 25 | 33 | 51 | 57 |
+| Most sent by a manager (Mbit/s) | 36 | 29 | 72 | 211 |
+| Most received by a probe (Mbit/s) | 2.7 | 2.0 | 1.4 | 8.1 |
+
+Loaded figures are means over the 4.5 s that contain the first rounds; bursts are higher. One core
+and 256 MiB are enough for a manager, also while it traces a capture of 64 MiB. Give a hub two cores and 1 Gbit/s: the largest one above has 109
+neighbors and 478 probes. A manager's protocol runs on one thread, and replicas share the requests.
+Add up to 1 MiB per probe for the summaries of links with many destinations.
+
+With 100 incidents, 2% of the managers failed and one of three sites cut off, the busiest of 1,000 networks'
+managers used 0.37 cores. The largest had 53 MiB, the most sent by one was 238 Mbit/s, and the most received by
+a probe was 7.8 Mbit/s. That is one run at commit `111ef76`; the tables are from earlier commits.
+
+## Cost of one incident (0.2.0)
+
+The cost in the whole alliance of a flood with 12 entries, from the alert until its limits are in force:
+
+| | 40 networks | 200 networks | 1,000 networks | 1,000 networks, 100 incidents |
+|---|---|---|---|---|
+| Delegations between managers | 81 | 304 | 1,200 | 1,156 |
+| Signature checks | 141 | 567 | 2,290 | 2,242 |
+| Calls to probes | 751 | 1,639 | 5,990 | 1,747 |
+| Of those, lookups | 112 | 137 | 182 | 167 |
+| Bytes between nodes (MB) | 10.0 | 13.2 | 24.1 | 21.1 |
+| Managers' CPU (s) | 0.33 | 0.57 | 1.58 | 1.07 |
+| Probes' CPU (s) | 0.15 | 0.27 | 1.56 | 0.39 |
+| Afterward, delegations per second | 19 | 10 | 42 | 19 |
+
+Delegations and signature checks grow linearly, by one and two per member. Lookups and bytes follow
+the flood's paths, because only those members receive samples. The other probe calls are summaries,
+which simultaneous incidents share. That depends on [pruning](../docs/queries.md): lab links carry
+a few hundred destinations. Denser links were not measured at 1,000 networks; where most probes
+cannot be skipped, expect a burst of 100 incidents to miss the deadlines.
+
+Both tables have one run per column, on AMD EPYC virtual machines with 8 cores (15 hosts, or 72 for
+1,000 networks) in three sites, 20, 130 and 150 ms apart. Hosts differ in speed by up to a factor of 2.
+The figures are the report's `usage` from 7.5 s to 12 s; the second table subtracts the rates from 5 s
+to 7.5 s. Play this scenario on [several hosts](../docs/lab.md):
+
+```sh
+bifrost-lab generate --networks 200 --incidents 20 --min-flood-pps 5000 --samples-per-s 100000 \
+  --duration-s 25 --round-trip-ms 0 --usage-at-s 0,5,7.5,12,19
+```
+
+## Labs (0.1.0 to 0.3.0)
+
+| Process | Threads | Memory budget | Idle CPU |
+|---|---|---|---|
+| Probe | 2 | 5 MiB plus its digests | 0.6 to 0.8 ms/s |
+| Manager | 4 | 12 MiB plus 8 KiB per member | 2 to 3 ms/s |
+| Enforcer and router | 2 | 6 MiB | Follows the flows |
+
+The lab refuses a scenario that exceeds the available threads, descriptors or memory. With too
+few cores it prints a warning and starts; incidents may then miss their deadlines. The estimate
+assumes the AMD EPYC virtual cores of the table below. Each time is from one run.
+
+| Scenario | Cores | Slowest incident limited after |
+|---|---|---|
+| The demo: 40 networks, 600 probes, 1 incident | 2 | 0.9 to 2.4 s (6 runs) |
+| The same with 5 incidents | 2 | 1.2 s |
+| The same with 10 incidents | 2 | 3.7 s |
+| The same with 20 incidents | 2 | 3.7 to 6.7 s (3 runs, all passed). Deadlines are missed on a busy machine |
+| The same with 20 incidents | 8 | 1.4 s |
+| 1,000 networks, 5,000 probes, 100 incidents | 32 | p99 of 4.8 to 6.0 s (3 runs, all passed) |
+| 1,000 networks, 15,000 probes, 100 incidents | 576, on 72 hosts | See [Scale](#scale-020) |
+| GÉANT 2012 (40 networks), 600 probes, 5 incidents | 8 | 0.3 s |
+| Cogent (197 networks), 1,000 probes, 5 incidents | 8 | 1.6 s |
+
+The last two topologies are GML files from the Internet Topology Zoo (Knight et al., 2011).
+
+The lab with 5,000 probes starts in 43 to 51 s and uses 27 GiB and 18,000 threads. It keeps 5 to 8
+cores busy before the floods and 7 to 10 with them. It needs an otherwise idle machine. Seeds 11 to 13
+each kept every promise, with a p99 of 6.1, 4.7 and 5.5 s to name the entries against a deadline of 10 s.
+The burst saturates the cores for about 3 s. Each run therefore had 9 to 13 takeovers from healthy
+drivers and 24 to 38 warnings about unreachable neighbors.
+
+```sh
+bifrost-lab generate --networks 1000 --probes 5000 --incidents 100 --seed 11 > scenario.json
+bifrost-lab run scenario.json --directory lab-output
+```
