@@ -72,6 +72,10 @@ void IncidentTest::log_state(int second) {
   const auto view = manager->second->manager->get_incidents().get_incident(id_);
   if (!view) return;
   const wire::IncidentFindings& findings = view->findings;
+  for (const auto& lease : findings.limits()) {
+    spdlog::debug("{} s: the flood on {} was {} ms ago", second, lease.status().limit().link(),
+                  lease.flood_age_ms());
+  }
   for (const auto* entries : {&findings.ingress(), &findings.reentries(), &findings.boundaries(),
                               &findings.minor_entries(), &findings.undecided_entries()}) {
     for (const auto& entry : *entries) {

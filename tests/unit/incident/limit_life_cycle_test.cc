@@ -131,13 +131,15 @@ TEST_F(LimitLifeCycleTest, CopiesThatDoNotFollowExitRateAreLimited) {
 }
 
 TEST_F(LimitLifeCycleTest, CopiesAmongManyLegitimatePacketsAreLimited) {
-  add_flow(kFromC, 450).spec.destination_port = 443;
+  const Flow& legitimate = add_flow(kFromC, 450);
+  legitimate.spec.destination_port = 443;
   start_alliance();
   add_flow(kFromC, 3000).has_identical_packets = true;
   open_incident();
   run_for(6s);
   ASSERT_EQ(get_limited_links(), Names{"c-edge"});
-  EXPECT_TRUE(get_rules()[0].match.filter.destination_port);
+  EXPECT_NE(get_rule("c-edge").match.filter, make_alert().filter);
+  EXPECT_NEAR(measure_delivered_pps(legitimate, 10s), 450, 25);
 }
 
 TEST_F(LimitLifeCycleTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {
@@ -187,9 +189,7 @@ TEST_F(LimitLifeCycleTest, IdleEntryKeepsItsShareOfToleratedRate) {
   run_for(30s);
   double total_pps = 0;
   for (const Rule& rule : get_rules()) total_pps += rule.rate.pps;
-  const wire::IncidentFindings findings = get_view().findings;
-  for (const auto& entry : findings.ingress()) total_pps -= entry.ceiling_pps();
-  EXPECT_NEAR(total_pps, 200, 10);
+  EXPECT_NEAR(total_pps, 200, 2);
 }
 
 }  // namespace

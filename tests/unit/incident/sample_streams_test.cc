@@ -51,15 +51,18 @@ TEST_F(SampleStreamTest, UploadsAreUrgentWhileTrafficBypassesVictimProbes) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
-TEST_F(SampleStreamTest, UnsampledFloodKeepsOwnRoundsUrgentUntilVictimProbeReturns) {
+TEST_F(SampleStreamTest, UnsampledFloodIsLimitedSoonAfterVictimProbeReturns) {
   offline_member_count_ = 96;  // Steady rounds are 10 s apart.
   disable_link_samples();
   limit_flood_and_lose_probes();
   add_flow(kFromC, 2000);
   run_for(40s);
-  const uint64_t round_count = get_view().findings.round_count();
-  run_for(20s);
-  EXPECT_GE(get_view().findings.round_count(), round_count + 4);
+  run_until_own_round();
+  run_for(2s);
+  ASSERT_EQ(get_limited_links(), Names{"d-edge"});
+  start_probe("a-victim@a");
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
 }
 
 TEST_F(SampleStreamTest, BacklogOfResumedProbeDoesNotOutweighLaterSamples) {
