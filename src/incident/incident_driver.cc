@@ -209,8 +209,10 @@ TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
 std::set<Asn> IncidentDriver::get_status_members() const {
   std::set<Asn> members;
   for (const auto& [key, lease] : leases_.get_leases()) members.insert(key.link.asn);
-  // A status query also shows when the member behind a boundary recovers.
-  if (has_unexplained_flood_ && !get_unreached().empty()) members.insert(environment_.local_asn);
+  // A status query also shows when the member behind a boundary, or a victim's probe, recovers.
+  if ((has_unexplained_flood_ || !victim_.is_complete) && !get_unreached().empty()) {
+    members.insert(environment_.local_asn);
+  }
   return members;
 }
 
@@ -448,15 +450,21 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
     leases_.record_report(asn, report, outcome.query_time);
   }
   counts_.record_outcome(outcome);
+  const auto restart_stream = [&](SampleStream& stream) {
+    stream.schedule.request_round();
+    if (!rounds_.get_pacer().is_congested()) stream.schedule.reset_backoff();
+  };
   // The member that has recovered may have an entry.
-  if (!rounds_.take_recovery() || !reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
-    return;
+  if (rounds_.take_recovery() && reset_budget_.take_token(kBackoffResetsPerSecond, loop_.now())) {
+    awaits_recovered_member_ = true;
+    restart_stream(own_stream_);
+    restart_stream(link_stream_);
   }
-  recovery_time_ = loop_.now();
-  history_time_ = start_time_ - kMaxSampledDuration;
-  for (SampleStream* stream : {&own_stream_, &link_stream_}) {
-    stream->schedule.request_round();
-    if (!rounds_.get_pacer().is_congested()) stream->schedule.reset_backoff();
+  // Further samples are useless while the member answers only status queries.
+  if (rounds_.take_traced_recovery() && std::exchange(awaits_recovered_member_, false)) {
+    recovery_time_ = loop_.now();
+    history_time_ = start_time_ - kMaxSampledDuration;
+    restart_stream(link_stream_);
   }
 }
 

@@ -120,7 +120,8 @@ class IncidentDriver {
   bool has_unexplained_flood_ = true;
   std::optional<double> mean_victim_pps_;  // Since its latest step.
   TimePoint rise_time_ = TimePoint::min();
-  TimePoint recovery_time_ = TimePoint::min();  // Of an unreached member.
+  TimePoint recovery_time_ = TimePoint::min();  // When an unreached member answered a round.
+  bool awaits_recovered_member_ = false;
   TokenBucket reset_budget_;
   TimePoint link_sample_time_ = start_time_;
   TimePoint history_time_ = start_time_ - kMaxSampledDuration;  // Later history has been sampled.

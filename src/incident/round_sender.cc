@@ -124,6 +124,8 @@ void RoundSender::record_outcome(const RoundOutcome& outcome) {
   if (outcome.start_time < latest_round_time_) return;
   latest_round_time_ = outcome.start_time;
   unreached_ = outcome.unreached;
+  has_traced_recovery_ |= std::ranges::any_of(
+      recovered_members_, [&](Asn asn) { return outcome.reports.contains(asn); });
   recovered_members_.clear();
   answer_count_ = outcome.result->get_members().size();
 }

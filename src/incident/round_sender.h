@@ -30,6 +30,8 @@ class RoundSender {
   void send_status_query(RoundRequest request, OutcomeHandler on_outcome);
   // Returns true if an outcome since the previous call has shown the end of such an outage.
   bool take_recovery() { return std::exchange(has_new_recovery_, false); }
+  // Returns true if such a member has also answered a round since the previous call.
+  bool take_traced_recovery() { return std::exchange(has_traced_recovery_, false); }
 
   const RoundPacer& get_pacer() const { return pacer_; }
   uint64_t get_round_count() const { return round_count_; }
@@ -57,6 +59,7 @@ class RoundSender {
   std::vector<UnreachedMember> unreached_;
   std::set<Asn> recovered_members_;  // Among `unreached_`.
   bool has_new_recovery_ = false;
+  bool has_traced_recovery_ = false;
   size_t answer_count_ = 0;
   TimePoint latest_round_time_;
   size_t next_outage_index_ = 0;
