@@ -210,6 +210,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
                           const EvidenceTest& test) {
   const std::deque<Round>& rounds = window.get_rounds();
   std::vector<const WeightedSamples*> batches;
+  batches.reserve(rounds.size());
   for (const Round& round : rounds) batches.push_back(&round.result->get_samples());
   const double pps_per_packet = get_pps_per_packet(batches);
   const HandshakeCoverage handshakes(batches);

@@ -53,7 +53,7 @@ TEST_F(IncidentTest, LimitOfReentryEndsOnceFirstEntryIsLimited) {
 
 TEST_F(IncidentTest, ReentryAtSameMemberIsOrderedByTtl) {
   start_alliance();
-  add_flow({"b-edge2", "b-c", "c-edge", "b-edge", "a-b", "a-victim"}, 3000);
+  add_flow({"b-edge2", "b-c", "c-edge", "b-edge", "a-b", "a-victim"}, 3000).spec.headers.ttl = 64;
   open_incident();
   run_for(15s);
   EXPECT_EQ(get_named_links(), Names{"b-edge2"});

@@ -46,7 +46,9 @@ TEST_F(IncidentTest, OutboundLimitLeavesRoomForClientsInTransit) {
   open_incident();
   run_for(10s);
   EXPECT_EQ(get_limited_links(), (Names{"a-b", "c-edge"}));
-  EXPECT_GT(measure_success_fraction(clients, 10s), 0.95);
+  // Each of the two rules may cost a retransmission. One SYN of each connection is delivered.
+  run_for(3s);
+  EXPECT_GT(measure_delivered_pps(clients, 20s), 0.97 * clients.pps);
 }
 
 TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopies) {
