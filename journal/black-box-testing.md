@@ -1,5 +1,8 @@
 # Black-box testing
 
+**Partly superseded** by [decision-core.md](decision-core.md), which replaced the fixes that concern onsets and
+baselines.
+
 ## Problem
 
 The tests and the generated scenarios share the same assumptions: a flood at 5 s, an alert at

@@ -1,5 +1,7 @@
 # When a capture differs from the wire
 
+**Partly superseded** by [unreadable-input.md](unreadable-input.md), for link headers and offloads.
+
 ## Problem
 
 "Not seen" is a definite answer, so it is wrong whenever the probe's or the uploader's view of a packet

@@ -1,5 +1,8 @@
 # Limits that outlasted their flood or their incident
 
+**Partly superseded** by [decision-core.md](decision-core.md), for the hold time, and
+[decision-quorum.md](decision-quorum.md), for closes under lost disks.
+
 ## Problem
 
 In 200,000 simulated schedules of release 0.1.0, 17 kept a limit for over 75 s without a flood, and 6

@@ -1,5 +1,7 @@
 # Drivers that stall or lose their work
 
+**Partly superseded** by [decision-core.md](decision-core.md), which removed vector inference, onsets and baselines.
+
 About a fifth of the 168 schedules that failed at 0.1.0 had a driver that was alive and did nothing
 useful. There were three causes. Each fix is listed with the seeds that it repaired.
 

@@ -1,5 +1,7 @@
 # Where an enforcer keeps its state
 
+**Partly superseded** by [decision-quorum.md](decision-quorum.md), for operator decisions.
+
 ## Problem
 
 After a restart, the enforcer should keep its limits without a gap and accept renewals that carry no

@@ -1,5 +1,8 @@
 # The life cycle of an entry's limit
 
+**Superseded** by [decision-core.md](decision-core.md). Limits are now derived from the current observations, and a
+reentry is limited too.
+
 ## Problem
 
 In version 0.2.0, 32 of 19,800 generated scenarios without faults lost a limit during its flood. Most

@@ -1,5 +1,8 @@
 # The flood test: onsets and baselines
 
+**Superseded** by [decision-core.md](decision-core.md) and [ceilings.md](ceilings.md). Release 0.4.0 has no onsets or
+baselines; [decision-baseline.md](decision-baseline.md) compares the two designs.
+
 ## Problem
 
 Legitimate packets match truly. Once limits work they are most of the samples, so the evidence test

@@ -1,5 +1,7 @@
 # Further vectors after an alert without a vector
 
+**Superseded** by [decision-core.md](decision-core.md). One incident now has a rule per vector.
+
 ## Problem
 
 An incident inferred one vector and kept it. Its samples, rates and rules all use that filter, so it

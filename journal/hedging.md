@@ -1,7 +1,7 @@
 # Failover in the delegation tree
 
-Relays no longer repair routes ([rerouting.md](rerouting.md)), and hedges now allow for queue delay
-([overload.md](overload.md)). This entry records the design before both.
+**Partly superseded** by [rerouting.md](rerouting.md) (relays no longer repair routes) and [overload.md](overload.md)
+(hedges allow for queue delay).
 
 ## Problem
 

@@ -1,5 +1,8 @@
 # Entries behind a limit
 
+**Partly superseded** by [decision-core.md](decision-core.md). There are no suspect links; samples now come only from
+limited links.
+
 ## Problem
 
 While an entry's member is down, the flood is limited at a fallback or at its reentry, often to 1 pps.

@@ -1,5 +1,8 @@
 # The history checker
 
+**Partly superseded** by [promise-checker.md](promise-checker.md), which replaced the exemptions for baselines with
+the promises L1 to L4.
+
 ## Problem
 
 The lab's first checker was written with the lab, and passed runs that said little. It was reviewed

@@ -1,5 +1,7 @@
 # Who drives an incident, and how alerts merge
 
+**Partly superseded** by [aggregation.md](aggregation.md), for the merging of host alerts.
+
 ## The driver
 
 A member has several active replicas. One of them should run an incident's rounds, and all should

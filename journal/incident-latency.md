@@ -1,5 +1,7 @@
 # From alert to limit
 
+**Partly superseded** by [one-trip.md](one-trip.md): the first order now travels with the query.
+
 ## Floor
 
 In the benchmark's alliance the farthest entry is typically four hops from the victim, so nothing can

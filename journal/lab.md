@@ -1,5 +1,7 @@
 # The lab
 
+**Partly superseded** by [traffic-model.md](traffic-model.md), for the traffic.
+
 ## Faults without privileges or test switches
 
 The lab needs delay, partitions, clock offsets and power loss for unmodified daemons, without root.

@@ -1,5 +1,8 @@
 # False rates and samples from one member
 
+**Superseded** by [decision-core.md](decision-core.md) and [one-trip.md](one-trip.md). No member reports an onset or a
+baseline any more.
+
 ## Problem
 
 An ingress member repeats the evidence test, but that proves only that the packets crossed its link.

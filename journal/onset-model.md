@@ -1,5 +1,7 @@
 # One onset, and baselines derived from it
 
+**Superseded** by [decision-core.md](decision-core.md). Release 0.4.0 has no onsets or baselines.
+
 ## Problem
 
 In 0.2.0, 8 of 19,800 scenarios without faults limited an innocent link, all with an alert near the

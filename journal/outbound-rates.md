@@ -1,5 +1,8 @@
 # The own rate of an outbound link
 
+**Partly superseded** by [decision-core.md](decision-core.md), which replaced the rate estimator and the baselines.
+The reading of paths still applies.
+
 ## Problem
 
 An unprobed entry is limited on its member's outbound link, which also carries transit. Version 0.2.0

@@ -1,5 +1,8 @@
 # Paths with unobserved links, and the kind of an entry
 
+**Partly superseded** by [decision-core.md](decision-core.md), which replaced the changes of kind and the baselines.
+Segments are still joined as described.
+
 ## Problem
 
 Of the 168 schedules that failed the release check, about 60 had right baselines and a wrong reading

@@ -1,6 +1,6 @@
 # Rates for a filter that nobody has asked about yet
 
-The baselines described here were replaced by [ceilings](ceilings.md); the table now keeps 60 s.
+**Partly superseded** by [ceilings.md](ceilings.md), which replaced the baselines. The table now keeps 60 s.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Replicating incidents between a member's managers
 
+**Partly superseded** by [decision-quorum.md](decision-quorum.md), for the history state and full disks.
+
 ## Problem
 
 Incidents, operator decisions and audit records cannot be recomputed. Both replicas of a member

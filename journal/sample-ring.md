@@ -1,5 +1,7 @@
 # Sampling before the alert
 
+**Partly superseded** by [handshakes.md](handshakes.md). A probe now keeps 60 s of samples, and their handshakes.
+
 ## Problem
 
 An entry with 1% of a flood needs 16 matches, so the first round needs 1,600 samples on average and

@@ -1,0 +1,107 @@
+# Design journal
+
+One entry per design decision: the problem, the options with their numbers, and what failed. An entry describes the code
+at its time; [docs/](../docs/architecture.md) describes the present. A superseded entry names its successor at the top.
+
+## Which links are limited
+
+- [decision-core](decision-core.md): Verdicts from labelled packets.
+- [signatures](signatures.md): Finding header values that only the flood has.
+- [handshakes](handshakes.md): Joining SYNs with their ACKs under a flood.
+- [ceilings](ceilings.md): The rate that normal traffic stays under.
+- [decision-baseline](decision-baseline.md): Labels compared with the onset rule of 0.3.0.
+- [evidence-test](evidence-test.md): The bound on false matches.
+- [path-reconstruction](path-reconstruction.md): Paths with unobserved links. *Partly superseded.*
+- [outbound-rates](outbound-rates.md): The own rate of an outbound link. *Partly superseded.*
+- [hidden-entries](hidden-entries.md): Entries behind a limit. *Partly superseded.*
+- [flood-test](flood-test.md): Onsets and baselines. *Superseded.*
+- [onset-model](onset-model.md): One onset per incident. *Superseded.*
+- [entry-life-cycle](entry-life-cycle.md): When an entry's limit starts and ends. *Superseded.*
+- [further-vectors](further-vectors.md): More vectors after an alert without one. *Superseded.*
+- [misbehaving-members](misbehaving-members.md): False rates from one member. *Superseded.*
+
+## Incidents
+
+- [one-trip](one-trip.md): The order that travels with the query.
+- [incident-driver](incident-driver.md): Which replica drives, and how alerts merge. *Partly superseded.*
+- [aggregation](aggregation.md): When a prefix rule replaces host rules.
+- [incident-latency](incident-latency.md): The floor of the time to limit, and what approaches it. *Partly superseded.*
+- [round-latency](round-latency.md): Waits that added up to a missed deadline.
+- [round-pacing](round-pacing.md): Rounds in an overloaded alliance.
+- [driver-recovery](driver-recovery.md): Drivers that stall or lose their work. *Partly superseded.*
+- [closing](closing.md): Limits that outlasted their flood or incident. *Partly superseded.*
+
+## Queries
+
+- [recursion](recursion.md): Asking every member or following matches.
+- [hedging](hedging.md): Failover in the delegation tree. *Partly superseded.*
+- [rerouting](rerouting.md): Routes around a lost site.
+- [overload](overload.md): Hedging when CPU time is short.
+- [admission](admission.md): Fair admission and goodput under overload.
+- [pruning](pruning.md): Skipping probes by their summaries.
+- [survey](survey.md): Asking before sending samples.
+- [probe-bandwidth](probe-bandwidth.md): Bounding a probe's control traffic.
+- [trace-throughput](trace-throughput.md): 500,000 traced packets a second.
+- [trace-coalescing](trace-coalescing.md): Joining small uploads.
+- [rpc-stack](rpc-stack.md): The transport between nodes.
+
+## Digests and probes
+
+- [hash](hash.md): The keyed hash.
+- [filter](filter.md): The filter of a sealed bucket.
+- [summary-filters](summary-filters.md): Destination summaries in front of the buckets.
+- [durability](durability.md): Segments, acknowledgments and coverage.
+- [ingest](ingest.md): Ingest speed, part 1: the scalar pipeline.
+- [ingest-simd](ingest-simd.md): Part 2: vector parsing, sealing and counting.
+- [ingest-columns](ingest-columns.md): Part 3: transposed parsing, and the roofline.
+- [ingest-batches](ingest-batches.md): Part 4: batches for every input.
+- [probe-throughput](probe-throughput.md): 45 Mpps through a real probe.
+- [rate-table](rate-table.md): Rates for a filter that nobody has asked about. *Partly superseded.*
+- [sample-ring](sample-ring.md): Sampling before the alert. *Partly superseded.*
+- [flood-detector](flood-detector.md): The detector's defaults.
+- [input-stalls](input-stalls.md): Telling a late reader from lost input.
+- [capture-fidelity](capture-fidelity.md): Captures that differ from the wire. *Partly superseded.*
+- [unreadable-input](unreadable-input.md): Unknown link headers, refused streams and large uploads.
+
+## Leases and data planes
+
+- [lease-expiry](lease-expiry.md): Expiry that delays cannot extend.
+- [enforcer-state](enforcer-state.md): Leases as annotations on the rules. *Partly superseded.*
+- [nftables](nftables.md): The nftables back end.
+- [xdp](xdp.md): The XDP back end.
+- [flowspec](flowspec.md): The BGP FlowSpec back end.
+
+## Stored state and trust
+
+- [replication](replication.md): Replicas without a leader. *Partly superseded.*
+- [decision-quorum](decision-quorum.md): Revocations and closes under lost and full disks.
+- [event-log-growth](event-log-growth.md): The cost of a long event log.
+- [roster-and-pki](roster-and-pki.md): The roster and certificates.
+
+## Operator interfaces
+
+- [http-api](http-api.md): A responsive API during a storm of traces.
+- [console](console.md): A readable attack path, and safe confirmations.
+- [notifications](notifications.md): The webhook and the abuse report.
+- [alert-sources](alert-sources.md): What to take from FastNetMon and Alertmanager.
+- [default-settings](default-settings.md): Caveats that excused a wrong default.
+
+## Testing
+
+- [lab](lab.md): Faults without privileges or test switches. *Partly superseded.*
+- [simulation](simulation.md): The deterministic simulation.
+- [traffic-model](traffic-model.md): Clients, handshakes and victims in the lab.
+- [promise-checker](promise-checker.md): Checking the promises L1 to L4.
+- [history-checker](history-checker.md): The first checker and its reviews. *Partly superseded.*
+- [fault-campaigns](fault-campaigns.md): Searches for failing schedules. *Partly superseded.*
+- [black-box-testing](black-box-testing.md): Scenarios that an operator would cause. *Partly superseded.*
+- [specification-review](specification-review.md): Parsers compared with their specifications.
+- [build-time](build-time.md): Building on two cores.
+
+## Measurements
+
+- [clients-benchmark](clients-benchmark.md): Real TCP clients under a flood.
+- [scale](scale.md): 1,000 networks in three sites.
+- [density](density.md): 1,000 networks on one machine.
+- [baseline](baseline.md): The first working commit.
+- [earlier-figures](earlier-figures.md): The full tables of releases 0.1.0 to 0.3.0.
