@@ -32,3 +32,4 @@ clients, so it can only confirm its own assumptions. `bifrost-bench clients` use
 | The same | Source signatures on the clients' most popular /24s accumulated: 98.8% of the clients after 170 s | Fixed: 100% after 150 s |
 | DNS amplification | Signatures on a single length of ordinary traffic, once the flood was limited | Seen again in one run of 150 s, with no drop |
 | SYN-ACK reflection | 96.6% removed. Three rules at the lowest rate of 100 pps pass 1.5%, and 1.9% of the capture is other traffic, mostly two steady UDP flows | Left as a miss. At the capture's own 56 kpps it is 97.4% |
+| Repeating flood, native XDP with the probe on the same router | The probe counts only what passes, so each update lowered the retransmitted class, and with it the next count. Clients fell from 100% to 44 to 48% over 70 s. The default 8 s showed it only on an overloaded machine | Fixed by sizing from the link's peak: 100% over 130 s. The class still settles near the rate that passes (10,400 pps against 18,000 with nftables) |
