@@ -31,6 +31,11 @@ def test_manager_reports_and_recovers_from_resource_limits(start_lab):
     limits = resource.prlimit(manager.pid, resource.RLIMIT_FSIZE)
     resource.prlimit(manager.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
     response = manager.request("POST", "/v1/incidents", ALERT)
+    assert (response.status, response.body["error"]["code"]) == (503, "unavailable")
+    assert "is being handled, but this replica could not store it" in response.text
+    (incident,) = manager.get("/v1/incidents")["incidents"]
+    assert incident["state"] == "open"
+    response = manager.request("PATCH", f"/v1/incidents/{incident['id']}", {"tolerated_pps": 50})
     assert (response.status, response.body["error"]["code"]) == (500, "storage_error")
     wait_for_metric(manager, "store_write_errors_total", lambda count: count > 0)
     wait_for_metric(manager, 'api_responses_total{status="500"}', lambda count: count == 1)

@@ -71,8 +71,13 @@ def test_entry_behind_non_member_is_found(start_lab):
     scenario["links"].append({"id": "c-exit", "kind": "external", "ends": [{"asn": 64514}]})
     lab = start_lab({**scenario, "round_trip_ms": 100})
     lab.sleep_until(lab.wait_for_event("rule")["t_s"] + 8)
-    assert list_named_links(lab) == list_limited_links(lab) == {"c-edge"}
+    assert list_named_links(lab) == {"c-edge"}
     assert list_named_links(lab, "reentries") == {"b-edge"}
+    # Each ingress decides for its own link, so the reentry is limited too.
+    assert list_limited_links(lab) == {"b-edge", "c-edge"}
+    (incident,) = lab.get_manager(VICTIM_ASN).get("/v1/incidents")["incidents"]
+    placements = {limit["link"]: limit["placement"] for limit in incident["limits"]}
+    assert placements == {"b-edge": "reentry", "c-edge": "ingress"}
 
 
 def test_flood_of_identical_packets_is_limited(start_lab):
