@@ -26,6 +26,9 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   add_compile_options(-Wno-subobject-linkage)
   # Asio uses memory fences, which ThreadSanitizer ignores; its locks provide the ordering too.
   add_compile_options(-Wno-tsan)
+else()
+  # Clang reports a deprecated call inside libstdc++ 12's std::stable_sort. GCC keeps this warning.
+  add_compile_options(-Wno-deprecated-declarations)
 endif()
 if(BIFROST_SANITIZERS)
   add_compile_options(-fsanitize=${BIFROST_SANITIZERS} -fno-sanitize-recover=all

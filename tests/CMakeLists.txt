@@ -5,6 +5,13 @@ add_subdirectory(support)
 add_subdirectory(simulation)
 add_subdirectory(fuzz)
 
+# ctest runs the longest test programs as several processes, and starts them first.
+set(incident_shard_count 16)
+set(simulation_shard_count 8)
+set(dataplane_shard_count 3)
+set(probe_shard_count 3)
+set(rpc_shard_count 3)
+
 # unit/<module>/*.cc builds into <module>_test, which links bifrost_<module>.
 file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(module ${modules})
@@ -14,8 +21,17 @@ foreach(module ${modules})
                                                   ${CMAKE_CURRENT_BINARY_DIR})
   target_link_libraries(${module}_test PRIVATE bifrost_${module} bifrost_test_support
                                                GTest::gmock_main rapidcheck)
-  add_test(NAME ${module} COMMAND ${module}_test --gtest_brief=1
-           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  if(NOT DEFINED ${module}_shard_count)
+    set(${module}_shard_count 1)
+  endif()
+  math(EXPR last_shard "${${module}_shard_count} - 1")
+  foreach(shard RANGE ${last_shard})
+    add_test(NAME ${module}/${shard} COMMAND ${module}_test --gtest_brief=1
+             WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_property(TEST ${module}/${shard} PROPERTY ENVIRONMENT GTEST_SHARD_INDEX=${shard}
+                                                  GTEST_TOTAL_SHARDS=${${module}_shard_count})
+    set_property(TEST ${module}/${shard} PROPERTY COST ${${module}_shard_count})
+  endforeach()
 endforeach()
 target_link_libraries(http_test PRIVATE bifrost_rpc)
 target_link_libraries(incident_test PRIVATE bifrost_manager bifrost_probe bifrost_enforcer

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 namespace bifrost {
 namespace {
@@ -188,9 +189,9 @@ class HeaderSearch {
     }
     if (field != Field::kMinLength) return values;
     Coverage total;
-    for (auto entry = values.rbegin(); entry != values.rend(); ++entry) {
-      total = {total.traffic + entry->second.traffic, total.normal + entry->second.normal};
-      entry->second = total;
+    for (auto& [length, coverage] : values | std::views::reverse) {
+      total = {total.traffic + coverage.traffic, total.normal + coverage.normal};
+      coverage = total;
     }
     return values;
   }

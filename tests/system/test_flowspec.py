@@ -7,6 +7,7 @@ import pytest
 from support.bgp_routers import Bird, Frr
 from support.enforcement import (
     INGRESS_ASN,
+    VECTOR_LEASE_COUNT,
     kill_victim_probes,
     make_vector_scenario,
     replace_data_plane,
@@ -26,7 +27,6 @@ VECTOR_COMPONENTS = {
     "dns_response": ((17, 17), "sport 53"),
     "fragment": (None, "fragment !0x0/0x6"),
     "icmp": ((1, 58),),
-    "any": (None,),
 }
 
 
@@ -72,23 +72,25 @@ def test_routers_hold_rules_only_while_the_enforcer_runs(
     def wait_for_routes(count, timeout_s=60):
         wait_until(lambda: all(bird.count_routes() == count for bird in routers), timeout_s)
 
-    wait_for_routes(18)
+    wait_for_routes(VECTOR_LEASE_COUNT)
     kill_victim_probes(lab)
-    leases = wait_for_leases(manager, 18, state="announced")
+    leases = wait_for_leases(manager, VECTOR_LEASE_COUNT, state="announced")
     for bird in routers:
         assert bird.list_flows() == dict(get_expected_flow(lease, rate_unit) for lease in leases)
     assert all(lease["other_affected_links"] == ["a-b"] for lease in leases)
 
-    incident_path = f"/v1/incidents/{leases[0]['incident_id']}"
+    incident_id = leases[0]["incident_id"]
+    remaining_count = sum(lease["incident_id"] != incident_id for lease in leases)
+    incident_path = f"/v1/incidents/{incident_id}"
     assert lab.get_manager(VICTIM_ASN).request("DELETE", incident_path).status == 200
-    wait_for_routes(17)
+    wait_for_routes(remaining_count)
 
     fault_time = time.monotonic()
     getattr(enforcer, fault)()
     wait_for_routes(0, timeout_s=HOLD_TIME_S + 20)
     recovery_time = time.monotonic()
     enforcer.restart() if fault == "kill" else enforcer.resume()
-    wait_for_routes(17)
+    wait_for_routes(remaining_count)
     print(f"gone in {recovery_time - fault_time:.2f} s,", end=" ")
     print(f"announced again in {time.monotonic() - recovery_time:.2f} s")
 

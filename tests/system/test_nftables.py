@@ -1,5 +1,6 @@
 """The nftables back end against the kernel, in a network namespace with no route out."""
 
+import collections
 import contextlib
 import itertools
 import json
@@ -10,6 +11,7 @@ import pytest
 from support.enforcement import (
     INGRESS_ASN,
     ROUTER_MAC,
+    VECTOR_LEASE_COUNT,
     build_routable_frame,
     build_tcp_header,
     kill_victim_probes,
@@ -55,7 +57,7 @@ def list_packets(lease):
         else:
             fields["source_port"] = int.from_bytes(header[:2])
             fields["destination_port"] = int.from_bytes(header[2:4])
-        vectors = vectors | ({"any"} if offset is None else {"any", "fragment"})
+        vectors = vectors if offset is None else vectors | {"fragment"}
         conditions = {"source_port", "destination_port", "upper_layer_length"} & set(lease)
         meets_conditions = all(fields.get(key) == lease[key] for key in conditions)
         source = "2001:db8:ffff::1" if is_ipv6 else "192.0.2.1"
@@ -89,13 +91,17 @@ def test_each_vector_limits_exactly_its_packets(namespace, start_lab):
     lab = start_lab(make_vector_scenario())
     manager = lab.get_manager(INGRESS_ASN)
     replace_data_plane(lab.get_enforcer(INGRESS_ASN), SETTINGS)
-    wait_until(lambda: len(list_objects(namespace, "counter")) == 18)
+    wait_until(lambda: len(list_objects(namespace, "counter")) == VECTOR_LEASE_COUNT)
     kill_victim_probes(lab)
 
-    for lease in wait_for_leases(manager, 18, state="active"):
-        packets = dict(list_packets(lease))
+    leases = wait_for_leases(manager, VECTOR_LEASE_COUNT, state="active")
+    for destination in {lease["destination"] for lease in leases}:
+        host_leases = [lease for lease in leases if lease["destination"] == destination]
+        packets = collections.defaultdict(bool)
+        for frame, is_match in itertools.chain(*map(list_packets, host_leases)):
+            packets[frame] |= is_match
         for frame, is_match in packets.items():
-            assert is_limited(namespace, "edge-peer", frame) == is_match, (lease, frame.hex())
+            assert is_limited(namespace, "edge-peer", frame) == is_match, (host_leases, frame.hex())
         assert not is_limited(namespace, "other-peer", next(filter(packets.get, packets)))
     wait_until(
         lambda: sum(lease.get("dropped_packet_count", 0) for lease in list_leases(manager))
@@ -110,20 +116,20 @@ def test_restart_and_flush_keep_the_rules_and_closing_deletes_them(namespace, st
     lab = start_lab(make_vector_scenario())
     enforcer, manager = lab.get_enforcer(INGRESS_ASN), lab.get_manager(INGRESS_ASN)
     replace_data_plane(enforcer, SETTINGS)
-    wait_until(lambda: len(list_objects(namespace, "counter")) == 18)
+    wait_until(lambda: len(list_objects(namespace, "counter")) == VECTOR_LEASE_COUNT)
     kill_victim_probes(lab)
-    leases = wait_for_leases(manager, 18, state="active")
+    leases = wait_for_leases(manager, VECTOR_LEASE_COUNT, state="active")
     counters = list_objects(namespace, "counter")
 
     enforcer.restart()
-    wait_until(lambda: enforcer.read_log().count("restored lease") == 18)
+    wait_until(lambda: enforcer.read_log().count("restored lease") == VECTOR_LEASE_COUNT)
     assert list_objects(namespace, "counter") == counters
 
     namespace.run("nft delete table inet bifrost")
-    wait_until(lambda: len(list_objects(namespace, "counter")) == 18)
+    wait_until(lambda: len(list_objects(namespace, "counter")) == VECTOR_LEASE_COUNT)
 
-    for lease in leases:
-        path = f"/v1/incidents/{lease['incident_id']}"
+    for incident_id in {lease["incident_id"] for lease in leases}:
+        path = f"/v1/incidents/{incident_id}"
         assert lab.get_manager(VICTIM_ASN).request("DELETE", path).status == 200
     wait_until(lambda: not list_objects(namespace, "set") + list_objects(namespace, "rule"), 30)
     assert namespace.run("nft list table inet filter") == foreign_table

@@ -134,16 +134,20 @@ def test_real_captures_streamed_by_tcpdump_are_traced_by_the_cli_and_curl(start_
 @pytest.mark.sanitizer
 def test_malformed_streams_are_logged_and_the_probe_keeps_serving(alliance):
     intact = alliance.build_capture()
+    truncated = alliance.build_capture()[:-7]
     streams = {
         b"GET / HTTP/1.1\r\n\r\n": "neither pcap nor pcapng",
         intact + b"\xff" * 16: "captured length of 4294967295 bytes",
-        alliance.build_capture()[:-7]: "truncated in the middle of a record",
+        truncated: "truncated in the middle of a record",
     }
     for stream, message in streams.items():
         alliance.probe.feed(stream)
         wait_until(lambda: message in alliance.probe.read_log(), description=message)
         response = alliance.manager.request("POST", "/v1/traces", stream)
-        assert response.status == 400 and message in response.body["error"]["message"]
+        if stream == truncated:
+            assert response.status == 200 and response.body["capture_truncated"]
+        else:
+            assert response.status == 400 and message in response.body["error"]["message"]
     assert alliance.probe.read_metrics()["bifrost_probe_stream_errors_total"] == len(streams)
     assert alliance.trace_capture(intact) == {"seen"}
     assert alliance.trace_capture(alliance.feed_packets()) == {"seen"}

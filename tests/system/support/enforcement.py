@@ -10,6 +10,8 @@ from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
 INGRESS_ASN = VICTIM_ASN + 1
 ROUTER_MAC = "02:00:00:00:00:01"
 VECTORS = "tcp_syn tcp_syn_ack tcp_ack tcp_rst udp dns_response fragment icmp any".split()
+# In each address family, the flood of `any` mixes the other vectors and gets a lease for each.
+VECTOR_LEASE_COUNT = 2 * 2 * (len(VECTORS) - 1)
 
 
 def list_leases(manager, **fields):
