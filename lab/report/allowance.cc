@@ -54,7 +54,7 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
   // A limit that rests on rates may pass up to the rate at which L4 demands one.
   const TimeSet due = due_times.due & make_time_set(incident.sent_s);
   const bool is_labelled =
-      !has_faults && !due.empty() && boost::icl::contains(due_times.labelled, due.begin()->lower());
+      !has_faults && !due.empty() && contains_time(due_times.labelled, due.begin()->lower());
   legitimate_factor_ = is_labelled ? kEstimateFactor * kNormalFactor : kFloodPeakFactor;
 
   const bool has_usable_signature =

@@ -38,7 +38,7 @@ class RuleChecker {
       if (close == nullptr || may_have_late_alert(*close)) continue;
       const TimeSet closed_times = find_closed_times(*close);
       check_release_after_close(requester, *close, closed_times);
-      if (boost::icl::contains(closed_times, rule_.begin_s)) check_revival(*close);
+      if (contains_time(closed_times, rule_.begin_s)) check_revival(*close);
     }
   }
 

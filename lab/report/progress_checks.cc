@@ -122,7 +122,7 @@ class ProgressChecker {
         named_s < waiting.upper()
             ? boost::icl::intersects(
                   active_times_,
-                  TimeInterval(named_s, std::min(waiting.upper(), time_s + kMaxPauseSeconds)))
+                  make_time_set(named_s, std::min(waiting.upper(), time_s + kMaxPauseSeconds)))
             : overlaps_interval(active_times_, waiting.upper() - 1, waiting.upper());
     if (!lasts || allowance_.is_tolerated(time_s, time_s + scenario_.limit_deadline_s))
       return false;
@@ -200,8 +200,7 @@ class ProgressChecker {
     if (!refused_times_.empty() || !revoked_times_.empty()) return "policy";
     if (boost::icl::intersects(full_table_times_, open_times_)) return "capacity";
     if (allowance_.is_tolerated(incident_.sent_s, incident_.end_s)) return "tolerated";
-    return boost::icl::contains(find_reachable_times(truth_.get_faults()) & order_times_,
-                                open_times_)
+    return contains_time(find_reachable_times(truth_.get_faults()) & order_times_, open_times_)
                ? "short_flood"
                : "unreachable";
   }
@@ -256,12 +255,12 @@ class ProgressChecker {
 
   // A rule without a pattern also ends when the handshakes that pass it complete.
   bool has_only_clients(const RuleInterval& rule) const {
-    return rule.filter.pattern.is_empty() && !boost::icl::contains(active_times_, rule.end_s) &&
+    return rule.filter.pattern.is_empty() && !contains_time(active_times_, rule.end_s) &&
            std::ranges::any_of(truth_.get_traffic().select_packets(rule.filter, side_),
                                [&](const StreamPart& part) {
                                  return part.get_flow().has_clients() &&
                                         part.get_flow().has_visible_answers &&
-                                        boost::icl::contains(part.stream->active_times, rule.end_s);
+                                        contains_time(part.stream->active_times, rule.end_s);
                                });
   }
 
@@ -294,7 +293,7 @@ class ProgressChecker {
   }
 
   void check_lapse(double end_s) const {
-    if (!boost::icl::contains(open_times_, end_s) || !is_flood_exposed(end_s)) return;
+    if (!contains_time(open_times_, end_s) || !is_flood_exposed(end_s)) return;
     const RuleInterval& rule = **std::ranges::find(rules_, end_s, &RuleInterval::end_s);
     if (may_end(rule)) return;
     add_violation(report_, "gap", "{} lost its limit by {} at {:.2f} s, while the flood lasted",

@@ -46,9 +46,8 @@ bool StoredChange::must_be_visible(const Json& read) const {
 }
 
 bool StoredChange::has_copy(double time_s) const {
-  return std::ranges::any_of(holding_times_, [&](const auto& entry) {
-    return boost::icl::contains(entry.second, time_s);
-  });
+  return std::ranges::any_of(
+      holding_times_, [&](const auto& entry) { return contains_time(entry.second, time_s); });
 }
 
 TimeSet StoredChange::find_effective_times(const FaultTimeline& faults) const {

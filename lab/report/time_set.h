@@ -33,8 +33,19 @@ inline bool covers_interval(const TimeSet& times, double from_s, double to_s) {
   return boost::icl::contains(times, make_closed_interval(from_s, to_s));
 }
 
+// Returns a part of `times` that overlaps the closed interval, or the end iterator.
+inline TimeSet::const_iterator find_part(const TimeSet& times, double from_s, double to_s) {
+  const TimeInterval interval = make_closed_interval(from_s, to_s);
+  // Boost.ICL cannot search for an empty interval, such as one that starts at kNever.
+  return boost::icl::is_empty(interval) ? times.end() : times.find(interval);
+}
+
 inline bool overlaps_interval(const TimeSet& times, double from_s, double to_s) {
-  return boost::icl::intersects(times, make_closed_interval(from_s, to_s));
+  return find_part(times, from_s, to_s) != times.end();
+}
+
+inline bool contains_time(const TimeSet& times, double time_s) {
+  return overlaps_interval(times, time_s, time_s);
 }
 
 // Returns the start of the first contiguous part of `times` that lasts at least `length_s`.
@@ -59,7 +70,7 @@ std::optional<double> find_first_second(const TimeSet& times, Condition conditio
 
 // Returns the start of the part of `times` that contains `time_s`, or kNever.
 inline double find_part_start(const TimeSet& times, double time_s) {
-  const auto part = times.find(time_s);
+  const auto part = find_part(times, time_s, time_s);
   return part == times.end() ? kNever : part->lower();
 }
 

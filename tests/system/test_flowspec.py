@@ -9,6 +9,7 @@ from support.enforcement import (
     INGRESS_ASN,
     VECTOR_LEASE_COUNT,
     kill_victim_probes,
+    list_leases,
     make_vector_scenario,
     replace_data_plane,
     wait_for_leases,
@@ -75,8 +76,13 @@ def test_routers_hold_rules_only_while_the_enforcer_runs(
     wait_for_routes(VECTOR_LEASE_COUNT)
     kill_victim_probes(lab)
     leases = wait_for_leases(manager, VECTOR_LEASE_COUNT, state="announced")
-    for bird in routers:
-        assert bird.list_flows() == dict(get_expected_flow(lease, rate_unit) for lease in leases)
+
+    def has_flows_of_leases():
+        """A renewal may change a rate, so each attempt reads the leases again."""
+        flows = dict(get_expected_flow(lease, rate_unit) for lease in list_leases(manager))
+        return all(bird.list_flows() == flows for bird in routers)
+
+    wait_until(has_flows_of_leases, timeout_s=10, description="routes equal to the leases")
     assert all(lease["other_affected_links"] == ["a-b"] for lease in leases)
 
     incident_id = leases[0]["incident_id"]
