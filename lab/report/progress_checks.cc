@@ -200,7 +200,8 @@ class ProgressChecker {
     if (!refused_times_.empty() || !revoked_times_.empty()) return "policy";
     if (boost::icl::intersects(full_table_times_, open_times_)) return "capacity";
     if (allowance_.is_tolerated(incident_.sent_s, incident_.end_s)) return "tolerated";
-    return contains_time(find_reachable_times(truth_.get_faults()) & order_times_, open_times_)
+    return boost::icl::contains(find_reachable_times(truth_.get_faults()) & order_times_,
+                                open_times_)
                ? "short_flood"
                : "unreachable";
   }
