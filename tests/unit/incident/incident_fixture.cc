@@ -156,9 +156,9 @@ ProcessLoop& IncidentTest::get_manager_loop(char member, int index) {
 void IncidentTest::start_probe(const std::string& end) {
   const NodeId node = make_probe_node(end);
   ProbeProcess& probe = *(probes_[end] = std::make_unique<ProbeProcess>(loop_));
-  probe.store =
-      DigestStore::open(probe.loop, std::make_shared<MemoryFileSystem>(), {.boot_id = "boot"})
-          .value();
+  probe.store = DigestStore::open(probe.loop, std::make_shared<MemoryFileSystem>(),
+                                  {.boot_id = "boot", .max_inline_seal_packet_count = SIZE_MAX})
+                    .value();
   probe.service.emplace(
       probe.loop, network_.get_transport(node), *probe.store,
       ProbeOptions{.detector = {.is_enabled = false}, .rate_file_system = rate_disks_[end]});

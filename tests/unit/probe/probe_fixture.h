@@ -251,7 +251,8 @@ class ProbeTest : public testing::Test {
   const NodeId manager_{Asn{64512}, Role::kManager, "0"};
   NodeId probe_{Asn{64512}, Role::kProbe, "a-victim"};
   std::shared_ptr<MemoryFileSystem> disk_ = std::make_shared<MemoryFileSystem>();
-  DigestStoreOptions store_options_{.boot_id = "boot"};
+  // A SimulatedLoop accepts no posts from a sealing thread.
+  DigestStoreOptions store_options_{.boot_id = "boot", .max_inline_seal_packet_count = SIZE_MAX};
   std::shared_ptr<MemoryFileSystem> rate_disk_ = std::make_shared<MemoryFileSystem>();
   ProbeOptions options_{.rate_file_system = rate_disk_};
   std::unique_ptr<DigestStore> store_;

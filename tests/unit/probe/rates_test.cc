@@ -1,3 +1,4 @@
+#include "common/protocol_limits.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
@@ -178,10 +179,19 @@ TEST_F(RatesTest, EstimatesRatesWhenTheWatchTableIsFull) {
   const CounterWatcher refused_watches("probe_refused_watches_total");
   add_flow({make_spec(kVictim), 100});
   TrafficFilter filter = make_filter("198.18.0.2");
-  for (size_t port = 0; port < TrafficMonitor::kMaxWatchCount; ++port) {
-    filter.destination_port = port;
-    watch_rates(filter);
+  for (size_t port = 0; port < TrafficMonitor::kMaxWatchCount;) {
+    wire::Envelope message = build_lookup({});
+    wire::Watch& watch = *message.mutable_lookup_request()->mutable_watch();
+    filter.destination_port = port++;
+    *watch.mutable_filter() = to_wire(filter);
+    while (watch.further_filters_size() < kMaxFurtherFilterCount &&
+           port < TrafficMonitor::kMaxWatchCount) {
+      filter.destination_port = port++;
+      *watch.add_further_filters() = to_wire(filter);
+    }
+    call_probe(message, wire::Envelope::kLookupResponse);
   }
+  EXPECT_EQ(refused_watches.get_increase(), 0);
   watch_rates(make_filter(kVictim));
   loop_.run_for(5s);
   const wire::RateReport report = watch_rates(make_filter(kVictim));
