@@ -266,3 +266,18 @@ drivers and 24 to 38 warnings about unreachable neighbors.
 bifrost-lab generate --networks 1000 --probes 5000 --incidents 100 --seed 11 > scenario.json
 bifrost-lab run scenario.json --directory lab-output
 ```
+
+## Skipped probes (0.2.0)
+
+`bifrost-bench pruning`, one run. Each direction of a synthetic link has Zipf-distributed hosts, spread
+evenly over its own /16s. Cells give the share of random victims without traffic on the link for which
+the manager skips the probe. Real victims are more likely than random ones to share a /16 with other traffic.
+
+| Hosts | /16s | Victim is a /32 | /24 | /20 | /16 | Summaries of 10 s |
+|---|---|---|---|---|---|---|
+| 1,000 | 1,000 | 100% | 98% | 98% | 100% | 23 kB |
+| 10,000 | 3,000 | 99% | 91% | 92% | 100% | 116 kB |
+| 100,000 | 3,000 | 91% | 92% | 98% | 100% | 41 kB |
+| 1,000,000 | 3,000 | 91% | 97% | 100% | 100% | 61 kB |
+| 1,000,000 | 15,000 | 54% | 61% | 98% | 100% | 122 kB |
+| 1,000,000 | All | 0 | 0 | 0 | None without traffic | 0.3 kB |
