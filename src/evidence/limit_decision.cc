@@ -30,7 +30,12 @@ double get_lower_bound(double count) {
 }
 
 std::optional<double> get_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
-  return traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
+  std::optional<double> ceiling_pps = traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
+  // Every completed handshake has an ACK, so new clients raise the ceiling as their SYNs would.
+  if (ceiling_pps && group.filter.vector == wire::VECTOR_TCP_ACK) {
+    *ceiling_pps += 2 * traffic.link_client_pps;
+  }
+  return ceiling_pps;
 }
 
 bool exceeds_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
@@ -173,6 +178,7 @@ double LinkTraffic::get_rate_pps() const {
 void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic) {
   for (size_t index = 0; index < groups.size(); ++index) {
     for (size_t other = 0; other < groups.size(); ++other) {
+      traffic[index].link_client_pps += traffic[other].client_pps;
       if (traffic[other].sample_count == 0 ||
           groups[other].plain_filter != groups[index].plain_filter)
         continue;

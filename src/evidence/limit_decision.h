@@ -33,6 +33,7 @@ struct LinkTraffic {
   uint32_t vector_sample_count = 0;
   uint32_t vector_handshake_count = 0;
   double vector_client_pps = 0;
+  double link_client_pps = 0;  // The sum over all groups.
 
   void add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps);
   // The rate at the samples' time, erring low.
