@@ -25,14 +25,6 @@ bool has_new_header_value(const GroundTruth& truth, const FlowSpec& flow,
           has_distinct_value(truth.get_traffic(), flow, earlier_flows));
 }
 
-// True if the legitimate `part` gives the observations by which L4 recognizes a flood.
-bool resembles_flood(const GroundTruth& truth, const StreamPart& part, const Prefix& destination) {
-  const FlowSpec& flow = part.get_flow();
-  return (flow.has_clients() && flow.has_visible_answers &&
-          flow.ack_loss_fraction >= kMinFailedAckLoss) ||
-         has_new_header_value(truth, flow, destination);
-}
-
 // Evaluates the three conditions for the legitimate traffic of one vector on one link.
 class ProtectionFinder {
  public:
@@ -145,6 +137,13 @@ class ProtectionFinder {
 };
 
 }  // namespace
+
+bool resembles_flood(const GroundTruth& truth, const StreamPart& part, const Prefix& destination) {
+  const FlowSpec& flow = part.get_flow();
+  return (flow.has_clients() && flow.has_visible_answers &&
+          flow.ack_loss_fraction >= kMinFailedAckLoss) ||
+         has_new_header_value(truth, flow, destination);
+}
 
 Selection select_limitable(const GroundTruth& truth, const LinkSide& side,
                            const TrafficFilter& filter) {

@@ -14,6 +14,9 @@ bool has_flood(const GroundTruth& truth, const LinkSide& side, const TrafficFilt
 Selection select_limitable(const GroundTruth& truth, const LinkSide& side,
                            const TrafficFilter& filter);
 
+// True if the legitimate `part` gives the observations by which L4 recognizes a flood.
+bool resembles_flood(const GroundTruth& truth, const StreamPart& part, const Prefix& destination);
+
 // Returns why L2 forbids naming or limiting the traffic that `filter` matches on the floodless
 // `side` at `time_s`, or null if the link is in the band between L2 and L4.
 const char* find_protection(const GroundTruth& truth, const LinkSide& side,

@@ -4,6 +4,7 @@
 
 #include "lab/report/checks.h"
 #include "lab/report/distinctions.h"
+#include "lab/report/innocence.h"
 #include "lab/report/stored_change.h"
 
 namespace bifrost::lab {
@@ -80,8 +81,8 @@ class RuleChecker {
     }
   }
 
-  // Returns the times at which the rule had something to limit: a flood, or more than its rate of
-  // traffic that handshakes do not show to be legitimate.
+  // Returns the times at which the rule had something to limit: a flood or its like, or more than
+  // its rate of traffic that handshakes do not show to be legitimate.
   TimeSet find_needed_times() const {
     const Selection parts = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
     const CountSeries all_counts = sum_arrivals(parts);
@@ -96,7 +97,9 @@ class RuleChecker {
         });
     const double rate_pps =
         std::ranges::min(rule_.updates, {}, &RuleUpdate::own_rate_pps).own_rate_pps;
-    TimeSet times = merge_active_times(select_floods(parts));
+    TimeSet times = merge_active_times(filter_parts(parts, [&](const StreamPart& part) {
+      return part.get_flow().is_attack || resembles_flood(truth_, part, rule_.filter.destination);
+    }));
     if (has_only_clients) return times;
     for (int second = rule_.begin_s; second < std::min(rule_.end_s, scenario_.duration_s);
          ++second) {

@@ -206,6 +206,22 @@ class ProgressChecker {
                : "unreachable";
   }
 
+  // Returns the part of a mixed flood that has the vectors of legitimate traffic. It copies that
+  // traffic behind the other vectors, so it need not be due.
+  double compute_copied_fraction() const {
+    const StreamPart& flood = entry_.floods[0];
+    if (flood.get_flow().distinct_packet_count) return 1;  // Its vectors are unknown.
+    std::set<Vector> vectors;
+    for (const StreamPart& part : select_legitimate(incident_.packets)) {
+      vectors.insert(part.get_flow().vector);
+    }
+    double fraction = 0;
+    for (const Vector vector : vectors) {
+      fraction += compute_match_fraction(*flood.stream, 0, {flood.get_flow().destination, vector});
+    }
+    return fraction;
+  }
+
   // Measures what the router passed, so that patterns and classes count by their effect.
   void check_rate() const {
     if (has_restrictive_policy(scenario_.get_network(entry_.asn))) return;
@@ -215,6 +231,7 @@ class ProgressChecker {
     if (due_times.empty()) return;
     CountSeries passed_counts = offered_counts_;
     passed_counts.add_series(sum_drops(entry_.floods), -1);
+    if (is_mixed) passed_counts.add_series(offered_counts_, -compute_copied_fraction());
     TimeSet times =
         (limited_times_ & find_reachable_times(truth_.get_faults()) & order_times_ &
          make_time_set(due_times.begin()->lower(), truth_.get_traffic().get_counted_end())) -

@@ -327,6 +327,18 @@ TEST_F(ReportTest, FloodThatChangesItsHeadersHasANewDeadline) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
 }
 
+TEST_F(ReportTest, MixedFloodMayKeepOnlyTheVectorsOfLegitimateTraffic) {
+  scenario_["flows"][0]["vector"] = "any";
+  scenario_["alerts"][0].erase("vector");
+  events_["rule"].update({{"vector", "udp"}, {"rate_pps", 1}});
+  for (const char* vector : {"tcp_syn", "tcp_syn_ack", "tcp_rst"}) {
+    add_flow(100, {"a-edge", "a-victim"})["vector"] = vector;
+  }
+  EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
+  add_flow(100, {"a-edge", "a-victim"})["vector"] = "icmp";
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, OnlyALinkWithClientsMayPassWhatTheVictimServes) {
   add_flow(10, {"a-edge", "a-victim"});
   events_["rule"]["rate_pps"] = 5000;

@@ -188,6 +188,17 @@ TEST_F(ReportTest, DeadReplicaDelaysAReleaseOnlyOnce) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
 }
 
+TEST_F(ReportTest, RuleMayStayForClientsWhoseHandshakesFail) {
+  scenario_["duration_s"] = 100;
+  scenario_["flows"][0]["stop_s"] = 20;
+  add_rule("renewal", "renew", 60);
+  Json& clients = add_flow(20, kMainPath);
+  clients["retransmits"] = false;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
+  clients["ack_loss_fraction"] = 0.5;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, RevocationMustHoldUntilAnApproval) {
   scenario_["duration_s"] = 70;
   add_action("revoke", 15);
