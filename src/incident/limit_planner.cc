@@ -399,14 +399,18 @@ class LimitPlanner {
     double threshold_pps = lease.get_total_pps();
     if (judgement) {
       desired = build_limit(key, *judgement);
-      count = judgement->count;
-      threshold_pps = judgement->decision.flood_threshold_pps;
+      // A member of release 0.3.0 counts a plain rule's match, but not the signature within it.
+      if (judgement->count) {
+        count = judgement->count;
+        threshold_pps = judgement->decision.flood_threshold_pps;
+      }
     }
     // The rule stays as it is while its link's share of the flood, transit or clients are unknown.
     const bool lacks_samples = judgement && judgement->evidence == nullptr &&
                                !judgement->group->is_signature &&
                                desired.limit.rate_pps() < lease.requested.rate_pps();
-    if (!count || lacks_samples || (judgement && judgement->decision.awaits_labels) ||
+    if (!count || lacks_samples ||
+        (judgement && (!judgement->count || judgement->decision.awaits_labels)) ||
         (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {
       desired.limit = lease.requested;
       apply_operator_rate(key.link, desired.limit);

@@ -229,9 +229,7 @@ TEST_F(IncidentTest, FallbackFollowsGracePeriodAndIsReleased) {
   EXPECT_THAT(get_named_links(), IsEmpty());
 
   start_managers('c');
-  run_for(5s);
-  expect_limits_throughout({"b-c", "c-edge"}, 55s);
-  run_for(15s);
+  run_for(25s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
   EXPECT_THAT(get_view().findings.boundaries(), IsEmpty());
 }

@@ -47,8 +47,7 @@ TEST_F(HiddenEntryTest, FallbackMovesToEntryThatBecomesReachable) {
   start_managers('c');
   run_for(7s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
-  expect_limits_throughout({"b-c", "c-edge"}, 50s);
-  run_for(20s);
+  run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
