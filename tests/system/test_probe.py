@@ -128,7 +128,10 @@ def test_real_captures_streamed_by_tcpdump_are_traced_by_the_cli_and_curl(start_
         )
         for trace in json.loads(cli.stdout), json.loads(curl_output):
             assert trace["packets"] and all(map(is_seen, trace["packets"])), path
-            assert {entry["reason"] for entry in trace["skipped"]} <= {"not_ip", "truncated"}, path
+            reasons = [entry["reason"] for entry in trace["skipped"]]
+            gaps = [reason for reason in reasons if reason not in ("not_ip", "truncated")]
+            # One packet of that file is in an Ethernet pseudowire.
+            assert gaps == ["unsupported_link_type"] * (path.name == "MplsPackets.pcap"), path
 
 
 @pytest.mark.sanitizer
