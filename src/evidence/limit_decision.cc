@@ -17,7 +17,8 @@ constexpr double kMaxCrowdFactor = 8;
 constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinFloodPps = 5;
 constexpr double kMinLimitPps = 1;
-// Recorded silence gives a ceiling below this.
+// Recorded silence gives this ceiling, and stray packets one below the next.
+constexpr double kSilentCeilingPps = 20;
 constexpr double kMaxIdleCeilingPps = 40;
 // Below this multiple of the clients' rate, counts cannot show a flood behind a rule with classes,
 // because the rule makes clients retransmit.
@@ -196,11 +197,11 @@ double FloodFigures::get_negligible_pps() const {
 
 LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& labelled_group,
                            const FloodFigures& figures, const RuleLayers& layers) {
-  // The victim's profile lacks this vector, but the link knows it from packets that take another
-  // way.
+  // The victim's profile lacks this vector, but the ceiling shows that it is normal here: its
+  // packets take another way, or the profile is younger than the flood.
   TrafficGroup group = labelled_group;
-  if (group.filter == group.plain_filter && group.ceiling_pps &&
-      traffic.ceiling_pps > 2 * *group.ceiling_pps) {
+  if (!group.has_normal_packets && !group.uses_handshakes &&
+      get_ceiling(traffic, group).value_or(INFINITY) > kSilentCeilingPps) {
     group.is_signature = false;
   }
   LimitDecision decision = choose_rule(traffic, group, figures, layers);

@@ -25,6 +25,7 @@ GroupMessage encode_group(const TrafficGroup& group) {
   message.set_uses_handshakes(group.uses_handshakes);
   message.set_is_outside_flood(group.is_outside_flood);
   message.set_may_hide_clients(group.may_hide_clients);
+  message.set_has_normal_packets(group.has_normal_packets);
   message.set_is_overlapped(group.is_overlapped);
   return message;
 }
@@ -50,6 +51,7 @@ Result<TrafficGroup> decode_group(const GroupMessage& message) {
       .normal_pps = message.normal_pps(),
       .normal_ratio = message.normal_ratio(),
       .ceiling_pps = make_optional_rate(message.has_ceiling_pps(), message.ceiling_pps()),
+      .has_normal_packets = message.has_normal_packets(),
       .uses_handshakes = message.uses_handshakes(),
       .is_outside_flood = message.is_outside_flood(),
       .may_hide_clients = message.may_hide_clients(),

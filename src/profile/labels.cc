@@ -99,6 +99,7 @@ class VectorLabeller {
     for (const ObservedPacket* packet : rest_) {
       if (packet->handshake == Handshake::kComplete) normal_.push_back(packet);
     }
+    plain_.has_normal_packets = !normal_.empty();
     plain_.may_hide_clients =
         !normal_.empty() && normal_.size() - profile_.size() < kMinLocatedClientCount;
     plain_.forges_verified_sources = has_forged_verified_sources();

@@ -180,5 +180,28 @@ TEST(LimitDecisionTest, UnlabelledLinkWithoutRateTestOrCeilingIsUndecided) {
             wire::VERDICT_REASON_TOO_FEW_LABELS);
 }
 
+TEST(LimitDecisionTest, SignatureWithoutProfileCondemnsOnlyLinksWithSilentCeiling) {
+  TrafficGroup group = make_group(wire::VECTOR_DNS_RESPONSE);
+  group.filter.upper_layer_length = 512;
+  group.is_signature = true;
+  group.has_normal_packets = false;
+  LinkTraffic traffic{.sample_count = 120, .peak_pps = 40, .vector_sample_count = 120};
+  traffic.ceiling_pps = 190;
+  EXPECT_EQ(decide_limit(traffic, group, {}, kAllLayers).reason,
+            wire::VERDICT_REASON_WITHIN_CEILING);
+  traffic.ceiling_pps = 20;
+  EXPECT_EQ(decide_limit(traffic, group, {}, kAllLayers).reason,
+            wire::VERDICT_REASON_SIGNATURE_MATCHED);
+}
+
+TEST(LimitDecisionTest, CompletedHandshakesRaiseCeilingOfAcks) {
+  const std::array groups = {make_handshake_group(), make_group(wire::VECTOR_TCP_ACK)};
+  const LinkTraffic acks{.sample_count = 100, .peak_pps = 300, .ceiling_pps = 100};
+  std::array traffic = {make_syn_traffic(300, 0), acks};
+  sum_vector_traffic(groups, traffic);
+  EXPECT_FALSE(decide_limit(traffic[1], groups[1], {}, {}).is_flood());
+  EXPECT_TRUE(decide_limit(acks, groups[1], {}, {}).is_flood());
+}
+
 }  // namespace
 }  // namespace bifrost
