@@ -84,7 +84,7 @@ inflate the peak.
 An innocent limit is still possible in these cases:
 
 - Legitimate traffic on a link doubles at or after the onset, and no other link loses it.
-- Legitimate traffic forms a [stage](../docs/evidence.md#flood-test) before the flood.
+- Legitimate traffic forms a stage before the flood.
 - No probe on the path of most of the traffic has 5 s of history, stored rates included (r1208).
 - A link has no history, the victim's baseline is partial, and `observed_pps` exceeds the located flood.
 - Legitimate traffic with under 60 s of history matches `observed_pps`, and no probe sees the flood double
