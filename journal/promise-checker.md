@@ -51,6 +51,7 @@ amendments. A pair counts only if L4 demands in one world what L2 or L3 forbids 
 | Probes around an unprobed entry always single it out | Packets that leave, reenter elsewhere and cross the first network again match the same probes as the reverse order | That entry is not due |
 | Any probe of the victim will do as the record for a header value | Only the last one is known to have seen all clients | That one. The rate condition still accepts any, since the entry's own probe has the peak |
 | A reentry's rule must go when the limit upstream leaves it nothing to drop | No promise says so while the flood still crosses the link | It must go after the flood |
+| A named entry's samples are from its flood | Shares that were right for the seconds after the flood failed L1 | The range covers every second |
 | An incident has its alert's destination | Names in an incident that had absorbed other hosts failed P2 | Names are judged by the incident's destination, rules by `scope` |
 
 ## Results

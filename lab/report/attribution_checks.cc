@@ -53,9 +53,9 @@ class AttributionChecker {
                   format_link_side(side), time_s, fault);
   }
 
-  // The history does not show when the samples were taken. Returns the side's lowest and highest
-  // share in any second since the oldest possible sample in which a flood ran there, or in any 60 s
-  // that end with such a second or at `time_s`.
+  // The history does not show when the samples were taken. Returns the side's highest share in any
+  // second since the oldest possible sample, and its lowest in any second since its flood began or
+  // in the 60 s that end with one.
   std::pair<double, double> find_share_range(const LinkSide& side, double time_s) const {
     const Selection parts = truth_.get_traffic().select_packets(incident_.filter, side);
     const CountSeries counts = sum_series(parts, &Stream::offered);
@@ -68,17 +68,22 @@ class AttributionChecker {
     if (has_reentry || !overlaps_interval(flood_times, -kNever, time_s)) return {0, 1};
     double min = 1;
     double max = 0;
-    const auto add_interval = [&](double from_s, double to_s) {
-      const double total_count = total_counts_.sum_counts(from_s, to_s);
-      if (total_count == 0) return;
-      min = std::min(min, counts_without_acks.sum_counts(from_s, to_s) / total_count);
-      max = std::max(max, counts.sum_counts(from_s, to_s) / total_count);
+    const auto compute_share = [](const CountSeries& part, const CountSeries& total, double from_s,
+                                  double to_s) {
+      const double total_count = total.sum_counts(from_s, to_s);
+      return total_count > 0 ? std::optional(part.sum_counts(from_s, to_s) / total_count)
+                             : std::nullopt;
     };
-    add_interval(time_s - kRetentionSeconds, time_s);
     for (int second = incident_.sent_s - kRetentionSeconds; second < time_s; ++second) {
-      if (!overlaps_interval(flood_times, second - 1, second + 1)) continue;
-      add_interval(second, second + 1);
-      add_interval(second - kRetentionSeconds, second + 1);
+      max = std::max(
+          {max, compute_share(counts, total_counts_, second, second + 1).value_or(0),
+           compute_share(counts_without_acks, total_counts_without_acks_, second, second + 1)
+               .value_or(0)});
+      if (second + 1 < flood_times.begin()->lower()) continue;
+      for (const double from_s : {1.0 * second, second - kRetentionSeconds}) {
+        min = std::min(
+            min, compute_share(counts_without_acks, total_counts_, from_s, second + 1).value_or(1));
+      }
     }
     return {min, max};
   }
@@ -105,6 +110,8 @@ class AttributionChecker {
   Report& report_;
   const AlertSpec& alert_ = incident_.alert;
   const CountSeries total_counts_ = sum_series(incident_.packets, &Stream::offered);
+  const CountSeries total_counts_without_acks_ =
+      sum_series(select_counted(incident_.packets), &Stream::offered);
   const bool is_fully_probed_ = std::ranges::all_of(incident_.packets, [&](const StreamPart& part) {
     const Scenario& scenario = truth_.get_scenario();
     return !part.get_flow().distinct_packet_count &&

@@ -372,6 +372,18 @@ TEST_F(ReportTest, ListedEntryNeedsItsShareAndAReason) {
   }
 }
 
+TEST_F(ReportTest, ShareMayBeThatOfTheLegitimateTrafficAfterTheFlood) {
+  add_flow(180000, {"a-edge", "a-victim"}).update({{"start_s", -5}, {"stop_s", 30}});
+  add_flow(10, kMainPath)["retransmits"] = false;
+  scenario_["flows"][0]["stop_s"] = 20;
+  Json& event = events_["late"] = Json(events_["incident"]);
+  event["body"]["ingress"][0]["match_count"] = 100;
+  event["t_s"] = 29;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("L1"));
+  event["t_s"] = 32;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
 TEST_F(ReportTest, EntryInTheBandMustStillBeListed) {
   scenario_["handshakes"] = false;
   add_flow(9000, {"a-edge", "a-victim"}).update({{"attack", true}, {"start_s", -5}});
