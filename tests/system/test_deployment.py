@@ -158,6 +158,10 @@ def test_documented_alliance_limits_flood_and_rotates_keys(create_namespace, tmp
             wait_until(lambda: "loaded roster version 3" in manager_log.read_text())
         wait_until(lambda: list_problems(alpha) == [])
         assert list(map(list_limits, (alpha, beta, gamma))) == [[], [], [("upstream", "active")]]
+
+    assert alpha.run("bifrost alert 198.18.12.1").returncode != 0
+    run_section(hosts, "Add a prefix")
+    wait_until(lambda: alpha.run("bifrost alert 198.18.12.1").returncode == 0)
     for log in tmp_path.glob("*/bifrost-*.log"):
         assert "disconnected from" not in log.read_text()
         assert "merged by an offload" not in log.read_text()
