@@ -27,6 +27,8 @@ constexpr double kBackoffResetsPerSecond = 1.0 / 10;
 constexpr double kMinSoughtFraction = 0.005;
 constexpr double kRiseDeviations = 4;
 constexpr double kMeanRateGain = 0.05;  // Per poll.
+// Samples show the effect of new limits only after this time. See journal/incident-latency.md.
+constexpr Duration kLimitSettlingTime = 1s;
 constexpr Duration kYoungFloodAge = 1s;
 constexpr Duration kHistoryRoundInterval = 700ms;
 
@@ -420,7 +422,13 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
     stream.window.add_round(outcome.result);
   }
   stream.update_entries();
-  if (reconcile_limits()) {
+  const bool has_new_name = reconcile_limits();
+  if (has_new_name && &stream == &own_stream_ && !has_unexplained_flood_ &&
+      outcome.unreached.empty()) {
+    // Another round now would find the same entries, and delay other incidents' first rounds.
+    next_evaluation_time_ =
+        std::max(next_evaluation_time_, outcome.start_time + kLimitSettlingTime);
+  } else if (has_new_name) {
     stream.schedule.reset_backoff();
   } else if (!outcome.is_update && record_.has_named_entry()) {
     next_evaluation_time_ = std::max(

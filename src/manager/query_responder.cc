@@ -166,7 +166,8 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
                          [this, &pending = *query] { skip_silent_probes(pending); });
   }
   std::shared_ptr<const QueryScope> scope;
-  if (auto value = get_query_scope(message, request.reference)) {
+  const bool has_leases = message.has_watch() && !build_report(request).leases().empty();
+  if (auto value = get_query_scope(message, request.reference, has_leases)) {
     value->max_summary_age = get_max_summary_age(message, pruners_.size());
     scope = std::make_shared<const QueryScope>(std::move(*value));
   }
@@ -249,13 +250,16 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
   if (query.pending_links.empty()) send_answer(query);
 }
 
+wire::EnforcementReport QueryResponder::build_report(const IncomingRequest& request) const {
+  return report_enforcement_(
+      request.origin, *from_wire(get_destination(request.request->query().watch().filter())));
+}
+
 void QueryResponder::send_answer(PendingQuery& query) const {
   query.timer.cancel();
   query.silence_timer.cancel();
-  const wire::Query& message = query.get_message();
-  if (message.has_watch()) {
-    *query.answer.mutable_enforcement() = report_enforcement_(
-        query.request.origin, *from_wire(get_destination(message.watch().filter())));
+  if (query.get_message().has_watch()) {
+    *query.answer.mutable_enforcement() = build_report(query.request);
   }
   wire::Answer answer;
   *answer.mutable_query() = std::move(query.answer);

@@ -37,6 +37,7 @@ class QueryResponder {
   void schedule_expiry(PendingQuery& query);
   void finish_link(PendingQuery& query, const Link* link,
                    Result<wire::LookupResponse> response) const;
+  wire::EnforcementReport build_report(const IncomingRequest& request) const;
   void send_answer(PendingQuery& query) const;
 
   EventLoop& loop_;

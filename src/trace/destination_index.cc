@@ -68,7 +68,8 @@ std::optional<DestinationSummary> decode_slots(const wire::IndexSet& message) {
 
 }  // namespace
 
-std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEstimate& reference) {
+std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEstimate& reference,
+                                          bool has_leases) {
   const TimePoint earliest = reference.time - reference.error;
   QueryScope scope{.slots = std::vector<DestinationSlot>(),
                    .start = earliest,
@@ -80,7 +81,8 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
     const Prefix prefix = *from_wire(get_destination(query.watch().filter()));
     if (!set_watched_slots(prefix, scope)) return std::nullopt;
     // Leases are renewed from the peak of the retention window, which may be an earlier pulse.
-    const bool needs_peak = samples.empty() || !query.watch().further_filters().empty();
+    const bool needs_peak =
+        samples.empty() || (has_leases && !query.watch().further_filters().empty());
     scope.traffic_start =
         std::min(scope.start, earliest - (needs_peak ? kRetentionWindow : kEvidenceWindow));
   }

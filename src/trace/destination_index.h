@@ -25,7 +25,9 @@ struct QueryScope {
 };
 
 // `query` is valid. Returns nullopt if it watches too many addresses for a summary to exclude.
-std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEstimate& reference);
+// `has_leases` is false if the origin has no lease for the watched prefix at this member.
+std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEstimate& reference,
+                                          bool has_leases = true);
 
 // One probe's summaries for one contiguous interval.
 class DestinationIndex {

@@ -18,6 +18,10 @@ constexpr size_t kMinSamplesPerSlot = 4;
 constexpr Duration kMinBatchDelay = 20ms;
 constexpr Duration kMaxBatchDelay = 200ms;
 
+bool places_limits(const wire::Request& request) {
+  return request.priority() == wire::PRIORITY_FIRST_ROUND && request.query().has_limit_request();
+}
+
 // Returns one sample per distinct pair of slots, each with `time`. A watch covers the slots of its
 // prefix, so it needs only the first sample, for the window.
 std::vector<Sample> select_representatives(const wire::Query& query, const SampleBatchView& samples,
@@ -83,8 +87,10 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     const Duration allowance = request_.query().has_watch()
                                    ? compute_overload_allowance(loop_.get_scheduling_delay())
                                    : 0s;
-    const Duration delay =
-        std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay, kMaxBatchDelay + allowance / 4);
+    // The candidates place limits when the samples arrive, so only overload justifies a long delay.
+    const bool is_urgent = places_limits(request_) && allowance == 0s;
+    const Duration delay = std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay,
+                                      is_urgent ? kMinBatchDelay : kMaxBatchDelay + allowance / 4);
     batch_timer_ = loop_.schedule(delay, [this] { send_samples(); });
   }
 
@@ -158,6 +164,12 @@ void SurveyingRequester::send_request(wire::Request request, RequestOptions opti
     requester_.send_request(std::move(request), std::move(options), std::move(on_answer),
                             std::move(on_done));
     return;
+  }
+  if (has_fast_path_ && places_limits(request)) {
+    wire::Request copy = request;
+    copy.mutable_query()->set_recursion(wire::RECURSION_FOLLOW_MATCHES);
+    requester_.send_request(std::move(copy), {options.targets, options.reference, options.timeout},
+                            nullptr, nullptr);
   }
   std::make_shared<SurveyedQuery>(loop_, requester_, std::move(request), std::move(options),
                                   std::move(on_answer), std::move(on_done))

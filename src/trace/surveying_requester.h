@@ -21,8 +21,13 @@ std::optional<wire::Query> make_survey(const wire::Query& query);
 
 class SurveyingRequester final : public Requester {
  public:
-  SurveyingRequester(EventLoop& loop, Requester& requester, const RosterHolder& roster)
-      : loop_(loop), requester_(requester), roster_(roster) {}
+  // With `has_fast_path`, a first round's samples also go hop by hop toward the neighbors whose
+  // links matched, ahead of the survey. That places limits 30% sooner among 1,000 members. It is
+  // off because it adds 60% to the bytes between managers, and a burst of incidents is limited by
+  // load. Turn it on where round trips are long and incidents rare. See journal/survey.md.
+  SurveyingRequester(EventLoop& loop, Requester& requester, const RosterHolder& roster,
+                     bool has_fast_path = false)
+      : loop_(loop), requester_(requester), roster_(roster), has_fast_path_(has_fast_path) {}
 
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
@@ -31,6 +36,7 @@ class SurveyingRequester final : public Requester {
   EventLoop& loop_;
   Requester& requester_;
   const RosterHolder& roster_;
+  bool has_fast_path_;
 };
 
 }  // namespace bifrost

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "common/protocol_limits.h"
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
@@ -49,6 +50,34 @@ TEST(SurveyTest, FloodAcrossShortPrefixNeedsOneSample) {
   wire::Query query = make_large_query(256, [&](int limit) { return draw_count++ % limit; });
   *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("10.0.0.0/15")});
   EXPECT_EQ(make_survey(query).value().samples().ages_ms_size(), 1);
+}
+
+TEST(SurveyTest, ScopeSpansTheRetentionWindowOnlyAtAMemberWithLeases) {
+  wire::Query query = make_large_query(20, [](int) { return 0; });
+  *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("10.0.0.0/24")});
+  *query.mutable_watch()->add_further_filters() = query.watch().filter();
+  EXPECT_EQ(get_query_scope(query, {}, true)->traffic_start, TimePoint(-kRetentionWindow));
+  EXPECT_EQ(get_query_scope(query, {}, false)->traffic_start, TimePoint(-kEvidenceWindow));
+}
+
+TEST(SurveyTest, FastPathLeavesTheResultToTheSurvey) {
+  struct RecordingRequester : Requester {
+    void send_request(wire::Request request, RequestOptions, AnswerHandler on_answer,
+                      CompletionHandler) override {
+      recursions.emplace_back(request.query().recursion(), on_answer != nullptr);
+    }
+    std::vector<std::pair<wire::Recursion, bool>> recursions;
+  } recorder;
+  SimulatedLoop loop;
+  const RosterHolder roster(make_test_roster({}));
+  wire::Request request;
+  request.set_priority(wire::PRIORITY_FIRST_ROUND);
+  *request.mutable_query() = make_large_query(256, [](int) { return 0; });
+  request.mutable_query()->mutable_limit_request();
+  SurveyingRequester(loop, recorder, roster, true)
+      .send_request(request, {std::vector<Asn>(kMinSurveyMemberCount)}, nullptr, nullptr);
+  EXPECT_THAT(recorder.recursions, ElementsAre(std::pair(wire::RECURSION_FOLLOW_MATCHES, false),
+                                               std::pair(wire::RECURSION_COMPLETE, true)));
 }
 
 TEST(SurveyTest, SmallBatchIsSurveyedOnlyForIncident) {
