@@ -84,3 +84,26 @@ I had estimated 0.3 ns per packet for the scalar pass; it lowered the packet rat
 Two related faults appeared. A flood across a prefix had too many distinct slots for a survey, so its
 samples went to every member; the watch already covers those slots, and one sample now suffices. And
 the manager's cache could hold 32 kB per bucket, over 2 GB for the largest hub; it now has 1 MiB per probe.
+
+## Summaries of the protected prefixes
+
+I had rejected this above, and a link with a full table's destinations was then never skipped. Both
+objections had cheap answers. A bit test on the /16 precedes the prefix lookup, and a slot that is already
+set skips it. A bucket remembers its prefix set, and a summary request names the manager's: any other
+bucket is summarized whole, and a manager clears its cache when the set changes.
+
+`bifrost-bench pruning`, one run, with victims in 1,000 random /18s. Cells give the share of victims
+without traffic that skip the probe, with all destinations / with the protected ones.
+
+| Hosts and /16s per direction | /32 | /24 | Summary of 10 s |
+|---|---|---|---|
+| 10,000 in 3,000 | 98.8% / 100% | 91% / 99% | 117 kB / 2 kB |
+| 100,000 in 3,000 | 90% / 99.9% | 92% / 94% | 47 kB / 7 kB |
+| 1,000,000 in 15,000 | 55% / 98% | 61% / 62% | 94 kB / 33 kB |
+| 1,000,000 in all | 0 / 90% | 0 / 0 | 0.3 kB / 52 kB |
+
+A /24 still has 256 slots and gains little. The cost at ingest is not measured.
+
+In the lab, with `--background-destinations 1000000` on 10 saturated cores, the p50 fell only from
+1.88, 1.85 and 1.77 s to 1.08, 1.24 and 0.92 s. My explanation was that a round's scope covered 60 s, and so the
+unfiltered buckets from the probes' start. Only a member with a lease needs that peak, so the others now check 10 s.

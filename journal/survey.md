@@ -42,3 +42,19 @@ Two things went wrong at first.
 
 A survey saves only what summaries can exclude. A link with many thousands of destinations a second,
 or a watched prefix shorter than /22, makes every member a candidate.
+
+## With the order in the query
+
+The survey puts two more one-way trips before the limit. `bifrost-simulate` on `generate --networks 1000
+--probes 5000 --incidents 6 --round-trip-ms 80 --duration-s 24 --traces 0 --flood-pps 12000 --seed 5`, one
+run each, in simulated time without CPU limits. Bytes are those of delegations and replies in the whole run.
+
+| Option | Limited, median and slowest | MB | Messages |
+|---|---|---|---|
+| Candidates are batched for half of the elapsed time | 0.82, 0.86 s | 60 | 60,817 |
+| For 20 ms, unless the origin is overloaded (**chosen**) | 0.64, 0.70 s | 71 | 69,745 |
+| The first row, and the samples also follow the matches hop by hop (`has_fast_path`, off) | 0.45, 0.57 s | 114 | 76,585 |
+
+The fast path is the fastest for a single incident. Every member on the flood's paths then gets the samples
+twice or more, and 100 simultaneous incidents are limited by CPU, so it is off. Using its answers in place of the
+second phase would remove the duplicates; that is not built.
