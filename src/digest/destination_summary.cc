@@ -90,8 +90,9 @@ template <__m512i (*kHash)(__m512i)>
     _mm_storeu_si128(reinterpret_cast<__m128i_u*>(&slots[index]),
                      _mm512_cvtepi64_epi16(kHash(_mm512_loadu_si512(&addresses[index]))));
   }
+  const size_t count = addresses.size();
 #pragma GCC unroll 8
-  for (size_t index = 0; index < addresses.size(); ++index) visit(slots[index], index);
+  for (size_t index = 0; index < count; ++index) visit(slots[index], index);
 }
 
 template <__m512i (*kHash)(__m512i)>
