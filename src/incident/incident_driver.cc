@@ -426,8 +426,7 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
   if (has_new_name && &stream == &own_stream_ && !has_unexplained_flood_ &&
       outcome.unreached.empty()) {
     // Another round now would find the same entries, and delay other incidents' first rounds.
-    next_evaluation_time_ =
-        std::max(next_evaluation_time_, outcome.start_time + kLimitSettlingTime);
+    stream.schedule.defer_rounds(outcome.start_time + kLimitSettlingTime);
   } else if (has_new_name) {
     stream.schedule.reset_backoff();
   } else if (!outcome.is_update && record_.has_named_entry()) {

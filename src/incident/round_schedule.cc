@@ -25,7 +25,8 @@ TimePoint RoundSchedule::get_due_time(bool is_urgent, size_t member_count) const
       from_seconds(to_seconds(kMinUrgentInterval) * std::pow(backoff_factor_, backoff_exponent_));
   // A round's cost and latency grow with the alliance, so short intervals would be no backoff.
   const Duration min_interval = std::min(backoff_exponent_, 3) * int64_t(member_count) * 800us;
-  return *last_round_time_ + std::min(std::max(interval, min_interval), kMaxUrgentInterval);
+  return std::max(min_due_time_, *last_round_time_ + std::min(std::max(interval, min_interval),
+                                                              kMaxUrgentInterval));
 }
 
 size_t RoundSchedule::get_sample_count(bool is_urgent) const {

@@ -27,6 +27,8 @@ class RoundSchedule {
   bool expects_progress() const;
 
   TimePoint get_last_round_time() const { return last_round_time_.value_or(TimePoint::min()); }
+  // No round is due before `time`, unless one is requested.
+  void defer_rounds(TimePoint time) { min_due_time_ = time; }
   void record_round(TimePoint start_time);
   // Call when a round named an entry or the flood at the victim grew.
   void reset_backoff() { backoff_exponent_ = 0; }
@@ -35,6 +37,7 @@ class RoundSchedule {
 
  private:
   std::optional<TimePoint> last_round_time_;
+  TimePoint min_due_time_ = TimePoint::min();
   double backoff_factor_ = kRoundBackoffFactor;
   int backoff_exponent_ = 0;
   bool is_round_requested_ = false;
