@@ -97,6 +97,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [black-box-testing](black-box-testing.md): Scenarios that an operator would cause. *Partly superseded.*
 - [specification-review](specification-review.md): Parsers compared with their specifications.
 - [build-time](build-time.md): Building on two cores.
+- [ci-time](ci-time.md): Overlapping the test stages.
 
 ## Measurements
 

@@ -17,8 +17,10 @@ struct RoundCost {
 };
 
 wire::Request make_large_query() {
+  constexpr uint16_t kSampleCount = 4096;
   std::vector<Sample> samples;
-  for (uint16_t port = 0; port < 4096; ++port) {
+  samples.reserve(kSampleCount);
+  for (uint16_t port = 0; port < kSampleCount; ++port) {
     samples.push_back(
         {build_digest_input({.destination = *parse_address("10.1.0.1"), .source_port = port})});
   }

@@ -1,0 +1,22 @@
+# CI time
+
+With its stages in series, `scripts/test` took 30 minutes on 32 cores, and most cores were idle for
+most of that time: a build ends with one large translation unit, system tests wait for leases, and
+`incident_test` is one process. The target is 15 minutes with every check.
+
+| Option | Result |
+|---|---|
+| Stages in series | 30 minutes for release 0.3.0, before the suite grew |
+| Separate cpusets for the system tests | Not tried: those tests mostly wait, so their cores would be idle |
+| All stages at once, with scheduling priorities | Chosen |
+
+Release system tests have normal priority. Unit tests, fuzzers and the ASan build have a nice value of
+10. The other builds, the simulation and clang-tidy have `SCHED_IDLE`. Fuzzers are not idle because
+their budget is wall-clock time. One system suite runs at a time.
+
+`incident_test` took 233 s as one process. With 16 shards, and shards for four other programs, the
+release unit tests take 33 s instead of 242 s. One probe test added 4,096 watches one at a time, which is
+quadratic: 34 s, and about 4 minutes under TSan. It takes 0.14 s with 33 watches per request.
+
+The first attempt gave the ASan build idle priority too, and ran its three suites in series. That build
+needs 2,300 s of CPU, twice the TSan build's, and it finished last.
