@@ -18,7 +18,7 @@ double find_evidence_start(const GroundTruth& truth, double time_s) {
   return time_s - kFloodlessSeconds - (may_be_delayed ? kOrderSeconds : kRecoverySeconds);
 }
 
-// True if a flood that leaves a network on `side` has passed a probe whose mirror was late, which
+// True if a flood that leaves a network on `side` also passes a probe whose mirror was late, which
 // P2 assumes away. The probes then disagree on a packet's time, so that it seems to enter unprobed.
 bool has_late_mirror(const GroundTruth& truth, const LinkSide& side, const TrafficFilter& filter,
                      double from_s, double to_s) {
@@ -26,11 +26,9 @@ bool has_late_mirror(const GroundTruth& truth, const LinkSide& side, const Traff
          std::ranges::any_of(select_floods(truth.get_traffic().select_packets(filter, side)),
                              [&](const StreamPart& part) {
                                return std::ranges::any_of(
-                                   std::span(part.stream->sides).first(part.side_index + 1),
-                                   [&](const LinkSide& upstream) {
-                                     return truth.get_faults().has_fault(upstream.get_probe(),
-                                                                         FaultEffect::kMirrorHeld,
-                                                                         from_s, to_s);
+                                   part.stream->sides, [&](const LinkSide& other) {
+                                     return truth.get_faults().has_fault(
+                                         other.get_probe(), FaultEffect::kMirrorHeld, from_s, to_s);
                                    });
                              });
 }

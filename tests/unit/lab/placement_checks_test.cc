@@ -149,7 +149,7 @@ TEST_F(ReportTest, ReentryIsLimitedLikeAnyEntry) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
-TEST_F(ReportTest, OnlyALateMirrorUpstreamExcusesALimitOnAnOutboundTransitLink) {
+TEST_F(ReportTest, OnlyALateMirrorOnThePathExcusesALimitOnAnOutboundTransitLink) {
   add_rule("transit", "install", 12)
       .update({{"asn", 64512}, {"link", "a-victim"}, {"direction", "out"}});
   add_fault("pause", "probe:a-b@64512", 9, 11);
