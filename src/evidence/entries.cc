@@ -263,7 +263,6 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     entry.max_own_pps = bound_own_pps(*rounds.back().result, key.link);
     sum_vector_traffic(groups, entry.traffic);
     sum_vector_traffic(groups, entry.own_traffic);
-    sum_vector_traffic(groups, entry.own_traffic);
   }
   return found;
 }

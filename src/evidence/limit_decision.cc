@@ -44,10 +44,15 @@ bool exceeds_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
   return ceiling_pps && traffic.get_rate_pps() > *ceiling_pps;
 }
 
+// A few SYNs of a link with hidden answers still get an outcome, from an equal SYN on another link.
+bool has_visible_answers(const LinkTraffic& traffic, uint32_t handshake_count) {
+  return traffic.expected_handshake_count < kMinHandshakeCount * (handshake_count + 1.0);
+}
+
 // A gap at the victim hides every link's answers, but asymmetric routes hide those of single links.
 bool uses_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
-  return group.uses_handshakes && (traffic.complete_count + traffic.incomplete_count > 0 ||
-                                   traffic.expected_handshake_count < kMinHandshakeCount);
+  return group.uses_handshakes &&
+         has_visible_answers(traffic, traffic.complete_count + traffic.incomplete_count);
 }
 
 bool fails_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
@@ -125,8 +130,9 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
             .flood_threshold_pps = rate_pps};
   }
 
-  const bool knows_clients =
-      group.uses_handshakes && (traffic.vector_handshake_count > 0 || traffic.sample_count == 0);
+  const bool knows_clients = group.uses_handshakes &&
+                             (traffic.vector_handshake_count > 0 || traffic.sample_count == 0) &&
+                             has_visible_answers(traffic, traffic.vector_handshake_count);
   const double client_pps = traffic.vector_client_pps;
   const double allowance_pps = knows_clients ? 2 * client_pps : ceiling_pps;
   const bool has_sent_syns = traffic.ceiling_pps.value_or(INFINITY) > kMaxIdleCeilingPps;

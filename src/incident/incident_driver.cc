@@ -289,6 +289,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   } else {
     is_profile_complete_ = is_complete;
   }
+  normal.is_partial = !is_profile_complete_;
   if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
     normal.internal_prefixes = member->prefixes;
   }

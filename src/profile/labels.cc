@@ -346,6 +346,9 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
     });
     groups.push_back(std::move(*plain));
   }
+  if (input.normal.is_partial) {
+    for (TrafficGroup& group : groups) group.ceiling_pps.reset();
+  }
   return groups;
 }
 
