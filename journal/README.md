@@ -35,6 +35,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 
 - [recursion](recursion.md): Asking every member or following matches.
 - [hedging](hedging.md): Failover in the delegation tree. *Partly superseded.*
+- [first-round-failover](first-round-failover.md): pings against a duplicate first round
 - [rerouting](rerouting.md): Routes around a lost site.
 - [overload](overload.md): Hedging when CPU time is short.
 - [admission](admission.md): Fair admission and goodput under overload.

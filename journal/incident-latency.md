@@ -60,3 +60,27 @@ runs at `0a441f2` gave 1.23, 0.61 and 0.68 s, alternating with 1.24, 0.64 and 0.
 I did not run 0.2.0 on this seed, so seed and version cannot be told apart. The suspects are the overload
 allowance, which adds up to 4 s to failure timeouts, and the longer wait for distant members in a first round.
 One incident of the whole run lost only 88% of its flood; that is not diagnosed either.
+
+## With the order in the query
+
+The floor is now the one-way path, 40 ms. `bifrost-bench incident --labs 1 --fault-labs 0 --waves 2`, seeds 4201
+to 4203, alternating on 32 idle cores. "After" has pings, protected summaries and deferred rounds, and other
+changes of the same hour.
+
+| | Before | After |
+|---|---|---|
+| p50 | 67, 66, 62 ms | 73, 62, 68 ms |
+| Slowest of 40 | 146, 100, 113 ms | 137, 107, 127 ms |
+| With `--background-destinations 1000000`, one run: p50 and slowest | 226, 475 ms | 77, 140 ms |
+
+Only the dense case gains. On 12 cores the same burst had a p50 of 0.15 s. The medians of its stages were 8 ms
+for sampling, 7 for labels, 1 for signing, 51 to 61 for the relays, 1 to 3 for the summary, 15 to 19 for the lookup,
+7 to 12 for the evidence call and 3 to 6 for the enforcer. Each had a 90th percentile several times longer, so
+the excess is time spent waiting for a core. The CPU profile is flat; `malloc` and `free` are about 12%.
+
+Each incident ran seven alliance-wide rounds in its first 3 s, the second at once and with samples from before the
+limits. If the first round's entries explain the flood and every member answered, the victim's next round now waits
+1 s. Its own gain is not measured, and the lab's total CPU time did not fall (159 and 162 s before, 178 and 165 s
+after). Deferring the uploads' rounds too limited a legitimate outbound link in
+`TransitWithLegitimateUnprobedEdgeIsNotLimited`: 1 s after the limit, that link's count still had the flood and the
+inbound count did not.
