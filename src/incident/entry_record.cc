@@ -119,6 +119,9 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
         std::max(entry.is_rate_measured ? entry.rate_pps : 0, previous.rate_pps);
     if (!is_named(entry)) entry = previous;
     entry.rate_pps = rate_pps;
+    // The rate is a peak, from before the first entry's limit.
+    if (previous.kind == EntryKind::kReentry)
+      entry.own_fraction = std::min(entry.own_fraction, previous.own_fraction);
   }
   add_limited_entries(plan, leases, entries);
   for (const auto& [link, rate_pps] : plan.flooded_link_rates) {
@@ -181,6 +184,7 @@ void EntryRecord::add_to_findings(const std::function<double(const DirectedLink&
   for (const auto& element : entries_) {
     const JudgedEntry& entry = element.second;
     if (entry.kind == EntryKind::kBoundary) boundary_pps += entry.rate_pps;
+    if (entry.kind == EntryKind::kReentry) total_pps += entry.own_fraction * entry.rate_pps;
     if (entry.kind == EntryKind::kIngress) {
       total_pps += entry.rate_pps;
       if (silent_members.contains(element.first.asn)) silent_pps += entry.rate_pps;

@@ -71,6 +71,16 @@ double estimate_legitimate_loss(const LinkTraffic& traffic, const TrafficGroup& 
   return spares_clients ? 0 : dropped_fraction;
 }
 
+double measure_own_fraction(const ConfirmedEntry& entry) {
+  double own_count = 0;
+  double sample_count = 0;
+  for (size_t index = 0; index < entry.traffic.size(); ++index) {
+    own_count += entry.own_traffic[index].sample_count;
+    sample_count += entry.traffic[index].sample_count;
+  }
+  return own_count / std::max(1.0, sample_count);
+}
+
 // One group on one link.
 struct Judgement {
   const TrafficGroup* group = nullptr;
@@ -219,6 +229,11 @@ class LimitPlanner {
         own.offered_pps = count->offered_pps * own.sample_count / entry.traffic[index].sample_count;
       }
       if (decide_limit(own, group, input_.figures, {}).is_flood()) return false;
+      // Behind a limit, a flood has too few samples for a verdict of its own.
+      if (group.is_signature && 2 * own.sample_count > entry.traffic[index].sample_count &&
+          std::ranges::any_of(leases, &TrackedLease::is_in_force)) {
+        return false;
+      }
     }
     return true;
   }
@@ -291,6 +306,7 @@ class LimitPlanner {
         judged.rate_pps =
             std::max(std::min(entry.delivered_pps, count->peak_pps), count->offered_pps);
     }
+    if (judged.kind == EntryKind::kReentry) judged.own_fraction = measure_own_fraction(entry);
     const bool is_listed = entry.key.kind <= EntryKind::kReentry ||
                            (entry.key.kind == EntryKind::kBoundary && entry.is_in_latest_round);
     if (is_listed) add_entry(link, judged);

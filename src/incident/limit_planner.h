@@ -21,6 +21,7 @@ struct JudgedEntry {
   wire::VerdictReason reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
   double rate_pps = 0;            // Before any limit. The basis of the entry's share.
   bool is_rate_measured = false;  // Otherwise it is scaled from the other entries' counts.
+  double own_fraction = 0;        // Of a reentry's rate: the part that enters here first.
   std::optional<double> ceiling_pps;
   uint32_t suspect_count = 0;
   uint32_t normal_count = 0;
