@@ -285,6 +285,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
       (is_profile_complete_ || !is_complete)) {
     normal.ceilings_pps = profile_.normal.ceilings_pps;
     normal.is_silent = profile_.normal.is_silent;
+    normal.is_recent = profile_.normal.is_recent;
     normal.packets = std::move(profile_.normal.packets);
   } else {
     is_profile_complete_ = is_complete;

@@ -10,6 +10,9 @@
 namespace bifrost {
 namespace {
 
+// A probe takes its first seconds for normal, even if they include a flood.
+constexpr Duration kMinLearnedDuration = 5s;
+
 // Of a round's SYNs. The others remain a uniform sample, in case the victim answers selectively.
 constexpr double kMaxHandshakeFraction = 0.75;
 
@@ -110,6 +113,7 @@ void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
                               .weight_pps = message.weights_pps(static_cast<int>(index))});
   }
   normal.is_silent &= message.learned_ms() > 0 && batch.empty();
+  normal.is_recent |= 1ms * message.learned_ms() < kMinLearnedDuration;
   if (message.ceilings_pps_size() < wire::Vector_ARRAYSIZE) normal.ceilings_pps.reset();
   if (normal.ceilings_pps) {
     std::ranges::transform(*normal.ceilings_pps, message.ceilings_pps(),

@@ -187,9 +187,10 @@ class VectorLabeller {
     const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor
                                   : follows_clients_ ? 1
                                                      : kMinRiseCeilingFactor;
+    const bool shows_rise = !input_.normal.is_recent || follows_clients_;
     if (input_.has_rates && plain_.ceiling_pps) {
       group.is_outside_flood =
-          (has_labelled_flood || !is_named) &&
+          (has_labelled_flood || (!is_named && shows_rise)) &&
           get_rest_pps() <= ceiling_factor * client_growth_ * *plain_.ceiling_pps;
     } else {
       group.is_outside_flood = has_labelled_flood;
