@@ -36,6 +36,8 @@ if(BIFROST_SANITIZERS)
   add_link_options(-fsanitize=${BIFROST_SANITIZERS})
   # Instrumentation causes false positives in library headers.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  # It also prevents the unrolling that a pragma requests.
+  add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-pass-failed>)
 endif()
 
 if(BIFROST_BUILD_FUZZERS)

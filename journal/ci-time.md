@@ -20,3 +20,22 @@ quadratic: 34 s, and about 4 minutes under TSan. It takes 0.14 s with 33 watches
 
 The first attempt gave the ASan build idle priority too, and ran its three suites in series. That build
 needs 2,300 s of CPU, twice the TSan build's, and it finished last.
+That run took 1,077 s.
+
+## Result
+
+One run in a new clone with an empty compiler cache took 693 s and 14,100 s of CPU on 32 cores, so the
+floor is 440 s. Other work shared the machine in both runs, at a load average of up to 90. Peak memory use
+of the whole machine was under 50 GiB. Each row starts when its build ends.
+
+| Build | Seconds | Then | Seconds |
+|---|---|---|---|
+| Release | 120 | Unit tests | 24 |
+| | | System tests, of which one lasts 219 s | 263 |
+| | | Simulation | 390 |
+| | | Linters | 561 |
+| ASan and UBSan | 450 | Unit tests, then simulation | 132 + 55 |
+| | | System tests | 43 |
+| TSan | 512 | Unit tests, then simulation | 68 + 113 |
+| | | System tests | 45 |
+| libFuzzer | 530 | 26 targets | 35 |
