@@ -206,7 +206,7 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   // The victim's profile lacks this vector, but the ceiling shows that it is normal here: its
   // packets take another way, or the profile is younger than the flood.
   TrafficGroup group = labelled_group;
-  if (!group.has_normal_packets && !group.uses_handshakes &&
+  if (!group.has_normal_packets &&
       get_ceiling(traffic, group).value_or(INFINITY) > kSilentCeilingPps) {
     group.is_signature = false;
   }

@@ -252,6 +252,8 @@ class VectorLabeller {
     const size_t matched_count = select_packets(normal_, signature).size();
     group.normal_ratio = (static_cast<double>(matched_count) + kCountMargin) /
                          (static_cast<double>(normal_.size() - matched_count) + kCountMargin);
+    // A leased filter may match the clients, whose normal rate only a profile would give.
+    if (profile_.empty() && group.normal_ratio > 1) group.has_normal_packets = false;
     std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(signature); });
   }
 

@@ -46,7 +46,7 @@ struct TrafficGroup {
   double normal_ratio = 0;
   // The rest applies to `plain_filter`.
   std::optional<double> ceiling_pps;  // The destination's.
-  bool has_normal_packets = true;     // In the profile, or with a completed handshake.
+  bool has_normal_packets = true;     // Some are known, and a signature excludes most.
   bool uses_handshakes = false;
   bool is_outside_flood = false;         // The flood is another group, so the rate test is off.
   bool may_hide_clients = false;         // Too few handshakes completed to show the clients' links.
