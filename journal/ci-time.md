@@ -26,7 +26,7 @@ That run took 1,077 s.
 
 One run in a new clone with an empty compiler cache took 693 s and 14,100 s of CPU on 32 cores, so the
 floor is 440 s. Other work shared the machine in both runs, at a load average of up to 90. Peak memory use
-of the whole machine was under 50 GiB. Each row starts when its build ends.
+of the whole machine was 53 GiB. Each row starts when its build ends.
 
 | Build | Seconds | Then | Seconds |
 |---|---|---|---|
