@@ -32,7 +32,7 @@ state. The only memory is the lease itself: samples create a limit, and counts k
 
 ## Wrong guesses
 
-Each was found by a campaign of 200 schedules in each of 12 families. The first failed 4% of its schedules.
+Most were found by campaigns of 200 schedules in each of 12 families. The first failed 4% of its schedules, and the last 0.2%.
 
 | Guess | Failure | Correction |
 |---|---|---|
@@ -44,6 +44,10 @@ Each was found by a campaign of 200 schedules in each of 12 families. The first 
 | A partition's backlog is a rate | It exceeded every ceiling | The probe spreads it over the silence before it |
 | No samples mean no clients | A plain rule fell to 1 pps when its link had too few samples to be confirmed | A rule is not lowered without samples |
 | A leased filter is a signature, and an empty profile is silence | Upgrading the victim during a flood limited every clean link to 1 pps, in 4 of 4 runs on real processes: 0.3.0 stores no profile, and a flooded destination learns none. A partition at the flood's start did the same | Without normal packets a signature counts only on a link whose ceiling is that of silence |
+| The victim's ceiling bounds every link | With one of its probes down, that ceiling lacked the wiped link's traffic | Only a complete profile supplies it |
+| One outcome shows that a link's answers are visible | An equal SYN on another link supplies one, and the rule fell to that one client's rate | A tenth of the expected outcomes |
+| The victim's ceiling shows whether traffic has risen | A probe that started just before the flood had learned it, and an alert without a vector named nothing | That test needs 5 s of learning |
+| A reentry adds nothing to the total | A link with many clients and few reentering packets left the total, and a small entry got a share of 1 | Its own part counts |
 | A fallback can end like any limit | It stayed 65 s after the real entry was limited | It ends once its samples lead to entries whose limits are in force |
 
 A use after a move also duplicated leases. No unit test saw it; the history checker did.
@@ -55,7 +59,10 @@ A use after a move also duplicated leases. No unit test saw it; the history chec
 - A flood that is smaller than three times the link's clients, and copies them, keeps the allowance for first SYNs. Counts
   cannot show its end behind a class rule, because the rule makes clients retransmit; only handshakes that pass can. Such a
   rule removes little: 0.2% of 450 pps beside 500 pps of clients.
-- A victim's ceiling that was learned during a flood hides a second flood of that vector from an alert without a vector.
+- An outbound link can be named for transit. Its own rate is its count less its member's inbound counts, and just after
+  a limit upstream the inbound count falls first.
+- A flood that ends while its victim's or its entry's managers are down is not always named afterwards.
+- A first entry behind a limited reentry can be missed, because too few of its samples reach the victim.
 - A source signature can include a new client's /24 if no handshakes are visible.
 - A plain rule on a link without clients rises to the link's ceiling for a few seconds when an overloaded victim answers
   none of its SYNs.
