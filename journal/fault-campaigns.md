@@ -1,5 +1,8 @@
 # Fault campaigns after 0.1.0
 
+**Partly superseded** by [promise-checker.md](promise-checker.md). The seeds and exemptions of releases up to 0.3.0 do not
+apply to the new traffic model. [The last section](#release-check-of-040) has the results of 0.4.0.
+
 At 0.1.0, about 85 of 100,000 simulated schedules broke a promise. The goal was none in 100,000 new
 ones. The fixes have their own entries; this one covers the search for failures and the checker.
 
@@ -186,7 +189,7 @@ Three documented behaviors are not checked against histories: the accuracy of an
 ## Release check
 
 A model that wrote none of the product checked `51f7190`. Each campaign ran once, in 122 core-hours in all.
-[The last section](#results-of-030) has the counts and seeds: 1 of 100,000 new default schedules
+[A later section](#results-of-030) has the counts and seeds: 1 of 100,000 new default schedules
 failed, none of 200 on running daemons, and the run on four machines had one violation.
 
 In that run the flood ended at 95 s, and at 97.0 s one entry's limit was renewed at 739 pps instead of 62.
@@ -363,7 +366,7 @@ and 17 of 17,000 `restart` schedules. 29 of those 48 seeds still did at `bd11dd6
 ## Release check of 0.3.0
 
 A model that wrote none of the product ran three campaigns on new seeds, in 134 core-hours with the runs on
-several machines. [The last section](#results-of-030) has the details of the last one. Cells are failed schedules of those run.
+several machines. [A later section](#results-of-030) has the details of the last one. Cells are failed schedules of those run.
 
 | Commit | `default` | `focused` | `early` | `varied` | `irregular` | `restart` | Running daemons | Core-hours |
 |---|---|---|---|---|---|---|---|---|
@@ -489,3 +492,128 @@ The flood test compares rates over time, so by design it also limits:
   3 s before it can be limited too.
 - Under a false alert, traffic that has just risen, or that has under 60 s of history and a rate within
   a factor of 1.5 of `observed_pps`.
+
+## Release check of 0.4.0
+
+A model that wrote none of the product ran this check on virtual machines, in 180 core-hours. The last runs
+used `2654b11`. The goal of no violation was missed in the simulation and on running daemons.
+
+### Simulation
+
+Each campaign used new seeds, from 200,000,001 and 210,000,001. The families start 100,000 apart, in the order
+`clients`, `floods`, `visibility`, `backlog`, `operator`, `degraded`, `early`, `restart`, `irregular`, `default`,
+`focused`, `varied`, `long`. A `long` schedule costs over ten times the mean. The checker also changed between
+the campaigns, so the difference is not only the product's. A schedule can have several kinds of violation.
+
+| Family | Run in each | Failed at `e49a374` | Failed at `2654b11` | Kinds at `2654b11` |
+|---|---|---|---|---|
+| `default` | 8,320 | 23 | 31 | deadline 17, L1 10, P2 3, clients 1 |
+| `focused` | 8,320 | 43 | 56 | deadline 30, P2 15, clients 6, L1 4, release 1, L2 1 |
+| `early` | 8,320 | 42 | 24 | L1 12, rate 6, release 5, deadline 1 |
+| `varied` | 8,320 | 93 | 79 | L1 40, rate 22, deadline 13, release 2, gap 2 |
+| `irregular` | 8,320 | 106 | 61 | rate 26, deadline 15, L1 15, release 6, clients 1, L2 1 |
+| `restart` | 8,320 | 58 | 25 | rate 11, L3 10, deadline 3, L2 1 |
+| `clients` | 8,320 | 19 | 12 | L2 7, release 3, deadline 2, L3 1 |
+| `floods` | 8,320 | 33 | 36 | rate 16, release 10, deadline 7, L2 3 |
+| `visibility` | 8,320 | 32 | 14 | deadline 5, L2 5, rate 2, L1 1, release 1 |
+| `backlog` | 8,320 | 25 | 25 | L2 9, rate 9, deadline 2, L1 1, release 1, gap 1, P2 1, L3 1 |
+| `operator` | 8,320 | 20 | 12 | release 5, L1 3, deadline 2, L2 2 |
+| `degraded` | 8,320 | 21 | 28 | deadline 16, rate 6, L2 2, release 2, clients 2 |
+| `long` | 320 | 0 | 0 |  |
+| All | 100,160 | 515 | 403 | deadline 113, rate 98, L1 86, release 36, L2 31, P2 19, L3 12, clients 10, gap 3 |
+
+No schedule broke P1, P3, P4 or P5. These are the most frequent messages at `2654b11`; their causes were not examined.
+
+| Violation | Schedules | Example |
+|---|---|---|
+| An entry is not named within 10 s | 104 | `focused` 211000074 |
+| A limit passes too much of its flood | 98 | `irregular` 210800550 |
+| An entry's share is outside its range | 83 | `varied` 211100098 |
+| An entry is not limited in time | 41 | `irregular` 210800669 |
+| An outbound link with only transit is limited | 18 | `focused` 211000729 |
+| A link without a flood is limited although its handshakes complete | 12 | `backlog` 210300103 |
+
+L4 decided 178,881 entries and L2 protected 198,271. The band held 39,926 entries with a flood, of which 35,223
+were limited, and 14,807 without one, of which 3,237 were limited. Averaged over blocks of seeds, the former lost
+83% of their flood and the latter 9% of their packets. Four deadlines were unchecked.
+
+### Running daemons
+
+| Schedules | `4862221` | `2654b11` |
+|---|---|---|
+| `scripts/campaign`, 180 small and 20 large | From seed 41001: 2 failed | From seed 43001: 1 failed |
+| 20 of each of the six new families other than `long`, up to 160 s each | 2 failed | None failed |
+
+| Seed | Violation | Observation |
+|---|---|---|
+| Large 41005 | `deadline` | The flood left two entries while their managers were partitioned. They were listed, but as `negligible_share` |
+| Small 41080 | `P2` | The router expired a rule, and the enforcer installed it again for the lease's last 30 ms |
+| `floods` 41001230 | `L1` | A share of 1.0 instead of 0.16 to 0.40, also in the simulation |
+| `visibility` 41001260 | `L1` | After the flood a named entry kept its peak rate and the others did not, so its share rose from 0.5 to 0.88 |
+| Large 43001 | `clients` | A flooded link dropped 71% of its legitimate traffic, although the flood had one source prefix. Not diagnosed |
+
+The first four were not played again. Seventeen written scenarios that 0.3.0 fails were compared with their expected
+results from the rules, verdicts and packet counts in the history. At both commits all named the right links,
+none limited a link without a flood, and no client's packet was dropped from 4 s after the first rule. One meets its
+expectation only in form: a flood of 450 pps beside 430 pps of clients got a limit of 1,122 and then 832 pps, which
+dropped nothing. The checker allows that. At `4862221` the limit was 511 pps and dropped 0.2%, because the
+clients had a class of their own and the flood took the whole remainder.
+
+### Real partitions
+
+The earlier runs' commands were not recorded, so these reuse only their seeds and sizes. Four machines with 8 cores played
+
+    bifrost-lab generate --networks 40 --probes 600 --incidents 10 --traces 12 \
+      --query-packets-per-s 10000 --duration-s 100 --seed SEED
+
+| Fault | Seed 9001 | Seed 12101 |
+|---|---|---|
+| Machines 0 and 1 are cut off from 2 and 3 | 5.5 to 16.5 s | 2 to 14 s |
+| The clock of 2 is 5 s ahead | 29.5 to 39.5 s | 25 to 35 s |
+| Machine 1 is cut off | 52.5 to 62.5 s | 48 to 58 s |
+| The clock of 0 is 5 s behind | 66.5 to 74.5 s | 62 to 70 s |
+| Everything that 3 sends is lost | 79.5 to 87.5 s | 75 to 83 s |
+
+Each fault is a `host_fault` event for every network of the machines that it names. The first therefore counts as a
+partition of all networks, and no deadline runs during it.
+
+| Seed | Results |
+|---|---|
+| 9001 | 15 violations at `4862221`. None at `12c11c2` or `2654b11` |
+| 12101 | None at `e49a374` or `2654b11` |
+| 42001, with the first partition from 5 to 16 s | None at `320dfb3` |
+
+In the failed run, one flood from a single /22 got its whole vector as the signature. Twelve flooded links lost
+74 to 95% of their legitimate packets, and a link without a flood was limited to 1 pps. The probable cause is an empty
+profile, as in the upgrade below. The fault depends on timing and each commit ran once, so the later passes are weak evidence.
+
+### Upgrade from 0.3.0
+
+Three members in a chain were upgraded at 30, 115 and 200 s of a 290 s run. Before, between and after the upgrades, each
+ordered pair of members began a SYN flood and a DNS flood, which makes 48 with every pair of versions as victim and
+ingress. Each destination also had 40 pps of clients on a link without a flood. The daemons were restarted with the
+new program; the package was not installed. Cells count the floods whose clients' link was limited.
+
+| Order within a member | `e49a374` | `12c11c2` | `2654b11` |
+|---|---|---|---|
+| Probes, enforcer, managers | 12 | 0 | 0 |
+| Managers, enforcer, probes | 24 | 12 | 0 |
+| All at once | 13, at `320dfb3` | 4 | 0 |
+| With the lab of 0.3.0, which has no handshakes or rule features | 24 in either sequence | 0, all at once | 0, all at once |
+
+All those limits began when the victim was upgraded during the flood, and most stayed at 1 pps.
+No simulation family has that state. There were two causes:
+
+- A probe with converted ceilings and no profile reported a silent destination, so the whole vector became the signature.
+  I guessed that a wiped disk would do the same. It does not, in the simulation or on running daemons.
+- The port and length of a rule of 0.3.0 were taken for a signature, although the clients shared them.
+
+At `2654b11` every flood was limited within 0.1 s of its alert. One of the 192 delivered over a tenth of its rate
+in any later second: with managers first, an upgraded victim raised a limit at a 0.3.0 ingress from 8 to 1,506 pps for
+5 s. That is not diagnosed; [deployment.md](../docs/deployment.md#upgrade) upgrades probes first. Some links held a second
+rule beside the inherited one. Every audit record and incident was kept, and all 12 traces of packets from before a
+member's upgrade were complete.
+
+The stored fixtures had no database of 0.3.0, which is the first with sibling incidents. `tests/unit/app/state-0.3.0` now
+has one. It opens with one difference, which is not fixed or asserted: a closed incident with a sibling reports the
+peak of its first vector, 2,051 pps, where 0.3.0 reported 3,273 for both.
