@@ -58,7 +58,7 @@ A use after a move also duplicated leases. No unit test saw it; the history chec
   under the old rule for that reason, although they lose fewer packets.
 - A flood that is smaller than three times the link's clients, and copies them, keeps the allowance for first SYNs. Counts
   cannot show its end behind a class rule, because the rule makes clients retransmit; only handshakes that pass can. Such a
-  rule removes little: 0.2% of 450 pps beside 500 pps of clients.
+  rule removes little: 0 to 0.2% of 450 pps beside 430 pps of clients, on real processes.
 - An outbound link can be named for transit. Its own rate is its count less its member's inbound counts, and just after
   a limit upstream the inbound count falls first.
 - A flood that ends while its victim's or its entry's managers are down is not always named afterwards.
