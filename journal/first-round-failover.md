@@ -39,3 +39,6 @@ hops. Surveyed rounds keep the long wait.
 beside two other labs: p99 3.11, 1.06 and 1.89 s before, and 4.67, 1.60 and 2.16 s with pings. Those labs
 were short of CPU (p50 0.17 to 0.30 s), and the overload allowance then extends the ping's timeout too.
 The faults also hit victims' own managers, whose takeover pings do not shorten.
+
+On 32 idle cores, the p99 with failing managers for seeds 4101 to 4103 was 1.57, 0.22 and 0.58 s. The slow
+incidents came from one wave in which a whole member and two more replicas were frozen. The cause was not diagnosed.
