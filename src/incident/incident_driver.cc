@@ -282,15 +282,15 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   NormalTraffic& normal = profile.normal;
   normal.are_answers_visible |= profile_.normal.are_answers_visible;
   if (get_ceiling(normal) < get_ceiling(profile_.normal) &&
-      (is_profile_complete_ || !is_complete)) {
+      (!profile_.normal.is_partial || !is_complete)) {
     normal.ceilings_pps = profile_.normal.ceilings_pps;
     normal.is_silent = profile_.normal.is_silent;
     normal.is_recent = profile_.normal.is_recent;
+    normal.is_partial = profile_.normal.is_partial;
     normal.packets = std::move(profile_.normal.packets);
   } else {
-    is_profile_complete_ = is_complete;
+    normal.is_partial = !is_complete;
   }
-  normal.is_partial = !is_profile_complete_;
   if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
     normal.internal_prefixes = member->prefixes;
   }

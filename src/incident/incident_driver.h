@@ -102,7 +102,6 @@ class IncidentDriver {
   VictimMonitor monitor_{loop_, environment_.probes};
   Measurement victim_;  // The latest one that a probe answered, without samples.
   VictimProfile profile_;
-  bool is_profile_complete_ = false;
   SampleStream own_stream_{SampleSource::kVictim};
   SampleStream offered_stream_{SampleSource::kOffered};
   SampleStream history_stream_{SampleSource::kHistory};
