@@ -17,6 +17,8 @@ inline constexpr Duration kMaxClockSkew = 2s;
 inline constexpr Duration kMaxPathDelay = 500ms;
 // Span of sample time that one evidence test covers.
 inline constexpr Duration kEvidenceWindow = 10s;
+// A ceiling is twice the peak plus this, so it is also the ceiling of recorded silence.
+inline constexpr float kCeilingMarginPps = 20;
 
 inline constexpr Duration kDefaultLeaseLifetime = 60s;
 inline constexpr Duration kLeaseRenewalInterval = 20s;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/protocol_limits.h"
+
 namespace bifrost {
 namespace {
 
@@ -17,8 +19,7 @@ constexpr double kMaxCrowdFactor = 8;
 constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinFloodPps = 5;
 constexpr double kMinLimitPps = 1;
-// Recorded silence gives this ceiling, and stray packets one below the next.
-constexpr double kSilentCeilingPps = 20;
+// Silence with stray packets gives a ceiling below this.
 constexpr double kMaxIdleCeilingPps = 40;
 // Below this multiple of the clients' rate, counts cannot show a flood behind a rule with classes,
 // because the rule makes clients retransmit.
@@ -207,7 +208,7 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   // packets take another way, or the profile is younger than the flood.
   TrafficGroup group = labelled_group;
   if (!group.has_normal_packets &&
-      get_ceiling(traffic, group).value_or(INFINITY) > kSilentCeilingPps) {
+      get_ceiling(traffic, group).value_or(INFINITY) > kCeilingMarginPps) {
     group.is_signature = false;
   }
   LimitDecision decision = choose_rule(traffic, group, figures, layers);

@@ -28,17 +28,17 @@ struct RangeCount {
 };
 
 float compute_ceiling(double peak_pps) {
-  return float(2 * peak_pps + CeilingTable::kMarginPps);
+  return float(2 * peak_pps + kCeilingMarginPps);
 }
 
 // Growth applies to the part above the margin, so that the margin hides no small flood.
 float compute_max_next_base(float base) {
-  const float excess = std::max(base - CeilingTable::kMarginPps, kMinGrowingPps);
-  return CeilingTable::kMarginPps + excess * kMaxMinuteGrowth;
+  const float excess = std::max(base - kCeilingMarginPps, kMinGrowingPps);
+  return kCeilingMarginPps + excess * kMaxMinuteGrowth;
 }
 
 float compute_max_raised(float base) {
-  return (base - CeilingTable::kMarginPps) * kMaxRaiseFactor + CeilingTable::kMarginPps / 2;
+  return (base - kCeilingMarginPps) * kMaxRaiseFactor + kCeilingMarginPps / 2;
 }
 
 void raise_rates(VectorRates& rates, const VectorRates& minimums) {
@@ -99,7 +99,7 @@ Result<> decode_rates(const google::protobuf::RepeatedField<float>& values, floa
 Result<> decode_entry(const wire::StoredCeilings::Entry& message, auto& entry) {
   if (!message.raised_pps().empty())
     BIFROST_TRY(decode_rates(message.raised_pps(), 0, entry.raised));
-  return decode_rates(message.ceilings_pps(), CeilingTable::kMarginPps, entry.bases);
+  return decode_rates(message.ceilings_pps(), kCeilingMarginPps, entry.bases);
 }
 
 }  // namespace
@@ -329,8 +329,8 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   const auto add_parts = [&](const Entry& entry, double count) {
     const VectorRates ceilings = entry.get_ceilings();
     for (size_t vector = 0; vector < sums.size(); ++vector) {
-      sums[vector] += float(
-          std::min(count * std::max(ceilings[vector] - kMarginPps, 2 * kMaxNegligiblePps), 1e30));
+      sums[vector] += float(std::min(
+          count * std::max(ceilings[vector] - kCeilingMarginPps, 2 * kMaxNegligiblePps), 1e30));
     }
   };
   for (auto item = entries_.lower_bound({range.first, range.first});

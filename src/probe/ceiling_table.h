@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "common/clock.h"
+#include "common/protocol_limits.h"
 #include "probe/range_set.h"
 #include "probe/rate_sample.h"
 #include "proto/probe_state.pb.h"
@@ -25,7 +26,6 @@ using VectorRates = std::array<float, wire::Vector_ARRAYSIZE>;  // Packets/s, in
 class CeilingTable {
  public:
   static constexpr size_t kMaxEntryCount = 16384;
-  static constexpr float kMarginPps = 20;
   // Learning ends with the second that reaches this, so it uses at most the first 5 s.
   static constexpr Duration kLearningTime = 3900ms;
   // A second that precedes an incident by less than this raises nothing.
@@ -61,7 +61,7 @@ class CeilingTable {
  private:
   enum Level { kHost, kSubnet, kProtectedPrefix, kLevelCount };
   struct Entry {
-    Entry() { bases.fill(kMarginPps); }
+    Entry() { bases.fill(kCeilingMarginPps); }
     VectorRates get_ceilings() const;
 
     VectorRates bases;

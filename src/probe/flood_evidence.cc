@@ -46,7 +46,7 @@ std::map<uint16_t, double> get_port_fractions(std::span<const ObservedPacket> pa
 std::optional<PacketRate> FloodEvidence::find_normal_peak(const TrafficFilter& filter) const {
   const auto ceilings = ceilings_.get_table(direction_).find_ceilings(filter.destination);
   if (!ceilings) return std::nullopt;
-  return PacketRate{((*ceilings)[filter.vector] - CeilingTable::kMarginPps) / 2};
+  return PacketRate{((*ceilings)[filter.vector] - kCeilingMarginPps) / 2};
 }
 
 HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) const {

@@ -134,7 +134,7 @@ TrafficMonitor::Watch TrafficMonitor::make_watch(const TrafficFilter& filter) co
   const bool is_whole_vector = filter == TrafficFilter{filter.destination, filter.vector};
   for (const Direction direction : kDirections) {
     const auto ceilings = ceilings_.get_table(direction).find_ceilings(filter.destination);
-    if (is_whole_vector && ceilings && (*ceilings)[filter.vector] > CeilingTable::kMarginPps) {
+    if (is_whole_vector && ceilings && (*ceilings)[filter.vector] > kCeilingMarginPps) {
       watch.directions[direction].rate = FilterRate((*ceilings)[filter.vector]);
     }
     for (const RateSlice& slice : get_rate_table(direction).get_recent_slices(kRetentionWindow)) {

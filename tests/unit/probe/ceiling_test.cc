@@ -214,7 +214,7 @@ TEST_F(CeilingTableTest, HalvesInTwoHoursDownToTheMargin) {
   add_seconds({}, 2 * 3600 + 60);
   EXPECT_NEAR(get_ceiling(1), 100, 1);
   add_seconds({}, 5 * 3600);
-  EXPECT_EQ(get_ceiling(1), CeilingTable::kMarginPps);
+  EXPECT_EQ(get_ceiling(1), kCeilingMarginPps);
   EXPECT_EQ(table_.get_entry_count(), 0);
 }
 
