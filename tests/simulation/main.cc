@@ -127,6 +127,7 @@ void record_result(const Options& options, const ScheduleList& list, const RunId
 }
 
 Result<> run_schedules(const Options& options) {
+  use_scenario_time_in_logs();
   if (!options.shows_logs) spdlog::set_level(spdlog::level::off);
   if (!options.scenario_file.empty()) BIFROST_TRY(lab::load_scenario(options.scenario_file));
   ScheduleList list;

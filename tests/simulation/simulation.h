@@ -36,4 +36,7 @@ lab::Json generate_schedule(uint64_t seed, ScheduleFamily family = ScheduleFamil
 // Returns the events that the lab would write to history.jsonl, ordered by time.
 std::vector<lab::Json> run_simulation(const lab::Scenario& scenario);
 
+// Stamps log lines with the time of the scenario that the logging thread plays.
+void use_scenario_time_in_logs();
+
 }  // namespace bifrost::simulation
