@@ -98,6 +98,7 @@ std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
     if (!is_dominated_by_incidents(sample)) {
       seconds.push_back(
           {start, last.end, tables_[direction].add_second(sample, last.end - start, last.end)});
+      seconds.back().exceeded_ranges.insert(watched_);
     }
     start = last.end;
   }

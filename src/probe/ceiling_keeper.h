@@ -16,7 +16,8 @@ inline constexpr SnapshotFormat kCeilingFormat{"ceilings", "BFRSTCL1"};
 struct RecordedSecond {
   TimePoint start;
   TimePoint end;
-  RangeSet exceeded_ranges;  // Destinations that were above the base of a ceiling.
+  // Destinations that were above the base of a ceiling, or were watched and so not compared.
+  RangeSet exceeded_ranges;
 };
 
 class CeilingKeeper {

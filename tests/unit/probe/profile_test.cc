@@ -97,6 +97,16 @@ TEST_F(ProfileTest, LearnsNothingAboveTheCeilingOrFromAnIncident) {
   EXPECT_NEAR(profile.learned_ms(), 39'000, 3000);
 }
 
+TEST_F(ProfileTest, LearnsNothingFromAFloodThatOutlastsItsWatch) {
+  add_initial_flow({make_spec(kVictim), 100});
+  start_probe();
+  loop_.run_for(20s);
+  add_flow(make_flood(1000));
+  request_profile();
+  loop_.run_for(150s);
+  EXPECT_EQ(sum_flood_rates(request_profile().profile()), 0);
+}
+
 TEST_F(ProfileTest, LearnsOnlyCompletedSynsOfAFloodThatPredatesTheProbe) {
   add_initial_flow(make_clients(100));
   add_initial_flow(make_flood(3000, 0.5));
