@@ -69,7 +69,11 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   merge_decisions(enforcer, status, is_whole_table);
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
   enforcer.view.is_router_wide = status.is_router_wide();
-  enforcer.view.rule_features = status.rule_features();
+  // A restarted enforcer learns a socket router's features only when it has connected.
+  if (status.is_data_plane_ready() || status.rule_features() != 0) {
+    enforcer.view.rule_features = status.rule_features();
+    enforcer.view.are_features_known = true;
+  }
   enforcer.view.warnings.assign(status.warnings().begin(), status.warnings().end());
   enforcer.view.rule_count = status.rule_count();
   enforcer.view.max_rule_count = status.max_rule_count();
@@ -340,11 +344,11 @@ void EnforcerPool::add_rule_support(wire::EnforcementReport& report) const {
     if (link.enforcer_name.empty()) continue;
     const EnforcerView& view = enforcers_.at(link.enforcer_name).view;
     const auto entry = std::ranges::find_if(entries, [&](const wire::RuleSupport& support) {
-      return support.features() == view.rule_features &&
+      return support.features() == view.get_assumed_features() &&
              support.is_router_wide() == view.is_router_wide;
     });
     wire::RuleSupport& support = entry == entries.end() ? *entries.Add() : *entry;
-    support.set_features(view.rule_features);
+    support.set_features(view.get_assumed_features());
     support.set_is_router_wide(view.is_router_wide);
     if (&support != &entries[0]) support.add_links(link.id.value);
   }

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "lease/rule.h"
+
 namespace bifrost {
 
 // One of a manager's enforcers, for status displays.
@@ -15,8 +17,15 @@ struct EnforcerView {
   bool is_router_wide = false;
   uint32_t rule_count = 0;
   uint32_t max_rule_count = 0;
-  uint32_t rule_features = 0;         // See RuleFeatures in lease/rule.h.
+  RuleFeatures rule_features = 0;  // The latest that the data plane has reported.
+  bool are_features_known = false;
   std::vector<std::string> warnings;  // About its data plane.
+
+  // The features for which rules are chosen. A rule that needs a missing one is only refused, but
+  // one that omits a present one drops clients.
+  RuleFeatures get_assumed_features() const {
+    return are_features_known ? rule_features : kAllRuleFeatures;
+  }
 };
 
 }  // namespace bifrost

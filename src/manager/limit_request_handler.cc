@@ -30,7 +30,7 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
     return false;
   }
   auto limits = decide_requested_limits(query, link.id, *result,
-                                        orders_.get_link_enforcer(link.id).rule_features);
+                                        orders_.get_link_enforcer(link.id).get_assumed_features());
   if (!limits) {
     static FaultCounter counter("invalid_limit_requests_total",
                                 "Queries whose limit request was malformed.");

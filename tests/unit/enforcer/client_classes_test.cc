@@ -113,11 +113,25 @@ TEST_F(ClientClassesTest, RouterWideRuleSumsTheClassesOfItsLinks) {
 
 TEST_F(ClientClassesTest, ReportNamesOnlyTheLinksWithAnotherDataPlane) {
   probes_.links[1].enforcer_name = "disconnected";
+  router_.traits.features = 0;
   start_member();
   const wire::EnforcementReport report = get_report();
   EXPECT_TRUE(report.rule_support(0).links().empty());
-  EXPECT_EQ(find_rule_support(report, {"transit"}).features(), kAllRuleFeatures);
-  EXPECT_EQ(find_rule_support(report, {"customer"}).features(), 0);
+  EXPECT_EQ(find_rule_support(report, {"transit"}).features(), 0);
+  EXPECT_EQ(find_rule_support(report, {"customer"}).features(), kAllRuleFeatures);
+}
+
+TEST_F(ClientClassesTest, ReportKeepsTheFeaturesUntilARestartedEnforcerReachesItsRouter) {
+  router_.traits.features = kFeatureSources;
+  start_member();
+  kill_enforcer();
+  router_.traits.features = 0;
+  router_.set_available(false);
+  start_enforcer();
+  EXPECT_EQ(find_rule_support(get_report(), {"edge"}).features(), kFeatureSources);
+  router_.set_available(true);
+  loop_.run_for(1s);
+  EXPECT_EQ(find_rule_support(get_report(), {"edge"}).features(), 0);
 }
 
 }  // namespace
