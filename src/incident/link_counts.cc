@@ -8,6 +8,9 @@ namespace {
 // The longest status interval, plus the longest timeout.
 constexpr Duration kMaxCountAge = 15s;
 constexpr Duration kMinDropInterval = kEvidenceWindow;
+// The enforcer reads a counter every 5 s, or later if it stalls, so a rate of drops can be too high
+// by up to this factor.
+constexpr double kMaxDropRateError = 3;
 
 std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> filters,
                                                  std::span<const wire::RateReport> reports,
@@ -72,6 +75,8 @@ LinkCounts::DropsByRule LinkCounts::measure_drops(Asn asn, const wire::Enforceme
     const Duration interval = time - known->second.change_time;
     if (interval < kMinDropInterval) {
       drops = known->second;
+    } else if (drops.packet_count == known->second.packet_count) {
+      drops.change_time = known->second.change_time;
     } else {
       drops.pps = static_cast<double>(drops.packet_count - known->second.packet_count) /
                   to_seconds(interval);
@@ -86,7 +91,8 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
   if (found == members_.end() || found->second.time < now - kMaxCountAge) return std::nullopt;
   std::optional<LinkCount> count = find_probe_count(found->second, link, filter);
   const auto drops = found->second.drops.find({link, filter});
-  if (count && drops != found->second.drops.end() && drops->second.pps > count->peak_pps) {
+  if (count && drops != found->second.drops.end() &&
+      drops->second.pps > kMaxDropRateError * count->peak_pps) {
     count->offered_pps += drops->second.pps;
     count->peak_pps = count->offered_pps;
     count->time = count->peak_time = drops->second.change_time - kMinDropInterval;

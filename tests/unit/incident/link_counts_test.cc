@@ -1,0 +1,49 @@
+#include "incident/link_counts.h"
+
+#include <gtest/gtest.h>
+
+namespace bifrost {
+namespace {
+
+class LinkCountsTest : public testing::Test {
+ protected:
+  // Returns the count after an answer at `time` with this probe rate and drop counter.
+  double record_answer(Duration time, double probe_pps, uint64_t dropped_count) {
+    wire::QueryAnswer answer;
+    wire::LinkResult& link = *answer.add_links();
+    link.set_link(link_.id.value);
+    wire::RateReport& rates = *link.add_results()->mutable_rates();
+    rates.set_offered_pps(probe_pps);
+    rates.set_peak_pps(probe_pps);
+    rates.set_counted_ms(60'000);
+    RoundOutcome outcome{.query_time = TimePoint(time),
+                         .filters = std::make_shared<std::vector<TrafficFilter>>(1, filter_),
+                         .result = std::make_shared<RoundResult>(Asn{1}, WeightedSamples())};
+    outcome.result->add_answer(link_.asn, answer);
+    wire::LeaseStatus& lease = *outcome.reports[link_.asn].add_leases();
+    lease.mutable_limit()->set_link(link_.id.value);
+    *lease.mutable_limit()->mutable_filter() = to_wire(filter_);
+    lease.set_dropped_packet_count(dropped_count);
+    counts_.record_outcome(outcome);
+    return counts_.find_count(link_, filter_, outcome.query_time).value().offered_pps;
+  }
+
+  const DirectedLink link_{Asn{2}, LinkId{"edge"}, wire::DIRECTION_IN};
+  const TrafficFilter filter_{*parse_prefix("198.18.0.1"), wire::VECTOR_TCP_SYN};
+  LinkCounts counts_;
+};
+
+TEST_F(LinkCountsTest, AddsDropsThatTheProbeDoesNotSee) {
+  EXPECT_EQ(record_answer(0s, 100, 0), 100);
+  EXPECT_EQ(record_answer(10s, 100, 29'000), 3000);
+}
+
+TEST_F(LinkCountsTest, IgnoresLateReadingsOfDropsThatTheProbeCounts) {
+  record_answer(0s, 3000, 0);
+  EXPECT_EQ(record_answer(10s, 3000, 45'000), 3000);
+  for (const Duration time : {20s, 30s, 40s, 50s}) record_answer(time, 3000, 45'000);
+  EXPECT_EQ(record_answer(60s, 3000, 195'000), 3000);
+}
+
+}  // namespace
+}  // namespace bifrost
