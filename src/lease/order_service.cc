@@ -19,6 +19,8 @@ namespace {
 
 constexpr size_t kMaxWaitingOrderCount = 1024;
 constexpr size_t kMaxEndedLeaseCount = 1000;
+// So no rule gets less than a tenth of the policy's lowest rate.
+constexpr size_t kMaxRateSharingRuleCount = 10;
 constexpr Duration kCatchUpPollInterval = 20ms;
 constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kBusyRetryDelay = 500ms;
@@ -148,6 +150,7 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
   // Withdrawals run first, so that the limits that replace them fit the rule capacity.
   const wire::Order& order = request.request->order();
   const size_t withdrawal_count = order.withdrawn_lease_ids_size();
+  const std::vector<Result<Lease>> ordered_leases = create_ordered_leases(request);
   collect_results<wire::LeaseStatus>(
       withdrawal_count + order.limits_size(),
       [&](size_t index, const StatusCallback& on_done) {
@@ -155,6 +158,7 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
           return withdraw_lease(request, order.withdrawn_lease_ids(index), on_done);
         }
         handle_limit(request, order.limits(index - withdrawal_count),
+                     ordered_leases[index - withdrawal_count],
                      [this, on_done](wire::LeaseStatus status) {
                        record_outcome(status);
                        on_done(std::move(status));
@@ -168,9 +172,8 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
 }
 
 void OrderService::handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
-                                const StatusCallback& on_done) {
+                                const Result<Lease>& lease, const StatusCallback& on_done) {
   const wire::Order& order = request.request->order();
-  Result<Lease> lease = create_lease(request.origin, order.incident_id(), get_ordered_limit(limit));
   if (!lease) return on_done(make_refusal("", wire::REFUSAL_INVALID, lease.error().message));
   const auto roster = roster_.get();
   auto final_status = check_limit(*lease, *roster, links_, policy_);
@@ -210,6 +213,37 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
                             });
 }
 
+// An incident's rules for one destination and link share the policy's lowest rate. Otherwise each
+// further vector or signature would let more of a flood pass.
+std::vector<Result<Lease>> OrderService::create_ordered_leases(
+    const IncomingRequest& request) const {
+  const wire::Order& order = request.request->order();
+  std::map<RuleMatch, std::set<std::string>> lease_ids;
+  const auto get_sharing_ids = [&](const Lease& lease) -> std::set<std::string>& {
+    return lease_ids[{lease.match.link, lease.match.direction, {lease.match.filter.destination}}];
+  };
+  std::vector<Result<Lease>> leases;
+  for (const wire::LimitOrder& limit : order.limits()) {
+    const Result<Lease>& lease = leases.emplace_back(
+        create_lease(request.origin, order.incident_id(), get_ordered_limit(limit)));
+    if (lease) get_sharing_ids(*lease).insert(lease->id);
+  }
+  const auto is_of_incident = [&](const Lease& lease, wire::LeaseState state) {
+    return is_live(state) && lease.requester == request.origin &&
+           lease.incident_id == order.incident_id();
+  };
+  for (const wire::LeaseStatus& status : enforcers_->list_leases(is_of_incident)) {
+    if (const Result<Lease> lease = from_wire(status)) get_sharing_ids(*lease).insert(lease->id);
+  }
+  const double min_pps = policy_.get_requester_policy(request.origin).min_rate.pps;
+  for (Result<Lease>& lease : leases) {
+    if (!lease) continue;
+    const size_t rule_count = std::min(get_sharing_ids(*lease).size(), kMaxRateSharingRuleCount);
+    lease->rate.pps = std::max(lease->rate.pps, min_pps / static_cast<double>(rule_count));
+  }
+  return leases;
+}
+
 bool OrderService::lacks_rule_capacity(const Lease& lease) const {
   const EnforcerView enforcer = get_link_enforcer(lease.match.link);
   const auto may_share_rule = [&](const Lease& other, wire::LeaseState state) {
@@ -225,7 +259,6 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
   const RequesterPolicy& policy = policy_.get_requester_policy(lease.requester);
   wire::LeaseCommand::Grant& grant = *command.mutable_grant();
   *grant.mutable_lease() = to_wire(lease, wire::LEASE_STATE_PENDING);
-  grant.mutable_lease()->mutable_limit()->set_rate_pps(std::max(lease.rate, policy.min_rate).pps);
   grant.set_mode(policy.mode);
   grant.set_max_requester_rules(policy.max_rules);
   enforcers_->send_command(

@@ -79,7 +79,8 @@ class OrderService {
   void process_waiting_orders(TimePoint deadline);
   void process_order(const IncomingRequest& request, ReplyFunction reply);
   void handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
-                    const StatusCallback& on_done);
+                    const Result<Lease>& lease, const StatusCallback& on_done);
+  std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
   bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
   void record_outcome(const wire::LeaseStatus& status);

@@ -51,6 +51,24 @@ TEST_F(PolicyTest, AppliesDestinationRateAndCapacityConditions) {
   EXPECT_EQ(get_only_rule().rate.pps, 700);
 }
 
+TEST_F(PolicyTest, RulesForOneDestinationAndLinkShareTheLowestRate) {
+  policy_.defaults.min_rate = {6000};
+  start_member();
+  wire::Order order = make_order();
+  *order.add_limits() = order.limits(0);
+  get_limit(order).mutable_filter()->set_destination_port(80);
+  EXPECT_EQ(place_order(order).limit().rate_pps(), 3000);
+
+  order = make_order();
+  get_limit(order).mutable_filter()->set_destination_port(443);
+  EXPECT_EQ(place_order(order).limit().rate_pps(), 2000);
+  EXPECT_EQ(place_order(make_renewal()).limit().rate_pps(), 2000);
+
+  EXPECT_EQ(place_order(make_order("198.18.0.2")).limit().rate_pps(), 6000);
+  get_limit(order).set_link("customer");
+  EXPECT_EQ(place_order(order).limit().rate_pps(), 6000);
+}
+
 TEST_F(PolicyTest, RevocationOutlastsRenewalsAndChangedFilters) {
   start_member();
   EXPECT_TRUE(revoke_lease(place_order(make_order())).value().is_applied);
