@@ -8,6 +8,14 @@
 
 namespace bifrost::bench {
 
+enum class BackEnd {
+  kNftables,
+  kXdp,
+  kFlowSpec,
+  kSocket,       // A router with all features of the socket protocol.
+  kBasicSocket,  // One with none.
+};
+
 enum class FloodHeaders {
   kFixed,     // One window and TTL, and no options.
   kCopied,    // The headers of recent clients' SYNs, TTL included.
@@ -19,12 +27,13 @@ enum class FloodSources { kRandom, kInternal, kClientPrefixes, kClientAddresses 
 
 struct Cell {
   std::string name;
-  bool uses_xdp = false;
+  BackEnd back_end = BackEnd::kNftables;
   bool is_ipv6 = false;
   FloodHeaders headers = FloodHeaders::kFixed;
   FloodSources sources = FloodSources::kRandom;
   std::filesystem::path capture_file;
   bool has_finite_victim = false;  // Otherwise it answers every SYN, with cookies.
+  bool has_growing_flood = false;  // It reaches its full rate only after the alert.
 };
 
 struct CellOptions {

@@ -13,6 +13,9 @@
 namespace bifrost::bench {
 namespace {
 
+// A growing flood starts within the capacity of either victim.
+constexpr double kInitialFloodFraction = 0.15;
+
 struct ClientsBenchmarkOptions {
   CellOptions cell{.seed = std::random_device{}()};
   std::vector<std::string> patterns;
@@ -24,31 +27,44 @@ struct ClientsBenchmarkOptions {
 std::vector<Cell> list_cells(const std::vector<std::filesystem::path>& capture_files) {
   using enum FloodHeaders;
   using enum FloodSources;
-  const std::vector<std::tuple<const char*, FloodHeaders, FloodSources>> floods = {
-      {"fixed-random", kFixed, kRandom},
-      {"fixed-internal", kFixed, kInternal},
-      {"fixed-prefixes", kFixed, kClientPrefixes},
-      {"copied-random", kCopied, kRandom},
-      {"copied-internal", kCopied, kInternal},
-      {"copied-prefixes", kCopied, kClientPrefixes},
-      {"repeated-addresses", kRepeated, kClientAddresses}};
+  const std::vector<Cell> floods = {
+      {.name = "fixed-random", .headers = kFixed, .sources = kRandom},
+      {.name = "fixed-internal", .headers = kFixed, .sources = kInternal},
+      {.name = "fixed-prefixes", .headers = kFixed, .sources = kClientPrefixes},
+      {.name = "copied-random", .headers = kCopied, .sources = kRandom},
+      {.name = "copied-internal", .headers = kCopied, .sources = kInternal},
+      {.name = "copied-prefixes", .headers = kCopied, .sources = kClientPrefixes},
+      {.name = "repeated-addresses", .headers = kRepeated, .sources = kClientAddresses},
+      {.name = "repeated-growing",
+       .headers = kRepeated,
+       .sources = kClientAddresses,
+       .has_growing_flood = true}};
+  const std::map<BackEnd, std::string_view> back_end_names = {
+      {BackEnd::kNftables, "nftables"},
+      {BackEnd::kXdp, "xdp"},
+      {BackEnd::kFlowSpec, "flowspec"},
+      {BackEnd::kSocket, "socket-full"},
+      {BackEnd::kBasicSocket, "socket-basic"}};
   std::vector<Cell> cells;
-  for (const bool uses_xdp : {false, true}) {
-    const char* back_end = uses_xdp ? "xdp" : "nftables";
-    for (const auto& [flood, headers, sources] : floods) {
+  for (const auto& [back_end, back_end_name] : back_end_names) {
+    for (const Cell& flood : floods) {
       for (const bool is_ipv6 : {false, true}) {
         for (const bool is_finite : {true, false}) {
-          const std::string name = fmt::format("{}-ipv{}-{}-{}", back_end, is_ipv6 ? 6 : 4, flood,
-                                               is_finite ? "finite" : "cookies");
-          cells.push_back({name, uses_xdp, is_ipv6, headers, sources, {}, is_finite});
+          Cell& cell = cells.emplace_back(flood);
+          cell.name = fmt::format("{}-ipv{}-{}-{}", back_end_name, is_ipv6 ? 6 : 4, flood.name,
+                                  is_finite ? "finite" : "cookies");
+          cell.back_end = back_end;
+          cell.is_ipv6 = is_ipv6;
+          cell.has_finite_victim = is_finite;
         }
       }
     }
     for (const std::filesystem::path& file : capture_files) {
-      cells.push_back({.name = fmt::format("{}-ipv4-capture-{}", back_end, file.stem().native()),
-                       .uses_xdp = uses_xdp,
-                       .headers = kCapture,
-                       .capture_file = file});
+      cells.push_back(
+          {.name = fmt::format("{}-ipv4-capture-{}", back_end_name, file.stem().native()),
+           .back_end = back_end,
+           .headers = kCapture,
+           .capture_file = file});
     }
   }
   return cells;
@@ -56,6 +72,13 @@ std::vector<Cell> list_cells(const std::vector<std::filesystem::path>& capture_f
 
 double get_success_fraction(const ClientCounts& counts) {
   return round_for_report(1.0 * counts.success_count / std::max(1, counts.attempt_count));
+}
+
+// True if the back end has a match or a class that tells the cell's SYN flood from the clients.
+bool is_separable(const Cell& cell) {
+  if (cell.headers != FloodHeaders::kCopied) return cell.headers == FloodHeaders::kFixed;
+  if (cell.back_end == BackEnd::kFlowSpec) return cell.sources == FloodSources::kInternal;
+  return cell.back_end != BackEnd::kBasicSocket;
 }
 
 // Returns the targets that the figures in `report` miss.
@@ -69,7 +92,7 @@ std::vector<std::string> list_misses(const Cell& cell, const Report& report) {
   if (cell.headers == FloodHeaders::kCapture) {
     require_range("flood_removed", 0.97, 1);
     for (const char* field : {"tcp_lost", "quic_lost", "dns_lost"}) require_range(field, 0, 0.01);
-  } else if (cell.headers != FloodHeaders::kRepeated) {
+  } else if (is_separable(cell)) {
     require_range("clients_with", 0.95, 1);
     require_range("flood_removed", 0.95, 1);
   }
@@ -115,21 +138,29 @@ Result<Report> run_cell(const Cell& cell, const CellOptions& options,
   BIFROST_TRY(testbed.start());
   TrafficMixer mixer(cell, options, testbed);
   BIFROST_TRY(mixer.start());
-  BIFROST_TRY(mixer.play_traffic(from_seconds(options.warm_up_s), kUnmeasured, false));
-  BIFROST_TRY(mixer.play_traffic(500ms, kUnmeasured, true));
-  BIFROST_TRY(mixer.play_traffic(from_seconds(options.unlimited_s), kWithoutLimits, true));
-  BIFROST_TRY(mixer.play_traffic(kClientTimeout, kUnmeasured, true));
+  BIFROST_TRY(mixer.play_traffic(from_seconds(options.warm_up_s), kUnmeasured, 0));
+  const auto measure_phase = [&](Phase phase, double settling_s, double duration_s) -> Result<> {
+    BIFROST_TRY(mixer.play_traffic(from_seconds(settling_s), kUnmeasured, options.flood_pps));
+    BIFROST_TRY(mixer.play_traffic(from_seconds(duration_s), phase, options.flood_pps));
+    return mixer.play_traffic(kClientTimeout + 100ms, kUnmeasured, options.flood_pps);
+  };
+  const double initial_pps = kInitialFloodFraction * options.flood_pps;
+  BIFROST_TRY(cell.has_growing_flood ? mixer.play_traffic(3s, kUnmeasured, initial_pps)
+                                     : measure_phase(kWithoutLimits, 0.5, options.unlimited_s));
 
   // API calls use other threads, so that the traffic has no gap.
   auto alert = std::async(std::launch::async, [&] { return testbed.send_alert(); });
-  BIFROST_TRY(mixer.play_traffic(from_seconds(options.settling_s), kUnmeasured, true));
+  if (cell.has_growing_flood) BIFROST_TRY(mixer.play_traffic(3s, kUnmeasured, initial_pps));
+  BIFROST_TRY(measure_phase(kWithLimits, options.settling_s, options.limited_s));
   BIFROST_ASSIGN(const std::string incident_id, alert.get());
-  BIFROST_TRY(mixer.play_traffic(from_seconds(options.limited_s), kWithLimits, true));
-  BIFROST_TRY(mixer.play_traffic(kClientTimeout + 100ms, kUnmeasured, true));
 
   BIFROST_TRY(testbed.check_daemons());
   BIFROST_ASSIGN(const auto incident, testbed.fetch_incident(incident_id));
   BIFROST_ASSIGN(const auto leases, testbed.fetch_ingress_leases());
+  if (cell.has_growing_flood) {
+    BIFROST_TRY(testbed.close_incident(incident_id));
+    BIFROST_TRY(measure_phase(kWithoutLimits, 1, options.unlimited_s));
+  }
   BIFROST_TRY(write_file_atomically(directory / "incident.json", incident.dump(1)));
   BIFROST_TRY(write_file_atomically(directory / "leases.json", leases.dump(1)));
   return build_cell_report(cell, options, testbed, mixer, leases);

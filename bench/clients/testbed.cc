@@ -79,13 +79,14 @@ Testbed::~Testbed() {
 
 Result<> Testbed::start() {
   BIFROST_TRY(create_private_directories(directory_));
-  if (cell_.uses_xdp) {
+  if (cell_.back_end == BackEnd::kXdp) {
     BIFROST_ASSIGN(bpf_file_system_, BpfFileSystem::create());
   }
   BIFROST_TRY(create_links());
   BIFROST_TRY(configure_routes());
   BIFROST_TRY(configure_victim());
   BIFROST_TRY(configure_members());
+  BIFROST_TRY(start_test_router());
   for (const char* member : {"home", "ingress"}) BIFROST_TRY(start_daemons(member));
   const auto is_ready = [this](const char* member) {
     const Result<json> status = call_manager(member, "GET", "/v1/status");
@@ -166,15 +167,34 @@ Result<> Testbed::configure_members() const {
       fmt::format(fmt::runtime(kMemberScript), fmt::arg("directory", directory_.native()),
                   fmt::arg("program_directory", lab::get_program_directory().native()),
                   fmt::arg("member_prefix", plan_.member_prefix))));
-  if (!cell_.uses_xdp) return {};
   const std::filesystem::path file = directory_ / "ingress/enforcer.toml";
   BIFROST_ASSIGN(std::string config, read_file(file));
+  // Only the links' interfaces follow this setting.
   constexpr std::string_view kDefaultType = "type = \"nftables\"";
-  config.replace(
-      config.find(kDefaultType), kDefaultType.size(),
-      fmt::format("type = \"xdp\"\npin_directory = \"{}\"\nretransmission_table_bytes = {}",
-                  bpf_file_system_.get_path().native(), 16 << 20));
+  const size_t offset = config.find(kDefaultType);
+  if (cell_.back_end == BackEnd::kXdp) {
+    config.replace(
+        offset, kDefaultType.size(),
+        fmt::format("type = 'xdp'\npin_directory = '{}'\nretransmission_table_bytes = {}",
+                    bpf_file_system_.get_path().native(), 16 << 20));
+  } else if (cell_.back_end == BackEnd::kFlowSpec) {
+    config.replace(
+        offset, config.npos,
+        fmt::format("type = 'flowspec'\nrouter_id = '198.51.100.2'\nrouters = [{{address = '{}'}}]",
+                    kTestRouterAddress));
+  } else if (cell_.back_end != BackEnd::kNftables) {
+    config.replace(offset, config.npos,
+                   fmt::format("type = 'socket'\naddress = '{}'", kTestRouterAddress));
+  }
   return write_file_atomically(file, config);
+}
+
+Result<> Testbed::start_test_router() {
+  if (cell_.back_end == BackEnd::kNftables || cell_.back_end == BackEnd::kXdp) return {};
+  const NetworkNamespace::Scope scope(ingress_);
+  if (cell_.back_end == BackEnd::kFlowSpec) return test_router_.start(create_flowspec_protocol());
+  return test_router_.start(create_socket_protocol(
+      test_router_.get_loop(), cell_.back_end == BackEnd::kSocket ? kAllRuleFeatures : 0));
 }
 
 const NetworkNamespace& Testbed::get_router(const std::string& member) const {
@@ -204,7 +224,7 @@ Result<> Testbed::check_daemons() const {
     if (lab::is_process_alive(pid)) continue;
     return make_error(ErrorCode::kUnavailable, "a daemon ended: {}", lab::read_log_tail(log_file));
   }
-  return {};
+  return test_router_.get_status();
 }
 
 Result<json> Testbed::call_manager(const std::string& member, const std::string& method,
@@ -228,6 +248,11 @@ Result<std::string> Testbed::send_alert() const {
 
 Result<json> Testbed::fetch_incident(const std::string& id) const {
   return call_manager("home", "GET", "/v1/incidents/" + id);
+}
+
+Result<> Testbed::close_incident(const std::string& id) const {
+  BIFROST_TRY(call_manager("home", "DELETE", "/v1/incidents/" + id));
+  return {};
 }
 
 Result<json> Testbed::fetch_ingress_leases() const {

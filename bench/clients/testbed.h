@@ -10,6 +10,7 @@
 
 #include "bench/clients/cell.h"
 #include "bench/clients/population.h"
+#include "bench/clients/test_router.h"
 #include "tests/support/network_namespace.h"
 
 namespace bifrost::bench {
@@ -29,6 +30,7 @@ class Testbed {
   // Alerts the victim's manager, and returns the incident's ID.
   Result<std::string> send_alert() const;
   Result<nlohmann::json> fetch_incident(const std::string& id) const;
+  Result<> close_incident(const std::string& id) const;
   Result<nlohmann::json> fetch_ingress_leases() const;
   // Returns the packets that reached the victim, by DSCP.
   Result<std::map<int, uint64_t>> read_delivered_counts() const;
@@ -39,6 +41,7 @@ class Testbed {
   Result<> configure_routes() const;
   Result<> configure_victim() const;
   Result<> configure_members() const;
+  Result<> start_test_router();
   Result<> start_daemons(const std::string& member);
   const NetworkNamespace& get_router(const std::string& member) const;
   Result<nlohmann::json> call_manager(const std::string& member, const std::string& method,
@@ -50,6 +53,7 @@ class Testbed {
   const std::filesystem::path directory_;
   NetworkNamespace outside_, ingress_, home_, victim_;
   BpfFileSystem bpf_file_system_;
+  TestRouter test_router_;
   std::map<pid_t, std::filesystem::path> daemon_logs_;
 };
 

@@ -48,7 +48,7 @@ int TrafficMixer::draw_arrival_count(double rate_per_s, Duration interval) {
   return std::poisson_distribution(rate_per_s * to_seconds(interval))(random_);
 }
 
-Result<> TrafficMixer::play_traffic(Duration duration, Phase phase, bool has_flood) {
+Result<> TrafficMixer::play_traffic(Duration duration, Phase phase, double flood_pps) {
   const NetworkNamespace::Scope scope(testbed_.get_outside());
   const SystemClock clock;
   for (TimePoint now = clock.now(), end_time = now + duration; now < end_time;) {
@@ -68,8 +68,8 @@ Result<> TrafficMixer::play_traffic(Duration duration, Phase phase, bool has_flo
                [&] { return build_quic_frame(population_, random_); });
     add_frames(kDns, kDnsPacketsPerClient * options_.client_rate,
                [&] { return build_dns_frame(population_, random_); });
-    if (has_flood) {
-      add_frames(kFlood, options_.flood_pps, [&] { return flood_.build_next_frame(now); });
+    if (flood_pps > 0) {
+      add_frames(kFlood, flood_pps, [&] { return flood_.build_next_frame(now); });
     }
     send_batch(batch, phase);
   }

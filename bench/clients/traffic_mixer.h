@@ -40,7 +40,7 @@ class TrafficMixer {
 
   Result<> start();
   // A client counts in the phase in which it starts.
-  Result<> play_traffic(Duration duration, Phase phase, bool has_flood);
+  Result<> play_traffic(Duration duration, Phase phase, double flood_pps);
 
   const PhaseCounts& get_counts(Phase phase) const { return counts_[phase]; }
 
