@@ -125,6 +125,7 @@ Result<Report> play_waves(const WaveOptions& options, const std::filesystem::pat
 
 Report summarize_results(const IncidentResults& healthy, const IncidentResults& faulty) {
   return {{"incident_count", healthy.limited_s.size()},
+          {"named_p50_s", get_quantile(healthy.named_s, 0.5)},
           {"named_p99_s", get_quantile(healthy.named_s, 0.99)},
           {"limited_p50_s", get_quantile(healthy.limited_s, 0.5)},
           {"limited_p99_s", get_quantile(healthy.limited_s, 0.99)},
@@ -133,6 +134,7 @@ Report summarize_results(const IncidentResults& healthy, const IncidentResults& 
           {"incident_count_with_faults", faulty.limited_s.size()},
           {"limited_p50_with_faults_s", get_quantile(faulty.limited_s, 0.5)},
           {"limited_p99_with_faults_s", get_quantile(faulty.limited_s, 0.99)},
+          {"limited_max_with_faults_s", get_quantile(faulty.limited_s, 1)},
           {"innocent_limit_count", healthy.innocent_limit_count + faulty.innocent_limit_count},
           {"missed_entry_count", healthy.missed_entry_count + faulty.missed_entry_count},
           {"unreachable_entry_count", faulty.unreachable_entry_count},
@@ -190,8 +192,25 @@ void add_incident_benchmark(CLI::App& app) {
       ->check(CLI::Range(1, 100'000'000));
   command.add_option("--labs", options->lab_count, "Labs without faults")
       ->check(CLI::NonNegativeNumber);
-  command.add_option("--fault-labs", options->fault_lab_count, "Labs with failing managers")
+  command.add_option("--fault-labs", options->fault_lab_count, "Labs with faults")
       ->check(CLI::NonNegativeNumber);
+  const std::map<std::string, FaultKind> fault_kinds = {{"managers", FaultKind::kManagers},
+                                                        {"driver", FaultKind::kDriver},
+                                                        {"probe", FaultKind::kProbe},
+                                                        {"transit", FaultKind::kTransit}};
+  command
+      .add_option_function<std::string>(
+          "--fault",
+          [&waves, fault_kinds](const std::string& name) {
+            waves.fault_kind = fault_kinds.at(name);
+          },
+          "What fails in those labs")
+      ->check(CLI::IsMember(fault_kinds))
+      ->default_str("managers");
+  command
+      .add_option("--alert-hedge-ms", waves.alert_hedge_ms,
+                  "Delay until an unacknowledged alert goes to the next replica")
+      ->check(CLI::Range(0.0, 10000.0));
   command
       .add_option("--output-directory", options->output_directory, "Keeps scenarios and labs here")
       ->check(CLI::ExistingDirectory);

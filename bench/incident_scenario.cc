@@ -26,6 +26,7 @@ class WaveScheduler {
       for (int rank = 0; rank < kIncidentsPerWave; ++rank) schedule_incident(wave, rank);
       if (options_.has_faults) add_faults(wave);
     }
+    scenario_["alert_hedge_ms"] = options_.alert_hedge_ms;
     scenario_["warm_up_s"] = kWarmUpSeconds;
     // The outcome of the last connections is known when their timeout has passed.
     scenario_["duration_s"] = get_start_s(options_.wave_count) + lab::kConnectTimeoutSeconds;
@@ -65,6 +66,48 @@ class WaveScheduler {
   }
 
   void add_faults(int wave) {
+    if (options_.fault_kind == FaultKind::kManagers) return add_manager_faults(wave);
+    const size_t count = options_.fault_kind == FaultKind::kTransit ? 1 : kFailedMemberCount;
+    const double max_delay_s = options_.fault_kind == FaultKind::kDriver ? 0.03 : 0;
+    for (size_t index = 0; index < count; ++index) {
+      const int rank = random_.draw_index(kIncidentsPerWave);
+      const double alert_s = scenario_["alerts"][wave * kIncidentsPerWave + rank]["at_s"];
+      scenario_["faults"].push_back(
+          {{"at_s", alert_s + random_.draw_uniform(-0.01, max_delay_s)},
+           {"until_s", get_start_s(wave + 1) + 0.1},
+           {"action", "pause"},
+           {"target", draw_frozen_target(get_flow(wave, rank, true), index % 2 == 0)}});
+    }
+  }
+
+  // Draws from the flood's longest path, which has a transit member unless the alliance is tiny.
+  std::string draw_frozen_target(const Json& flood, bool is_victim_probe) {
+    const Json& links = std::ranges::max_element(flood["paths"], {}, [](const Json& path) {
+                          return path["links"].size();
+                        })->at("links");
+    const auto get_asn = [&](const std::string& link) -> uint32_t {
+      return link_ends_.at(link)[0]["asn"];
+    };
+    if (options_.fault_kind == FaultKind::kDriver) {
+      return fmt::format("manager:{}/0", get_asn(links.back()));
+    }
+    if (options_.fault_kind == FaultKind::kProbe) {
+      const std::string link = is_victim_probe ? links.back() : links[links.size() / 2];
+      return fmt::format("probe:{}@{}", link, get_asn(link));
+    }
+    std::vector<uint32_t> asns;
+    for (const Json& link : links) {
+      for (const Json& end : link_ends_.at(link)) {
+        if (end["asn"] != get_asn(links.front()) && end["asn"] != get_asn(links.back())) {
+          asns.push_back(end["asn"]);
+        }
+      }
+    }
+    if (asns.empty()) asns.push_back(get_asn(links.front()));
+    return fmt::format("manager:{}", random_.draw_element(asns));
+  }
+
+  void add_manager_faults(int wave) {
     std::set<uint32_t> failed_asns;
     while (failed_asns.size() < std::min(kFailedMemberCount, scenario_["networks"].size() / 2)) {
       const Json& flood = get_flow(wave, random_.draw_index(kIncidentsPerWave), true);

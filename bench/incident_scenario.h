@@ -9,6 +9,16 @@ namespace bifrost::bench {
 
 inline constexpr int kIncidentsPerWave = 20;
 
+// What fails during each wave's alerts, until the wave ends.
+enum class FaultKind {
+  // A replica of four members on the floods' paths is killed or frozen. In every second wave, one
+  // of those members loses both replicas.
+  kManagers,
+  kDriver,   // Four victims' first replicas freeze between 10 ms before and 30 ms after an alert.
+  kProbe,    // The probes of two victims' links and of two transit links freeze before an alert.
+  kTransit,  // Both replicas of a transit member freeze before an alert.
+};
+
 struct WaveOptions {
   int network_count = 40;
   std::optional<int> probe_count;
@@ -16,9 +26,9 @@ struct WaveOptions {
   double alert_spread_s = 1;  // A wave's alerts are uniform over this interval.
   int background_destination_count = 16;
   uint64_t seed = 0;
-  // During each wave's alerts, a replica of four members on the floods' paths is killed or frozen.
-  // In every second wave, one of those members loses both replicas.
+  double alert_hedge_ms = 100;  // As in the FastNetMon script.
   bool has_faults = false;
+  FaultKind fault_kind = FaultKind::kManagers;
 };
 
 Result<lab::Json> generate_wave_scenario(const WaveOptions& options);

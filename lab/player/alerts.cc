@@ -42,7 +42,8 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
     const AlertSpec& alert = playback_.scenario.alerts[index];
     const double sent_s = playback_.clock.get_time_s();
     const Exchange exchange = playback_.clients.at(alert.asn).send_with_failover(
-        {"POST", "/v1/incidents", alert.request_body.dump()}, kHedgeDelay, kRetryDuration);
+        {"POST", "/v1/incidents", alert.request_body.dump()},
+        from_seconds(playback_.scenario.alert_hedge_ms / 1000), kRetryDuration);
     playback_.history.append(
         "alert", exchange.describe({{"alert", alert.id}, {"request", alert.request_body}}), sent_s);
     if (!exchange.is_success()) return;

@@ -140,6 +140,7 @@ struct Scenario {
   double duration_s = 0;
   double rate_scale = 1000;
   double round_trip_ms = 0;
+  double alert_hedge_ms = 500;  // An unacknowledged alert then goes to the next replica too.
   double warm_up_s = 5;
   double name_deadline_s = 10;
   double limit_deadline_s = 30;

@@ -110,6 +110,7 @@ class ScenarioParser {
     read_time(reader, "duration_s", scenario_.duration_s);
     reader.read_number("rate_scale", scenario_.rate_scale, 1, 1e9);
     reader.read_number("round_trip_ms", scenario_.round_trip_ms, 0, 10000);
+    reader.read_number("alert_hedge_ms", scenario_.alert_hedge_ms, 0, 10000);
     read_time(reader, "warm_up_s", scenario_.warm_up_s);
     reader.read_number("victim_answer_pps", scenario_.victim_answer_pps, 0, 1e9);
     reader.read_bool("handshakes", has_visible_answers_);
