@@ -64,6 +64,11 @@ Duration compute_overload_allowance(Duration scheduling_delay) {
          std::clamp<Duration>(scheduling_delay - kUsualDelay, 0s, kMaxAllowance / kFactor);
 }
 
+Duration discount_burst(Duration allowance) {
+  constexpr Duration kBurstAllowance = 1s;
+  return std::max<Duration>(allowance - kBurstAllowance, 0s);
+}
+
 TimePoint PeerStatus::to_local_time(int64_t peer_time_ns) const {
   return TimePoint(saturate(Duration(peer_time_ns)) - saturate(clock_offset));
 }

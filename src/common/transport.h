@@ -26,6 +26,10 @@ wire::ReferenceTime to_wire(const TimeEstimate& estimate);
 // show, and expect from others on its machine.
 Duration compute_overload_allowance(Duration scheduling_delay);
 
+// Returns the part of `allowance` that an ordinary burst of incidents does not cause. It replaces
+// `allowance` where a limit waits for the timeout, and a false verdict only duplicates one round.
+Duration discount_burst(Duration allowance);
+
 // Measured on heartbeats. A peer counts as connected only after the first measurement.
 struct PeerStatus {
   bool is_responsive = true;  // False while a heartbeat reply is overdue.

@@ -17,6 +17,9 @@ constexpr Duration kFirstReportTimeout = kReportInterval * 5 / 4;
 constexpr Duration kResumeSettleTime = 500ms;
 // Each standby gives those that rank before it this long to take over.
 constexpr Duration kTakeoverStagger = 1s;
+constexpr Duration kDriverPingInterval = 20ms;
+// A driver's loop is busy for about 10 ms per alert.
+constexpr Duration kDriverPingMargin = 70ms;
 constexpr size_t kMaxForwardedSampleCount = 8192;
 constexpr size_t kMaxRatePointCount = 900;
 // A process whose timers are this late needs seconds for one round.
@@ -60,7 +63,22 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
     driver_->update_settings(std::move(settings));
   } else if (takes_precedence || is_takeover_due()) {
     start_driving(std::move(settings));
+  } else if (!has_completed_round_ && now - creation_time_ < kFirstReportTimeout &&
+             has_healthy_remote_driver()) {
+    schedule_driver_ping(std::move(settings));
   }
+}
+
+void IncidentReplica::schedule_driver_ping(IncidentSettings settings) {
+  const TimePoint due_time = get_next_multiple(loop_.now(), kDriverPingInterval);
+  ping_timer_ =
+      loop_.schedule(due_time - loop_.now(), [this, due_time, settings = std::move(settings)] {
+        // After a stall of this process, the reply may be waiting in its socket.
+        has_driver_missed_ping_ = loop_.now() - due_time < kDriverPingInterval &&
+                                  replicas_.has_missed_ping(driver_name_, kDriverPingMargin);
+        replicas_.send_ping(driver_name_);
+        update_role(settings, false);
+      });
 }
 
 bool IncidentReplica::has_recent_report() const {
@@ -75,9 +93,13 @@ bool IncidentReplica::is_slow(const wire::DriverReport& report) const {
   return is_much_slower(1ms * report.scheduling_delay_ms(), loop_.get_scheduling_delay());
 }
 
+bool IncidentReplica::is_driver_responsive() const {
+  return !has_driver_missed_ping_ && replicas_.is_responsive(driver_name_);
+}
+
 bool IncidentReplica::has_healthy_remote_driver() const {
   return !driver_ && !report_.is_impaired() && !is_slow(report_) && has_recent_report() &&
-         replicas_.is_responsive(driver_name_);
+         is_driver_responsive();
 }
 
 bool IncidentReplica::is_takeover_due() {
@@ -119,10 +141,10 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
         get_counter("incident_takeovers_total", "Incidents taken over from another replica.");
     counter.Increment();
     spdlog::warn("incident {}: taking over from replica {}, which {}", id_, driver_name_,
-                 report_.is_impaired()                   ? "is impaired"
-                 : is_slow(report_)                      ? "is short of CPU time"
-                 : replicas_.is_responsive(driver_name_) ? "sends no reports"
-                                                         : "is unresponsive");
+                 report_.is_impaired()    ? "is impaired"
+                 : is_slow(report_)       ? "is short of CPU time"
+                 : is_driver_responsive() ? "sends no reports"
+                                          : "is unresponsive");
   }
   driver_start_time_ = loop_.now();
   driverless_since_.reset();
@@ -133,6 +155,7 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
 }
 
 void IncidentReplica::stop_driving() {
+  ping_timer_.cancel();
   if (!driver_) return;
   store_report(replicas_.get_local_name(), build_driver_report(*driver_, report_.is_impaired()));
   driver_.reset();
@@ -191,6 +214,7 @@ void IncidentReplica::send_report() {
 void IncidentReplica::store_report(std::string driver_name, wire::DriverReport report) {
   driver_name_ = std::move(driver_name);
   report_ = std::move(report);
+  has_driver_missed_ping_ = false;
   has_completed_round_ |= report_.has_completed_round();
   report_time_ = loop_.now();
   if (!report_.findings().vectors().empty()) vectors_ = report_.findings().vectors();

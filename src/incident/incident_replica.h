@@ -3,7 +3,8 @@
 // The driver reports its findings to the standbys, which serve them and continue from them. When
 // the driver is silent, impaired or much slower than they are, the standbys take over in rendezvous
 // order. Of two healthy drivers, the one that has not completed a round steps down, or else the one
-// that ranks later.
+// that ranks later. Until the first round has completed, no limit may be in force, so the standbys
+// ping the driver and replace a frozen one in about 0.1 s.
 #pragma once
 
 #include <deque>
@@ -52,8 +53,10 @@ class IncidentReplica {
  private:
   bool has_recent_report() const;
   bool is_slow(const wire::DriverReport& report) const;
+  bool is_driver_responsive() const;
   bool has_healthy_remote_driver() const;
   bool is_takeover_due();
+  void schedule_driver_ping(IncidentSettings settings);
   void discard_stale_driver();
   void start_driving(IncidentSettings settings);
   void schedule_report(Duration max_delay);
@@ -75,6 +78,9 @@ class IncidentReplica {
   TimePoint active_time_ = report_time_;  // The latest report of a driver that was not suspended.
   std::optional<TimePoint> next_report_time_;
   Timer report_timer_;
+  TimePoint creation_time_ = report_time_;
+  Timer ping_timer_;
+  bool has_driver_missed_ping_ = false;  // Since `report_`.
   std::optional<TimePoint> driverless_since_;
   TimePoint update_time_ = report_time_;
   TimePoint earliest_takeover_time_ = TimePoint::min();

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "trace/surveying_requester.h"
+
 namespace bifrost {
 namespace {
 
@@ -38,6 +40,15 @@ bool ReplicaSet::is_responsive(const std::string& name) const {
 bool ReplicaSet::has_responsive_replica() const {
   return std::ranges::any_of(get_other_names(),
                              [&](const std::string& name) { return is_responsive(name); });
+}
+
+bool ReplicaSet::has_missed_ping(const std::string& name, Duration margin) const {
+  auto status = transport_.get_peer_status(get_node(name));
+  if (!status) return false;
+  if (roster_.get()->get_members().size() < kMinSurveyMemberCount) {
+    status->overload_allowance = discount_burst(status->overload_allowance);
+  }
+  return status->is_silent(margin);
 }
 
 Duration ReplicaSet::get_overload_allowance() const {

@@ -48,6 +48,7 @@ Result<bool> PeerClock::add_heartbeat(const wire::Heartbeat& heartbeat, TimePoin
   const Duration elapsed = local_received - local_sent;
   const Duration round_trip = std::max(elapsed - (peer_sent - peer_received), Duration(0));
   round_trip_ = has_estimate() ? (3 * round_trip_ + round_trip) / 4 : round_trip;
+  latest_round_trip_ = round_trip;
   intersect_range({peer_sent - local_received, peer_received - local_sent + get_max_drift(elapsed)},
                   now);
   peer_epoch_ = clamp_wall_time(heartbeat.sent_unix_ns()) - peer_sent;
@@ -59,7 +60,8 @@ PeerStatus PeerClock::get_estimate(TimePoint now, WallTime wall_now) const {
   const auto [lower, upper] = get_range(now);
   const Duration offset = (lower + upper) / 2;
   const Duration local_epoch = wall_now.time_since_epoch() - now.time_since_epoch();
-  return {.round_trip = round_trip_,
+  // The heartbeats that waited out a pause must not extend failure timeouts for seconds after it.
+  return {.round_trip = std::min(round_trip_, 2 * latest_round_trip_),
           .clock_offset = offset,
           .clock_error = std::max(upper - offset, offset - lower) + excess_drift_,
           .wall_clock_offset = offset + (peer_epoch_ - local_epoch)};

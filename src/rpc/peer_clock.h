@@ -41,6 +41,7 @@ class PeerClock {
   TimePoint range_time_;
   Duration excess_drift_{};  // By how much the last measurement contradicted the earlier ones.
   Duration round_trip_{};
+  Duration latest_round_trip_{};
   // The peer's wall clock minus its monotonic clock, which a step of the local clock leaves valid.
   Duration peer_epoch_{};
 };

@@ -38,7 +38,7 @@ struct DelegationContext {
   std::shared_ptr<const RoutingGraph> graph;
   bool duplicates_first_rounds = false;  // See DelegationLimits.
   QueueDelayMonitor queue_delays{loop};
-  NeighborMonitor neighbors{loop, transport, queue_delays};
+  NeighborMonitor neighbors{loop, transport, queue_delays, graph};
   FailedHopTable failed_hops{loop};
   // For another replica of a late or busy neighbor. Delegations earn it.
   RetryBudget replica_budget;

@@ -15,6 +15,9 @@ constexpr Duration kPingDelay = 25ms;
 // A larger message may exceed TCP's initial congestion window and take several round trips, so its
 // ping precedes it.
 constexpr size_t kMaxSmallRequestBytes = 10'000;
+// A manager may freeze after its first reply, while limits still depend on it. Its pings are
+// therefore repeated for this many round trips, each plus kPingDelay.
+constexpr int kRepeatedPingCount = 8;
 
 bool is_urgent(const VerifiedRequest& request) {
   return request.priority <= wire::PRIORITY_FIRST_ROUND && !follows_matches(request);
@@ -123,6 +126,11 @@ bool DelegationTask::send_to_member(Asn neighbor, const std::vector<Asn>& target
 void DelegationTask::prepare_ping(Branch& branch) const {
   const PeerStatus status = *context_.transport.get_peer_status(branch.peer);
   TimePoint ping_time = context_.loop.now();
+  if (carries_first_limits(request_)) {
+    branch.ping_time = ping_time + status.round_trip + kPingDelay;
+    branch.fast_check_end = ping_time + kRepeatedPingCount * (status.round_trip + kPingDelay);
+    return;
+  }
   if (!is_large(envelope_)) {
     ping_time += status.round_trip + kPingDelay + status.overload_allowance;
     branch.ping_time = ping_time;
@@ -130,12 +138,32 @@ void DelegationTask::prepare_ping(Branch& branch) const {
   branch.fast_check_end = ping_time + status.round_trip + kPingMargin + 2 * kFastCheckInterval;
 }
 
+void DelegationTask::send_ping(const NodeId& peer) {
+  carries_first_limits(request_)
+      ? context_.neighbors.ping_replicas(*graph_->get_roster().find_member(peer.asn))
+      : context_.transport.send_ping(peer);
+}
+
+void DelegationTask::send_due_ping(Branch& branch) {
+  const TimePoint now = context_.loop.now();
+  if (!branch.ping_time || *branch.ping_time > now) return;
+  branch.ping_time.reset();
+  if (carries_first_limits(request_) && branch.fast_check_end > now) {
+    branch.ping_time = now + kPingDelay;
+  } else if (!context_.neighbors.owes_reply_for(branch.peer, kPingDelay)) {
+    return;
+  }
+  send_ping(branch.peer);
+}
+
 // Returns the delegation's identifier.
 std::optional<uint64_t> DelegationTask::send_to_peer(const NodeId& peer,
                                                      const std::vector<Asn>& targets) {
   const auto status = context_.transport.get_peer_status(peer);
   if (!status) return std::nullopt;
-  if (is_urgent(request_) && is_large(envelope_)) context_.transport.send_ping(peer);
+  if (carries_first_limits(request_) || (is_urgent(request_) && is_large(envelope_))) {
+    send_ping(peer);
+  }
   wire::Delegation& delegation = *envelope_.mutable_delegation();
   delegation.set_replica_offset(replica_offset_);
   delegation.set_delegation_id(context_.next_delegation_id++);
@@ -220,7 +248,7 @@ bool DelegationTask::can_retry_after(wire::FailureReason reason) {
 void DelegationTask::handle_reply(const NodeId& peer, wire::DelegationReply& reply) {
   Branch& branch = branches_.at(reply.delegation_id());
   if (branch.peer != peer) return;
-  branch.ping_time = branch.fast_check_end = std::nullopt;
+  if (!carries_first_limits(request_)) branch.ping_time = branch.fast_check_end = std::nullopt;
   if (reply.has_rejection()) {
     fail_branch(reply.delegation_id(), from_wire(reply.rejection()));
     return;
@@ -312,12 +340,7 @@ void DelegationTask::check_branches() {
   std::vector<uint64_t> late_ids;
   for (auto& [id, branch] : branches_) {
     context_.neighbors.expect_reply(branch.peer);
-    if (branch.ping_time && *branch.ping_time <= context_.loop.now()) {
-      branch.ping_time.reset();
-      if (context_.neighbors.owes_reply_for(branch.peer, kPingDelay)) {
-        context_.transport.send_ping(branch.peer);
-      }
-    }
+    send_due_ping(branch);
     if (context_.neighbors.is_late(branch.peer)) late_ids.push_back(id);
   }
   for (const uint64_t id : late_ids) {

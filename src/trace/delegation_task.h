@@ -24,6 +24,12 @@ inline bool follows_matches(const VerifiedRequest& request) {
   return request.request->query().recursion() == wire::RECURSION_FOLLOW_MATCHES;
 }
 
+// True if limits wait for the arrival of `request`.
+inline bool carries_first_limits(const VerifiedRequest& request) {
+  return request.priority == wire::PRIORITY_FIRST_ROUND &&
+         request.request->query().has_limit_request() && !follows_matches(request);
+}
+
 class DelegationTask {
  public:
   // None may destroy a task.
@@ -62,7 +68,8 @@ class DelegationTask {
     NodeId peer;
     std::set<NodeId> tried_peers;  // `peer` and the replicas that it replaces.
     std::set<Asn> pending;
-    // For an urgent request. Any reply from `peer` to this delegation resets both.
+    // For an urgent request. Any reply from `peer` to this delegation resets both, unless the
+    // request carries first limits.
     std::optional<TimePoint> ping_time;       // When to send a ping.
     std::optional<TimePoint> fast_check_end;  // Until when to check it at short intervals.
     bool is_hedged = false;
@@ -73,6 +80,8 @@ class DelegationTask {
                       std::set<NodeId> tried_peers = {});
   std::optional<uint64_t> send_to_peer(const NodeId& peer, const std::vector<Asn>& targets);
   void prepare_ping(Branch& branch) const;
+  void send_ping(const NodeId& peer);
+  void send_due_ping(Branch& branch);
   bool is_available(Asn neighbor, const std::set<NodeId>& excluded = {}) const;
   void report_failed_hop(Asn neighbor);
   std::set<Asn> forward_failed_hops(Asn neighbor, const wire::DelegationReply& reply);

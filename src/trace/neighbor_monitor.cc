@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "trace/requester.h"
+#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -23,8 +23,16 @@ Duration get_progress_interval(const wire::QueueReport& report) {
 
 void NeighborMonitor::record_delegation(const NodeId& peer) {
   Peer& state = peers_[peer];
-  state.last_delegation_time = clock_.now();
-  if (!state.silent_since) state.silent_since = state.last_delegation_time;
+  state.last_request_time = clock_.now();
+  if (!state.silent_since) state.silent_since = state.last_request_time;
+}
+
+void NeighborMonitor::ping_replicas(const Member& member) {
+  for (const ManagerAddress& manager : member.managers) {
+    const NodeId replica{member.asn, Role::kManager, manager.name};
+    peers_[replica].last_request_time = clock_.now();
+    transport_.send_ping(replica);
+  }
 }
 
 void NeighborMonitor::record_reply(const NodeId& peer) {
@@ -44,19 +52,28 @@ bool NeighborMonitor::is_responsive(const NodeId& peer) const {
          (status->is_responsive || queue_delays_.get_delay(peer.asn) > kMaxHeartbeatQueueDelay);
 }
 
+// In a small alliance a needless hedge duplicates few delegations, so only a lasting overload
+// justifies a long wait.
+bool NeighborMonitor::has_missed_ping(Asn asn, PeerStatus status) const {
+  if (status.ping_age == 0s) return false;
+  const Duration queue_delay = queue_delays_.get_delay(asn);
+  status.overload_allowance += kQueueDelayFactor * queue_delay;
+  if (graph_->get_roster().get_members().size() < kMinSurveyMemberCount) {
+    status.overload_allowance = discount_burst(status.overload_allowance);
+  }
+  return status.is_silent(kPingMargin);
+}
+
 bool NeighborMonitor::is_late(const NodeId& peer) const {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return false;
   const Peer& state = entry->second;
   // Routes avoid a late peer, so without this limit one lost reply would exclude it permanently.
-  if (clock_.now() - state.last_delegation_time > kMaxRequestTimeout) return false;
+  if (clock_.now() - state.last_request_time > kMaxRequestTimeout) return false;
   const Duration silence = get_silence(state);
-  if (silence == 0s) return false;
   const auto status = transport_.get_peer_status(peer);
-  if (!status) return true;
-  if (status->is_silent(kPingMargin + kQueueDelayFactor * queue_delays_.get_delay(peer.asn))) {
-    return true;
-  }
+  if (!status || has_missed_ping(peer.asn, *status)) return true;
+  if (silence == 0s) return false;
   const Duration allowance = is_responsive(peer)
                                  ? std::max(kQueueDelayFactor * queue_delays_.get_delay(peer.asn),
                                             status->overload_allowance)

@@ -12,6 +12,7 @@
 #include "common/transport.h"
 #include "roster/roster.h"
 #include "trace/queue_delay_monitor.h"
+#include "trace/routing.h"
 
 namespace bifrost {
 
@@ -28,14 +29,18 @@ Duration get_progress_interval(const wire::QueueReport& report);
 
 class NeighborMonitor {
  public:
-  NeighborMonitor(const Clock& clock, const Transport& transport,
-                  const QueueDelayMonitor& queue_delays)
-      : clock_(clock), transport_(transport), queue_delays_(queue_delays) {}
+  // `graph` always points to the current roster's graph.
+  NeighborMonitor(const Clock& clock, Transport& transport, const QueueDelayMonitor& queue_delays,
+                  const std::shared_ptr<const RoutingGraph>& graph)
+      : clock_(clock), transport_(transport), queue_delays_(queue_delays), graph_(graph) {}
 
   void record_connection(const NodeId& peer) { peers_[peer].connection_time = clock_.now(); }
   void record_delegation(const NodeId& peer);
   void record_reply(const NodeId& peer);
   void remove_peer(const NodeId& peer) { peers_.erase(peer); }
+
+  // Pings every manager of `member`, so that one timeout shows whether any of them can take over.
+  void ping_replicas(const Member& member);
 
   // Called periodically for each open delegation, to which `peer` owes progress replies.
   void expect_reply(const NodeId& peer);
@@ -68,11 +73,12 @@ class NeighborMonitor {
   struct Peer {
     std::optional<TimePoint> silent_since;  // Since when it has owed a reply.
     std::optional<TimePoint> connection_time;
-    TimePoint last_delegation_time;
+    TimePoint last_request_time;  // Of a delegation or a ping.
     TimePoint last_reply_time;
   };
 
   bool is_responsive(const NodeId& peer) const;
+  bool has_missed_ping(Asn asn, PeerStatus status) const;
   bool is_prompt(const NodeId& peer) const;
   bool is_newly_connected(const NodeId& peer) const;
   Duration get_silence(const Peer& peer) const {
@@ -80,8 +86,9 @@ class NeighborMonitor {
   }
 
   const Clock& clock_;
-  const Transport& transport_;
+  Transport& transport_;
   const QueueDelayMonitor& queue_delays_;
+  const std::shared_ptr<const RoutingGraph>& graph_;
   std::map<NodeId, Peer> peers_;
 };
 

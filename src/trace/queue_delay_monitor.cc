@@ -6,6 +6,19 @@
 
 namespace bifrost {
 
+// A manager with a backlog keeps taking samples. A wait that covers a long interval without any was
+// caused by a pause or a partition, and predicts no further delay.
+Duration QueueDelayMonitor::exclude_pause(Duration delay) {
+  constexpr Duration kMinPause = 1s;
+  const TimePoint now = clock_.now();
+  if (now - std::exchange(sample_time_, now) > kMinPause) silence_end_ = now;
+  return now - delay + kMinPause < silence_end_ ? now - silence_end_ : delay;
+}
+
+void QueueDelayMonitor::record_timer_delay(Duration delay) {
+  local_peak_.add_sample(exclude_pause(delay), clock_.now());
+}
+
 wire::QueueReport QueueDelayMonitor::make_report() const {
   const TimePoint now = clock_.now();
   wire::QueueReport report;
@@ -22,8 +35,8 @@ void QueueDelayMonitor::record_report(Asn sender, const PeerStatus& status,
   // A delay counts as local only if two members' messages show it. One member's can come from its
   // own connection, or from a false send time.
   if (std::exchange(last_sender_, sender) != sender) other_sender_delay_ = last_delay_;
-  last_delay_ =
-      now - status.to_local_time(report.sent_ns()) - status.round_trip / 2 - status.clock_error;
+  last_delay_ = exclude_pause(now - status.to_local_time(report.sent_ns()) - status.round_trip / 2 -
+                              status.clock_error);
   local_peak_.add_sample(std::min(last_delay_, other_sender_delay_), now);
 }
 

@@ -18,7 +18,7 @@ class QueueDelayMonitor {
   wire::QueueReport make_report() const;
   void record_report(Asn sender, const PeerStatus& status, const wire::QueueReport& report);
   // `delay` is by how much a timer of this manager was late.
-  void record_timer_delay(Duration delay) { local_peak_.add_sample(delay, clock_.now()); }
+  void record_timer_delay(Duration delay);
 
   // Returns the longest recent queue delay at this manager or at a manager of `neighbor`. No other
   // member can raise it alone.
@@ -29,9 +29,13 @@ class QueueDelayMonitor {
   Duration scale_interval(Duration min_interval) const;
 
  private:
+  Duration exclude_pause(Duration delay);
+
   const Clock& clock_;
   RecentPeak local_peak_;
   std::map<Asn, RecentPeak> neighbor_peaks_;
+  TimePoint sample_time_ = clock_.now();
+  TimePoint silence_end_ = TimePoint::min();  // Of the latest long interval without samples.
   Asn last_sender_;
   Duration last_delay_{};
   Duration other_sender_delay_{};  // Of the latest message that was not from `last_sender_`.

@@ -9,6 +9,8 @@ namespace {
 
 // Members that are rerouted together share delegations on their common path.
 constexpr Duration kMinUpdateInterval = 50ms;
+// Where limits wait for the new routes, the interval follows the cost of computing them.
+constexpr Duration kUrgentUpdateIntervalPerMember = 100us;
 constexpr int kMaxRetryCount = 2;  // Per member.
 // Per request. A confirmed failure is one replica's view, and another replica may have the
 // connection. That is rare, so it does not justify a retry for every member of a lost site.
@@ -155,7 +157,11 @@ void RequestRouter::schedule_update() {
 void RequestRouter::update_routes() {
   const TimePoint now = context_.loop.now();
   update_time_ = TimePoint::max();
-  min_update_time_ = now + context_.queue_delays.scale_interval(kMinUpdateInterval);
+  const Duration urgent_interval =
+      kUrgentUpdateIntervalPerMember * std::ssize(context_.graph->get_roster().get_members());
+  min_update_time_ = now + (carries_first_limits(request_) && urgent_interval < kMinUpdateInterval
+                                ? urgent_interval
+                                : context_.queue_delays.scale_interval(kMinUpdateInterval));
   // An attempt in the last tenth of the timeout would rarely finish.
   if (request_.deadline - now > (request_.deadline - start_time_) / 10) {
     const RouteCosts costs = context_.compute_route_costs();

@@ -105,6 +105,22 @@ TEST_F(IncidentTest, DriverThatWasFrozenDuringRoundLimitsAtOnce) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, StandbyReplacesDriverThatFreezesBeforeItsFirstRound) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  run_for(3s);
+  const NodeId driver{get_asn('a'), Role::kManager, "0"};
+  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    return sender != driver ||
+           (!message.has_delegation() && get_service(1).list_incidents().empty());
+  });
+  const CounterWatcher takeovers("incident_takeovers_total");
+  get_service().submit_alert(make_alert(), nullptr);
+  run_for(250ms);
+  EXPECT_EQ(takeovers.get_increase(), 1);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(IncidentTest, OverloadedDriverKeepsItsRole) {
   start_alliance();
   add_flow(kFromC, 2000);

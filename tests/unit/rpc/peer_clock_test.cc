@@ -64,6 +64,14 @@ TEST(PeerClockTest, QueueingDelayBarelyWidensError) {
   EXPECT_LE(std::chrono::abs(status.wall_clock_offset - 2s), status.clock_error);
 }
 
+TEST(PeerClockTest, RoundTripRecoversWithTheFirstHeartbeatAfterPause) {
+  ClockPair clocks;
+  clocks.exchange_heartbeats(10ms, 10ms);
+  clocks.exchange_heartbeats(4s, 10ms);
+  clocks.exchange_heartbeats(10ms, 10ms);
+  EXPECT_LE(clocks.get_dialer_estimate().round_trip, 40ms);
+}
+
 TEST(PeerClockTest, WallClockStepChangesOnlyWallOffset) {
   ClockPair clocks;
   clocks.exchange_heartbeats(1ms, 1ms);

@@ -26,6 +26,16 @@ TEST_P(CpuOverloadTest, SlowAllianceAnswersWithoutExtraMessages) {
 
 INSTANTIATE_TEST_SUITE_P(, CpuOverloadTest, testing::Values(25us, 50us, 100us));
 
+TEST(QueueDelayMonitorTest, PauseIsNoQueueDelay) {
+  SimulatedLoop loop;
+  QueueDelayMonitor monitor(loop);
+  loop.run_for(6s);
+  monitor.record_timer_delay(5990ms);
+  loop.run_for(30ms);
+  monitor.record_timer_delay(6s);
+  EXPECT_EQ(monitor.make_report().queue_delay_ms(), 30);
+}
+
 TEST(QueueDelayMonitorTest, IntervalsGrowWithQueueDelayUntilItExpires) {
   SimulatedLoop loop;
   QueueDelayMonitor monitor(loop);
