@@ -704,6 +704,7 @@ components:
               matches: {type: array, items: {$ref: "#/components/schemas/Link"}}
               unknown: {type: array, items: {type: integer}, description: May have carried it.}
               expired: {type: boolean}
+              may_be_merged: {type: boolean, description: An offload may have joined several packets.}
         skipped:
           type: array
           items:

@@ -35,7 +35,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 
 - [recursion](recursion.md): Asking every member or following matches.
 - [hedging](hedging.md): Failover in the delegation tree. *Partly superseded.*
-- [first-round-failover](first-round-failover.md): pings against a duplicate first round
+- [first-round-failover](first-round-failover.md): Pings compared with a duplicate first round.
 - [rerouting](rerouting.md): Routes around a lost site.
 - [overload](overload.md): Hedging when CPU time is short.
 - [admission](admission.md): Fair admission and goodput under overload.
@@ -107,3 +107,4 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [density](density.md): 1,000 networks on one machine.
 - [baseline](baseline.md): The first working commit.
 - [earlier-figures](earlier-figures.md): The full tables of releases 0.1.0 to 0.3.0.
+- [first-figures-040](first-figures-040.md): The full tables of the first release check of 0.4.0.

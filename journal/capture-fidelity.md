@@ -93,3 +93,11 @@ from the probe's other changes in 0.3.0.
 
 The probe's medians fell by 2%, and the unchanged library's by 4%, so any cost is within the noise. The
 cost while an offload is evident, when every frame is parsed twice, was not measured.
+
+## Signs of a merged packet in 0.4.0
+
+| Source | A packet counts as merged if |
+|---|---|
+| `af_packet` | The kernel marks it, or it exceeds `mtu_bytes` |
+| A stream or tunnel | pcapng marks it, or it exceeds `mtu_bytes`. Also if it has a partial checksum (the pseudo-header's sum), once the input has shown oversized packets or many such checksums |
+| An upload | pcapng marks it, or it exceeds 9,216 bytes, or 1,500 with a partial checksum. An unmatched packet with a partial checksum, or TCP above 1,500 bytes, is flagged `may_be_merged` |

@@ -54,3 +54,17 @@ Old and new alternated on a loaded machine; three runs for one year, one for ten
 
 The checkpoint advances only at a start, so one start also reads the events of the previous run. The file, a
 catch-up and an audit search still grow, because they carry the audit records.
+
+## Figures of 0.4.0
+
+`bifrost-bench history --incidents N` stores 100 incidents and 300 hosted leases a day; no record is ever deleted. Three
+runs for one year and one for ten, on a loaded machine with the database in the page cache:
+
+| Measurement | One year | Ten years |
+|---|---|---|
+| Database size | 161 MB | 1.6 GB |
+| Manager start | 0.12 to 0.19 s | 0.14 s |
+| First start, without a checkpoint | 0.6 to 0.9 s | 8.4 s |
+| Heap after the start | 24 MB | 25 MB |
+| Catch-up of a replica with an empty disk | 8 to 9 s | 108 s |
+| Audit search for the oldest incident | 0.6 to 0.8 s | 8.5 s |

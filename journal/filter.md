@@ -56,3 +56,19 @@ for 0.5 bits per packet. It was not built.
 
 The lookup figures in this entry predate a change that rejects misses by scanning the group's
 fingerprints. `docs/performance.md` has the current ones.
+
+## Stored layout, format version 1
+
+The filter is little-endian. It starts with a 32-bit partition count `P`, a power of two. Each
+partition then has three 32-bit values: its offset, its slot count `S` and its key count `N`. Eight
+bytes of padding follow the last partition. A partition is:
+
+| Size | Content |
+|---|---|
+| `S / 16` × 16 bits | The index of the first fingerprint of every 16th slot |
+| `S + N` bits, padded to 16 | For each slot, one 0 per key and then a 1, least significant bit first |
+| `N` × 16 bits | The fingerprints, in slot order |
+
+To look up a digest input, take the first 8 bytes of its AES-128 CBC-MAC, under the bucket's
+key, as a little-endian number `h`. The partition is `(h >> 32) mod P`. With
+`v = ((h mod 2^32) × S) >> 16`, the slot is `v >> 16` and the fingerprint is `v mod 2^16`.

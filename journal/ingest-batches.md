@@ -83,3 +83,15 @@ A scratch loop of parsing, hashing and staging on machine A, which took 3.70 ns 
 Not built: a first block with four AES rounds, as in Pelican MAC, would take IPv4 from 20 rounds to 14 and IPv6 from 40 to
 22. It is the largest remaining gain for IPv6 and mixed frames, but needs a second stored hash version and loses OpenSSL
 as the portable path.
+
+## The probe process
+
+`bifrost-bench probe` starts a victim's probe on four cores, which syncs to disk and answers 5,000 lookups a second.
+No run lost a packet or gave a wrong or unknown answer. The machine was idle, and the senders' cores are not counted.
+
+| Input | Release, runs | Cores used | Peak memory |
+|---|---|---|---|
+| pcap streams, 2 Mpps, 90 s | 0.1.0, one | 0.57 | 390 MiB |
+| pcap streams, `--mpps 45 --duration-s 30` | 0.1.0, one | 2.9 | 3.2 GiB; see [sizing](../docs/digests.md#sizing) |
+| pcap streams, `--threads 14 --mpps 8 --duration-s 4` | 0.4.0, four | 1.50 to 1.66 | |
+| The same with `--input af_packet` | 0.4.0, four | 1.65 to 1.68 | |

@@ -111,3 +111,12 @@ Its last heartbeat could announce the round that it is about to start; I did not
 
 Failover is no slower. With managers killed or frozen in 40 networks, the p99 to limit was 1.23, 0.61 and
 0.68 s against 1.24, 0.64 and 0.91 s, in alternating runs of 40 incidents.
+
+## Constants in 0.4.0
+
+A hedge only adds load to an alliance that is slow, so failure timeouts grow by eight times the time
+that messages wait in queues, and by the *overload allowance*: 64 times the lateness of a daemon's
+timers beyond 10 ms, at most 4 s. The allowance also spaces an incident's rounds and delays takeovers.
+Hedges are limited to a burst of 256 plus one per ten delegations.
+
+Incidents send one probe at most 5.5 MB of samples in any 5 s. Beyond that, its link is `busy` for the round.

@@ -107,3 +107,19 @@ A /24 still has 256 slots and gains little. The cost at ingest is not measured.
 In the lab, with `--background-destinations 1000000` on 10 saturated cores, the p50 fell only from
 1.88, 1.85 and 1.77 s to 1.08, 1.24 and 0.92 s. My explanation was that a round's scope covered 60 s, and so the
 unfiltered buckets from the probes' start. Only a member with a lease needs that peak, so the others now check 10 s.
+
+## Skipped probes by victim size
+
+`bifrost-bench pruning`, one run. A synthetic link carries Zipf-distributed hosts, spread evenly over some /16s, and
+the alliance protects 1,000 random /18s. Cells give the share of victims without traffic on the link for which the
+manager skips the probe.
+
+| Hosts | /16s | Victim is a /32 | /24 | /20 | Summaries of 10 s |
+|---|---|---|---|---|---|
+| 10,000 | 3,000 | 100% | 99% | 92% | 2 kB |
+| 100,000 | 3,000 | 100% | 94% | 99% | 7 kB |
+| 1,000,000 | 15,000 | 98% | 62% | 99% | 33 kB |
+| 1,000,000 | All | 90% | 0 | 0 | 52 kB |
+
+Buckets from before a probe's restart or a change of the protected prefixes summarize all destinations,
+so a dense link is not skipped until they leave the searched interval.

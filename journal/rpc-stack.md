@@ -70,3 +70,25 @@ another step. The peers' clocks should have corrected it. Their offsets, however
 to the local wall clock, so until the next heartbeat every peer seemed to have stepped too. `PeerClock`
 now stores the peer's wall clock relative to its monotonic clock. With the same change in the simulated
 transport, the seed's failures fell from 10 of 20 timings to none.
+
+## Timeouts and limits in 0.4.0
+
+| | Between managers | With a probe or an enforcer |
+|---|---|---|
+| Interval | 0.5 s | 3 s |
+| Unresponsive after no new echo for | 1.2 s plus the round trip | 7.2 s plus the round trip |
+| Closed after a further | 5 s | 5 s by the manager, 60 s by the other end |
+
+A pause of the local process counts as at most one interval. Each heartbeat carries the sender's
+`scheduling_delay_ms`, whose [overload allowance](../docs/queries.md#overload) extends the timeout and the
+interval between neighbors. A peer that omits the field keeps the usual interval.
+
+| Resource | Limit | Beyond it |
+|---|---|---|
+| Send queue | 32 MiB per peer; 256 KiB once all queues together hold 256 MiB | The message is refused |
+| Pending inbound handshakes | 128 plus one per peer | The oldest one of the host with the most is closed |
+| Inbound handshakes from one IPv4 address or IPv6 /64 | 512 at once, then 20 a second plus 2 per peer at that address | The connection is closed before TLS starts |
+| The same from all addresses that are not a peer's | 1,024 at once, then 400 a second | The same |
+| Requests for a newer roster | One a second, and one in 30 s to a member that did not supply it | The request waits |
+| Rosters sent to a peer | One per announced version, then one in 10 s | The request is ignored |
+| TCP connect, whole handshake | 2 s per address, 10 s | Redial after a random delay that grows from 20 ms to 1 s |
