@@ -122,6 +122,8 @@ Result<std::string> decode_flow_action(std::string_view community) {
 
 class FlowSpecRouterProtocol final : public RouterProtocol {
  public:
+  explicit FlowSpecRouterProtocol(NftablesRunner run_script) : run_script_(std::move(run_script)) {}
+
   Result<size_t> handle_input(std::string_view input, TcpStream& stream) override {
     size_t offset = 0;
     while (true) {
@@ -196,11 +198,12 @@ class FlowSpecRouterProtocol final : public RouterProtocol {
       script += fmt::format("add rule {} routes {} goto route_{}\n", kTable, match.expression,
                             chain_number);
     }
-    BIFROST_TRY(run_nftables_script(script));
+    BIFROST_TRY(run_script_(script));
     return {};
   }
 
   static constexpr std::string_view kTable = "inet flowspec";
+  NftablesRunner run_script_;
   std::map<FlowMatch, int> chain_numbers_;
   int last_chain_number_ = 0;
   std::string script_;  // The changes of the routes' chains that are not installed yet.
@@ -208,8 +211,8 @@ class FlowSpecRouterProtocol final : public RouterProtocol {
 
 }  // namespace
 
-std::unique_ptr<RouterProtocol> create_flowspec_protocol() {
-  return std::make_unique<FlowSpecRouterProtocol>();
+std::unique_ptr<RouterProtocol> create_flowspec_protocol(NftablesRunner run_script) {
+  return std::make_unique<FlowSpecRouterProtocol>(std::move(run_script));
 }
 
 }  // namespace bifrost::bench

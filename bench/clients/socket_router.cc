@@ -8,13 +8,13 @@ namespace {
 
 class SocketRouterProtocol final : public RouterProtocol {
  public:
-  SocketRouterProtocol(EventLoop& loop, RuleFeatures features)
+  SocketRouterProtocol(EventLoop& loop, RuleFeatures features, NftablesRunner run_script)
       : loop_(loop),
         features_(features),
         kernel_(
             loop,
             {.interfaces = {{{"transit"}, "transit"}, {{"clean"}, "clean"}, {{"core"}, "core"}}},
-            run_nftables_script) {
+            std::move(run_script)) {
     kernel_.start([this](const Result<>& availability) {
       if (!availability) {
         availability_ = availability;
@@ -70,8 +70,9 @@ class SocketRouterProtocol final : public RouterProtocol {
 
 }  // namespace
 
-std::unique_ptr<RouterProtocol> create_socket_protocol(EventLoop& loop, RuleFeatures features) {
-  return std::make_unique<SocketRouterProtocol>(loop, features);
+std::unique_ptr<RouterProtocol> create_socket_protocol(EventLoop& loop, RuleFeatures features,
+                                                       NftablesRunner run_script) {
+  return std::make_unique<SocketRouterProtocol>(loop, features, std::move(run_script));
 }
 
 }  // namespace bifrost::bench

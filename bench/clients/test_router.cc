@@ -1,14 +1,6 @@
 #include "bench/clients/test_router.h"
 
-#include "dataplane/nftables_data_plane.h"
-
 namespace bifrost::bench {
-
-Result<std::string> run_nftables_script(const std::string& script) {
-  static std::mutex mutex;
-  const std::scoped_lock lock(mutex);
-  return create_libnftables_runner()(script);
-}
 
 TestRouter::~TestRouter() {
   loop_.post([this] { loop_.stop(); });

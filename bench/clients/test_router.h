@@ -1,11 +1,11 @@
 // Routers for the back ends that program another device. Each receives the enforcer's rules over
-// its real protocol, and enforces them with nftables in the namespace in which it was created.
+// its real protocol, and enforces them with nftables.
 #pragma once
 
 #include <mutex>
 #include <thread>
 
-#include "lease/rule.h"
+#include "dataplane/nftables_listing.h"
 #include "rpc/tcp.h"
 
 namespace bifrost::bench {
@@ -20,11 +20,9 @@ class RouterProtocol {
   virtual Result<size_t> handle_input(std::string_view input, TcpStream& stream) = 0;
 };
 
-std::unique_ptr<RouterProtocol> create_flowspec_protocol();
-std::unique_ptr<RouterProtocol> create_socket_protocol(EventLoop& loop, RuleFeatures features);
-
-// Runs a script in the calling thread's namespace. Thread-safe, unlike libnftables.
-Result<std::string> run_nftables_script(const std::string& script);
+std::unique_ptr<RouterProtocol> create_flowspec_protocol(NftablesRunner run_script);
+std::unique_ptr<RouterProtocol> create_socket_protocol(EventLoop& loop, RuleFeatures features,
+                                                       NftablesRunner run_script);
 
 // Serves one connection on kTestRouterAddress, on a thread of its own.
 class TestRouter {

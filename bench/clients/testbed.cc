@@ -2,6 +2,8 @@
 
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "common/identifiers.h"
 #include "http/http_client.h"
 #include "lab/cluster/processes.h"
@@ -192,9 +194,19 @@ Result<> Testbed::configure_members() const {
 Result<> Testbed::start_test_router() {
   if (cell_.back_end == BackEnd::kNftables || cell_.back_end == BackEnd::kXdp) return {};
   const NetworkNamespace::Scope scope(ingress_);
-  if (cell_.back_end == BackEnd::kFlowSpec) return test_router_.start(create_flowspec_protocol());
-  return test_router_.start(create_socket_protocol(
-      test_router_.get_loop(), cell_.back_end == BackEnd::kSocket ? kAllRuleFeatures : 0));
+  // libnftables is not thread-safe, and aborts in a process with over 1,024 descriptors.
+  const auto run_script = [this](const std::string& script) -> Result<std::string> {
+    const std::filesystem::path file = directory_ / "router.nft";
+    std::ofstream(file) << script << '\n';
+    return ingress_.run_script(fmt::format("nft --json {} --file '{}'",
+                                           script.starts_with("list set ") ? "" : "--terse",
+                                           file.native()));
+  };
+  const RuleFeatures features = cell_.back_end == BackEnd::kSocket ? kAllRuleFeatures : 0;
+  return test_router_.start(
+      cell_.back_end == BackEnd::kFlowSpec
+          ? create_flowspec_protocol(run_script)
+          : create_socket_protocol(test_router_.get_loop(), features, run_script));
 }
 
 const NetworkNamespace& Testbed::get_router(const std::string& member) const {
