@@ -21,9 +21,6 @@ constexpr double kMinFloodPps = 5;
 constexpr double kMinLimitPps = 1;
 // Silence with stray packets gives a ceiling below this.
 constexpr double kMaxIdleCeilingPps = 40;
-// Below this multiple of the clients' rate, counts cannot show a flood behind a rule with classes,
-// because the rule makes clients retransmit.
-constexpr double kMinCountedFloodFactor = 4;
 
 using Judgement = std::pair<wire::Verdict, wire::VerdictReason>;
 
@@ -115,7 +112,8 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
                           const FloodFigures& figures, const RuleLayers& layers) {
   const double ceiling_pps = get_ceiling(traffic, group).value_or(0);
   // The peak keeps a rule steady between pulses, and while XDP hides the flood from the probe.
-  const double link_pps = std::max(traffic.peak_pps, traffic.delivered_pps);
+  const double link_pps =
+      std::max(traffic.peak_pps, std::min(traffic.delivered_pps, traffic.max_pps));
   const double flood_pps = std::max({figures.flood_pps, link_pps, kMinFloodPps});
   const double link_fraction = link_pps / flood_pps;
   const double share_pps =
@@ -137,30 +135,35 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   const double client_pps = traffic.vector_client_pps;
   const double allowance_pps = knows_clients ? 2 * client_pps : ceiling_pps;
   const bool has_sent_syns = traffic.ceiling_pps.value_or(INFINITY) > kMaxIdleCeilingPps;
+  const bool assumes_clients =
+      knows_clients && client_pps == 0 && has_sent_syns && group.may_hide_clients;
+  // Among thousands of clients' samples, one may match any link by chance.
+  const uint32_t max_false_count = has_sent_syns ? 0 : 1;
   const bool may_have_clients =
-      !knows_clients || client_pps > 0 || (has_sent_syns && group.may_hide_clients);
+      !knows_clients || assumes_clients || traffic.vector_complete_count > max_false_count;
   std::optional<double> capacity_pps = figures.capacity_pps;
   if (!capacity_pps && uses_handshakes(traffic, group)) capacity_pps = figures.answered_pps;
   const double served_pps = may_have_clients && capacity_pps && !figures.tolerated_pps
                                 ? link_fraction * *capacity_pps
-                                : share_pps;
-  LimitDecision rule{.filter = group.plain_filter,
-                     .rate_pps = std::max(allowance_pps + share_pps, served_pps),
-                     .flood_threshold_pps = allowance_pps + share_pps,
-                     .awaits_labels = !knows_clients && uses_handshakes(traffic, group)};
+                                : 0;
+  LimitDecision rule{
+      .filter = group.plain_filter,
+      .rate_pps = std::max(allowance_pps + share_pps, served_pps),
+      .flood_threshold_pps = allowance_pps + share_pps,
+      .is_provisional = assumes_clients || (!knows_clients && (uses_handshakes(traffic, group) ||
+                                                               !get_ceiling(traffic, group)))};
   if (group.plain_filter.vector != wire::VECTOR_TCP_SYN) return rule;
   if (layers.has_verified_class && !group.forges_verified_sources)
     rule.verified_pps = 2 * client_pps;
   if (!layers.has_retransmitted_class) return rule;
 
-  // A link's first clients must get through, or no sample would ever show them.
-  rule.retransmitted_pps = std::max({allowance_pps, served_pps, kMaxIdleCeilingPps});
+  // Clients that no sample shows must get through too. A ceiling above the flood has learned it.
+  const double unseen_pps = exceeds_ceiling(traffic, group) ? ceiling_pps : kCeilingMarginPps;
+  rule.retransmitted_pps = std::max({allowance_pps, served_pps, unseen_pps});
   rule.rate_pps = allowance_pps + share_pps;
   if (knows_clients) {
-    // A flood that counts cannot show must remain visible in the handshakes.
-    const bool is_counted = std::max(traffic.offered_pps, traffic.delivered_pps) >
-                            kMinCountedFloodFactor * client_pps + share_pps;
-    rule.rate_pps = (is_counted ? 0 : allowance_pps) + share_pps;
+    rule.probing_pps = std::exchange(rule.rate_pps, share_pps);
+    // The rule makes clients retransmit.
     rule.flood_threshold_pps += client_pps;
   }
   return rule;
@@ -180,7 +183,7 @@ void LinkTraffic::add_sample(Handshake handshake, double weight_pps, double hand
 double LinkTraffic::get_rate_pps() const {
   const double implied_pps =
       sample_count == 0 ? 0 : delivered_pps * get_lower_bound(sample_count) / sample_count;
-  return std::max({peak_pps, offered_pps, is_counted ? 0 : implied_pps});
+  return std::max({peak_pps, offered_pps, std::min(implied_pps, max_pps)});
 }
 
 void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic) {
@@ -193,6 +196,7 @@ void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraf
       traffic[index].vector_sample_count += traffic[other].sample_count;
       traffic[index].vector_handshake_count +=
           traffic[other].complete_count + traffic[other].incomplete_count;
+      traffic[index].vector_complete_count += traffic[other].complete_count;
       traffic[index].vector_client_pps += traffic[other].client_pps;
     }
   }
@@ -213,6 +217,7 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   }
   LimitDecision decision = choose_rule(traffic, group, figures, layers);
   decision.rate_pps = std::max(kMinLimitPps, std::ceil(decision.rate_pps));
+  decision.probing_pps = std::ceil(decision.probing_pps);
   decision.verified_pps = std::ceil(decision.verified_pps);
   decision.retransmitted_pps = std::ceil(decision.retransmitted_pps);
   double& threshold_pps = decision.flood_threshold_pps;

@@ -4,6 +4,7 @@
 // docs/evidence.md states the rules in words.
 #pragma once
 
+#include <cmath>
 #include <optional>
 
 #include "profile/labels.h"
@@ -26,12 +27,15 @@ struct LinkTraffic {
   double client_pps = 0;  // Of the SYNs whose handshakes complete.
   // The probe's counts, which are before any limit. Both are 0 if unknown.
   double offered_pps = 0;
-  double peak_pps = 0;      // Of the retention window.
-  bool is_counted = false;  // They cover the samples' time, and exactly this traffic.
+  double peak_pps = 0;  // Of the retention window.
+  // The peak of a count that covers this traffic and its samples' time. Samples can overstate a
+  // link: a backlog compresses them, and identical packets match on every link that carries one.
+  double max_pps = INFINITY;
   std::optional<double> ceiling_pps;
   // The sums over all groups with the same plain filter. See sum_vector_traffic().
   uint32_t vector_sample_count = 0;
   uint32_t vector_handshake_count = 0;
+  uint32_t vector_complete_count = 0;
   double vector_client_pps = 0;
   double link_client_pps = 0;  // The sum over all groups.
 
@@ -70,8 +74,10 @@ struct LimitDecision {
   double verified_pps = 0;
   double retransmitted_pps = 0;
   double flood_threshold_pps = 0;  // A higher count of the rule's match shows that the flood lasts.
-  bool awaits_labels =
-      false;  // Its handshakes are not known yet, so the rule rests on the ceiling.
+  // Classes hide a flood from the handshakes, and clients can hide it in the counts. With this in
+  // place of `rate_pps`, the handshakes show whether it lasts. 0 for other rules.
+  double probing_pps = 0;
+  bool is_provisional = false;  // The handshakes or the ceiling that the rule needs are missing.
 
   bool is_flood() const { return verdict == wire::VERDICT_FLOOD; }
   bool has_classes() const { return verified_pps > 0 || retransmitted_pps > 0; }

@@ -178,10 +178,14 @@ bool IncidentDriver::is_urgent(const SampleStream& stream) const {
   return !record_.has_named_entry() || !victim_.is_complete || victim_.offered_pps == 0;
 }
 
+bool IncidentDriver::has_unread_history() const {
+  return history_time_ - kHistoryStep >= loop_.now() - kMaxFloodSampleAge;
+}
+
 // The history is read backward. It is urgent only if the present shows no flood.
 TimePoint IncidentDriver::get_history_due_time() const {
   if (monitor_.is_measuring() || rounds_.get_round_count() == 0 || !victim_.is_available ||
-      history_time_ - kHistoryStep < loop_.now() - kMaxFloodSampleAge) {
+      !has_unread_history()) {
     return TimePoint::max();
   }
   const Duration interval = record_.has_named_entry() ? kHistoryRoundInterval : 0s;
@@ -248,9 +252,11 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
   if (stream == &history_stream_)
     request.end_time = std::exchange(history_time_, history_time_ - kHistoryStep);
   for (const auto& [key, lease] : leases_.get_leases()) {
-    if (key.link.asn == environment_.local_asn && key.link.direction == wire::DIRECTION_IN &&
-        lease.is_in_force()) {
+    if (key.link.asn != environment_.local_asn || !lease.is_in_force()) continue;
+    if (key.link.direction == wire::DIRECTION_IN) {
       request.inbound_rules[key.link.id].push_back(key.rule);
+    } else {
+      request.limited_outbound_links.insert(key.link.id);
     }
   }
   monitor_.measure_traffic(std::move(request),
@@ -342,8 +348,14 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   const auto limited = list_limited_traffic(leases_, counts_, own_stream_.groups, loop_.now());
   // Each step of the history is judged alone.
   if (&stream == &history_stream_) stream = {stream.source, stream.schedule};
-  if (!stream.update_groups(samples, filter, profile_.normal, limited))
+  if (!stream.update_groups(samples, filter, profile_.normal, limited, may_follow_flood(stream)))
     return schedule_step(loop_.now());
+  for (const TrafficGroup& group : stream.groups) {
+    if (group.is_signature && !samples.samples.empty() &&
+        std::ranges::count(limited, group.filter, &LimitedTraffic::filter) == 0) {
+      signature_time_ = std::max(signature_time_, samples.get_newest_time());
+    }
+  }
   if (samples.duration == 0s && victim_.is_available)
     stream.adopt_rate_tests(own_stream_, victim_.is_complete);
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
@@ -357,6 +369,14 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
       std::move(request), samples,
       std::bind_front(&IncidentDriver::handle_round_outcome, this, std::ref(stream)));
   record_round_start(stream);
+}
+
+// A flood makes clients retransmit, and their links' peaks show that for the retention window.
+// While a flood pauses, only the history can tell whether it has a signature.
+bool IncidentDriver::may_follow_flood(const SampleStream& stream) const {
+  const bool is_paused = leases_.get_leases().empty() && victim_.offered_pps < victim_.peak_pps / 2;
+  return signature_time_ > loop_.now() - kRetentionWindow - kEvidenceWindow ||
+         (is_paused && &stream != &history_stream_ && has_unread_history());
 }
 
 // A member that decides by itself knows neither a close nor the operator's choices.

@@ -81,6 +81,8 @@ class IncidentDriver {
   bool resume_round();
   void start_status_round();
   RoundRequest build_request(bool has_priority) const;
+  bool may_follow_flood(const SampleStream& stream) const;
+  bool has_unread_history() const;
   bool may_send_limit_request() const;
   void record_round_start(SampleStream& stream);
 
@@ -117,7 +119,8 @@ class IncidentDriver {
   // When to send what.
   SampleStream* latest_stream_ = &own_stream_;
   bool has_unexplained_flood_ = true;
-  std::optional<double> mean_victim_pps_;  // Since its latest step.
+  std::optional<double> mean_victim_pps_;        // Since its latest step.
+  TimePoint signature_time_ = TimePoint::min();  // Of the newest samples with an unlimited one.
   TimePoint rise_time_ = TimePoint::min();
   TimePoint recovery_time_ = TimePoint::min();  // When an unreached member answered a round.
   bool awaits_recovered_member_ = false;

@@ -26,6 +26,7 @@ constexpr Duration kDeclinedRetryDelay = 10s;
 constexpr Duration kCloseArrivalDelay = 3s;
 // A changed rate is sent before the next renewal only if it differs by this factor.
 constexpr double kMinRateChangeFactor = 1.3;
+constexpr double kMinClassReductionFactor = 3;
 constexpr Duration kMinRateChangeInterval = 2s;
 // Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
 constexpr int kAlertAgeDriftDivisor = 500;
@@ -48,16 +49,19 @@ auto find_member_leases(Leases& leases, Asn asn) {
   return find_leases(leases, {.asn = asn}, asn, &DirectedLink::asn);
 }
 
-// The clients' rate is an estimate, so a class is lowered only with a renewal.
+// The clients' rate is an estimate, so a class is lowered more reluctantly than it is raised.
 bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
-  const wire::Limit& requested = lease.requested;
-  const auto [low_pps, high_pps] = std::minmax({requested.rate_pps(), limit.rate_pps()});
-  return high_pps > kMinRateChangeFactor * low_pps + 1 ||
-         limit.classes().verified_pps() >
-             kMinRateChangeFactor * requested.classes().verified_pps() + 1 ||
-         limit.classes().retransmitted_pps() >
-             kMinRateChangeFactor * requested.classes().retransmitted_pps() + 1 ||
-         requested.placement() != limit.placement();
+  const auto has_changed = [](double old_pps, double new_pps, double min_reduction_factor) {
+    return new_pps > kMinRateChangeFactor * old_pps + 1 ||
+           old_pps > min_reduction_factor * new_pps + 1;
+  };
+  const wire::Limit& old = lease.requested;
+  return has_changed(old.rate_pps(), limit.rate_pps(), kMinRateChangeFactor) ||
+         has_changed(old.classes().verified_pps(), limit.classes().verified_pps(),
+                     kMinClassReductionFactor) ||
+         has_changed(old.classes().retransmitted_pps(), limit.classes().retransmitted_pps(),
+                     kMinClassReductionFactor) ||
+         old.placement() != limit.placement();
 }
 
 template <typename Function>

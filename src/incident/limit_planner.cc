@@ -12,6 +12,8 @@ using LinkOverride = wire::IncidentEvent::LinkOverride;
 
 // A fallback waits this long for the real entry to be found or limited.
 constexpr Duration kFallbackDelay = 5s;
+// Leaves time for a renewal and a whole window of new handshakes before the limit would end.
+constexpr Duration kProbingDelay = kLimitHoldTime - 3 * kEvidenceWindow;
 // Applies when neither the link's probe nor the rule's drop counter shows whether the flood lasts.
 constexpr Duration kUnobservedHoldTime = 10min;
 // A limit downstream of other entries passes at least this, so that the victim can sample them.
@@ -171,8 +173,9 @@ class LimitPlanner {
       judgement.traffic.offered_pps = count->offered_pps *= own_fraction;
       judgement.traffic.peak_pps = count->peak_pps *= own_fraction;
       judgement.traffic.ceiling_pps = count->ceiling_pps;
-      judgement.traffic.is_counted = own_fraction == 1 && !group.is_overlapped &&
-                                     count->counted_duration >= kEvidenceWindow && is_current;
+      if (is_current && count->counted_duration >= kEvidenceWindow) {
+        judgement.traffic.max_pps = input_.counts.find_count(link, group.filter, now_)->peak_pps;
+      }
     }
     RuleLayers layers = get_rule_layers(group, input_.leases.get_rule_support(link).features());
     if (group.is_signature && is_evaded(link, group, judgement.traffic)) {
@@ -418,7 +421,9 @@ class LimitPlanner {
       // A member of release 0.3.0 counts a plain rule's match, but not the signature within it.
       if (judgement->count) {
         count = judgement->count;
-        threshold_pps = judgement->decision.flood_threshold_pps;
+        threshold_pps =
+            std::max(judgement->decision.flood_threshold_pps,
+                     judgement->decision.is_provisional ? lease.requested.rate_pps() : 0);
       }
     }
     // The rule stays as it is while its link's share of the flood, transit or clients are unknown.
@@ -426,7 +431,7 @@ class LimitPlanner {
                                !judgement->group->is_signature &&
                                desired.limit.rate_pps() < lease.requested.rate_pps();
     if (!count || lacks_samples ||
-        (judgement && (!judgement->count || judgement->decision.awaits_labels)) ||
+        (judgement && (!judgement->count || judgement->decision.is_provisional)) ||
         (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {
       desired.limit = lease.requested;
       apply_operator_rate(key.link, desired.limit);
@@ -438,6 +443,11 @@ class LimitPlanner {
     } else if (count->peak_pps > threshold_pps && !(judgement && passes_only_clients(*judgement))) {
       flood_time =
           std::max(flood_time, count->offered_pps > threshold_pps ? count->time : count->peak_time);
+    }
+    if (judgement && flood_time < now_ - kProbingDelay) {
+      desired.limit.set_rate_pps(
+          std::max(desired.limit.rate_pps(), judgement->decision.probing_pps));
+      apply_operator_rate(key.link, desired.limit);
     }
     const LinkOverride::Mode mode = get_mode(key.link);
     desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
@@ -516,6 +526,10 @@ class LimitPlanner {
         if (entry.key.kind != EntryKind::kIngress) continue;
         const auto judged = plan_.entries.find(entry.key.link);
         if (judged->second.verdict == wire::VERDICT_UNDECIDED && !has_limit(entry.key.link))
+          continue;
+        const auto plain = judgements_.find({entry.key.link, group.plain_filter});
+        if (plain != judgements_.end() && plain->second.decision.is_flood() &&
+            plain->second.decision.is_provisional)
           continue;
         suspect_pps -= get_suspect_pps(entry.traffic[index], group);
       }

@@ -63,6 +63,8 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
   }
   const double syn_weight = std::max(weight * static_cast<double>(syn_indexes.size()),
                                      get_answered_count(response, selection));
+  const double answered_weight =
+      selection.precedes_limit ? get_answered_count(response, selection) : syn_weight;
   const size_t syn_budget = max_count - (indexes.size() - syn_indexes.size());
   std::vector<size_t> answered_indexes = select_indexes(answered.size(), answered.size());
   std::erase_if(answered_indexes, [&](size_t index) {
@@ -81,7 +83,7 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
         {.ttl = get_ttl(response.handshakes().ttls(), index),
          .handshake = std::ranges::binary_search(completed, index) ? Handshake::kComplete
                                                                    : Handshake::kIncomplete,
-         .handshake_weight = syn_weight / static_cast<double>(answered_indexes.size())});
+         .handshake_weight = answered_weight / static_cast<double>(answered_indexes.size())});
     ++answered_counts[output.samples.back().input];
   }
   for (const size_t index : select_evenly(syn_indexes, syn_budget - answered_indexes.size())) {

@@ -35,6 +35,8 @@ struct SampleSelection {
   size_t max_count = 0;
   Duration duration{};           // Of the sampled interval.
   TimePoint handshake_end_time;  // Later handshakes are left to the next measurement.
+  // A rule lies between the probes and the victim, so the answered SYNs are no uniform sample.
+  bool precedes_limit = false;
 };
 
 // `responses` are valid. The samples include the answered SYNs, which an overwhelmed victim's

@@ -6,7 +6,7 @@ namespace bifrost {
 
 bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                                  const NormalTraffic& normal,
-                                 std::span<const LimitedTraffic> limited) {
+                                 std::span<const LimitedTraffic> limited, bool follows_flood) {
   std::vector<const WeightedSamples*> batches{&samples};
   const TimePoint newest_time = samples.samples.empty() ? TimePoint{} : samples.get_newest_time();
   for (const EvidenceWindow::Round& round : window.get_rounds()) {
@@ -25,17 +25,20 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .samples = packets,
                           .has_rates = pps_per_packet > 0,
                           .normal = normal,
-                          .limited = limited});
+                          .limited = limited,
+                          .follows_flood = follows_flood});
   return source != SampleSource::kHistory || has_suspect_traffic(groups, packets);
 }
 
 void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete) {
   for (TrafficGroup& group : groups) {
-    if (group.is_signature || !group.ceiling_pps) continue;
+    if (group.is_signature) continue;
     const auto own = std::ranges::find(victim.groups, group.filter, &TrafficGroup::filter);
     if (own != victim.groups.end()) {
-      group.is_outside_flood = own->is_outside_flood;
-    } else if (is_complete && !victim.groups.empty()) {
+      // Without ceilings, the victim knows only whether labels show a flood.
+      group.is_outside_flood =
+          own->is_outside_flood || (group.is_outside_flood && !group.ceiling_pps);
+    } else if (group.ceiling_pps && is_complete && !victim.groups.empty()) {
       group.is_outside_flood = true;
     }
   }

@@ -29,7 +29,8 @@ struct SampleStream {
   // Sets `groups` from the window's samples and `samples`, which are about to be sent.
   // Returns false if they are not worth a round.
   bool update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
-                     const NormalTraffic& normal, std::span<const LimitedTraffic> limited);
+                     const NormalTraffic& normal, std::span<const LimitedTraffic> limited,
+                     bool follows_flood);
   // Samples without rates cannot show which vectors exceed the destination's ceilings, but those of
   // `victim` can. With `is_complete`, a vector that they lack does not reach the destination.
   void adopt_rate_tests(const SampleStream& victim, bool is_complete);

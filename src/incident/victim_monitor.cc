@@ -171,16 +171,18 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
 void VictimMonitor::finish_measurement(const Survey& survey) {
   std::vector<const wire::SampleResponse*> responses;
   active_points_.clear();
+  bool precedes_limit = false;
   for (const auto& [point, response] : survey.responses) {
     if (response.rates().peak_pps() == 0 && response.offered_count() == 0) continue;
     active_points_.push_back(point);
     responses.push_back(&response);
+    precedes_limit |= request_.limited_outbound_links.contains(point.first);
   }
   const TimePoint now = loop_.now();
   const bool is_first = sampled_through_ == TimePoint::min();
   Measurement measurement = combine_responses(
       responses, {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms),
-                  is_first ? now : now - kMinLaterHandshakeAge});
+                  is_first ? end_time_ : now - kMinLaterHandshakeAge, precedes_limit});
   measurement.is_available = !survey.responses.empty();
   measurement.is_complete = is_complete(survey);
   WeightedSamples& samples = measurement.samples;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "common/callback_guard.h"
 #include "common/event_loop.h"
@@ -27,6 +28,7 @@ struct MeasurementRequest {
   std::optional<TimePoint> end_time;
   // Those in force on own links. Their probes also see the packets that these drop.
   std::map<LinkId, std::vector<TrafficFilter>> inbound_rules;
+  std::set<LinkId> limited_outbound_links;
 };
 
 class VictimMonitor {

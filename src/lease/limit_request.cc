@@ -106,10 +106,10 @@ void add_counts(const wire::Watch& watch, const wire::DirectionResult& result,
   }
   if (report == nullptr) return;
   traffic.ceiling_pps = make_optional_rate(report->has_ceiling_pps(), report->ceiling_pps());
+  if (1ms * report->counted_ms() >= kEvidenceWindow) traffic.max_pps = report->peak_pps();
   if (group.is_overlapped) return;
   traffic.offered_pps = report->offered_pps();
   traffic.peak_pps = report->peak_pps();
-  traffic.is_counted = 1ms * report->counted_ms() >= kEvidenceWindow;
 }
 
 struct GroupMatches {

@@ -51,10 +51,18 @@ void FilterRate::discount_backlog(CountedSlice& slice) {
     backlog_end_ = slice.end + kBacklogDrainTime;
     backlog_fraction_ = to_seconds(silence) / to_seconds(silence + 1s);
     max_backlog_count_ = max_normal_pps_ * to_seconds(silence);
+    earlier_peak_pps_ = peaks_.empty() ? 0 : peaks_.front().pps;
+    max_surplus_count_ = earlier_peak_pps_ * to_seconds(silence + 1s);
   }
   if (slice.start >= backlog_end_) return;
-  const double late_count = std::min(count.packet_count * backlog_fraction_, max_backlog_count_);
-  max_backlog_count_ -= late_count;
+  // A flood's backlog differs from its next pulse only by exceeding the earlier rate.
+  const double surplus_count =
+      count.packet_count - earlier_peak_pps_ * to_seconds(slice.end - slice.start);
+  const double late_count =
+      std::min(count.packet_count * backlog_fraction_,
+               std::max(max_backlog_count_, std::min(surplus_count, max_surplus_count_)));
+  max_backlog_count_ = std::max(0.0, max_backlog_count_ - late_count);
+  max_surplus_count_ -= late_count;
   count.ttl_sum *= 1 - late_count / count.packet_count;
   count.packet_count -= late_count;
 }

@@ -46,6 +46,9 @@ class FilterRate {
   TimePoint backlog_end_ = TimePoint::min();
   double backlog_fraction_ = 0;
   double max_backlog_count_ = 0;
+  // The same bound for the packets above the peak before the silence.
+  double earlier_peak_pps_ = 0;
+  double max_surplus_count_ = 0;
   std::vector<CountedSlice> slices_;  // The last seconds, oldest first.
   std::vector<Peak> peaks_;           // Each is newer and lower than the one before it.
 };

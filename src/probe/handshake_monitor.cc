@@ -1,5 +1,7 @@
 #include "probe/handshake_monitor.h"
 
+#include <ranges>
+
 #include "common/protocol_limits.h"
 
 namespace bifrost {
@@ -95,9 +97,13 @@ HandshakeRates HandshakeMonitor::measure_rates(const Prefix& destination, Direct
   for (double* pps : {&rates.answered_pps, &rates.completed_pps}) {
     *pps = known_s > 0 ? *pps / std::max(known_s, to_seconds(kMinTrackerInterval)) : 0;
   }
-  for (const auto& [count, variance] : seconds) {
-    rates.peak_answered_pps =
-        std::max(rates.peak_answered_pps, count - kPeakErrorCount * std::sqrt(variance));
+  // A held mirror delivers the answers of its silent seconds within the next two.
+  std::array<double, 2> max_late_counts{};
+  double& peak_pps = rates.peak_answered_pps;
+  for (const auto& [count, variance] : std::views::reverse(seconds)) {
+    peak_pps = std::max(peak_pps, count - kPeakErrorCount * std::sqrt(variance) -
+                                      std::ranges::max(max_late_counts));
+    max_late_counts = {count == 0 ? max_late_counts[0] + peak_pps : 0, max_late_counts[0]};
   }
   return rates;
 }

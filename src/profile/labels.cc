@@ -30,6 +30,8 @@ constexpr double kMaxLooseNormalFraction = 0.15;
 // profile gets none of a signature's must be below e to the minus this.
 constexpr double kMinSignatureLogOdds = 18;
 constexpr double kNormalCountFactor = 4;
+// Traffic below this part of the profile's rate has no surplus that a signature could cover.
+constexpr double kMinProfileRateFraction = 0.1;
 // With this many completed handshakes, a link that has none carries under 5% of the clients.
 constexpr size_t kMinLocatedClientCount = 64;
 // A count of n is at most n plus this, at 95% confidence for n = 0.
@@ -88,7 +90,10 @@ TrafficFilter get_plain_filter(TrafficFilter filter, const TrafficFilter& narrow
 class VectorLabeller {
  public:
   VectorLabeller(const LabelInput& input, const TrafficFilter& filter, PacketPointers samples)
-      : input_(input), plain_{.filter = filter, .plain_filter = filter}, rest_(std::move(samples)) {
+      : input_(input),
+        plain_{.filter = filter, .plain_filter = filter},
+        rest_(std::move(samples)),
+        vector_pps_(sum_weights(rest_)) {
     const NormalTraffic& normal = input.normal;
     if (normal.ceilings_pps) plain_.ceiling_pps = (*normal.ceilings_pps)[filter.vector];
     plain_.uses_handshakes = filter.vector == wire::VECTOR_TCP_SYN && normal.are_answers_visible;
@@ -99,7 +104,12 @@ class VectorLabeller {
     for (const ObservedPacket* packet : rest_) {
       if (packet->handshake == Handshake::kComplete) normal_.push_back(packet);
     }
-    plain_.has_normal_packets = !normal_.empty();
+    // An alert's ports are a signature if the vector's normal packets have other ones.
+    const TrafficFilter vector{filter.destination, filter.vector};
+    plain_.has_normal_packets =
+        !normal_.empty() ||
+        ((filter.source_port || filter.destination_port) &&
+         std::ranges::any_of(normal.packets, [&](const auto& each) { return each.fits(vector); }));
     plain_.may_hide_clients =
         !normal_.empty() && normal_.size() - profile_.size() < kMinLocatedClientCount;
     plain_.forges_verified_sources = has_forged_verified_sources();
@@ -108,6 +118,7 @@ class VectorLabeller {
   // A limited signature stays a group, because the victim receives too little of it to find it
   // again.
   void add_limited_traffic(const LimitedTraffic& limited) {
+    vector_pps_ += limited.dropped_pps;
     if (limited.filter != plain_.filter || (normal_.empty() && can_lack_vector())) {
       add_signature(limited.filter);
     } else {
@@ -136,8 +147,7 @@ class VectorLabeller {
     consider(
         find_internal_signature(plain_.filter, traffic, normal_, input_.normal.internal_prefixes),
         false);
-    consider(find_source_signature(plain_.filter, traffic, normal_, input_.normal.verified_sources),
-             true);
+    consider(find_flood_sources(traffic), true);
     if (!plain_.uses_handshakes && best_weight < sum_weights(rest_) / 2) {
       best_weight *= 2;
       consider(find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction),
@@ -220,21 +230,48 @@ class VectorLabeller {
            sum_weights(packets) > factor * client_growth_ * *plain_.ceiling_pps;
   }
 
+  static bool fails_handshakes(const PacketPointers& packets) {
+    return count_handshakes(packets, Handshake::kIncomplete) >=
+           kMinGroupSampleCount +
+               kNormalCountFactor * count_handshakes(packets, Handshake::kComplete);
+  }
+
+  // A new client's prefix is as dense and as unknown as a flood's, so each must prove to be one.
+  std::optional<TrafficFilter> find_flood_sources(const PacketPointers& traffic) const {
+    std::optional<TrafficFilter> signature =
+        find_source_signature(plain_.filter, traffic, normal_, input_.normal.verified_sources);
+    if (!signature) return std::nullopt;
+    const double mean_weight = sum_weights(select_packets(rest_, *signature)) /
+                               static_cast<double>(signature->pattern.sources.size());
+    std::erase_if(signature->pattern.sources, [&](const Prefix& source) {
+      TrafficFilter part = plain_.filter;
+      part.pattern.sources = {source};
+      const PacketPointers matched = select_packets(rest_, part);
+      const size_t incomplete_count = count_handshakes(matched, Handshake::kIncomplete);
+      if (count_handshakes(matched, Handshake::kComplete) > incomplete_count) return true;
+      return incomplete_count == 0 && sum_weights(matched) < mean_weight / 2 &&
+             !exceeds_ceiling(matched, 1);
+    });
+    return signature->pattern.sources.empty() ? std::nullopt : signature;
+  }
+
   bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched,
                           bool may_be_new_clients) const {
     if (matched.size() < kMinGroupSampleCount) return false;
     const bool exceeds_crowd =
         !plain_.uses_handshakes && exceeds_ceiling(matched, kCrowdCeilingFactor);
-    const bool fails_handshakes =
-        count_handshakes(matched, Handshake::kIncomplete) >=
-        kMinGroupSampleCount + kNormalCountFactor * count_handshakes(matched, Handshake::kComplete);
+    const bool is_forged = fails_handshakes(matched);
     const double fraction = sum_weights(matched) / sum_weights(rest_);
     // New clients come from new prefixes, so the profile's lack of a source proves nothing. A flood
     // from the clients' prefixes has a minority of sources that no client has used yet.
-    if (may_be_new_clients) return (exceeds_crowd || fails_handshakes) && fraction >= 0.5;
-    if (!fails_handshakes && !has_many_sources(matched) && !exceeds_ceiling(matched, 1))
+    if (may_be_new_clients) return (exceeds_crowd || is_forged) && fraction >= 0.5;
+    if (!is_forged && !has_many_sources(matched) && !exceeds_ceiling(matched, 1)) return false;
+    if (is_forged && !signature.pattern.sources.empty()) return true;
+    if (normal_.empty() && plain_.has_normal_packets) return true;  // The alert's ports.
+    // A profile that was learned during a flood lacks the clients that remain after it.
+    if (!is_forged && input_.has_rates &&
+        vector_pps_ < kMinProfileRateFraction * sum_weights(profile_))
       return false;
-    if (fails_handshakes && !signature.pattern.sources.empty()) return true;
     const auto normal_count = static_cast<double>(select_packets(normal_, signature).size());
     const double log_odds =
         static_cast<double>(matched.size()) *
@@ -260,6 +297,7 @@ class VectorLabeller {
   const LabelInput& input_;
   TrafficGroup plain_;
   PacketPointers rest_;  // The samples that no signature matches.
+  double vector_pps_;    // Before the limits.
   PacketPointers profile_;
   PacketPointers normal_;  // The profile and the completed handshakes.
   std::vector<TrafficGroup> signatures_;
@@ -333,7 +371,7 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
     }
   }
   const bool has_labelled_flood =
-      std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
+      input.follows_flood || std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
   std::vector<TrafficGroup> groups;
   size_t free_signature_count = kMaxSignatureCount;
   for (const VectorLabeller& labeller : labellers) {

@@ -62,6 +62,7 @@ struct LabelInput {
   bool has_rates = true;  // Otherwise the weights are only relative.
   const NormalTraffic& normal;
   std::span<const LimitedTraffic> limited;
+  bool follows_flood = false;  // An earlier flood, which the samples lack, may explain the alert.
 };
 
 // Returns at most kMaxGroupCount groups. A packet belongs to the first one that it fits, if any.

@@ -158,11 +158,44 @@ TEST(LimitDecisionTest, ExplicitToleratedRateReplacesCapacity) {
       450);
 }
 
-TEST(LimitDecisionTest, SmallFloodStaysVisibleBehindClasses) {
+TEST(LimitDecisionTest, SmallFloodIsVisibleBehindClassesOnlyWhileProbing) {
   const LimitDecision decision =
       decide_limit(make_syn_traffic(430, 450), make_handshake_group(), {}, kAllLayers);
   EXPECT_TRUE(decision.is_flood());
-  EXPECT_GT(decision.rate_pps, 430);
+  EXPECT_EQ(decision.rate_pps, 5);
+  EXPECT_EQ(decision.probing_pps, 865);
+}
+
+TEST(LimitDecisionTest, RuleWithoutCeilingOrHandshakesIsProvisional) {
+  LinkTraffic traffic{.sample_count = 100, .offered_pps = 3000, .peak_pps = 3000};
+  EXPECT_TRUE(decide_limit(traffic, make_group(wire::VECTOR_UDP), {}, {}).is_provisional);
+  traffic.ceiling_pps = 600;
+  EXPECT_FALSE(decide_limit(traffic, make_group(wire::VECTOR_UDP), {}, {}).is_provisional);
+}
+
+TEST(LimitDecisionTest, RetransmittedClassCoversCeilingUnlessItIncludesTheFlood) {
+  LinkTraffic traffic = make_syn_traffic(0, 5000);
+  traffic.ceiling_pps = 600;
+  EXPECT_EQ(decide_limit(traffic, make_handshake_group(), {}, kAllLayers).retransmitted_pps, 600);
+  traffic.ceiling_pps = 10'020;
+  EXPECT_EQ(decide_limit(traffic, make_handshake_group(), {}, kAllLayers).retransmitted_pps, 20);
+}
+
+TEST(LimitDecisionTest, OneClientSampleDoesNotLiftLimitOfIdleLink) {
+  const auto get_rate_pps = [](uint32_t client_pps) {
+    LinkTraffic traffic = make_syn_traffic(client_pps, 4000);
+    traffic.ceiling_pps = 20;
+    return decide_limit(traffic, make_handshake_group(), {.answered_pps = 3000}, {}).rate_pps;
+  };
+  EXPECT_LT(get_rate_pps(10), 50);
+  EXPECT_EQ(get_rate_pps(20), 3000);
+}
+
+TEST(LimitDecisionTest, CountBoundsRateThatSamplesImply) {
+  LinkTraffic traffic{.sample_count = 100, .delivered_pps = 400, .ceiling_pps = 60};
+  EXPECT_TRUE(decide_limit(traffic, make_group(), {}, {}).is_flood());
+  traffic.max_pps = 30;
+  EXPECT_FALSE(decide_limit(traffic, make_group(), {}, {}).is_flood());
 }
 
 TEST(LimitDecisionTest, ScannersCondemnNoLink) {

@@ -152,6 +152,23 @@ TEST_P(RuleLayerTest, IngressOfRelease030KeepsPortRuleWithoutItsCount) {
 
 INSTANTIATE_TEST_SUITE_P(AnswersVisible, RuleLayerTest, testing::Bool());
 
+TEST_F(IncidentTest, ClassesRemoveCopyAsSmallAsItsClientsUntilItEnds) {
+  traffic_.are_answers_visible = true;
+  const Flow& clients = add_clients(kFromC, 400);
+  Flow& flood = add_flow(kFromC, 0);
+  start_alliance();
+  flood.pps = 400;
+  open_incident();
+  run_for(2s);
+  const uint64_t dropped_count = flood.dropped_count;
+  expect_limits_throughout({"c-edge"}, 200s);
+  EXPECT_GT(flood.dropped_count - dropped_count, 0.8 * 200 * flood.pps);
+  EXPECT_GT(measure_success_fraction(clients, 20s), 0.99);
+  flood.pps = 0;
+  run_for(70s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 class RouterWideLengthRuleTest : public IncidentTest {
  protected:
   // The flood differs from the legitimate packets only in its length.

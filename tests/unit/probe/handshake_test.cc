@@ -186,6 +186,15 @@ TEST_F(HandshakeTest, ReportsRatesAndAnUnbiasedSampleInEitherDirection) {
   }
 }
 
+TEST_F(HandshakeTest, BacklogOfAnswersDoesNotInflateTheirPeak) {
+  Flow& flood = add_flow({.spec = syn_, .pps = 200, .answered_share = 1});
+  for (const auto& [pps, duration] : {std::pair(200, 4s), {0, 10s}, {2000, 1s}, {200, 4s}}) {
+    flood.pps = pps;
+    loop_.run_for(duration);
+  }
+  EXPECT_NEAR(request_report(3s).peak_answered_pps(), 200, 30);
+}
+
 TEST_F(HandshakeTest, ThinningKeepsEveryOutcomeRight) {
   add_flow({.spec = syn_, .pps = 900'000, .answered_share = 0.06});
   add_flow({.spec = make_spec("198.18.0.2", wire::VECTOR_TCP_ACK),

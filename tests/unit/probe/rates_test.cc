@@ -91,6 +91,21 @@ TEST_F(RatesTest, BacklogOfAStallDoesNotInflateThePeak) {
   }
 }
 
+TEST_F(RatesTest, BacklogOfAFloodDoesNotInflateItsPeak) {
+  Flow& flood = add_flow({make_spec(kVictim), 0});
+  loop_.run_for(10s);
+  watch_rates(make_filter(kVictim));
+  flood.pps = 1500;
+  loop_.run_for(3s);
+  drain_flows();
+  flood.pps = 0;
+  loop_.run_for(9s);
+  record_packets(flood, 13'500);
+  flood.pps = 1500;
+  loop_.run_for(3s);
+  EXPECT_LT(watch_rates(make_filter(kVictim)).peak_pps(), 3000);
+}
+
 TEST_F(RatesTest, BurstAfterASilenceIsABacklogOnlyUpToTheCeiling) {
   for (const bool is_watched : {false, true}) {
     for (const size_t burst_count : {900, 30'000}) {

@@ -121,6 +121,32 @@ TEST_F(LabelsTest, CopiesAndCrowdsNeverGiveSignature) {
   }
 }
 
+TEST_F(LabelsTest, SourceSignatureOmitsPrefixOfNewClients) {
+  const auto use_network = [](uint8_t byte) {
+    return [byte](PacketSpec& spec) { std::fill_n(spec.source.bytes.begin(), 3, byte); };
+  };
+  add_clients(wire::VECTOR_TCP_SYN, 200);
+  add_flood(wire::VECTOR_TCP_SYN, 4000, use_network(9));
+  add_flood(wire::VECTOR_TCP_SYN, 200, use_network(77));
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, from 9.9.9.0/24"));
+}
+
+TEST_F(LabelsTest, PortOfAlertIsSignatureIfNormalPacketsLackIt) {
+  filter_.vector = wire::VECTOR_UDP;
+  filter_.source_port = 19;
+  add_clients(wire::VECTOR_UDP, 2000);
+  add_flood(wire::VECTOR_UDP, 400, [](PacketSpec& spec) { spec.source_port = 19; });
+  const TrafficGroup group = get_groups().at(0);
+  EXPECT_TRUE(group.is_signature && group.has_normal_packets);
+}
+
+TEST_F(LabelsTest, ClientsAreNoSignatureAfterLearnedFloodEnds) {
+  add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 8000, 256,
+              [](PacketSpec& spec) { spec.tcp_mss = 0; });
+  add_packets(samples_, wire::VECTOR_TCP_SYN, 30, 100);
+  EXPECT_THAT(describe_groups(), ElementsAre("rate of tcp_syn"));
+}
+
 TEST_F(LabelsTest, EmptyProfileLabelsNothing) {
   add_flood(wire::VECTOR_TCP_SYN, 8000, [](PacketSpec& spec) { spec.tcp_mss = 0; });
   EXPECT_THAT(describe_groups(), ElementsAre("rate of tcp_syn"));
