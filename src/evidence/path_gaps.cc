@@ -24,20 +24,6 @@ std::set<Asn> find_possible_forwarders(const SampleGraph& graph, Asn asn) {
   return forwarders;
 }
 
-// Returns the only member from which the packet can have reached `asn`, if the packet also left the
-// alliance there. That member has one more departure than its matches show.
-std::optional<Asn> find_member_crossed_twice(const SampleGraph& graph, Asn asn) {
-  std::vector<Asn> sources = graph.find_unobserved_upstream(asn);
-  sources.push_back(asn);
-  std::erase_if(sources,
-                [&](Asn member) { return !graph.has_unobserved_edge(member, wire::DIRECTION_IN); });
-  if (sources.size() != 1 || !find_possible_forwarders(graph, asn).contains(sources[0]) ||
-      graph.get_nodes().at(sources[0]).exit_count == 0) {
-    return std::nullopt;
-  }
-  return sources[0];
-}
-
 PathGaps find_gaps_of_copies(const SampleGraph& graph) {
   PathGaps gaps;
   for (const auto& [asn, node] : graph.get_nodes()) {
@@ -119,9 +105,6 @@ PathGaps find_path_gaps(const SampleGraph& graph, bool is_repeated) {
     std::erase_if(forwarders, [&](Asn member) { return std::ranges::count(ends, member) == 0; });
     if (matching.join_start(forwarders)) {
       gaps.forwarders[asn] = std::move(forwarders);
-    } else if (const std::optional<Asn> member = find_member_crossed_twice(graph, asn)) {
-      gaps.forwarders[asn] = {*member};
-      gaps.possible_starts.insert(*member);
     } else {
       gaps.possible_starts.insert(asn);
     }

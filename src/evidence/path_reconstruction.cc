@@ -9,19 +9,22 @@
 namespace bifrost {
 namespace {
 
+constexpr double kMinLimitFactor = 4;
+
 using Matches = std::vector<const LinkObservation*>;
 // The value is the member behind a boundary or an adjacent link.
 using SampleEntries = std::map<EntryKey, Asn>;
 
-// Zero if the link's current rate includes no packet.
-double get_mean_ttl(const LinkObservation* link) {
-  return link->rates.empty() ? 0 : link->rates.front().mean_ttl();
+// The packets that the link carries for each one that was sampled, in relative units.
+double get_pps_per_sample(const LinkObservation* link) {
+  return link->get_offered_pps() / static_cast<double>(link->matched_samples.size());
 }
 
 // Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for an
 // entry at least one router earlier, but an observed entry wins a tie.
 double estimate_entry_ttl(const LinkObservation* link) {
-  return get_mean_ttl(link) + (link->is_inbound() ? 0 : 0.9);
+  return (link->rates.empty() ? 0 : link->rates.front().mean_ttl()) +
+         (link->is_inbound() ? 0 : 0.9);
 }
 
 // A match that no further upstream match explains.
@@ -30,9 +33,11 @@ struct PathStart {
   EntryKind kind = EntryKind::kIngress;
   Asn upstream_asn;
   bool leads_to_exit = false;
+  bool precedes_limit = false;  // Far fewer of its packets are delivered than of another start's.
 
-  std::pair<bool, double> get_upstream_rank() const {
-    return {leads_to_exit, estimate_entry_ttl(match)};
+  // Mean TTLs come last, because each link's mean includes other packets.
+  std::tuple<bool, bool, double> get_upstream_rank() const {
+    return {leads_to_exit, precedes_limit, estimate_entry_ttl(match)};
   }
 };
 
@@ -98,39 +103,21 @@ class SamplePath {
   }
 
   void add_outbound_starts(Asn asn) {
-    const Matches departures = select_unexplained_departures(asn);
-    if (departures.empty()) return;
+    const PathNode& node = graph_.get_nodes().at(asn);
+    // If only some departures lack an arrival, the packet crossed the member twice, and digests do
+    // not show which departure is transit. The arrival leads to another start, which is certain.
+    if (node.matches.empty() || node.get_arrival_count() > 0 || gaps_.forwarders.contains(asn))
+      return;
     // A copy may lie in this probe's searched buckets and just outside those of an upstream one.
     const bool may_miss_copy = is_repeated_ && has_several_paths();
     const std::optional<Asn> other_source = find_other_source(asn, may_miss_copy);
-    for (const LinkObservation* match : departures) {
+    for (const LinkObservation* match : node.matches) {
       if (other_source) {
         starts_.push_back({match, EntryKind::kBoundary, *other_source});
       } else if (graph_.has_unprobed_edge(asn)) {
         starts_.push_back({match});
       }
     }
-  }
-
-  // If only some departures lack an arrival, the packet crossed the member twice. An exit is then
-  // known to lack one only if its TTL shows that it precedes the member's other matches.
-  Matches select_unexplained_departures(Asn asn) const {
-    const PathNode& node = graph_.get_nodes().at(asn);
-    if (node.matches.empty() || node.get_arrival_count() == 0) return node.matches;
-    const LinkObservation* first = std::ranges::max(node.matches, {}, estimate_entry_ttl);
-    const bool is_first_known = std::ranges::all_of(matches_, [&](const auto* match) {
-      if (match->link.asn != asn) {
-        // A packet that was sent to the member has a higher TTL than at any later departure.
-        return !match->is_peer_link(wire::DIRECTION_OUT, asn) ||
-               (get_mean_ttl(match) > 0 && get_mean_ttl(match) < estimate_entry_ttl(first));
-      }
-      // A delivery link carries the other entries' samples too.
-      const bool is_smaller_exit = match->is_edge() && !match->is_inbound() &&
-                                   match->matched_samples.size() < first->matched_samples.size();
-      return match == first || (get_mean_ttl(match) > 0 && !is_smaller_exit &&
-                                estimate_entry_ttl(match) < estimate_entry_ttl(first));
-    });
-    return is_first_known && first->is_edge() && !first->is_inbound() ? Matches{first} : Matches{};
   }
 
   // Returns a member through which the sample may have reached `asn` without a match, other than by
@@ -186,6 +173,10 @@ class SamplePath {
     const std::set<Asn> upstream_members = find_upstream_members(std::move(exit_members));
     for (PathStart& start : starts_) {
       start.leads_to_exit = upstream_members.contains(start.match->link.asn);
+      start.precedes_limit = std::ranges::any_of(starts_, [&](const PathStart& other) {
+        const double other_pps = get_pps_per_sample(other.match);
+        return other_pps > 0 && get_pps_per_sample(start.match) > kMinLimitFactor * other_pps;
+      });
     }
     std::erase_if(starts_, [&](const PathStart& start) {
       return graph_.get_nodes().at(start.match->link.asn).may_be_noise() ||

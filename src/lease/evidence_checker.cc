@@ -38,50 +38,17 @@ Result<std::vector<bool>> find_crossing_samples(const wire::DirectionResult& res
   return has_crossed;
 }
 
-// How often one sample crossed the member's probed links.
-struct CrossingCounts {
-  int arrival_count = 0;
-  int departure_count = 0;
-  bool may_have_returned =
-      false;  // An arrival may be later than the departure on the limited link.
-};
-
-// Returns 0 if the probe reported no rate for the limited link.
-double find_outbound_ttl(const std::map<LinkId, wire::LookupResponse>& responses,
-                         const LinkId& limited_link) {
-  for (const wire::DirectionResult& result : responses.at(limited_link).results()) {
-    if (result.direction() == wire::DIRECTION_OUT) return result.rates().mean_ttl();
-  }
-  return 0;
-}
-
-// Keeps the samples that arrived on no probed link. A packet may also enter on an unprobed link,
-// leave the alliance and return, so on an exit link fewer arrivals than departures suffice. If it
-// may have returned, one more departure is assumed on an unprobed member link.
+// Keeps the samples that arrived on no probed link.
 Result<wire::SampleBatch> select_unseen_samples(
-    const wire::SampleBatch& samples, const std::map<LinkId, wire::LookupResponse>& responses,
-    const std::vector<Link>& links, const LinkId& limited_link) {
-  const auto is_edge = [&](const LinkId& id) {
-    return std::ranges::find(links, id, &Link::id)->is_edge();
-  };
-  const bool is_exit_link = is_edge(limited_link);
-  const bool has_unprobed_peer =
-      std::ranges::any_of(links, [](const Link& link) { return !link.is_edge() && !link.probe; });
-  const double outbound_ttl = find_outbound_ttl(responses, limited_link);
+    const wire::SampleBatch& samples, const std::map<LinkId, wire::LookupResponse>& responses) {
   BIFROST_ASSIGN(const SampleBatchView view, SampleBatchView::create(samples));
-  std::vector<CrossingCounts> counts(view.size());
+  std::vector<bool> has_arrived(view.size());
   for (const auto& [link, response] : responses) {
     for (const wire::DirectionResult& result : response.results()) {
+      if (result.direction() != wire::DIRECTION_IN) continue;
       BIFROST_ASSIGN(const auto has_crossed, find_crossing_samples(result, view.size()));
-      const bool is_inbound = result.direction() == wire::DIRECTION_IN;
-      const double ttl = result.rates().mean_ttl();
-      // Transit arrives with a higher TTL than it leaves with. On an edge link the requester could
-      // limit it anyway.
-      const bool may_be_return = is_inbound && ((ttl > 0 && ttl < outbound_ttl) || is_edge(link));
       for (size_t index = 0; index < view.size(); ++index) {
-        if (!has_crossed[index]) continue;
-        ++(is_inbound ? counts[index].arrival_count : counts[index].departure_count);
-        counts[index].may_have_returned |= may_be_return;
+        if (has_crossed[index]) has_arrived[index] = true;
       }
     }
   }
@@ -89,10 +56,7 @@ Result<wire::SampleBatch> select_unseen_samples(
   unseen.clear_digest_inputs();
   unseen.clear_ages_ms();
   for (size_t index = 0; index < view.size(); ++index) {
-    const auto& [arrival_count, departure_count, may_have_returned] = counts[index];
-    const int max_departure_count =
-        departure_count + (has_unprobed_peer && may_have_returned ? 1 : 0);
-    if (arrival_count > 0 && (!is_exit_link || arrival_count >= max_departure_count)) continue;
+    if (has_arrived[index]) continue;
     unseen.mutable_digest_inputs()->append(view.get_varying_bytes(index));
     unseen.add_ages_ms(samples.ages_ms(index));
   }
@@ -139,7 +103,6 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::Evidence
   wire::LookupRequest lookup;
   *lookup.mutable_reference() = request.reference();
   *lookup.mutable_samples() = request.samples();
-  *lookup.mutable_watch()->mutable_filter() = request.filter();  // For the mean TTLs.
   lookup.set_timeout_ms(to_milliseconds(kLookupTimeout));
   collect_results<LookupResult>(
       probed_links.size(),
@@ -153,8 +116,7 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::Evidence
           if (!results[index]) return on_done(refuse_lease(lease, results[index].error()));
           responses[probed_links[index]] = *results[index];
         }
-        auto unseen = select_unseen_samples(request.samples(), responses, probes_.get_links(),
-                                            lease.match.link);
+        auto unseen = select_unseen_samples(request.samples(), responses);
         if (!unseen) return on_done(refuse_lease(lease, unseen.error()));
         if (unseen->ages_ms().empty()) {
           return on_done(refuse_lease(lease, wire::REFUSAL_INSUFFICIENT_EVIDENCE,

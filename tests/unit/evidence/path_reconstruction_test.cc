@@ -47,6 +47,7 @@ class PathReconstructionTest : public testing::Test {
   Names unprobed_ends_;
   std::string answering_members_ = "abcd";
   std::map<std::tuple<char, std::string, Direction>, double> ttls_;
+  std::map<std::string, double> rates_pps_;
   size_t repeated_sample_count_ = 0;  // These match in a second bucket.
 
  private:
@@ -78,6 +79,7 @@ class PathReconstructionTest : public testing::Test {
       }
       result.set_direction(direction);
       result.mutable_rates()->set_mean_ttl(ttl);
+      if (rates_pps_.contains(name)) result.mutable_rates()->set_offered_pps(rates_pps_.at(name));
       add_matches(result, 1, make_range(0, kSampleCount));
       add_matches(result, 2, make_range(0, repeated_sample_count_));
     }
@@ -127,10 +129,21 @@ TEST_F(PathReconstructionTest, SilentMemberMayBeAnExit) {
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"b-edge@b"});
 }
 
-TEST_F(PathReconstructionTest, FindsUnprobedEntryOfMemberThatIsCrossedTwice) {
-  unprobed_ends_ = {"b-edge@b"};
+TEST_F(PathReconstructionTest, MemberThatIsCrossedTwiceHasNoOutboundEntry) {
+  unprobed_ends_ = {"b-unprobed@b"};
+  add_path({"b-edge", "b-exit", "b-unprobed", "a-b", "a-victim"});
+  for (const double exit_ttl : {60, 70}) {
+    ttls_[{'b', "b-exit", wire::DIRECTION_OUT}] = exit_ttl;
+    EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-edge@b"});
+    EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
+  }
+}
+
+TEST_F(PathReconstructionTest, LimitBetweenEntriesOrdersThemDespiteMeanTtls) {
   add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
-  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-exit@b"});
+  ttls_[{'c', "c-edge", wire::DIRECTION_IN}] = 70;
+  rates_pps_ = {{"b-edge", 500}, {"c-edge", 20}};
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-edge@b"});
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"c-edge@c"});
 }
 
@@ -140,12 +153,11 @@ TEST_F(PathReconstructionTest, ExitOfPacketThatAnOutboundLimitDropsIsNoDelivery)
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-edge@a"});
 }
 
-TEST_F(PathReconstructionTest, EqualTtlsDoNotSeparateExitFromDelivery) {
-  unprobed_ends_ = {"a-edge@a", "a-b@a"};
-  add_path({"a-edge", "a-exit", "b-edge", "a-b", "a-delivery"});
-  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"a-exit@a"});
-  ttls_[{'a', "a-delivery", wire::DIRECTION_OUT}] = ttls_[{'a', "a-exit", wire::DIRECTION_OUT}];
-  EXPECT_FALSE(find_entries(EntryKind::kIngress).contains("a-delivery@a"));
+TEST_F(PathReconstructionTest, DepartureAfterUnobservedArrivalMayBeTransit) {
+  unprobed_ends_ = {"b-edge@b", "b-c@b", "b-c@c"};
+  add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
 }
 
 TEST_F(PathReconstructionTest, EveryEntryOfCopiesIsFirstEntry) {
@@ -158,7 +170,7 @@ TEST_F(PathReconstructionTest, EveryEntryOfCopiesIsFirstEntry) {
 TEST_F(PathReconstructionTest, UnprobedEntryMayReturnAndLeaveOnUnobservedLink) {
   unprobed_ends_ = {"a-b@a", "a-b@b", "b-c@b", "b-edge@b", "c-edge@c"};
   add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
-  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-exit@b"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-c@c"});
   ttls_.clear();
   add_path({"c-edge", "b-c", "b-exit", "b-edge", "a-b", "a-victim"});
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-c@c"});
