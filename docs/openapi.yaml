@@ -531,7 +531,7 @@ components:
           direction:
             $ref: "#/components/schemas/Direction"
             description: '"out" for an ingress on an unprobed link; link is then the outbound one.'
-          share: {type: number, description: Of the flood's offered rate.}
+          share: {type: number, description: Of all traced traffic before the limits.}
           match_count: {type: integer}
           false_match_bound: {type: number}
           offered_pps: {type: number}

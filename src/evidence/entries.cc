@@ -65,19 +65,29 @@ class LinkConfirmer {
   boost::unordered_flat_map<uint64_t, uint32_t> input_counts_;
 };
 
-// An outbound link's own traffic is at most what its member sends there and did not receive.
-double bound_own_pps(const RoundResult& round, const DirectedLink& link) {
-  const LinkObservation* observation = round.find_link(link);
-  if (observation == nullptr) return 0;
-  double own_pps = observation->get_offered_pps();
-  if (observation->is_inbound()) return own_pps;
-  const MemberObservation& member = *round.find_member(link.asn);
-  if (!member.unprobed_peers.empty()) return 0;
-  for (const LinkObservation& other : member.links) {
-    if (other.is_inbound() && other.rates.empty()) return 0;
-    if (other.is_inbound()) own_pps -= other.get_offered_pps();
+// An outbound link's own traffic is what its member sends there and did not receive. Probes update
+// their counts at different instants, so the balance must hold across the newest rounds.
+double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link) {
+  constexpr size_t kRoundCount = 3;
+  const bool is_inbound = link.direction == wire::DIRECTION_IN;
+  if (!is_inbound && rounds.size() < kRoundCount) return 0;
+  double sent_pps = std::numeric_limits<double>::max();
+  double max_received_pps = 0;
+  for (const Round& round : rounds | std::views::reverse | std::views::take(kRoundCount)) {
+    const LinkObservation* observation = round.result->find_link(link);
+    if (observation == nullptr) return 0;
+    sent_pps = std::min(sent_pps, observation->get_offered_pps());
+    if (is_inbound) return sent_pps;
+    const MemberObservation& member = *round.result->find_member(link.asn);
+    if (!member.unprobed_peers.empty()) return 0;
+    double received_pps = 0;
+    for (const LinkObservation& other : member.links) {
+      if (other.is_inbound() && other.rates.empty()) return 0;
+      if (other.is_inbound()) received_pps += other.get_offered_pps();
+    }
+    max_received_pps = std::max(max_received_pps, received_pps);
   }
-  return std::max(0.0, own_pps);
+  return std::max(0.0, sent_pps - max_received_pps);
 }
 
 std::map<DirectedLink, double> measure_own_fractions(const EvidenceWindow& window) {
@@ -257,10 +267,12 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     if (!confirmation) continue;
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));
     entry.has_reentries = candidate.reentry_count > 1;  // One may be a false match.
+    entry.reentry_fraction = static_cast<double>(candidate.reentry_count) /
+                             static_cast<double>(candidate.input_hashes.size());
     entry.confirmation = *confirmation;
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;
-    entry.max_own_pps = bound_own_pps(*rounds.back().result, key.link);
+    entry.max_own_pps = bound_own_pps(rounds, key.link);
     sum_vector_traffic(groups, entry.traffic);
     sum_vector_traffic(groups, entry.own_traffic);
   }

@@ -28,6 +28,7 @@ struct ConfirmedEntry {
   // For a link with transit: the most that can have entered behind it, by the latest counts.
   double max_own_pps = 0;
   bool has_reentries = false;
+  double reentry_fraction = 0;  // Of its samples.
   bool is_in_latest_round = false;
   TimePoint oldest_time;  // Of the rounds in which the link is this kind of entry.
   TimePoint newest_time;

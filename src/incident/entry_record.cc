@@ -33,7 +33,6 @@ EntryMessage encode_entry(const DirectedLink& link, const JudgedEntry& entry) {
   message.set_boundary_asn(entry.upstream_asn.value);
   message.set_verdict(entry.verdict);
   message.set_reason(entry.reason);
-  message.set_unlimited_pps(entry.rate_pps);
   if (entry.ceiling_pps) message.set_ceiling_pps(*entry.ceiling_pps);
   message.set_suspect_count(entry.suspect_count);
   message.set_normal_count(entry.normal_count);
@@ -46,7 +45,6 @@ JudgedEntry decode_named_entry(const EntryMessage& message, EntryKind kind) {
           .confirmation = {message.match_count(), message.false_match_bound()},
           .verdict = wire::VERDICT_FLOOD,
           .reason = has_verdict ? message.reason() : wire::VERDICT_REASON_LIMIT_EXCEEDED,
-          .rate_pps = has_verdict ? message.unlimited_pps() : message.offered_pps(),
           .ceiling_pps =
               message.has_ceiling_pps() ? std::optional(message.ceiling_pps()) : std::nullopt,
           .suspect_count = message.suspect_count(),
@@ -55,7 +53,7 @@ JudgedEntry decode_named_entry(const EntryMessage& message, EntryKind kind) {
 
 // A limit hides its entry from a driver that did not order it.
 void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
-                         std::map<DirectedLink, JudgedEntry>& entries) {
+                         std::map<DirectedLink, JudgedEntry>& entries, EntryRates& rates) {
   for (const auto& [key, lease] : leases.get_leases()) {
     const auto desired = plan.limits.find({key.link, key.rule});
     if (!lease.is_held() || desired == plan.limits.end() || desired->second.is_manual ||
@@ -69,9 +67,9 @@ void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
              .confirmation = {lease.status->match_count(), lease.status->false_match_bound()},
              .verdict = wire::VERDICT_FLOOD,
              .reason = wire::VERDICT_REASON_LIMIT_EXCEEDED,
-             .rate_pps = std::max(
-                 {entry.rate_pps, desired->second.get_peak_pps(), lease.requested.rate_pps()}),
              .ceiling_pps = entry.ceiling_pps};
+    const double pps = std::max(desired->second.get_peak_pps(), lease.requested.rate_pps());
+    rates.add_hidden_entry(key.link, {pps, entry.kind == EntryKind::kReentry ? 0 : pps});
   }
 }
 
@@ -82,9 +80,9 @@ void report_verdict(const std::string& incident_id, const DirectedLink& link,
   get_counter("incident_verdicts_total", "Verdicts on entries, counted when they change.",
               {{"verdict", verdict}, {"reason", reason}})
       .Increment();
-  spdlog::info("incident {}: {} link {} is {} ({}): {} matches, {} suspect, {} normal, {:.0f} pps",
-               incident_id, link.asn, link.id, verdict, reason, entry.confirmation.match_count,
-               entry.suspect_count, entry.normal_count, entry.rate_pps);
+  spdlog::info("incident {}: {} link {} is {} ({}): {} matches, {} suspect, {} normal", incident_id,
+               link.asn, link.id, verdict, reason, entry.confirmation.match_count,
+               entry.suspect_count, entry.normal_count);
 }
 
 auto& select_list(const JudgedEntry& entry, wire::IncidentFindings& findings) {
@@ -98,12 +96,21 @@ auto& select_list(const JudgedEntry& entry, wire::IncidentFindings& findings) {
 }  // namespace
 
 void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
+  const auto get_pps = [](const EntryMessage& message) {
+    return message.verdict() == wire::VERDICT_FLOOD ? message.unlimited_pps()
+                                                    : message.offered_pps();
+  };
+  std::map<DirectedLink, EntryRate> rates;
   for (const EntryMessage& message : findings.ingress()) {
+    rates[get_directed_link(message)] = {get_pps(message), get_pps(message)};
     entries_[get_directed_link(message)] = decode_named_entry(message, EntryKind::kIngress);
   }
   for (const EntryMessage& message : findings.reentries()) {
     entries_[get_directed_link(message)] = decode_named_entry(message, EntryKind::kReentry);
+    rates[get_directed_link(message)] = {get_pps(message), 0};
   }
+  has_flood_rates_ = !rates.empty();
+  if (has_flood_rates_) rates_.add_rates(rates);
   for (const auto& link : findings.path()) path_[get_directed_link(link)] = link;
   for (const int vector : findings.vectors()) vectors_.insert(static_cast<Vector>(vector));
   sample_inputs_.assign(findings.sample_inputs().begin(), findings.sample_inputs().end());
@@ -114,20 +121,9 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
   std::map<DirectedLink, JudgedEntry> entries = plan.entries;
   for (const auto& [link, previous] : entries_) {
     if (!is_named(previous) || !has_capacity_for(entries, link)) continue;
-    JudgedEntry& entry = entries[link];
-    const double rate_pps =
-        std::max(entry.is_rate_measured ? entry.rate_pps : 0, previous.rate_pps);
-    if (!is_named(entry)) entry = previous;
-    entry.rate_pps = rate_pps;
-    // The rate is a peak, from before the first entry's limit.
-    if (previous.kind == EntryKind::kReentry)
-      entry.own_fraction = std::min(entry.own_fraction, previous.own_fraction);
+    if (JudgedEntry& entry = entries[link]; !is_named(entry)) entry = previous;
   }
-  add_limited_entries(plan, leases, entries);
-  for (const auto& [link, rate_pps] : plan.flooded_link_rates) {
-    if (const auto entry = entries.find(link); entry != entries.end())
-      entry->second.rate_pps = std::max(entry->second.rate_pps, rate_pps);
-  }
+  add_limited_entries(plan, leases, entries, rates_);
   bool has_new_name = false;
   for (const auto& [link, entry] : entries) {
     const auto previous = entries_.find(link);
@@ -168,39 +164,57 @@ void EntryRecord::record_path(const SampleStream& stream) {
   }
 }
 
+void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& outcome,
+                               const CountFinder& find_count, const FloodState& flood) {
+  // The traffic before and after a flood does not dilute its entries' shares.
+  if (flood.is_current && flood.is_limited && stream.source != SampleSource::kHistory) {
+    std::map<DirectedLink, double> counted_pps;
+    for (const DirectedLink& link : entries_ | std::views::keys) {
+      if (const auto count = find_count(link)) counted_pps[link] = count->offered_pps;
+    }
+    rates_.add_round(stream.window, outcome, counted_pps);
+  } else if (stream.source == SampleSource::kVictim) {
+    if (flood.has_new_name || flood.is_current || !has_named_entry())
+      rates_.add_round(stream.window, outcome, {});
+  } else if (flood.has_new_name) {
+    if (!has_flood_rates_) rates_.discount_rounds();
+    rates_.add_stream(stream, find_count, flood.pps);
+  }
+  if (lacks_rate(stream)) rates_.add_stream(stream, find_count, flood.pps);
+  has_flood_rates_ = has_named_entry();
+}
+
+bool EntryRecord::lacks_rate(const SampleStream& stream) const {
+  return std::ranges::any_of(stream.found.entries, [&](const ConfirmedEntry& entry) {
+    return entries_.contains(entry.key.link) && rates_.get_rate(entry.key.link).pps == 0;
+  });
+}
+
 bool EntryRecord::has_named_entry() const {
   return std::ranges::any_of(entries_ | std::views::values, is_named);
 }
 
-void EntryRecord::add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps,
-                                  const std::set<Asn>& silent_members,
+void EntryRecord::add_to_findings(const CountFinder& find_count,
                                   wire::IncidentFindings& findings) const {
-  // The packets of a reentry are those of an earlier entry, and those of a boundary may be from a
-  // named entry whose member has fallen silent.
-  double total_pps = 0;
-  double boundary_pps = 0;
-  double silent_pps = 0;
-  std::vector<const std::pair<const DirectedLink, JudgedEntry>*> sorted;
-  for (const auto& element : entries_) {
-    const JudgedEntry& entry = element.second;
-    if (entry.kind == EntryKind::kBoundary) boundary_pps += entry.rate_pps;
-    if (entry.kind == EntryKind::kReentry) total_pps += entry.own_fraction * entry.rate_pps;
-    if (entry.kind == EntryKind::kIngress) {
-      total_pps += entry.rate_pps;
-      if (silent_members.contains(element.first.asn)) silent_pps += entry.rate_pps;
-    }
-    if (entry.kind != EntryKind::kBoundary || entry.verdict != wire::VERDICT_LEGITIMATE) {
-      sorted.push_back(&element);
-    }
+  double listed_pps = 0;
+  std::vector<std::pair<double, const DirectedLink*>> sorted;
+  for (const auto& [link, entry] : entries_) {
+    const EntryRate rate = rates_.get_rate(link);
+    const bool is_boundary = entry.kind == EntryKind::kBoundary;
+    if (!is_boundary) listed_pps += rate.first_entry_pps;
+    if (!is_boundary || entry.verdict != wire::VERDICT_LEGITIMATE)
+      sorted.emplace_back(rate.pps, &link);
   }
-  total_pps += std::max(0.0, boundary_pps - silent_pps);
+  // The rounds' total lacks what the limits of a silent member drop.
+  const double total_pps = std::max(listed_pps, rates_.get_total_pps());
   std::ranges::stable_sort(sorted, std::greater{},
-                           [](const auto* element) { return element->second.rate_pps; });
-  for (const auto* element : sorted) {
-    const auto& [link, entry] = *element;
-    EntryMessage& message = *select_list(entry, findings).Add() = encode_entry(link, entry);
-    message.set_share(total_pps > 0 ? std::min(1.0, entry.rate_pps / total_pps) : 0);
-    message.set_offered_pps(get_offered_pps(link));
+                           [](const auto& element) { return element.first; });
+  for (const auto& [pps, link] : sorted) {
+    const JudgedEntry& entry = entries_.at(*link);
+    EntryMessage& message = *select_list(entry, findings).Add() = encode_entry(*link, entry);
+    message.set_unlimited_pps(pps);
+    message.set_share(pps > 0 ? pps / std::max(pps, total_pps) : 0);
+    message.set_offered_pps(find_count(*link).value_or(LinkCount{}).offered_pps);
   }
   for (const auto& link : path_ | std::views::values) *findings.add_path() = link;
   for (const Vector vector : vectors_) findings.add_vectors(vector);

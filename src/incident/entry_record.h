@@ -2,9 +2,17 @@
 // after its flood has ended. The record is for people: no decision reads it.
 #pragma once
 
+#include "incident/entry_rates.h"
 #include "incident/limit_planner.h"
 
 namespace bifrost {
+
+struct FloodState {
+  double pps = 0;
+  bool is_current = false;    // It lasted during the round.
+  bool is_limited = false;    // A limit was in force before the round.
+  bool has_new_name = false;  // The round has named an entry.
+};
 
 class EntryRecord {
  public:
@@ -15,13 +23,19 @@ class EntryRecord {
                    const LeaseController& leases);
   // Adds the links that carried the named entries' samples, and a few of those samples.
   void record_path(const SampleStream& stream);
+  // Call after record_plan().
+  void record_rates(const SampleStream& stream, const RoundOutcome& outcome,
+                    const CountFinder& find_count, const FloodState& flood);
 
   bool has_named_entry() const;
-  void add_to_findings(const std::function<double(const DirectedLink&)>& get_offered_pps,
-                       const std::set<Asn>& silent_members, wire::IncidentFindings& findings) const;
+  void add_to_findings(const CountFinder& find_count, wire::IncidentFindings& findings) const;
 
  private:
+  bool lacks_rate(const SampleStream& stream) const;
+
   std::map<DirectedLink, JudgedEntry> entries_;
+  EntryRates rates_;
+  bool has_flood_rates_ = false;
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;
   std::set<Vector> vectors_;
   std::vector<std::string> sample_inputs_;

@@ -75,16 +75,16 @@ void IncidentDriver::notify_samples_offered() {
   if (get_due_time(offered_stream_) <= loop_.now()) resume_steps();
 }
 
+CountFinder IncidentDriver::make_count_finder() const {
+  return [this](const DirectedLink& link) {
+    return counts_.find_count(link, settings_.filter, loop_.now());
+  };
+}
+
 wire::IncidentFindings IncidentDriver::get_findings() const {
   const TimePoint now = loop_.now();
   wire::IncidentFindings findings;
-  std::set<Asn> silent_members;
-  for (const UnreachedMember& member : get_unreached()) silent_members.insert(member.asn);
-  record_.add_to_findings(
-      [&](const DirectedLink& link) {
-        return counts_.find_count(link, settings_.filter, now).value_or(LinkCount{}).offered_pps;
-      },
-      silent_members, findings);
+  record_.add_to_findings(make_count_finder(), findings);
   leases_.add_limits(findings);
   // The victim's mean still includes packets from before a new limit, which count as dropped too.
   const FloodFigures figures = get_figures();
@@ -456,6 +456,15 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
         next_evaluation_time_, outcome.start_time + get_min_repeat_interval(get_member_count()));
   }
   record_.record_path(stream);
+  const auto was_in_force = [&](const TrackedLease& lease) {
+    return lease.is_in_force() && lease.state_time < outcome.start_time;
+  };
+  record_.record_rates(
+      stream, outcome, make_count_finder(),
+      {.pps = get_figures().flood_pps,
+       .is_current = flood_time_ > outcome.start_time - kMaxSampledDuration,
+       .is_limited = std::ranges::any_of(leases_.get_leases() | std::views::values, was_in_force),
+       .has_new_name = has_new_name});
   callbacks_.on_findings();
   if (outcome.is_update) return;
   schedule_step(loop_.now());

@@ -89,6 +89,7 @@ class IncidentDriver {
   void handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome);
   void handle_status_outcome(const RoundOutcome& outcome);
   void record_reports(const RoundOutcome& outcome);
+  CountFinder make_count_finder() const;
   FloodFigures get_figures() const;
   double get_sought_pps() const;
   bool reconcile_limits();

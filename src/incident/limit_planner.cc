@@ -73,16 +73,6 @@ double estimate_legitimate_loss(const LinkTraffic& traffic, const TrafficGroup& 
   return spares_clients ? 0 : dropped_fraction;
 }
 
-double measure_own_fraction(const ConfirmedEntry& entry) {
-  double own_count = 0;
-  double sample_count = 0;
-  for (size_t index = 0; index < entry.traffic.size(); ++index) {
-    own_count += entry.own_traffic[index].sample_count;
-    sample_count += entry.traffic[index].sample_count;
-  }
-  return own_count / std::max(1.0, sample_count);
-}
-
 // One group on one link.
 struct Judgement {
   const TrafficGroup* group = nullptr;
@@ -99,7 +89,9 @@ class LimitPlanner {
   explicit LimitPlanner(const PlanInput& input) : input_(input), now_(input.now) {}
 
   LimitPlan plan_limits() {
-    for (const SampleStream* stream : input_.streams) judge_stream(*stream);
+    for (const SampleStream* stream : input_.streams) {
+      for (const ConfirmedEntry& entry : stream->found.entries) judge_entry(*stream, entry);
+    }
     for (const auto& [key, lease] : input_.leases.get_leases()) {
       if (lease.is_held() && !has_outdated_exemptions(key.rule))
         keep_limit({key.link, key.rule}, lease);
@@ -111,7 +103,6 @@ class LimitPlanner {
              is_replaced(element.first);
     });
     measure_unexplained_traffic();
-    measure_limited_links();
     return std::move(plan_);
   }
 
@@ -194,7 +185,10 @@ class LimitPlanner {
     const double own_fraction = is_relayed ? 1 : get_own_fraction(link);
     if (input_.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
     const std::optional<LinkCount> count = input_.counts.find_count(link, filter, now_);
-    if (entry.delivered_pps > 0 || !count || count->peak_pps == 0) return 0;
+    const bool has_sampled_rate =
+        entry.delivered_pps > 0 || (link.direction == wire::DIRECTION_OUT &&
+                                    input_.streams.front()->found.own_fractions.contains(link));
+    if (has_sampled_rate || !count || count->peak_pps == 0) return 0;
     return std::min(own_fraction * count->offered_pps, entry.max_own_pps) / count->peak_pps;
   }
 
@@ -241,32 +235,13 @@ class LimitPlanner {
     return true;
   }
 
-  void judge_stream(const SampleStream& stream) {
-    // Uploads have no rate of their own, so their entries' counts give the scale.
-    double counted_pps = 0;
-    double counted_fraction = 0;
-    for (const ConfirmedEntry& entry : stream.found.entries) {
-      const auto count = input_.counts.find_count(entry.key.link, input_.settings.filter, now_);
-      if (!count || count->peak_pps == 0 || count->counted_duration < now_ - entry.oldest_time ||
-          has_transit(entry.key.link, get_placement(entry.key.kind))) {
-        continue;
-      }
-      counted_pps += count->peak_pps;
-      counted_fraction += entry.sample_fraction;
-    }
-    const double total_pps = counted_fraction > 0 ? counted_pps / counted_fraction
-                                                  : std::max(input_.figures.flood_pps, 1.0);
-    for (const ConfirmedEntry& entry : stream.found.entries) judge_entry(stream, entry, total_pps);
-  }
-
-  void judge_entry(const SampleStream& stream, const ConfirmedEntry& entry, double total_pps) {
+  void judge_entry(const SampleStream& stream, const ConfirmedEntry& entry) {
     const DirectedLink& link = entry.key.link;
     const bool is_limit_allowed = may_limit(entry);
     if (entry.key.kind == EntryKind::kAdjacent && !is_limit_allowed) return;
     JudgedEntry judged{.kind = is_reentry(stream, entry) ? EntryKind::kReentry : entry.key.kind,
                        .upstream_asn = entry.upstream_asn,
                        .confirmation = entry.confirmation};
-    double dropped_pps = 0;
     std::pair<int, uint32_t> best_rank{-1, 0};
     for (size_t index = 0; index < entry.groups.size(); ++index) {
       const GroupEvidence& evidence = entry.groups[index];
@@ -286,7 +261,6 @@ class LimitPlanner {
       judged.normal_count += traffic.complete_count;
       judged.suspect_count += group.is_signature ? traffic.sample_count - traffic.complete_count
                                                  : traffic.incomplete_count;
-      dropped_pps += std::max(0.0, traffic.offered_pps - traffic.delivered_pps);
       const std::pair rank(
           traffic.sample_count >= kMinGroupSampleCount ? get_rank(decision.verdict) : -1,
           traffic.sample_count);
@@ -298,18 +272,6 @@ class LimitPlanner {
       }
       if (is_limit_allowed) add_judgement({link, decision.filter}, judgement);
     }
-    judged.is_rate_measured = entry.delivered_pps > 0;
-    judged.rate_pps = entry.delivered_pps > 0 ? entry.delivered_pps + dropped_pps
-                                              : entry.sample_fraction * total_pps;
-    if (stream.source == SampleSource::kVictim &&
-        !has_transit(link, get_placement(entry.key.kind))) {
-      const auto count = input_.counts.find_count(link, input_.settings.filter, now_);
-      // Identical packets on two links match at both, so the samples can overstate either.
-      if (count && count->peak_pps > 0)
-        judged.rate_pps =
-            std::max(std::min(entry.delivered_pps, count->peak_pps), count->offered_pps);
-    }
-    if (judged.kind == EntryKind::kReentry) judged.own_fraction = measure_own_fraction(entry);
     const bool is_listed = entry.key.kind <= EntryKind::kReentry ||
                            (entry.key.kind == EntryKind::kBoundary && entry.is_in_latest_round);
     if (is_listed) add_entry(link, judged);
@@ -497,16 +459,6 @@ class LimitPlanner {
       return other.rule.destination == destination && other.rule.vector == key.rule.vector &&
              (lease.is_in_force() || lease.is_refused_for(wire::REFUSAL_CAPACITY));
     });
-  }
-
-  void measure_limited_links() {
-    for (const auto& [key, limit] : plan_.limits) {
-      const auto count = input_.counts.find_count(key.link, input_.settings.filter, now_);
-      if (count && count->peak_pps > 0 && limit.flood_time > now_ - kEvidenceWindow &&
-          !has_transit(key.link, limit.limit.placement())) {
-        plan_.flooded_link_rates[key.link] = count->peak_pps;
-      }
-    }
   }
 
   static double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {

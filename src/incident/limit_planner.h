@@ -19,9 +19,6 @@ struct JudgedEntry {
   Confirmation confirmation;
   wire::Verdict verdict = wire::VERDICT_UNDECIDED;
   wire::VerdictReason reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
-  double rate_pps = 0;            // Before any limit. The basis of the entry's share.
-  bool is_rate_measured = false;  // Otherwise it is scaled from the other entries' counts.
-  double own_fraction = 0;        // Of a reentry's rate: the part that enters here first.
   std::optional<double> ceiling_pps;
   uint32_t suspect_count = 0;
   uint32_t normal_count = 0;
@@ -30,8 +27,6 @@ struct JudgedEntry {
 struct LimitPlan {
   std::map<DirectedLink, JudgedEntry> entries;
   DesiredLimits limits;
-  // The counted rates of the limited entries that flood now, whose samples a limit may hide.
-  std::map<DirectedLink, double> flooded_link_rates;
   std::set<Vector> vectors;  // Of the flood.
   // The victim's suspect traffic that is from no limited or legitimate entry.
   double unexplained_pps = 0;

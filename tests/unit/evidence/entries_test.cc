@@ -148,8 +148,17 @@ TEST_F(EntriesTest, OutboundLinkHasOnlyTheRateOfItsOwnSamples) {
   const ConfirmedEntry& entry = found.entries.at(0);
   EXPECT_EQ(entry.key.link.id.value, "outbound");
   EXPECT_EQ(entry.delivered_pps, 100);
-  EXPECT_EQ(entry.max_own_pps, 50);
+  EXPECT_EQ(entry.max_own_pps, 0);
   EXPECT_NEAR(found.own_fractions.at(entry.key.link), 0.1, 1e-9);
+
+  // After a limit upstream, the inbound count falls before the outbound one.
+  for (const double transit_pps : {950, 10}) {
+    transit.mutable_rates()->set_offered_pps(transit_pps);
+    const auto later_round = make_round(make_range(0, 1000));
+    later_round->add_answer(Asn{1}, answer);
+    window_.add_round(later_round);
+  }
+  EXPECT_EQ(find_entries(window_, {}).entries.at(0).max_own_pps, 50);
 }
 
 TEST(RoundResultTest, BoundsTheTrialsOfAnAnswerWithManyLinks) {

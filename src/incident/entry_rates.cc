@@ -1,0 +1,202 @@
+#include "incident/entry_rates.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "common/protocol_limits.h"
+#include "evidence/link_map.h"
+#include "incident/victim_monitor.h"
+
+namespace bifrost {
+
+namespace {
+
+constexpr double kDiscountedSeconds = 0.1;
+
+// Identical packets match at every link that carries one, so those links divide a sample's weight
+// in proportion to their counts.
+std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& round) {
+  const auto get_pps = [&](const EntryKey& key) {
+    return std::max(1.0, round.result->find_link(key.link)->get_offered_pps());
+  };
+  std::vector<double> entry_pps_sums(round.result->get_sample_count());
+  for (const auto& [key, attribution] : round.attributions) {
+    if (key.kind == EntryKind::kAdjacent || key.kind == EntryKind::kReentry) continue;
+    const double pps = get_pps(key);
+    for (const uint32_t sample : attribution.samples) entry_pps_sums[sample] += pps;
+  }
+  std::map<EntryKey, double> counts;
+  for (const auto& [key, attribution] : round.attributions) {
+    if (key.kind == EntryKind::kAdjacent) continue;
+    const double pps = get_pps(key);
+    double& count = counts[key];
+    for (const uint32_t sample : attribution.samples) {
+      count += round.result->get_samples().details[sample].weight *
+               (key.kind == EntryKind::kReentry ? 1 : pps / entry_pps_sums[sample]);
+    }
+  }
+  return counts;
+}
+
+}  // namespace
+
+void EntryRates::Tally::scale_weight(double factor) {
+  duration_s *= factor;
+  packet_count *= factor;
+  for (LinkTally& tally : links | std::views::values) {
+    tally = {factor * tally.packet_count, factor * tally.first_entry_count,
+             factor * tally.unobserved_s};
+  }
+  for (double& seconds : silent_s | std::views::values) seconds *= factor;
+}
+
+void EntryRates::Tally::add_later_tally(const Tally& later) {
+  scale_weight(std::exp(-later.duration_s / to_seconds(kRetentionWindow)));
+  duration_s += later.duration_s;
+  packet_count += later.packet_count;
+  for (const auto& [link, tally] : later.links) {
+    if (!has_capacity_for(links, link)) continue;
+    LinkTally& sum = links[link];
+    sum.packet_count += tally.packet_count;
+    sum.first_entry_count += tally.first_entry_count;
+    sum.unobserved_s += tally.unobserved_s;
+  }
+  for (const auto& [asn, seconds] : later.silent_s) silent_s[asn] += seconds;
+}
+
+void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& outcome,
+                           const std::map<DirectedLink, double>& counted_pps) {
+  const auto round =
+      std::ranges::find(window.get_rounds(), outcome.result, &EvidenceWindow::Round::result);
+  if (round == window.get_rounds().end()) return;
+  const WeightedSamples& samples = outcome.result->get_samples();
+  const auto sum_weights = [&](const std::vector<uint32_t>& indexes) {
+    double weight = 0;
+    for (const uint32_t index : indexes) weight += samples.details[index].weight;
+    return weight;
+  };
+  const bool has_rates = samples.duration > Duration::zero();
+  Tally tally{to_seconds(has_rates ? samples.duration : round->newest_time - round->oldest_time)};
+  for (const auto& [key, packet_count] : count_delivered_packets(*round)) {
+    tally.links[key.link].packet_count += packet_count;
+    if (key.kind != EntryKind::kReentry) tally.links[key.link].first_entry_count += packet_count;
+  }
+  for (const auto& [link, pps] : counted_pps) {
+    if (outcome.result->find_member(link.asn) == nullptr) continue;
+    const LinkObservation* observation = outcome.result->find_link(link);
+    LinkTally& counts = tally.links[link];
+    double count = pps * tally.duration_s;
+    if (observation != nullptr && !(observation->is_edge() && observation->is_inbound())) {
+      const double matched_count = sum_weights(observation->matched_samples);
+      const double transit_count = matched_count - counts.packet_count;
+      if (transit_count > 0) count -= transit_count * (has_rates ? 1 : count / matched_count);
+      if (counts.packet_count == 0 && transit_count > 0) continue;
+    }
+    // The counts of a flood's first second lag behind its samples.
+    if (count <= counts.packet_count) continue;
+    counts = {count, counts.packet_count > 0
+                         ? count * counts.first_entry_count / counts.packet_count
+                         : count};
+  }
+  double delivered_count = 0;
+  for (const SampleDetail& detail : samples.details) delivered_count += detail.weight;
+  for (const LinkTally& counts : tally.links | std::views::values)
+    tally.packet_count += counts.first_entry_count;
+  if (counted_pps.empty()) tally.packet_count = delivered_count;
+  for (const UnreachedMember& member : outcome.unreached) {
+    if (!member.is_partial()) tally.silent_s[member.asn] = tally.duration_s;
+    for (const LinkGap& gap : member.gaps) {
+      LinkTally& counts = tally.links[{member.asn, gap.link, gap.direction}];
+      if (counts.packet_count == 0) counts.unobserved_s = tally.duration_s;
+    }
+  }
+  std::erase_if(rounds_, [&](const auto& element) {
+    if (element.first.expired()) past_.add_later_tally(element.second);
+    return element.first.expired() || element.first.lock() == outcome.result;
+  });
+  rounds_.emplace_back(outcome.result, std::move(tally));
+}
+
+void EntryRates::add_stream(const SampleStream& stream, const CountFinder& find_count,
+                            double flood_pps) {
+  double counted_pps = 0;
+  double counted_fraction = 0;
+  for (const ConfirmedEntry& entry : stream.found.entries) {
+    const auto count = find_count(entry.key.link);
+    if (!count || count->peak_pps == 0 ||
+        count->counted_duration < count->time - entry.oldest_time ||
+        entry.key.link.direction != wire::DIRECTION_IN || entry.key.kind != EntryKind::kIngress) {
+      continue;
+    }
+    counted_pps += count->peak_pps;
+    counted_fraction += entry.sample_fraction;
+  }
+  const double total_pps =
+      counted_fraction > 0 ? counted_pps / counted_fraction : std::max(flood_pps, 1.0);
+  std::map<DirectedLink, EntryRate> rates;
+  for (const ConfirmedEntry& entry : stream.found.entries) {
+    if (entry.key.kind == EntryKind::kAdjacent) continue;
+    const double pps =
+        entry.delivered_pps > 0 ? entry.delivered_pps : entry.sample_fraction * total_pps;
+    rates[entry.key.link].pps += pps;
+    rates[entry.key.link].first_entry_pps += pps * (1 - entry.reentry_fraction);
+  }
+  add_rates(rates);
+}
+
+void EntryRates::add_rates(const std::map<DirectedLink, EntryRate>& rates) {
+  Tally tally{to_seconds(kMaxSampledDuration)};
+  for (const auto& [link, rate] : rates) {
+    tally.links[link] = {rate.pps * tally.duration_s, rate.first_entry_pps * tally.duration_s};
+    tally.packet_count += rate.first_entry_pps * tally.duration_s;
+  }
+  past_.add_later_tally(tally);
+}
+
+void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rate) {
+  const double duration_s = sum_tallies().duration_s;
+  if (duration_s == 0) return add_rates({{link, rate}});
+  past_.links[link] = {rate.pps * duration_s, rate.first_entry_pps * duration_s};
+  past_.packet_count += rate.first_entry_pps * duration_s;
+}
+
+void EntryRates::discount_rounds() {
+  for (const Tally& tally : rounds_ | std::views::values) past_.add_later_tally(tally);
+  rounds_.clear();
+  past_.scale_weight(kDiscountedSeconds / std::max(kDiscountedSeconds, past_.duration_s));
+}
+
+EntryRate EntryRates::get_rate(const DirectedLink& link) const {
+  LinkTally sum;
+  double observed_s = 0;
+  const auto add_tally = [&](const Tally& tally) {
+    observed_s += tally.duration_s;
+    if (const auto silent = tally.silent_s.find(link.asn); silent != tally.silent_s.end())
+      observed_s -= silent->second;
+    const auto counts = tally.links.find(link);
+    if (counts == tally.links.end()) return;
+    sum.packet_count += counts->second.packet_count;
+    sum.first_entry_count += counts->second.first_entry_count;
+    observed_s -= counts->second.unobserved_s;
+  };
+  add_tally(past_);
+  std::ranges::for_each(rounds_ | std::views::values, add_tally);
+  if (observed_s <= 0) return {};
+  return {sum.packet_count / observed_s, sum.first_entry_count / observed_s};
+}
+
+EntryRates::Tally EntryRates::sum_tallies() const {
+  Tally sum{past_.duration_s, past_.packet_count};
+  for (const Tally& tally : rounds_ | std::views::values) {
+    sum.duration_s += tally.duration_s;
+    sum.packet_count += tally.packet_count;
+  }
+  return sum;
+}
+
+double EntryRates::get_total_pps() const {
+  const Tally sum = sum_tallies();
+  return sum.duration_s > 0 ? sum.packet_count / sum.duration_s : 0;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,59 @@
+// The mean rate of each entry before the limits, which gives its share. All entries are measured
+// over the same rounds: rates from different times add up to more than the victim ever received.
+#pragma once
+
+#include "incident/link_counts.h"
+#include "incident/sample_stream.h"
+
+namespace bifrost {
+
+struct EntryRate {
+  double pps = 0;
+  double first_entry_pps = 0;  // Without the packets that reenter.
+};
+
+using CountFinder = std::function<std::optional<LinkCount>(const DirectedLink&)>;
+
+class EntryRates {
+ public:
+  // Adds the round of `outcome`, which `window` holds. A later outcome of that round replaces it.
+  // `counted_pps` replaces the samples' weights on its links, whose packets a limit may drop.
+  void add_round(const EvidenceWindow& window, const RoundOutcome& outcome,
+                 const std::map<DirectedLink, double>& counted_pps);
+  // Adds the entries of a stream that is not the victim's own. `flood_pps` is the scale of relative
+  // weights if no entry has a count.
+  void add_stream(const SampleStream& stream, const CountFinder& find_count, double flood_pps);
+  // Adds `rates` with the weight of one round.
+  void add_rates(const std::map<DirectedLink, EntryRate>& rates);
+  // Adds an entry that a limit has hidden from all rounds so far.
+  void add_hidden_entry(const DirectedLink& link, const EntryRate& rate);
+  // Keeps the rates, but lets the next round outweigh them.
+  void discount_rounds();
+
+  EntryRate get_rate(const DirectedLink& link) const;
+  double get_total_pps() const;  // With the traffic that has no confirmed entry.
+
+ private:
+  struct LinkTally {
+    double packet_count = 0;
+    double first_entry_count = 0;
+    double unobserved_s = 0;
+  };
+
+  struct Tally {
+    double duration_s = 0;
+    double packet_count = 0;
+    std::map<DirectedLink, LinkTally> links;
+    std::map<Asn, double> silent_s;
+
+    void scale_weight(double factor);
+    void add_later_tally(const Tally& later);
+  };
+
+  Tally sum_tallies() const;  // Without the links and members.
+
+  Tally past_;
+  std::deque<std::pair<std::weak_ptr<const RoundResult>, Tally>> rounds_;  // Oldest first.
+};
+
+}  // namespace bifrost

@@ -1,0 +1,70 @@
+// L1: each entry's share of the traffic before the limits.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class ShareTest : public IncidentTest {
+ protected:
+  double get_share(const std::string& link) {
+    const IncidentView view = get_view();
+    for (const auto& entry : view.findings.ingress()) {
+      if (entry.link() == link) return entry.share();
+    }
+    return 0;
+  }
+};
+
+TEST_F(ShareTest, MovingFloodDoesNotDiluteConstantEntry) {
+  start_alliance();
+  add_flow(kFromB, 1000);
+  Flow* moving = &add_flow(kFromC, 3000);
+  open_incident();
+  for (const Path& path : {kFromD, kFromD2}) {
+    run_for(10s);
+    moving->pps = 0;
+    moving = &add_flow(path, 3000);
+  }
+  run_for(10s);
+  EXPECT_NEAR(get_share("b-edge"), 0.25, 0.03);
+  EXPECT_NEAR(get_share("c-edge") + get_share("d-edge") + get_share("d-edge2"), 0.75, 0.03);
+}
+
+TEST_F(ShareTest, SharesHoldInFirstSecondOfFlood) {
+  start_alliance();
+  add_flow(kFromC, 6000);
+  add_flow(kFromD, 3000);
+  run_for(150ms);
+  id_ = submit_alert(make_alert()).value().incident.id;
+  run_for(500ms);
+  EXPECT_NEAR(get_share("c-edge"), 2.0 / 3, 0.05);
+}
+
+TEST_F(ShareTest, TrafficAfterFloodDoesNotDiluteShare) {
+  add_flow(kFromB, 1000);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 9000);
+  open_incident();
+  run_for(30s);
+  flood.pps = 0;
+  run_for(20s);
+  const double share = get_share("c-edge");
+  EXPECT_NEAR(share, 0.9, 0.05);
+  run_for(40s);
+  EXPECT_EQ(get_share("c-edge"), share);
+}
+
+TEST_F(ShareTest, OutageOfMemberDoesNotLowerItsShare) {
+  start_alliance();
+  add_flow(kFromC, 3000);
+  add_flow(kFromD, 1000);
+  kill_managers('c');
+  open_incident();
+  run_for(20s);
+  start_managers('c');
+  run_for(10s);
+  EXPECT_NEAR(get_share("c-edge"), 0.75, 0.05);
+}
+
+}  // namespace
+}  // namespace bifrost
