@@ -49,12 +49,11 @@ bool has_visible_answers(const LinkTraffic& traffic, uint32_t handshake_count) {
 
 // A gap at the victim hides every link's answers, but asymmetric routes hide those of single links.
 bool uses_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
-  return group.uses_handshakes &&
-         has_visible_answers(traffic, traffic.complete_count + traffic.incomplete_count);
+  return group.uses_handshakes && has_visible_answers(traffic, traffic.get_handshake_count());
 }
 
 bool fails_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
-  const double count = traffic.complete_count + traffic.incomplete_count;
+  const double count = traffic.get_handshake_count();
   const double expected_count = kMaxNormalIncompleteFraction * count;
   const double deviation = std::sqrt(expected_count * (1 - kMaxNormalIncompleteFraction));
   return (traffic.incomplete_count >= kMinHandshakeCount &&
@@ -64,7 +63,7 @@ bool fails_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
 }
 
 bool completes_handshakes(const LinkTraffic& traffic) {
-  const double count = traffic.complete_count + traffic.incomplete_count;
+  const double count = traffic.get_handshake_count();
   return count >= kMinHandshakeCount &&
          traffic.incomplete_count <= kMaxNormalIncompleteFraction * count;
 }
@@ -138,7 +137,8 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   const bool assumes_clients =
       knows_clients && client_pps == 0 && has_sent_syns && group.may_hide_clients;
   // Among thousands of clients' samples, one may match any link by chance.
-  const uint32_t max_false_count = has_sent_syns ? 0 : 1;
+  const uint32_t max_false_count =
+      has_sent_syns && (traffic.ceiling_pps || group.may_hide_clients) ? 0 : 1;
   const bool may_have_clients =
       !knows_clients || assumes_clients || traffic.vector_complete_count > max_false_count;
   std::optional<double> capacity_pps = figures.capacity_pps;
@@ -157,8 +157,11 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
     rule.verified_pps = 2 * client_pps;
   if (!layers.has_retransmitted_class) return rule;
 
-  // Clients that no sample shows must get through too. A ceiling above the flood has learned it.
-  const double unseen_pps = exceeds_ceiling(traffic, group) ? ceiling_pps : kCeilingMarginPps;
+  // Clients that no sample shows must get through too. The ceiling bounds them, unless it includes
+  // other ports or has learned the flood.
+  const bool is_whole_vector = !rule.filter.source_port && !rule.filter.destination_port;
+  const double unseen_pps =
+      is_whole_vector && exceeds_ceiling(traffic, group) ? ceiling_pps : kCeilingMarginPps;
   rule.retransmitted_pps = std::max({allowance_pps, served_pps, unseen_pps});
   rule.rate_pps = allowance_pps + share_pps;
   if (knows_clients) {
@@ -194,8 +197,7 @@ void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraf
           groups[other].plain_filter != groups[index].plain_filter)
         continue;
       traffic[index].vector_sample_count += traffic[other].sample_count;
-      traffic[index].vector_handshake_count +=
-          traffic[other].complete_count + traffic[other].incomplete_count;
+      traffic[index].vector_handshake_count += traffic[other].get_handshake_count();
       traffic[index].vector_complete_count += traffic[other].complete_count;
       traffic[index].vector_client_pps += traffic[other].client_pps;
     }

@@ -40,6 +40,7 @@ struct LinkTraffic {
   double link_client_pps = 0;  // The sum over all groups.
 
   void add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps);
+  uint32_t get_handshake_count() const { return complete_count + incomplete_count; }
   // The rate at the samples' time, erring low.
   double get_rate_pps() const;
 };

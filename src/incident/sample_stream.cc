@@ -47,6 +47,19 @@ void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete
 void SampleStream::update_entries() {
   found_groups = groups;
   found = find_entries(window, found_groups);
+  if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
+  // A route hides answers for long. A burst at an overloaded victim only resembles that.
+  for (ConfirmedEntry& entry : found.entries) {
+    TimePoint& answer_time =
+        answer_times.try_emplace(entry.key.link, TimePoint::min()).first->second;
+    for (LinkTraffic& traffic : entry.traffic) {
+      if (traffic.get_handshake_count() >= kMinGroupSampleCount) {
+        answer_time = entry.newest_time;
+      } else if (answer_time > entry.newest_time - kRetentionWindow) {
+        traffic.expected_handshake_count = 0;
+      }
+    }
+  }
 }
 
 }  // namespace bifrost

@@ -22,6 +22,7 @@ struct SampleStream {
   std::vector<TrafficGroup> groups;
   FoundEntries found;  // find_entries() of `window` and `found_groups`.
   std::vector<TrafficGroup> found_groups;
+  std::map<DirectedLink, TimePoint> answer_times;  // When an entry last had many handshakes.
   // Samples have been requested. The other streams' rounds do not wait for them.
   bool is_collecting = false;
   std::optional<WeightedSamples> unsent_samples;
