@@ -178,6 +178,21 @@ def test_notify_script_fails_over_and_acts_on_bans_of_every_direction(start_lab)
     }
 
 
+def test_notify_script_does_not_wait_for_frozen_replica(start_lab):
+    lab = start_lab(make_chain())
+    frozen, running = (lab.get_manager(VICTIM_ASN, index) for index in range(2))
+    frozen.pause()
+    environment = {
+        "PATH": SEARCH_PATH,
+        "BIFROST_API": f"{frozen.api_url} {running.api_url}",
+        "BIFROST_TOKEN_FILE": running.token_file,
+    }
+    command = [NOTIFY_SCRIPT, "198.18.0.1", "incoming", "5000", "ban"]
+    # Shorter than the script's timeout for one replica.
+    subprocess.run(command, input=b"", env=environment, check=True, timeout=4.5)
+    assert len(running.get("/v1/incidents")["incidents"]) == 1
+
+
 def test_alertmanager_alert_survives_malformed_optional_field(start_lab):
     manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
 
