@@ -30,15 +30,16 @@ void LookupPruner::check_query(std::shared_ptr<const QueryScope> scope, Duration
   // A probe that is down is reported as such, whatever is cached.
   const Verdict verdict =
       is_in_range && probes_.is_available(link_) ? index_.check_scope(*scope) : Verdict::kPossible;
-  if (verdict != Verdict::kUncovered || waiters_.size() >= kMaxWaiterCount) {
+  RequestQueue& queue = scope->end <= now - kSettledAge ? settled_queue_ : recent_queue_;
+  if (verdict != Verdict::kUncovered || queue.waiters.size() >= kMaxWaiterCount) {
     on_done(verdict != Verdict::kAbsent);
     return;
   }
-  waiters_.push_back({std::move(scope), std::move(on_done)});
+  queue.waiters.push_back({std::move(scope), std::move(on_done)});
   const TimePoint request_time = std::max(now, last_request_time_ + summary_interval);
-  if (request_time < next_request_time_) {
-    next_request_time_ = request_time;
-    schedule_request();
+  if (request_time < queue.next_request_time) {
+    queue.next_request_time = request_time;
+    schedule_request(queue);
   }
 }
 
@@ -47,21 +48,24 @@ void LookupPruner::clear_outdated_index() {
   const uint64_t id = probes_.get_protected_space_id();
   if (std::exchange(protected_space_id_, id) == id) return;
   index_ = {};
-  for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.on_done(true);
+  for (RequestQueue* queue : {&settled_queue_, &recent_queue_}) {
+    for (const Waiter& waiter : std::exchange(queue->waiters, {})) waiter.on_done(true);
+  }
 }
 
-void LookupPruner::schedule_request() {
-  if (is_request_in_flight_ || waiters_.empty()) return;
-  request_timer_ = loop_.schedule(next_request_time_ - loop_.now(), [this] { request_summary(); });
+void LookupPruner::schedule_request(RequestQueue& queue) {
+  if (queue.is_request_in_flight || queue.waiters.empty()) return;
+  queue.request_timer = loop_.schedule(queue.next_request_time - loop_.now(),
+                                       [this, &queue] { request_summary(queue); });
 }
 
-void LookupPruner::request_summary() {
+void LookupPruner::request_summary(RequestQueue& queue) {
   last_request_time_ = loop_.now();
-  next_request_time_ = TimePoint::max();
-  is_request_in_flight_ = true;
+  queue.next_request_time = TimePoint::max();
+  queue.is_request_in_flight = true;
   TimePoint reference = last_request_time_ - kSettledAge;
   TimePoint start = reference;
-  for (const Waiter& waiter : waiters_) {
+  for (const Waiter& waiter : queue.waiters) {
     reference = std::max(reference, waiter.scope->end);
     start = std::min(start, waiter.scope->traffic_start);
   }
@@ -72,31 +76,35 @@ void LookupPruner::request_summary() {
   request.set_start_age_ms(to_milliseconds(reference - start) + 1);
   request.set_protected_space_id(protected_space_id_);
   request.set_timeout_ms(to_milliseconds(kMaxInputWait));
-  auto on_done = [this, start, reference, space_id = protected_space_id_,
-                  waiters =
-                      std::exchange(waiters_, {})](const Result<wire::SummaryResponse>& summary) {
-    is_request_in_flight_ = false;
-    if (summary && space_id == protected_space_id_) index_.add_summary(*summary, start, reference);
-    for (const Waiter& waiter : waiters) {
-      waiter.on_done(index_.check_scope(*waiter.scope) != Verdict::kAbsent);
-    }
-    release_decided_waiters();
-    schedule_request();
-  };
+  auto on_done =
+      [this, &queue, start, reference, space_id = protected_space_id_,
+       waiters = std::exchange(queue.waiters, {})](const Result<wire::SummaryResponse>& summary) {
+        queue.is_request_in_flight = false;
+        if (summary && space_id == protected_space_id_)
+          index_.add_summary(*summary, start, reference);
+        for (const Waiter& waiter : waiters) {
+          waiter.on_done(index_.check_scope(*waiter.scope) != Verdict::kAbsent);
+        }
+        release_decided_waiters(settled_queue_);
+        release_decided_waiters(recent_queue_);
+        schedule_request(queue);
+      };
   probes_.request_summary(link_, std::move(request), kSummaryTimeout, std::move(on_done));
 }
 
 // A summary may also decide the queries that arrived while it was in flight.
-void LookupPruner::release_decided_waiters() {
-  for (Waiter& waiter : std::exchange(waiters_, {})) {
+void LookupPruner::release_decided_waiters(RequestQueue& queue) {
+  for (Waiter& waiter : std::exchange(queue.waiters, {})) {
     const Verdict verdict = index_.check_scope(*waiter.scope);
     if (verdict == Verdict::kUncovered) {
-      waiters_.push_back(std::move(waiter));
+      queue.waiters.push_back(std::move(waiter));
     } else {
       waiter.on_done(verdict == Verdict::kPossible);
     }
   }
-  if (waiters_.empty()) next_request_time_ = TimePoint::max();
+  if (!queue.waiters.empty()) return;
+  queue.next_request_time = TimePoint::max();
+  queue.request_timer.cancel();
 }
 
 }  // namespace bifrost

@@ -30,21 +30,28 @@ class LookupPruner {
     Callback on_done;
   };
 
+  struct RequestQueue {
+    std::vector<Waiter> waiters;  // For the next request.
+    bool is_request_in_flight = false;
+    TimePoint next_request_time = TimePoint::max();
+    Timer request_timer;
+  };
+
   void clear_outdated_index();
-  void schedule_request();
-  void request_summary();
-  void release_decided_waiters();
+  void schedule_request(RequestQueue& queue);
+  void request_summary(RequestQueue& queue);
+  void release_decided_waiters(RequestQueue& queue);
 
   EventLoop& loop_;
   ProbePool& probes_;
   LinkId link_;
   DestinationIndex index_;
   uint64_t protected_space_id_ = 0;  // Of the summaries in `index_`.
-  std::vector<Waiter> waiters_;      // For the next request.
-  bool is_request_in_flight_ = false;
   TimePoint last_request_time_ = TimePoint::min();
-  TimePoint next_request_time_ = TimePoint::max();
-  Timer request_timer_;
+  // A summary that ends at the present waits at the probe for the mirror delay. A first round needs
+  // only an older one, and must not wait behind it.
+  RequestQueue recent_queue_;
+  RequestQueue settled_queue_;
 };
 
 }  // namespace bifrost

@@ -12,8 +12,8 @@ namespace {
 // A probe that has answered none of its requests for this long is taken for frozen.
 constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kSilencePollInterval = 20ms;
-// A probe has no replica, so this allows for a TCP retransmission or a long lookup.
-constexpr Duration kProbePingMargin = 160ms;
+// All limits of an incident wait for its samples, and the inbound probes have them too.
+constexpr Duration kSamplePingMargin = 90ms;
 
 // The downcast is safe because a call accepts only its own response type.
 template <typename Response>
@@ -99,7 +99,7 @@ bool ProbePool::is_available(const LinkId& link) const {
                                       kSilenceTimeout + status->overload_allowance;
 }
 
-bool ProbePool::detect_silence(const LinkId& link) {
+bool ProbePool::detect_silence(const LinkId& link, Duration margin) {
   const NodeId node = get_node(link);
   const auto status = transport_.get_peer_status(node);
   if (!status) return false;
@@ -108,7 +108,7 @@ bool ProbePool::detect_silence(const LinkId& link) {
                           status->round_trip + kSilencePollInterval + status->overload_allowance) {
     transport_.send_ping(node);
   }
-  return status->is_silent(kProbePingMargin);
+  return status->is_silent(margin);
 }
 
 void ProbePool::poll_silence(Timer& timer, std::function<void()> check) {
@@ -190,7 +190,7 @@ void ProbePool::request_samples(const LinkId& link, wire::SampleRequest request,
              {link, wire::Envelope::kSampleResponse, make_response_handler(std::move(on_done))});
   // An incident cannot start without samples, and another probe may have them.
   poll_silence(calls_.at(id).silence_timer, [this, id, link] {
-    if (detect_silence(link)) fail_call(id, ErrorCode::kTimeout);
+    if (detect_silence(link, kSamplePingMargin)) fail_call(id, ErrorCode::kTimeout);
   });
 }
 

@@ -41,9 +41,9 @@ class ProbePool final : public ProbeClient {
 
   // False when a call would fail at once with kUnavailable.
   bool is_available(const LinkId& link) const;
-  // Pings a probe that has been slow to respond. Returns true once it has not replied to that
-  // either. Call it from poll_silence().
-  bool detect_silence(const LinkId& link);
+  // Pings a probe that has been slow to respond. Returns true once the reply to that is overdue by
+  // `margin`, whose default allows for a long lookup. Call it from poll_silence().
+  bool detect_silence(const LinkId& link, Duration margin = 160ms);
   // Runs `check` periodically until `timer` is canceled or destroyed.
   void poll_silence(Timer& timer, std::function<void()> check);
   // For a caller that stops waiting before its call's timeout. Returns the error to report.

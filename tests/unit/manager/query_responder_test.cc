@@ -194,7 +194,7 @@ TEST_F(QueryResponderTest, SampleRequestFailsWhenProbeIgnoresPings) {
   network_.set_interceptor([](auto&&...) { return false; });
   bool has_failed = false;
   probes_.request_samples({"edge"}, {}, 1s, [&](const auto& response) { has_failed = !response; });
-  loop_.run_for(220ms);
+  loop_.run_for(140ms);
   EXPECT_TRUE(has_failed);
 }
 
@@ -255,6 +255,16 @@ TEST_F(QueryResponderTest, OnlyQueryWithoutSamplesAcceptsAnEarlierSummary) {
   sample_count_ = 1;
   add_bucket(kVictim, 0s);
   EXPECT_TRUE(causes_lookup(0s, "10.1.0.1"));
+}
+
+TEST_F(QueryResponderTest, OlderSamplesDoNotWaitForSummaryOfThePresent) {
+  network_.set_interceptor([&](auto&&, auto&&, const wire::Envelope& message) {
+    return !message.has_summary_response() || summary_count_ > 1;
+  });
+  start_query();
+  loop_.run_for(1ms);
+  EXPECT_FALSE(causes_lookup(2s));
+  EXPECT_EQ(answers_.size(), 1);
 }
 
 TEST_F(QueryResponderTest, CachedSummaryAnswersOnlyForItsInterval) {
