@@ -208,10 +208,13 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
   if ((input.get_tcp_flags().value_or(0) & kHandshakeFlags) != (kTcpFlagSyn | kTcpFlagAck)) return;
   const AddressKey server = get_source_key(input);
   if (!servers_->may_contain(server) || !servers_->contains(server)) return;
+  // With TCP Fast Open, the SYN-ACK may carry the response, which the ACK then covers.
+  const uint32_t next_sequence =
+      load_big_u32(&input.bytes[kTcpSequenceOffset]) + 1 + get_tcp_data_size(input);
   const AnswerRecord answer{
       server, get_network_number(get_destination_key(input)),
       hash_.get_key(input, false, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset])),
-      hash_.get_key(input, false, load_big_u32(&input.bytes[kTcpSequenceOffset]) + 1), now};
+      hash_.get_key(input, false, next_sequence), now};
   if (get_flow_rank(answer.syn_key) > segments_.max_answer_rank) return;
   segments_.answers.push_back(answer);
   limit_by_rank(std::mem_fn(&AnswerRecord::syn_key), kMaxAnswerPps, segments_.answers,

@@ -5,6 +5,7 @@
 // by a keyed hash of their flow, so that both directions and all threads keep the same flows.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -21,6 +22,11 @@ using SegmentKey = uint64_t;
 
 inline uint32_t get_flow_rank(SegmentKey key) {
   return uint32_t(key >> 32);
+}
+
+inline uint32_t get_tcp_data_size(const DigestInput& segment) {
+  const int header_size = segment.bytes[DigestInput::kUpperLayerOffset + 12] / 16 * 4;
+  return std::max(segment.get_upper_layer_length() - header_size, 0);
 }
 
 class SegmentHash {

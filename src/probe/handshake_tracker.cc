@@ -16,12 +16,6 @@ constexpr double kTimeoutQuantile = 0.99;
 constexpr uint32_t kMaxDelaySampleCount = 4096;
 constexpr Duration kMinArchivedDuration = 200ms;
 
-// TCP Fast Open: the server may acknowledge the SYN's data too.
-uint32_t get_syn_data_size(const DigestInput& syn) {
-  const int header_size = syn.bytes[DigestInput::kUpperLayerOffset + 12] / 16 * 4;
-  return std::max(syn.get_upper_layer_length() - header_size, 0);
-}
-
 }  // namespace
 
 HandshakeTracker::HandshakeTracker(const SegmentHash& hash, uint64_t seed,
@@ -146,7 +140,8 @@ void HandshakeTracker::join_syns(Batch& batch, uint32_t max_rank) {
     if (syn.sample.time > end) return;
     if (connections_.empty()) continue;
     auto entry = connections_.find(hash_.get_syn_key(syn.sample.input, 0));
-    if (const uint32_t size = get_syn_data_size(syn.sample.input);
+    // TCP Fast Open: the server may acknowledge the SYN's data too.
+    if (const uint32_t size = get_tcp_data_size(syn.sample.input);
         size > 0 && entry == connections_.end()) {
       entry = connections_.find(hash_.get_syn_key(syn.sample.input, size));
     }

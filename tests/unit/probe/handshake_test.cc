@@ -133,6 +133,17 @@ TEST_F(HandshakeTest, AnswerMayAcknowledgeTheDataOfTheSyn) {
   EXPECT_EQ(request_outcomes(), Outcomes(1, 1));
 }
 
+TEST_F(HandshakeTest, AckCoversTheDataOfTheAnswer) {
+  record_spec(syn_);
+  PacketSpec answer = make_answer(build_digest_input(syn_), UINT32_MAX - 7);
+  answer.payload_size = 300;
+  record_spec(answer, kIn);
+  PacketSpec ack = make_ack(answer);
+  ack.tcp_acknowledgment += 300;
+  record_spec(ack);
+  EXPECT_EQ(request_outcomes(), Outcomes(1, 1));
+}
+
 TEST_F(HandshakeTest, UnansweredSynHasNoOutcome) {
   record_packets(syn_flow_, 100);
   EXPECT_EQ(request_outcomes(), Outcomes(0, 0));
