@@ -36,6 +36,20 @@ void load_final_state(const wire::IncidentEvent::Closed& closed, IncidentView& v
   }
 }
 
+// Release 0.3.0 stored each further vector's peak in a sibling, which is now a merged record.
+PacketRate sum_legacy_peaks(const IncidentCatalog& catalog, const IncidentRecord& primary) {
+  PacketRate peak_rate;
+  std::set<Vector> vectors;
+  for (const IncidentRecord* record : catalog.get_records(primary)) {
+    if (!record->legacy_profile || (record != &primary && record->duplicate_of_id.empty()))
+      continue;
+    const Vector vector =
+        record->legacy_vector ? record->legacy_vector->value : record->alert->value.filter.vector;
+    if (vectors.insert(vector).second) peak_rate.pps += record->legacy_profile->value.peak_pps();
+  }
+  return peak_rate;
+}
+
 }  // namespace
 
 IncidentView build_stored_view(const IncidentCatalog& catalog, const IncidentRecord& primary) {
@@ -52,7 +66,7 @@ IncidentView build_stored_view(const IncidentCatalog& catalog, const IncidentRec
       view.onset = from_unix_ms(profile->value.onset_unix_ms());
     }
     view.baseline_rate = PacketRate{profile->value.baseline_pps()};
-    view.peak_rate = PacketRate{profile->value.peak_pps()};
+    view.peak_rate = sum_legacy_peaks(catalog, primary);
   }
   if (primary.closure) {
     view.closed_at = primary.closure->value.time;

@@ -166,6 +166,7 @@ TEST_F(Release030StateTest, ManagerMergesSiblingIncidents) {
   EXPECT_EQ(closed.filter, TrafficFilter{*parse_prefix("198.18.0.1")});
   EXPECT_EQ(closed.opened_at, from_unix_ms(1'799'420'589'980));
   EXPECT_EQ(closed.closed_at, from_unix_ms(1'799'420'613'978));
+  EXPECT_NEAR(closed.peak_rate.value().pps, 3273, 1);
   ASSERT_EQ(closed.findings.ingress_size(), 2);
   EXPECT_EQ(closed.findings.ingress(0).match_count(), 4024);
   EXPECT_EQ(closed.findings.ingress(1).link(), "a-edge2");
