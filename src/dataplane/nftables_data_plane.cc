@@ -1,5 +1,6 @@
 #include "dataplane/nftables_data_plane.h"
 
+#include <net/if.h>
 #include <nftables/libnftables.h>
 
 #include <set>
@@ -75,17 +76,27 @@ void NftablesDataPlane::start_next_operations() {
 
 void NftablesDataPlane::start_listing() {
   const auto listing = std::make_shared<Result<NftablesListing>>();
+  std::map<LinkId, uint32_t> interface_indexes;
+  std::set<LinkId> recreated_links;
+  for (const auto& [link, name] : config_.interfaces) {
+    const uint32_t index = interface_indexes[link] = if_nametoindex(name.c_str());
+    const uint32_t previous_index = interface_indexes_[link];
+    if (previous_index != 0 && previous_index != index) recreated_links.insert(link);
+  }
   // Nothing changes rules_ while an operation runs.
   loop_.run_blocking(
-      [this, listing, now = loop_.now()] {
-        *listing =
-            read_nftables_listing(config_, run_script_, are_rules_known_ ? &rules_ : nullptr, now);
+      [this, listing, recreated_links, now = loop_.now()] {
+        *listing = read_nftables_listing(config_, run_script_, are_rules_known_ ? &rules_ : nullptr,
+                                         now, recreated_links);
       },
-      [this, listing] {
+      [this, listing, interface_indexes] {
         if (!*listing) return handle_failure(listing->error());
         rules_ = std::move((*listing)->rules);
         are_rules_known_ = true;
-        submit_script(std::move((*listing)->cleanup_script), [this] { finish_operations(1); });
+        submit_script(std::move((*listing)->cleanup_script), [this, interface_indexes] {
+          interface_indexes_ = interface_indexes;
+          finish_operations(1);
+        });
       });
 }
 

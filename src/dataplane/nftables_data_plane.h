@@ -54,6 +54,7 @@ class NftablesDataPlane final : public DataPlane {
   NftablesRules rules_;
   bool are_rules_known_ = false;       // False until the first listing after a start or a failure.
   std::vector<Operation> operations_;  // The running ones come first.
+  std::map<LinkId, uint32_t> interface_indexes_;  // At the last listing; 0 for no interface.
   Timer timer_;
 };
 

@@ -269,7 +269,8 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
 
 Result<NftablesListing> read_nftables_listing(const NftablesConfig& config,
                                               const NftablesRunner& run_script,
-                                              const NftablesRules* known_rules, TimePoint now) {
+                                              const NftablesRules* known_rules, TimePoint now,
+                                              const std::set<LinkId>& recreated_links) {
   const NftablesRules no_rules;
   const NftablesRules& known = known_rules == nullptr ? no_rules : *known_rules;
   const bool has_classes = std::ranges::any_of(
@@ -285,6 +286,7 @@ Result<NftablesListing> read_nftables_listing(const NftablesConfig& config,
   for (NftablesRule& entry : entries) {
     if (!contents.is_in_force(config, entry)) continue;
     const RuleMatch match = entry.rule.match;
+    if (match.direction == wire::DIRECTION_OUT && recreated_links.contains(match.link)) continue;
     entry.rule.dropped_packet_count = contents.packet_counts.at(
         {"counter", get_nftables_table(config, match.direction), entry.get_object_name("rule")});
     listing.rules.try_emplace(match, std::move(entry));

@@ -23,8 +23,11 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
 
 // `known_rules` are those that the caller last installed or listed, whose gates need not be read
 // again, or null after a start or a failure. `now` is a time before the call.
+// Outbound rules on `recreated_links` count as missing: some kernels keep the egress chain of a
+// deleted interface and do not attach it to a new one of that name, which no listing shows.
 Result<NftablesListing> read_nftables_listing(const NftablesConfig& config,
                                               const NftablesRunner& run_script,
-                                              const NftablesRules* known_rules, TimePoint now);
+                                              const NftablesRules* known_rules, TimePoint now,
+                                              const std::set<LinkId>& recreated_links = {});
 
 }  // namespace bifrost

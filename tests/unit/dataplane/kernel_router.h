@@ -22,14 +22,12 @@ class KernelRouter {
   KernelRouter() : previous_namespace_(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)) {
     if (unshare(CLONE_NEWNET) != 0) return;
     input_ = create_device("edge");
-    output_ = create_device("core");
-    is_running_ =
-        input_ && output_ &&
-        run_command(
-            "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1"
-            " net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.edge.rp_filter=0"
-            " && ip link set lo up && ip link set edge up && ip link set core up"
-            " && ip route add 198.18.0.0/15 dev core && ip route add 2001:db8::/64 dev core");
+    is_running_ = input_ &&
+                  run_command(
+                      "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1"
+                      " net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.edge.rp_filter=0"
+                      " && ip link set lo up && ip link set edge up") &&
+                  recreate_core_interface();
   }
   KernelRouter(const KernelRouter&) = delete;
   KernelRouter& operator=(const KernelRouter&) = delete;
@@ -40,6 +38,14 @@ class KernelRouter {
 
   static bool run_command(const std::string& command) {
     return std::system(command.c_str()) == 0;  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  }
+
+  bool recreate_core_interface() {
+    output_ = {};
+    output_ = create_device("core");
+    return output_ && run_command(
+                          "ip link set core up && ip route add 198.18.0.0/15 dev core"
+                          " && ip route add 2001:db8::/64 dev core");
   }
 
   // Sends `packet`, and returns how many packets to its destination leave the router as a result.

@@ -331,6 +331,17 @@ TEST_P(NftablesKernelTest, RuleThatLostAPartIsNotListedAndIsDeleted) {
   }
 }
 
+TEST_P(NftablesKernelTest, RecreatedInterfaceGetsNewEgressChain) {
+  const Rule rule = make_strict_rule();
+  set_rule(rule);
+  ASSERT_TRUE(router_.recreate_core_interface());
+  EXPECT_EQ(list_rules().size(), rule.match.direction == wire::DIRECTION_IN ? 1 : 0);
+  EXPECT_THAT(run_script_("list ruleset").value(), testing::Not(testing::HasSubstr("egress")));
+  set_rule(rule);
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
+}
+
 TEST_P(NftablesKernelTest, AdoptsInboundRuleOfThePreviousRelease) {
   const Rule rule = make_strict_rule();
   const bool is_inbound = rule.match.direction == wire::DIRECTION_IN;
