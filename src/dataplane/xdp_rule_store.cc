@@ -16,6 +16,20 @@ std::filesystem::path get_rule_pin_path(const std::filesystem::path& directory, 
   return directory / fmt::format("{}{}", kRulePinPrefix, slot);
 }
 
+// A record is the only element of an array map.
+Result<std::string> read_pinned_record(const std::filesystem::path& path) {
+  const FileDescriptor map(bpf_obj_get(path.c_str()));
+  if (!map) return make_system_error("open", path.native());
+  BIFROST_ASSIGN(const auto info, query_bpf_object<bpf_map_info>(map.get()));
+  const uint32_t index = 0;
+  if (info.type != BPF_MAP_TYPE_ARRAY) return "";
+  std::string bytes(info.value_size, '\0');
+  if (bpf_map_lookup_elem(map.get(), &index, bytes.data()) == 0) return bytes;
+  return make_system_error("read", path.native());
+}
+
+}  // namespace
+
 std::string encode_pinned_rule(const Rule& rule) {
   wire::PinnedRule record;
   record.set_link(rule.match.link.value);
@@ -50,20 +64,6 @@ Result<Rule> decode_pinned_rule(const std::string& bytes) {
   }
   return rule;
 }
-
-// A record is the only element of an array map.
-Result<std::string> read_pinned_record(const std::filesystem::path& path) {
-  const FileDescriptor map(bpf_obj_get(path.c_str()));
-  if (!map) return make_system_error("open", path.native());
-  BIFROST_ASSIGN(const auto info, query_bpf_object<bpf_map_info>(map.get()));
-  const uint32_t index = 0;
-  if (info.type != BPF_MAP_TYPE_ARRAY) return "";
-  std::string bytes(info.value_size, '\0');
-  if (bpf_map_lookup_elem(map.get(), &index, bytes.data()) == 0) return bytes;
-  return make_system_error("read", path.native());
-}
-
-}  // namespace
 
 Result<> write_pinned_rule(const std::filesystem::path& directory, uint32_t slot,
                            const Rule& rule) {

@@ -10,6 +10,9 @@
 
 namespace bifrost {
 
+std::string encode_pinned_rule(const Rule& rule);
+Result<Rule> decode_pinned_rule(const std::string& bytes);
+
 Result<> write_pinned_rule(const std::filesystem::path& directory, uint32_t slot, const Rule& rule);
 Result<> remove_pinned_rule(const std::filesystem::path& directory, uint32_t slot);
 // Returns the rules by slot. Removes the records that it cannot decode.

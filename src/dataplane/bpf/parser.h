@@ -8,7 +8,9 @@
 #include <stdbool.h>
 // These need the kernel's types.
 #include <bpf/bpf_endian.h>
+#ifdef __bpf__  // The fuzz target compiles this file as C++, with its own helpers.
 #include <bpf/bpf_helpers.h>
+#endif
 
 enum {
   kMaxLinkHeaderCount = 32,
@@ -56,7 +58,7 @@ static __always_inline const __u8* get_bytes(const struct Frame* frame, __u64 of
     const __u8* start = frame->data + offset;
     if (start + size <= frame->data_end) return start;
   }
-  return load_bytes(frame, offset, buffer, size) ? buffer : NULL;
+  return load_bytes(frame, offset, buffer, size) ? (const __u8*)buffer : NULL;
 }
 
 static __always_inline bool is_vlan_tag(__u16 ether_type) {
@@ -125,15 +127,18 @@ static __always_inline void skip_extension_headers(const struct Frame* frame,
 // must have one type, so each hook gets its own copy.
 #define DEFINE_GLOBAL_STEP(step)                                               \
   __noinline int step##_xdp(struct xdp_md* context, struct Packet* packet) {   \
-    if (packet) step(&(struct Frame){context, false}, packet);                 \
+    const struct Frame frame = {context, false};                               \
+    if (packet) step(&frame, packet);                                          \
     return 0;                                                                  \
   }                                                                            \
   __noinline int step##_tc(struct __sk_buff* context, struct Packet* packet) { \
-    if (packet) step(&(struct Frame){context, true}, packet);                  \
+    const struct Frame frame = {context, true};                                \
+    if (packet) step(&frame, packet);                                          \
     return 0;                                                                  \
   }
-#define CALL_GLOBAL_STEP(step, frame, packet) \
-  ((frame)->is_tc ? step##_tc((frame)->context, packet) : step##_xdp((frame)->context, packet))
+#define CALL_GLOBAL_STEP(step, frame, packet)                              \
+  ((frame)->is_tc ? step##_tc((struct __sk_buff*)(frame)->context, packet) \
+                  : step##_xdp((struct xdp_md*)(frame)->context, packet))
 
 DEFINE_GLOBAL_STEP(skip_link_headers)
 DEFINE_GLOBAL_STEP(skip_extension_headers)
