@@ -5,13 +5,12 @@
 
 #include "common/protocol_limits.h"
 #include "evidence/link_map.h"
-#include "incident/victim_monitor.h"
 
 namespace bifrost {
 
 namespace {
 
-constexpr double kDiscountedSeconds = 0.1;
+constexpr double kMinTallySeconds = 0.1;
 
 // Identical packets match at every link that carries one, so those links divide a sample's weight
 // in proportion to their counts.
@@ -134,18 +133,20 @@ void EntryRates::add_stream(const SampleStream& stream, const CountFinder& find_
   const double total_pps =
       counted_fraction > 0 ? counted_pps / counted_fraction : std::max(flood_pps, 1.0);
   std::map<DirectedLink, EntryRate> rates;
+  Duration duration{};
   for (const ConfirmedEntry& entry : stream.found.entries) {
     if (entry.key.kind == EntryKind::kAdjacent) continue;
     const double pps =
         entry.delivered_pps > 0 ? entry.delivered_pps : entry.sample_fraction * total_pps;
     rates[entry.key.link].pps += pps;
     rates[entry.key.link].first_entry_pps += pps * (1 - entry.reentry_fraction);
+    duration = std::max(duration, entry.newest_time - entry.oldest_time);
   }
-  add_rates(rates);
+  add_rates(rates, duration);
 }
 
-void EntryRates::add_rates(const std::map<DirectedLink, EntryRate>& rates) {
-  Tally tally{to_seconds(kMaxSampledDuration)};
+void EntryRates::add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration) {
+  Tally tally{std::max(to_seconds(duration), kMinTallySeconds)};
   for (const auto& [link, rate] : rates) {
     tally.links[link] = {rate.pps * tally.duration_s, rate.first_entry_pps * tally.duration_s};
     tally.packet_count += rate.first_entry_pps * tally.duration_s;
@@ -155,7 +156,7 @@ void EntryRates::add_rates(const std::map<DirectedLink, EntryRate>& rates) {
 
 void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rate) {
   const double duration_s = sum_tallies().duration_s;
-  if (duration_s == 0) return add_rates({{link, rate}});
+  if (duration_s == 0) return add_rates({{link, rate}}, {});
   past_.links[link] = {rate.pps * duration_s, rate.first_entry_pps * duration_s};
   past_.packet_count += rate.first_entry_pps * duration_s;
 }
@@ -163,7 +164,7 @@ void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rat
 void EntryRates::discount_rounds() {
   for (const Tally& tally : rounds_ | std::views::values) past_.add_later_tally(tally);
   rounds_.clear();
-  past_.scale_weight(kDiscountedSeconds / std::max(kDiscountedSeconds, past_.duration_s));
+  past_.scale_weight(kMinTallySeconds / std::max(kMinTallySeconds, past_.duration_s));
 }
 
 EntryRate EntryRates::get_rate(const DirectedLink& link) const {

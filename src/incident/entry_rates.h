@@ -23,8 +23,7 @@ class EntryRates {
   // Adds the entries of a stream that is not the victim's own. `flood_pps` is the scale of relative
   // weights if no entry has a count.
   void add_stream(const SampleStream& stream, const CountFinder& find_count, double flood_pps);
-  // Adds `rates` with the weight of one round.
-  void add_rates(const std::map<DirectedLink, EntryRate>& rates);
+  void add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration);
   // Adds an entry that a limit has hidden from all rounds so far.
   void add_hidden_entry(const DirectedLink& link, const EntryRate& rate);
   // Keeps the rates, but lets the next round outweigh them.

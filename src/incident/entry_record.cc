@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "common/metrics.h"
+#include "common/protocol_limits.h"
 #include "evidence/link_map.h"
 
 namespace bifrost {
@@ -109,8 +110,10 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
     entries_[get_directed_link(message)] = decode_named_entry(message, EntryKind::kReentry);
     rates[get_directed_link(message)] = {get_pps(message), 0};
   }
-  has_flood_rates_ = !rates.empty();
-  if (has_flood_rates_) rates_.add_rates(rates);
+  if (!rates.empty()) {
+    first_name_time_ = TimePoint::min();
+    rates_.add_rates(rates, kEvidenceWindow);
+  }
   for (const auto& link : findings.path()) path_[get_directed_link(link)] = link;
   for (const int vector : findings.vectors()) vectors_.insert(static_cast<Vector>(vector));
   sample_inputs_.assign(findings.sample_inputs().begin(), findings.sample_inputs().end());
@@ -166,8 +169,10 @@ void EntryRecord::record_path(const SampleStream& stream) {
 
 void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& outcome,
                                const CountFinder& find_count, const FloodState& flood) {
+  if (has_named_entry()) first_name_time_ = std::min(first_name_time_, outcome.start_time);
+  const bool may_be_limited = first_name_time_ < outcome.start_time;
   // The traffic before and after a flood does not dilute its entries' shares.
-  if (flood.is_current && flood.is_limited && stream.source != SampleSource::kHistory) {
+  if (flood.is_current && may_be_limited && stream.source != SampleSource::kHistory) {
     std::map<DirectedLink, double> counted_pps;
     for (const DirectedLink& link : entries_ | std::views::keys) {
       if (const auto count = find_count(link)) counted_pps[link] = count->offered_pps;
@@ -176,12 +181,12 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
   } else if (stream.source == SampleSource::kVictim) {
     if (flood.has_new_name || flood.is_current || !has_named_entry())
       rates_.add_round(stream.window, outcome, {});
+    if (flood.has_new_name && !may_be_limited && !flood.is_fully_sampled) rates_.discount_rounds();
   } else if (flood.has_new_name) {
-    if (!has_flood_rates_) rates_.discount_rounds();
+    if (!may_be_limited) rates_.discount_rounds();
     rates_.add_stream(stream, find_count, flood.pps);
   }
   if (lacks_rate(stream)) rates_.add_stream(stream, find_count, flood.pps);
-  has_flood_rates_ = has_named_entry();
 }
 
 bool EntryRecord::lacks_rate(const SampleStream& stream) const {

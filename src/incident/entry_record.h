@@ -9,9 +9,9 @@ namespace bifrost {
 
 struct FloodState {
   double pps = 0;
-  bool is_current = false;    // It lasted during the round.
-  bool is_limited = false;    // A limit was in force before the round.
-  bool has_new_name = false;  // The round has named an entry.
+  bool is_current = false;        // It lasted during the round.
+  bool has_new_name = false;      // The round has named an entry.
+  bool is_fully_sampled = false;  // No traffic bypassed the victim's probes that answered.
 };
 
 class EntryRecord {
@@ -35,7 +35,7 @@ class EntryRecord {
 
   std::map<DirectedLink, JudgedEntry> entries_;
   EntryRates rates_;
-  bool has_flood_rates_ = false;
+  TimePoint first_name_time_ = TimePoint::max();  // The start of that round.
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;
   std::set<Vector> vectors_;
   std::vector<std::string> sample_inputs_;

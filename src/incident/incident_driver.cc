@@ -456,15 +456,11 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
         next_evaluation_time_, outcome.start_time + get_min_repeat_interval(get_member_count()));
   }
   record_.record_path(stream);
-  const auto was_in_force = [&](const TrackedLease& lease) {
-    return lease.is_in_force() && lease.state_time < outcome.start_time;
-  };
-  record_.record_rates(
-      stream, outcome, make_count_finder(),
-      {.pps = get_figures().flood_pps,
-       .is_current = flood_time_ > outcome.start_time - kMaxSampledDuration,
-       .is_limited = std::ranges::any_of(leases_.get_leases() | std::views::values, was_in_force),
-       .has_new_name = has_new_name});
+  record_.record_rates(stream, outcome, make_count_finder(),
+                       {.pps = get_figures().flood_pps,
+                        .is_current = flood_time_ > outcome.start_time - kMaxSampledDuration,
+                        .has_new_name = has_new_name,
+                        .is_fully_sampled = victim_.is_complete});
   callbacks_.on_findings();
   if (outcome.is_update) return;
   schedule_step(loop_.now());
