@@ -12,6 +12,8 @@ constexpr double kEstimateFactor = 1.25;
 // A rule passes twice the link's normal traffic, and so may each of its two client classes.
 constexpr double kNormalFactor = 2;
 constexpr int kLimitsPerClassRule = 3;
+// Of a flood that falls in neither client class, however many clients share its link.
+constexpr double kMaxUnclassifiedFraction = 0.5;
 
 // Returns the entry's highest share, in any second, of the floods that the victim can trace.
 double find_max_share(const GroundTruth& truth, const OpenIncident& incident,
@@ -61,7 +63,18 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
       entry.has_header_value && scenario.get_network(entry.asn).rule_features == kAllRuleFeatures &&
       has_victim_history(truth, entry.floods, incident.alert.asn, incident.filter.destination,
                          incident.end_s);
-  if (!clients.empty() && !has_usable_signature) {
+  const Selection link_floods =
+      select_floods(truth.get_traffic().select_packets(entry.filter, *entry.side));
+  const bool has_usable_classes =
+      is_labelled && sends_each_packet_once(link_floods) && has_random_sources(link_floods) &&
+      std::ranges::all_of(clients, [&](const StreamPart& part) {
+        return part.get_flow().retransmits &&
+               can_use_classes(scenario, entry.asn, part.get_flow(), link_floods);
+      });
+  if (has_usable_classes) {
+    max_legitimate_allowance_pps_ =
+        kMaxUnclassifiedFraction * sum_series(entry.floods, &Stream::scheduled).find_peak();
+  } else if (!clients.empty() && !has_usable_signature) {
     const Prefix& destination = entry.floods[0].get_flow().destination;
     capacity_pps_ = std::ldexp(scenario.victim_answer_pps,
                                destination.address.get_bit_count() - destination.length);
@@ -122,7 +135,8 @@ double Allowance::compute_max_pps(double time_s, size_t rule_count) const {
     if (time_s < tolerance.start_s || time_s >= tolerance.end_s) continue;
     tolerated_pps = std::max(tolerated_pps, tolerance.pps.value_or(default_pps));
   }
-  return legitimate_factor_ * legitimate_counts_.find_peak(-kNever, time_s) +
+  return std::min(max_legitimate_allowance_pps_,
+                  legitimate_factor_ * legitimate_counts_.find_peak(-kNever, time_s)) +
          rule_count * margin_pps_ + kEstimateFactor * max_share_ * tolerated_pps;
 }
 

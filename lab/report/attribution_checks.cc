@@ -42,7 +42,9 @@ class AttributionChecker {
       fault = fmt::format("with {} matches and no share", entry.at("match_count").dump());
     } else if (is_unbiased(time_s) && is_named(entry) && !is_widened(event, alert_)) {
       // 100 samples give a share to within 40%, at four standard deviations.
-      const auto [min, max] = find_share_range(side, std::min(time_s, incident_.end_s));
+      const double end_s = std::min(time_s, incident_.end_s);
+      auto [min, max] = find_share_range(side, end_s);
+      min = std::min(min, compute_initial_share(side, entry.at("match_count"), end_s).value_or(1));
       if (share < 0.5 * min || share > 1.5 * max) {
         fault = fmt::format("with a share of {:.3f}; expected {:.3f} to {:.3f}", share, min, max);
       }
@@ -79,13 +81,31 @@ class AttributionChecker {
           {max, compute_share(counts, total_counts_, second, second + 1).value_or(0),
            compute_share(counts_without_acks, total_counts_without_acks_, second, second + 1)
                .value_or(0)});
-      if (second + 1 < flood_times.begin()->lower()) continue;
+      if (second + 1 <= flood_times.begin()->lower()) continue;
       for (const double from_s : {1.0 * second, second - kRetentionSeconds}) {
         min = std::min(
             min, compute_share(counts_without_acks, total_counts_, from_s, second + 1).value_or(1));
       }
     }
     return {min, max};
+  }
+
+  // Sampling may end within a second. If the side's flood began in the 10 s before `time_s`,
+  // returns its share of the 60 s that ended when it had sent `match_count` packets.
+  std::optional<double> compute_initial_share(const LinkSide& side, double match_count,
+                                              double time_s) const {
+    const Selection floods =
+        select_floods(truth_.get_traffic().select_packets(incident_.filter, side));
+    const double start_s = find_next_start(merge_active_times(floods), time_s - kEvidenceSeconds);
+    const CountSeries counts = sum_series(floods, &Stream::offered);
+    if (start_s > time_s) return std::nullopt;
+    for (int to_s = std::floor(start_s) + 1; to_s < time_s + 1; ++to_s) {
+      const double from_s = to_s - kRetentionSeconds;
+      const double later_count = counts.sum_counts(from_s, to_s) - match_count;
+      if (later_count >= 0)
+        return match_count / (total_counts_.sum_counts(from_s, to_s) - later_count);
+    }
+    return std::nullopt;
   }
 
   // An entry must have been listed if twice the promised number of samples is expected to be its.

@@ -9,8 +9,6 @@
 namespace bifrost::lab {
 namespace {
 
-constexpr RuleFeatures kClassFeatures = kFeatureVerifiedClass | kFeatureRetransmittedClass;
-
 // Counts the /24s or /48s that the flow's sources come from.
 double count_source_networks(const FlowSpec& flow) {
   if (flow.source_pool) {
@@ -75,42 +73,31 @@ class ClientChecker {
   // Returns what tells `client` from every flood on the link, if the router can enforce it.
   const char* find_layer(const StreamPart& client, double from_s, double to_s) const {
     const FlowSpec& flow = client.get_flow();
-    const auto holds_for_floods = [&](const auto& condition) {
-      return std::ranges::all_of(floods_, condition, &StreamPart::get_flow);
-    };
     const RuleFeatures features = truth_.get_scenario().get_network(side_.asn).rule_features;
     if (flow.start_s > flood_start_s_ - kMinRecordedSeconds && !flow.predates_probes)
       return nullptr;
     // Traffic in the band between L2 and L4 may be taken for a second flood.
     if (!is_always_protected(truth_, side_, {destination_, flow.vector}, from_s, to_s))
       return nullptr;
-    if (features == kAllRuleFeatures &&
-        holds_for_floods([&](const FlowSpec& flood) { return has_header_value(truth_, flood); })) {
+    if (features == kAllRuleFeatures && std::ranges::all_of(floods_, [&](const StreamPart& flood) {
+          return has_header_value(truth_, flood.get_flow());
+        })) {
       return "the flood has a header value that it lacks";
     }
     // A class passes twice the normal traffic.
     const CountSeries counts = sum_series(select_legitimate(parts_), &Stream::scheduled);
-    if ((features & kClassFeatures) != kClassFeatures || !flow.has_clients() ||
-        !flow.has_visible_answers || flow.ack_loss_fraction > kMaxCompleteAckLoss ||
+    if (!can_use_classes(truth_.get_scenario(), side_.asn, flow, floods_) ||
         counts.find_peak(flood_start_s_) >
-            1.5 * counts.find_peak(flood_start_s_ - 1, flood_start_s_) ||
-        !holds_for_floods([](const FlowSpec& flood) {
-          return flood.vector == wire::VECTOR_TCP_SYN && flood.has_visible_answers;
-        })) {
+            1.5 * counts.find_peak(flood_start_s_ - 1, flood_start_s_)) {
       return nullptr;
     }
-    if (flow.retransmits && holds_for_floods([](const FlowSpec& flood) {
-          return !flood.retransmits && !flood.distinct_packet_count;
-        })) {
-      return "only its clients retransmit";
-    }
+    if (flow.retransmits && sends_each_packet_once(floods_)) return "only its clients retransmit";
     // With ten connections from each source network, hardly any is still unverified.
     const bool is_verified = client.stream->scheduled.sum_counts(-kNever, flood_start_s_) >=
                              10 * count_source_networks(flow);
-    const bool has_random_sources = holds_for_floods(
-        [](const FlowSpec& flood) { return flood.source_prefixes.empty() && !flood.source_pool; });
-    return is_verified && has_random_sources ? "its sources had completed handshakes before"
-                                             : nullptr;
+    return is_verified && has_random_sources(floods_)
+               ? "its sources had completed handshakes before"
+               : nullptr;
   }
 
   const GroundTruth& truth_;

@@ -99,6 +99,30 @@ bool may_have_header_value(const GroundTruth& truth, const FlowSpec& flood) {
   return flood.distinct_packet_count || has_header_value(truth, flood);
 }
 
+bool can_use_classes(const Scenario& scenario, Asn asn, const FlowSpec& client,
+                     const Selection& floods) {
+  constexpr RuleFeatures kClassFeatures = kFeatureVerifiedClass | kFeatureRetransmittedClass;
+  return (scenario.get_network(asn).rule_features & kClassFeatures) == kClassFeatures &&
+         client.has_clients() && client.has_visible_answers &&
+         client.ack_loss_fraction <= kMaxCompleteAckLoss &&
+         std::ranges::all_of(floods, [](const StreamPart& part) {
+           const FlowSpec& flood = part.get_flow();
+           return flood.vector == wire::VECTOR_TCP_SYN && flood.has_visible_answers;
+         });
+}
+
+bool sends_each_packet_once(const Selection& floods) {
+  return std::ranges::none_of(floods, [](const StreamPart& part) {
+    return part.get_flow().retransmits || part.get_flow().distinct_packet_count;
+  });
+}
+
+bool has_random_sources(const Selection& floods) {
+  return std::ranges::all_of(floods, [](const StreamPart& part) {
+    return part.get_flow().source_prefixes.empty() && !part.get_flow().source_pool;
+  });
+}
+
 double find_flood_start(const GroundTruth& truth, const Prefix& destination) {
   double start_s = kNever;
   for (const FlowSpec& flow : truth.get_scenario().flows) {

@@ -15,6 +15,14 @@ bool has_header_value(const GroundTruth& truth, const FlowSpec& flood);
 // Also true for a flood that repeats packets, whose random values the checker does not know.
 bool may_have_header_value(const GroundTruth& truth, const FlowSpec& flood);
 
+// True if the router of `asn` has client classes, and handshakes show both `client` and `floods`.
+bool can_use_classes(const Scenario& scenario, Asn asn, const FlowSpec& client,
+                     const Selection& floods);
+// True if no packet of `floods` falls in the class of retransmitted SYNs.
+bool sends_each_packet_once(const Selection& floods);
+// True if hardly any packet of `floods` falls in the class of verified sources.
+bool has_random_sources(const Selection& floods);
+
 // Returns when the first flood to `destination` began, or kNever.
 double find_flood_start(const GroundTruth& truth, const Prefix& destination);
 // Returns when the first alert for `destination` was sent, or kNever.

@@ -349,6 +349,20 @@ TEST_F(ReportTest, OnlyALinkWithClientsMayPassWhatTheVictimServes) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
 }
 
+TEST_F(ReportTest, LimitMustHalveAFloodThatClassesSeparateFromTheClients) {
+  scenario_["flows"][0]["pps"] = 1000;
+  add_flow(1000, kMainPath);
+  events_["rule"]["rate_pps"] = 1100;
+  EXPECT_FALSE(list_broken_promises().contains("rate"));
+  events_["rule"]["rate_pps"] = 1200;
+  EXPECT_TRUE(list_broken_promises().contains("rate"));
+  scenario_["flows"][0]["retransmits"] = true;
+  EXPECT_FALSE(list_broken_promises().contains("rate"));
+  scenario_["flows"][0]["retransmits"] = false;
+  scenario_["networks"][1]["rule_features"] = "flowspec";
+  EXPECT_FALSE(list_broken_promises().contains("rate"));
+}
+
 TEST_F(ReportTest, LimitMustFollowALoweredToleratedRate) {
   scenario_["duration_s"] = 68;
   scenario_["alerts"][0]["tolerated_pps"] = 40000;
@@ -370,6 +384,18 @@ TEST_F(ReportTest, ListedEntryNeedsItsShareAndAReason) {
     (entry = original).update(change);
     EXPECT_THAT(list_broken_promises(), ElementsAre("L1")) << change;
   }
+}
+
+TEST_F(ReportTest, InitialShareMayCoverOnlyTheFirstPacketsOfAFlood) {
+  add_flow(100, {"a-edge", "a-victim"}).update({{"start_s", -5}, {"ack_loss_fraction", 1}});
+  Json& entry = events_["incident"]["body"]["ingress"][0];
+  entry.update({{"match_count", 100}, {"share", 0.08}});
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  entry["match_count"] = 1000;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("L1"));
+  entry["match_count"] = 100;
+  events_["incident"]["t_s"] = 15.1;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("L1"));
 }
 
 TEST_F(ReportTest, ShareMayBeThatOfTheLegitimateTrafficAfterTheFlood) {
