@@ -53,7 +53,7 @@ struct FloodFigures {
   double flood_pps = 0;   // The same before the limits, which rests on other members' counts.
   std::optional<double> tolerated_pps;  // The operator's.
   std::optional<double> capacity_pps;   // The operator's.
-  std::optional<double> answered_pps;   // The most SYNs that the victim answered in a second.
+  std::optional<double> answered_pps;   // The capacity that the victim's answers suggest.
 
   // Less than this is scanning or noise, and condemns no link. No other member can raise it.
   double get_negligible_pps() const;

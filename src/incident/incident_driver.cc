@@ -301,6 +301,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
     normal.internal_prefixes = member->prefixes;
   }
   leases_.set_verified_sources(normal.verified_sources);
+  profile.was_saturated |= profile_.was_saturated;
   profile_ = std::move(profile);
 }
 
@@ -512,7 +513,7 @@ FloodFigures IncidentDriver::get_figures() const {
           .flood_pps = std::max({victim_pps, leases_.sum_peak_pps(), observed_pps}),
           .tolerated_pps = get_pps(settings_.tolerated_rate),
           .capacity_pps = get_pps(settings_.capacity),
-          .answered_pps = profile_.peak_answered_pps};
+          .answered_pps = profile_.estimate_capacity_pps()};
 }
 
 // It rests on the victim's own rate, so that no other member's counts can hide an entry.

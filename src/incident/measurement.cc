@@ -16,6 +16,11 @@ constexpr Duration kMinLearnedDuration = 5s;
 // Of a round's SYNs. The others remain a uniform sample, in case the victim answers selectively.
 constexpr double kMaxHandshakeFraction = 0.75;
 
+// A victim that answers every SYN has not shown its capacity. A limit at its answer rate would drop
+// clients as soon as the flood grows.
+constexpr double kUnsaturatedCapacityFactor = 8;
+constexpr double kMinSaturationRatio = 1.1;
+
 double get_packet_count(const wire::SampleResponse& response) {
   return std::max<double>(response.offered_count(), response.samples().ages_ms_size());
 }
@@ -101,6 +106,24 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
   }
 }
 
+// Compares SYNs and answers over the same time, which omits the newest SYNs and errs toward fewer.
+bool shows_saturation(const wire::SampleResponse& response, Duration duration) {
+  const SampleBatchView batch = *SampleBatchView::create(response.samples());
+  const Duration known_duration = 1ms * response.handshakes().known_ms();
+  if (batch.empty() || response.handshakes().answered_pps() == 0) return false;
+  const Duration min_age =
+      1ms * std::ranges::min(response.samples().ages_ms()) + duration - known_duration;
+  double syn_count = 0;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    if (batch.get_age(index) > min_age &&
+        matches_vector(batch.get_input(index), wire::VECTOR_TCP_SYN))
+      ++syn_count;
+  }
+  const double weight = get_packet_count(response) / static_cast<double>(batch.size());
+  return weight * (syn_count - 3 * std::sqrt(syn_count)) >
+         kMinSaturationRatio * response.handshakes().answered_pps() * to_seconds(known_duration);
+}
+
 void add_rate(std::optional<double>& sum, double pps) {
   sum = sum.value_or(0) + pps;
 }
@@ -155,6 +178,11 @@ VictimProfile combine_profiles(std::span<const wire::SampleResponse* const> resp
 }
 
 }  // namespace
+
+std::optional<double> VictimProfile::estimate_capacity_pps() const {
+  if (!peak_answered_pps || was_saturated) return peak_answered_pps;
+  return kUnsaturatedCapacityFactor * *peak_answered_pps;
+}
 
 bool is_valid_response(const wire::SampleResponse& response) {
   const auto is_rate = [](double value) { return std::isfinite(value) && value >= 0; };
@@ -217,6 +245,9 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
                 selection, measurement.samples);
   }
   measurement.profile = combine_profiles(responses);
+  for (const wire::SampleResponse* response : responses) {
+    measurement.profile->was_saturated |= shows_saturation(*response, selection.duration);
+  }
   return measurement;
 }
 

@@ -13,6 +13,10 @@ struct VictimProfile {
   std::optional<double> peak_answered_pps;
   std::optional<double> completed_pps;
   std::optional<double> usual_completed_pps;
+  bool was_saturated = false;  // The victim has left SYNs unanswered.
+
+  // The rate of SYNs that the victim is assumed to serve.
+  std::optional<double> estimate_capacity_pps() const;
 };
 
 struct Measurement {
