@@ -225,9 +225,9 @@ class VectorLabeller {
     return (!input_.normal.packets.empty() || input_.normal.is_silent) && !plain_.uses_handshakes;
   }
 
-  bool exceeds_ceiling(const PacketPointers& packets, double factor) const {
+  bool exceeds_ceiling(const PacketPointers& packets, double factor, double dropped_pps = 0) const {
     return input_.has_rates && plain_.ceiling_pps &&
-           sum_weights(packets) > factor * client_growth_ * *plain_.ceiling_pps;
+           sum_weights(packets) + dropped_pps > factor * client_growth_ * *plain_.ceiling_pps;
   }
 
   static bool fails_handshakes(const PacketPointers& packets) {
@@ -265,7 +265,10 @@ class VectorLabeller {
     // New clients come from new prefixes, so the profile's lack of a source proves nothing. A flood
     // from the clients' prefixes has a minority of sources that no client has used yet.
     if (may_be_new_clients) return (exceeds_crowd || is_forged) && fraction >= 0.5;
-    if (!is_forged && !has_many_sources(matched) && !exceeds_ceiling(matched, 1)) return false;
+    // A plain limit keeps a flood below the ceiling. Most of what it drops is like what it passes.
+    const double dropped_pps = fraction >= 0.5 ? fraction * dropped_pps_ : 0;
+    if (!is_forged && !has_many_sources(matched) && !exceeds_ceiling(matched, 1, dropped_pps))
+      return false;
     if (is_forged && !signature.pattern.sources.empty()) return true;
     if (normal_.empty() && plain_.has_normal_packets) return true;  // The alert's ports.
     // A profile that was learned during a flood lacks the clients that remain after it.

@@ -89,6 +89,18 @@ class LabelsTest : public testing::Test {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+TEST_F(LabelsTest, SingleSourceBehindAPlainLimitHasASignature) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 400);
+  add_flood(wire::VECTOR_UDP, 700, [](PacketSpec& spec) {
+    spec.source = *parse_address("192.0.2.1");
+    spec.source_port = 19;
+  });
+  EXPECT_THAT(describe_groups(), ElementsAre("rate of udp"));
+  limited_ = {{filter_, 5000}};
+  EXPECT_EQ(get_groups().at(0).filter.source_port, 19);
+}
+
 TEST_F(LabelsTest, FixedFingerprintGivesMostPortableSignature) {
   add_clients(wire::VECTOR_TCP_SYN, 400);
   add_flood(wire::VECTOR_TCP_SYN, 8000, [](PacketSpec& spec) {
