@@ -36,10 +36,13 @@ std::vector<Prefix> list_exempt_sources(const HeaderPattern& pattern) {
   return sources;
 }
 
-// An estimate that is too small would limit below the rule's rate, so this is the largest size.
-int get_packet_size(const TrafficFilter& filter, const FlowRouteOptions& options) {
+// An estimate that is too small would limit below the rule's rate, so this is the largest size,
+// unless the rule matches only a flood.
+int get_packet_size(const Rule& rule, const FlowRouteOptions& options) {
+  const TrafficFilter& filter = rule.match.filter;
   const int header_size = get_assumed_header_size(filter);
   if (filter.upper_layer_length) return header_size + *filter.upper_layer_length;
+  if (rule.mean_length > 0) return header_size + rule.mean_length;
   const uint8_t tcp_flags = filter.pattern.tcp_flags.value_or(
       get_vector_definition(filter.vector, false).tcp_flags_value);
   const int size = (tcp_flags & (kTcpFlagSyn | kTcpFlagRst)) != 0
@@ -49,9 +52,8 @@ int get_packet_size(const TrafficFilter& filter, const FlowRouteOptions& options
   return lengths ? std::clamp(size, header_size + lengths->min, header_size + lengths->max) : size;
 }
 
-FlowRate to_flow_rate(double rate_pps, const TrafficFilter& filter,
-                      const FlowRouteOptions& options) {
-  const int units_per_packet = options.uses_packet_rate ? 1 : get_packet_size(filter, options);
+FlowRate to_flow_rate(double rate_pps, const Rule& rule, const FlowRouteOptions& options) {
+  const int units_per_packet = options.uses_packet_rate ? 1 : get_packet_size(rule, options);
   // A router may round a fraction down to 0, which discards every packet.
   return {static_cast<float>(std::max(1.0, rate_pps) * units_per_packet), options.uses_packet_rate};
 }
@@ -60,7 +62,7 @@ void add_required_routes(const Rule& rule, const FlowRouteOptions& options, Flow
   const TrafficFilter& filter = rule.match.filter;
   const auto sources = list_limited_sources(filter.pattern);
   for (const std::optional<Prefix>& source : sources) {
-    const FlowRate rate = to_flow_rate(rule.rate.pps / sources.size(), filter, options);
+    const FlowRate rate = to_flow_rate(rule.rate.pps / sources.size(), rule, options);
     FlowAction& action = routes[encode_flow_nlri(filter, source)];
     if (!action || rate.units_per_s < action->units_per_s) action = rate;
   }
@@ -80,7 +82,7 @@ void add_verified_route(const Rule& rule, size_t index, const FlowRouteOptions& 
     return;
   }
   const double rate_pps = rule.classes.value().verified_rate.pps / std::bit_floor(index + 1);
-  routes.try_emplace(encode_flow_nlri(filter, network), to_flow_rate(rate_pps, filter, options));
+  routes.try_emplace(encode_flow_nlri(filter, network), to_flow_rate(rate_pps, rule, options));
 }
 
 }  // namespace

@@ -73,6 +73,12 @@ double estimate_legitimate_loss(const LinkTraffic& traffic, const TrafficGroup& 
   return spares_clients ? 0 : dropped_fraction;
 }
 
+size_t measure_mean_length(std::span<const Sample> samples) {
+  size_t length_sum = 0;
+  for (const Sample& sample : samples) length_sum += sample.input.get_upper_layer_length();
+  return length_sum / std::max<size_t>(1, samples.size());
+}
+
 // One group on one link.
 struct Judgement {
   const TrafficGroup* group = nullptr;
@@ -100,7 +106,7 @@ class LimitPlanner {
     for (const LinkOverride& choice : input_.settings.link_overrides) order_limit(choice);
     std::erase_if(plan_.limits, [&](const auto& element) {
       return get_mode(element.first.link) == LinkOverride::MODE_LIFTED ||
-             is_replaced(element.first);
+             is_replaced(element.first) || blocks_signature(element.first);
     });
     measure_unexplained_traffic();
     return std::move(plan_);
@@ -313,6 +319,10 @@ class LimitPlanner {
         judgement.placement == wire::PLACEMENT_REENTRY) {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
     }
+    if (judgement.evidence != nullptr && matches_only_flood(*judgement.group, judgement.decision) &&
+        input_.leases.get_rule_support(key.link).is_router_wide()) {
+      desired.limit.set_mean_length(measure_mean_length(judgement.evidence->samples));
+    }
     apply_operator_rate(key.link, desired.limit);
     desired.count = input_.counts.find_count(key.link, key.rule, now_);
     desired.legitimate_loss =
@@ -448,6 +458,20 @@ class LimitPlanner {
   bool has_outdated_exemptions(const TrafficFilter& rule) const {
     return rule.destination == input_.settings.filter.destination &&
            rule.pattern.excluded_sources != input_.settings.exempt_sources;
+  }
+
+  // A plain rule from before the signature was known must not keep the capacity that it needs.
+  bool blocks_signature(const LimitKey& key) const {
+    const auto plain = judgements_.find(key);
+    if (plain == judgements_.end() ||
+        plain->second.decision.reason != wire::VERDICT_REASON_OUTSIDE_SIGNATURE)
+      return false;
+    return std::ranges::any_of(input_.leases.find_link_leases(key.link), [&](const auto& element) {
+      const auto signature = judgements_.find({key.link, element.first.rule});
+      return element.second.is_refused_for(wire::REFUSAL_CAPACITY) &&
+             signature != judgements_.end() && signature->second.decision.is_flood() &&
+             signature->second.group->plain_filter == key.rule;
+    });
   }
 
   // A host's rule stays until the rule of its aggregate is in force, or needs its capacity.

@@ -82,11 +82,13 @@ Result<Lease> create_lease(Asn requester, const std::string& incident_id,
   if (!std::isfinite(limit.rate_pps()) || limit.rate_pps() <= 0) {
     return make_input_error("rate_pps must be positive and finite, but is {}", limit.rate_pps());
   }
-  Lease lease{.requester = requester,
-              .incident_id = incident_id,
-              .match = {LinkId{limit.link()}, limit.direction()},
-              .rate = std::clamp(PacketRate{limit.rate_pps()}, kMinRuleRate, kMaxRuleRate),
-              .placement = limit.placement()};
+  Lease lease{
+      .requester = requester,
+      .incident_id = incident_id,
+      .match = {LinkId{limit.link()}, limit.direction()},
+      .rate = std::clamp(PacketRate{limit.rate_pps()}, kMinRuleRate, kMaxRuleRate),
+      .placement = limit.placement(),
+      .mean_length = static_cast<uint16_t>(std::min<uint32_t>(limit.mean_length(), UINT16_MAX))};
   BIFROST_ASSIGN(lease.match.filter, from_wire(limit.filter()));
   BIFROST_ASSIGN(lease.classes, read_classes(limit.classes(), lease.match.filter.vector));
   lease.id = compute_lease_id(lease);
@@ -112,6 +114,7 @@ wire::LeaseStatus to_wire(const Lease& lease, wire::LeaseState state, std::strin
   *limit.mutable_filter() = to_wire(lease.match.filter);
   limit.set_rate_pps(lease.rate.pps);
   limit.set_placement(lease.placement);
+  limit.set_mean_length(lease.mean_length);
   if (lease.classes) {
     limit.mutable_classes()->set_verified_pps(lease.classes->verified_rate.pps);
     limit.mutable_classes()->set_retransmitted_pps(lease.classes->retransmitted_rate.pps);

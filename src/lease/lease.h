@@ -28,6 +28,7 @@ struct Lease {
   // Without the verified sources, which only an enforcer's table holds. The rates have the
   // precision of a float, so that they fit an annotation.
   std::optional<ClientClasses> classes;
+  uint16_t mean_length = 0;  // See wire::Limit.
 };
 
 // A limit with classes is in a field of its own, which older nodes refuse instead of misreading.

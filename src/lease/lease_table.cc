@@ -61,6 +61,7 @@ std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant
     if (nonce_time < existing->second.last_nonce_time) return std::nullopt;
     entry.first_nonce_time = existing->second.first_nonce_time;
     if (!grant.has_evidence) entry.lease.evidence = existing->second.lease.evidence;
+    if (lease.mean_length == 0) entry.lease.mean_length = existing->second.lease.mean_length;
     entry.verified_sources = existing->second.verified_sources;
   } else if (auto refusal = check_new_lease(grant)) {
     const auto decided = get_final_status(lease, decisions_.get_verdict(lease, now));
@@ -323,6 +324,7 @@ std::optional<Rule> LeaseTable::build_rule(const RuleMatch& rule_match) const {
   std::vector<const std::vector<Prefix>*> source_lists;
   for (const auto& [link, entry] : strictest_entries) {
     rule.rate = std::min(rule.rate + entry->lease.rate, kMaxRuleRate);
+    rule.mean_length = std::max(rule.mean_length, entry->lease.mean_length);
     rule.expiry = std::min(rule.expiry, entry->expiry + kRateHandoverTime);
     const ClientClasses added = entry->lease.classes.value_or(ClientClasses{});
     classes.retransmitted_rate =
@@ -331,6 +333,9 @@ std::optional<Rule> LeaseTable::build_rule(const RuleMatch& rule_match) const {
     if (added.verified_rate.pps > 0 && entry->verified_sources) {
       source_lists.push_back(entry->verified_sources.get());
     }
+  }
+  for (const auto& [link, entry] : strictest_entries) {
+    if (entry->lease.mean_length == 0) rule.mean_length = 0;
   }
   classes.verified_sources = merge_source_lists(source_lists);
   if (classes != ClientClasses{}) rule.classes = std::move(classes);

@@ -168,6 +168,11 @@ RuleLayers get_rule_layers(const TrafficGroup& group, RuleFeatures features) {
           .has_retransmitted_class = (features & kFeatureRetransmittedClass) != 0};
 }
 
+bool matches_only_flood(const TrafficGroup& group, const LimitDecision& decision) {
+  return decision.reason == wire::VERDICT_REASON_SIGNATURE_MATCHED &&
+         decision.filter == group.filter && group.normal_pps == 0;
+}
+
 wire::Limit build_wire_limit(const LinkId& link, Direction direction, const LimitDecision& decision,
                              wire::Placement placement) {
   wire::Limit limit;
@@ -240,8 +245,15 @@ Result<std::vector<RequestedLimit>> decide_requested_limits(const wire::Query& q
     if (!decision.is_flood() || matched.samples.size() < required_count) continue;
     RequestedLimit& limit = limits.emplace_back(
         RequestedLimit{.bucket_age = matched.bucket_age, .match_count = traffic.sample_count});
-    set_ordered_limit(
-        limit.order, build_wire_limit(link, wire::DIRECTION_IN, decision, wire::PLACEMENT_INGRESS));
+    wire::Limit message =
+        build_wire_limit(link, wire::DIRECTION_IN, decision, wire::PLACEMENT_INGRESS);
+    if (matches_only_flood(group, decision)) {
+      size_t length_sum = 0;
+      for (const uint32_t sample : matched.samples)
+        length_sum += view.get_input(sample).get_upper_layer_length();
+      message.set_mean_length(length_sum / matched.samples.size());
+    }
+    set_ordered_limit(limit.order, std::move(message));
     limit.order.set_lifetime_ms(to_milliseconds(kDefaultLeaseLifetime));
     *limit.order.mutable_evidence() = select_evidence(
         query.samples(), view, select_evenly(matched.samples, kEvidenceFactor * required_count));

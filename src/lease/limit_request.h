@@ -11,6 +11,9 @@ namespace bifrost {
 
 RuleLayers get_rule_layers(const TrafficGroup& group, RuleFeatures features);
 
+// True if the limit may state its packets' mean length.
+bool matches_only_flood(const TrafficGroup& group, const LimitDecision& decision);
+
 wire::Limit build_wire_limit(const LinkId& link, Direction direction, const LimitDecision& decision,
                              wire::Placement placement);
 

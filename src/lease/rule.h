@@ -88,6 +88,7 @@ struct Rule {
   std::vector<std::string> annotations;
   std::optional<uint64_t> dropped_packet_count;  // Only in a data plane's listing.
   std::optional<ClientClasses> classes;
+  uint16_t mean_length = 0;  // Of the matching packets' upper layers. 0 if unknown.
 };
 
 }  // namespace bifrost

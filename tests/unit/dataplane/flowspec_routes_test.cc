@@ -70,6 +70,14 @@ TEST(FlowRoutesTest, VerifiedNetworksShareTheRemainingBudget) {
   }
 }
 
+TEST(FlowRoutesTest, ByteRateFollowsTheFloodsMeanLength) {
+  Rule rule = make_rule("198.18.0.1", {});
+  rule.match.filter.vector = wire::VECTOR_UDP;
+  EXPECT_EQ(build_flow_routes({{rule.match, rule}}, {}).begin()->second, FlowRate{225 * 1500});
+  rule.mean_length = 80;
+  EXPECT_EQ(build_flow_routes({{rule.match, rule}}, {}).begin()->second, FlowRate{225 * 100});
+}
+
 TEST(FlowRoutesTest, SharedRouteHasTheLowestRate) {
   Rule split = make_rule("198.18.0.1", {});
   Rule single = split;

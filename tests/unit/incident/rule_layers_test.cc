@@ -169,6 +169,48 @@ TEST_F(IncidentTest, ClassesRemoveCopyAsSmallAsItsClientsUntilItEnds) {
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
+using PlainRuleTest = IncidentTest;
+
+TEST_F(PlainRuleTest, PassesGrowingFloodUntilVictimLeavesSynsUnanswered) {
+  data_plane_traits_['c'] = {};
+  traffic_.are_answers_visible = true;
+  traffic_.victim_answer_pps = 3000;
+  const Flow& clients = add_clients(kFromC, 100);
+  Flow& flood = add_flow(kFromC, 0);
+  start_alliance();
+  flood.pps = 500;
+  open_incident();
+  run_for(10s);
+  flood.pps = 2500;
+  EXPECT_GT(measure_success_fraction(clients, 10s), 0.98);
+  EXPECT_GT(get_rule("c-edge").rate.pps, flood.pps);
+  flood.pps = 6000;
+  run_for(10s);
+  for (int step = 0; step < 8; ++step) {
+    EXPECT_NEAR(get_rule("c-edge").rate.pps, 3000, 400) << "step " << step;
+    run_for(10s);
+  }
+}
+
+TEST_F(PlainRuleTest, HasNoMeanLengthUnlikeASignature) {
+  data_plane_traits_['c'] = {.is_router_wide = true};
+  add_flow(kFromC, 100).spec.vector = wire::VECTOR_UDP;
+  Flow& flood = add_flow(kFromC, 0);
+  flood.spec.vector = wire::VECTOR_ICMP;
+  flood.spec.headers.payload_size = 900;
+  start_alliance();
+  run_for(5s);
+  flood.pps = 3000;
+  open_incident({.filter = {make_alert().filter.destination}});
+  run_for(25s);
+  EXPECT_EQ(get_rule("").mean_length, 908);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.headers = {};
+  run_for(80s);
+  EXPECT_EQ(get_rule("").match.filter.vector, wire::VECTOR_UDP);
+  EXPECT_EQ(get_rule("").mean_length, 0);
+}
+
 class RouterWideLengthRuleTest : public IncidentTest {
  protected:
   // The flood differs from the legitimate packets only in its length.
