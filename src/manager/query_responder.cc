@@ -67,13 +67,15 @@ wire::LookupResponse make_unknown_response(const wire::SampleBatch& batch, Error
   return response;
 }
 
-void add_link_result(const Link& link, wire::LookupResponse response, wire::QueryAnswer& answer) {
+void add_link_result(const IncomingRequest& request, const Link& link,
+                     wire::LookupResponse response, wire::QueryAnswer& answer) {
   if (response.results().empty()) return;
   wire::LinkResult& result = *answer.add_links();
   result.set_link(link.id.value);
   result.set_kind(link.kind);
   result.set_peer_asn(link.peer_asn.value);
   *result.mutable_results() = std::move(*response.mutable_results());
+  if (request.on_link_result) request.on_link_result(result);
 }
 
 // A partial list of the links to a peer would hide the others, so it is omitted.
@@ -239,11 +241,11 @@ void QueryResponder::finish_link(PendingQuery& query, const Link* link,
   if (std::erase(query.pending_links, link) == 0) return;
   query.progress_time = loop_.now();
   if (response) {
-    add_link_result(*link, std::move(*response), query.answer);
+    add_link_result(query.request, *link, std::move(*response), query.answer);
   } else if (query.get_message().is_survey()) {
     query.answer.set_is_scope_absent(false);
   } else {
-    add_link_result(*link,
+    add_link_result(query.request, *link,
                     make_unknown_response(query.get_message().samples(), response.error().code),
                     query.answer);
   }

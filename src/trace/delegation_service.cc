@@ -61,12 +61,24 @@ DelegationService::DelegationService(EventLoop& loop, Transport& transport, Rost
 
 DelegationService::~DelegationService() = default;
 
+void DelegationService::set_handler(wire::Request::BodyCase type, RequestHandler handler) {
+  responder_.set_handler(type, [this, handler = std::move(handler)](const IncomingRequest& request,
+                                                                    ReplyFunction reply) {
+    if (!request.request->query().forwards_on_match()) return handler(request, std::move(reply));
+    handler(request, [this, reply = std::move(reply)](wire::Answer answer) {
+      answer.set_recent_forwarded_count(forwarder_.count_recent_requests());
+      reply(std::move(answer));
+    });
+  });
+}
+
 template <typename Request>
 void DelegationService::start_request(RequestTable<Request>& table, uint64_t id) {
   Request& request = *table.at(id);
   request.start();
   if (!request.is_pending(context_.get_local_asn())) return;
-  responder_.answer_request(request.get_request(), [&table, id](MemberOutcome outcome) {
+  responder_.answer_request(request.get_request(), [this, &table, id, hash = request.get_request().hash](MemberOutcome outcome) {
+    forwarder_.finish_lookups(hash);
     const auto entry = table.find(id);
     if (entry != table.end()) entry->second->add_local_outcome(std::move(outcome));
   });
@@ -84,6 +96,13 @@ void DelegationService::send_request(wire::Request request, RequestOptions optio
                             loop.now() + std::min(options.timeout, kMaxRequestTimeout));
 
   const uint64_t id = next_request_id_++;
+  if (verified.request->query().forwards_on_match()) {
+    const auto on_outcome = [this, id](MemberOutcome outcome) {
+      const auto entry = origin_requests_.find(id);
+      if (entry != origin_requests_.end()) entry->second->add_forwarded_outcome(std::move(outcome));
+    };
+    forwarder_.add_request(verified, message, {.on_outcome = on_outcome});
+  }
   origin_requests_[id] = std::make_unique<OriginRequest>(
       context_, signer_, std::move(verified), std::move(message), options, std::move(on_answer),
       [this, id, on_done = std::move(on_done)](std::vector<MemberFailure> failures) {
@@ -129,27 +148,37 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
     return;
   }
 
-  RelayUsage& usage = relay_usages_[request->priority];
-  size_t& origin_byte_count = usage.origin_byte_counts[request->origin];
-  const size_t byte_count = estimate_relayed_bytes(delegation);
-  if (usage.byte_count + origin_byte_count + byte_count > limits_.max_relayed_bytes) {
+  const auto charge = charge_relay_memory(*request, estimate_relayed_bytes(delegation));
+  if (!charge) {
     reject_delegation(sender, delegation,
                       {.reason = wire::FAILURE_REASON_BUSY,
                        .retry_after = kBusyRetryDelay,
                        .detail = fmt::format("relay memory for {} is full", request->origin)});
     return;
   }
+  if (request->request->query().forwards_on_match()) {
+    forwarder_.add_request(*request, delegation.request(),
+                           {.sender = sender, .memory_charge = charge});
+  }
+  const uint64_t id = next_request_id_++;
+  relayed_requests_[id] =
+      std::make_unique<RelayedRequest>(context_, sender, delegation, std::move(*request),
+                                       [this, id, charge] { relayed_requests_.erase(id); });
+  start_request(relayed_requests_, id);
+}
+
+// Returns null if the memory is full. Otherwise the charge lasts as long as the result.
+std::shared_ptr<void> DelegationService::charge_relay_memory(const VerifiedRequest& request,
+                                                             size_t byte_count) {
+  RelayUsage& usage = relay_usages_[request.priority];
+  size_t& origin_byte_count = usage.origin_byte_counts[request.origin];
+  if (usage.byte_count + origin_byte_count + byte_count > limits_.max_relayed_bytes) return nullptr;
   usage.byte_count += byte_count;
   origin_byte_count += byte_count;
-  const uint64_t id = next_request_id_++;
-  const auto on_done = [this, id, byte_count, &usage, &origin_byte_count] {
-    usage.byte_count -= byte_count;
-    origin_byte_count -= byte_count;
-    relayed_requests_.erase(id);
-  };
-  relayed_requests_[id] =
-      std::make_unique<RelayedRequest>(context_, sender, delegation, std::move(*request), on_done);
-  start_request(relayed_requests_, id);
+  return {&usage, [byte_count, &origin_byte_count](RelayUsage* charged) {
+            charged->byte_count -= byte_count;
+            origin_byte_count -= byte_count;
+          }};
 }
 
 void DelegationService::reject_delegation(const NodeId& sender, const wire::Delegation& delegation,
@@ -164,6 +193,9 @@ void DelegationService::reject_delegation(const NodeId& sender, const wire::Dele
 
 void DelegationService::handle_reply(const NodeId& sender, wire::DelegationReply& reply) {
   context_.neighbors.record_reply(sender);
+  if (reply.has_forwarded()) {
+    return forwarder_.handle_outcomes(sender.asn, *reply.mutable_forwarded());
+  }
   const auto status = context_.transport.get_peer_status(sender);
   if (status && reply.has_queue_report()) {
     context_.queue_delays.record_report(sender.asn, *status, reply.queue_report());

@@ -7,6 +7,7 @@
 
 #include "trace/delegation_task.h"
 #include "trace/local_responder.h"
+#include "trace/match_forwarder.h"
 #include "trace/request_handler.h"
 #include "trace/requester.h"
 
@@ -33,9 +34,7 @@ class DelegationService final : public Requester {
                     const Signer& signer, DelegationLimits limits = {});
   ~DelegationService() override;
 
-  void set_handler(wire::Request::BodyCase type, RequestHandler handler) {
-    responder_.set_handler(type, std::move(handler));
-  }
+  void set_handler(wire::Request::BodyCase type, RequestHandler handler);
 
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
@@ -54,6 +53,7 @@ class DelegationService final : public Requester {
   void handle_delegation(const NodeId& sender, wire::Delegation& delegation);
   Result<VerifiedRequest> verify_delegation(const wire::Delegation& delegation,
                                             const PeerStatus& sender_status) const;
+  std::shared_ptr<void> charge_relay_memory(const VerifiedRequest& request, size_t byte_count);
   void reject_delegation(const NodeId& sender, const wire::Delegation& delegation,
                          const MemberFailure& cause);
   void handle_reply(const NodeId& sender, wire::DelegationReply& reply);
@@ -62,11 +62,12 @@ class DelegationService final : public Requester {
   const Signer& signer_;
   DelegationLimits limits_;
   DelegationContext context_;
+  std::array<RelayUsage, wire::Priority_ARRAYSIZE> relay_usages_;
+  MatchForwarder forwarder_{context_};
   LocalResponder responder_;
   uint64_t next_request_id_ = 0;
   RequestTable<OriginRequest> origin_requests_;
   RequestTable<RelayedRequest> relayed_requests_;
-  std::array<RelayUsage, wire::Priority_ARRAYSIZE> relay_usages_;
 };
 
 }  // namespace bifrost

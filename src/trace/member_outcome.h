@@ -9,6 +9,7 @@
 namespace bifrost {
 
 inline constexpr Duration kBusyRetryDelay = 500ms;
+inline constexpr size_t kMaxReplyBytes = 1 << 20;
 
 // The member's answer, which may be unverified, or why there is none.
 using MemberOutcome = tl::expected<wire::Signed, MemberFailure>;
@@ -30,6 +31,16 @@ inline MemberFailure from_wire(const wire::Failure& message) {
   return {.asn = {message.asn()},
           .reason = is_known ? message.reason() : wire::FAILURE_REASON_UNREACHABLE,
           .retry_after = clamp_retry_delay(message.retry_after_ms())};
+}
+
+// `Message` is wire::DelegationReply or wire::ForwardedOutcomes.
+template <typename Message>
+void append_outcome(MemberOutcome outcome, Message& message) {
+  if (outcome) {
+    *message.add_answers() = std::move(*outcome);
+  } else {
+    *message.add_failures() = to_wire(outcome.error());
+  }
 }
 
 }  // namespace bifrost

@@ -2,6 +2,7 @@
 
 #include "common/fault_counter.h"
 #include "common/text.h"
+#include "trace/match_forwarder.h"
 
 namespace bifrost {
 namespace {
@@ -27,14 +28,16 @@ OriginRequest::OriginRequest(DelegationContext& context, const Signer& signer,
       graph_(context.graph),
       request_(std::move(request)),
       send_time_(context.loop.now()),
-      is_broadcast_(options.targets.empty()),
+      is_broadcast_(options.targets.empty() && !request_.request->query().forwards_on_match()),
       on_answer_(std::move(on_answer)),
       on_done_(std::move(on_done)),
+      on_no_route_(options.on_no_route),
       pending_(options.targets.begin(), options.targets.end()),
       router_(context, request_, std::move(message),
               {.on_answer = [this](wire::Signed& answer) { return add_answer(answer); },
                .on_failure = [this](MemberFailure failure) { add_failure(std::move(failure)); },
                .on_no_route = options.on_no_route}) {
+  if (request_.request->query().forwards_on_match()) pending_ = {request_.origin};
   if (!is_broadcast_) return;
   for (const Member& member : graph_->get_roster().get_members()) {
     pending_.insert(pending_.end(), member.asn);
@@ -65,6 +68,27 @@ void OriginRequest::add_local_outcome(MemberOutcome outcome) {
     add_failure(std::move(outcome.error()));
   } else if (const Result<> result = add_answer(*outcome); !result) {
     add_failure({request_.origin, wire::FAILURE_REASON_INVALID_ANSWER, {}, result.error().message});
+  }
+}
+
+// The failed member stays pending, because its answer may still arrive on this path or another.
+void OriginRequest::add_forwarded_outcome(MemberOutcome outcome) {
+  const Asn asn = outcome ? Asn{outcome->signer_asn()} : outcome.error().asn;
+  if (answered_.contains(asn) || failures_.contains(asn)) return;
+  if ((!outcome || !add_answer(*outcome)) && on_no_route_) on_no_route_(asn);
+}
+
+void OriginRequest::add_forwarded_targets(Asn responder, const wire::QueryAnswer& answer) {
+  const wire::Query& query = request_.request->query();
+  if (!query.forwards_on_match()) return;
+  answered_.insert(responder);
+  for (const wire::LinkResult& link : answer.links()) {
+    const Asn peer{link.peer_asn()};
+    if (!answered_.contains(peer) && !failures_.contains(peer) &&
+        graph_->has_hop({responder, peer}) &&
+        leads_to_source(link, query.samples().ages_ms_size())) {
+      pending_.insert(peer);
+    }
   }
 }
 
@@ -132,6 +156,7 @@ Result<> OriginRequest::add_answer(const wire::Signed& message) {
     add_failure(std::move(*failure));
     return {};
   }
+  add_forwarded_targets(responder, answer->query());
   remove_pending(responder);
   if (on_answer_) on_answer_(responder, *answer);
   return {};

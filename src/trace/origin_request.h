@@ -21,6 +21,8 @@ class OriginRequest {
   // Delegates every target except the local member, whose outcome the owner supplies.
   void start();
   void add_local_outcome(MemberOutcome outcome);
+  // A MatchForwarder::OutcomeHandler.
+  void add_forwarded_outcome(MemberOutcome outcome);
 
  private:
   Result<wire::Answer> verify_answer(const wire::Signed& message) const;
@@ -29,6 +31,7 @@ class OriginRequest {
   Result<> add_answer(const wire::Signed& message);
   void record_failed_hops(Asn responder, const wire::Answer& answer);
   void add_unknown_members(Asn responder, const wire::Answer& answer);
+  void add_forwarded_targets(Asn responder, const wire::QueryAnswer& answer);
   void add_failure(MemberFailure failure);
   void remove_pending(Asn asn);
   void finish_request();
@@ -41,7 +44,9 @@ class OriginRequest {
   bool is_broadcast_;
   Requester::AnswerHandler on_answer_;
   Requester::CompletionHandler on_done_;
+  std::function<void(Asn asn)> on_no_route_;
   std::set<Asn> pending_;
+  std::set<Asn> answered_;  // Only with `forwards_on_match`.
   std::map<Asn, MemberFailure> failures_;
   RequestRouter router_;
   Timer finish_timer_;

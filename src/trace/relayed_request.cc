@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kReplyAlignment = 4ms;
 // A survey has the most answers, and its origin collects the candidates for at least this long.
 constexpr Duration kSurveyReplyAlignment = 20ms;
-constexpr size_t kMaxReplyBytes = 1 << 20;
 
 // A manager of version 0.1.0 sends no routes, and expects the relay to compute them.
 RouteTree get_routes(DelegationContext& context, const wire::Delegation& delegation) {
@@ -68,16 +67,11 @@ void RelayedRequest::start() {
 }
 
 void RelayedRequest::add_outcome(MemberOutcome outcome) {
-  if (outcome) {
-    const size_t byte_count = outcome->ByteSizeLong();
-    if (reply_byte_count_ > 0 && reply_byte_count_ + byte_count > kMaxReplyBytes) send_reply();
-    reply_byte_count_ += byte_count;
-    pending_.erase({outcome->signer_asn()});
-    *reply_.mutable_delegation_reply()->add_answers() = std::move(*outcome);
-  } else {
-    pending_.erase(outcome.error().asn);
-    *reply_.mutable_delegation_reply()->add_failures() = to_wire(outcome.error());
-  }
+  const size_t byte_count = outcome ? outcome->ByteSizeLong() : 0;
+  if (reply_byte_count_ > 0 && reply_byte_count_ + byte_count > kMaxReplyBytes) send_reply();
+  reply_byte_count_ += byte_count;
+  pending_.erase(outcome ? Asn{outcome->signer_asn()} : outcome.error().asn);
+  append_outcome(std::move(outcome), *reply_.mutable_delegation_reply());
   // A trace has no result before its last answer, but its origin can verify the others meanwhile.
   if (pending_.empty()) {
     schedule_reply(context_.loop.now());

@@ -17,6 +17,8 @@ struct IncomingRequest {
   std::shared_ptr<const wire::Request> request;
   TimeEstimate reference;  // On the local clock.
   TimePoint deadline;      // A later answer does not reach the origin.
+  // Optional. A query's handler passes it each link of the answer as soon as that is known.
+  std::function<void(const wire::LinkResult& link)> on_link_result;
 };
 
 // Takes an answer with only its body set. Call it once, during the handler or later.

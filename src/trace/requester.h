@@ -47,6 +47,9 @@ class Requester {
   // The caller sets the request's priority, incident_id and body. `on_answer` runs at most once
   // per member, as answers arrive; then `on_done` runs exactly once. Neither runs during this
   // call, either may be null, and both may send further requests.
+  //
+  // A query with `forwards_on_match` has no `options.targets`. Its targets are the local member and
+  // those to which an answer's links lead, and `on_no_route` reports each one that failed.
   virtual void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                             CompletionHandler on_done) = 0;
 };

@@ -17,6 +17,14 @@ constexpr size_t kMinSampleCount = 256;
 constexpr size_t kMinSamplesPerSlot = 4;
 constexpr Duration kMinBatchDelay = 20ms;
 constexpr Duration kMaxBatchDelay = 200ms;
+// Nearly all members answer a survey within this time, so its candidates share one request.
+constexpr Duration kDeferredBatchDelay = 700ms;
+// Exceeds the round trip between two neighbors plus a lookup.
+constexpr Duration kForwardingIdleTimeout = 400ms;
+// A survey costs every member two signature operations, and would delay the limits of the other
+// incidents in a burst. So it waits this long per member and per such incident.
+constexpr Duration kSurveyDelayPerMember = 300us;
+constexpr Duration kMaxSurveyDelay = 1800ms;
 
 bool places_limits(const wire::Request& request) {
   return request.priority() == wire::PRIORITY_FIRST_ROUND && request.query().has_limit_request();
@@ -45,7 +53,7 @@ std::vector<Sample> select_representatives(const wire::Query& query, const Sampl
 class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
  public:
   SurveyedQuery(EventLoop& loop, Requester& requester, wire::Request request,
-                RequestOptions options, Requester::AnswerHandler on_answer,
+                wire::Query survey, RequestOptions options, Requester::AnswerHandler on_answer,
                 Requester::CompletionHandler on_done)
       : loop_(loop),
         requester_(requester),
@@ -53,66 +61,134 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
         options_(std::move(options)),
         start_time_(loop.now()),
         on_answer_(std::move(on_answer)),
-        on_done_(std::move(on_done)) {}
+        on_done_(std::move(on_done)),
+        unsent_survey_(std::move(survey)) {}
 
-  void send_survey(wire::Query survey) {
-    static auto& surveys = get_counter("surveys_total", "Queries that began with a survey.");
-    surveys.Increment();
+  void start_forwarding(size_t member_count) {
     wire::Request request = request_;
-    *request.mutable_query() = std::move(survey);
-    send_request(std::move(request), options_,
+    request.mutable_query()->set_forwards_on_match(true);
+    const auto self = shared_from_this();
+    requester_.send_request(
+        std::move(request),
+        {{}, options_.reference, options_.timeout, [self](Asn) { self->end_forwarding(); }},
+        std::bind_front(&SurveyedQuery::handle_forwarded_answer, self, member_count),
+        [self](const std::vector<MemberFailure>& failures) {
+          self->has_reached_entries_ = failures.empty() && !self->has_unprobed_peer_;
+          self->end_forwarding();
+        });
+    schedule_survey();
+  }
+
+  void send_survey() {
+    static auto& surveys = get_counter("surveys_total", "Queries that included a survey.");
+    surveys.Increment();
+    wire::Request request;
+    request.set_incident_id(request_.incident_id());
+    *request.mutable_query() = *std::exchange(unsent_survey_, std::nullopt);
+    send_request(std::move(request), options_.targets,
                  std::bind_front(&SurveyedQuery::handle_survey_answer, shared_from_this()));
   }
 
  private:
-  void send_request(wire::Request request, RequestOptions options,
+  wire::Priority get_priority() const {
+    return has_reached_entries_ ? wire::PRIORITY_LATER_ROUND : request_.priority();
+  }
+
+  void handle_forwarded_answer(size_t member_count, Asn responder, wire::Answer& answer) {
+    const int64_t other_count = std::clamp<int64_t>(answer.recent_forwarded_count(), 1, 1000) - 1;
+    survey_delay_ = std::clamp(kSurveyDelayPerMember * other_count * int64_t(member_count),
+                               survey_delay_, kMaxSurveyDelay);
+    progress_time_ = loop_.now();
+    has_unprobed_peer_ |= !answer.query().unprobed_peer_asns().empty();
+    has_unprobed_peer_ ? end_forwarding() : schedule_survey();
+    deliver_answer(responder, answer);
+  }
+
+  // Forwarding has reached all the members that it can, or is known to miss one.
+  void end_forwarding() {
+    forwarding_end_ = std::min(forwarding_end_, loop_.now());
+    schedule_survey();
+  }
+
+  TimePoint get_survey_time() const {
+    const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
+    const TimePoint end =
+        std::min(forwarding_end_, progress_time_ + kForwardingIdleTimeout + allowance);
+    return std::min(end + survey_delay_, start_time_ + options_.timeout / 3);
+  }
+
+  // The timer owns this object until it fires.
+  void schedule_survey() {
+    if (!unsent_survey_) return;
+    survey_timer_ = loop_.schedule(
+        std::max<Duration>(get_survey_time() - loop_.now(), 0s), [self = shared_from_this()] {
+          self->loop_.now() < self->get_survey_time() ? self->schedule_survey()
+                                                      : self->send_survey();
+        });
+  }
+
+  void send_request(wire::Request request, std::vector<Asn> targets,
                     Requester::AnswerHandler on_answer) {
     const bool is_survey = request.query().is_survey();
+    request.set_priority(get_priority());
+    const Duration timeout = std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
     ++pending_request_count_;
     requester_.send_request(
-        std::move(request), std::move(options), std::move(on_answer),
+        std::move(request), {std::move(targets), options_.reference, timeout, options_.on_no_route},
+        std::move(on_answer),
         std::bind_front(&SurveyedQuery::handle_completion, shared_from_this(), is_survey));
   }
 
+  void deliver_answer(Asn responder, wire::Answer& answer) {
+    if (!is_complete_ && answered_.insert(responder).second && on_answer_) {
+      on_answer_(responder, answer);
+    }
+  }
+
   // Members that answer close together share one request, and so one copy on their common path.
-  // A slow member delays the others by at most the batch delay, which overload extends by up to 1
-  // s.
+  // A slow member delays the others by at most this time, which overload extends by up to 1 s.
+  Duration get_batch_delay() const {
+    const bool has_watch = request_.query().has_watch();
+    const Duration allowance =
+        has_watch ? compute_overload_allowance(loop_.get_scheduling_delay()) : 0s;
+    if (has_watch && get_priority() == wire::PRIORITY_LATER_ROUND) {
+      return kDeferredBatchDelay + allowance / 4;
+    }
+    // The candidates place limits when the samples arrive, so only overload justifies a long delay.
+    if (places_limits(request_) && allowance == 0s) return kMinBatchDelay;
+    return std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay,
+                      kMaxBatchDelay + allowance / 4);
+  }
+
   void handle_survey_answer(Asn responder, wire::Answer& answer) {
     if (answer.query().is_scope_absent() && answer.query().links().empty()) {
-      if (on_answer_) on_answer_(responder, answer);
-      return;
+      return deliver_answer(responder, answer);
     }
+    if (answered_.contains(responder)) return;
     candidates_.push_back(responder);
     if (candidates_.size() > 1) return;
-    const Duration allowance = request_.query().has_watch()
-                                   ? compute_overload_allowance(loop_.get_scheduling_delay())
-                                   : 0s;
-    // The candidates place limits when the samples arrive, so only overload justifies a long delay.
-    const bool is_urgent = places_limits(request_) && allowance == 0s;
-    const Duration delay = std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay,
-                                      is_urgent ? kMinBatchDelay : kMaxBatchDelay + allowance / 4);
-    batch_timer_ = loop_.schedule(delay, [this] { send_samples(); });
+    batch_timer_ = loop_.schedule(get_batch_delay(), [this] { send_samples(); });
   }
 
   void send_samples() {
     batch_timer_.cancel();
+    std::erase_if(candidates_, [&](Asn asn) { return answered_.contains(asn); });
     if (candidates_.empty()) return;
     static auto& members =
         get_counter("survey_candidates_total", "Members that received samples after a survey.");
     members.Increment(candidates_.size());
-    const Duration timeout = std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
-    send_request(
-        request_,
-        {std::exchange(candidates_, {}), options_.reference, timeout, options_.on_no_route},
-        on_answer_);
+    send_request(request_, std::exchange(candidates_, {}),
+                 std::bind_front(&SurveyedQuery::deliver_answer, shared_from_this()));
   }
 
   void handle_completion(bool is_survey, std::vector<MemberFailure> failures) {
     std::ranges::move(failures, std::back_inserter(failures_));
     if (is_survey) send_samples();
-    if (--pending_request_count_ > 0 || !on_done_) return;
+    if (--pending_request_count_ > 0) return;
+    is_complete_ = true;
+    std::erase_if(failures_, [&](const auto& failure) { return answered_.contains(failure.asn); });
     std::ranges::sort(failures_, {}, &MemberFailure::asn);
-    on_done_(std::move(failures_));
+    if (on_done_) on_done_(std::move(failures_));
   }
 
   EventLoop& loop_;
@@ -122,10 +198,21 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   const TimePoint start_time_;
   const Requester::AnswerHandler on_answer_;
   const Requester::CompletionHandler on_done_;
+  std::optional<wire::Query> unsent_survey_;
+  std::set<Asn> answered_;
   std::vector<Asn> candidates_;  // Have answered the survey and await the samples.
   std::vector<MemberFailure> failures_;
-  int pending_request_count_ = 0;
+  int pending_request_count_ = 0;  // Excludes the forwarded query, which no outcome depends on.
+  bool is_complete_ = false;
   Timer batch_timer_;
+
+  // These describe the forwarded query.
+  TimePoint progress_time_ = start_time_;
+  TimePoint forwarding_end_ = TimePoint::max();
+  bool has_unprobed_peer_ = false;
+  bool has_reached_entries_ = false;
+  Duration survey_delay_{};
+  Timer survey_timer_;
 };
 
 }  // namespace
@@ -165,15 +252,11 @@ void SurveyingRequester::send_request(wire::Request request, RequestOptions opti
                             std::move(on_done));
     return;
   }
-  if (has_fast_path_ && places_limits(request)) {
-    wire::Request copy = request;
-    copy.mutable_query()->set_recursion(wire::RECURSION_FOLLOW_MATCHES);
-    requester_.send_request(std::move(copy), {options.targets, options.reference, options.timeout},
-                            nullptr, nullptr);
-  }
-  std::make_shared<SurveyedQuery>(loop_, requester_, std::move(request), std::move(options),
-                                  std::move(on_answer), std::move(on_done))
-      ->send_survey(std::move(*survey));
+  const bool is_forwarded = places_limits(request) && options.targets.empty();
+  const auto query = std::make_shared<SurveyedQuery>(loop_, requester_, std::move(request),
+                                                     std::move(*survey), std::move(options),
+                                                     std::move(on_answer), std::move(on_done));
+  is_forwarded ? query->start_forwarding(target_count) : query->send_survey();
 }
 
 }  // namespace bifrost

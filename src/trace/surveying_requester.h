@@ -3,6 +3,9 @@
 // the query's scope but almost none of its samples, goes to every member. A member whose summaries
 // prove that the scope is absent has thereby answered; only the others receive the samples.
 // See journal/survey.md.
+//
+// A query that places limits first follows its matches (match_forwarder.h), and the survey then
+// covers the members that it has not reached.
 #pragma once
 
 #include <optional>
@@ -21,13 +24,8 @@ std::optional<wire::Query> make_survey(const wire::Query& query);
 
 class SurveyingRequester final : public Requester {
  public:
-  // With `has_fast_path`, a first round's samples also go hop by hop toward the neighbors whose
-  // links matched, ahead of the survey. That places limits 30% sooner among 1,000 members. It is
-  // off because it adds 60% to the bytes between managers, and a burst of incidents is limited by
-  // load. Turn it on where round trips are long and incidents rare. See journal/survey.md.
-  SurveyingRequester(EventLoop& loop, Requester& requester, const RosterHolder& roster,
-                     bool has_fast_path = false)
-      : loop_(loop), requester_(requester), roster_(roster), has_fast_path_(has_fast_path) {}
+  SurveyingRequester(EventLoop& loop, Requester& requester, const RosterHolder& roster)
+      : loop_(loop), requester_(requester), roster_(roster) {}
 
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
@@ -36,7 +34,6 @@ class SurveyingRequester final : public Requester {
   EventLoop& loop_;
   Requester& requester_;
   const RosterHolder& roster_;
-  bool has_fast_path_;
 };
 
 }  // namespace bifrost

@@ -60,26 +60,6 @@ TEST(SurveyTest, ScopeSpansTheRetentionWindowOnlyAtAMemberWithLeases) {
   EXPECT_EQ(get_query_scope(query, {}, false)->traffic_start, TimePoint(-kEvidenceWindow));
 }
 
-TEST(SurveyTest, FastPathLeavesTheResultToTheSurvey) {
-  struct RecordingRequester : Requester {
-    void send_request(wire::Request request, RequestOptions, AnswerHandler on_answer,
-                      CompletionHandler) override {
-      recursions.emplace_back(request.query().recursion(), on_answer != nullptr);
-    }
-    std::vector<std::pair<wire::Recursion, bool>> recursions;
-  } recorder;
-  SimulatedLoop loop;
-  const RosterHolder roster(make_test_roster({}));
-  wire::Request request;
-  request.set_priority(wire::PRIORITY_FIRST_ROUND);
-  *request.mutable_query() = make_large_query(256, [](int) { return 0; });
-  request.mutable_query()->mutable_limit_request();
-  SurveyingRequester(loop, recorder, roster, true)
-      .send_request(request, {std::vector<Asn>(kMinSurveyMemberCount)}, nullptr, nullptr);
-  EXPECT_THAT(recorder.recursions, ElementsAre(std::pair(wire::RECURSION_FOLLOW_MATCHES, false),
-                                               std::pair(wire::RECURSION_COMPLETE, true)));
-}
-
 TEST(SurveyTest, SmallBatchIsSurveyedOnlyForIncident) {
   wire::Query query = make_large_query(20, [](int) { return 0; });
   EXPECT_FALSE(make_survey(query));
