@@ -13,6 +13,12 @@ constexpr Duration kReplyAlignment = 4ms;
 // A survey has the most answers, and its origin collects the candidates for at least this long.
 constexpr Duration kSurveyReplyAlignment = 20ms;
 
+// No limit waits for such a survey. Its delegations and replies leave at multiples of
+// kProgressInterval, so that all concurrent surveys share one write and one wakeup per member.
+bool is_deferred_survey(const VerifiedRequest& request) {
+  return request.request->query().is_survey() && request.priority == wire::PRIORITY_LATER_ROUND;
+}
+
 // A manager of version 0.1.0 sends no routes, and expects the relay to compute them.
 RouteTree get_routes(DelegationContext& context, const wire::Delegation& delegation) {
   const Asn local_asn = context.get_local_asn();
@@ -63,7 +69,11 @@ void RelayedRequest::start() {
   schedule_reply(context_.loop.now() + first_reply_delay_);
   std::vector<Asn> remote_targets;
   std::ranges::remove_copy(pending_, std::back_inserter(remote_targets), context_.get_local_asn());
-  task_.start(remote_targets);
+  if (remote_targets.empty() || !is_deferred_survey(request_)) return task_.start(remote_targets);
+  const TimePoint now = context_.loop.now();
+  start_timer_ = context_.loop.schedule(
+      get_next_multiple(now, kProgressInterval) - now,
+      [this, targets = std::move(remote_targets)] { task_.start(targets); });
 }
 
 void RelayedRequest::add_outcome(MemberOutcome outcome) {
@@ -88,8 +98,10 @@ void RelayedRequest::add_failed_hop(Hop hop) {
 }
 
 void RelayedRequest::schedule_aligned_reply() {
-  const Duration alignment =
-      request_.request->query().is_survey() ? kSurveyReplyAlignment : kReplyAlignment;
+  Duration alignment = kReplyAlignment;
+  if (request_.request->query().is_survey()) {
+    alignment = is_deferred_survey(request_) ? kProgressInterval : kSurveyReplyAlignment;
+  }
   schedule_reply(
       get_next_multiple(context_.loop.now(), context_.queue_delays.scale_interval(alignment)));
 }

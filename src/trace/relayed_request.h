@@ -48,6 +48,7 @@ class RelayedRequest {
   Timer reply_timer_;
   wire::Envelope delegation_;
   DelegationTask task_;
+  Timer start_timer_;
 };
 
 }  // namespace bifrost
