@@ -23,6 +23,7 @@ class LookupPruner {
   // The query causes no summary request within `summary_interval` of the previous one.
   void check_query(std::shared_ptr<const QueryScope> scope, Duration summary_interval,
                    Callback on_done);
+  TimePoint get_summary_end() const { return index_.get_covered_end(); }
 
  private:
   struct Waiter {

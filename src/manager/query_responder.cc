@@ -18,6 +18,7 @@ constexpr Duration kMaxIncidentIdleTimeout = 1s;
 constexpr size_t kMaxSurveyedProbeCount = 64;
 // An answer waits this long for the limits that its query placed, so that it can report them.
 constexpr Duration kMaxPlacementWait = 50ms;
+constexpr Duration kMaxSummaryInterval = 500ms;
 
 wire::LookupRequest make_lookup_request(const IncomingRequest& request) {
   const wire::Query& query = request.request->query();
@@ -35,8 +36,21 @@ wire::LookupRequest make_lookup_request(const IncomingRequest& request) {
 Duration get_summary_interval(const wire::Request& request, int64_t probe_count) {
   const bool is_first_round = get_effective_priority(request) == wire::PRIORITY_FIRST_ROUND;
   const Duration lookup_interval = is_first_round ? 0ms : 100ms;
+  const Duration survey_interval = is_first_round ? 250ms : kMaxSummaryInterval;
   return std::clamp<Duration>(probe_count * 500us,
-                              request.query().is_survey() ? 250ms : lookup_interval, 500ms);
+                              request.query().is_survey() ? survey_interval : lookup_interval,
+                              kMaxSummaryInterval);
+}
+
+// A forwarded query's limits wait only for the links that carry its flood. A summary that ends at
+// the result, the time of the median sample, already shows those, so its refresh is not urgent.
+TimePoint get_sufficient_summary_end(const IncomingRequest& request) {
+  const wire::Query& query = request.request->query();
+  if (!query.forwards_on_match() || query.samples().ages_ms().empty()) return TimePoint::max();
+  std::vector ages_ms(query.samples().ages_ms().begin(), query.samples().ages_ms().end());
+  const auto median = ages_ms.begin() + std::ssize(ages_ms) / 2;
+  std::ranges::nth_element(ages_ms, median);
+  return request.reference.time - 1ms * *median;
 }
 
 // Every incident polls its entries' rates without samples. Those links are in older summaries too,
@@ -176,9 +190,14 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   // Under overload, more incidents share each summary.
   const Duration interval = std::max(get_summary_interval(*request.request, pruners_.size()),
                                      std::min(overload_allowance / 2, query->idle_timeout / 4));
+  const TimePoint sufficient_end = get_sufficient_summary_end(request);
   for (const Link* link : std::vector(query->pending_links)) {
+    LookupPruner& pruner = pruners_.at(link->id);
+    const Duration link_interval = pruner.get_summary_end() >= sufficient_end
+                                       ? std::max(interval, kMaxSummaryInterval)
+                                       : interval;
     const auto on_verdict = std::bind_front(&QueryResponder::handle_verdict, this, query, link);
-    scope ? pruners_.at(link->id).check_query(scope, interval, on_verdict) : on_verdict(true);
+    scope ? pruner.check_query(scope, link_interval, on_verdict) : on_verdict(true);
   }
 }
 

@@ -43,6 +43,7 @@ class DestinationIndex {
 
   Verdict check_scope(const QueryScope& scope) const;
 
+  TimePoint get_covered_end() const { return covered_end_; }
   // Returns where a summary must start for the index to cover everything from `start`.
   TimePoint get_missing_start(TimePoint start) const;
 

@@ -19,8 +19,8 @@ constexpr Duration kMinBatchDelay = 20ms;
 constexpr Duration kMaxBatchDelay = 200ms;
 // Nearly all members answer a survey within this time, so its candidates share one request.
 constexpr Duration kDeferredBatchDelay = 700ms;
-// Exceeds the round trip between two neighbors plus a lookup.
-constexpr Duration kForwardingIdleTimeout = 400ms;
+// A failed hop is reported, so silence usually means that the hubs are busy with a burst.
+constexpr Duration kForwardingIdleTimeout = 1500ms;
 // A survey costs every member two signature operations, and would delay the limits of the other
 // incidents in a burst. So it waits this long per member and per such incident.
 constexpr Duration kSurveyDelayPerMember = 300us;
