@@ -77,11 +77,13 @@ void DelegationService::start_request(RequestTable<Request>& table, uint64_t id)
   Request& request = *table.at(id);
   request.start();
   if (!request.is_pending(context_.get_local_asn())) return;
-  responder_.answer_request(request.get_request(), [this, &table, id, hash = request.get_request().hash](MemberOutcome outcome) {
-    forwarder_.finish_lookups(hash);
-    const auto entry = table.find(id);
-    if (entry != table.end()) entry->second->add_local_outcome(std::move(outcome));
-  });
+  responder_.answer_request(
+      request.get_request(),
+      [this, &table, id, hash = request.get_request().hash](MemberOutcome outcome) {
+        forwarder_.finish_lookups(hash);
+        const auto entry = table.find(id);
+        if (entry != table.end()) entry->second->add_local_outcome(std::move(outcome));
+      });
 }
 
 void DelegationService::send_request(wire::Request request, RequestOptions options,

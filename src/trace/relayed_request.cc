@@ -71,9 +71,9 @@ void RelayedRequest::start() {
   std::ranges::remove_copy(pending_, std::back_inserter(remote_targets), context_.get_local_asn());
   if (remote_targets.empty() || !is_deferred_survey(request_)) return task_.start(remote_targets);
   const TimePoint now = context_.loop.now();
-  start_timer_ = context_.loop.schedule(
-      get_next_multiple(now, kProgressInterval) - now,
-      [this, targets = std::move(remote_targets)] { task_.start(targets); });
+  start_timer_ =
+      context_.loop.schedule(get_next_multiple(now, kProgressInterval) - now,
+                             [this, targets = std::move(remote_targets)] { task_.start(targets); });
 }
 
 void RelayedRequest::add_outcome(MemberOutcome outcome) {

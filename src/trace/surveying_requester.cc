@@ -52,8 +52,8 @@ std::vector<Sample> select_representatives(const wire::Query& query, const Sampl
 // The handlers of its outstanding requests own it.
 class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
  public:
-  SurveyedQuery(EventLoop& loop, Requester& requester, wire::Request request,
-                wire::Query survey, RequestOptions options, Requester::AnswerHandler on_answer,
+  SurveyedQuery(EventLoop& loop, Requester& requester, wire::Request request, wire::Query survey,
+                RequestOptions options, Requester::AnswerHandler on_answer,
                 Requester::CompletionHandler on_done)
       : loop_(loop),
         requester_(requester),
@@ -253,9 +253,9 @@ void SurveyingRequester::send_request(wire::Request request, RequestOptions opti
     return;
   }
   const bool is_forwarded = places_limits(request) && options.targets.empty();
-  const auto query = std::make_shared<SurveyedQuery>(loop_, requester_, std::move(request),
-                                                     std::move(*survey), std::move(options),
-                                                     std::move(on_answer), std::move(on_done));
+  const auto query =
+      std::make_shared<SurveyedQuery>(loop_, requester_, std::move(request), std::move(*survey),
+                                      std::move(options), std::move(on_answer), std::move(on_done));
   is_forwarded ? query->start_forwarding(target_count) : query->send_survey();
 }
 

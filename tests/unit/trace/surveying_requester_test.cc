@@ -76,22 +76,28 @@ class SurveyingRequesterTest : public testing::Test, private Requester {
     CompletionHandler on_done;
   };
 
-  void send_query(size_t member_count, size_t sample_count) {
+  void send_query(size_t member_count, size_t sample_count, bool places_limits = false) {
     std::vector<Member> members(member_count);
     for (uint32_t index = 0; index < member_count; ++index) members[index].asn = {index + 1};
     roster_.set(make_test_roster(members));
     wire::Request request;
     *request.mutable_query() = make_large_query(sample_count, [](int) { return 0; });
+    if (places_limits) {
+      request.set_priority(wire::PRIORITY_FIRST_ROUND);
+      request.mutable_query()->mutable_limit_request();
+    }
     requester_.send_request(
-        request, {.timeout = 3s},
+        request, {.timeout = places_limits ? kMaxRequestTimeout : 3s},
         [this](Asn asn, wire::Answer&) { answered_.push_back(asn.value); },
         [this](const std::vector<MemberFailure>& failures) {
           for (const MemberFailure& failure : failures) failed_.push_back(failure.asn.value);
         });
   }
 
-  void deliver_answer(size_t call_index, uint32_t asn, bool is_scope_absent) {
+  void deliver_answer(size_t call_index, uint32_t asn, bool is_scope_absent,
+                      uint32_t recent_forwarded_count = 0) {
     wire::Answer answer;
+    answer.set_recent_forwarded_count(recent_forwarded_count);
     answer.mutable_query()->set_is_scope_absent(is_scope_absent);
     calls_.at(call_index).on_answer({asn}, answer);
   }
@@ -141,6 +147,57 @@ TEST_F(SurveyingRequesterTest, AccountsForEveryMemberAcrossBothPhases) {
   EXPECT_THAT(failed_, ElementsAre(3, 4, 5));
   EXPECT_EQ(surveys.get_increase(), 1);
   EXPECT_EQ(survey_candidates.get_increase(), 3);
+}
+
+TEST_F(SurveyingRequesterTest, SurveyCoversTheMembersThatForwardingDidNotReach) {
+  send_query(kMinSurveyMemberCount, 1000, true);
+  EXPECT_TRUE(calls_.at(0).request.query().forwards_on_match());
+  deliver_answer(0, 1, false);
+  deliver_answer(0, 2, false);
+  loop_.run_for(100ms);
+  ASSERT_EQ(calls_.size(), 1);
+  calls_.at(0).on_done({});
+  loop_.run_for(1ms);
+  EXPECT_TRUE(calls_.at(1).request.query().is_survey());
+  EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_LATER_ROUND);
+
+  deliver_answer(1, 1, false);
+  deliver_answer(1, 3, true);
+  deliver_answer(1, 4, false);
+  calls_.at(1).on_done({{.asn = {2}}, {.asn = {5}}});
+  EXPECT_THAT(calls_.at(2).options.targets, ElementsAre(Asn{4}));
+  EXPECT_FALSE(calls_.at(2).request.query().forwards_on_match());
+  deliver_answer(2, 4, false);
+  calls_.at(2).on_done({});
+  EXPECT_THAT(answered_, ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(failed_, ElementsAre(5));
+}
+
+TEST_F(SurveyingRequesterTest, FailedForwardingStartsAnUrgentSurvey) {
+  send_query(kMinSurveyMemberCount, 1000, true);
+  calls_.at(0).options.on_no_route({2});
+  loop_.run_for(1ms);
+  EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_FIRST_ROUND);
+  calls_.at(1).on_done({{.asn = {2}}});
+  deliver_answer(0, 2, false);
+  EXPECT_THAT(answered_, testing::IsEmpty());
+  EXPECT_THAT(failed_, ElementsAre(2));
+}
+
+TEST_F(SurveyingRequesterTest, SilentForwardingStartsAnUrgentSurvey) {
+  send_query(kMinSurveyMemberCount, 1000, true);
+  loop_.run_for(2s);
+  EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_FIRST_ROUND);
+}
+
+TEST_F(SurveyingRequesterTest, ReportedBurstDelaysTheSurveyForABoundedTime) {
+  send_query(kMinSurveyMemberCount, 1000, true);
+  deliver_answer(0, 1, false, UINT32_MAX);
+  calls_.at(0).on_done({});
+  loop_.run_for(1s);
+  EXPECT_EQ(calls_.size(), 1);
+  loop_.run_for(1s);
+  EXPECT_EQ(calls_.size(), 2);
 }
 
 }  // namespace
