@@ -60,6 +60,11 @@ class QueryResponderTest : public testing::Test {
     wire::Query& query = *request->mutable_query();
     *query.mutable_samples() = encode_sample_batch({&sample, sample_count_}, loop_.now(), 1s, 1s);
     query.set_is_survey(sends_surveys_);
+    query.set_forwards_on_match(forwards_on_match_);
+    if (is_first_round_) {
+      request->set_incident_id("incident");
+      request->set_priority(wire::PRIORITY_FIRST_ROUND);
+    }
     if (!watched_prefix.empty()) {
       *query.mutable_watch()->mutable_filter() =
           to_wire(TrafficFilter{*parse_prefix(watched_prefix)});
@@ -104,6 +109,8 @@ class QueryResponderTest : public testing::Test {
   wire::LookupResponse lookup_;
   wire::SummaryResponse summary_;
   bool sends_surveys_ = false;
+  bool forwards_on_match_ = false;
+  bool is_first_round_ = false;
   size_t sample_count_ = 1;  // 0 or 1.
   int lookup_count_ = 0;
   int summary_count_ = 0;
@@ -233,8 +240,8 @@ TEST_F(QueryResponderTest, ManyQueriesShareFewSummaries) {
   EXPECT_GT(pruned_lookups.get_increase(), 0);
 }
 
-TEST_F(QueryResponderTest, SurveysCauseFourSummariesPerSecond) {
-  sends_surveys_ = true;
+TEST_F(QueryResponderTest, FirstRoundSurveysCauseFourSummariesPerSecond) {
+  sends_surveys_ = is_first_round_ = true;
   for (int index = 0; index < 100; ++index) {
     start_query();
     loop_.run_for(10ms);
@@ -242,6 +249,20 @@ TEST_F(QueryResponderTest, SurveysCauseFourSummariesPerSecond) {
   loop_.run_for(300ms);
   EXPECT_EQ(answers_.size(), 100);
   EXPECT_EQ(summary_count_, 5);
+}
+
+TEST_F(QueryResponderTest, ForwardedQueryDefersASummaryOnlyIfTheLastOneCoversItsSamples) {
+  forwards_on_match_ = is_first_round_ = true;
+  for (const Duration sample_age : {0ms, 0ms, 500ms}) {
+    start_query(sample_age, "10.1.0.1");
+    loop_.run_for(100ms);
+  }
+  EXPECT_EQ(summary_count_, 2);
+  EXPECT_EQ(answers_.size(), 2);
+  loop_.run_for(400ms);
+  EXPECT_EQ(summary_count_, 3);
+  EXPECT_EQ(answers_.size(), 3);
+  EXPECT_EQ(get_unreached_reason(), "");
 }
 
 TEST_F(QueryResponderTest, OnlyQueryWithoutSamplesAcceptsAnEarlierSummary) {
