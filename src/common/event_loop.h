@@ -51,6 +51,12 @@ class EventLoop : public Clock {
   // Runs `work` (disk I/O) on one background thread, in call order, then `on_done` on the loop.
   virtual void run_blocking(std::function<void()> work, std::function<void()> on_done) = 0;
 
+  // Calls `work` for each index below `count`, possibly on several threads at once, and returns
+  // after the last call. No callback runs meanwhile, so `work` may read any state of the loop.
+  virtual void run_parallel(size_t count, const std::function<void(size_t index)>& work) {
+    for (size_t index = 0; index < count; ++index) work(index);
+  }
+
   // By how much timers have recently been late, which shows a shortage of CPU time. A single pause
   // of the process does not count, nor does the time that its own callbacks take.
   virtual Duration get_scheduling_delay() const { return {}; }

@@ -27,6 +27,7 @@ class Signer {
   // Signs as the local member.
   virtual wire::Signed sign(SignatureDomain domain, std::string payload) const = 0;
   // True when message.signer_asn is in `roster` and one of its keys made the signature.
+  // Thread-safe.
   virtual bool verify(SignatureDomain domain, const wire::Signed& message,
                       const Roster& roster) const = 0;
 };
@@ -36,7 +37,6 @@ class Ed25519Signer final : public Signer {
   Ed25519Signer(Asn asn, const PrivateKey& key) : asn_(asn), key_(key) {}
 
   wire::Signed sign(SignatureDomain domain, std::string payload) const override;
-  // Thread-safe.
   bool verify(SignatureDomain domain, const wire::Signed& message,
               const Roster& roster) const override;
 

@@ -15,6 +15,7 @@
 #include <optional>
 
 #include "common/recent_peak.h"
+#include "rpc/worker_pool.h"
 
 namespace bifrost {
 namespace {
@@ -136,6 +137,7 @@ struct AsioLoop::State {
   const TimePoint start_time = SystemClock().now();
   std::list<SignalWatch> signal_watches;
   std::optional<asio::thread_pool> blocking_thread;
+  std::optional<WorkerPool> workers;
   std::array<uint64_t, 32> random_values{};  // Refilled with one system call.
   size_t random_value_count = 0;
 };
@@ -177,6 +179,12 @@ void AsioLoop::run_blocking(std::function<void()> work, std::function<void()> on
       if (on_done) on_done();
     });
   });
+}
+
+void AsioLoop::run_parallel(size_t count, const std::function<void(size_t index)>& work) {
+  if (count < 2 * WorkerPool::kMinCallsPerThread) return EventLoop::run_parallel(count, work);
+  if (!state_->workers) state_->workers.emplace();
+  state_->workers->run_parallel(count, work);
 }
 
 Duration AsioLoop::get_scheduling_delay() const {

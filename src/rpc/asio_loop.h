@@ -1,5 +1,5 @@
-// The production EventLoop. It uses the thread that calls run(), and a second one from the first
-// call of run_blocking(). Only post(), stop() and the clocks are thread-safe.
+// The production EventLoop. It uses the thread that calls run(). run_blocking() and run_parallel()
+// start further ones when they first need them. Only post(), stop() and the clocks are thread-safe.
 #pragma once
 
 #include <functional>
@@ -24,6 +24,7 @@ class AsioLoop final : public EventLoop {
   Timer schedule_coalesced(Duration period, std::function<void()> callback) override;
   void post(std::function<void()> callback) override;
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
+  void run_parallel(size_t count, const std::function<void(size_t index)>& work) override;
   Duration get_scheduling_delay() const override;
   uint64_t generate_random() override;
 

@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr size_t kMaxQueuedBytes = 32 << 20;
-// Coalescing more than this saves nothing, and delays the peer's start on it.
-constexpr size_t kMaxCoalescedBytes = 64 << 10;
 
 // The signed 32 bytes cannot be confused with a TLS handshake signature's input, which is longer.
 constexpr std::string_view kUpdateExporterLabel = "EXPORTER-bifrost-certificate-update";
@@ -51,19 +49,8 @@ void PeerConnection::close(const std::string& cause) {
   owner_.handle_close(*this, cause);
 }
 
-bool PeerConnection::send_message(const wire::Envelope& message) {
-  if (!append_frame(FrameType::kEnvelope, message, unsent_frames_)) return false;
-  if (unsent_frames_.size() >= kMaxCoalescedBytes) {
-    flush_frames();
-  } else if (!std::exchange(is_flush_posted_, true)) {
-    loop_.post([weak_self = weak_from_this()] {
-      if (const auto self = weak_self.lock()) {
-        self->is_flush_posted_ = false;
-        self->flush_frames();
-      }
-    });
-  }
-  return true;
+bool PeerConnection::queue_message(const wire::Envelope& message) {
+  return append_frame(FrameType::kEnvelope, message, unsent_frames_);
 }
 
 void PeerConnection::send_heartbeat(bool expects_reply) {
@@ -196,12 +183,27 @@ Result<> PeerConnection::process_envelope(std::string_view payload) {
   return {};
 }
 
+// Sending must not call the owner, so a failure closes the connection from a timer.
 void PeerConnection::flush_frames() {
-  if (!stream_ || unsent_frames_.empty()) return;
-  if (const Result<> result = session_.encrypt(std::exchange(unsent_frames_, {})); !result) {
-    schedule_close(0s, result.error().message);  // Sending must not call the owner.
+  if (const Result<> result = write_frames(); !result) schedule_close(0s, result.error().message);
+}
+
+void PeerConnection::flush_all(EventLoop& loop,
+                               std::span<const std::shared_ptr<PeerConnection>> connections) {
+  std::vector<Result<>> results(connections.size());
+  loop.run_parallel(connections.size(),
+                    [&](size_t index) { results[index] = connections[index]->write_frames(); });
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!results[index]) connections[index]->schedule_close(0s, results[index].error().message);
   }
+}
+
+// Changes only this connection and thread-safe counters.
+Result<> PeerConnection::write_frames() {
+  if (!stream_ || unsent_frames_.empty()) return {};
+  Result<> result = session_.encrypt(std::exchange(unsent_frames_, {}));
   write_ciphertext();
+  return result;
 }
 
 void PeerConnection::write_ciphertext() {

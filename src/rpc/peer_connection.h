@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "rpc/frame.h"
 #include "rpc/peer_clock.h"
@@ -37,8 +38,13 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   void start();
   void close(const std::string& cause);
 
-  // The messages of one loop iteration leave in one write. Returns false if `message` is too large.
-  bool send_message(const wire::Envelope& message);
+  // `message` leaves with the next flush. Returns false if it is too large.
+  bool queue_message(const wire::Envelope& message);
+  size_t get_unflushed_bytes() const { return unsent_frames_.size(); }
+  void flush_frames();
+  // Equivalent to flush_frames() on each of the distinct `connections`, on several threads.
+  static void flush_all(EventLoop& loop,
+                        std::span<const std::shared_ptr<PeerConnection>> connections);
   void send_heartbeat(bool expects_reply);
   // Does nothing while an earlier ping is unanswered.
   void send_ping();
@@ -69,7 +75,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   Result<> process_heartbeat(std::string_view payload);
   Result<> process_certificate_update(std::string_view payload);
   Result<> process_envelope(std::string_view payload);
-  void flush_frames();
+  Result<> write_frames();
   void write_ciphertext();
 
   EventLoop& loop_;
@@ -85,7 +91,6 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   std::optional<TimePoint> ping_time_;  // Reset by any input.
   std::string received_frames_;
   std::string unsent_frames_;
-  bool is_flush_posted_ = false;
   TimePoint update_budget_time_;  // Each certificate update advances it; it may not get far ahead.
   Timer close_timer_;
 };

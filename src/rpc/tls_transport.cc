@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/callback_guard.h"
 #include "common/log_throttle.h"
 #include "rpc/handshake_limiter.h"
 #include "rpc/peer_connection.h"
@@ -34,6 +35,11 @@ constexpr size_t kSpareHandshakeCount = 128;
 // sending to the others.
 constexpr size_t kMaxTotalQueuedBytes = 256 << 20;
 constexpr size_t kReservedQueuedBytes = 256 << 10;
+// Coalescing more than this saves nothing, and delays the peer's start on it.
+constexpr size_t kMaxCoalescedBytes = 64 << 10;
+// A node with this many peers is short of CPU time first. It encrypts and writes on several
+// threads, and holds large messages until the end of the loop iteration for that.
+constexpr size_t kMinHubPeerCount = 128;
 
 using ConnectionPointer = std::shared_ptr<PeerConnection>;
 
@@ -73,7 +79,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     const auto peer = peers_.find(node);
     if (peer == peers_.end() || !peer->second.connection) return false;
     PeerConnection& connection = *peer->second.connection;
-    if (!has_queue_capacity(connection) || !connection.send_message(message)) {
+    if (!has_queue_capacity(connection) || !connection.queue_message(message)) {
       metrics_.refused_sends.Increment();
       log_throttled_warning(fmt::format("cannot send {} bytes to {} with {} bytes queued",
                                         message.ByteSizeLong(), node,
@@ -81,6 +87,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       return false;
     }
     metrics_.sent_messages.Increment();
+    request_flush(peer->second.connection);
     return true;
   }
 
@@ -341,6 +348,28 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     dispatch_connection_change(node, true);
   }
 
+  // The messages of one loop iteration leave in one write.
+  void request_flush(const ConnectionPointer& connection) {
+    if (connection->get_unflushed_bytes() >=
+        (is_hub() ? kReservedQueuedBytes : kMaxCoalescedBytes)) {
+      return connection->flush_frames();
+    }
+    if (unflushed_connections_.empty()) {
+      loop_.post(guard_.wrap_callback([this] { flush_connections(); }));
+    }
+    if (std::ranges::find(unflushed_connections_, connection) == unflushed_connections_.end()) {
+      unflushed_connections_.push_back(connection);
+    }
+  }
+
+  void flush_connections() {
+    const std::vector<ConnectionPointer> connections = std::exchange(unflushed_connections_, {});
+    if (is_hub()) return PeerConnection::flush_all(loop_, connections);
+    for (const ConnectionPointer& connection : connections) connection->flush_frames();
+  }
+
+  bool is_hub() const { return peers_.size() >= kMinHubPeerCount; }
+
   bool has_queue_capacity(const PeerConnection& connection) const {
     if (connection.get_queued_bytes() < kReservedQueuedBytes) return true;
     if (connection.is_queue_full()) return false;
@@ -454,6 +483,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   HandshakeLimiter handshake_limiter_{loop_.now()};
   std::vector<InboundHandshake> inbound_handshakes_;  // Oldest first.
   std::map<NodeId, Peer> peers_;
+  std::vector<ConnectionPointer> unflushed_connections_;  // In the order of their first message.
   const Duration tick_interval_;
   int64_t tick_count_ = 0;
   int64_t own_node_connection_count_ = 0;  // To probes and enforcers, since the start.
@@ -461,6 +491,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   Duration last_tick_run_time_{};
   Timer tick_timer_;
   LogThrottle log_throttle_{kWarningInterval};
+  CallbackGuard guard_;
 };
 
 }  // namespace

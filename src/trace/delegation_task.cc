@@ -260,6 +260,16 @@ void DelegationTask::handle_reply(const NodeId& peer, wire::DelegationReply& rep
 void DelegationTask::handle_outcomes(Branch& branch, wire::DelegationReply& reply) {
   const Asn neighbor = branch.peer.asn;
   branch.failed_next_hops.merge(forward_failed_hops(neighbor, reply));
+  if (callbacks_.on_answer_batch) {
+    std::vector<const wire::Signed*> answers;
+    for (const wire::Signed& answer : reply.answers()) {
+      if (answers.size() < branch.pending.size() &&
+          branch_counts_.contains({answer.signer_asn()})) {
+        answers.push_back(&answer);
+      }
+    }
+    callbacks_.on_answer_batch(answers);
+  }
   for (wire::Signed& answer : *reply.mutable_answers()) {
     const Asn asn{answer.signer_asn()};
     if (!release_target(branch, asn)) continue;
@@ -269,6 +279,7 @@ void DelegationTask::handle_outcomes(Branch& branch, wire::DelegationReply& repl
       fail_if_unassigned({asn, wire::FAILURE_REASON_INVALID_ANSWER, {}, result.error().message});
     }
   }
+  if (callbacks_.on_answer_batch) callbacks_.on_answer_batch({});
   std::vector<Asn> retried;
   for (const wire::Failure& message : reply.failures()) {
     const MemberFailure failure = from_wire(message);

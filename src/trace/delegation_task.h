@@ -39,6 +39,9 @@ class DelegationTask {
     std::function<void(MemberFailure failure)> on_failure;
     // `hop` is an edge of the roster's graph. The members behind it may still answer.
     std::function<void(Hop hop)> on_failed_hop;
+    // Optional. Gets the expected answers of a reply before `on_answer` gets any of them, and an
+    // empty span afterward.
+    std::function<void(std::span<const wire::Signed* const> answers)> on_answer_batch;
   };
 
   // `request` and `envelope`, which is from make_delegation(), outlive the task. Tasks may share

@@ -3,6 +3,7 @@
 #include "common/fault_counter.h"
 #include "common/text.h"
 #include "trace/match_forwarder.h"
+#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -36,7 +37,8 @@ OriginRequest::OriginRequest(DelegationContext& context, const Signer& signer,
       router_(context, request_, std::move(message),
               {.on_answer = [this](wire::Signed& answer) { return add_answer(answer); },
                .on_failure = [this](MemberFailure failure) { add_failure(std::move(failure)); },
-               .on_no_route = options.on_no_route}) {
+               .on_no_route = options.on_no_route,
+               .on_answer_batch = std::bind_front(&OriginRequest::verify_signatures, this)}) {
   if (request_.request->query().forwards_on_match()) pending_ = {request_.origin};
   if (!is_broadcast_) return;
   for (const Member& member : graph_->get_roster().get_members()) {
@@ -92,13 +94,28 @@ void OriginRequest::add_forwarded_targets(Asn responder, const wire::QueryAnswer
   }
 }
 
-// These errors may be a relay's fault, so another path is worth trying.
-Result<wire::Answer> OriginRequest::verify_answer(const wire::Signed& message) const {
+bool OriginRequest::verify_signature(const wire::Signed& message) const {
   static auto& checks =
       get_counter("signature_checks_total", "Signatures verified.", {{"message", "answer"}});
   checks.Increment();
   // The current roster, so that a revocation applies to requests in flight.
-  if (!signer_.verify(SignatureDomain::kAnswer, message, context_.graph->get_roster())) {
+  return signer_.verify(SignatureDomain::kAnswer, message, context_.graph->get_roster());
+}
+
+// In a large alliance, these checks are most of an origin's work.
+void OriginRequest::verify_signatures(std::span<const wire::Signed* const> messages) {
+  signature_results_.clear();
+  if (graph_->get_roster().get_members().size() < kMinSurveyMemberCount) return;
+  for (const wire::Signed* message : messages) signature_results_[message] = false;
+  context_.loop.run_parallel(messages.size(), [&](size_t index) {
+    signature_results_.at(messages[index]) = verify_signature(*messages[index]);
+  });
+}
+
+// These errors may be a relay's fault, so another path is worth trying.
+Result<wire::Answer> OriginRequest::verify_answer(const wire::Signed& message) const {
+  const auto known = signature_results_.find(&message);
+  if (!(known != signature_results_.end() ? known->second : verify_signature(message))) {
     return make_input_error("invalid signature");
   }
   wire::Answer answer;

@@ -25,6 +25,8 @@ class OriginRequest {
   void add_forwarded_outcome(MemberOutcome outcome);
 
  private:
+  bool verify_signature(const wire::Signed& message) const;
+  void verify_signatures(std::span<const wire::Signed* const> messages);
   Result<wire::Answer> verify_answer(const wire::Signed& message) const;
   Result<> check_reference_time(const wire::Answer& answer) const;
   std::optional<MemberFailure> check_body(Asn responder, const wire::Answer& answer) const;
@@ -48,6 +50,7 @@ class OriginRequest {
   std::set<Asn> pending_;
   std::set<Asn> answered_;  // Only with `forwards_on_match`.
   std::map<Asn, MemberFailure> failures_;
+  std::map<const wire::Signed*, bool> signature_results_;  // Of the reply that is being handled.
   RequestRouter router_;
   Timer finish_timer_;
 };

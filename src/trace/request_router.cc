@@ -103,12 +103,14 @@ void RequestRouter::start_task(Paths paths, uint32_t replica_offset) {
   DelegationTask::Callbacks callbacks{
       .on_answer = std::bind_front(&RequestRouter::handle_answer, this, task_index),
       .on_failure = std::bind_front(&RequestRouter::handle_failure, this, task_index),
-      .on_failed_hop = [this](Hop hop) {
-        static FaultCounter reports("hops_failed_total", "Failed hops reported to the origin.");
-        reports.record(context_.loop, "{} cannot reach its neighbor {}", hop.from, hop.to);
-        context_.failed_hops.add_report(hop);
-        schedule_update();
-      }};
+      .on_failed_hop =
+          [this](Hop hop) {
+            static FaultCounter reports("hops_failed_total", "Failed hops reported to the origin.");
+            reports.record(context_.loop, "{} cannot reach its neighbor {}", hop.from, hop.to);
+            context_.failed_hops.add_report(hop);
+            schedule_update();
+          },
+      .on_answer_batch = callbacks_.on_answer_batch};
   tasks_
       .emplace_back(context_, request_, envelope_, std::move(routes), replica_offset,
                     std::move(callbacks))

@@ -39,6 +39,29 @@ TEST_F(TlsTransportTest, CoalescesMessagesOfOneIterationIntoOneWrite) {
   EXPECT_LT(metrics_.writes.Value() - initial_write_count, 10);  // Heartbeats are writes too.
 }
 
+TEST_F(TlsTransportTest, HubDeliversToEachPeerInOrder) {
+  PeerAddresses addresses;
+  std::vector<TestNode*> probes;
+  for (int index = 0; index < 128; ++index) {
+    probes.push_back(&start_node(NodeId{kAsnA, Role::kProbe, std::to_string(index)}));
+    addresses[probes.back()->get_id()] = probes.back()->get_address();
+  }
+  dialer_.transport->set_peers(addresses);
+  for (TestNode* probe : probes) ASSERT_TRUE(wait_until_connected(dialer_, *probe));
+  const std::vector<size_t> sizes = {70'000, 1, 300'000, 70'000, 2};
+  for (const size_t size : sizes) {
+    for (const TestNode* probe : probes) {
+      ASSERT_TRUE(dialer_.transport->send(probe->get_id(), make_delegation(size, size)));
+    }
+  }
+  for (const TestNode* probe : probes) {
+    ASSERT_TRUE(run_until([&] { return probe->messages.size() == sizes.size(); }));
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      EXPECT_EQ(probe->messages[index].delegation().request().payload().size(), sizes[index]);
+    }
+  }
+}
+
 TEST_F(TlsTransportTest, PingAgesUntilThePeerReplies) {
   ASSERT_TRUE(connect_nodes(dialer_, acceptor_));
   const auto get_ping_age = [&] {
