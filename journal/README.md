@@ -98,6 +98,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [fault-campaigns](fault-campaigns.md): Searches for failing schedules. *Partly superseded.*
 - [black-box-testing](black-box-testing.md): Scenarios that an operator would cause. *Partly superseded.*
 - [specification-review](specification-review.md): Parsers compared with their specifications.
+- [release-review-040](release-review-040.md): Specifications, caveats, upgrade and installation of 0.4.0.
 - [build-time](build-time.md): Building on two cores.
 - [ci-time](ci-time.md): Overlapping the test stages.
 

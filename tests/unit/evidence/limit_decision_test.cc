@@ -191,6 +191,12 @@ TEST(LimitDecisionTest, OneClientSampleDoesNotLiftLimitOfIdleLink) {
   EXPECT_EQ(get_rate_pps(20), 3000);
 }
 
+// A member of release 0.3.0 reports no ceiling and has no classes.
+TEST(LimitDecisionTest, OneClientSampleDoesNotLiftLimitOfLinkWithoutCeiling) {
+  const LinkTraffic traffic = make_syn_traffic(10, 1500);
+  EXPECT_LT(decide_limit(traffic, make_handshake_group(), {.answered_pps = 1500}, {}).rate_pps, 50);
+}
+
 TEST(LimitDecisionTest, CountBoundsRateThatSamplesImply) {
   LinkTraffic traffic{.sample_count = 100, .delivered_pps = 400, .ceiling_pps = 60};
   EXPECT_TRUE(decide_limit(traffic, make_group(), {}, {}).is_flood());
