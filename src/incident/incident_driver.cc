@@ -531,7 +531,11 @@ bool IncidentDriver::reconcile_limits() {
   }
   const FloodFigures figures = get_figures();
   const LimitPlan plan = plan_limits({settings_, streams_, counts_, leases_, figures, now});
-  has_unexplained_flood_ = plan.unexplained_pps > get_sought_pps();
+  // The samples' mean rates understate a young flood, so that some of its vectors look normal.
+  double sampled_pps = 0;
+  for (const LinkTraffic& total : own_stream_.found.totals) sampled_pps += total.delivered_pps;
+  has_unexplained_flood_ =
+      std::max(plan.unexplained_pps, victim_.offered_pps - 2 * sampled_pps) > get_sought_pps();
   for (const DesiredLimit& limit : plan.limits | std::views::values) {
     flood_time_ = std::max(flood_time_, limit.flood_time);
     last_activity_time_ = now;

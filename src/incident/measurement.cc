@@ -219,8 +219,12 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   *response.mutable_samples() =
       encode_sample_batch(samples, {}, batch.get_window_before(), batch.get_window_after());
   response.set_ttls(std::move(ttls));
-  response.mutable_rates()->clear_offered_pps();
-  response.mutable_rates()->clear_observed_packet_count();
+  // A few samples would make the rate jump by a part of the flood.
+  const size_t kept_count = samples.size() < kMinGroupSampleCount ? 0 : samples.size();
+  wire::RateReport& rates = *response.mutable_rates();
+  rates.set_offered_pps(rates.offered_pps() * static_cast<double>(kept_count) /
+                        std::max<double>(1, batch.size()));
+  rates.set_observed_packet_count(kept_count);
 }
 
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,

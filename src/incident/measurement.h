@@ -31,7 +31,7 @@ struct Measurement {
 
 bool is_valid_response(const wire::SampleResponse& response);
 
-// Removes what `rules` match from the samples, and the current rate, which includes it. The
+// Removes what `rules` match from the samples and from the current rate. The
 // answered SYNs stay, because they passed.
 void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response);
 

@@ -19,6 +19,8 @@ constexpr Duration kMinSampleAge = 60ms;
 // A slow client's ACK corrects its outcome later. The newest outcomes are therefore a small part of
 // a long interval, but would be all that a sequence of short ones contains.
 constexpr Duration kMinLaterHandshakeAge = 1s;
+// Show which part of a limited link's rate its rules do not match.
+constexpr size_t kPolledSampleCount = 256;
 constexpr size_t kMaxProfileCount = 2048;
 
 }  // namespace
@@ -139,6 +141,11 @@ void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points,
   wire::SampleRequest request = build_request();
   for (const SamplingPoint& point : points) {
     request.set_direction(point.second);
+    if (request_.max_sample_count == 0) {
+      const bool has_rules =
+          point.second == wire::DIRECTION_IN && request_.inbound_rules.contains(point.first);
+      request.set_max_count(has_rules ? kPolledSampleCount : 0);
+    }
     probes_.request_samples(point.first, request, kProbeTimeout,
                             guard_.wrap_callback(std::bind_front(handle_response, point)));
   }

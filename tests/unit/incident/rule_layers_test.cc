@@ -74,6 +74,18 @@ TEST_P(RuleLayerTest, SignatureFollowsChangingFlood) {
   EXPECT_EQ(clients_.dropped_count + other_clients_.dropped_count, 0);
 }
 
+TEST_P(RuleLayerTest, ChangeIsSeenAtLimitedLinkThatStandsInForVictimProbe) {
+  unprobed_ends_ = {"a-victim@a"};
+  flood_.path = {"a-edge", "a-victim"};
+  start_flood();
+  for (const uint16_t window : {1024, 2048, 4096}) {
+    run_for(17s);
+    flood_.spec.headers.tcp_window = window;
+    run_for(2s);
+    EXPECT_LT(measure_delivered_pps(flood_, 2s), 0.02 * flood_.pps) << "window " << window;
+  }
+}
+
 TEST_P(RuleLayerTest, ClassesSpareClientsOnceFloodCopiesThem) {
   start_flood();
   flood_.spec.headers = {};
@@ -209,6 +221,24 @@ TEST_F(PlainRuleTest, HasNoMeanLengthUnlikeASignature) {
   run_for(80s);
   EXPECT_EQ(get_rule("").match.filter.vector, wire::VECTOR_UDP);
   EXPECT_EQ(get_rule("").mean_length, 0);
+}
+
+TEST_F(IncidentTest, AllVectorsOfYoungFloodAreLimitedWithinTwoSeconds) {
+  add_clients(kFromD, 100);
+  std::vector<Flow*> floods;
+  for (const Vector vector : {wire::VECTOR_UDP, wire::VECTOR_ICMP}) {
+    add_flow(kFromD, 50).spec.vector = vector;
+    floods.push_back(&add_flow(kFromC, 0));
+    floods.back()->spec.vector = vector;
+  }
+  floods[0]->spec.source_port = 123;
+  start_alliance();
+  run_for(5s);
+  for (Flow* flood : floods) flood->pps = 3000;
+  run_for(400ms);
+  ASSERT_TRUE(submit_alert({.filter = {make_alert().filter.destination}}));
+  run_for(2s);
+  for (const Flow* flood : floods) EXPECT_LT(measure_delivered_pps(*flood, 1s), 100);
 }
 
 class RouterWideLengthRuleTest : public IncidentTest {
