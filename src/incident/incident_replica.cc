@@ -64,20 +64,21 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
   } else if (takes_precedence || is_takeover_due()) {
     start_driving(std::move(settings));
   } else if (!has_completed_round_ && now - creation_time_ < kFirstReportTimeout &&
-             has_healthy_remote_driver()) {
-    schedule_driver_ping(std::move(settings));
+             (has_healthy_remote_driver() || !expected_driver_name_.empty())) {
+    ping_driver(std::move(settings));
   }
 }
 
-void IncidentReplica::schedule_driver_ping(IncidentSettings settings) {
+void IncidentReplica::ping_driver(IncidentSettings settings) {
+  const std::string name = has_known_driver() ? driver_name_ : expected_driver_name_;
+  replicas_.send_ping(name);
   const TimePoint due_time = get_next_multiple(loop_.now(), kDriverPingInterval);
-  ping_timer_ =
-      loop_.schedule(due_time - loop_.now(), [this, due_time, settings = std::move(settings)] {
+  ping_timer_ = loop_.schedule(
+      due_time - loop_.now(), [this, name, due_time, settings = std::move(settings)] {
         // After a stall of this process, the reply may be waiting in its socket.
         has_driver_missed_ping_ = loop_.now() - due_time < kDriverPingInterval &&
-                                  replicas_.has_missed_ping(driver_name_, kDriverPingMargin);
-        replicas_.send_ping(driver_name_);
-        update_role(settings, false);
+                                  replicas_.has_missed_ping(name, kDriverPingMargin);
+        update_role(settings, has_driver_missed_ping_ && !expected_driver_name_.empty());
       });
 }
 
@@ -148,6 +149,7 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
   }
   driver_start_time_ = loop_.now();
   driverless_since_.reset();
+  ping_timer_.cancel();
   driver_ = std::make_unique<IncidentDriver>(environment_, std::move(settings), offered_samples_,
                                              callbacks_);
   driver_->inherit_findings(report_.findings(), get_unreached_members(report_), report_time_);
@@ -215,6 +217,7 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   driver_name_ = std::move(driver_name);
   report_ = std::move(report);
   has_driver_missed_ping_ = false;
+  expected_driver_name_.clear();
   has_completed_round_ |= report_.has_completed_round();
   report_time_ = loop_.now();
   if (!report_.findings().vectors().empty()) vectors_ = report_.findings().vectors();

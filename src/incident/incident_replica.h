@@ -24,6 +24,11 @@ class IncidentReplica {
   // Call periodically, and when `settings` change, while this replica may act on the incident.
   // With `takes_precedence`, it starts to drive without waiting for its turn.
   void update_role(IncidentSettings settings, bool takes_precedence);
+  // `original` has the same filter, and its opening event has not arrived. This replica drives at
+  // once if the driver of `original` fails first.
+  void expect_driver_of(const IncidentReplica& original) {
+    expected_driver_name_ = original.driver_name_;
+  }
   // Continues the work under `id`, into which the incident was merged.
   void change_incident(std::string id, DriverCallbacks callbacks);
   // Keeps the last findings for display.
@@ -56,7 +61,7 @@ class IncidentReplica {
   bool is_driver_responsive() const;
   bool has_healthy_remote_driver() const;
   bool is_takeover_due();
-  void schedule_driver_ping(IncidentSettings settings);
+  void ping_driver(IncidentSettings settings);
   void discard_stale_driver();
   void start_driving(IncidentSettings settings);
   void schedule_report(Duration max_delay);
@@ -71,7 +76,8 @@ class IncidentReplica {
   OfferedSampleQueue offered_samples_;
   std::unique_ptr<IncidentDriver> driver_;
 
-  std::string driver_name_;  // The author of `report_`.
+  std::string driver_name_;           // The author of `report_`.
+  std::string expected_driver_name_;  // Until the first report.
   wire::DriverReport report_;
   bool has_completed_round_ = false;
   TimePoint report_time_;

@@ -111,11 +111,13 @@ void IncidentSupervisor::remove_unused_replicas() {
 // A sender repeats its alert here when another replica acknowledges slowly. A second first round
 // would double the incident's load just when the alliance is slow.
 void IncidentSupervisor::start_driving(const IncidentRecord& incident) {
-  const bool is_duplicate = std::ranges::any_of(replicas_, [&](const auto& element) {
+  const auto original = std::ranges::find_if(replicas_, [&](const auto& element) {
     const auto& [id, replica] = element;
     return catalog_.find_primary(id) == nullptr && replica->is_driven_remotely(incident.filter);
   });
-  get_replica(incident.id).update_role(build_settings(incident), !is_duplicate);
+  IncidentReplica& replica = get_replica(incident.id);
+  if (original != replicas_.end()) replica.expect_driver_of(*original->second);
+  replica.update_role(build_settings(incident), original == replicas_.end());
 }
 
 std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(

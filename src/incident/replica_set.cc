@@ -44,7 +44,7 @@ bool ReplicaSet::has_responsive_replica() const {
 
 bool ReplicaSet::has_missed_ping(const std::string& name, Duration margin) const {
   auto status = transport_.get_peer_status(get_node(name));
-  if (!status) return false;
+  if (!status) return true;
   if (roster_.get()->get_members().size() < kMinSurveyMemberCount) {
     status->overload_allowance = discount_burst(status->overload_allowance);
   }

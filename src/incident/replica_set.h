@@ -19,7 +19,7 @@ class ReplicaSet {
   bool is_responsive(const std::string& name) const;
   bool has_responsive_replica() const;
   void send_ping(const std::string& name) { transport_.send_ping(get_node(name)); }
-  // True if `name` has sent nothing for `margin` after a ping's reply was due.
+  // True if `name` is disconnected, or has sent nothing for `margin` after a ping's reply was due.
   bool has_missed_ping(const std::string& name, Duration margin) const;
   // The largest PeerStatus::overload_allowance of the connected replicas.
   Duration get_overload_allowance() const;

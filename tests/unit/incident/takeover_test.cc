@@ -180,6 +180,22 @@ TEST_P(RepeatedAlertTest, SlowReplicationCausesNoSecondFirstRound) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_P(RepeatedAlertTest, DuplicateIsDrivenIfFirstReplicaFreezesBeforeReplication) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  run_for(3s);
+  const NodeId first{get_asn('a'), Role::kManager, std::to_string(GetParam())};
+  bool is_frozen = false;
+  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    return sender != first || (message.has_incident_sync() && !std::exchange(is_frozen, true));
+  });
+  get_service(GetParam()).submit_alert(make_alert(), nullptr);
+  run_for(100ms);
+  get_service(1 - GetParam()).submit_alert(make_alert(), nullptr);
+  run_for(200ms);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 INSTANTIATE_TEST_SUITE_P(Replicas, RepeatedAlertTest, testing::Values(0, 1));
 
 }  // namespace
