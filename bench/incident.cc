@@ -35,16 +35,17 @@ Report get_mean(const std::vector<double>& values) {
   return round_for_report(std::accumulate(values.begin(), values.end(), 0.0) / values.size());
 }
 
-// False if members that lost both replicas separated the entry from the victim before its limit.
+// False if, before the entry's limit, its own probe failed or members that lost both replicas
+// separated it from the victim.
 bool is_reachable(const lab::EntryReport& entry, const lab::IncidentReport& incident,
                   const lab::Scenario& scenario) {
   const auto alert = std::ranges::find(scenario.alerts, incident.alert, &lab::AlertSpec::id);
   const double end_s = entry.limited_s ? incident.sent_s + *entry.limited_s : *alert->close_s;
   std::set<Asn> failed_members;
   for (const lab::FaultSpec& fault : scenario.faults) {
-    if (fault.nodes.size() > 1 && fault.at_s < end_s && fault.until_s > incident.sent_s) {
-      failed_members.insert(fault.nodes[0].asn);
-    }
+    if (fault.at_s >= end_s || fault.until_s <= incident.sent_s) continue;
+    if (fault.nodes[0] == NodeId{entry.asn, Role::kProbe, entry.link.value}) return false;
+    if (fault.nodes.size() > 1) failed_members.insert(fault.nodes[0].asn);
   }
   return scenario.count_hops(incident.asn, failed_members).contains(entry.asn);
 }

@@ -374,7 +374,11 @@ void DelegationTask::hedge_branch(Branch& branch) {
                        [&](Asn asn) { return branch_counts_.contains(asn); });
   if (targets.empty() || !context_.replica_budget.try_spend()) return;
   static FaultCounter hedges("delegations_hedged_total", "Delegations to a late neighbor.");
-  hedges.record(context_.loop, "{} is late; hedging its delegation", branch.peer);
+  hedges.record(
+      context_.loop,
+      "{} is late; hedging its delegation (queue delay {} ms, overload allowance {} ms)",
+      branch.peer, to_milliseconds(context_.queue_delays.get_delay(branch.peer.asn)),
+      to_milliseconds(context_.transport.get_peer_status(branch.peer)->overload_allowance));
   branch.is_hedged = true;
   send_to_member(branch.peer.asn, targets, branch.tried_peers);
 }

@@ -6,13 +6,14 @@
 
 namespace bifrost {
 
-// A manager with a backlog keeps taking samples. A wait that covers a long interval without any was
-// caused by a pause or a partition, and predicts no further delay.
+// A manager with a backlog keeps taking samples. A wait that covers a long interval without any
+// shows a pause or a partition. Whatever waited for its end predicts no further delay.
 Duration QueueDelayMonitor::exclude_pause(Duration delay) {
   constexpr Duration kMinPause = 1s;
   const TimePoint now = clock_.now();
   if (now - std::exchange(sample_time_, now) > kMinPause) silence_end_ = now;
-  return now - delay + kMinPause < silence_end_ ? now - silence_end_ : delay;
+  if (now - delay + kMinPause < silence_end_) pause_end_ = silence_end_;
+  return now - std::max(now - delay, pause_end_);
 }
 
 void QueueDelayMonitor::record_timer_delay(Duration delay) {

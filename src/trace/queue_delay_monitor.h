@@ -36,6 +36,7 @@ class QueueDelayMonitor {
   std::map<Asn, RecentPeak> neighbor_peaks_;
   TimePoint sample_time_ = clock_.now();
   TimePoint silence_end_ = TimePoint::min();  // Of the latest long interval without samples.
+  TimePoint pause_end_ = TimePoint::min();
   Asn last_sender_;
   Duration last_delay_{};
   Duration other_sender_delay_{};  // Of the latest message that was not from `last_sender_`.

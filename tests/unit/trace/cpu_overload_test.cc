@@ -33,6 +33,7 @@ TEST(QueueDelayMonitorTest, PauseIsNoQueueDelay) {
   monitor.record_timer_delay(5990ms);
   loop.run_for(30ms);
   monitor.record_timer_delay(6s);
+  monitor.record_timer_delay(900ms);
   EXPECT_EQ(monitor.make_report().queue_delay_ms(), 30);
 }
 
