@@ -44,7 +44,7 @@ bool is_reachable(const lab::EntryReport& entry, const lab::IncidentReport& inci
   std::set<Asn> failed_members;
   for (const lab::FaultSpec& fault : scenario.faults) {
     if (fault.at_s >= end_s || fault.until_s <= incident.sent_s) continue;
-    if (fault.nodes[0] == NodeId{entry.asn, Role::kProbe, entry.link.value}) return false;
+    if (fault.nodes[0] == NodeId{entry.asn, Role::kProbe, entry.link}) return false;
     if (fault.nodes.size() > 1) failed_members.insert(fault.nodes[0].asn);
   }
   return scenario.count_hops(incident.asn, failed_members).contains(entry.asn);
