@@ -48,6 +48,7 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
       reset_budget_(kBackoffResetBurst, loop_.now()) {
   for (const Link& link : environment.probes.get_links()) has_probes_ |= link.probe.has_value();
   update_settings(std::move(settings));
+  history_.add_range(start_time_ - kMaxFloodSampleAge, start_time_ - kMaxSampledDuration);
   schedule_step(loop_.now());
 }
 
@@ -58,7 +59,6 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
   victim_.offered_pps = findings.delivered_pps();
-  if (record_.has_named_entry()) history_time_ -= kMaxFloodSampleAge;
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
@@ -118,6 +118,8 @@ void IncidentDriver::run_step() {
   const TimePoint now = loop_.now();
   if (callbacks_.is_suspended()) return schedule_step(now + kSuspendedRetryDelay);
   reconcile_limits();
+  if (is_urgent()) urgent_time_ = now;
+  history_.remove_expired(now);
 
   SampleStream& stream =
       *std::ranges::min(streams_, {}, [&](const auto* each) { return get_due_time(*each); });
@@ -178,14 +180,10 @@ bool IncidentDriver::is_urgent(const SampleStream& stream) const {
   return !record_.has_named_entry() || !victim_.is_complete || victim_.offered_pps == 0;
 }
 
-bool IncidentDriver::has_unread_history() const {
-  return history_time_ - kHistoryStep >= loop_.now() - kMaxFloodSampleAge;
-}
-
 // The history is read backward. It is urgent only if the present shows no flood.
 TimePoint IncidentDriver::get_history_due_time() const {
   if (monitor_.is_measuring() || rounds_.get_round_count() == 0 || !victim_.is_available ||
-      !has_unread_history()) {
+      history_.is_empty()) {
     return TimePoint::max();
   }
   const Duration interval = record_.has_named_entry() ? kHistoryRoundInterval : 0s;
@@ -249,8 +247,7 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
     monitor_.restart_sampling();
     own_stream_.window = {};
   }
-  if (stream == &history_stream_)
-    request.end_time = std::exchange(history_time_, history_time_ - kHistoryStep);
+  if (stream == &history_stream_) request.end_time = history_.take_end_time(loop_.now());
   for (const auto& [key, lease] : leases_.get_leases()) {
     if (key.link.asn != environment_.local_asn || !lease.is_in_force()) continue;
     if (key.link.direction == wire::DIRECTION_IN) {
@@ -272,6 +269,14 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &own_stream_) {
     update_profile(std::move(*profile), measurement.is_complete);
+  }
+  if (measurement.is_available) {
+    const TimePoint now = loop_.now();
+    const TimePoint previous_time = std::exchange(measurement_time_, now);
+    if (previous_time < now - kMaxSampledDuration) {
+      history_.add_range(std::max(previous_time - kHistoryStep, now - kMaxFloodSampleAge), now);
+      urgent_time_ = now;
+    }
   }
   detect_rise(measurement);
   victim_ = std::move(measurement);
@@ -377,7 +382,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
 bool IncidentDriver::may_follow_flood(const SampleStream& stream) const {
   const bool is_paused = leases_.get_leases().empty() && victim_.offered_pps < victim_.peak_pps / 2;
   return signature_time_ > loop_.now() - kRetentionWindow - kEvidenceWindow ||
-         (is_paused && &stream != &history_stream_ && has_unread_history());
+         (is_paused && &stream != &history_stream_ && !history_.is_empty());
 }
 
 // A member that decides by itself knows neither a close nor the operator's choices.
@@ -496,9 +501,12 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
     restart_stream(link_stream_);
   }
   // Further samples are useless while the member answers only status queries.
-  if (rounds_.take_traced_recovery() && std::exchange(awaits_recovered_member_, false)) {
+  if (!rounds_.take_traced_recovery()) return;
+  if (awaits_recovered_member_ || !rounds_.get_pacer().is_congested()) {
+    history_.add_range(loop_.now() - kMaxFloodSampleAge, urgent_time_);
+  }
+  if (std::exchange(awaits_recovered_member_, false)) {
     recovery_time_ = loop_.now();
-    history_time_ = start_time_ - kMaxSampledDuration;
     restart_stream(link_stream_);
   }
 }

@@ -82,7 +82,6 @@ class IncidentDriver {
   void start_status_round();
   RoundRequest build_request(bool has_priority) const;
   bool may_follow_flood(const SampleStream& stream) const;
-  bool has_unread_history() const;
   bool may_send_limit_request() const;
   void record_round_start(SampleStream& stream);
 
@@ -127,7 +126,9 @@ class IncidentDriver {
   bool awaits_recovered_member_ = false;
   TokenBucket reset_budget_;
   TimePoint link_sample_time_ = start_time_;
-  TimePoint history_time_ = start_time_ - kMaxSampledDuration;  // Later history has been sampled.
+  HistoryQueue history_{start_time_ - kMaxSampledDuration};
+  TimePoint measurement_time_ = start_time_;  // When a probe of the victim last answered.
+  TimePoint urgent_time_ = start_time_;       // Later samples are from known entries.
   TimePoint next_poll_time_;
   TimePoint next_evaluation_time_;
   TimePoint last_round_time_;

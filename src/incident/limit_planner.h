@@ -2,6 +2,7 @@
 // Samples create limits, and counts keep them. Nothing here is stored between calls.
 #pragma once
 
+#include "incident/history_queue.h"
 #include "incident/incident_settings.h"
 #include "incident/lease_controller.h"
 #include "incident/link_counts.h"
@@ -9,8 +10,7 @@
 
 namespace bifrost {
 
-// Older samples create no limit, and a limit ends this long after its flood.
-inline constexpr Duration kMaxFloodSampleAge = 55s;
+// A limit ends this long after its flood.
 inline constexpr Duration kLimitHoldTime = 65s;
 
 struct JudgedEntry {

@@ -53,9 +53,10 @@ struct VictimMonitor::Survey {
 void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done) {
   request_ = std::move(request);
   on_done_ = std::move(on_done);
-  end_time_ = request_.end_time.value_or(loop_.now() - kMinSampleAge);
+  end_time_ = std::min(request_.end_time.value_or(TimePoint::max()), loop_.now() - kMinSampleAge);
   start_time_ = end_time_ - (request_.end_time ? kHistoryStep : kMaxSampledDuration);
-  if (!request_.end_time) start_time_ = std::clamp(sampled_through_, start_time_, end_time_);
+  start_time_ = std::clamp(request_.end_time ? loop_.now() - kMaxFloodSampleAge : sampled_through_,
+                           start_time_, end_time_);
   if (request_.max_sample_count == 0 && !active_points_.empty()) {
     return survey_points(active_points_, std::bind_front(&VictimMonitor::finish_measurement, this));
   }

@@ -10,6 +10,7 @@
 
 #include "common/callback_guard.h"
 #include "common/event_loop.h"
+#include "incident/history_queue.h"
 #include "incident/measurement.h"
 #include "trace/probe_client.h"
 
@@ -17,7 +18,6 @@ namespace bifrost {
 
 // The longest interval that a measurement of the present samples.
 inline constexpr Duration kMaxSampledDuration = 3s;
-inline constexpr Duration kHistoryStep = 5s;
 
 struct MeasurementRequest {
   TrafficFilter filter;
