@@ -277,6 +277,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
     if (limit != nullptr) {
       lease.flood_time = std::max(lease.flood_time, limit->flood_time);
       lease.count = limit->count;
+      lease.max_offered_pps = std::max(lease.max_offered_pps, limit->get_peak_pps());
       lease.legitimate_loss = limit->legitimate_loss;
       if (lease.count) lease.count_time = lease.count->time;
     }

@@ -58,6 +58,7 @@ struct TrackedLease {
   TimePoint count_time = state_time;
   TimePoint drop_time = state_time;  // When the rule's drop counter last changed.
   std::optional<LinkCount> count;
+  double max_offered_pps = 0;  // Of all counts.
   std::optional<double> legitimate_loss;
 
   bool is_in_force() const;

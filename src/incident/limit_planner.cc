@@ -22,6 +22,8 @@ constexpr double kMinDownstreamLimitPps = 10;
 constexpr Duration kMinComparableDuration = 2s;
 // The victim receiving this multiple of a rule's rate shows that the flood evades the rule.
 constexpr double kMinEvasionFactor = 4;
+// Clients whose SYNs are dropped retransmit them, up to this multiple of their normal peak.
+constexpr double kMaxRetransmissionFactor = 4;
 
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;
@@ -355,6 +357,16 @@ class LimitPlanner {
            (judgement.decision.retransmitted_pps == 0 || judgement.traffic.incomplete_count == 0);
   }
 
+  // Returns the highest count that the link's clients alone can cause behind a plain SYN rule. Their
+  // samples understate it, because the rule drops them too. The ceiling may have learned the flood,
+  // so the count must also have halved.
+  static double bound_client_pps(const Judgement& judgement, const TrackedLease& lease) {
+    const TrafficFilter& rule = judgement.decision.filter;
+    if (rule != judgement.group->plain_filter || rule.vector != wire::VECTOR_TCP_SYN) return 0;
+    const double peak_pps = (judgement.traffic.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2;
+    return std::min(kMaxRetransmissionFactor * peak_pps, lease.max_offered_pps / 2);
+  }
+
   // A limit also drops bursts of legitimate traffic, so its drops during a short gap mean nothing.
   TimePoint infer_unobserved_flood_time(const TrackedLease& lease) const {
     const bool was_flooding = lease.flood_time >= lease.count_time - kEvidenceWindow;
@@ -394,8 +406,8 @@ class LimitPlanner {
       if (judgement->count) {
         count = judgement->count;
         threshold_pps =
-            std::max(judgement->decision.flood_threshold_pps,
-                     judgement->decision.is_provisional ? lease.requested.rate_pps() : 0);
+            std::max({judgement->decision.flood_threshold_pps, bound_client_pps(*judgement, lease),
+                      judgement->decision.is_provisional ? lease.requested.rate_pps() : 0});
       }
     }
     // The rule stays as it is while its link's share of the flood, transit or clients are unknown.
