@@ -9,6 +9,7 @@
 #include "common/protocol_limits.h"
 #include "incident/link_sample_request.h"
 #include "lease/limit_request.h"
+#include "trace/surveying_requester.h"
 #include "trace/validation.h"
 
 namespace bifrost {
@@ -198,7 +199,10 @@ TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
       has_samples = !monitor_.is_measuring();
       break;
     case SampleSource::kOffered:
-      has_samples = offered_samples_.get_size() > 0;
+      // In a large alliance, a round right after the first would cost much and find the same.
+      has_samples = offered_samples_.get_size() > 0 &&
+                    (get_member_count() < kMinSurveyMemberCount || is_urgent(stream) ||
+                     loop_.now() >= start_time_ + kEvidenceWindow);
       break;
     case SampleSource::kHistory:
       return get_history_due_time();
@@ -240,7 +244,9 @@ std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
 // Without a `stream`, measures only the rate.
 void IncidentDriver::measure_victim(SampleStream* stream) {
   MeasurementRequest request{.filter = settings_.filter};
-  if (stream != nullptr) request.max_sample_count = stream->schedule.get_sample_count(is_urgent());
+  // The history may be all that shows a small entry of a flood that has paused or moved.
+  const bool is_thorough = is_urgent() || (stream == &history_stream_ && has_history_name_);
+  if (stream != nullptr) request.max_sample_count = stream->schedule.get_sample_count(is_thorough);
   // A flood that has only just begun shows in the newest handshakes, which a later round omits.
   if (stream == &own_stream_ && !record_.has_named_entry() && profile_.normal.are_answers_visible &&
       loop_.now() < start_time_ + kYoungFloodAge) {
@@ -451,6 +457,7 @@ void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutco
   }
   stream.update_entries();
   const bool has_new_name = reconcile_limits();
+  has_history_name_ |= has_new_name && &stream == &history_stream_;
   if (has_new_name && &stream == &own_stream_ && !has_unexplained_flood_ &&
       outcome.unreached.empty()) {
     // Another round now would find the same entries, and delay other incidents' first rounds.

@@ -127,6 +127,7 @@ class IncidentDriver {
   TokenBucket reset_budget_;
   TimePoint link_sample_time_ = start_time_;
   HistoryQueue history_{start_time_ - kMaxSampledDuration};
+  bool has_history_name_ = false;             // A round of the history has named an entry.
   TimePoint measurement_time_ = start_time_;  // When a probe of the victim last answered.
   TimePoint urgent_time_ = start_time_;       // Later samples are from known entries.
   TimePoint next_poll_time_;

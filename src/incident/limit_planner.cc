@@ -201,8 +201,10 @@ class LimitPlanner {
   }
 
   TimePoint get_flood_time(const Judgement& judgement, const GroupEvidence& evidence) const {
+    // A stalled probe stamps its backlog late.
+    const Duration max_delay = evidence.samples.error_before;
     if (judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE) {
-      return evidence.newest_incomplete_time;
+      return evidence.newest_incomplete_time - max_delay;
     }
     const std::optional<LinkCount>& count = judgement.count;
     if (judgement.decision.reason == wire::VERDICT_REASON_ABOVE_CEILING && count) {
@@ -211,7 +213,7 @@ class LimitPlanner {
       if (count->offered_pps > ceiling_pps) return count->time;
       if (count->peak_pps > ceiling_pps) return count->peak_time;
     }
-    return evidence.samples.get_newest_time();
+    return evidence.samples.get_newest_time() - max_delay;
   }
 
   // For display: packets reenter on the link, and its other packets are no flood. Once the first
@@ -341,14 +343,19 @@ class LimitPlanner {
   std::optional<Judgement> judge_lease(const LimitKey& key, const TrackedLease& lease) const {
     if (const auto known = judgements_.find(key); known != judgements_.end()) return known->second;
     const std::vector<TrafficGroup>& groups = input_.streams.front()->groups;
-    const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
-    if (group == groups.end()) return std::nullopt;
     const wire::Placement placement = lease.requested.placement();
-    Judgement judgement =
-        judge_group(key.link, groups, *group, {},
-                    has_transit(key.link, placement) ? get_own_fraction(key.link) : 1, true);
-    judgement.placement = placement;
-    return judgement.decision.filter == key.rule ? std::optional(judgement) : std::nullopt;
+    const double own_fraction = has_transit(key.link, placement) ? get_own_fraction(key.link) : 1;
+    // A plain rule also stands in for the signatures that the back end cannot match.
+    std::optional<Judgement> best;
+    for (const TrafficGroup& group : groups) {
+      if (key.rule != group.filter && key.rule != group.plain_filter) continue;
+      Judgement judgement = judge_group(key.link, groups, group, {}, own_fraction, true);
+      judgement.placement = placement;
+      if (judgement.decision.filter != key.rule) continue;
+      if (judgement.traffic.offered_pps > judgement.decision.flood_threshold_pps) return judgement;
+      if (group.filter == key.rule) best = judgement;
+    }
+    return best;
   }
 
   // Clients can exceed a limit too, but then the handshakes that pass it complete.
@@ -357,14 +364,17 @@ class LimitPlanner {
            (judgement.decision.retransmitted_pps == 0 || judgement.traffic.incomplete_count == 0);
   }
 
-  // Returns the highest count that the link's clients alone can cause behind a plain SYN rule. Their
-  // samples understate it, because the rule drops them too. The ceiling may have learned the flood,
-  // so the count must also have halved.
+  // Returns the highest count that the link's clients alone can cause behind a plain SYN rule.
+  // Their samples understate it, because the rule drops them too. The ceiling may have learned the
+  // flood, so the count must also have halved, or be near what the rule passes.
   static double bound_client_pps(const Judgement& judgement, const TrackedLease& lease) {
     const TrafficFilter& rule = judgement.decision.filter;
     if (rule != judgement.group->plain_filter || rule.vector != wire::VECTOR_TCP_SYN) return 0;
     const double peak_pps = (judgement.traffic.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2;
-    return std::min(kMaxRetransmissionFactor * peak_pps, lease.max_offered_pps / 2);
+    const double unsampled_pps =
+        judgement.evidence == nullptr ? 2 * (lease.get_total_pps() - kCeilingMarginPps) : 0;
+    return std::min(kMaxRetransmissionFactor * peak_pps,
+                    std::max(lease.max_offered_pps / 2, unsampled_pps));
   }
 
   // A limit also drops bursts of legitimate traffic, so its drops during a short gap mean nothing.

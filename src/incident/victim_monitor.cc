@@ -12,6 +12,9 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMinStragglerDelay = 30ms;
 // Inbound samples are used if the outbound probes miss more than a fifth of the traffic.
 constexpr double kMinInboundRateRatio = 1.25;
+// They take turns if it is at least the smallest entry that must be found.
+constexpr double kMinMissedFraction = 0.01;
+constexpr double kMinMissedPps = 5;
 // Time from a member's inbound probe to its outbound probe.
 constexpr Duration kMaxForwardingDelay = 50ms;
 // A probe answers "not seen" only after its mirror delay, so newer samples would delay the round.
@@ -31,6 +34,7 @@ struct VictimMonitor::Survey {
   size_t failure_count = 0;
   double offered_pps = 0;
   double peak_pps = 0;
+  double packet_count = 0;  // In the sampled interval.
   SurveyCallback on_done;
   Timer straggler_timer;
 
@@ -41,6 +45,7 @@ struct VictimMonitor::Survey {
     }
     offered_pps += response->rates().offered_pps();
     peak_pps += response->rates().peak_pps();
+    packet_count += static_cast<double>(response->offered_count());
     responses.emplace(point, std::move(*response));
   }
 
@@ -63,25 +68,32 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   survey_points(get_points(wire::DIRECTION_OUT), [this](const Survey& outbound) {
     const bool has_unprobed_edge = std::ranges::any_of(
         probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
-    if (!has_unprobed_edge && outbound.failure_count == 0 && outbound.peak_pps > 0) {
+    if (!has_unprobed_edge && outbound.failure_count == 0 && outbound.offered_pps > 0) {
       return finish_measurement(outbound);
     }
     const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,
                                                       .offered_pps = outbound.offered_pps,
-                                                      .peak_pps = outbound.peak_pps});
+                                                      .peak_pps = outbound.peak_pps,
+                                                      .packet_count = outbound.packet_count});
     survey_points(get_points(wire::DIRECTION_IN), [this, kept](const Survey& inbound) {
-      bool prefers_inbound = inbound.offered_pps > kMinInboundRateRatio * kept->offered_pps;
-      if (!has_active_customer(*kept)) {
-        // The outbound probes may see only a detour. If the inbound ones miss traffic too, they
-        // take turns.
-        is_inbound_turn_ ^= request_.max_sample_count > 0;
-        prefers_inbound = kept->responses.empty() ||
-                          kMinInboundRateRatio * inbound.peak_pps > kept->peak_pps ||
-                          (is_inbound_turn_ && inbound.peak_pps > 0);
-      }
-      finish_measurement(prefers_inbound ? inbound : *kept);
+      is_inbound_turn_ ^= request_.max_sample_count > 0 && !request_.end_time;
+      finish_measurement(prefers_inbound(inbound, *kept) ? inbound : *kept);
     });
   });
+}
+
+// If each direction may miss some traffic, they take turns.
+bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outbound) const {
+  if (!has_active_customer(outbound)) {
+    // The outbound probes may see only a detour.
+    return outbound.responses.empty() ||
+           kMinInboundRateRatio * inbound.peak_pps > outbound.peak_pps ||
+           (is_inbound_turn_ && inbound.peak_pps > 0);
+  }
+  const double missed_count = inbound.packet_count - outbound.packet_count;
+  return inbound.offered_pps > kMinInboundRateRatio * outbound.offered_pps + kMinMissedPps ||
+         ((is_inbound_turn_ || missed_count > outbound.packet_count) &&
+          missed_count > kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count);
 }
 
 TimePoint VictimMonitor::get_handshake_start() const {

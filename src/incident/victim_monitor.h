@@ -52,6 +52,7 @@ class VictimMonitor {
   wire::SampleRequest build_request() const;
   std::vector<SamplingPoint> get_points(Direction direction) const;
   void survey_points(const std::vector<SamplingPoint>& points, SurveyCallback on_done);
+  bool prefers_inbound(const Survey& inbound, const Survey& outbound) const;
   bool has_active_customer(const Survey& survey) const;
   bool is_complete(const Survey& survey) const;
   void finish_measurement(const Survey& survey);

@@ -33,6 +33,22 @@ TEST_F(LimitLifeCycleTest, LimitEndsOneHoldTimeAfterOwnFlood) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(LimitLifeCycleTest, RetransmissionsBehindPlainRuleDoNotProlongLimit) {
+  traffic_.are_answers_visible = true;
+  data_plane_traits_['d'] = {};
+  add_clients(kFromD, 20);
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 1000);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{1};
+  open_incident(alert);
+  run_for(40s);
+  flood.pps = 0;
+  expect_limits_throughout({"d-edge"}, 55s);
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(LimitLifeCycleTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
   add_flow(kFromD, 100);
   start_alliance();

@@ -65,6 +65,27 @@ TEST_F(SampleStreamTest, UnsampledFloodIsLimitedSoonAfterVictimProbeReturns) {
   EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
 }
 
+TEST_F(SampleStreamTest, InboundProbesStandInForStalledVictimMirror) {
+  add_flow(kFromD, 100);
+  start_alliance();
+  open_incident();
+  run_for(2s);
+  traffic_.set_mirror("a-victim@a", nullptr);
+  add_flow(kFromC, 2000);
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(SampleStreamTest, FindsSmallEntryThatBypassesOutboundProbes) {
+  unprobed_ends_ = {"a-edge@a"};
+  add_flow(kFromD, 1000);
+  start_alliance();
+  add_flow({"c-edge", "b-c", "a-b", "a-edge"}, 100);
+  open_incident();
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(SampleStreamTest, BacklogOfResumedProbeDoesNotOutweighLaterSamples) {
   unprobed_ends_ = {"c-edge@c"};
   add_flow({"c-edge2", "b-c", "a-b", "a-victim"}, 500);
