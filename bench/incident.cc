@@ -58,6 +58,9 @@ struct IncidentResults {
   std::vector<double> protocol_floor_s;
   std::vector<double> flood_removed_fractions;
   std::vector<double> legitimate_lost_fractions;
+  // Of all processes of a role while the waves run, including their idle load.
+  std::map<std::string, double> cpu_s;
+  double manager_sent_bytes = 0;
   int missed_entry_count = 0;
   int unreachable_entry_count = 0;
   int innocent_limit_count = 0;
@@ -65,6 +68,23 @@ struct IncidentResults {
   void add_report(const lab::Report& report, const lab::Scenario& scenario) {
     innocent_limit_count += report.innocent_limit_count;
     for (const lab::IncidentReport& incident : report.incidents) add_incident(incident, scenario);
+    for (const lab::UsageReport& usage : report.usage) {
+      const double duration_s = usage.stop_s - usage.start_s;
+      cpu_s[usage.role] += usage.cores.sum * duration_s;
+      const auto rate = usage.counter_rates.find("bifrost_rpc_sent_bytes_total");
+      if (usage.role == "manager" && rate != usage.counter_rates.end()) {
+        manager_sent_bytes += rate->second.sum * duration_s;
+      }
+    }
+  }
+
+  Report compute_cost_per_incident() const {
+    if (limited_s.empty()) return nullptr;
+    Report cost{{"manager_sent_mb", round_for_report(manager_sent_bytes / 1e6 / limited_s.size())}};
+    for (const auto& [role, total_s] : cpu_s) {
+      cost[role + "_cpu_s"] = round_for_report(total_s / limited_s.size());
+    }
+    return cost;
   }
 
   // A reachable entry that was missed counts with the scenario's deadline as its time.
@@ -132,6 +152,7 @@ Report summarize_results(const IncidentResults& healthy, const IncidentResults& 
           {"limited_p99_s", get_quantile(healthy.limited_s, 0.99)},
           {"propagation_floor_s", get_quantile(healthy.propagation_floor_s, 0.5)},
           {"protocol_floor_s", get_quantile(healthy.protocol_floor_s, 0.5)},
+          {"cost_per_incident", healthy.compute_cost_per_incident()},
           {"incident_count_with_faults", faulty.limited_s.size()},
           {"limited_p50_with_faults_s", get_quantile(faulty.limited_s, 0.5)},
           {"limited_p99_with_faults_s", get_quantile(faulty.limited_s, 0.99)},

@@ -27,6 +27,11 @@ class WaveScheduler {
       if (options_.has_faults) add_faults(wave);
     }
     scenario_["alert_hedge_ms"] = options_.alert_hedge_ms;
+    if (!options_.has_faults) {
+      for (const double time_s : {get_start_s(0), get_start_s(options_.wave_count) + 1}) {
+        scenario_["usage_samples"].push_back({{"at_s", time_s}});
+      }
+    }
     scenario_["warm_up_s"] = kWarmUpSeconds;
     // The outcome of the last connections is known when their timeout has passed.
     scenario_["duration_s"] = get_start_s(options_.wave_count) + lab::kConnectTimeoutSeconds;
