@@ -36,7 +36,8 @@ std::optional<double> find_last_time(const std::vector<EntryReport>& entries,
   return last_s;
 }
 
-// Counts connections for clients, and packets for other flows.
+// Counts connections for clients, and dropped or delivered packets for other flows. A packet that
+// is in flight at `to_s` is neither.
 std::optional<double> measure_loss(const Selection& parts, double from_s, double to_s) {
   LossCounts counts;
   for (const auto& [stream, side_index, fraction] : select_counted(parts)) {
@@ -44,9 +45,12 @@ std::optional<double> measure_loss(const Selection& parts, double from_s, double
       counts.offered_count += fraction * stream->connections.sum_counts(from_s, to_s - 1);
       counts.lost_count += fraction * stream->failed_connections.sum_counts(from_s, to_s - 1);
     } else {
-      const double count = stream->offered.sum_counts(from_s, to_s);
-      counts.offered_count += fraction * count;
-      counts.lost_count += fraction * (count - stream->delivered.sum_counts(from_s, to_s));
+      counts.offered_count += fraction * stream->delivered.sum_counts(from_s, to_s);
+      for (const CountSeries& drops : stream->drops) {
+        const double dropped_count = fraction * drops.sum_counts(from_s, to_s);
+        counts.offered_count += dropped_count;
+        counts.lost_count += dropped_count;
+      }
     }
   }
   counts.lost_count = std::max(0.0, counts.lost_count);

@@ -363,6 +363,18 @@ TEST_F(ReportTest, LimitMustHalveAFloodThatClassesSeparateFromTheClients) {
   EXPECT_FALSE(list_broken_promises().contains("rate"));
 }
 
+TEST_F(ReportTest, LossCountsDropsButNotPacketsInFlight) {
+  add_flow(100, kMainPath)["vector"] = "udp";
+  const Scenario scenario = parse_scenario(scenario_).value();
+  std::vector<Json> events(events_.begin(), events_.end());
+  recompute_traffic(scenario, events);
+  events.push_back(Json::parse(R"({"event": "traffic", "t_s": 39, "start_s": 38, "asn": 64513,
+      "flows": [{"flow": "flow-1", "path": 0, "offered_count": 50}]})"));
+  const IncidentReport incident = check_history(scenario, events).value().incidents.at(0);
+  EXPECT_EQ(incident.legitimate_lost_fraction, 0);
+  EXPECT_NEAR(incident.flood_removed_fraction.value_or(0), 1 - 200.0 / 45000, 1e-6);
+}
+
 TEST_F(ReportTest, LimitMustFollowALoweredToleratedRate) {
   scenario_["duration_s"] = 68;
   scenario_["alerts"][0]["tolerated_pps"] = 40000;
