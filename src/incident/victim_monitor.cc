@@ -190,6 +190,7 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
 
 void VictimMonitor::finish_measurement(const Survey& survey) {
   std::vector<const wire::SampleResponse*> responses;
+  const bool is_poll = request_.max_sample_count == 0 && !active_points_.empty();
   active_points_.clear();
   bool precedes_limit = false;
   for (const auto& [point, response] : survey.responses) {
@@ -204,7 +205,10 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
       responses, {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms),
                   is_first ? end_time_ : now - kMinLaterHandshakeAge, precedes_limit});
   measurement.is_available = !survey.responses.empty();
-  measurement.is_complete = is_complete(survey);
+  // A poll omits the links without traffic, which does not make them unobserved.
+  is_complete_ = is_complete(survey) ||
+                 (is_poll && is_complete_ && survey.failure_count == 0 && !active_points_.empty());
+  measurement.is_complete = is_complete_;
   WeightedSamples& samples = measurement.samples;
   if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});

@@ -66,6 +66,7 @@ class VictimMonitor {
   TimePoint sampled_through_ = TimePoint::min();
   // Outcomes are known only after a delay, so handshakes lag behind the other samples.
   TimePoint handshakes_through_ = TimePoint::min();
+  bool is_complete_ = false;  // Of the latest measurement.
   bool has_measured_ = false;
   bool is_inbound_turn_ = true;
   std::vector<SamplingPoint> active_points_;
