@@ -147,7 +147,7 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
                                 ? link_fraction * *capacity_pps
                                 : 0;
   LimitDecision rule{
-      .filter = group.plain_filter,
+      .filter = layers.has_signature ? group.filter : group.plain_filter,
       .rate_pps = std::max(allowance_pps + share_pps, served_pps),
       .flood_threshold_pps = allowance_pps + share_pps,
       .is_provisional = assumes_clients || (!knows_clients && (uses_handshakes(traffic, group) ||
@@ -213,9 +213,10 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   // The victim's profile lacks this vector, but the ceiling shows that it is normal here: its
   // packets take another way, or the profile is younger than the flood.
   TrafficGroup group = labelled_group;
-  if (!group.has_normal_packets &&
+  if (group.is_signature && !group.has_normal_packets &&
       get_ceiling(traffic, group).value_or(INFINITY) > kCeilingMarginPps) {
     group.is_signature = false;
+    group.filter = group.plain_filter;
   }
   LimitDecision decision = choose_rule(traffic, group, figures, layers);
   decision.rate_pps = std::max(kMinLimitPps, std::ceil(decision.rate_pps));

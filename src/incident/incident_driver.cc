@@ -308,9 +308,6 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   } else {
     normal.is_partial = !is_complete;
   }
-  if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
-    normal.internal_prefixes = member->prefixes;
-  }
   leases_.set_verified_sources(normal.verified_sources);
   profile.was_saturated |= profile_.was_saturated;
   profile_ = std::move(profile);
@@ -360,6 +357,9 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   const auto limited = list_limited_traffic(leases_, counts_, own_stream_.groups, loop_.now());
   // Each step of the history is judged alone.
   if (&stream == &history_stream_) stream = {stream.source, stream.schedule};
+  if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
+    profile_.normal.internal_prefixes = member->prefixes;
+  }
   if (!stream.update_groups(samples, filter, profile_.normal, limited, may_follow_flood(stream)))
     return schedule_step(loop_.now());
   for (const TrafficGroup& group : stream.groups) {

@@ -62,7 +62,7 @@ double estimate_legitimate_loss(const LinkTraffic& traffic, const TrafficGroup& 
   const double passed_pps = limit.rate_pps() + retransmitted_pps;
   if (traffic.offered_pps <= passed_pps) return 0;
   const double dropped_fraction = 1 - passed_pps / traffic.offered_pps;
-  if (group.is_signature && rule == group.filter) {
+  if (rule == group.filter && (group.is_signature || rule != group.plain_filter)) {
     // A ceiling is twice the normal peak.
     const double normal_pps = std::max(group.ceiling_pps.value_or(0) / 2, group.normal_pps);
     return normal_pps > 0 ? dropped_fraction * group.normal_pps / normal_pps : 0;
@@ -423,7 +423,9 @@ class LimitPlanner {
     // The rule stays as it is while its link's share of the flood, transit or clients are unknown.
     const bool lacks_samples = judgement && judgement->evidence == nullptr &&
                                !judgement->group->is_signature &&
-                               desired.limit.rate_pps() < lease.requested.rate_pps();
+                               (desired.limit.rate_pps() < lease.requested.rate_pps() ||
+                                desired.limit.classes().retransmitted_pps() <
+                                    lease.requested.classes().retransmitted_pps());
     if (!count || lacks_samples ||
         (judgement && (!judgement->count || judgement->decision.is_provisional)) ||
         (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {

@@ -119,7 +119,10 @@ class VectorLabeller {
   // again.
   void add_limited_traffic(const LimitedTraffic& limited) {
     vector_pps_ += limited.dropped_pps;
-    if (limited.filter != plain_.filter || (normal_.empty() && can_lack_vector())) {
+    if (lacks_profile() && !limited.filter.pattern.sources.empty() && !source_filter_) {
+      source_filter_ = limited.filter;
+      dropped_pps_ += limited.dropped_pps;
+    } else if (limited.filter != plain_.filter || (normal_.empty() && can_lack_vector())) {
       add_signature(limited.filter);
     } else {
       dropped_pps_ += limited.dropped_pps;
@@ -208,7 +211,23 @@ class VectorLabeller {
     return group;
   }
 
+  // Without a profile, the member's own sources prove no flood. But if they are most of the
+  // traffic, a limit that rests on rates can be confined to them.
+  std::optional<TrafficFilter> find_source_filter() const {
+    if (source_filter_ || plain_.uses_handshakes || !(lacks_profile() || input_.normal.is_partial))
+      return source_filter_;
+    auto filter =
+        find_internal_signature(plain_.filter, rest_, normal_, input_.normal.internal_prefixes);
+    if (filter && sum_weights(select_packets(rest_, *filter)) < sum_weights(rest_) / 2)
+      filter.reset();
+    return filter;
+  }
+
  private:
+  bool lacks_profile() const {
+    return normal_.empty() && !can_lack_vector() && !plain_.uses_handshakes;
+  }
+
   bool has_forged_verified_sources() const {
     const size_t incomplete_count = count_handshakes(rest_, Handshake::kIncomplete);
     if (incomplete_count < kMinGroupSampleCount) return false;
@@ -304,6 +323,7 @@ class VectorLabeller {
   PacketPointers profile_;
   PacketPointers normal_;  // The profile and the completed handshakes.
   std::vector<TrafficGroup> signatures_;
+  std::optional<TrafficFilter> source_filter_;  // Of a lease, if there is no profile.
   double dropped_pps_ = 0;
   double client_growth_ = 1;
   bool follows_clients_ = false;
@@ -385,10 +405,17 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
     }
     std::optional<TrafficGroup> plain = labeller.build_plain_group(has_labelled_flood);
     if (!plain) continue;
-    plain->is_overlapped = std::ranges::any_of(groups, [&](const TrafficGroup& earlier) {
-      return may_overlap(plain->filter, earlier.filter);
-    });
-    groups.push_back(std::move(*plain));
+    const auto add_plain_group = [&](const TrafficFilter& filter) {
+      plain->filter = filter;
+      plain->is_overlapped = std::ranges::any_of(
+          groups, [&](const TrafficGroup& earlier) { return may_overlap(filter, earlier.filter); });
+      groups.push_back(*plain);
+    };
+    if (const auto filter = labeller.find_source_filter(); filter && free_signature_count > 0) {
+      --free_signature_count;
+      add_plain_group(*filter);
+    }
+    add_plain_group(plain->plain_filter);
   }
   if (input.normal.is_partial) {
     for (TrafficGroup& group : groups) group.ceiling_pps.reset();

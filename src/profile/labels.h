@@ -38,7 +38,7 @@ struct LimitedTraffic {
 
 struct TrafficGroup {
   TrafficFilter filter;
-  TrafficFilter plain_filter;  // The whole vector. Equals `filter` unless a signature narrows it.
+  TrafficFilter plain_filter;  // The whole vector. `filter` may be narrower.
   bool is_signature = false;
   // For a signature: its rate in normal traffic, and an upper bound on the ratio of the normal
   // packets that it matches to the vector's other ones.

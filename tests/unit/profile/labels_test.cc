@@ -89,6 +89,22 @@ class LabelsTest : public testing::Test {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+TEST_F(LabelsTest, OwnSourcesHaveARateTestOfTheirOwnWithoutAProfile) {
+  filter_.vector = wire::VECTOR_UDP;
+  normal_ = {.internal_prefixes = {*parse_prefix("198.18.0.0/16")}};
+  add_packets(samples_, wire::VECTOR_UDP, 400, 100);
+  EXPECT_THAT(describe_groups(), ElementsAre("rate of udp"));
+  add_flood(wire::VECTOR_UDP, 4000, [](PacketSpec& spec) {
+    spec.source.bytes[0] = 198;
+    spec.source.bytes[1] = 18;
+  });
+  const auto expected = ElementsAre("rate of udp, from 198.18.0.0/16", "rate of udp");
+  EXPECT_THAT(describe_groups(), expected);
+  limited_ = {{get_groups().at(0).filter, 4000}};
+  samples_.resize(100);
+  EXPECT_THAT(describe_groups(), expected);
+}
+
 TEST_F(LabelsTest, SingleSourceBehindAPlainLimitHasASignature) {
   filter_.vector = wire::VECTOR_UDP;
   add_clients(wire::VECTOR_UDP, 400);
