@@ -71,10 +71,9 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
         return part.get_flow().retransmits &&
                can_use_classes(scenario, entry.asn, part.get_flow(), link_floods);
       });
-  if (has_usable_classes) {
-    max_legitimate_allowance_pps_ =
-        kMaxUnclassifiedFraction * sum_series(entry.floods, &Stream::scheduled).find_peak();
-  } else if (!clients.empty() && !has_usable_signature) {
+  if (has_usable_classes) class_times_ = due_times.labelled;
+  flood_peak_pps_ = sum_series(entry.floods, &Stream::scheduled).find_peak();
+  if (!clients.empty() && !has_usable_signature) {
     const Prefix& destination = entry.floods[0].get_flow().destination;
     capacity_pps_ = std::ldexp(scenario.victim_answer_pps,
                                destination.address.get_bit_count() - destination.length);
@@ -126,8 +125,9 @@ void Allowance::index_tolerances(const GroundTruth& truth, const TimeSet& order_
 
 double Allowance::compute_max_pps(double time_s, size_t rule_count) const {
   const double flood_pps = incident_.flood_counts.find_peak(-kNever, time_s);
+  const bool has_classes = contains_time(class_times_, time_s);
   const double default_pps =
-      std::max(capacity_pps_,
+      std::max(has_classes ? 0 : capacity_pps_,
                kDefaultToleratedShare *
                    std::max(flood_pps, incident_.alert.request_body.value("observed_pps", 0.0)));
   double tolerated_pps = 0;
@@ -135,9 +135,13 @@ double Allowance::compute_max_pps(double time_s, size_t rule_count) const {
     if (time_s < tolerance.start_s || time_s >= tolerance.end_s) continue;
     tolerated_pps = std::max(tolerated_pps, tolerance.pps.value_or(default_pps));
   }
-  return std::min(max_legitimate_allowance_pps_,
-                  legitimate_factor_ * legitimate_counts_.find_peak(-kNever, time_s)) +
-         rule_count * margin_pps_ + kEstimateFactor * max_share_ * tolerated_pps;
+  const double legitimate_pps = legitimate_counts_.find_peak(-kNever, time_s);
+  const double client_allowance_pps =
+      has_classes ? std::min(kEstimateFactor * kNormalFactor * legitimate_pps,
+                             kMaxUnclassifiedFraction * flood_peak_pps_)
+                  : legitimate_factor_ * legitimate_pps;
+  return client_allowance_pps + rule_count * margin_pps_ +
+         kEstimateFactor * max_share_ * tolerated_pps;
 }
 
 bool Allowance::is_tolerated(double from_s, double to_s) const {

@@ -32,7 +32,8 @@ class Allowance {
   std::vector<Tolerance> tolerances_;
   CountSeries legitimate_counts_;  // On the entry's link.
   double legitimate_factor_ = 0;
-  double max_legitimate_allowance_pps_ = std::numeric_limits<double>::infinity();
+  TimeSet class_times_;  // Labels show the flood, and classes separate it from the clients.
+  double flood_peak_pps_ = 0;
   double margin_pps_ = 0;    // For each rule.
   double capacity_pps_ = 0;  // What the victim can serve, if a limit may pass that much.
   double max_share_ = 1;     // Of the tolerated rate.

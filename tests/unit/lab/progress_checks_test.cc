@@ -356,6 +356,10 @@ TEST_F(ReportTest, LimitMustHalveAFloodThatClassesSeparateFromTheClients) {
   EXPECT_FALSE(list_broken_promises().contains("rate"));
   events_["rule"]["rate_pps"] = 1200;
   EXPECT_TRUE(list_broken_promises().contains("rate"));
+  add_flow(3000, kMainPath)["start_s"] = 12;
+  events_["rule"]["rate_pps"] = 5000;
+  EXPECT_FALSE(list_broken_promises().contains("rate"));
+  scenario_["flows"].erase(2);
   scenario_["flows"][0]["retransmits"] = true;
   EXPECT_FALSE(list_broken_promises().contains("rate"));
   scenario_["flows"][0]["retransmits"] = false;
