@@ -3,6 +3,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
 
+#include "evidence/link_ends.h"
+
 namespace bifrost {
 namespace {
 
@@ -65,12 +67,33 @@ class LinkConfirmer {
   boost::unordered_flat_map<uint64_t, uint32_t> input_counts_;
 };
 
+// Returns infinity if a link into `asn`, other than an unprobed edge link, has no count.
+double sum_received_pps(const RoundResult& round, Asn asn) {
+  const auto has_count = [](const LinkObservation& link) { return !link.rates.empty(); };
+  const MemberObservation& member = *round.find_member(asn);
+  double received_pps = 0;
+  for (const LinkObservation& link : member.links) {
+    if (!link.is_inbound() || (!link.is_edge() && member.unprobed_peers.contains(link.peer_asn)))
+      continue;
+    if (!has_count(link)) return INFINITY;
+    received_pps += link.get_offered_pps();
+  }
+  for (const Asn peer : member.unprobed_peers) {
+    const auto ends = select_link_ends(round, asn, wire::DIRECTION_IN, peer, has_count);
+    if (!ends) return INFINITY;
+    for (const LinkObservation* end : *ends) received_pps += end->get_offered_pps();
+  }
+  return received_pps;
+}
+
 // An outbound link's own traffic is what its member sends there and did not receive. Probes update
 // their counts at different instants, so the balance must hold across the newest rounds.
 double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link) {
   constexpr size_t kRoundCount = 3;
   const bool is_inbound = link.direction == wire::DIRECTION_IN;
-  if (!is_inbound && rounds.size() < kRoundCount) return 0;
+  const bool spans_update =
+      rounds.size() >= kRoundCount || rounds.back().newest_time - rounds.front().newest_time >= 1s;
+  if (!is_inbound && !spans_update) return 0;
   double sent_pps = std::numeric_limits<double>::max();
   double max_received_pps = 0;
   for (const Round& round : rounds | std::views::reverse | std::views::take(kRoundCount)) {
@@ -78,50 +101,63 @@ double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link) 
     if (observation == nullptr) return 0;
     sent_pps = std::min(sent_pps, observation->get_offered_pps());
     if (is_inbound) return sent_pps;
-    const MemberObservation& member = *round.result->find_member(link.asn);
-    if (!member.unprobed_peers.empty()) return 0;
-    double received_pps = 0;
-    for (const LinkObservation& other : member.links) {
-      if (other.is_inbound() && other.rates.empty()) return 0;
-      if (other.is_inbound()) received_pps += other.get_offered_pps();
-    }
-    max_received_pps = std::max(max_received_pps, received_pps);
+    max_received_pps = std::max(max_received_pps, sum_received_pps(*round.result, link.asn));
   }
   return std::max(0.0, sent_pps - max_received_pps);
 }
 
-std::map<DirectedLink, double> measure_own_fractions(const EvidenceWindow& window) {
-  struct Counts {
-    size_t matched_count = 0;
-    size_t transit_count = 0;
-  };
-  std::map<DirectedLink, Counts> counts;
-  for (const Round& round : window.get_rounds()) {
-    std::vector<const DirectedLink*> first_links(round.result->get_sample_count());
+// Counts, by link and group, the matches whose packets came from further upstream.
+class TransitCounter {
+ public:
+  explicit TransitCounter(std::span<const TrafficGroup> groups) : groups_(groups) {}
+
+  void add_round(const Round& round, std::span<const std::optional<size_t>> group_indexes) {
+    std::vector<const EntryKey*> starts(round.result->get_sample_count());
     for (const auto& [key, attribution] : round.attributions) {
-      if (key.kind != EntryKind::kIngress) continue;
-      for (const uint32_t sample : attribution.samples) first_links[sample] = &key.link;
+      if (key.kind != EntryKind::kIngress && key.kind != EntryKind::kBoundary) continue;
+      for (const uint32_t sample : attribution.samples) starts[sample] = &key;
     }
     for (const MemberObservation& member : round.result->get_members() | std::views::values) {
       for (const LinkObservation& link : member.links) {
         if ((link.is_edge() && link.is_inbound()) || link.matched_samples.empty()) continue;
-        Counts& link_counts = counts[link.link];
-        link_counts.matched_count += link.matched_samples.size();
-        link_counts.transit_count +=
-            std::ranges::count_if(link.matched_samples, [&](uint32_t sample) {
-              return first_links[sample] != nullptr && *first_links[sample] != link.link;
-            });
+        std::vector<Counts>& counts = counts_.try_emplace(link.link, groups_.size()).first->second;
+        for (const uint32_t sample : link.matched_samples) {
+          const std::optional<size_t> group_index = group_indexes[sample];
+          if (!group_index) continue;
+          ++counts[*group_index].matched_count;
+          if (is_transit(starts[sample], link)) ++counts[*group_index].transit_count;
+        }
       }
     }
   }
-  std::map<DirectedLink, double> fractions;
-  for (const auto& [link, link_counts] : counts) {
-    if (link_counts.matched_count < kMinGroupSampleCount) continue;
-    fractions[link] = 1 - static_cast<double>(link_counts.transit_count) /
-                              static_cast<double>(link_counts.matched_count);
+
+  OwnFractions get_own_fractions() const {
+    OwnFractions fractions;
+    for (const auto& [link, counts] : counts_) {
+      for (size_t index = 0; index < counts.size(); ++index) {
+        if (counts[index].matched_count < kMinGroupSampleCount) continue;
+        fractions[{link, groups_[index].filter}] =
+            1 - counts[index].transit_count / counts[index].matched_count;
+      }
+    }
+    return fractions;
   }
-  return fractions;
-}
+
+ private:
+  struct Counts {
+    double matched_count = 0;
+    double transit_count = 0;
+  };
+
+  // A fallback also stands for the boundaries behind it.
+  static bool is_transit(const EntryKey* start, const LinkObservation& link) {
+    return start != nullptr && start->link != link.link &&
+           (start->kind == EntryKind::kIngress || !link.is_inbound());
+  }
+
+  std::span<const TrafficGroup> groups_;
+  std::map<DirectedLink, std::vector<Counts>> counts_;
+};
 
 // The interval in which the window knows the SYNs' handshakes.
 struct HandshakeCoverage {
@@ -196,6 +232,25 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   }
 }
 
+void add_detours(const Round& round, std::span<const std::optional<size_t>> group_indexes,
+                 double pps_per_packet, std::map<EntryKey, EntryCandidate>& candidates) {
+  std::vector<bool> has_reentered(group_indexes.size());
+  for (const auto& [key, attribution] : round.attributions) {
+    if (key.kind != EntryKind::kReentry) continue;
+    for (const uint32_t sample : attribution.samples) has_reentered[sample] = true;
+  }
+  for (const auto& [key, attribution] : round.attributions) {
+    if (key.kind > EntryKind::kReentry) continue;
+    for (const uint32_t sample : attribution.samples) {
+      if (!has_reentered[sample] || !group_indexes[sample]) continue;
+      const SampleDetail& detail = round.result->get_samples().details[sample];
+      candidates.at({key.link})
+          .entry.detour_traffic[*group_indexes[sample]]
+          .add_sample(detail.handshake, detail.weight * pps_per_packet, 0);
+    }
+  }
+}
+
 // Scales the counts of covered SYNs by the part that has a handshake on the links with answers.
 void scale_expected_handshakes(std::map<EntryKey, EntryCandidate>& candidates) {
   double known_count = 0;
@@ -224,8 +279,8 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
   for (const Round& round : rounds) batches.push_back(&round.result->get_samples());
   const double pps_per_packet = get_pps_per_packet(batches);
   const HandshakeCoverage handshakes(batches);
-  FoundEntries found{.totals = std::vector<LinkTraffic>(groups.size()),
-                     .own_fractions = measure_own_fractions(window)};
+  FoundEntries found{.totals = std::vector<LinkTraffic>(groups.size())};
+  TransitCounter transit(groups);
   std::map<EntryKey, EntryCandidate> candidates;
   double total_weight = 0;
   for (const Round& round : rounds) {
@@ -251,6 +306,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
                  .confirmed_duration = rounds.back().newest_time - round.newest_time};
         entry.traffic.resize(groups.size());
         entry.own_traffic.resize(groups.size());
+        entry.detour_traffic.resize(groups.size());
         entry.groups.resize(groups.size());
       }
       entry.newest_time = round.newest_time;
@@ -258,8 +314,11 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       add_attribution(round, attribution, key.kind == EntryKind::kReentry, group_indexes,
                       pps_per_packet, handshakes, candidate->second);
     }
+    transit.add_round(round, group_indexes);
+    add_detours(round, group_indexes, pps_per_packet, candidates);
   }
 
+  found.own_fractions = transit.get_own_fractions();
   scale_expected_handshakes(candidates);
   const LinkConfirmer confirmer(window, test);
   for (auto& [key, candidate] : candidates) {

@@ -32,18 +32,20 @@ struct ConfirmedEntry {
   bool is_in_latest_round = false;
   TimePoint oldest_time;  // Of the rounds in which the link is this kind of entry.
   TimePoint newest_time;
-  Duration confirmed_duration{};         // From the first of those rounds to the latest round.
-  std::vector<LinkTraffic> traffic;      // By group, without the probe's counts.
-  std::vector<LinkTraffic> own_traffic;  // The same without the packets that reenter.
+  Duration confirmed_duration{};            // From the first of those rounds to the latest round.
+  std::vector<LinkTraffic> traffic;         // By group, without the probe's counts.
+  std::vector<LinkTraffic> own_traffic;     // The same without the packets that reenter.
+  std::vector<LinkTraffic> detour_traffic;  // Only the packets that reenter, here or elsewhere.
   std::vector<GroupEvidence> groups;
 };
+
+// For each group with enough matches on an outbound or member link: the part that is not transit.
+using OwnFractions = std::map<std::pair<DirectedLink, TrafficFilter>, double>;
 
 struct FoundEntries {
   std::vector<ConfirmedEntry> entries;
   std::vector<LinkTraffic> totals;  // By group, of all samples.
-  // For each outbound or member link with enough matches: the part of them that did not enter the
-  // alliance on another link.
-  std::map<DirectedLink, double> own_fractions;
+  OwnFractions own_fractions;
 };
 
 FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,

@@ -57,7 +57,7 @@ class SamplePath {
     }
     for (const Asn asn : gaps_.possible_starts) add_outbound_starts(asn);
     if (starts_.size() > 1) {
-      if (!is_repeated_) mark_reentries();
+      mark_reentries();
       remove_explained_boundaries();
     }
     SampleEntries entries;
@@ -160,7 +160,7 @@ class SamplePath {
   }
 
   // Each exit makes one of the starts a reentry: those furthest downstream. The matches of
-  // copies cannot be ordered, so all of their starts count as first entries.
+  // copies cannot be ordered unless they fit one path, as those of a retransmitted SYN do.
   void mark_reentries() {
     size_t exit_count = 0;
     std::set<Asn> exit_members;
@@ -169,7 +169,7 @@ class SamplePath {
       exit_count += member_exit_count;
       if (member_exit_count > 0) exit_members.insert(asn);
     }
-    if (exit_count == 0) return;
+    if (exit_count == 0 || (is_repeated_ && starts_.size() != exit_count + 1)) return;
     const std::set<Asn> upstream_members = find_upstream_members(std::move(exit_members));
     for (PathStart& start : starts_) {
       start.leads_to_exit = upstream_members.contains(start.match->link.asn);

@@ -12,6 +12,10 @@ namespace {
 
 constexpr double kMinTallySeconds = 0.1;
 
+bool is_first_entry(const EntryKey& key) {
+  return key.kind == EntryKind::kIngress || key.kind == EntryKind::kBoundary;
+}
+
 // Identical packets match at every link that carries one, so those links divide a sample's weight
 // in proportion to their counts.
 std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& round) {
@@ -20,7 +24,7 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
   };
   std::vector<double> entry_pps_sums(round.result->get_sample_count());
   for (const auto& [key, attribution] : round.attributions) {
-    if (key.kind == EntryKind::kAdjacent || key.kind == EntryKind::kReentry) continue;
+    if (!is_first_entry(key)) continue;
     const double pps = get_pps(key);
     for (const uint32_t sample : attribution.samples) entry_pps_sums[sample] += pps;
   }
@@ -35,6 +39,21 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
     }
   }
   return counts;
+}
+
+// Returns the sum of the counts of the first entries whose packets reenter on `link`.
+double sum_upstream_pps(const EvidenceWindow::Round& round, const DirectedLink& link) {
+  const auto reentry = round.attributions.find({link, EntryKind::kReentry});
+  if (reentry == round.attributions.end()) return 0;
+  const auto reenters = [&](uint32_t sample) {
+    return std::ranges::binary_search(reentry->second.samples, sample);
+  };
+  double pps = 0;
+  for (const auto& [key, attribution] : round.attributions) {
+    if (is_first_entry(key) && std::ranges::any_of(attribution.samples, reenters))
+      pps += round.result->find_link(key.link)->get_offered_pps();
+  }
+  return pps;
 }
 
 }  // namespace
@@ -93,9 +112,10 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
     }
     // The counts of a flood's first second lag behind its samples.
     if (count <= counts.packet_count) continue;
-    counts = {count, counts.packet_count > 0
-                         ? count * counts.first_entry_count / counts.packet_count
-                         : count};
+    const double reentry_fraction =
+        counts.packet_count > 0 ? 1 - counts.first_entry_count / counts.packet_count : 0;
+    counts = {count, count - std::min(count * reentry_fraction,
+                                      sum_upstream_pps(*round, link) * tally.duration_s)};
   }
   double delivered_count = 0;
   for (const SampleDetail& detail : samples.details) delivered_count += detail.weight;

@@ -69,6 +69,7 @@ void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
              .verdict = wire::VERDICT_FLOOD,
              .reason = wire::VERDICT_REASON_LIMIT_EXCEEDED,
              .ceiling_pps = entry.ceiling_pps};
+    if (plan.entries.contains(key.link)) continue;
     const double pps = std::max(desired->second.get_peak_pps(), lease.requested.rate_pps());
     rates.add_hidden_entry(key.link, {pps, entry.kind == EntryKind::kReentry ? 0 : pps});
   }

@@ -227,11 +227,18 @@ std::set<Asn> IncidentDriver::get_status_members() const {
 // A limit that is not on a first entry drops the packets of the entries behind it. Any entry may be
 // a reentry from a member that has just recovered.
 std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
+  std::set<DirectedLink> reentries;
+  for (const SampleStream* stream : {&own_stream_, &link_stream_}) {
+    for (const ConfirmedEntry& entry : stream->found.entries) {
+      if (entry.has_reentries) reentries.insert(entry.key.link);
+    }
+  }
   std::vector<DirectedLink> links;
   for (const auto& [key, lease] : leases_.get_leases()) {
     const bool is_first_entry = recovery_time_ < loop_.now() - kEvidenceWindow &&
                                 key.link.direction == wire::DIRECTION_IN &&
-                                lease.requested.placement() == wire::PLACEMENT_INGRESS;
+                                lease.requested.placement() == wire::PLACEMENT_INGRESS &&
+                                !reentries.contains(key.link);
     if (lease.is_in_force() && !is_first_entry && links.size() < kMaxSampledLinkCount &&
         (key.link.asn == environment_.local_asn || leases_.shares_samples(key.link.asn)) &&
         (links.empty() || links.back() != key.link)) {

@@ -138,13 +138,19 @@ class LimitPlanner {
                : input_.leases.has_unenforced_limit(entry.upstream_asn, now_ - kFallbackDelay);
   }
 
-  // The sources' samples are taken at different points of the path, and each may miss some.
-  double get_own_fraction(const DirectedLink& link) const {
+  // The sources' samples are taken at different points of the path, and each may miss some. A
+  // source whose samples are older than an earlier one's does not describe the current count.
+  double get_own_fraction(const DirectedLink& link, const TrafficFilter& filter) const {
     std::optional<double> fraction;
+    TimePoint newest_time = TimePoint::min();
     for (const SampleStream* stream : input_.streams) {
-      const auto found = stream->found.own_fractions.find(link);
-      if (found == stream->found.own_fractions.end()) continue;
-      fraction = std::max(fraction.value_or(0), found->second);
+      const auto found = stream->found.own_fractions.find({link, filter});
+      if (found == stream->found.own_fractions.end() || stream->window.get_rounds().empty())
+        continue;
+      const TimePoint time = stream->window.get_rounds().back().newest_time;
+      newest_time = std::max(newest_time, time);
+      if (time + kEvidenceWindow > newest_time)
+        fraction = std::max(fraction.value_or(0), found->second);
     }
     return fraction.value_or(1);
   }
@@ -186,16 +192,18 @@ class LimitPlanner {
 
   // The counts of a link with transit change with that transit before its samples do. They keep a
   // limit, but a new one rests on the entry's own samples.
-  double get_count_fraction(const ConfirmedEntry& entry, const TrafficFilter& filter) const {
+  double get_count_fraction(const SampleStream& stream, const ConfirmedEntry& entry,
+                            const TrafficFilter& filter) const {
     const DirectedLink& link = entry.key.link;
     if (!has_transit(link, get_placement(entry.key.kind))) return 1;
     const bool is_relayed = entry.has_reentries || entry.key.kind == EntryKind::kAdjacent;
-    const double own_fraction = is_relayed ? 1 : get_own_fraction(link);
+    const double own_fraction = is_relayed ? 1 : get_own_fraction(link, filter);
     if (input_.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
     const std::optional<LinkCount> count = input_.counts.find_count(link, filter, now_);
     const bool has_sampled_rate =
-        entry.delivered_pps > 0 || (link.direction == wire::DIRECTION_OUT &&
-                                    input_.streams.front()->found.own_fractions.contains(link));
+        entry.delivered_pps > 0 ||
+        (link.direction == wire::DIRECTION_OUT && stream.source == SampleSource::kOffered &&
+         input_.streams.front()->found.own_fractions.contains({link, filter}));
     if (has_sampled_rate || !count || count->peak_pps == 0) return 0;
     return std::min(own_fraction * count->offered_pps, entry.max_own_pps) / count->peak_pps;
   }
@@ -258,8 +266,15 @@ class LimitPlanner {
       if (entry.traffic[index].sample_count == 0) continue;
       const TrafficGroup& group = stream.found_groups[index];
       Judgement judgement = judge_group(link, stream.found_groups, group, entry.traffic[index],
-                                        get_count_fraction(entry, group.filter),
+                                        get_count_fraction(stream, entry, group.filter),
                                         stream.source == SampleSource::kVictim);
+      // A limit at the reentry removes the flood from this link's samples, but not its clients.
+      if (const LimitDecision detour =
+              decide_limit(entry.detour_traffic[index], group, input_.figures, {});
+          detour.reason == wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE) {
+        judgement.decision.verdict = detour.verdict;
+        judgement.decision.reason = detour.reason;
+      }
       const LinkTraffic& traffic = judgement.traffic;
       const LimitDecision& decision = judgement.decision;
       judgement.placement = get_placement(judged.kind);
@@ -344,11 +359,12 @@ class LimitPlanner {
     if (const auto known = judgements_.find(key); known != judgements_.end()) return known->second;
     const std::vector<TrafficGroup>& groups = input_.streams.front()->groups;
     const wire::Placement placement = lease.requested.placement();
-    const double own_fraction = has_transit(key.link, placement) ? get_own_fraction(key.link) : 1;
     // A plain rule also stands in for the signatures that the back end cannot match.
     std::optional<Judgement> best;
     for (const TrafficGroup& group : groups) {
       if (key.rule != group.filter && key.rule != group.plain_filter) continue;
+      const double own_fraction =
+          has_transit(key.link, placement) ? get_own_fraction(key.link, group.filter) : 1;
       Judgement judgement = judge_group(key.link, groups, group, {}, own_fraction, true);
       judgement.placement = placement;
       if (judgement.decision.filter != key.rule) continue;

@@ -144,12 +144,13 @@ TEST_F(EntriesTest, OutboundLinkHasOnlyTheRateOfItsOwnSamples) {
   const auto round = make_round(make_range(0, 1000));
   round->add_answer(Asn{1}, answer);
   window_.add_round(round);
-  const FoundEntries found = find_entries(window_, {});
+  const TrafficGroup group{.filter = {parse_prefix("0.0.0.0/0").value()}};
+  const FoundEntries found = find_entries(window_, std::span(&group, 1));
   const ConfirmedEntry& entry = found.entries.at(0);
   EXPECT_EQ(entry.key.link.id.value, "outbound");
   EXPECT_EQ(entry.delivered_pps, 100);
   EXPECT_EQ(entry.max_own_pps, 0);
-  EXPECT_NEAR(found.own_fractions.at(entry.key.link), 0.1, 1e-9);
+  EXPECT_NEAR(found.own_fractions.at({entry.key.link, group.filter}), 0.1, 1e-9);
 
   // After a limit upstream, the inbound count falls before the outbound one.
   for (const double transit_pps : {950, 10}) {

@@ -160,6 +160,13 @@ TEST_F(PathReconstructionTest, DepartureAfterUnobservedArrivalMayBeTransit) {
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{});
 }
 
+TEST_F(PathReconstructionTest, RetransmissionsOnOnePathKeepTheirReentry) {
+  repeated_sample_count_ = 3;
+  add_path({"c-edge", "c-exit", "b-edge", "a-b", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"b-edge@b"});
+}
+
 TEST_F(PathReconstructionTest, EveryEntryOfCopiesIsFirstEntry) {
   repeated_sample_count_ = 3;
   add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});

@@ -41,6 +41,16 @@ TEST_F(IncidentTest, ReentryIsLabelledAndHasNoShareOfItsOwn) {
   EXPECT_EQ(get_links(get_view().findings.reentries()), Names{"d-edge"});
 }
 
+TEST_F(IncidentTest, ClientsOnDirectRouteDoNotHideFloodThatReenters) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromC, 500);
+  start_alliance();
+  add_flow(kFromCViaD, 100);
+  open_incident();
+  run_for(5s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 TEST_F(IncidentTest, LimitOfReentryEndsOnceFirstEntryIsLimited) {
   const Flow& legitimate = add_flow(kFromD, 200);
   start_alliance();

@@ -36,6 +36,34 @@ TEST_F(IncidentTest, TransitOverUnobservedMemberLinkNamesNoOutboundLink) {
   expect_limits_throughout({}, 10s);
 }
 
+TEST_F(IncidentTest, FarEndsCountTransitOfUnprobedEntryBehindLimitedReentry) {
+  unprobed_ends_ = {"c-edge@c", "b-c@c"};
+  add_flow(kFromCViaD, 50);
+  start_alliance();
+  add_flow(kFromD, 3000);
+  open_incident();
+  run_for(1s);
+  add_flow(kFromCViaD, 3000);
+  run_for(20s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge2", "d-edge"}));
+}
+
+TEST_F(IncidentTest, OldUploadDoesNotKeepOutboundLimitForTransit) {
+  traffic_.are_answers_visible = true;
+  unprobed_ends_ = {"b-edge@b"};
+  add_clients(kFromC, 300);
+  start_alliance();
+  Flow& flood = add_flow(kFromB, 3000);
+  const SampleSet samples = capture_delivered(1s);
+  open_incident();
+  ASSERT_TRUE(get_service().add_samples(id_, samples));
+  run_for(5s);
+  ASSERT_EQ(get_limited_links(), Names{"a-b"});
+  flood.pps = 0;
+  run_for(75s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(IncidentTest, OutboundLimitLeavesRoomForClientsInTransit) {
   traffic_.are_answers_visible = true;
   unprobed_ends_ = {"b-edge@b"};

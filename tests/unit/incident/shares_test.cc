@@ -54,6 +54,17 @@ TEST_F(ShareTest, TrafficAfterFloodDoesNotDiluteShare) {
   EXPECT_EQ(get_share("c-edge"), share);
 }
 
+TEST_F(ShareTest, ClientsThatReenterDoNotRemoveFloodOfTheirLinkFromTotal) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromCViaD, 50);
+  start_alliance();
+  add_flow(kFromD, 3000);
+  add_flow(kFromB, 1000);
+  open_incident();
+  run_for(40s);
+  EXPECT_NEAR(get_share("b-edge"), 0.25, 0.03);
+}
+
 TEST_F(ShareTest, OutageOfMemberDoesNotLowerItsShare) {
   start_alliance();
   add_flow(kFromC, 3000);
