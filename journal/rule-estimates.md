@@ -21,8 +21,11 @@ verdict table was rarely at fault. Its inputs were: each was an estimate whose a
 | Missing labels lead to more samples | With a flood older than the probes, 53 completed handshakes were too few to locate the clients, and no further large round followed | A provisional rule leaves its flood unexplained |
 | An estimate is corrected when it is known to be wrong | The ingress's first class rates stayed for 20 s | A class that is 3 times too high is lowered at once |
 | A route hides answers for long | After a partition, an overloaded victim answered none of one link's burst, which turned the rate test on | Not for a link with many handshakes in the last minute |
+| A missing ACK was not sent | A held mirror cut off the ACKs of the last round trip, and 18 of 18 handshakes on a clean link failed | A busy input that falls silent is a gap |
+| A batch's packets arrived during its interval | Empty batches left the window, so the backlog after them implied 42,000 pps for 460 | A silence belongs to the next batch |
+| The margin covers one count's error | The victim's ceiling had one margin per probe, which hid a flood of 300 pps | One margin |
 
-The changes were measured in groups, on the failed schedules:
+The first eleven changes were measured in groups, on the failed schedules:
 
 | After | `rate` | L2 | L3 |
 |---|---|---|---|

@@ -142,7 +142,9 @@ void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
   if (message.ceilings_pps_size() < wire::Vector_ARRAYSIZE) normal.ceilings_pps.reset();
   if (normal.ceilings_pps) {
     std::ranges::transform(*normal.ceilings_pps, message.ceilings_pps(),
-                           normal.ceilings_pps->begin(), std::plus{});
+                           normal.ceilings_pps->begin(), [](double sum_pps, double pps) {
+                             return sum_pps + std::max(0.0, pps - kCeilingMarginPps);
+                           });
   }
   const wire::HandshakeReport& handshakes = response.handshakes();
   if (!handshakes.are_answers_visible()) return;
@@ -170,7 +172,8 @@ std::vector<Prefix> merge_verified_sources(std::span<const wire::SampleResponse*
 
 VictimProfile combine_profiles(std::span<const wire::SampleResponse* const> responses) {
   VictimProfile profile;
-  profile.normal.ceilings_pps.emplace();
+  // With a margin for each probe, many probes would hide a small flood.
+  profile.normal.ceilings_pps.emplace().fill(kCeilingMarginPps);
   profile.normal.is_silent = true;
   for (const wire::SampleResponse* response : responses) add_profile(*response, profile);
   profile.normal.verified_sources = merge_verified_sources(responses);

@@ -224,7 +224,8 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
       samples.unanswered_duration = duration;
       samples.unanswered_end = end_time_ - kMinLaterHandshakeAge;
     }
-    sampled_through_ = end_time_;
+    // A silence stays in the next interval, because a backlog may follow it.
+    if (!samples.samples.empty()) sampled_through_ = end_time_;
     for (size_t index = 0; index < samples.samples.size(); ++index) {
       if (samples.details[index].handshake == Handshake::kUnknown) continue;
       handshakes_through_ = std::max(handshakes_through_, samples.samples[index].time);

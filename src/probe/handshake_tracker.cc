@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxHandshakeInputLag = 1s;
 // A smaller loss of ACKs is also common upstream of the probe.
 constexpr double kMaxIgnoredLoss = 0.02;
+constexpr uint64_t kMinBusyCompletionCount = 16;
 constexpr size_t kMinBitmapAckCount = 1024;
 constexpr double kTimeoutQuantile = 0.99;
 constexpr uint32_t kMaxDelaySampleCount = 4096;
@@ -78,6 +79,16 @@ void HandshakeTracker::add_gaps(const HandshakeInput& input) {
   for (const CoverageGap& gap : input.gaps) {
     if (gap.lost_fraction > kMaxIgnoredLoss) gaps_.add_gap(gap);
   }
+  // If all segments cease while clients are connecting, the mirror is holding their ACKs.
+  if (std::ranges::any_of(input.segments, [](const HandshakeSegments& segments) {
+        return !segments.syns.empty() || !segments.acks.empty();
+      })) {
+    segment_time_ = input.now;
+  } else if (segment_time_ <= input.now - kMinAckTimeout &&
+             std::exchange(busy_completion_count_, 0) >= kMinBusyCompletionCount &&
+             !awaited_acks_.empty()) {
+    gaps_.add_gap({wire::GAP_REASON_STALLED, segment_time_, input.now});
+  }
   gaps_.remove_gaps_before(input.now - retention_);
   recent_gaps_ = gaps_.get_gaps(archived_through_ - max_mirror_delay_, TimePoint::max());
 }
@@ -112,6 +123,7 @@ void HandshakeTracker::match_acks(std::span<const SegmentKey> acks,
     Connection& connection = entry->second;
     if (std::exchange(connection.is_completed, true)) continue;
     clients_.push_back(connection.client);
+    ++busy_completion_count_;
     record_ack_delay(settled_through_ - connection.answer_time);
   }
 }

@@ -104,6 +104,8 @@ class HandshakeTracker {
   Duration retention_;
   Duration timeout_;
   std::optional<TimePoint> start_time_;
+  TimePoint segment_time_ = TimePoint::max();  // Of the latest input with a SYN or an ACK.
+  uint64_t busy_completion_count_ = 0;         // Since the input was last silent.
   TimePoint settled_through_;  // Both directions are read, or have a gap, up to here.
   TimePoint archived_through_;
   Coverage gaps_;

@@ -206,6 +206,19 @@ TEST_F(HandshakeTest, BacklogOfAnswersDoesNotInflateTheirPeak) {
   EXPECT_NEAR(request_report(3s).peak_answered_pps(), 200, 30);
 }
 
+TEST_F(HandshakeTest, AnswerJustBeforeBusyInputFallsSilentHasNoOutcome) {
+  for (uint32_t index = 0; index < 20; ++index) {
+    syn_.tcp_sequence = index;
+    record_spec(make_ack(record_answered_syn(index)));
+    loop_.run_for(50ms);
+  }
+  syn_.tcp_sequence = 20;
+  record_answered_syn();
+  const Outcomes outcomes = request_outcomes(2s);
+  EXPECT_GT(outcomes.completed_count, 10);
+  EXPECT_EQ(outcomes.answered_count, outcomes.completed_count);
+}
+
 TEST_F(HandshakeTest, ThinningKeepsEveryOutcomeRight) {
   add_flow({.spec = syn_, .pps = 900'000, .answered_share = 0.06});
   add_flow({.spec = make_spec("198.18.0.2", wire::VECTOR_TCP_ACK),
