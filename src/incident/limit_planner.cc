@@ -541,8 +541,10 @@ class LimitPlanner {
       for (const ConfirmedEntry& entry : stream.found.entries) {
         if (entry.key.kind != EntryKind::kIngress) continue;
         const auto judged = plan_.entries.find(entry.key.link);
-        if (judged->second.verdict == wire::VERDICT_UNDECIDED && !has_limit(entry.key.link))
-          continue;
+        // The entry's verdict may be that of another group.
+        const bool is_decided = judged->second.verdict != wire::VERDICT_UNDECIDED &&
+                                entry.traffic[index].sample_count >= kMinGroupSampleCount;
+        if (!is_decided && !has_limit(entry.key.link)) continue;
         const auto plain = judgements_.find({entry.key.link, group.plain_filter});
         if (plain != judgements_.end() && plain->second.decision.is_flood() &&
             plain->second.decision.is_provisional)
