@@ -68,7 +68,9 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   survey_points(get_points(wire::DIRECTION_OUT), [this](const Survey& outbound) {
     const bool has_unprobed_edge = std::ranges::any_of(
         probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
-    if (!has_unprobed_edge && outbound.failure_count == 0 && outbound.offered_pps > 0) {
+    if (outbound.failure_count > 0) failure_time_ = loop_.now();
+    if (!has_unprobed_edge && failure_time_ < (request_.end_time ? start_time_ : end_time_) &&
+        (request_.end_time || outbound.offered_pps > 0)) {
       return finish_measurement(outbound);
     }
     const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,

@@ -42,6 +42,8 @@ class PacketSampler {
                 Duration history, Duration max_mirror_delay);
 
   void set_own_prefixes(std::vector<Prefix> prefixes);
+  // Call after adding a recorder, if prefixes have been set.
+  void update_destinations();
   bool is_own_prefix(const Prefix& destination) const;
 
   // Call four times a second, or at least once a second while has_recent_samples() is false.
@@ -79,7 +81,6 @@ class PacketSampler {
     TimePoint last_reference_time;
   };
 
-  void update_destinations();
   void poll_query(std::list<PendingQuery>::iterator pending);
 
   EventLoop& loop_;

@@ -18,6 +18,7 @@ constexpr Duration kTickInterval = kRotationInterval / 4;
 constexpr Duration kFastRotationInterval = 100ms;
 constexpr Duration kUrgentDetectorInterval = 25ms;
 constexpr Duration kEvidenceTimeout = 2s;
+constexpr SnapshotFormat kPrefixFormat{"prefixes", "BFRSTOP1"};
 
 Result<std::vector<Prefix>> decode_prefixes(
     const google::protobuf::RepeatedPtrField<wire::Prefix>& messages) {
@@ -63,10 +64,15 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
                 options.rate_file_system),
       sample_responder_(monitor_, sampler_, profiles_, options.max_mirror_delay),
       learns_profiles_(options.sample_history > 0s),
+      prefix_file_(loop, options.rate_file_system, kPrefixFormat),
       // The random phase staggers the syncs of probes that share a disk.
       next_rotation_time_(loop.now() +
                           Duration(loop.generate_random() % kRotationInterval.count())),
-      tick_timer_(loop.schedule(kTickInterval, [this] { run_tick(); })),
+      tick_timer_(loop.schedule(kTickInterval,
+                                [this] {
+                                  sampler_.update_destinations();
+                                  run_tick();
+                                })),
       lookup_counter_(get_counter("probe_lookups_total", "Lookup requests answered.")),
       coverage_gauge_(get_gauge("probe_coverage_ratio",
                                 "Share of the retention window that has no coverage gap.")) {
@@ -76,6 +82,7 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
     detectors_[direction].emplace(
         options.detector, FloodEvidence(direction, monitor_.get_ceilings(), sampler_, profiles_));
   }
+  restore_own_prefixes();
   recorders_.set_surge_handler([this] {
     surge_end_ = loop_.now() + kTickInterval;
     check_new_traffic();
@@ -133,6 +140,24 @@ void ProbeService::refuse_on_error(const Result<>& result, const NodeId& manager
   transport_.send(manager, message);
 }
 
+// A probe that restarts while its managers are down must still sample the floods of that time.
+void ProbeService::restore_own_prefixes() {
+  prefix_file_.read_latest(stored_setup_, [&] {
+    return decode_prefixes(stored_setup_.own_prefixes())
+        .map(std::bind_front(&PacketSampler::set_own_prefixes, &sampler_));
+  });
+}
+
+void ProbeService::store_own_prefixes(const wire::ProbeSetup& setup) {
+  wire::ProbeSetup message;
+  *message.mutable_own_prefixes() = setup.own_prefixes();
+  const bool is_stored = message.SerializeAsString() == stored_setup_.SerializeAsString() &&
+                         !prefix_file_.has_failed_write();
+  if (is_stored || !prefix_file_.is_writable()) return;
+  prefix_file_.start_write(message);
+  stored_setup_ = std::move(message);
+}
+
 void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
   const auto own_prefixes = decode_prefixes(setup.own_prefixes());
   const auto protected_prefixes = decode_prefixes(setup.protected_prefixes());
@@ -142,6 +167,7 @@ void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
   }
   own_prefixes_ = *own_prefixes;
   sampler_.set_own_prefixes(*own_prefixes);
+  store_own_prefixes(setup);
   if (learns_profiles_) profiles_.set_own_prefixes(*own_prefixes);
   monitor_.set_protected_prefixes(*protected_prefixes);
   // A manager of version 0.3.0 or earlier sends no identifier, and requests unfiltered summaries.

@@ -41,6 +41,8 @@ class ProbeService {
   Result<> check_inputs() const;
 
  private:
+  void restore_own_prefixes();
+  void store_own_prefixes(const wire::ProbeSetup& setup);
   void handle_setup(const wire::ProbeSetup& setup);
   Result<> handle_lookup(const NodeId& manager, wire::LookupRequest& request);
   Result<> handle_summary_request(const NodeId& manager, const wire::SummaryRequest& request);
@@ -83,6 +85,8 @@ class ProbeService {
   std::array<std::optional<TimePoint>, 2> fast_rotation_ends_;
   std::array<Timer, 2> fast_rotation_timers_;
   std::vector<Prefix> own_prefixes_;
+  SnapshotFile prefix_file_;
+  wire::ProbeSetup stored_setup_;  // Has only the own prefixes.
   std::set<NodeId> managers_;
   TimePoint next_rotation_time_;
   LogThrottle refusal_log_throttle_{1s};

@@ -166,7 +166,7 @@ TEST_F(CeilingTest, IsConvertedFromTheRatesOfRelease020) {
 TEST_F(CeilingTest, IdleProbeRarelyWrites) {
   start_probe();
   loop_.run_for(25min);
-  EXPECT_EQ(rate_disk_->sync_count, 2);
+  EXPECT_EQ(rate_disk_->sync_count, 3);  // One stores the own prefixes.
 }
 
 class CeilingTableTest : public testing::Test {

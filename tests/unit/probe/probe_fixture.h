@@ -48,7 +48,7 @@ class ProbeTest : public testing::Test {
   void SetUp() override { start_probe(); }
 
   // Also restarts the probe after a crash.
-  void start_probe(Duration downtime = 0s) {
+  void start_probe(Duration downtime = 0s, Duration connection_delay = 0s) {
     network_.disconnect(manager_, probe_);
     service_.reset();
     store_.reset();
@@ -67,6 +67,7 @@ class ProbeTest : public testing::Test {
           type,
           [this, type](const NodeId&, Envelope& message) { received_[type].push_back(message); });
     }
+    loop_.run_for(connection_delay);
     network_.connect(manager_, probe_);
     loop_.run_for(10ms);
     Envelope message;

@@ -40,6 +40,13 @@ TEST_F(SamplingTest, LargeFloodDoesNotDisplaceASmallOne) {
   EXPECT_EQ(count_matches(look_up(decode_samples(large))), 4096);
 }
 
+TEST_F(SamplingTest, RestartedProbeSamplesOwnPrefixesBeforeManagerConnects) {
+  add_flow({make_spec(kVictim), 100});
+  rate_disk_->lose_power();
+  start_probe(0s, 10s);
+  EXPECT_NEAR(request_samples(kVictim, loop_.now() - 10s).offered_count(), 1000, 50);
+}
+
 TEST_F(SamplingTest, SampleOfAPrefixIsUniformOverUnevenHosts) {
   add_flow({make_spec(kVictim), 36'000});
   add_flow({make_spec("198.18.1.0"), 4000, kOut, 512});
