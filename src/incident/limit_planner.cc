@@ -24,6 +24,8 @@ constexpr Duration kMinComparableDuration = 2s;
 constexpr double kMinEvasionFactor = 4;
 // Clients whose SYNs are dropped retransmit them, up to this multiple of their normal peak.
 constexpr double kMaxRetransmissionFactor = 4;
+// This many handshakes show clients alone, if all of them complete.
+constexpr uint32_t kMinClientCount = 5;
 
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;
@@ -89,6 +91,8 @@ struct Judgement {
   LimitDecision decision;
   wire::Placement placement = wire::PLACEMENT_INGRESS;
   const SampleSet* evidence = nullptr;
+  bool is_current = false;  // The samples are the victim's latest.
+  TimePoint newest_incomplete_time = TimePoint::min();
   TimePoint flood_time = TimePoint::min();  // With a flood verdict: the latest sign of the flood.
 };
 
@@ -279,6 +283,8 @@ class LimitPlanner {
       const LimitDecision& decision = judgement.decision;
       judgement.placement = get_placement(judged.kind);
       judgement.evidence = &evidence.samples;
+      judgement.is_current = stream.source == SampleSource::kVictim;
+      judgement.newest_incomplete_time = evidence.newest_incomplete_time;
       if (decision.is_flood()) {
         judgement.flood_time = get_flood_time(judgement, evidence);
         plan_.vectors.insert(group.filter.vector);
@@ -356,28 +362,37 @@ class LimitPlanner {
 
   // Returns the judgement of a lease's traffic, by counts alone if the link has too few samples.
   std::optional<Judgement> judge_lease(const LimitKey& key, const TrackedLease& lease) const {
-    if (const auto known = judgements_.find(key); known != judgements_.end()) return known->second;
+    const auto known = judgements_.find(key);
+    std::optional<Judgement> best;
+    if (known != judgements_.end()) best = known->second;
+    // Uploads have no handshakes, so their threshold is only the ceiling.
+    if (best && (best->is_current || best->decision.is_flood() || !best->decision.is_provisional))
+      return best;
     const std::vector<TrafficGroup>& groups = input_.streams.front()->groups;
     const wire::Placement placement = lease.requested.placement();
-    // A plain rule also stands in for the signatures that the back end cannot match.
-    std::optional<Judgement> best;
+    // A plain rule also stands in for the signatures that have no rule on the link.
     for (const TrafficGroup& group : groups) {
       if (key.rule != group.filter && key.rule != group.plain_filter) continue;
       const double own_fraction =
           has_transit(key.link, placement) ? get_own_fraction(key.link, group.filter) : 1;
       Judgement judgement = judge_group(key.link, groups, group, {}, own_fraction, true);
       judgement.placement = placement;
-      if (judgement.decision.filter != key.rule) continue;
+      if (judgement.decision.filter != key.rule) {
+        if (input_.leases.find_enforced_lease({key.link, judgement.decision.filter}) != nullptr)
+          continue;
+        judgement.decision.is_provisional = true;
+      }
       if (judgement.traffic.offered_pps > judgement.decision.flood_threshold_pps) return judgement;
-      if (group.filter == key.rule) best = judgement;
+      if (!best && group.filter == key.rule) best = judgement;
     }
     return best;
   }
 
   // Clients can exceed a limit too, but then the handshakes that pass it complete.
   static bool passes_only_clients(const Judgement& judgement) {
-    return judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_COMPLETE &&
-           (judgement.decision.retransmitted_pps == 0 || judgement.traffic.incomplete_count == 0);
+    return judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_COMPLETE ||
+           (judgement.traffic.complete_count >= kMinClientCount &&
+            judgement.traffic.incomplete_count == 0);
   }
 
   // Returns the highest count that the link's clients alone can cause behind a plain SYN rule.
@@ -455,6 +470,10 @@ class LimitPlanner {
     } else if (count->peak_pps > threshold_pps && !(judgement && passes_only_clients(*judgement))) {
       flood_time =
           std::max(flood_time, count->offered_pps > threshold_pps ? count->time : count->peak_time);
+    } else if (judgement && count->offered_pps > threshold_pps &&
+               judgement->decision.retransmitted_pps > 0) {
+      // Classes pass mostly clients, so every failed handshake counts.
+      flood_time = std::max(flood_time, judgement->newest_incomplete_time);
     }
     if (judgement && flood_time < now_ - kProbingDelay) {
       desired.limit.set_rate_pps(
