@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <CLI/CLI.hpp>
+#include <random>
 
 #include "lease/lease.h"
 #include "manager/manager.h"
@@ -28,15 +29,17 @@ std::string make_incident_id(uint64_t index) {
   return fmt::format("{:016x}", index * 0x9e3779b97f4a7c15);
 }
 
-std::string make_final_findings(int entry_count) {
+// The values are random, so that the archive compresses them no better than real ones.
+std::string make_final_findings(int entry_count, std::mt19937_64& random) {
+  std::uniform_real_distribution<> fraction;
   wire::IncidentFindings findings;
   for (int index = 0; index < entry_count; ++index) {
     const auto fill_link = [&](auto* link) {
-      link->set_asn(kHistoryAsn.value + index);
-      link->set_link(fmt::format("external-{}", index));
-      link->set_match_count(400);
-      link->set_false_match_bound(1e-30);
-      link->set_offered_pps(1e5);
+      link->set_asn(kHistoryAsn.value + random() % 1000);
+      link->set_link(fmt::format("external-{}", random() % 16));
+      link->set_match_count(random() % 4096);
+      link->set_false_match_bound(1e-30 * fraction(random));
+      link->set_offered_pps(1e5 * fraction(random));
     };
     fill_link(findings.add_ingress());
     for (int hop = 0; hop < 4; ++hop) fill_link(findings.add_path());
@@ -45,7 +48,7 @@ std::string make_final_findings(int entry_count) {
 }
 
 // Adds one of the member's own incidents, and the leases that it hosts for another member's.
-void add_incident_events(size_t index, const std::string& findings,
+void add_incident_events(size_t index, int entry_count, std::mt19937_64& random,
                          std::vector<wire::Event>& events) {
   const auto add_change = [&] {
     wire::IncidentEvent* change = events.emplace_back().mutable_incident();
@@ -53,13 +56,14 @@ void add_incident_events(size_t index, const std::string& findings,
     return change;
   };
   wire::Limit limit;
-  *limit.mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1"), wire::VECTOR_UDP});
-  limit.set_rate_pps(100);
+  const Prefix victim = *parse_prefix(fmt::format("198.18.{}.{}", random() % 4, random() % 256));
+  *limit.mutable_filter() = to_wire(TrafficFilter{victim, wire::VECTOR_UDP});
   *add_change()->mutable_opened()->mutable_filter() = limit.filter();
   add_change()->mutable_profile()->set_peak_pps(1e6);
-  add_change()->mutable_closed()->set_findings(findings);
+  add_change()->mutable_closed()->set_findings(make_final_findings(entry_count, random));
   for (int link = 0; link < kHostedLeasesPerIncident; ++link) {
     limit.set_link(fmt::format("customer-{}", link));
+    limit.set_rate_pps(std::uniform_real_distribution<>(100, 1000)(random));
     const Lease lease = *create_lease(Asn{64513}, make_incident_id(~index), limit);
     *events.emplace_back().mutable_lease()->add_leases() = to_wire(lease, wire::LEASE_STATE_ACTIVE);
     wire::LeaseEvent& ending = *events.emplace_back().mutable_lease();
@@ -72,19 +76,26 @@ void add_incident_events(size_t index, const std::string& findings,
 Result<> write_history(const std::filesystem::path& path, const HistoryOptions& options,
                        Report& report) {
   BIFROST_ASSIGN(const auto storage, open_sqlite_storage(path));
-  const std::string findings = make_final_findings(options.entry_count);
+  std::mt19937_64 random(std::random_device{}());
   uint64_t logical_time = 0;
   for (size_t begin = 0; begin < options.incident_count; begin += kIncidentsPerWriter) {
     std::vector<wire::Event> events;
     const size_t end = std::min(begin + kIncidentsPerWriter, options.incident_count);
-    for (size_t index = begin; index < end; ++index) add_incident_events(index, findings, events);
+    for (size_t index = begin; index < end; ++index) {
+      add_incident_events(index, options.entry_count, random, events);
+    }
     for (uint64_t sequence = 0; wire::Event & event : events) {
       event.set_writer_id(end);
       event.set_sequence(++sequence);
       event.set_logical_time(++logical_time);
+      event.set_unix_ms(static_cast<int64_t>(logical_time * 100'000 + random() % 100'000));
       event.set_actor("detector");
     }
-    BIFROST_TRY(storage->write(events));
+    for (std::span rest(events); !rest.empty();) {
+      const auto batch = rest.first(std::min<size_t>(rest.size(), 512));
+      BIFROST_TRY(storage->write(batch));
+      rest = rest.subspan(batch.size());
+    }
   }
   report["event_count"] = logical_time;
   return {};
@@ -185,6 +196,12 @@ Result<Report> measure_history(const HistoryOptions& options) {
   ReplicaPair pair;
   BIFROST_TRY(write_history(pair.get_path(0), options, report));
   report["database_bytes"] = std::filesystem::file_size(pair.get_path(0));
+  uint64_t total_bytes = 0;
+  for (const auto& entry :
+       std::filesystem::recursive_directory_iterator(pair.get_path(0).parent_path())) {
+    if (entry.is_regular_file()) total_bytes += entry.file_size();
+  }
+  report["total_bytes"] = total_bytes;
 
   // The first start builds the checkpoint from the whole log.
   TimePoint start_time = clock.now();

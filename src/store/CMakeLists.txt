@@ -1,1 +1,1 @@
-bifrost_add_module(store bifrost_common SQLite::SQLite3)
+bifrost_add_module(store bifrost_common SQLite::SQLite3 PkgConfig::zstd)

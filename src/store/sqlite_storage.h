@@ -7,7 +7,15 @@
 
 namespace bifrost {
 
+struct ArchiveOptions {
+  // Both count serialized events. Beyond the first, a write archives the oldest ones.
+  size_t max_database_bytes = 8 << 20;
+  size_t max_file_bytes = 1 << 20;
+};
+
 // Opens or creates the database at `path`. Refuses a corrupt file or a newer format, unchanged.
-Result<std::unique_ptr<EventStorage>> open_sqlite_storage(const std::filesystem::path& path);
+// The archive is the directory of the same name with the extension `.archive`.
+Result<std::unique_ptr<EventStorage>> open_sqlite_storage(const std::filesystem::path& path,
+                                                          const ArchiveOptions& options = {});
 
 }  // namespace bifrost

@@ -66,11 +66,11 @@ TEST_F(SqliteStorageTest, DetectsCorruptEvent) {
 TEST_F(SqliteStorageTest, RefusesNewerFormatWithoutChangingIt) {
   constexpr size_t kUserVersionLowByteOffset = 63;
   std::string content = *read_file(path_);
-  content[kUserVersionLowByteOffset] = 2;
+  content[kUserVersionLowByteOffset] = 3;
   ASSERT_TRUE(write_file_atomically(path_, content));
   const auto storage = open_sqlite_storage(path_);
   ASSERT_FALSE(storage);
-  EXPECT_THAT(storage.error().message, HasSubstr("format version 2"));
+  EXPECT_THAT(storage.error().message, HasSubstr("format version 3"));
   EXPECT_EQ(*read_file(path_), content);
 }
 
