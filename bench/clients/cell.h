@@ -43,6 +43,7 @@ struct CellOptions {
   double unlimited_s = 4;  // Duration of the measurement before the alert.
   double settling_s = 3;   // From the alert to the next measurement.
   double limited_s = 8;
+  double detector_threshold_pps = 0;  // Above 0, the cell measures the built-in detector instead.
   uint64_t seed = 0;
 };
 

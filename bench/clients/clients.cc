@@ -132,6 +132,32 @@ Result<Report> build_cell_report(const Cell& cell, const CellOptions& options,
   return report;
 }
 
+// Sends no alert. A lease is active once the data plane has confirmed its rule.
+Result<Report> measure_detection(const Cell& cell, const CellOptions& options,
+                                 const Testbed& testbed, TrafficMixer& mixer) {
+  constexpr Duration kFloodDuration = 4s;
+  constexpr Duration kTargetDelay = 500ms;
+  const SystemClock clock;
+  auto poller =
+      std::async(std::launch::async, [&, start = clock.now()]() -> Result<std::optional<Duration>> {
+        for (; clock.now() < start + kFloodDuration; std::this_thread::sleep_for(5ms)) {
+          BIFROST_ASSIGN(const auto leases, testbed.fetch_ingress_leases());
+          for (const nlohmann::json& lease : leases) {
+            const bool is_installed =
+                lease.at("state") == "active" || lease.at("state") == "announced";
+            if (is_installed && lease.at("link") == "transit") return clock.now() - start;
+          }
+        }
+        return std::nullopt;
+      });
+  BIFROST_TRY(mixer.play_traffic(kFloodDuration, kUnmeasured, options.flood_pps));
+  BIFROST_ASSIGN(const std::optional<Duration> delay, poller.get());
+  Report report = {{"cell", cell.name}, {"first_rule_s", nullptr}, {"misses", Report::array()}};
+  if (delay) report["first_rule_s"] = round_for_report(to_seconds(*delay));
+  if (!delay || *delay > kTargetDelay) report["misses"].push_back("first_rule_s");
+  return report;
+}
+
 Result<Report> run_cell(const Cell& cell, const CellOptions& options,
                         const std::filesystem::path& directory) {
   Testbed testbed(cell, options, directory);
@@ -139,6 +165,7 @@ Result<Report> run_cell(const Cell& cell, const CellOptions& options,
   TrafficMixer mixer(cell, options, testbed);
   BIFROST_TRY(mixer.start());
   BIFROST_TRY(mixer.play_traffic(from_seconds(options.warm_up_s), kUnmeasured, 0));
+  if (options.detector_threshold_pps > 0) return measure_detection(cell, options, testbed, mixer);
   const auto measure_phase = [&](Phase phase, double settling_s, double duration_s) -> Result<> {
     BIFROST_TRY(mixer.play_traffic(from_seconds(settling_s), kUnmeasured, options.flood_pps));
     BIFROST_TRY(mixer.play_traffic(from_seconds(duration_s), phase, options.flood_pps));
@@ -234,6 +261,12 @@ void add_clients_benchmark(CLI::App& app) {
   CellOptions& cell = options->cell;
   command.add_option("--flood-pps", cell.flood_pps, "A finite victim serves a quarter of it")
       ->check(CLI::Range(100.0, 200'000.0));
+  command
+      .add_option(
+          "--detector-threshold-pps", cell.detector_threshold_pps,
+          "Sends no alert, and measures the time from the flood's first packet to the first rule")
+      ->check(CLI::Range(1.0, 200'000.0))
+      ->default_str("none");
   command.add_option("--client-rate", cell.client_rate, "Connections per second")
       ->check(CLI::Range(10.0, 2000.0));
   for (const auto& [name, value, description] :

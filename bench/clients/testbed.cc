@@ -169,6 +169,10 @@ Result<> Testbed::configure_members() const {
       fmt::format(fmt::runtime(kMemberScript), fmt::arg("directory", directory_.native()),
                   fmt::arg("program_directory", lab::get_program_directory().native()),
                   fmt::arg("member_prefix", plan_.member_prefix))));
+  if (options_.detector_threshold_pps > 0) {
+    std::ofstream(directory_ / "home/probe-access.toml", std::ios::app)
+        << fmt::format("\n[detector]\nthreshold_pps = {}\n", options_.detector_threshold_pps);
+  }
   const std::filesystem::path file = directory_ / "ingress/enforcer.toml";
   BIFROST_ASSIGN(std::string config, read_file(file));
   // Only the links' interfaces follow this setting.

@@ -169,6 +169,7 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
     if (evidence_.has_reflection(filter, start, checks_dns)) return "reflection";
     return std::nullopt;
   }
+  if (evidence_.has_unsolicited_replies(filter, rate)) return "reflection";
   if (has_lasted && handshakes == HandshakeEvidence::kNone) return "rate";
   if (evidence_.has_signature(filter, start, rate)) return "signature";
   return std::nullopt;

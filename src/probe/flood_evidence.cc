@@ -17,6 +17,9 @@ constexpr size_t kMinFloodSourceCount = 16;
 // Of the packets of a reflection flood, at least this part has one source port.
 constexpr double kMinReflectionFraction = 0.1;
 constexpr double kMaxRarePortFraction = 0.01;
+// A resolver may answer this late, and a server retransmits a SYN-ACK twice within it.
+constexpr Duration kRequestWindow = 3s;
+constexpr double kMaxRepliesPerRequest = 3;
 
 size_t count_sources(std::span<const ObservedPacket> packets, const TrafficFilter& filter) {
   std::set<IpAddress> sources;
@@ -80,6 +83,20 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
 bool FloodEvidence::awaits_handshakes(const TrafficFilter& filter, TimePoint time) const {
   return profiles_.get_table(direction_).are_answers_visible(filter.destination) &&
          sampler_.get_handshakes().get_tracker(direction_).get_known_through() < time;
+}
+
+bool FloodEvidence::has_unsolicited_replies(const TrafficFilter& filter, PacketRate rate) const {
+  const bool is_dns = filter.vector == wire::VECTOR_DNS_RESPONSE;
+  if (!is_dns && filter.vector != wire::VECTOR_TCP_SYN_ACK) return false;
+  if (!profiles_.get_table(direction_).are_answers_visible(filter.destination)) return false;
+  const RateTable& reverse_table = monitor_.get_rate_table(kDirections[1 - direction_]);
+  double request_count = 0;
+  for (const RateSlice& slice : reverse_table.get_recent_slices(kRequestWindow)) {
+    if (!slice.is_complete) return false;
+    request_count +=
+        is_dns ? slice.max_request_counts.dns_query_count : slice.max_request_counts.syn_count;
+  }
+  return rate.pps * to_seconds(kMinSecondDuration) > kMaxRepliesPerRequest * request_count;
 }
 
 bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start,

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "common/packet_rate.h"
-#include "probe/ceiling_keeper.h"
 #include "probe/packet_sampler.h"
 #include "probe/profile_keeper.h"
+#include "probe/traffic_monitor.h"
 #include "profile/observed_packet.h"
 
 namespace bifrost {
@@ -22,15 +22,22 @@ enum class HandshakeEvidence {
 // The observations of one direction of the link.
 class FloodEvidence {
  public:
-  FloodEvidence(Direction direction, const CeilingKeeper& ceilings, PacketSampler& sampler,
+  FloodEvidence(Direction direction, const TrafficMonitor& monitor, PacketSampler& sampler,
                 ProfileKeeper& profiles)
-      : direction_(direction), ceilings_(ceilings), sampler_(sampler), profiles_(profiles) {}
+      : direction_(direction),
+        monitor_(monitor),
+        ceilings_(monitor.get_ceilings()),
+        sampler_(sampler),
+        profiles_(profiles) {}
 
   // The peak second that the ceiling stands for. Returns nullopt if that is unknown.
   std::optional<PacketRate> find_normal_peak(const TrafficFilter& filter) const;
   HandshakeEvidence judge_handshakes(const TrafficFilter& filter) const;
   // True if the destination answers SYNs, and the outcomes of those at `time` are not known yet.
   bool awaits_handshakes(const TrafficFilter& filter, TimePoint time) const;
+  // True if the filter's packets are replies, and `rate` far exceeds that of the requests in the
+  // other direction. False unless the destination's own packets are known to cross this link.
+  bool has_unsolicited_replies(const TrafficFilter& filter, PacketRate rate) const;
 
   // These two judge the packets that arrived after `start`.
   // True if many sources send from one port that normal traffic rarely has, other than DNS's if
@@ -44,6 +51,7 @@ class FloodEvidence {
   std::vector<ObservedPacket> draw_normal_packets(const Prefix& destination) const;
 
   Direction direction_;
+  const TrafficMonitor& monitor_;
   const CeilingKeeper& ceilings_;
   PacketSampler& sampler_;
   ProfileKeeper& profiles_;

@@ -79,8 +79,8 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
   for (const Direction direction : kDirections) {
     const bool is_checked = direction == wire::DIRECTION_OUT || options.detector.includes_inbound;
     if (!options.detector.is_enabled || !is_checked) continue;
-    detectors_[direction].emplace(
-        options.detector, FloodEvidence(direction, monitor_.get_ceilings(), sampler_, profiles_));
+    detectors_[direction].emplace(options.detector,
+                                  FloodEvidence(direction, monitor_, sampler_, profiles_));
   }
   restore_own_prefixes();
   recorders_.set_surge_handler([this] {

@@ -50,6 +50,17 @@ void RateSample::merge(const RateSample& other) {
   link_packet_count_ += other.link_packet_count_;
 }
 
+RequestCounts RateSample::compute_max_request_counts() const {
+  const auto dns_port = get_vector_definition(wire::VECTOR_DNS_RESPONSE, false).source_port;
+  RequestCounts counts;
+  for (const RateEntry& entry : entries_) {
+    if (entry.has_vector(wire::VECTOR_TCP_SYN)) counts.syn_count += entry.packet_count;
+    if (entry.destination_port == dns_port) counts.dns_query_count += entry.packet_count;
+  }
+  return {compute_max_count(counts.syn_count, resolution_),
+          compute_max_count(counts.dns_query_count, resolution_)};
+}
+
 void RateSample::compact(size_t max_entry_count, const PrefixIndex* destinations,
                          SamplingRandom& random) {
   if (destinations != nullptr) {

@@ -48,6 +48,12 @@ struct RateEntry {
   bool has_vector(Vector vector) const { return (vector_mask >> vector & 1) != 0; }
 };
 
+// Packets, toward any destination, that ask for one reply.
+struct RequestCounts {
+  double syn_count = 0;
+  double dns_query_count = 0;
+};
+
 class RateSample {
  public:
   RateSample() = default;
@@ -57,6 +63,9 @@ class RateSample {
         link_packet_count_(link_packet_count) {}
 
   void merge(const RateSample& other);
+
+  // Returns upper bounds. Requires a sample that is not compacted.
+  RequestCounts compute_max_request_counts() const;
 
   // Combines the entries of each destination and vector set, drops those outside `destinations`
   // unless it is null, and keeps at most `max_entry_count` by priority sampling, which leaves the

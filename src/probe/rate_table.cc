@@ -12,6 +12,7 @@ constexpr Duration kMinMergedAge = 4s;
 
 void RateTable::add_slice(RateSlice slice, const PrefixIndex* destinations) {
   const TimePoint now = slice.end;
+  slice.max_request_counts = slice.sample.compute_max_request_counts();
   slice.sample.compact(kMaxSliceEntryCount, destinations, random_);
   slices_.push_back(std::move(slice));
   slices_.erase(slices_.begin(),

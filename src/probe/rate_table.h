@@ -18,8 +18,9 @@ struct RateSlice {
   TimePoint start;
   TimePoint end;
   RateSample sample;
-  bool is_complete = true;  // It has neither a large gap nor a stall.
-  Duration backlog{};       // Its packets may have arrived this long before `start`.
+  bool is_complete = true;           // It has neither a large gap nor a stall.
+  Duration backlog{};                // Its packets may have arrived this long before `start`.
+  RequestCounts max_request_counts;  // Not updated when slices merge.
 };
 
 class RateTable {

@@ -210,6 +210,47 @@ TEST_F(FloodDetectorTest, FindsReflectionFromAnyPort) {
   EXPECT_THAT(collect_alerts(1s), ElementsAre("udp to 198.18.0.1/32"));
 }
 
+class ReplyFloodTest : public FloodDetectorTest, public testing::WithParamInterface<Vector> {
+ protected:
+  void learn_clients() {
+    add_flow(make_clients(200));
+    restart_and_learn();
+  }
+
+  Duration time_alert_for_replies() {
+    add_flow({.spec = make_spec(kVictim, GetParam()), .pps = 20'000, .source_count = 3});
+    return wait_for_alert();
+  }
+};
+
+TEST_P(ReplyFloodTest, AlertsWithin200MsWithoutRequests) {
+  learn_clients();
+  EXPECT_LE(time_alert_for_replies(), 200ms);
+}
+
+TEST_P(ReplyFloodTest, WaitsIfRepliesWereRequested) {
+  learn_clients();
+  const bool is_dns = GetParam() == wire::VECTOR_DNS_RESPONSE;
+  Flow requests{make_spec("203.0.113.1", is_dns ? wire::VECTOR_UDP : wire::VECTOR_TCP_SYN), 20'000,
+                kIn};
+  if (is_dns) requests.spec.destination_port = 53;
+  add_flow(requests);
+  EXPECT_GE(time_alert_for_replies(), 2s);
+}
+
+TEST_P(ReplyFloodTest, WaitsIfRequestsMayTakeAnotherLink) {
+  EXPECT_GE(time_alert_for_replies(), 2s);
+}
+
+TEST_P(ReplyFloodTest, WaitsIfRequestsMayHaveBeenDropped) {
+  learn_clients();
+  sink_->report_gap(kIn, {wire::GAP_REASON_CAPTURE_DROPS, loop_.now(), loop_.now() + 3s});
+  EXPECT_GE(time_alert_for_replies(), 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Vectors, ReplyFloodTest,
+                         testing::Values(wire::VECTOR_DNS_RESPONSE, wire::VECTOR_TCP_SYN_ACK));
+
 TEST_F(FloodDetectorTest, IgnoresUdpTransfersAndCrowds) {
   Flow& downloads = add_flow(make_udp_flow(200, 443, 1000));
   restart_and_learn();
