@@ -6,15 +6,11 @@
 #include <functional>
 #include <utility>
 
-#include "packet/intrinsics.h"
-
 namespace bifrost {
 namespace {
 
 constexpr size_t kTcpSequenceOffset = DigestInput::kUpperLayerOffset + 4;
 constexpr size_t kTcpAcknowledgmentOffset = DigestInput::kUpperLayerOffset + 8;
-constexpr size_t kTcpFlagsOffset = DigestInput::kUpperLayerOffset + 13;
-constexpr uint8_t kHandshakeFlags = kTcpFlagSyn | kTcpFlagRst | kTcpFlagAck;
 
 constexpr size_t kPrefetchDistance = 8;
 // A full buffer is halved. It holds the budget of a slice and a half.
@@ -26,65 +22,6 @@ constexpr Duration kMinSynPeriod = 200ms;
 constexpr size_t kMaxGrownSynCount = 16384;
 // A short slice may hold one burst, whose rate says nothing.
 constexpr double kMinBurstCount = 4096;
-
-[[gnu::always_inline]] inline uint64_t fold_product(uint64_t left, uint64_t right) {
-  const __uint128_t product = __uint128_t{left} * right;
-  return uint64_t(product >> 64) ^ uint64_t(product);
-}
-
-// The inputs whose byte at the offset of the TCP flags has each flag, whatever their protocol. The
-// bits beyond the batch's last input are undefined.
-struct FlagBits {
-  InputBits syns{};
-  InputBits acks{};
-};
-
-FlagBits read_flag_bits_portable(const PacketBatch& batch) {
-  FlagBits bits;
-  for (size_t index = 0; index < batch.packet_count; ++index) {
-    const uint64_t flags = batch.inputs[index].bytes[kTcpFlagsOffset];
-    bits.syns[index / 64] |= flags / kTcpFlagSyn % 2 << index % 64;
-    bits.acks[index / 64] |= flags / kTcpFlagAck % 2 << index % 64;
-  }
-  return bits;
-}
-
-#ifdef __x86_64__
-
-// Lane i of the result has the 4 bytes of inputs[i] that start one byte before the flags.
-template <int kLane = 7>
-[[BIFROST_AVX2_TARGET, gnu::always_inline]] inline __m256i load_flag_words(
-    const DigestInput* inputs) {
-  const __m256i words = load_256(&inputs[kLane].bytes[kTcpFlagsOffset - 1 - 4 * size_t{kLane}]);
-  if constexpr (kLane == 0) {
-    return words;
-  } else {
-    return _mm256_blend_epi32(load_flag_words<kLane - 1>(inputs), words, 1 << kLane);
-  }
-}
-
-[[BIFROST_AVX2_TARGET]] FlagBits read_flag_bits_avx2(const PacketBatch& batch) {
-  constexpr int kSynShift = 23 - std::countr_zero(kTcpFlagSyn);
-  constexpr int kAckShift = 23 - std::countr_zero(kTcpFlagAck);
-  std::array<uint8_t, sizeof(InputBits)> syns{};
-  std::array<uint8_t, sizeof(InputBits)> acks{};
-  const size_t group_count = (batch.packet_count + 7) / 8;
-  for (size_t group = 0; group < group_count; ++group) {
-    const __m256i words = load_flag_words(&batch.inputs[8 * group]);
-    syns[group] = _mm256_movemask_ps(__m256(_mm256_slli_epi32(words, kSynShift)));
-    acks[group] = _mm256_movemask_ps(__m256(_mm256_slli_epi32(words, kAckShift)));
-  }
-  return {std::bit_cast<InputBits>(syns), std::bit_cast<InputBits>(acks)};
-}
-
-#endif
-
-FlagBits read_flag_bits(const PacketBatch& batch, [[maybe_unused]] InstructionSet instruction_set) {
-#ifdef __x86_64__
-  if (instruction_set >= InstructionSet::kAvx2) return read_flag_bits_avx2(batch);
-#endif
-  return read_flag_bits_portable(batch);
-}
 
 uint32_t compute_next_max_rank(size_t count, uint32_t max_rank, Duration duration, double max_pps) {
   const double offered_count = double(count) * 0x1p32 / (max_rank + 1.0);
@@ -117,8 +54,7 @@ uint32_t SegmentHash::get_rank(const DigestInput& input, bool is_from_client) co
   const uint32_t client =
       load_little_u32(&input.bytes[is_from_client ? DigestInput::kIpv4SourceOffset
                                                   : DigestInput::kIpv4DestinationOffset]);
-  const uint64_t flow = uint64_t{client} << 32 | (is_from_client ? ports : std::rotl(ports, 16));
-  return uint32_t(((flow ^ secrets_[5]) * (secrets_[6] | 1)) >> 32);
+  return get_flow_hash().get_rank(client, is_from_client ? ports : std::rotl(ports, 16));
 }
 
 SegmentKey SegmentHash::get_key(const DigestInput& input, bool is_from_client,
@@ -144,21 +80,18 @@ SegmentKey SegmentHash::get_syn_key(const DigestInput& syn, uint32_t data_size) 
   return get_key(syn, true, load_big_u32(&syn.bytes[kTcpSequenceOffset]) + 1 + data_size);
 }
 
-void HandshakeRecorder::add_packets(const PacketBatch& batch, const InputBits& candidates,
-                                    TimePoint now, uint32_t max_read_delay_ms) {
-  const FlagBits flags = read_flag_bits(batch, instruction_set_);
-  InputBits syns;
-  InputBits answers;
-  InputBits acks;
-  const InputBits all = InputSet::make_full(batch.packet_count).words;
-  for (size_t word = 0; word < all.size(); ++word) {
-    syns[word] = flags.syns[word] & ~flags.acks[word] & candidates[word];
-    answers[word] = flags.syns[word] & flags.acks[word] & all[word];
-    acks[word] = ~flags.syns[word] & flags.acks[word] & candidates[word];
-  }
-  add_syns(batch, syns, now, max_read_delay_ms);
-  visit_inputs(answers, [&](size_t index) { add_answer(batch.inputs[index], now); });
-  if (acks != InputBits{}) add_acks(batch, acks);
+void HandshakeRecorder::add_packets(const PacketBatch& batch, const PacketColumns& columns,
+                                    const InputBits& candidates, TimePoint now,
+                                    uint32_t max_read_delay_ms) {
+  visit_inputs(columns.select_handshake_flags(kTcpFlagSyn | kTcpFlagAck),
+               [&](size_t index) { add_answer(batch.inputs[index], now); });
+  if (!has_any_input(candidates)) return;
+  add_syns(batch, intersect_inputs(candidates, columns.select_handshake_flags(kTcpFlagSyn)), now,
+           max_read_delay_ms);
+  const InputBits acks = intersect_inputs(candidates, columns.select_handshake_flags(kTcpFlagAck));
+  if (!has_any_input(acks)) return;
+  add_acks(batch, intersect_inputs(
+                      acks, columns.select_flows(hash_.get_flow_hash(), segments_.max_ack_rank)));
 }
 
 void HandshakeRecorder::add_syns(const PacketBatch& batch, const InputBits& syns, TimePoint now,
@@ -222,18 +155,22 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
 }
 
 [[gnu::flatten]] void HandshakeRecorder::add_acks(const PacketBatch& batch, const InputBits& acks) {
-  const uint32_t max_rank = segments_.max_ack_rank;
-  const auto is_sampled = [&](size_t index) {
-    return hash_.get_rank(batch.inputs[index], true) <= max_rank;
-  };
-  visit_inputs(max_rank == UINT32_MAX ? acks : select_inputs(acks, is_sampled), [&](size_t index) {
+  PacketColumn<SegmentKey> keys;
+  size_t key_count = 0;
+  std::optional<SegmentKey> previous_key;
+  if (!segments_.acks.empty()) previous_key = segments_.acks.back();
+  const PrefixIndex& servers = *servers_;
+  visit_inputs(acks, [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
-    if ((input.get_tcp_flags().value_or(0) & kHandshakeFlags) != kTcpFlagAck) return;
+    if (!input.get_tcp_flags()) return;
     const SegmentKey key =
         hash_.get_key(input, true, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset]));
+    keys[key_count] = key;
     // The segments of an upload repeat one key.
-    if (segments_.acks.empty() || segments_.acks.back() != key) segments_.acks.push_back(key);
+    key_count += size_t{previous_key != key} & size_t{servers.may_contain(input)};
+    previous_key = key;
   });
+  segments_.acks.insert(segments_.acks.end(), keys.begin(), keys.begin() + key_count);
   limit_by_rank(std::identity(), kMaxAckPps, segments_.acks, segments_.max_ack_rank);
 }
 
@@ -261,7 +198,7 @@ HandshakeSegments HandshakeRecorder::take_segments(Duration duration,
                                                duration, kMaxAnswerPps),
       .max_ack_rank = compute_next_max_rank(segments_.acks.size(), segments_.max_ack_rank, duration,
                                             kMaxAckPps)};
-  next.acks.reserve(segments_.acks.size());
+  next.acks.reserve(segments_.acks.size() + segments_.acks.size() / 8);
   HandshakeSegments taken = std::exchange(segments_, std::move(next));
   if (segments_.syn_stride != taken.syn_stride) skip_count_ = generate_skip_count();
   return taken;

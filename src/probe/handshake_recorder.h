@@ -33,13 +33,15 @@ class SegmentHash {
  public:
   explicit SegmentHash(uint64_t seed);
 
-  uint32_t get_rank(const DigestInput& input, bool is_from_client) const;
+  FlowHash get_flow_hash() const { return {secrets_[5], secrets_[6] | 1}; }
   // Equals AnswerRecord::syn_key if the server acknowledges the SYN and `data_size` bytes.
   SegmentKey get_syn_key(const DigestInput& syn, uint32_t data_size) const;
   // `is_from_client` selects the order of the addresses and ports, so both directions agree.
   SegmentKey get_key(const DigestInput& input, bool is_from_client, uint32_t number) const;
 
  private:
+  uint32_t get_rank(const DigestInput& input, bool is_from_client) const;
+
   std::array<uint64_t, 7> secrets_{};
 };
 
@@ -74,9 +76,7 @@ class HandshakeRecorder {
   static constexpr double kMaxAnswerPps = 1 << 15;
   static constexpr double kMaxAckPps = 1 << 19;
 
-  explicit HandshakeRecorder(uint64_t seed,
-                             InstructionSet instruction_set = detect_instruction_set())
-      : instruction_set_(instruction_set), random_(seed), hash_(0) {}
+  explicit HandshakeRecorder(uint64_t seed) : random_(seed), hash_(0) {}
 
   // Null `servers` stop the recording. All recorders of a probe need the same `hash`.
   void set_servers(std::shared_ptr<const PrefixIndex> servers, const SegmentHash& hash) {
@@ -87,8 +87,8 @@ class HandshakeRecorder {
 
   // Requires is_recording(). The packets arrived within `max_read_delay_ms` before `now`.
   // `candidates` includes every input toward a server.
-  void add_packets(const PacketBatch& batch, const InputBits& candidates, TimePoint now,
-                   uint32_t max_read_delay_ms);
+  void add_packets(const PacketBatch& batch, const PacketColumns& columns,
+                   const InputBits& candidates, TimePoint now, uint32_t max_read_delay_ms);
 
   // Returns the segments since the last call, which was `duration` ago. The next slice reuses the
   // memory of `syn_buffer`.
@@ -109,7 +109,6 @@ class HandshakeRecorder {
   uint32_t generate_skip_count();
   uint32_t compute_next_syn_stride(Duration duration);
 
-  InstructionSet instruction_set_;
   SamplingRandom random_;
   SegmentHash hash_;
   std::shared_ptr<const PrefixIndex> servers_;

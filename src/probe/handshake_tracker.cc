@@ -13,6 +13,8 @@ constexpr Duration kMaxHandshakeInputLag = 1s;
 constexpr double kMaxIgnoredLoss = 0.02;
 constexpr uint64_t kMinBusyCompletionCount = 16;
 constexpr size_t kMinBitmapAckCount = 1024;
+// Fits in the L1 cache. Each false hit costs a mispredicted branch.
+constexpr size_t kMinBitmapWordCount = 1024;
 constexpr double kTimeoutQuantile = 0.99;
 constexpr uint32_t kMaxDelaySampleCount = 4096;
 constexpr Duration kMinArchivedDuration = 200ms;
@@ -107,8 +109,9 @@ void HandshakeTracker::match_acks(std::span<const SegmentKey> acks,
   if (awaited_acks_.empty() || answers.empty() || acks.empty()) return;
   // Nearly all ACKs belong to established connections, and one bit rejects those.
   const bool uses_bitmap = acks.size() > answers.size() + kMinBitmapAckCount;
-  std::vector<uint64_t> bitmap(uses_bitmap ? std::bit_ceil(answers.size()) : 1,
-                               uses_bitmap ? 0 : UINT64_MAX);
+  std::vector<uint64_t> bitmap(
+      uses_bitmap ? std::bit_ceil(std::max(answers.size(), kMinBitmapWordCount)) : 1,
+      uses_bitmap ? 0 : UINT64_MAX);
   const size_t word_mask = bitmap.size() - 1;
   for (const Expiry& answer : uses_bitmap ? answers : std::span<const Expiry>()) {
     bitmap[answer.ack_key / 64 & word_mask] |= uint64_t{1} << answer.ack_key % 64;

@@ -17,6 +17,14 @@ inline bool has_input(const InputBits& bits, size_t index) {
   return (bits[index / 64] >> index % 64 & 1) != 0;
 }
 
+inline bool has_any_input(const InputBits& bits) {
+  return (bits[0] | bits[1] | bits[2] | bits[3]) != 0;
+}
+
+inline InputBits intersect_inputs(const InputBits& left, const InputBits& right) {
+  return {left[0] & right[0], left[1] & right[1], left[2] & right[2], left[3] & right[3]};
+}
+
 // Calls visit(size_t index) for each set bit, in order.
 [[gnu::always_inline]] inline void visit_inputs(const InputBits& bits, const auto& visit) {
   for (size_t word = 0; word < bits.size(); ++word) {

@@ -15,6 +15,8 @@ PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
 
 void PacketRecorder::record_packets(Direction direction, const PacketBatch& batch) {
   Recording& recording = *recordings_[direction];
+  // Staging evicts a part of the batch from the L1 cache, so this comes first.
+  const PacketColumns columns(batch);
   recording.writer.append(batch.get_inputs());
   const std::lock_guard lock(recording_mutex_);
   recording.new_packet_count += batch.packet_count;
@@ -27,11 +29,12 @@ void PacketRecorder::record_packets(Direction direction, const PacketBatch& batc
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
   const TimePoint now = clock_.now();
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
-  const InputBits sampled = recording.sample_ring.is_sampling()
-                                ? recording.sample_ring.add_packets(batch, now, max_read_delay_ms)
-                                : InputBits{};
+  const InputBits sampled =
+      recording.sample_ring.is_sampling()
+          ? recording.sample_ring.add_packets(batch, columns, now, max_read_delay_ms)
+          : InputBits{};
   if (recording.handshake_recorder.is_recording()) {
-    recording.handshake_recorder.add_packets(batch, sampled, now, max_read_delay_ms);
+    recording.handshake_recorder.add_packets(batch, columns, sampled, now, max_read_delay_ms);
   }
 }
 

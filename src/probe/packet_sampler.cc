@@ -47,7 +47,8 @@ void PacketSampler::start_slice() {
                                    [&](const auto& entry) { return entry.second.expiry < now; });
     std::vector<RetainedSample> samples;
     recorders_.visit_recordings(direction, [&](Recording& recording) {
-      const std::vector<RetainedSample> slice = recording.sample_ring.take_slice();
+      std::vector<RetainedSample> slice = recording.sample_ring.take_slice();
+      if (samples.empty()) return samples.swap(slice);
       samples.insert(samples.end(), slice.begin(), slice.end());
     });
     histories_[direction].add_slice(std::move(samples), duration);

@@ -64,7 +64,10 @@ PrefixIndex::PrefixIndex(std::vector<AddressRange> ranges)
     const auto last_offset =
         std::min<AddressKey>((range.last - range.first) >> shift, kSubnetCount - 1);
     for (size_t offset = 0; offset <= last_offset; ++offset) {
-      subnets_[((range.first >> shift) + offset) % kSubnetCount] = true;
+      const auto subnet = size_t(((range.first >> shift) + offset) % kSubnetCount);
+      subnets_[subnet] = true;
+      subnet_filter_.high_bytes.insert(subnet >> 8);
+      subnet_filter_.low_bytes.insert(subnet);
     }
   }
   std::ranges::sort(interval_starts_);

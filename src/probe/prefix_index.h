@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "packet/digest_input.h"
+#include "probe/packet_columns.h"
 
 namespace bifrost {
 
@@ -69,6 +70,8 @@ class PrefixIndex {
 
   std::span<const AddressRange> get_ranges() const { return ranges_; }
 
+  // Passes every destination that may_contain() passes, and more if the prefixes are scattered.
+  const SubnetFilter& get_subnet_filter() const { return subnet_filter_; }
   // One bit test that excludes most other destinations.
   bool may_contain(const DigestInput& input) const {
     return subnets_[input.get_destination_subnet_key() % kSubnetCount];
@@ -88,6 +91,7 @@ class PrefixIndex {
 
   std::vector<AddressRange> ranges_;
   std::bitset<kSubnetCount> subnets_;  // By the last 16 bits of the /24 or /48.
+  SubnetFilter subnet_filter_;
   // The prefixes' ends divide the address space into intervals. Interval i is contained in the
   // prefixes prefix_indexes_[offsets_[i]] up to prefix_indexes_[offsets_[i + 1]].
   std::vector<AddressKey> interval_starts_;

@@ -5,68 +5,40 @@
 
 namespace bifrost {
 
-[[gnu::flatten]] InputBits SampleRing::add_packets(const PacketBatch& batch, TimePoint now,
-                                                   uint32_t max_read_delay_ms) {
+InputBits SampleRing::add_packets(const PacketBatch& batch, const PacketColumns& columns,
+                                  TimePoint now, uint32_t max_read_delay_ms) {
   const PrefixIndex& destinations = *destinations_;
-  const auto retain_input = [&](size_t index) __attribute__((noinline)) {
-    retain_sample({.sample = {batch.inputs[index], now},
-                   .max_read_delay_ms = max_read_delay_ms,
-                   .ttl = batch.ttls[index]});
-  };
-  InputBits selected{};
-  InputSet remaining = InputSet::make_full(batch.packet_count);
-  for (int split_count = 0; split_count < kMaxSplitCount; ++split_count) {
-    const auto split = split_by_destination(batch.get_inputs(), remaining);
-    if (!split) break;
-    InputBits frequent = std::exchange(remaining, split->others).words;
-    const DigestInput& input = batch.inputs[split->frequent_index];
-    if (!destinations.may_contain(input)) continue;
-    for (size_t word = 0; word < selected.size(); ++word) {
-      frequent[word] &= ~remaining.words[word];
-      selected[word] |= frequent[word];
+  const InputBits candidates = columns.select_destinations(destinations.get_subnet_filter());
+  if (!has_any_input(candidates)) return candidates;
+  // The first byte of a packet's rank rejects nearly all of a flood. The rest is drawn on demand.
+  PacketColumn<uint8_t> rank_bytes;
+  random_.fill_bytes(std::span(rank_bytes).first((batch.packet_count + 7) / 8 * 8));
+  const InputBits drawn = select_inputs(
+      intersect_inputs(candidates, columns.select_by_partition(rank_bytes, max_rank_bytes_)),
+      [&](size_t index) { return destinations.may_contain(batch.inputs[index]); });
+  visit_inputs(drawn, [&](size_t index) {
+    const DigestInput& input = batch.inputs[index];
+    const uint8_t partition = columns.get_partition(index);
+    const auto rank = float((rank_bytes[index] + random_.generate_fraction()) / 256);
+    if (rank > probabilities_[partition] || !destinations.contains(get_destination_key(input))) {
+      return;
     }
-    // Skip counts are memoryless, so they may pass over the other inputs too.
-    const uint8_t partition = get_sample_partition(input);
-    size_t index = skip_counts_[partition];
-    for (; index < batch.packet_count; index += 1 + generate_skip_count(partition)) {
-      if (has_input(frequent, index)) retain_input(index);
-    }
-    skip_counts_[partition] = index - batch.packet_count;
-  }
-  for (size_t word = 0; word < selected.size(); ++word) {
-    uint64_t bits = 0;
-    const auto add_input = [&](const DigestInput& input, uint64_t bit) {
-      if (!destinations.may_contain(input)) return;
-      bits |= bit;
-      const uint8_t partition = get_sample_partition(input);
-      if (skip_counts_[partition]-- > 0) return;
-      retain_input(&input - batch.inputs.data());
-      skip_counts_[partition] = generate_skip_count(partition);
-    };
-    const DigestInput* input = &batch.inputs[64 * word];
-    if (remaining.words[word] == UINT64_MAX) {
-#pragma GCC unroll 4
-      for (uint64_t bit = 1; bit != 0; bit *= 2) add_input(*input++, bit);
-    } else {
-      for (uint64_t rest = remaining.words[word]; rest != 0; rest &= rest - 1) {
-        add_input(input[std::countr_zero(rest)], rest & -rest);
-      }
-    }
-    selected[word] |= bits;
-  }
-  return selected;
-}
-
-[[gnu::noinline]] void SampleRing::retain_sample(RetainedSample retained) {
-  const uint8_t partition = get_sample_partition(retained.sample.input);
-  if (destinations_->contains(get_destination_key(retained.sample.input))) {
+    RetainedSample& retained = samples_.emplace_back();
+    retained.sample = {input, now};
+    retained.rank = rank;
     retained.probability = probabilities_[partition];
-    retained.rank = float(random_.generate_fraction() * retained.probability);
-    samples_.push_back(retained);
+    retained.max_read_delay_ms = max_read_delay_ms;
+    retained.ttl = batch.ttls[index];
     if (++sample_counts_[partition] >= kPartitionCapacity || samples_.size() >= kSliceCapacity) {
       thin_slice();
     }
-  }
+  });
+  return candidates;
+}
+
+void SampleRing::set_probability(size_t partition, float probability) {
+  probabilities_[partition] = probability;
+  max_rank_bytes_[partition] = uint8_t(std::min(256 * probability, 255.0F));
 }
 
 void SampleRing::thin_slice() {
@@ -80,8 +52,8 @@ void SampleRing::thin_slice() {
   is_thinning_ = true;
   for (size_t partition = 0; partition < kSamplePartitionCount; ++partition) {
     if (sample_counts_[partition] <= fair_share_) continue;
-    probabilities_[partition] *= float(fair_share_) / float(sample_counts_[partition]);
-    skip_counts_[partition] = generate_skip_count(partition);
+    set_probability(partition, probabilities_[partition] * float(fair_share_) /
+                                   float(sample_counts_[partition]));
   }
   for (RetainedSample& retained : samples_) {
     const uint8_t partition = get_sample_partition(retained.sample.input);
@@ -97,16 +69,16 @@ std::vector<RetainedSample> SampleRing::take_slice() {
   if (samples_.empty() && !is_thinning_) return {};
   is_thinning_ = false;
   for (size_t partition = 0; partition < kSamplePartitionCount; ++partition) {
-    float& probability = probabilities_[partition];
-    const float packet_count = float(sample_counts_[partition]) / probability;
-    probability = float(fair_share_) / std::max(packet_count, float(fair_share_));
-    is_thinning_ |= probability < 1;
-    skip_counts_[partition] = generate_skip_count(partition);
+    const float packet_count = float(sample_counts_[partition]) / probabilities_[partition];
+    set_probability(partition, float(fair_share_) / std::max(packet_count, float(fair_share_)));
+    is_thinning_ |= probabilities_[partition] < 1;
   }
   sample_counts_ = {};
   const bool has_spare_capacity = samples_.size() < kSliceCapacity / 2;
   if (has_spare_capacity) fair_share_ = kMaxFairShare;
-  return std::exchange(samples_, {});
+  std::vector<RetainedSample> samples = std::exchange(samples_, {});
+  samples_.reserve(samples.size() + samples.size() / 4);
+  return samples;
 }
 
 }  // namespace bifrost

@@ -15,7 +15,10 @@ namespace bifrost {
 
 class SampleRing {
  public:
-  explicit SampleRing(uint64_t seed) : random_(seed) { probabilities_.fill(1); }
+  explicit SampleRing(uint64_t seed) : random_(seed) {
+    probabilities_.fill(1);
+    max_rank_bytes_.fill(UINT8_MAX);
+  }
 
   // Null stops sampling.
   void set_destinations(std::shared_ptr<const PrefixIndex> destinations) {
@@ -24,8 +27,9 @@ class SampleRing {
   bool is_sampling() const { return destinations_ != nullptr; }
 
   // Requires is_sampling(). The packets arrived within `max_read_delay_ms` before `now`. Returns
-  // the inputs that pass PrefixIndex::may_contain().
-  InputBits add_packets(const PacketBatch& batch, TimePoint now, uint32_t max_read_delay_ms);
+  // the inputs that pass the destinations' SubnetFilter.
+  InputBits add_packets(const PacketBatch& batch, const PacketColumns& columns, TimePoint now,
+                        uint32_t max_read_delay_ms);
 
   // Returns the samples since the last call, and renews the packet budget. Call four times a
   // second.
@@ -35,25 +39,21 @@ class SampleRing {
   std::span<const RetainedSample> get_samples() const { return samples_; }
 
  private:
-  static constexpr int kMaxSplitCount = 3;
   // Per slice. Thinning reduces a partition or a slice to 3/4 of its capacity.
   static constexpr uint32_t kPartitionCapacity = 1536;
   static constexpr uint32_t kSliceCapacity = 8192;
   static constexpr uint32_t kMaxFairShare = kPartitionCapacity / 4 * 3;
 
-  // Keeps a chosen packet if its destination is sampled.
-  void retain_sample(RetainedSample retained);
   void thin_slice();
-  uint32_t generate_skip_count(size_t partition) {
-    return random_.generate_skip_count(probabilities_[partition]);
-  }
+  void set_probability(size_t partition, float probability);
 
   SamplingRandom random_;
   std::shared_ptr<const PrefixIndex> destinations_;
   std::vector<RetainedSample> samples_;
   std::array<float, kSamplePartitionCount> probabilities_;
   std::array<uint32_t, kSamplePartitionCount> sample_counts_{};
-  std::array<uint32_t, kSamplePartitionCount> skip_counts_{};
+  // The highest first byte of a rank that is within the probability.
+  std::array<uint8_t, kSamplePartitionCount> max_rank_bytes_;
   uint32_t fair_share_ = kMaxFairShare;  // Samples per partition.
   bool is_thinning_ = false;             // A probability is below 1.
 };

@@ -4,9 +4,16 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <cstring>
 #include <random>
+#include <span>
 
 namespace bifrost {
+
+[[gnu::always_inline]] inline uint64_t fold_product(uint64_t left, uint64_t right) {
+  const __uint128_t product = __uint128_t{left} * right;
+  return uint64_t(product >> 64) ^ uint64_t(product);
+}
 
 class SamplingRandom {
  public:
@@ -14,6 +21,18 @@ class SamplingRandom {
 
   // Uniform in (0, 1).
   double generate_fraction() { return (double(engine_() >> 32) + 0.5) * 0x1p-32; }
+
+  // The size of `bytes` is a multiple of 8. The words mix a counter as wyrand does, so unlike the
+  // engine's outputs they do not wait for each other.
+  void fill_bytes(std::span<uint8_t> bytes) {
+    uint64_t counter = engine_();
+#pragma GCC unroll 4
+    for (size_t offset = 0; offset < bytes.size(); offset += sizeof(counter)) {
+      counter += 0xa0761d6478bd642f;
+      const uint64_t word = fold_product(counter, counter ^ 0xe7037ed1a0b428db);
+      std::memcpy(&bytes[offset], &word, sizeof(word));
+    }
+  }
 
   // The number of packets to skip so that each is chosen independently with `probability`.
   uint32_t generate_skip_count(double probability) {

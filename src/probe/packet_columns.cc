@@ -1,0 +1,239 @@
+#include "probe/packet_columns.h"
+
+#include "packet/intrinsics.h"
+#include "probe/sample_history.h"
+
+namespace bifrost {
+namespace {
+
+using ColumnFields = PacketColumns::Fields;
+
+void transpose_inputs(const PacketBatch& batch, ColumnFields& fields) {
+  using boost::endian::load_little_u32;
+  for (size_t index = 0; index < batch.packet_count; ++index) {
+    const DigestInput& input = batch.inputs[index];
+    fields.subnet_high_bytes[index] = input.get_destination_subnet_key() >> 8;
+    fields.subnet_low_bytes[index] = input.get_destination_subnet_key();
+    fields.partitions[index] = get_sample_partition(input);
+    fields.tcp_flags[index] = input.bytes[DigestInput::kUpperLayerOffset + 13];
+    fields.sources[index] = load_little_u32(&input.bytes[DigestInput::kIpv4SourceOffset]);
+    fields.ports[index] = load_little_u32(&input.bytes[DigestInput::kUpperLayerOffset]);
+  }
+}
+
+// Each predicate tests one input. Its overload of match_group() tests kMatchedGroupSize inputs.
+struct DestinationPredicate {
+  const SubnetFilter& filter;
+
+  bool operator()(const ColumnFields& fields, size_t index) const {
+    return filter.high_bytes.contains(fields.subnet_high_bytes[index]) &&
+           filter.low_bytes.contains(fields.subnet_low_bytes[index]);
+  }
+};
+
+struct FlagsPredicate {
+  uint8_t flags;
+
+  bool operator()(const ColumnFields& fields, size_t index) const {
+    return (fields.tcp_flags[index] & kHandshakeFlags) == flags;
+  }
+};
+
+struct PartitionPredicate {
+  const PacketColumn<uint8_t>& values;
+  const std::array<uint8_t, 256>& max_values;
+
+  bool operator()(const ColumnFields& fields, size_t index) const {
+    return values[index] <= max_values[fields.partitions[index]];
+  }
+};
+
+struct FlowPredicate {
+  FlowHash hash;
+  uint32_t max_rank;
+
+  bool operator()(const ColumnFields& fields, size_t index) const {
+    return hash.get_rank(fields.sources[index], fields.ports[index]) <= max_rank;
+  }
+};
+
+#ifdef __x86_64__
+
+constexpr size_t kMatchedGroupSize = 32;
+
+struct WordColumns {
+  __v8su words[4];
+};
+
+// Returns the four words at `offset` of eight inputs, with one input per lane.
+[[BIFROST_AVX2_TARGET]] inline WordColumns load_word_columns(const DigestInput* inputs,
+                                                             size_t offset) {
+  __m256i rows[4];
+#pragma GCC unroll 4
+  for (size_t row = 0; row < 4; ++row) {
+    rows[row] = load_128_pair(&inputs[row].bytes[offset], &inputs[row + 4].bytes[offset]);
+  }
+  const __m256i low[2] = {_mm256_unpacklo_epi32(rows[0], rows[1]),
+                          _mm256_unpacklo_epi32(rows[2], rows[3])};
+  const __m256i high[2] = {_mm256_unpackhi_epi32(rows[0], rows[1]),
+                           _mm256_unpackhi_epi32(rows[2], rows[3])};
+  return {{__v8su(_mm256_unpacklo_epi64(low[0], low[1])),
+           __v8su(_mm256_unpackhi_epi64(low[0], low[1])),
+           __v8su(_mm256_unpacklo_epi64(high[0], high[1])),
+           __v8su(_mm256_unpackhi_epi64(high[0], high[1]))}};
+}
+
+[[BIFROST_AVX2_TARGET, gnu::flatten]] void transpose_inputs_avx2(const PacketBatch& batch,
+                                                                 ColumnFields& fields) {
+  // Moves the bit of an input's first byte that tells version 6 from version 4 to the sign.
+  constexpr int kIpv6Shift = 30;
+  const __m256i byte_order =
+      _mm256_broadcastsi128_si256(__m128i{0x0d0905010c080400, 0x0f0b07030e0a0602});
+  const __m256i word_order = _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7);
+  const size_t packet_count = batch.packet_count;
+  for (size_t index = 0; index < packet_count; index += 8) {
+    const DigestInput* inputs = &batch.inputs[index];
+    const auto [header] = load_word_columns(inputs, 0);
+    const auto [upper_layer] = load_word_columns(inputs, DigestInput::kUpperLayerOffset);
+    std::memcpy(&fields.sources[index], &header[2], sizeof(__v8su));
+    std::memcpy(&fields.ports[index], &upper_layer[0], sizeof(__v8su));
+    // The destination field of the other family is zero.
+    __v8su folded = header[3];
+    __v8su subnets = header[3] >> 8;
+    if (_mm256_movemask_ps(__m256(header[0] << kIpv6Shift)) != 0) {
+      const auto [address] = load_word_columns(inputs, DigestInput::kIpv6DestinationOffset);
+      folded ^= address[0] ^ address[1] ^ address[2] ^ address[3];
+      subnets |= address[1];
+    }
+    folded ^= folded << 16;
+    folded ^= folded << 8;
+    // Each word gets the subnet's two bytes, the flags and the partition.
+    const __v8su upper_halves = (folded & 0xff000000) | (upper_layer[3] << 16 >> 8);
+    const __m256i words = _mm256_blend_epi16(__m256i(subnets), __m256i(upper_halves), 0xaa);
+    const __m256i columns =
+        _mm256_permutevar8x32_epi32(_mm256_shuffle_epi8(words, byte_order), word_order);
+    boost::endian::store_little_s64(&fields.subnet_high_bytes[index], columns[0]);
+    boost::endian::store_little_s64(&fields.subnet_low_bytes[index], columns[1]);
+    boost::endian::store_little_s64(&fields.tcp_flags[index], columns[2]);
+    boost::endian::store_little_s64(&fields.partitions[index], columns[3]);
+  }
+}
+
+// Looks the low 4 bits of each index up in 16 bytes. An index of 128 or more gives 0.
+[[BIFROST_AVX2_TARGET]] inline __v32qu look_up_bytes(const uint8_t* table, __v32qu indexes) {
+  return __v32qu(
+      _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(load_128(table)), __m256i(indexes)));
+}
+
+[[BIFROST_AVX2_TARGET]] inline uint32_t match_byte_set(const ByteSet& set, const uint8_t* bytes) {
+  static constexpr std::array<uint8_t, 16> kBitMasks = {1, 2, 4, 8, 16, 32, 64, 128};
+  const auto values = __v32qu(load_256(bytes));
+  const auto bits = __v32qu(_mm256_blendv_epi8(
+      __m256i(look_up_bytes(&set.get_bits()[0], values >> 3)),
+      __m256i(look_up_bytes(&set.get_bits()[16], values >> 3)), __m256i(values)));
+  const __v32qu masks = look_up_bytes(kBitMasks.data(), values & 7);
+  return _mm256_movemask_epi8(__m256i((bits & masks) == masks));
+}
+
+[[BIFROST_AVX2_TARGET]] inline uint32_t match_group(DestinationPredicate predicate,
+                                                    const ColumnFields& fields, size_t start) {
+  return match_byte_set(predicate.filter.high_bytes, &fields.subnet_high_bytes[start]) &
+         match_byte_set(predicate.filter.low_bytes, &fields.subnet_low_bytes[start]);
+}
+
+[[BIFROST_AVX2_TARGET]] inline uint32_t match_group(FlagsPredicate predicate,
+                                                    const ColumnFields& fields, size_t start) {
+  const auto flags = __v32qu(load_256(&fields.tcp_flags[start]));
+  return _mm256_movemask_epi8(__m256i((flags & kHandshakeFlags) == predicate.flags));
+}
+
+[[BIFROST_AVX2_TARGET]] inline uint32_t match_group(PartitionPredicate predicate,
+                                                    const ColumnFields& fields, size_t start) {
+  auto offsets = __v32qu(load_256(&fields.partitions[start]));
+  __v32qu max_values{};
+#pragma GCC unroll 16
+  for (size_t row = 0; row < 16; ++row, offsets -= 16) {
+    // Only an offset below 16 gives an index below 128.
+    const auto indexes = __v32qu(_mm256_adds_epu8(__m256i(offsets), _mm256_set1_epi8(128 - 16)));
+    max_values |= look_up_bytes(&predicate.max_values[16 * row], indexes);
+  }
+  return _mm256_movemask_epi8(__m256i(__v32qu(load_256(&predicate.values[start])) <= max_values));
+}
+
+// AVX2 has no 64-bit product, so its upper half is the sum of three partial products.
+[[BIFROST_AVX2_TARGET]] inline uint32_t match_group(FlowPredicate predicate,
+                                                    const ColumnFields& fields, size_t start) {
+  const auto [mask, multiplier] = predicate.hash;
+  const __v8su low_multiplier = __v8su{} + uint32_t(multiplier);
+  uint32_t bits = 0;
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < kMatchedGroupSize; offset += 8) {
+    const __v8su low = __v8su(load_256(&fields.ports[start + offset])) ^ uint32_t(mask);
+    const __v8su high = __v8su(load_256(&fields.sources[start + offset])) ^ uint32_t(mask >> 32);
+    const __m256i even = _mm256_mul_epu32(__m256i(low), __m256i(low_multiplier));
+    const __m256i odd =
+        _mm256_mul_epu32(_mm256_srli_epi64(__m256i(low), 32), __m256i(low_multiplier));
+    const __v8su ranks = __v8su(_mm256_blend_epi32(_mm256_srli_epi64(even, 32), odd, 0xaa)) +
+                         low * uint32_t(multiplier >> 32) + high * low_multiplier;
+    bits |= uint32_t(_mm256_movemask_ps(__m256(ranks <= predicate.max_rank))) << offset;
+  }
+  return bits;
+}
+
+[[BIFROST_AVX2_TARGET, gnu::flatten]] InputBits match_groups(const auto predicate,
+                                                             const ColumnFields& fields,
+                                                             size_t packet_count,
+                                                             const InputBits& inputs) {
+  InputBits bits{};
+  for (size_t word = 0; 64 * word < packet_count; ++word) {
+    const uint64_t upper_bits = match_group(predicate, fields, 64 * word + kMatchedGroupSize);
+    bits[word] = (upper_bits << kMatchedGroupSize | match_group(predicate, fields, 64 * word)) &
+                 inputs[word];
+  }
+  return bits;
+}
+
+#endif
+
+}  // namespace
+
+PacketColumns::PacketColumns(const PacketBatch& batch, InstructionSet instruction_set)
+    : packet_count_(batch.packet_count),
+      all_inputs_(InputSet::make_full(batch.packet_count).words),
+      instruction_set_(instruction_set) {
+#ifdef __x86_64__
+  if (instruction_set_ >= InstructionSet::kAvx2) {
+    transpose_inputs_avx2(batch, fields_);
+    return;
+  }
+#endif
+  transpose_inputs(batch, fields_);
+}
+
+InputBits PacketColumns::select_matching(const auto& predicate) const {
+#ifdef __x86_64__
+  if (instruction_set_ >= InstructionSet::kAvx2) {
+    return match_groups(predicate, fields_, packet_count_, all_inputs_);
+  }
+#endif
+  return select_inputs(all_inputs_, [&](size_t index) { return predicate(fields_, index); });
+}
+
+InputBits PacketColumns::select_destinations(const SubnetFilter& filter) const {
+  return select_matching(DestinationPredicate{filter});
+}
+
+InputBits PacketColumns::select_handshake_flags(uint8_t flags) const {
+  return select_matching(FlagsPredicate{flags});
+}
+
+InputBits PacketColumns::select_by_partition(const PacketColumn<uint8_t>& values,
+                                             const std::array<uint8_t, 256>& max_values) const {
+  return select_matching(PartitionPredicate{values, max_values});
+}
+
+InputBits PacketColumns::select_flows(FlowHash hash, uint32_t max_rank) const {
+  return select_matching(FlowPredicate{hash, max_rank});
+}
+
+}  // namespace bifrost
