@@ -157,18 +157,19 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
 [[gnu::flatten]] void HandshakeRecorder::add_acks(const PacketBatch& batch, const InputBits& acks) {
   PacketColumn<SegmentKey> keys;
   size_t key_count = 0;
-  std::optional<SegmentKey> previous_key;
-  if (!segments_.acks.empty()) previous_key = segments_.acks.back();
+  SegmentKey previous_key = segments_.acks.empty() ? 0 : segments_.acks.back();
   const PrefixIndex& servers = *servers_;
+  const SegmentHash hash = hash_;
   visit_inputs(acks, [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
-    if (!input.get_tcp_flags()) return;
+    if (!input.get_tcp_flags() || !servers.may_contain(input)) return;
     const SegmentKey key =
-        hash_.get_key(input, true, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset]));
-    keys[key_count] = key;
+        hash.get_key(input, true, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset]));
     // The segments of an upload repeat one key.
-    key_count += size_t{previous_key != key} & size_t{servers.may_contain(input)};
-    previous_key = key;
+    if (std::exchange(previous_key, key) == key) [[unlikely]] {
+      return;
+    }
+    keys[key_count++] = key;
   });
   segments_.acks.insert(segments_.acks.end(), keys.begin(), keys.begin() + key_count);
   limit_by_rank(std::identity(), kMaxAckPps, segments_.acks, segments_.max_ack_rank);

@@ -84,6 +84,7 @@ struct WordColumns {
 }
 
 [[BIFROST_AVX2_TARGET, gnu::flatten]] void transpose_inputs_avx2(const PacketBatch& batch,
+                                                                 size_t start,
                                                                  ColumnFields& fields) {
   // Moves the bit of an input's first byte that tells version 6 from version 4 to the sign.
   constexpr int kIpv6Shift = 30;
@@ -91,7 +92,7 @@ struct WordColumns {
       _mm256_broadcastsi128_si256(__m128i{0x0d0905010c080400, 0x0f0b07030e0a0602});
   const __m256i word_order = _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7);
   const size_t packet_count = batch.packet_count;
-  for (size_t index = 0; index < packet_count; index += 8) {
+  for (size_t index = start; index < packet_count; index += 8) {
     const DigestInput* inputs = &batch.inputs[index];
     const auto [header] = load_word_columns(inputs, 0);
     const auto [upper_layer] = load_word_columns(inputs, DigestInput::kUpperLayerOffset);
@@ -117,6 +118,70 @@ struct WordColumns {
     boost::endian::store_little_s64(&fields.tcp_flags[index], columns[2]);
     boost::endian::store_little_s64(&fields.partitions[index], columns[3]);
   }
+}
+
+#define BIFROST_VBMI_TARGET gnu::target(BIFROST_AVX512_FEATURES ",avx512vbmi")
+
+[[BIFROST_AVX512_TARGET]] inline void store_lane_bytes(__v16su lanes, uint8_t* output) {
+  _mm_storeu_si128(reinterpret_cast<__m128i_u*>(output), _mm512_cvtepi32_epi8(__m512i(lanes)));
+}
+
+// Transposes groups of 16 inputs until one has an IPv6 input. Returns that group's first index.
+[[BIFROST_AVX512_TARGET, gnu::flatten]] size_t transpose_ipv4_inputs_avx512(
+    const PacketBatch& batch, ColumnFields& fields) {
+  // The sources, destinations, ports and words with the flags of four inputs.
+  const __m512i word_indexes =
+      _mm512_setr_epi32(2, 10, 18, 26, 3, 11, 19, 27, 4, 12, 20, 28, 7, 15, 23, 31);
+  const __m512i ipv6_bits = {2, 0, 0, 0, 2, 0, 0, 0};
+  const size_t packet_count = batch.packet_count;
+  size_t index = 0;
+  for (; index < packet_count; index += 16) {
+    __m512i rows[4];
+    __m512i all_bits{};
+#pragma GCC unroll 4
+    for (size_t row = 0; row < 4; ++row) {
+      const DigestInput* inputs = &batch.inputs[index + 4 * row];
+      const __m512i low = load_256_pair(inputs, inputs + 1);
+      const __m512i high = load_256_pair(inputs + 2, inputs + 3);
+      all_bits |= low | high;
+      rows[row] = _mm512_permutex2var_epi32(low, word_indexes, high);
+    }
+    if (_mm512_test_epi64_mask(all_bits, ipv6_bits) != 0) break;
+    const __m512i addresses[2] = {_mm512_shuffle_i32x4(rows[0], rows[1], 0x44),
+                                  _mm512_shuffle_i32x4(rows[2], rows[3], 0x44)};
+    const __m512i upper_layers[2] = {_mm512_shuffle_i32x4(rows[0], rows[1], 0xee),
+                                     _mm512_shuffle_i32x4(rows[2], rows[3], 0xee)};
+    _mm512_storeu_si512(&fields.sources[index],
+                        _mm512_shuffle_i32x4(addresses[0], addresses[1], 0x88));
+    _mm512_storeu_si512(&fields.ports[index],
+                        _mm512_shuffle_i32x4(upper_layers[0], upper_layers[1], 0x88));
+    const auto destinations = __v16su(_mm512_shuffle_i32x4(addresses[0], addresses[1], 0xdd));
+    const __v16su folded = destinations ^ destinations >> 16;
+    store_lane_bytes(destinations >> 8, &fields.subnet_high_bytes[index]);
+    store_lane_bytes(destinations >> 16, &fields.subnet_low_bytes[index]);
+    store_lane_bytes(folded ^ folded >> 8, &fields.partitions[index]);
+    store_lane_bytes(__v16su(_mm512_shuffle_i32x4(upper_layers[0], upper_layers[1], 0xdd)) >> 8,
+                     &fields.tcp_flags[index]);
+  }
+  return index;
+}
+
+// VBMI looks 64 indexes up in 128 bytes with one instruction.
+[[BIFROST_VBMI_TARGET]] InputBits match_partitions_avx512(PartitionPredicate predicate,
+                                                          const ColumnFields& fields) {
+  __m512i table[4];
+  std::memcpy(table, predicate.max_values.data(), sizeof(table));
+  InputBits bits;
+#pragma GCC unroll 4
+  for (size_t word = 0; word < bits.size(); ++word) {
+    const __m512i partitions = _mm512_loadu_si512(&fields.partitions[64 * word]);
+    const __m512i max_values = _mm512_mask_blend_epi8(
+        _mm512_movepi8_mask(partitions), _mm512_permutex2var_epi8(table[0], partitions, table[1]),
+        _mm512_permutex2var_epi8(table[2], partitions, table[3]));
+    bits[word] =
+        _mm512_cmple_epu8_mask(_mm512_loadu_si512(&predicate.values[64 * word]), max_values);
+  }
+  return bits;
 }
 
 // Looks the low 4 bits of each index up in 16 bytes. An index of 128 or more gives 0.
@@ -203,7 +268,9 @@ PacketColumns::PacketColumns(const PacketBatch& batch, InstructionSet instructio
       instruction_set_(instruction_set) {
 #ifdef __x86_64__
   if (instruction_set_ >= InstructionSet::kAvx2) {
-    transpose_inputs_avx2(batch, fields_);
+    const bool has_avx512 = instruction_set_ == InstructionSet::kAvx512;
+    transpose_inputs_avx2(batch, has_avx512 ? transpose_ipv4_inputs_avx512(batch, fields_) : 0,
+                          fields_);
     return;
   }
 #endif
@@ -229,6 +296,11 @@ InputBits PacketColumns::select_handshake_flags(uint8_t flags) const {
 
 InputBits PacketColumns::select_by_partition(const PacketColumn<uint8_t>& values,
                                              const std::array<uint8_t, 256>& max_values) const {
+#ifdef __x86_64__
+  if (instruction_set_ == InstructionSet::kAvx512) {
+    return intersect_inputs(all_inputs_, match_partitions_avx512({values, max_values}, fields_));
+  }
+#endif
   return select_matching(PartitionPredicate{values, max_values});
 }
 

@@ -64,7 +64,7 @@ class PacketColumns {
  private:
   InputBits select_matching(const auto& predicate) const;
 
-  alignas(32) Fields fields_;
+  alignas(64) Fields fields_;
   size_t packet_count_;
   InputBits all_inputs_;
   InstructionSet instruction_set_;

@@ -79,6 +79,7 @@ void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSe
   second.excluded_ranges.insert(
       std::exchange(last_exceeded_[direction], seconds[0].exceeded_ranges));
   second.excluded_ranges = second.excluded_ranges.intersect(own_ranges_);
+  second.packets.reserve(last_packet_counts_[direction] + last_packet_counts_[direction] / 4);
   sampler_.visit_samples(direction, start, end, [&](const RetainedSample& packet) {
     if (own_ranges_.contains(get_destination_key(packet.sample.input))) {
       second.packets.push_back(packet);
@@ -86,6 +87,7 @@ void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSe
   });
   handshakes_.get_tracker(direction).visit_handshakes(
       start, end, [&](const RetainedSample& syn) { second.handshakes.push_back(syn); });
+  last_packet_counts_[direction] = second.packets.size();
   tables_[direction].add_second(second);
 }
 

@@ -40,6 +40,7 @@ class ProfileKeeper {
   std::array<ProfileTable, 2> tables_;  // These arrays are indexed by Direction.
   std::array<std::vector<RecordedSecond>, 2> pending_seconds_;
   std::array<RangeSet, 2> last_exceeded_;
+  std::array<size_t, 2> last_packet_counts_{};
   std::array<TimePoint, 2> marked_through_;
   std::optional<TimePoint> write_time_;
 };

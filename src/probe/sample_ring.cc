@@ -24,6 +24,7 @@ InputBits SampleRing::add_packets(const PacketBatch& batch, const PacketColumns&
       return;
     }
     RetainedSample& retained = samples_.emplace_back();
+    __builtin_prefetch(&retained + 4, 1);
     retained.sample = {input, now};
     retained.rank = rank;
     retained.probability = probabilities_[partition];
