@@ -88,22 +88,18 @@ void StagingArea::append(const KeyedHash& hash, std::span<const DigestInput> inp
     appender.append_hashes(
         drop_consecutive_duplicates(std::span(hashes).first(chunk.size()).subspan(appended_count)));
   }
-  publish_cursors();
+  const std::scoped_lock lock(cursor_mutex_);
+  std::ranges::copy(writer_cursors_, cursors_.begin());
 }
 
-void StagingArea::publish_cursors() {
-  const uint32_t* const cursors = writer_cursors_.data();
-  const size_t partition_count = cursors_.size();
-  std::atomic<uint32_t>* const published_cursors = cursors_.data();
-#pragma GCC unroll 8
-  for (size_t index = 0; index < partition_count; ++index) {
-    published_cursors[index].store(cursors[index], std::memory_order_release);
-  }
+uint32_t StagingArea::get_cursor(size_t partition_index) const {
+  const std::scoped_lock lock(cursor_mutex_);
+  return cursors_[partition_index];
 }
 
 size_t StagingArea::get_partition_size(size_t partition_index) const {
   size_t size = 0;
-  for (uint32_t end = cursors_[partition_index].load(std::memory_order_acquire); end != 0;
+  for (uint32_t end = get_cursor(partition_index); end != 0;
        end = previous_block_ends_[(end - 1) / kBlockSize]) {
     size += (end - 1) % kBlockSize + 1;
   }
@@ -111,7 +107,7 @@ size_t StagingArea::get_partition_size(size_t partition_index) const {
 }
 
 void StagingArea::clear() {
-  for (std::atomic<uint32_t>& cursor : cursors_) cursor.store(0, std::memory_order_relaxed);
+  std::ranges::fill(cursors_, 0);
   std::ranges::fill(writer_cursors_, 0);
   block_count_ = 0;
   destinations_.clear();

@@ -3,9 +3,9 @@
 // small enough to be sealed within the CPU cache, and a lookup scans only its own partition.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -21,7 +21,7 @@ inline constexpr size_t kTargetPartitionSize = 16384;
 // ...and drops packets beyond this average, so that a filter's 16-bit offsets cannot overflow.
 inline constexpr size_t kMaxMeanPartitionSize = 3 * kTargetPartitionSize;
 
-// One writer's share of one bucket. One thread appends while others read, without a lock.
+// One writer's share of one bucket. One thread appends while others read.
 class StagingArea {
  public:
   StagingArea(size_t partition_count, size_t prefaulted_packet_count);
@@ -44,7 +44,7 @@ class StagingArea {
   // Calls `visit` with each std::span<const uint32_t> of remainders in the partition.
   template <typename Visitor>
   void visit_partition(size_t partition_index, const Visitor& visit) const {
-    uint32_t end = cursors_[partition_index].load(std::memory_order_acquire);
+    uint32_t end = get_cursor(partition_index);
     while (end != 0) {
       const uint32_t block_index = (end - 1) / kBlockSize;
       const std::span<const uint32_t> block(get_remainders() + block_index * kBlockSize,
@@ -66,10 +66,12 @@ class StagingArea {
       __builtin_prefetch(get_remainders() + start + offset);
     }
   }
-  void publish_cursors();
+  uint32_t get_cursor(size_t partition_index) const;
 
+  // Held only to copy cursors. An atomic store per partition would cost as much as one per packet.
+  mutable std::mutex cursor_mutex_;
   // Per partition: the index after its last remainder, or 0 if it is empty.
-  std::vector<std::atomic<uint32_t>> cursors_;
+  std::vector<uint32_t> cursors_;
   std::vector<uint32_t> writer_cursors_;  // Ahead of cursors_ during an append.
   PageBuffer remainders_;
   std::unique_ptr<uint32_t[]> previous_block_ends_;
