@@ -106,6 +106,7 @@ class ProbePipeline {
     *message.mutable_probe_setup()->add_protected_prefixes() = own_prefix;
     *message.mutable_probe_setup()->add_own_prefixes() =
         role == ProbeRole::kVictim ? network : own_prefix;
+    message.mutable_probe_setup()->set_protected_space_id(1);
     answers_syns_ = role == ProbeRole::kVictim || role == ProbeRole::kHosting;
     network_.get_transport(manager_).send(probe_, message);
     if (role == ProbeRole::kWatching || role == ProbeRole::kVictim) {

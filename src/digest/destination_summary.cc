@@ -23,7 +23,7 @@ void insert_distinct_slots(std::span<const DigestInput> inputs, const auto& inse
 
 void insert_slots(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
                   DestinationBitmap& networks, ProtectedDestinations& protected_destinations) {
-  const ProtectedSpace* const space = protected_destinations.space.get();
+  const ProtectedSpace* const space = protected_destinations.get_recorded_space();
   const auto insert_network = [&](uint64_t address_bits) {
     const size_t slot = hash_network(address_bits);
     networks.insert(slot);
@@ -122,7 +122,7 @@ template <__m512i (*kHash)(__m512i)>
   _mm512_storeu_si512(&addresses[count], first_address);
   insert_addresses<hash_eight_destinations>({addresses.data(), count}, destinations);
   insert_addresses<hash_eight_networks>({addresses.data(), count}, networks);
-  const ProtectedSpace* const space = protected_destinations.space.get();
+  const ProtectedSpace* const space = protected_destinations.get_recorded_space();
   if (space == nullptr) return;
   visit_slots<hash_eight_networks>({addresses.data(), count}, [&](size_t slot, size_t index) {
     if (space->has_network(slot)) [[unlikely]] {
@@ -147,10 +147,12 @@ void insert_destinations(std::span<const DigestInput> inputs, DestinationBitmap&
                          DestinationBitmap& networks, ProtectedDestinations& protected_destinations,
                          InstructionSet instruction_set) {
   const bool is_saturated = destinations.is_saturated() && networks.is_saturated();
-  if (inputs.empty() || (is_saturated && !protected_destinations.space)) return;
+  if (inputs.empty() || (is_saturated && protected_destinations.get_recorded_space() == nullptr))
+    return;
   select_slot_inserter(instruction_set)(inputs, destinations, networks, protected_destinations);
   destinations.saturate_at(kSaturatedDestinationCount);
   networks.saturate_at(kSaturatedNetworkCount);
+  protected_destinations.slots.saturate_at(kSaturatedDestinationCount);
 }
 
 void DestinationBitmap::saturate_at(size_t slot_count) {

@@ -56,9 +56,14 @@ class ProtectedSpace;
 struct ProtectedDestinations {
   std::shared_ptr<const ProtectedSpace> space;
   DestinationBitmap slots;
+
+  // Returns null if no destination can add a slot.
+  const ProtectedSpace* get_recorded_space() const {
+    return slots.is_saturated() ? nullptr : space.get();
+  }
 };
 
-// Inserts each input's destination slot and network slot, and saturates the first two bitmaps at
+// Inserts each input's destination slot and network slot, and saturates the bitmaps at
 // those counts. Requires at most InputSet::kCapacity inputs.
 void insert_destinations(std::span<const DigestInput> inputs, DestinationBitmap& destinations,
                          DestinationBitmap& networks, ProtectedDestinations& protected_destinations,

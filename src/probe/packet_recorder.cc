@@ -15,9 +15,12 @@ PacketRecorder::PacketRecorder(EventLoop& loop, DigestStore& store,
 
 void PacketRecorder::record_packets(Direction direction, const PacketBatch& batch) {
   Recording& recording = *recordings_[direction];
-  // Staging evicts a part of the batch from the L1 cache, so this comes first.
-  const PacketColumns columns(batch);
+  sample_packets(batch, recording);
+  // Staging evicts most of the batch from the L1 cache, so it comes last.
   recording.writer.append(batch.get_inputs());
+}
+
+void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recording) {
   const std::lock_guard lock(recording_mutex_);
   recording.new_packet_count += batch.packet_count;
   if (recording.new_packet_count >= recording.surge_packet_count) {
@@ -29,6 +32,7 @@ void PacketRecorder::record_packets(Direction direction, const PacketBatch& batc
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
   const TimePoint now = clock_.now();
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
+  const PacketColumns columns(batch);
   const InputBits sampled =
       recording.sample_ring.is_sampling()
           ? recording.sample_ring.add_packets(batch, columns, now, max_read_delay_ms)

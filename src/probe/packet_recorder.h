@@ -55,6 +55,8 @@ class PacketRecorder final : public PacketSink {
   }
 
  private:
+  void sample_packets(const PacketBatch& batch, Recording& recording);
+
   const Clock& clock_;
   const std::function<void()> on_surge_;
   std::mutex recording_mutex_;                          // Taken once per batch.

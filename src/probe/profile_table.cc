@@ -20,12 +20,6 @@ constexpr uint32_t kMaxUnansweredSecondCount = 600;
 constexpr size_t kNetworkOffset = DigestInput::kIpv4SourceOffset;
 constexpr size_t kHeaderSize = DigestInput::kIpv4Size;
 
-struct AddressKeyHash {
-  size_t operator()(AddressKey key) const {
-    return boost::hash_value(std::pair(uint64_t(key >> 64), uint64_t(key)));
-  }
-};
-
 size_t get_network_size(bool is_ipv6) {
   return is_ipv6 ? 6 : 3;
 }
@@ -116,22 +110,17 @@ bool is_valid_count(float count) {
 
 void ProfileTable::add_second(const ProfileSecond& second) {
   std::set<AddressKey> syn_destinations;
-  // A search of the tree mispredicts several branches per packet.
-  boost::unordered_flat_map<AddressKey, Host*, AddressKeyHash> host_index(hosts_.size());
-  for (auto& [address, host] : hosts_) host_index.emplace(address, &host);
   // A full table admits a new host as rarely as the next eviction would keep it, and then raises
   // the packet's weight to match.
   const auto find_learning_host = [&](RetainedSample& retained) -> Host* {
     const AddressKey destination = get_destination_key(retained.sample.input);
     if (second.excluded_ranges.contains(destination)) return nullptr;
-    if (const auto entry = host_index.find(destination); entry != host_index.end()) {
-      return entry->second;
-    }
+    if (const auto entry = hosts_.find(destination); entry != hosts_.end()) return &entry->second;
     if (const double share = 1 / (retained.probability * admission_weight_); share < 1) {
       if (random_.generate_fraction() > share) return nullptr;
       retained.probability *= float(share);
     }
-    return host_index[destination] = &hosts_[destination];
+    return &hosts_[destination];
   };
   for (RetainedSample handshake : second.handshakes) {
     mark_answering(get_destination_key(handshake.sample.input));

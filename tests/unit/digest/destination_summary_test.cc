@@ -77,6 +77,19 @@ TEST(DestinationBitmapTest, RecordsNetworksAfterDestinationsSaturate) {
   }
 }
 
+TEST(DestinationBitmapTest, ManyProtectedDestinationsSaturateTheirSlots) {
+  const std::array prefixes = {*parse_prefix("0.0.0.0/8")};
+  DestinationBitmap destinations;
+  DestinationBitmap networks;
+  ProtectedDestinations protected_destinations{std::make_shared<ProtectedSpace>(1, prefixes)};
+  for (uint32_t address = 0; address < 2 * kSaturatedDestinationCount; ++address) {
+    DigestInput input{{4}};
+    store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], address);
+    insert_destinations({&input, 1}, destinations, networks, protected_destinations);
+  }
+  EXPECT_EQ(protected_destinations.slots.get_slots().size(), kDestinationSlotCount);
+}
+
 TEST(DestinationBitmapTest, RecordsExactlyTheProtectedDestinationsOfASaturatedLink) {
   const std::vector<std::vector<std::string>> prefix_sets = {
       {"10.1.4.0/22", "10.1.5.0/24", "10.1.9.7/32", "2001:db8:1::/48", "2001:db8:2:3::1/128"},
