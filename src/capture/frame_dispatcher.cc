@@ -81,9 +81,10 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   }
 }
 
-[[gnu::always_inline]] inline size_t FrameDispatcher::find_direction(const Frame& frame,
+[[gnu::always_inline]] inline size_t FrameDispatcher::find_direction(DirectionRule rule,
+                                                                     const Frame& frame,
                                                                      FrameFlags flags) const {
-  switch (options_.direction_rule) {
+  switch (rule) {
     case DirectionRule::kInbound:
       return wire::DIRECTION_IN;
     case DirectionRule::kOutbound:
@@ -107,14 +108,14 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   return kDirections.size();
 }
 
-[[gnu::always_inline]] inline void FrameDispatcher::queue_frame(const Frame& frame,
+[[gnu::always_inline]] inline void FrameDispatcher::queue_frame(DirectionRule rule,
+                                                                const Frame& frame,
                                                                 FrameFlags flags) {
-  const bool needs_ethernet = options_.direction_rule == DirectionRule::kMac ||
-                              options_.direction_rule == DirectionRule::kVlan;
+  const bool needs_ethernet = rule == DirectionRule::kMac || rule == DirectionRule::kVlan;
   if (needs_ethernet && !has_ethernet_header(frame)) [[unlikely]] {
     return skip_frames(SkipReason::kUnsupportedLinkType, 1);
   }
-  const size_t direction = find_direction(frame, flags);
+  const size_t direction = find_direction(rule, frame, flags);
   if (direction == kDirections.size()) {
     ++undirected_count_;
     return;
@@ -132,16 +133,19 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   channel.queued_frames[channel.queued_count++] = {frame.bytes.data(), frame.bytes.size()};
 }
 
-[[gnu::flatten]] void FrameDispatcher::sort_frames(size_t frame_count, LinkType link_type,
-                                                   const auto& get_frame) {
+template <DirectionRule kRule, bool kHasTunnel>
+[[gnu::flatten, gnu::noinline]] void FrameDispatcher::sort_frames_by_rule(size_t frame_count,
+                                                                          LinkType link_type,
+                                                                          auto get_frame) {
+  const TunnelOptions tunnel = options_.tunnel.value_or(TunnelOptions());
   for (size_t index = 0; index < frame_count; ++index) {
     const auto& [bytes, flags] = get_frame(index);
     // On a mirror port, the host's own transmissions are not traffic of the link.
-    if (flags.is_sent_by_host && options_.direction_rule != DirectionRule::kHost) continue;
+    if (flags.is_sent_by_host && kRule != DirectionRule::kHost) continue;
     // GCC 12 copies a whole span through the stack, which stalls the loads of its fields.
     Frame frame{{bytes.data(), bytes.size()}, link_type, flags.stripped_vlan_id};
-    if (options_.tunnel) {
-      if (const auto reason = decapsulate_frame(frame, *options_.tunnel)) [[unlikely]] {
+    if constexpr (kHasTunnel) {
+      if (const auto reason = decapsulate_frame(frame, tunnel)) [[unlikely]] {
         skip_frames(*reason, 1);
         continue;
       }
@@ -151,8 +155,22 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
         }
       }
     }
-    queue_frame(frame, flags);
+    queue_frame(kRule, frame, flags);
   }
+}
+
+// Each combination of options has its own loop, which tests none of them per frame.
+void FrameDispatcher::sort_frames(size_t frame_count, LinkType link_type, const auto& get_frame) {
+  const auto sort_if_selected = [&]<DirectionRule kRule>() {
+    if (options_.direction_rule != kRule) return;
+    if (options_.tunnel) return sort_frames_by_rule<kRule, true>(frame_count, link_type, get_frame);
+    sort_frames_by_rule<kRule, false>(frame_count, link_type, get_frame);
+  };
+  sort_if_selected.template operator()<DirectionRule::kInbound>();
+  sort_if_selected.template operator()<DirectionRule::kOutbound>();
+  sort_if_selected.template operator()<DirectionRule::kHost>();
+  sort_if_selected.template operator()<DirectionRule::kMac>();
+  sort_if_selected.template operator()<DirectionRule::kVlan>();
   for (const Direction direction : kDirections) parse_queued_frames(direction);
 }
 

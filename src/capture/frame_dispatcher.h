@@ -88,10 +88,12 @@ class FrameDispatcher {
 
   // `get_frame` maps an index below `frame_count` to a FlaggedFrame.
   void sort_frames(size_t frame_count, LinkType link_type, const auto& get_frame);
-  void queue_frame(const Frame& frame, FrameFlags flags);
+  template <DirectionRule kRule, bool kHasTunnel>
+  void sort_frames_by_rule(size_t frame_count, LinkType link_type, auto get_frame);
+  void queue_frame(DirectionRule rule, const Frame& frame, FrameFlags flags);
   void parse_queued_frames(Direction direction);
   // Returns a Direction, or kDirections.size() if the rule does not select the frame.
-  size_t find_direction(const Frame& frame, FrameFlags flags) const;
+  size_t find_direction(DirectionRule rule, const Frame& frame, FrameFlags flags) const;
   void parse_frames(Direction direction, std::span<const ByteSpan> frames, LinkType link_type);
   size_t get_max_upper_layer_length() const;
   void deliver_batch(Direction direction);

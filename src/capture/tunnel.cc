@@ -97,11 +97,12 @@ TunnelStatus remove_erspan_header(bool is_type_3, Frame& frame, uint64_t& id) {
   return std::nullopt;
 }
 
-TunnelStatus remove_gre_header(TunnelType type, Frame& frame, uint64_t& id) {
+// `first_word` has the flags and the protocol.
+[[gnu::always_inline]] inline TunnelStatus remove_gre_fields(uint32_t first_word, TunnelType type,
+                                                             Frame& frame, uint64_t& id) {
   const ByteSpan bytes = frame.bytes;
-  if (bytes.size() < 4) return SkipReason::kTruncated;
-  const unsigned flags = load_big_u16(bytes.data());
-  const uint16_t protocol = load_big_u16(&bytes[2]);
+  const unsigned flags = first_word >> 16;
+  const auto protocol = uint16_t(first_word);
   const bool is_erspan = protocol == kPayloadErspan || protocol == kPayloadErspanType3;
   const bool is_keepalive = protocol == 0;
   if ((flags & kGreRoutingAndVersionMask) != 0 || is_keepalive ||
@@ -128,6 +129,17 @@ TunnelStatus remove_gre_header(TunnelType type, Frame& frame, uint64_t& id) {
     return SkipReason::kUnsupportedLinkType;
   }
   return std::nullopt;
+}
+
+TunnelStatus remove_gre_header(TunnelType type, Frame& frame, uint64_t& id) {
+  if (frame.bytes.size() < 4) return SkipReason::kTruncated;
+  const uint32_t first_word = load_big_u32(frame.bytes.data());
+  // With a constant word, the compiler resolves every flag test and offset.
+  constexpr uint32_t kType2Word = kGreSequenceFlag << 16 | kPayloadErspan;
+  constexpr uint32_t kType3Word = kGreSequenceFlag << 16 | kPayloadErspanType3;
+  if (first_word == kType2Word) return remove_gre_fields(kType2Word, type, frame, id);
+  if (first_word == kType3Word) return remove_gre_fields(kType3Word, type, frame, id);
+  return remove_gre_fields(first_word, type, frame, id);
 }
 
 // RFC 7348. `frame` starts at the UDP header.
@@ -164,7 +176,7 @@ std::optional<SkipReason> decapsulate_frame(Frame& frame, const TunnelOptions& o
     return error;
   }
   if (options.id && id != *options.id) return kNotTunneled;
-  frame.sequence.session_key = mix_word(packet.address_hash, id) >> 32;
+  if (frame.has_sequence) frame.sequence.session_key = mix_word(packet.address_hash, id) >> 32;
   return std::nullopt;
 }
 
