@@ -9,6 +9,7 @@ namespace bifrost {
 namespace {
 
 constexpr uint32_t kNoIndex = UINT32_MAX;
+constexpr size_t kSaturationPeriod = 4;  // In uses of one area.
 
 // A chained hash table of the queried hashes of one partition. It is sparse, so that a staged
 // remainder nearly always finds an empty chain and the scan's branch is predictable.
@@ -110,9 +111,11 @@ void StagingArea::clear() {
   std::ranges::fill(cursors_, 0);
   std::ranges::fill(writer_cursors_, 0);
   block_count_ = 0;
-  destinations_.clear();
-  networks_.clear();
-  protected_destinations_.slots.clear();
+  // A link that saturated a bitmap will probably do so again, at a mispredicted branch per slot.
+  const bool keeps_saturation = ++clear_count_ % kSaturationPeriod != 0;
+  for (DestinationBitmap* bitmap : {&destinations_, &networks_, &protected_destinations_.slots}) {
+    if (!keeps_saturation || !bitmap->is_saturated()) bitmap->clear();
+  }
 }
 
 std::vector<uint32_t> get_destination_slots(const StagingAreas& areas) {

@@ -28,7 +28,7 @@ class StagingArea {
 
   // At most partition_count * kMaxMeanPartitionSize inputs may be appended between clear() calls.
   void append(const KeyedHash& hash, std::span<const DigestInput> inputs);
-  // Requires that no other thread uses the area.
+  // Requires that no other thread uses the area. A saturated bitmap outlasts up to three calls.
   void clear();
   // Requires an empty area that no other thread uses.
   void set_protected_space(std::shared_ptr<const ProtectedSpace> space) {
@@ -76,6 +76,7 @@ class StagingArea {
   PageBuffer remainders_;
   std::unique_ptr<uint32_t[]> previous_block_ends_;
   uint32_t block_count_ = 0;
+  size_t clear_count_ = 0;
   DestinationBitmap destinations_;
   DestinationBitmap networks_;
   ProtectedDestinations protected_destinations_;

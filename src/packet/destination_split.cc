@@ -80,13 +80,6 @@ auto select_destination_matcher(bool is_ipv6, [[maybe_unused]] InstructionSet in
 
 }  // namespace
 
-InputSet InputSet::make_full(size_t count) {
-  InputSet set{.count = count};
-  std::fill_n(set.words.begin(), count / 64, UINT64_MAX);
-  if (count % 64 != 0) set.words[count / 64] = (uint64_t{1} << count % 64) - 1;
-  return set;
-}
-
 std::optional<DestinationSplit> split_by_destination(std::span<const DigestInput> inputs,
                                                      const InputSet& subset,
                                                      InstructionSet instruction_set) {

@@ -21,7 +21,15 @@ struct InputSet {
   size_t count = 0;
 
   // Returns the indexes below `count`.
-  static InputSet make_full(size_t count);
+  static InputSet make_full(size_t count) {
+    InputSet set{.count = count};
+#pragma GCC unroll 4
+    for (size_t word = 0; word < set.words.size(); ++word) {
+      if (count <= 64 * word) break;
+      set.words[word] = count >= 64 * (word + 1) ? UINT64_MAX : (uint64_t{1} << count % 64) - 1;
+    }
+    return set;
+  }
 };
 
 struct DestinationSplit {

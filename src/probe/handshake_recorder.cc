@@ -13,6 +13,7 @@ constexpr size_t kTcpSequenceOffset = DigestInput::kUpperLayerOffset + 4;
 constexpr size_t kTcpAcknowledgmentOffset = DigestInput::kUpperLayerOffset + 8;
 
 constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kKeysPerCacheLine = 8;
 // A full buffer is halved. It holds the budget of a slice and a half.
 constexpr double kBufferSeconds = 0.375;
 constexpr auto kMaxSynCount = size_t(HandshakeRecorder::kMaxSynPps * kBufferSeconds);
@@ -81,10 +82,10 @@ SegmentKey SegmentHash::get_syn_key(const DigestInput& syn, uint32_t data_size) 
 }
 
 void HandshakeRecorder::add_packets(const PacketBatch& batch, const PacketColumns& columns,
-                                    const InputBits& candidates, TimePoint now,
-                                    uint32_t max_read_delay_ms) {
+                                    TimePoint now, uint32_t max_read_delay_ms) {
   visit_inputs(columns.select_handshake_flags(kTcpFlagSyn | kTcpFlagAck),
                [&](size_t index) { add_answer(batch.inputs[index], now); });
+  const InputBits candidates = columns.select_destinations(servers_->get_subnet_filter());
   if (!has_any_input(candidates)) return;
   add_syns(batch, intersect_inputs(candidates, columns.select_handshake_flags(kTcpFlagSyn)), now,
            max_read_delay_ms);
@@ -158,11 +159,10 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
   PacketColumn<SegmentKey> keys;
   size_t key_count = 0;
   SegmentKey previous_key = segments_.acks.empty() ? 0 : segments_.acks.back();
-  const PrefixIndex& servers = *servers_;
   const SegmentHash hash = hash_;
-  visit_inputs(acks, [&](size_t index) {
+  visit_inputs(servers_->refine_selection(batch, acks), [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
-    if (!input.get_tcp_flags() || !servers.may_contain(input)) return;
+    if (!input.get_tcp_flags()) return;
     const SegmentKey key =
         hash.get_key(input, true, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset]));
     // The segments of an upload repeat one key.
@@ -172,6 +172,10 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
     keys[key_count++] = key;
   });
   segments_.acks.insert(segments_.acks.end(), keys.begin(), keys.begin() + key_count);
+  // The next batch probably adds as many keys, and the lock's release waits for their stores.
+  for (size_t offset = 0; offset <= key_count; offset += kKeysPerCacheLine) {
+    __builtin_prefetch(std::to_address(segments_.acks.end()) + offset, 1);
+  }
   limit_by_rank(std::identity(), kMaxAckPps, segments_.acks, segments_.max_ack_rank);
 }
 

@@ -86,9 +86,8 @@ class HandshakeRecorder {
   bool is_recording() const { return servers_ != nullptr; }
 
   // Requires is_recording(). The packets arrived within `max_read_delay_ms` before `now`.
-  // `candidates` includes every input toward a server.
-  void add_packets(const PacketBatch& batch, const PacketColumns& columns,
-                   const InputBits& candidates, TimePoint now, uint32_t max_read_delay_ms);
+  void add_packets(const PacketBatch& batch, const PacketColumns& columns, TimePoint now,
+                   uint32_t max_read_delay_ms);
 
   // Returns the segments since the last call, which was `duration` ago. The next slice reuses the
   // memory of `syn_buffer`.

@@ -14,6 +14,11 @@ class ByteSet {
  public:
   void insert(uint8_t value) { bits_[value / 8] |= 1 << value % 8; }
   bool contains(uint8_t value) const { return (bits_[value / 8] >> value % 8 & 1) != 0; }
+  size_t size() const {
+    size_t count = 0;
+    for (const uint8_t byte : bits_) count += std::popcount(byte);
+    return count;
+  }
   const std::array<uint8_t, 32>& get_bits() const { return bits_; }
 
  private:

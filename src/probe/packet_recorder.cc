@@ -33,12 +33,11 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   const TimePoint now = clock_.now();
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
   const PacketColumns columns(batch);
-  const InputBits sampled =
-      recording.sample_ring.is_sampling()
-          ? recording.sample_ring.add_packets(batch, columns, now, max_read_delay_ms)
-          : InputBits{};
+  if (recording.sample_ring.is_sampling()) {
+    recording.sample_ring.add_packets(batch, columns, now, max_read_delay_ms);
+  }
   if (recording.handshake_recorder.is_recording()) {
-    recording.handshake_recorder.add_packets(batch, columns, sampled, now, max_read_delay_ms);
+    recording.handshake_recorder.add_packets(batch, columns, now, max_read_delay_ms);
   }
 }
 

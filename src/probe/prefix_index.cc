@@ -70,6 +70,8 @@ PrefixIndex::PrefixIndex(std::vector<AddressRange> ranges)
       subnet_filter_.low_bytes.insert(subnet);
     }
   }
+  is_subnet_filter_exact_ =
+      subnets_.count() == subnet_filter_.high_bytes.size() * subnet_filter_.low_bytes.size();
   std::ranges::sort(interval_starts_);
   interval_starts_.erase(std::ranges::unique(interval_starts_).begin(), interval_starts_.end());
 

@@ -79,6 +79,11 @@ class PrefixIndex {
   bool may_contain(AddressKey address) const {
     return subnets_[size_t(address >> (is_ipv6_key(address) ? 80 : 8)) % kSubnetCount];
   }
+  // Returns those of `inputs` that pass may_contain(). Requires that they passed the SubnetFilter.
+  InputBits refine_selection(const PacketBatch& batch, const InputBits& inputs) const {
+    if (is_subnet_filter_exact_) return inputs;
+    return select_inputs(inputs, [&](size_t index) { return may_contain(batch.inputs[index]); });
+  }
 
   // Returns the indexes of all prefixes that contain `address`.
   std::span<const uint32_t> find_prefixes(AddressKey address) const;
@@ -92,6 +97,7 @@ class PrefixIndex {
   std::vector<AddressRange> ranges_;
   std::bitset<kSubnetCount> subnets_;  // By the last 16 bits of the /24 or /48.
   SubnetFilter subnet_filter_;
+  bool is_subnet_filter_exact_ = false;
   // The prefixes' ends divide the address space into intervals. Interval i is contained in the
   // prefixes prefix_indexes_[offsets_[i]] up to prefix_indexes_[offsets_[i + 1]].
   std::vector<AddressKey> interval_starts_;

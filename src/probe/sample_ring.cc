@@ -5,17 +5,17 @@
 
 namespace bifrost {
 
-InputBits SampleRing::add_packets(const PacketBatch& batch, const PacketColumns& columns,
-                                  TimePoint now, uint32_t max_read_delay_ms) {
+void SampleRing::add_packets(const PacketBatch& batch, const PacketColumns& columns, TimePoint now,
+                             uint32_t max_read_delay_ms) {
   const PrefixIndex& destinations = *destinations_;
   const InputBits candidates = columns.select_destinations(destinations.get_subnet_filter());
-  if (!has_any_input(candidates)) return candidates;
+  if (!has_any_input(candidates)) return;
   // The first byte of a packet's rank rejects nearly all of a flood. The rest is drawn on demand.
   PacketColumn<uint8_t> rank_bytes;
   random_.fill_bytes(std::span(rank_bytes).first((batch.packet_count + 7) / 8 * 8));
-  const InputBits drawn = select_inputs(
-      intersect_inputs(candidates, columns.select_by_partition(rank_bytes, max_rank_bytes_)),
-      [&](size_t index) { return destinations.may_contain(batch.inputs[index]); });
+  const InputBits drawn = destinations.refine_selection(
+      batch,
+      intersect_inputs(candidates, columns.select_by_partition(rank_bytes, max_rank_bytes_)));
   visit_inputs(drawn, [&](size_t index) {
     const DigestInput& input = batch.inputs[index];
     const uint8_t partition = columns.get_partition(index);
@@ -34,7 +34,6 @@ InputBits SampleRing::add_packets(const PacketBatch& batch, const PacketColumns&
       thin_slice();
     }
   });
-  return candidates;
 }
 
 void SampleRing::set_probability(size_t partition, float probability) {

@@ -26,10 +26,9 @@ class SampleRing {
   }
   bool is_sampling() const { return destinations_ != nullptr; }
 
-  // Requires is_sampling(). The packets arrived within `max_read_delay_ms` before `now`. Returns
-  // the inputs that pass the destinations' SubnetFilter.
-  InputBits add_packets(const PacketBatch& batch, const PacketColumns& columns, TimePoint now,
-                        uint32_t max_read_delay_ms);
+  // Requires is_sampling(). The packets arrived within `max_read_delay_ms` before `now`.
+  void add_packets(const PacketBatch& batch, const PacketColumns& columns, TimePoint now,
+                   uint32_t max_read_delay_ms);
 
   // Returns the samples since the last call, and renews the packet budget. Call four times a
   // second.

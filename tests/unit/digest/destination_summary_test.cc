@@ -6,6 +6,7 @@
 #include <set>
 
 #include "digest/protected_space.h"
+#include "digest/staging_area.h"
 #include "packet/network_slot.h"
 #include "packet/packet_builder.h"
 
@@ -74,6 +75,21 @@ TEST(DestinationBitmapTest, RecordsNetworksAfterDestinationsSaturate) {
     ProtectedDestinations unused;
     insert_destinations({&input, 1}, destinations, networks, unused, instruction_set);
     EXPECT_EQ(networks.get_slots(), std::vector<uint32_t>{0x0a01});
+  }
+}
+
+TEST(DestinationBitmapTest, SaturationOfAStagingAreaEndsAtTheFourthClear) {
+  std::vector<DigestInput> inputs(2 * kSaturatedDestinationCount, DigestInput{{4}});
+  for (uint32_t address = 0; DigestInput & input : inputs) {
+    store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], ++address);
+  }
+  StagingArea area(16, 0);
+  area.append(KeyedHash({}, detect_hash_implementation()), inputs);
+  for (int clear_count = 1; clear_count <= 4; ++clear_count) {
+    area.clear();
+    EXPECT_EQ(area.get_destinations().get_slots().size(),
+              clear_count < 4 ? kDestinationSlotCount : 0);
+    EXPECT_TRUE(area.get_networks().get_slots().empty());
   }
 }
 

@@ -85,8 +85,7 @@ RC_GTEST_PROP(HandshakeRecorderTest, InstructionSetsAgree, (std::vector<uint8_t>
     HandshakeRecorder recorder(1);
     recorder.set_servers(make_prefix_set({to_address_range(*parse_prefix("198.18.0.0/24"))}),
                          SegmentHash(1));
-    recorder.add_packets(batch, PacketColumns(batch, instruction_set),
-                         InputSet::make_full(batch.packet_count).words, {}, 0);
+    recorder.add_packets(batch, PacketColumns(batch, instruction_set), {}, 0);
     const HandshakeSegments segments = recorder.take_segments(1s, {});
     RC_ASSERT(segments.syns.size() == count_flags(kTcpFlagSyn));
     RC_ASSERT(segments.answers.size() == count_flags(kTcpFlagSyn | kTcpFlagAck));
