@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "common/protocol_limits.h"
 #include "profile/flood_signature.h"
 
 namespace bifrost {
@@ -195,16 +196,13 @@ class VectorLabeller {
       return std::nullopt;
     }
     TrafficGroup group = plain_;
-    // An alert that names the vector is itself the sign that the vector floods.
-    const bool is_named = input_.filter.vector != wire::VECTOR_ANY;
     const double ceiling_factor = has_labelled_flood ? kCrowdCeilingFactor
                                   : follows_clients_ ? 1
                                                      : kMinRiseCeilingFactor;
     const bool shows_rise = !input_.normal.is_recent || follows_clients_;
     if (input_.has_rates && plain_.ceiling_pps) {
-      group.is_outside_flood =
-          (has_labelled_flood || (!is_named && shows_rise)) &&
-          get_rest_pps() <= ceiling_factor * client_growth_ * *plain_.ceiling_pps;
+      group.is_outside_flood = (has_labelled_flood || (!is_named() && shows_rise)) &&
+                               get_rest_pps() <= scale_ceiling(ceiling_factor);
     } else {
       group.is_outside_flood = has_labelled_flood;
     }
@@ -244,9 +242,18 @@ class VectorLabeller {
     return (!input_.normal.packets.empty() || input_.normal.is_silent) && !plain_.uses_handshakes;
   }
 
+  // A crowd multiplies the peak behind the ceiling, but not its counting margin.
+  double scale_ceiling(double factor) const {
+    return client_growth_ * (factor * plain_.ceiling_pps.value_or(0) -
+                             std::max(0.0, factor - 1) * kCeilingMarginPps);
+  }
+
+  // An alert that names the vector is itself the sign that the vector floods.
+  bool is_named() const { return input_.filter.vector != wire::VECTOR_ANY; }
+
   bool exceeds_ceiling(const PacketPointers& packets, double factor, double dropped_pps = 0) const {
     return input_.has_rates && plain_.ceiling_pps &&
-           sum_weights(packets) + dropped_pps > factor * client_growth_ * *plain_.ceiling_pps;
+           sum_weights(packets) + dropped_pps > scale_ceiling(factor);
   }
 
   static bool fails_handshakes(const PacketPointers& packets) {
@@ -289,7 +296,7 @@ class VectorLabeller {
     if (!is_forged && !has_many_sources(matched) && !exceeds_ceiling(matched, 1, dropped_pps))
       return false;
     if (is_forged && !signature.pattern.sources.empty()) return true;
-    if (normal_.empty() && plain_.has_normal_packets) return true;  // The alert's ports.
+    if (normal_.empty() && is_named()) return true;
     // A profile that was learned during a flood lacks the clients that remain after it.
     if (!is_forged && input_.has_rates &&
         vector_pps_ < kMinProfileRateFraction * sum_weights(profile_))

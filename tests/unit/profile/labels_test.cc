@@ -175,6 +175,23 @@ TEST_F(LabelsTest, ClientsAreNoSignatureAfterLearnedFloodEnds) {
   EXPECT_THAT(describe_groups(), ElementsAre("rate of tcp_syn"));
 }
 
+TEST_F(LabelsTest, NamedVectorThatProfileLacksIsSignatureWithinMargin) {
+  add_clients(wire::VECTOR_TCP_SYN, 200);
+  add_packets(samples_, wire::VECTOR_ICMP, 13, 40);
+  filter_.vector = wire::VECTOR_ICMP;
+  EXPECT_THAT(describe_groups(), ElementsAre("icmp"));
+  filter_.vector = wire::VECTOR_ANY;
+  EXPECT_THAT(describe_groups(), IsEmpty());
+}
+
+TEST_F(LabelsTest, TenfoldRiseOfQuietVectorIsNoCrowd) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_UDP, 30);
+  add_flood(wire::VECTOR_UDP, 270);
+  add_flood(wire::VECTOR_ICMP, 2000);
+  EXPECT_THAT(describe_groups(), ElementsAre("rate of udp", "icmp"));
+}
+
 TEST_F(LabelsTest, EmptyProfileLabelsNothing) {
   add_flood(wire::VECTOR_TCP_SYN, 8000, [](PacketSpec& spec) { spec.tcp_mss = 0; });
   EXPECT_THAT(describe_groups(), ElementsAre("rate of tcp_syn"));
