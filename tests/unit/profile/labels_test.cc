@@ -181,7 +181,7 @@ TEST_F(LabelsTest, NamedVectorThatProfileLacksIsSignatureWithinMargin) {
   filter_.vector = wire::VECTOR_ICMP;
   EXPECT_THAT(describe_groups(), ElementsAre("icmp"));
   filter_.vector = wire::VECTOR_ANY;
-  EXPECT_THAT(describe_groups(), IsEmpty());
+  EXPECT_THAT(describe_groups(), ElementsAre("rate of icmp"));
 }
 
 TEST_F(LabelsTest, TenfoldRiseOfQuietVectorIsNoCrowd) {
