@@ -153,7 +153,7 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
     case SampleSource::kVictim:
     case SampleSource::kHistory:
       // A frozen probe delays the samples, so the other streams wait only this long for their turn.
-      sampling_deadline_ = loop_.now() + kPollInterval;
+      sampling_deadline_ = loop_.now() + get_sampling_timeout(get_member_count());
       measure_victim(&stream);
       return schedule_step(sampling_deadline_);
     case SampleSource::kOffered:

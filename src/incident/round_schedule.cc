@@ -48,6 +48,10 @@ Duration get_min_repeat_interval(size_t member_count) {
   return std::clamp<Duration>((int64_t(member_count) - 100) * 3ms, 0s, kMaxUrgentInterval);
 }
 
+Duration get_sampling_timeout(size_t member_count) {
+  return std::clamp<Duration>(member_count * 2ms, 250ms, 2s);
+}
+
 Duration get_status_interval(size_t member_count) {
   return std::clamp<Duration>(member_count * 50ms, 2s, 5s);
 }

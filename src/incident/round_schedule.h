@@ -48,6 +48,10 @@ class RoundSchedule {
 // the samples of most incidents.
 Duration get_min_repeat_interval(size_t member_count);
 
+// How long the other streams wait for the victim's samples. The round of one that goes first delays
+// the limits by its whole duration, which grows with the alliance.
+Duration get_sampling_timeout(size_t member_count);
+
 // The interval between queries for rates, leases and nonces, which have no samples and go only to
 // the `member_count` members with an entry.
 Duration get_status_interval(size_t member_count);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/fault_counter.h"
+#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -92,6 +93,8 @@ PeerStatus ProbePool::get_clock_status(const LinkId& link) const {
 bool ProbePool::is_available(const LinkId& link) const {
   const auto probe = probes_.find(link);
   if (probe == probes_.end()) return false;
+  // Each query asks this for every probe, so the usual case avoids computing the peer's status.
+  if (probe->second.is_connected && !probe->second.has_timed_out) return true;
   const auto status = transport_.get_peer_status(get_node(link));
   if (!status || !probe->second.has_timed_out) return status.has_value();
   const TimePoint now = loop_.now();
@@ -188,7 +191,9 @@ void ProbePool::request_samples(const LinkId& link, wire::SampleRequest request,
   const uint64_t id = next_call_id_;
   start_call(&wire::Envelope::mutable_sample_request, std::move(request), timeout,
              {link, wire::Envelope::kSampleResponse, make_response_handler(std::move(on_done))});
-  // An incident cannot start without samples, and another probe may have them.
+  // An incident cannot start without samples, and another probe may have them. In a large alliance,
+  // taking a slow probe for frozen would cost a round of all members that places no limit.
+  if (roster_.get()->get_members().size() >= kMinSurveyMemberCount) return;
   poll_silence(calls_.at(id).silence_timer, [this, id, link] {
     if (detect_silence(link, kSamplePingMargin)) fail_call(id, ErrorCode::kTimeout);
   });
@@ -241,6 +246,7 @@ void ProbePool::handle_connection_change(const NodeId& peer, bool is_connected) 
   const LinkId link{peer.name};
   if (peer != get_node(link) || !probes_.contains(link)) return;
   Probe& probe = probes_.at(link);
+  probe.is_connected = is_connected;
   probe.status.Clear();
   probe.record_response();
   if (is_connected) {

@@ -58,6 +58,7 @@ class ProbePool final : public ProbeClient {
     wire::ProbeStatus status;
     std::optional<TimePoint> sealed_through;
     LookupBudget lookup_budget;
+    bool is_connected = false;  // False also for a connection that predates the pool.
     // These describe the time since the probe's latest response.
     std::optional<TimePoint> first_request_time;
     bool has_timed_out = false;

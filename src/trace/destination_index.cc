@@ -97,8 +97,8 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
 
 bool DestinationIndex::Bucket::may_contain(const QueryScope& scope) const {
   return end >= scope.traffic_start && start <= scope.end + kMaxPathDelay &&
-         may_contain_any(networks, scope.network_slots) &&
-         (!scope.slots || may_contain_any(destinations, *scope.slots));
+         (!scope.slots || may_contain_any(destinations, *scope.slots)) &&
+         may_contain_any(networks, scope.network_slots);
 }
 
 size_t DestinationIndex::Bucket::get_size_bytes() const {
