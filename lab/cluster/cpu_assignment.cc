@@ -14,11 +14,13 @@ constexpr double kMinDaemonsPerCore = 100;
 // A hub has more than this many times the mean number of links.
 constexpr size_t kHubLinkFactor = 5;
 // The hubs' share of the CPUs, relative to their share of the links.
-constexpr double kHubCpuFactor = 0.75;
+constexpr double kHubCpuFactor = 1;
 // The load of a manager, relative to that of one link with its probe.
 constexpr double kManagerLoad = 2;
 // Excludes the link's load on the hub's managers and router.
 constexpr double kHubProbeLoad = 0.6;
+// Of the scheduler's weights for two consecutive nice values.
+constexpr double kNiceStepRatio = 1.25;
 
 }  // namespace
 
@@ -67,6 +69,10 @@ CpuAssignment assign_cpus(std::vector<const NetworkLayout*> networks, const CpuL
     const CpuList network_cpus = is_hub(network) ? hub_cpus : allocate_cpu(load);
     assignment.routers[network->asn] = network_cpus;
     for (const NodeLayout* node : network->list_nodes()) {
+      if (is_hub(network) && node->id.role == Role::kManager) {
+        const double link_ratio = 1.0 * networks.front()->links.size() / network->links.size();
+        assignment.nice_increments[node->id] = int(std::log(link_ratio) / std::log(kNiceStepRatio));
+      }
       const bool is_hub_probe = is_hub(network) && node->id.role == Role::kProbe;
       assignment.daemons[node->id] = is_hub_probe ? allocate_cpu(kHubProbeLoad) : network_cpus;
     }

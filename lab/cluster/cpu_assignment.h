@@ -15,6 +15,8 @@ using CpuList = std::vector<int>;
 struct CpuAssignment {
   std::map<Asn, CpuList> routers;
   std::map<NodeId, CpuList> daemons;
+  // Divide the hubs' CPUs among their managers in proportion to their links.
+  std::map<NodeId, int> nice_increments;
 };
 
 // True for a lab on one machine with at least 100 daemons per core.

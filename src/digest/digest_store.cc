@@ -66,7 +66,7 @@ BucketDestinations list_protected_destinations(const Bucket& bucket) {
   return {bucket.info,
           bucket.is_staged() ? get_protected_slots(bucket.areas)
                              : bucket.protected_destinations->get_slots(),
-          std::move(networks)};
+          std::move(networks), true};
 }
 
 class DigestStoreImpl final : public DigestStore {

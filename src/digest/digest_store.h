@@ -57,6 +57,7 @@ struct BucketDestinations {
   BucketInfo bucket;
   std::vector<uint32_t> slots;  // Increasing values of get_destination_slot().
   std::optional<std::vector<uint32_t>> network_slots;  // Absent for a recovered bucket.
+  bool has_second_slots = false;  // `slots` also has those of hash_second_slot().
 };
 
 class DigestStore {

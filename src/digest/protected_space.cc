@@ -36,9 +36,12 @@ void ProtectedSpace::insert_networks(const Range& range, bool is_ipv6) {
 void ProtectedSpace::insert_if_protected(uint64_t address_bits,
                                          DestinationBitmap& destinations) const {
   const DestinationSlot slot = hash_destination(address_bits);
-  if (destinations.contains(slot)) return;
+  const DestinationSlot second_slot = hash_second_slot(address_bits);
+  if (destinations.contains(slot) && destinations.contains(second_slot)) return;
   const auto range = std::ranges::lower_bound(ranges_, address_bits, {}, &Range::last);
-  if (range != ranges_.end() && range->first <= address_bits) destinations.insert(slot);
+  if (range == ranges_.end() || range->first > address_bits) return;
+  destinations.insert(slot);
+  destinations.insert(second_slot);
 }
 
 }  // namespace bifrost

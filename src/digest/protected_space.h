@@ -11,6 +11,13 @@
 
 namespace bifrost {
 
+// A protected destination sets this slot as well as hash_destination(), as in a Bloom filter. That
+// about squares the rate of needless lookups. The hash is part of the wire format.
+constexpr DestinationSlot hash_second_slot(uint64_t address_bits) {
+  const uint64_t product = address_bits * kDestinationMultiplier;
+  return hash_destination(product ^ (product >> 32));
+}
+
 // Immutable, so threads may share it.
 class ProtectedSpace {
  public:
@@ -20,7 +27,7 @@ class ProtectedSpace {
   uint64_t get_id() const { return id_; }
   // One bit test that excludes most other destinations.
   bool has_network(size_t network_slot) const { return networks_.contains(network_slot); }
-  // Inserts the slot of a protected destination. `address_bits` is as for hash_destination().
+  // Inserts both slots of a protected destination. `address_bits` is as for hash_destination().
   void insert_if_protected(uint64_t address_bits, DestinationBitmap& destinations) const;
 
  private:

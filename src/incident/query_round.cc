@@ -139,6 +139,10 @@ class QueryRound {
 
   void deliver_outcome() {
     outcome_.end_time = loop_.now();
+    // In a burst, the members on the flood's paths answer long before the survey reaches the rest.
+    outcome_.is_slow |= !outcome_.is_final && has_remote_answer_ &&
+                        member_count_ >= kMinSurveyMemberCount &&
+                        awaited_members_.size() > member_count_ / 2;
     outcome_.reports.clear();
     for (auto& [responder, answer] : std::exchange(answers_, {})) {
       outcome_.result->add_answer(responder, answer);

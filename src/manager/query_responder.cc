@@ -13,8 +13,8 @@ namespace {
 // One late probe must not hold back the other links' matches for a whole incident round. The time
 // counts from the latest response of any probe, so probes that are all slow are not cut off.
 constexpr Duration kMaxIncidentIdleTimeout = 1s;
-// A member with more probes is on the path of most floods. Checking them for a survey would double
-// its work and delay the samples, so it always asks for the samples.
+// A member with more probes is on the path of most floods. Checking them for a survey would delay
+// the samples, so it asks for those at once, unless no limit waits for them.
 constexpr size_t kMaxSurveyedProbeCount = 64;
 // An answer waits this long for the limits that its query placed, so that it can report them.
 constexpr Duration kMaxPlacementWait = 50ms;
@@ -169,7 +169,10 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
         std::min(query->idle_timeout, kMaxIncidentIdleTimeout + overload_allowance);
     query->answer.mutable_parallel_links()->Add(parallel_links_.begin(), parallel_links_.end());
   }
-  if (message.is_survey() && pruners_.size() > kMaxSurveyedProbeCount) return send_answer(*query);
+  if (message.is_survey() && pruners_.size() > kMaxSurveyedProbeCount &&
+      get_effective_priority(*request.request) != wire::PRIORITY_LATER_ROUND) {
+    return send_answer(*query);
+  }
   query->answer.set_is_scope_absent(message.is_survey());
   for (const Link& link : probes_.get_links()) {
     link.probe ? query->pending_links.push_back(&link) : add_unprobed_link(link, query->answer);

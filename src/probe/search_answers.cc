@@ -86,12 +86,13 @@ wire::SummaryResponse encode_summary(const SearchResult& search, const DigestSto
   const Duration before = after + search.samples.get_window_after();
   wire::SummaryResponse summary;
   for (const DirectionSearchResult& result : search.directions) {
-    for (const auto& [bucket, slots, network_slots] :
+    for (const auto& [bucket, slots, network_slots, has_second_slots] :
          store.get_destinations(result.direction, search.get_window_start(0s),
                                 search.get_window_end(0s), protected_space_id)) {
       wire::BucketSummary& message = *summary.add_buckets();
       message.set_bucket_id(bucket.id);
       set_ages(bucket.start - before, bucket.end + after, search.reference.time, message);
+      message.set_has_second_slots(has_second_slots);
       if (slots.size() < kDestinationSlotCount) *message.mutable_slots() = encode_index_set(slots);
       if (network_slots && network_slots->size() < kDestinationSlotCount) {
         *message.mutable_network_slots() = encode_index_set(*network_slots);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/protocol_limits.h"
+#include "digest/protected_space.h"
 #include "packet/network_slot.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
@@ -39,6 +40,22 @@ bool set_watched_slots(const Prefix& prefix, QueryScope& scope) {
   scope.network_slots = std::move(*network_slots);
   scope.slots = enumerate_slots(prefix, get_host_prefix_length(prefix), hash_destination);
   return true;
+}
+
+// A survey's samples stand for all destinations with the same first slots, so only its watch can
+// tell the second ones.
+void set_slot_pairs(const wire::Query& query, const SampleBatchView& samples, QueryScope& scope) {
+  if (!query.has_watch() && (query.is_survey() || samples.empty())) return;
+  const Prefix prefix = query.has_watch() ? *from_wire(get_destination(query.watch().filter()))
+                                          : samples.get_common_destination();
+  if (!samples.empty() && !prefix.contains(samples.get_common_destination())) return;
+  const int host_length = get_host_prefix_length(prefix);
+  const auto first_slots = enumerate_slots(prefix, host_length, hash_destination);
+  const auto second_slots = enumerate_slots(prefix, host_length, hash_second_slot);
+  if (!first_slots || !second_slots) return;
+  for (size_t index = 0; index < first_slots->size(); ++index) {
+    scope.slot_pairs.emplace_back((*first_slots)[index], (*second_slots)[index]);
+  }
 }
 
 void add_sample_slots(const SampleBatchView& samples,
@@ -92,12 +109,18 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
   }
   if (scope.slots) add_sample_slots(samples, get_destination_slot, *scope.slots);
   add_sample_slots(samples, get_network_slot, scope.network_slots);
+  set_slot_pairs(query, samples, scope);
   return scope;
 }
 
 bool DestinationIndex::Bucket::may_contain(const QueryScope& scope) const {
+  const auto contains_pair = [&](const auto& pair) {
+    return destinations->contains(pair.first) && destinations->contains(pair.second);
+  };
+  const bool tests_pairs = has_second_slots && destinations && !scope.slot_pairs.empty();
   return end >= scope.traffic_start && start <= scope.end + kMaxPathDelay &&
          (!scope.slots || may_contain_any(destinations, *scope.slots)) &&
+         (!tests_pairs || std::ranges::any_of(scope.slot_pairs, contains_pair)) &&
          may_contain_any(networks, scope.network_slots);
 }
 
@@ -158,6 +181,7 @@ void DestinationIndex::add_summary(const wire::SummaryResponse& summary, TimePoi
     Bucket& bucket = known == buckets_.rend() ? buckets_.emplace_back() : *known;
     bucket = {message.bucket_id(), to_time(message.start_age_ms()), to_time(message.end_age_ms())};
     if (message.has_slots()) bucket.destinations = decode_slots(message.slots());
+    bucket.has_second_slots = message.has_second_slots();
     if (message.has_network_slots()) bucket.networks = decode_slots(message.network_slots());
     add_to_union(bucket);
   }

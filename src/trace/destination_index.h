@@ -17,6 +17,8 @@ struct QueryScope {
   // Both are increasing.
   std::optional<std::vector<DestinationSlot>> slots;  // Absent: too many to enumerate.
   std::vector<DestinationSlot> network_slots;
+  // The first and second slot of each destination. Empty: they are not known for all of them.
+  std::vector<std::pair<DestinationSlot, DestinationSlot>> slot_pairs;
   // The samples' windows, which end no later than the reference time.
   TimePoint start;
   TimePoint end;
@@ -58,6 +60,7 @@ class DestinationIndex {
     // Absent: any slot.
     std::optional<DestinationSummary> destinations;
     std::optional<DestinationSummary> networks;
+    bool has_second_slots = false;
 
     bool may_contain(const QueryScope& scope) const;
     size_t get_size_bytes() const;

@@ -44,11 +44,12 @@ OriginRequest::OriginRequest(DelegationContext& context, const Signer& signer,
   for (const Member& member : graph_->get_roster().get_members()) {
     pending_.insert(pending_.end(), member.asn);
   }
+  for (const Asn asn : options.excluded_members) pending_.erase(asn);
 }
 
 void OriginRequest::start() {
-  finish_timer_ =
-      context_.loop.schedule(request_.deadline - context_.loop.now(), [this] { finish_request(); });
+  const Duration timeout = pending_.empty() ? 0s : request_.deadline - context_.loop.now();
+  finish_timer_ = context_.loop.schedule(timeout, [this] { finish_request(); });
   const Roster& roster = graph_->get_roster();
   const Result<> validity = validate_request(*request_.request, request_.origin, roster);
   std::vector<Asn> remote_targets;

@@ -22,6 +22,7 @@ struct RequestOptions {
   // Optional. Tells the caller not to wait for a member, because every route to it has a failed hop
   // or enters a member that is probably down. The member may still answer, and the call may repeat.
   std::function<void(Asn asn)> on_no_route;
+  std::vector<Asn> excluded_members;  // Are no targets, although `targets` is empty.
 };
 
 // A member without a usable answer.

@@ -19,8 +19,6 @@ constexpr Duration kMinBatchDelay = 20ms;
 constexpr Duration kMaxBatchDelay = 200ms;
 // Nearly all members answer a survey within this time, so its candidates share one request.
 constexpr Duration kDeferredBatchDelay = 700ms;
-// A failed hop is reported, so silence usually means that the hubs are busy with a burst.
-constexpr Duration kForwardingIdleTimeout = 1500ms;
 // A survey costs every member two signature operations, and would delay the limits of the other
 // incidents in a burst. So it waits this long per member and per such incident.
 constexpr Duration kSurveyDelayPerMember = 300us;
@@ -98,7 +96,8 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     const int64_t other_count = std::clamp<int64_t>(answer.recent_forwarded_count(), 1, 1000) - 1;
     survey_delay_ = std::clamp(kSurveyDelayPerMember * other_count * int64_t(member_count),
                                survey_delay_, kMaxSurveyDelay);
-    progress_time_ = loop_.now();
+    // Only a request to every member reports those of a responder's newer roster.
+    if (answer.roster_asns().empty()) unsurveyed_members_.push_back(responder);
     has_unprobed_peer_ |= !answer.query().unprobed_peer_asns().empty();
     has_unprobed_peer_ ? end_forwarding() : schedule_survey();
     deliver_answer(responder, answer);
@@ -106,25 +105,21 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
 
   // Forwarding has reached all the members that it can, or is known to miss one.
   void end_forwarding() {
-    forwarding_end_ = std::min(forwarding_end_, loop_.now());
+    if (!forwarding_end_) forwarding_end_ = loop_.now();
     schedule_survey();
   }
 
-  TimePoint get_survey_time() const {
-    const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
-    const TimePoint end =
-        std::min(forwarding_end_, progress_time_ + kForwardingIdleTimeout + allowance);
-    return std::min(end + survey_delay_, start_time_ + options_.timeout / 3);
-  }
-
+  // A failed hop is reported, so silence usually means that the hubs are busy with a burst.
   // The timer owns this object until it fires.
   void schedule_survey() {
     if (!unsent_survey_) return;
-    survey_timer_ = loop_.schedule(
-        std::max<Duration>(get_survey_time() - loop_.now(), 0s), [self = shared_from_this()] {
-          self->loop_.now() < self->get_survey_time() ? self->schedule_survey()
-                                                      : self->send_survey();
-        });
+    TimePoint time = start_time_ + options_.timeout * 2 / 5;
+    if (forwarding_end_) {
+      const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
+      time = std::min(time, *forwarding_end_ + std::clamp(allowance, survey_delay_, kMaxSurveyDelay));
+    }
+    survey_timer_ = loop_.schedule(std::max<Duration>(time - loop_.now(), 0s),
+                                   [self = shared_from_this()] { self->send_survey(); });
   }
 
   void send_request(wire::Request request, std::vector<Asn> targets,
@@ -134,7 +129,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     const Duration timeout = std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
     ++pending_request_count_;
     requester_.send_request(
-        std::move(request), {std::move(targets), options_.reference, timeout, options_.on_no_route},
+        std::move(request), {std::move(targets), options_.reference, timeout, options_.on_no_route, unsurveyed_members_},
         std::move(on_answer),
         std::bind_front(&SurveyedQuery::handle_completion, shared_from_this(), is_survey));
   }
@@ -207,8 +202,8 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   Timer batch_timer_;
 
   // These describe the forwarded query.
-  TimePoint progress_time_ = start_time_;
-  TimePoint forwarding_end_ = TimePoint::max();
+  std::vector<Asn> unsurveyed_members_;
+  std::optional<TimePoint> forwarding_end_;
   bool has_unprobed_peer_ = false;
   bool has_reached_entries_ = false;
   Duration survey_delay_{};
