@@ -26,13 +26,20 @@ constexpr size_t kMaxRatePointCount = 900;
 constexpr Duration kMinSlowSchedulingDelay = 200ms;
 // Replicas that share an overloaded machine differ by less, and a takeover would only add load.
 constexpr int kSlownessRatio = 4;
-
-bool is_much_slower(Duration scheduling_delay, Duration other_delay) {
-  return scheduling_delay >= kMinSlowSchedulingDelay &&
-         scheduling_delay > kSlownessRatio * other_delay;
-}
+// A needless takeover repeats a round, whose cost grows with the alliance. So do these thresholds.
+constexpr Duration kPingMarginPerMember = 300us;
+constexpr Duration kSlowSchedulingDelayPerMember = 1ms;
 
 }  // namespace
+
+Duration IncidentReplica::scale_threshold(Duration min_threshold, Duration per_member) const {
+  return std::max(min_threshold, per_member * std::ssize(environment_.roster.get()->get_members()));
+}
+
+bool IncidentReplica::is_much_slower(Duration scheduling_delay, Duration other_delay) const {
+  return scheduling_delay >= scale_threshold(kMinSlowSchedulingDelay, kSlowSchedulingDelayPerMember) &&
+         scheduling_delay > kSlownessRatio * other_delay;
+}
 
 IncidentReplica::IncidentReplica(const DriverEnvironment& environment, ReplicaSet& replicas,
                                  std::string id, DriverCallbacks callbacks)
@@ -77,7 +84,7 @@ void IncidentReplica::ping_driver(IncidentSettings settings) {
       due_time - loop_.now(), [this, name, due_time, settings = std::move(settings)] {
         // After a stall of this process, the reply may be waiting in its socket.
         has_driver_missed_ping_ = loop_.now() - due_time < kDriverPingInterval &&
-                                  replicas_.has_missed_ping(name, kDriverPingMargin);
+                                  replicas_.has_missed_ping(name, scale_threshold(kDriverPingMargin, kPingMarginPerMember));
         update_role(settings, has_driver_missed_ping_ && !expected_driver_name_.empty());
       });
 }

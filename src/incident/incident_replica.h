@@ -57,6 +57,8 @@ class IncidentReplica {
 
  private:
   bool has_recent_report() const;
+  Duration scale_threshold(Duration min_threshold, Duration per_member) const;
+  bool is_much_slower(Duration scheduling_delay, Duration other_delay) const;
   bool is_slow(const wire::DriverReport& report) const;
   bool is_driver_responsive() const;
   bool has_healthy_remote_driver() const;

@@ -46,6 +46,7 @@ class QueryResponder {
   LimitPlacer place_limits_;
   std::vector<wire::ParallelLink> parallel_links_;
   std::map<LinkId, LookupPruner> pruners_;
+  TimePoint forwarded_query_time_ = TimePoint::min();  // Of the latest one.
 };
 
 }  // namespace bifrost

@@ -248,7 +248,10 @@ bool DelegationTask::can_retry_after(wire::FailureReason reason) {
 void DelegationTask::handle_reply(const NodeId& peer, wire::DelegationReply& reply) {
   Branch& branch = branches_.at(reply.delegation_id());
   if (branch.peer != peer) return;
-  if (!carries_first_limits(request_)) branch.ping_time = branch.fast_check_end = std::nullopt;
+  // A member forwards a query within milliseconds, long before its first reply.
+  if (!carries_first_limits(request_) || request_.request->query().forwards_on_match()) {
+    branch.ping_time = branch.fast_check_end = std::nullopt;
+  }
   if (reply.has_rejection()) {
     fail_branch(reply.delegation_id(), from_wire(reply.rejection()));
     return;
