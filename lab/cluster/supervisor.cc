@@ -138,7 +138,9 @@ Result<> Supervisor::start_daemon(Daemon& daemon) {
   const Path log_file = layout_.paths.get_log_file(daemon.id);
   BIFROST_ASSIGN(daemon.pid, spawn_process(daemon.command, log_file));
   children_[daemon.pid] = {format_target(daemon.id), 0, log_file};
-  setpriority(PRIO_PROCESS, daemon.pid, getpriority(PRIO_PROCESS, 0) + kDaemonNiceIncrement + cpu_assignment_.nice_increments[daemon.id]);
+  setpriority(PRIO_PROCESS, daemon.pid,
+              getpriority(PRIO_PROCESS, 0) + kDaemonNiceIncrement +
+                  cpu_assignment_.nice_increments[daemon.id]);
   pin_process(daemon.pid, cpu_assignment_.daemons[daemon.id]);
   // A real probe has its own machine, so one that a manager wakes must not preempt that manager.
   const sched_param parameters{};

@@ -37,7 +37,8 @@ Duration IncidentReplica::scale_threshold(Duration min_threshold, Duration per_m
 }
 
 bool IncidentReplica::is_much_slower(Duration scheduling_delay, Duration other_delay) const {
-  return scheduling_delay >= scale_threshold(kMinSlowSchedulingDelay, kSlowSchedulingDelayPerMember) &&
+  return scheduling_delay >=
+             scale_threshold(kMinSlowSchedulingDelay, kSlowSchedulingDelayPerMember) &&
          scheduling_delay > kSlownessRatio * other_delay;
 }
 
@@ -80,13 +81,14 @@ void IncidentReplica::ping_driver(IncidentSettings settings) {
   const std::string name = has_known_driver() ? driver_name_ : expected_driver_name_;
   replicas_.send_ping(name);
   const TimePoint due_time = get_next_multiple(loop_.now(), kDriverPingInterval);
-  ping_timer_ = loop_.schedule(
-      due_time - loop_.now(), [this, name, due_time, settings = std::move(settings)] {
-        // After a stall of this process, the reply may be waiting in its socket.
-        has_driver_missed_ping_ = loop_.now() - due_time < kDriverPingInterval &&
-                                  replicas_.has_missed_ping(name, scale_threshold(kDriverPingMargin, kPingMarginPerMember));
-        update_role(settings, has_driver_missed_ping_ && !expected_driver_name_.empty());
-      });
+  ping_timer_ = loop_.schedule(due_time - loop_.now(), [this, name, due_time,
+                                                        settings = std::move(settings)] {
+    // After a stall of this process, the reply may be waiting in its socket.
+    has_driver_missed_ping_ =
+        loop_.now() - due_time < kDriverPingInterval &&
+        replicas_.has_missed_ping(name, scale_threshold(kDriverPingMargin, kPingMarginPerMember));
+    update_role(settings, has_driver_missed_ping_ && !expected_driver_name_.empty());
+  });
 }
 
 bool IncidentReplica::has_recent_report() const {

@@ -180,10 +180,13 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   if (query->pending_links.empty()) return send_answer(*query);
 
   schedule_expiry(*query);
-  // In a burst, a silent probe is more likely slow than frozen, and its gap would cause more rounds.
-  const bool is_in_burst = message.forwards_on_match() &&
-                           std::exchange(forwarded_query_time_, now) > now - kMaxIncidentIdleTimeout;
-  if (message.has_watch() && !message.is_survey() && !message.samples().ages_ms().empty() && !is_in_burst) {
+  // In a burst, a silent probe is more likely slow than frozen, and its gap would cause more
+  // rounds.
+  const bool is_in_burst =
+      message.forwards_on_match() &&
+      std::exchange(forwarded_query_time_, now) > now - kMaxIncidentIdleTimeout;
+  if (message.has_watch() && !message.is_survey() && !message.samples().ages_ms().empty() &&
+      !is_in_burst) {
     probes_.poll_silence(query->silence_timer,
                          [this, &pending = *query] { skip_silent_probes(pending); });
   }

@@ -329,6 +329,8 @@ void DelegationTask::erase_branch(uint64_t delegation_id) {
 }
 
 Duration DelegationTask::get_check_interval() const {
+  if (is_deferred_survey(request_))
+    return context_.queue_delays.scale_interval(2 * kProgressInterval);
   const TimePoint now = context_.loop.now();
   const bool needs_fast_check = std::ranges::any_of(
       branches_, [&](const auto& entry) { return entry.second.fast_check_end > now; });

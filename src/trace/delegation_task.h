@@ -30,6 +30,12 @@ inline bool carries_first_limits(const VerifiedRequest& request) {
          request.request->query().has_limit_request() && !follows_matches(request);
 }
 
+// No limit waits for such a survey. Its delegations and replies leave at multiples of
+// kProgressInterval, so that all concurrent surveys share one write and one wakeup per member.
+inline bool is_deferred_survey(const VerifiedRequest& request) {
+  return request.request->query().is_survey() && request.priority == wire::PRIORITY_LATER_ROUND;
+}
+
 class DelegationTask {
  public:
   // None may destroy a task.

@@ -13,12 +13,6 @@ constexpr Duration kReplyAlignment = 4ms;
 // A survey has the most answers, and its origin collects the candidates for at least this long.
 constexpr Duration kSurveyReplyAlignment = 20ms;
 
-// No limit waits for such a survey. Its delegations and replies leave at multiples of
-// kProgressInterval, so that all concurrent surveys share one write and one wakeup per member.
-bool is_deferred_survey(const VerifiedRequest& request) {
-  return request.request->query().is_survey() && request.priority == wire::PRIORITY_LATER_ROUND;
-}
-
 // A manager of version 0.1.0 sends no routes, and expects the relay to compute them.
 RouteTree get_routes(DelegationContext& context, const wire::Delegation& delegation) {
   const Asn local_asn = context.get_local_asn();

@@ -71,7 +71,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
         {{}, options_.reference, options_.timeout, [self](Asn) { self->end_forwarding(); }},
         std::bind_front(&SurveyedQuery::handle_forwarded_answer, self, member_count),
         [self](const std::vector<MemberFailure>& failures) {
-          self->has_reached_entries_ = failures.empty() && !self->has_unprobed_peer_;
+          self->has_reached_entries_ = failures.empty() && !self->may_miss_members_;
           self->end_forwarding();
         });
     schedule_survey();
@@ -98,8 +98,10 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
                                survey_delay_, kMaxSurveyDelay);
     // Only a request to every member reports those of a responder's newer roster.
     if (answer.roster_asns().empty()) unsurveyed_members_.push_back(responder);
-    has_unprobed_peer_ |= !answer.query().unprobed_peer_asns().empty();
-    has_unprobed_peer_ ? end_forwarding() : schedule_survey();
+    // A member of version 0.3.0 or earlier counts no query, and forwards none.
+    may_miss_members_ |=
+        !answer.query().unprobed_peer_asns().empty() || answer.recent_forwarded_count() == 0;
+    may_miss_members_ ? end_forwarding() : schedule_survey();
     deliver_answer(responder, answer);
   }
 
@@ -116,7 +118,8 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     TimePoint time = start_time_ + options_.timeout * 2 / 5;
     if (forwarding_end_) {
       const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
-      time = std::min(time, *forwarding_end_ + std::clamp(allowance, survey_delay_, kMaxSurveyDelay));
+      time =
+          std::min(time, *forwarding_end_ + std::clamp(allowance, survey_delay_, kMaxSurveyDelay));
     }
     survey_timer_ = loop_.schedule(std::max<Duration>(time - loop_.now(), 0s),
                                    [self = shared_from_this()] { self->send_survey(); });
@@ -129,7 +132,9 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     const Duration timeout = std::max<Duration>(start_time_ + options_.timeout - loop_.now(), 0s);
     ++pending_request_count_;
     requester_.send_request(
-        std::move(request), {std::move(targets), options_.reference, timeout, options_.on_no_route, unsurveyed_members_},
+        std::move(request),
+        {std::move(targets), options_.reference, timeout, options_.on_no_route,
+         unsurveyed_members_},
         std::move(on_answer),
         std::bind_front(&SurveyedQuery::handle_completion, shared_from_this(), is_survey));
   }
@@ -204,7 +209,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   // These describe the forwarded query.
   std::vector<Asn> unsurveyed_members_;
   std::optional<TimePoint> forwarding_end_;
-  bool has_unprobed_peer_ = false;
+  bool may_miss_members_ = false;
   bool has_reached_entries_ = false;
   Duration survey_delay_{};
   Timer survey_timer_;

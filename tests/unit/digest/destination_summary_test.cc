@@ -126,7 +126,9 @@ TEST(DestinationBitmapTest, RecordsExactlyTheProtectedDestinationsOfASaturatedLi
     for (const std::string& text : texts) {
       const Prefix& prefix = prefixes.emplace_back(*parse_prefix(text));
       for (const IpAddress& address : addresses) {
-        if (prefix.contains(address)) expected.insert(get_destination_slot(address));
+        if (!prefix.contains(address)) continue;
+        expected.insert(
+            {get_destination_slot(address), hash_second_slot(get_address_bits(address))});
       }
     }
     for (const InstructionSet instruction_set : list_supported_instruction_sets()) {

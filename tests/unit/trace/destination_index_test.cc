@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "digest/protected_space.h"
 #include "packet/network_slot.h"
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
@@ -35,6 +36,48 @@ RC_GTEST_PROP(DestinationIndexTest, NeverExcludesPrefixWithTraffic, (bool is_ipv
   for (int length = 0; length <= address.get_bit_count(); ++length) {
     RC_ASSERT(check_dense_link(address, make_prefix(address, length)) == kPossible);
   }
+}
+
+// The link carried only a packet to `destination`, which is protected.
+DestinationIndex::Verdict check_protected_link(const IpAddress& destination,
+                                               const wire::Query& query,
+                                               bool has_second_slots = true) {
+  const Prefix all_addresses = make_prefix(destination, 0);
+  DestinationBitmap slots;
+  ProtectedSpace(1, {&all_addresses, 1}).insert_if_protected(get_address_bits(destination), slots);
+  wire::SummaryResponse summary;
+  *summary.add_buckets()->mutable_slots() = encode_index_set(slots.get_slots());
+  summary.mutable_buckets(0)->set_has_second_slots(has_second_slots);
+  DestinationIndex index;
+  index.add_summary(summary, TimePoint(-70s), TimePoint());
+  return index.check_scope(get_query_scope(query, {}).value());
+}
+
+RC_GTEST_PROP(DestinationIndexTest, SecondSlotsNeverExcludePrefixWithTraffic,
+              (bool is_ipv6, uint32_t bits)) {
+  IpAddress address = *parse_address(is_ipv6 ? "2001:db8::1" : "0.0.0.0");
+  store_big_u32(&address.bytes[is_ipv6 ? 4 : 0], bits);
+  const int length = *rc::gen::inRange(is_ipv6 ? 52 : 20, is_ipv6 ? 70 : 33);
+  wire::Query query;
+  *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{make_prefix(address, length)});
+  RC_ASSERT(check_protected_link(address, query) == kPossible);
+}
+
+TEST(DestinationIndexTest, SecondSlotResolvesACollisionOnlyIfBothSidesKnowIt) {
+  const IpAddress victim = *parse_address("2001:db8::1");
+  IpAddress other = victim;
+  for (uint32_t subnet = 1;
+       other == victim || get_destination_slot(other) != get_destination_slot(victim); ++subnet) {
+    store_big_u32(&other.bytes[4], subnet);
+  }
+  const Sample sample{build_digest_input({.source = victim, .destination = victim})};
+  wire::Query query;
+  *query.mutable_samples() = encode_sample_batch({&sample, 1}, {}, 1s, 1s);
+  EXPECT_EQ(check_protected_link(other, query), kAbsent);
+  EXPECT_EQ(check_protected_link(victim, query), kPossible);
+  EXPECT_EQ(check_protected_link(other, query, false), kPossible);
+  query.set_is_survey(true);
+  EXPECT_EQ(check_protected_link(other, query), kPossible);
 }
 
 TEST(DestinationIndexTest, ExcludesOtherNetworksOnDenseLink) {

@@ -95,7 +95,7 @@ class SurveyingRequesterTest : public testing::Test, private Requester {
   }
 
   void deliver_answer(size_t call_index, uint32_t asn, bool is_scope_absent,
-                      uint32_t recent_forwarded_count = 0) {
+                      uint32_t recent_forwarded_count = 1) {
     wire::Answer answer;
     answer.set_recent_forwarded_count(recent_forwarded_count);
     answer.mutable_query()->set_is_scope_absent(is_scope_absent);
@@ -186,8 +186,16 @@ TEST_F(SurveyingRequesterTest, FailedForwardingStartsAnUrgentSurvey) {
 
 TEST_F(SurveyingRequesterTest, SilentForwardingStartsAnUrgentSurvey) {
   send_query(kMinSurveyMemberCount, 1000, true);
-  loop_.run_for(2s);
+  loop_.run_for(kMaxRequestTimeout / 2);
   EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_FIRST_ROUND);
+}
+
+TEST_F(SurveyingRequesterTest, MemberThatCannotForwardStartsAnUrgentSurvey) {
+  send_query(kMinSurveyMemberCount, 1000, true);
+  deliver_answer(0, 1, false, 0);
+  loop_.run_for(1ms);
+  EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_FIRST_ROUND);
+  EXPECT_THAT(calls_.at(1).options.excluded_members, ElementsAre(Asn{1}));
 }
 
 TEST_F(SurveyingRequesterTest, ReportedBurstDelaysTheSurveyForABoundedTime) {
