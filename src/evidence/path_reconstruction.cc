@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 
 #include "evidence/path_gaps.h"
 #include "evidence/repeat_index.h"
@@ -14,11 +15,6 @@ constexpr double kMinLimitFactor = 4;
 using Matches = std::vector<const LinkObservation*>;
 // The value is the member behind a boundary or an adjacent link.
 using SampleEntries = std::map<EntryKey, Asn>;
-
-// The packets that the link carries for each one that was sampled, in relative units.
-double get_pps_per_sample(const LinkObservation* link) {
-  return link->get_offered_pps() / static_cast<double>(link->matched_samples.size());
-}
 
 // Routers decrement the TTL, so a larger value is further upstream. An outbound link stands for an
 // entry at least one router earlier, but an observed entry wins a tie.
@@ -34,20 +30,22 @@ struct PathStart {
   Asn upstream_asn;
   bool leads_to_exit = false;
   bool precedes_limit = false;  // Far fewer of its packets are delivered than of another start's.
+  bool is_at_exit = false;      // Its member has an exit.
 
   // Mean TTLs come last, because each link's mean includes other packets.
-  std::tuple<bool, bool, double> get_upstream_rank() const {
-    return {leads_to_exit, precedes_limit, estimate_entry_ttl(match)};
+  std::tuple<bool, bool, bool, double> get_upstream_rank() const {
+    return {leads_to_exit, precedes_limit, is_at_exit, estimate_entry_ttl(match)};
   }
 };
 
 class SamplePath {
  public:
   SamplePath(const SampleGraph& graph, const Matches& matches, const RepeatIndex& repeats,
-             uint32_t sample)
+             std::span<const uint32_t> match_counts, uint32_t sample)
       : graph_(graph),
         matches_(matches),
         repeats_(repeats),
+        match_counts_(match_counts),
         is_repeated_(repeats.may_be_repeated(sample)),
         gaps_(find_path_gaps(graph, is_repeated_)) {}
 
@@ -159,6 +157,13 @@ class SamplePath {
     });
   }
 
+  // The packets that `link` carries for each sampled one that it passed on, in relative units.
+  double compute_pps_per_sample(const LinkObservation* link) const {
+    const auto passed_count = std::ranges::count_if(
+        link->matched_samples, [&](uint32_t sample) { return match_counts_[sample] > 1; });
+    return link->get_offered_pps() / static_cast<double>(passed_count);
+  }
+
   // Each exit makes one of the starts a reentry: those furthest downstream. The matches of
   // copies cannot be ordered unless they fit one path, as those of a retransmitted SYN do.
   void mark_reentries() {
@@ -170,13 +175,15 @@ class SamplePath {
       if (member_exit_count > 0) exit_members.insert(asn);
     }
     if (exit_count == 0 || (is_repeated_ && starts_.size() != exit_count + 1)) return;
-    const std::set<Asn> upstream_members = find_upstream_members(std::move(exit_members));
+    const std::set<Asn> upstream_members = find_upstream_members(exit_members);
+    double min_pps = INFINITY;
+    for (const PathStart& start : starts_)
+      min_pps = std::min(min_pps, compute_pps_per_sample(start.match));
     for (PathStart& start : starts_) {
       start.leads_to_exit = upstream_members.contains(start.match->link.asn);
-      start.precedes_limit = std::ranges::any_of(starts_, [&](const PathStart& other) {
-        const double other_pps = get_pps_per_sample(other.match);
-        return other_pps > 0 && get_pps_per_sample(start.match) > kMinLimitFactor * other_pps;
-      });
+      start.precedes_limit =
+          min_pps > 0 && compute_pps_per_sample(start.match) > kMinLimitFactor * min_pps;
+      start.is_at_exit = exit_members.contains(start.match->link.asn);
     }
     std::erase_if(starts_, [&](const PathStart& start) {
       return graph_.get_nodes().at(start.match->link.asn).may_be_noise() ||
@@ -229,6 +236,7 @@ class SamplePath {
   const SampleGraph& graph_;
   const Matches& matches_;
   const RepeatIndex& repeats_;
+  std::span<const uint32_t> match_counts_;  // By sample.
   bool is_repeated_;
   PathGaps gaps_;
   std::vector<PathStart> starts_;
@@ -270,10 +278,12 @@ RoundPaths attribute_samples(const RoundResult& round) {
   }
   // Only the first sample of each group has a value.
   std::vector<std::optional<Matches>> matches(groups.size());
+  std::vector<uint32_t> match_counts(groups.size());
   for (const auto& [group, samples] : samples_by_group) matches[samples[0]].emplace();
   for (const auto& [asn, member] : round.get_members()) {
     for (const LinkObservation& link : member.links) {
       for (const uint32_t sample : link.matched_samples) {
+        ++match_counts[sample];
         if (matches[sample]) matches[sample]->push_back(&link);
       }
     }
@@ -283,7 +293,7 @@ RoundPaths attribute_samples(const RoundResult& round) {
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
     const SampleGraph graph(round, uncertain_peers, sample, *matches[sample]);
-    SamplePath path(graph, *matches[sample], repeats, sample);
+    SamplePath path(graph, *matches[sample], repeats, match_counts, sample);
     if (path.has_several_paths()) {
       for (const uint32_t index : samples) has_several_paths[index] = true;
     }

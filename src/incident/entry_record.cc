@@ -173,7 +173,7 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
   if (has_named_entry()) first_name_time_ = std::min(first_name_time_, outcome.start_time);
   const bool may_be_limited = first_name_time_ < outcome.start_time;
   // The traffic before and after a flood does not dilute its entries' shares.
-  if (flood.is_current && may_be_limited && stream.source != SampleSource::kHistory) {
+  if (flood.is_current && may_be_limited && stream.source <= SampleSource::kOffered) {
     std::map<DirectedLink, double> counted_pps;
     for (const DirectedLink& link : entries_ | std::views::keys) {
       if (const auto count = find_count(link)) counted_pps[link] = count->offered_pps;
@@ -183,17 +183,26 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
     if (flood.has_new_name || flood.is_current || !has_named_entry())
       rates_.add_round(stream.window, outcome, {});
     if (flood.has_new_name && !may_be_limited && !flood.is_fully_sampled) rates_.discount_rounds();
-  } else if (flood.has_new_name) {
+  } else if (flood.has_new_name && stream.source != SampleSource::kLinks) {
     if (!may_be_limited) rates_.discount_rounds();
     rates_.add_stream(stream, find_count, flood.pps);
   }
-  if (lacks_rate(stream)) rates_.add_stream(stream, find_count, flood.pps);
+  if (stream.source == SampleSource::kLinks) {
+    // These samples are not from all entries, so only the new entries' counts are used.
+    for (const ConfirmedEntry& entry : stream.found.entries) {
+      const std::optional<LinkCount> count = find_count(entry.key.link);
+      if (count && lacks_rate(entry))
+        rates_.add_hidden_entry(
+            entry.key.link,
+            {count->offered_pps, count->offered_pps * (1 - entry.reentry_fraction)});
+    }
+  }
+  if (std::ranges::any_of(stream.found.entries, std::bind_front(&EntryRecord::lacks_rate, this)))
+    rates_.add_stream(stream, find_count, flood.pps);
 }
 
-bool EntryRecord::lacks_rate(const SampleStream& stream) const {
-  return std::ranges::any_of(stream.found.entries, [&](const ConfirmedEntry& entry) {
-    return entries_.contains(entry.key.link) && rates_.get_rate(entry.key.link).pps == 0;
-  });
+bool EntryRecord::lacks_rate(const ConfirmedEntry& entry) const {
+  return entries_.contains(entry.key.link) && rates_.get_rate(entry.key.link).pps == 0;
 }
 
 bool EntryRecord::has_named_entry() const {

@@ -31,7 +31,7 @@ class EntryRecord {
   void add_to_findings(const CountFinder& find_count, wire::IncidentFindings& findings) const;
 
  private:
-  bool lacks_rate(const SampleStream& stream) const;
+  bool lacks_rate(const ConfirmedEntry& entry) const;
 
   std::map<DirectedLink, JudgedEntry> entries_;
   EntryRates rates_;

@@ -139,12 +139,18 @@ TEST_F(PathReconstructionTest, MemberThatIsCrossedTwiceHasNoOutboundEntry) {
   }
 }
 
-TEST_F(PathReconstructionTest, LimitBetweenEntriesOrdersThemDespiteMeanTtls) {
+TEST_F(PathReconstructionTest, EntryAtExitMemberIsFirstDespiteMeanTtls) {
   add_path({"b-edge", "b-exit", "c-edge", "b-c", "a-b", "a-victim"});
   ttls_[{'c', "c-edge", wire::DIRECTION_IN}] = 70;
-  rates_pps_ = {{"b-edge", 500}, {"c-edge", 20}};
   EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"b-edge@b"});
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"c-edge@c"});
+}
+
+TEST_F(PathReconstructionTest, LimitBetweenEntriesOrdersThem) {
+  add_path({"c-edge", "b-c", "b-exit", "b-edge", "a-b", "a-victim"});
+  rates_pps_ = {{"c-edge", 500}, {"b-edge", 20}};
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"b-edge@b"});
 }
 
 TEST_F(PathReconstructionTest, ExitOfPacketThatAnOutboundLimitDropsIsNoDelivery) {

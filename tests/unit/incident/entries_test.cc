@@ -51,6 +51,22 @@ TEST_F(IncidentTest, ClientsOnDirectRouteDoNotHideFloodThatReenters) {
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, LimitKeepsItsClassesWhenItBecomesReentry) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 200);
+  start_alliance();
+  add_flow(kFromCViaD, 4000);
+  open_incident();
+  for (int step = 0; step < 60; ++step) {
+    run_for(500ms);
+    const IncidentView view = get_view();
+    ASSERT_EQ(get_links(view.findings.reentries()), Names{"d-edge"}) << step;
+    ASSERT_EQ(view.findings.limits_size(), 2);
+    for (const auto& lease : view.findings.limits())
+      ASSERT_TRUE(lease.status().limit().has_classes()) << step;
+  }
+}
+
 TEST_F(IncidentTest, LimitOfReentryEndsOnceFirstEntryIsLimited) {
   const Flow& legitimate = add_flow(kFromD, 200);
   start_alliance();
