@@ -1,6 +1,8 @@
 #include "evidence/entries.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
 #include <ranges>
 
 #include "evidence/link_ends.h"
@@ -232,6 +234,28 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   }
 }
 
+// Whoever supplies the samples also dates them, and digests check a time only to within a bucket
+// and the errors. The minimum duration keeps the result under twice the true rate.
+void raise_min_rates(const Round& round, const Attribution& attribution,
+                     std::span<const std::optional<size_t>> group_indexes, ConfirmedEntry& entry) {
+  constexpr Duration kMinDuration = 3s;
+  const WeightedSamples& samples = round.result->get_samples();
+  if (entry.key.link.direction != wire::DIRECTION_OUT || samples.duration > Duration::zero())
+    return;
+  const double duration_s =
+      to_seconds(std::max(kMinDuration, round.newest_time - round.oldest_time +
+                                            samples.error_before + samples.error_after));
+  std::vector<boost::unordered_flat_set<uint64_t>> inputs(entry.groups.size());
+  for (const uint32_t sample : attribution.samples) {
+    if (const auto index = group_indexes[sample])
+      inputs[*index].insert(round.result->get_input_hashes()[sample]);
+  }
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    double& min_pps = entry.groups[index].min_pps;
+    min_pps = std::max(min_pps, static_cast<double>(inputs[index].size()) / duration_s);
+  }
+}
+
 void add_detours(const Round& round, std::span<const std::optional<size_t>> group_indexes,
                  double pps_per_packet, std::map<EntryKey, EntryCandidate>& candidates) {
   std::vector<bool> has_reentered(group_indexes.size());
@@ -311,6 +335,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       }
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
+      raise_min_rates(round, attribution, group_indexes, entry);
       add_attribution(round, attribution, key.kind == EntryKind::kReentry, group_indexes,
                       pps_per_packet, handshakes, candidate->second);
     }

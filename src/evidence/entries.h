@@ -17,6 +17,8 @@ struct Confirmation {
 struct GroupEvidence {
   SampleSet samples;
   TimePoint newest_incomplete_time = TimePoint::min();
+  // For an outbound link and relative weights: the rate of the distinct samples themselves.
+  double min_pps = 0;
 };
 
 struct ConfirmedEntry {

@@ -197,7 +197,8 @@ class LimitPlanner {
   // The counts of a link with transit change with that transit before its samples do. They keep a
   // limit, but a new one rests on the entry's own samples.
   double get_count_fraction(const SampleStream& stream, const ConfirmedEntry& entry,
-                            const TrafficFilter& filter) const {
+                            size_t group_index) const {
+    const TrafficFilter& filter = stream.found_groups[group_index].filter;
     const DirectedLink& link = entry.key.link;
     if (!has_transit(link, get_placement(entry.key.kind))) return 1;
     const bool is_relayed = entry.has_reentries || entry.key.kind == EntryKind::kAdjacent;
@@ -208,8 +209,11 @@ class LimitPlanner {
         entry.delivered_pps > 0 ||
         (link.direction == wire::DIRECTION_OUT && stream.source == SampleSource::kOffered &&
          input_.streams.front()->found.own_fractions.contains({link, filter}));
-    if (has_sampled_rate || !count || count->peak_pps == 0) return 0;
-    return std::min(own_fraction * count->offered_pps, entry.max_own_pps) / count->peak_pps;
+    if (!count || count->peak_pps == 0) return 0;
+    const double balance_pps =
+        has_sampled_rate ? 0 : std::min(own_fraction * count->offered_pps, entry.max_own_pps);
+    return std::min(1.0,
+                    std::max(balance_pps, entry.groups[group_index].min_pps) / count->peak_pps);
   }
 
   TimePoint get_flood_time(const Judgement& judgement, const GroupEvidence& evidence) const {
@@ -270,7 +274,7 @@ class LimitPlanner {
       if (entry.traffic[index].sample_count == 0) continue;
       const TrafficGroup& group = stream.found_groups[index];
       Judgement judgement = judge_group(link, stream.found_groups, group, entry.traffic[index],
-                                        get_count_fraction(stream, entry, group.filter),
+                                        get_count_fraction(stream, entry, index),
                                         stream.source == SampleSource::kVictim);
       // A limit at the reentry removes the flood from this link's samples, but not its clients.
       if (const LimitDecision detour =

@@ -48,6 +48,18 @@ TEST_F(IncidentTest, FarEndsCountTransitOfUnprobedEntryBehindLimitedReentry) {
   EXPECT_EQ(get_limited_links(), (Names{"c-edge2", "d-edge"}));
 }
 
+TEST_F(IncidentTest, LinkSamplesProveRateOfUnprobedEntryWithoutBalance) {
+  unprobed_ends_ = {"c-edge@c", "b-c@b", "b-c@c"};
+  add_flow(kFromCViaD, 50);
+  start_alliance();
+  add_flow(kFromD, 3000);
+  open_incident();
+  run_for(1s);
+  add_flow(kFromCViaD, 3000);
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge2", "d-edge"}));
+}
+
 TEST_F(IncidentTest, OldUploadDoesNotKeepOutboundLimitForTransit) {
   traffic_.are_answers_visible = true;
   unprobed_ends_ = {"b-edge@b"};
