@@ -12,6 +12,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [ceilings](ceilings.md): The rate that normal traffic stays under.
 - [decision-baseline](decision-baseline.md): Labels compared with the onset rule of 0.3.0.
 - [evidence-test](evidence-test.md): The bound on false matches.
+- [attribution-failures](attribution-failures.md): Wrong shares, transit links and hidden entries.
 - [path-reconstruction](path-reconstruction.md): Paths with unobserved links. *Partly superseded.*
 - [outbound-rates](outbound-rates.md): The own rate of an outbound link. *Partly superseded.*
 - [hidden-entries](hidden-entries.md): Entries behind a limit. *Partly superseded.*
