@@ -263,9 +263,7 @@ struct WordColumns {
 }  // namespace
 
 PacketColumns::PacketColumns(const PacketBatch& batch, InstructionSet instruction_set)
-    : packet_count_(batch.packet_count),
-      all_inputs_(InputSet::make_full(batch.packet_count).words),
-      instruction_set_(instruction_set) {
+    : all_inputs_(InputSet::make_full(batch.packet_count)), instruction_set_(instruction_set) {
 #ifdef __x86_64__
   if (instruction_set_ >= InstructionSet::kAvx2) {
     const bool has_avx512 = instruction_set_ == InstructionSet::kAvx512;
@@ -280,10 +278,10 @@ PacketColumns::PacketColumns(const PacketBatch& batch, InstructionSet instructio
 InputBits PacketColumns::select_matching(const auto& predicate) const {
 #ifdef __x86_64__
   if (instruction_set_ >= InstructionSet::kAvx2) {
-    return match_groups(predicate, fields_, packet_count_, all_inputs_);
+    return match_groups(predicate, fields_, all_inputs_.count, all_inputs_.words);
   }
 #endif
-  return select_inputs(all_inputs_, [&](size_t index) { return predicate(fields_, index); });
+  return select_inputs(all_inputs_.words, [&](size_t index) { return predicate(fields_, index); });
 }
 
 InputBits PacketColumns::select_destinations(const SubnetFilter& filter) const {
@@ -298,7 +296,8 @@ InputBits PacketColumns::select_by_partition(const PacketColumn<uint8_t>& values
                                              const std::array<uint8_t, 256>& max_values) const {
 #ifdef __x86_64__
   if (instruction_set_ == InstructionSet::kAvx512) {
-    return intersect_inputs(all_inputs_, match_partitions_avx512({values, max_values}, fields_));
+    return intersect_inputs(all_inputs_.words,
+                            match_partitions_avx512({values, max_values}, fields_));
   }
 #endif
   return select_matching(PartitionPredicate{values, max_values});

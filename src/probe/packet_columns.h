@@ -70,8 +70,7 @@ class PacketColumns {
   InputBits select_matching(const auto& predicate) const;
 
   alignas(64) Fields fields_;
-  size_t packet_count_;
-  InputBits all_inputs_;
+  InputSet all_inputs_;
   InstructionSet instruction_set_;
 };
 

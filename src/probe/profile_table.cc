@@ -108,6 +108,12 @@ bool is_valid_count(float count) {
 
 }  // namespace
 
+ProfileTable::Host& ProfileTable::find_or_add_host(AddressKey address) {
+  Host*& host = host_index_[address];
+  if (host == nullptr) host = &hosts_[address];
+  return *host;
+}
+
 void ProfileTable::add_second(const ProfileSecond& second) {
   std::set<AddressKey> syn_destinations;
   // A full table admits a new host as rarely as the next eviction would keep it, and then raises
@@ -115,12 +121,14 @@ void ProfileTable::add_second(const ProfileSecond& second) {
   const auto find_learning_host = [&](RetainedSample& retained) -> Host* {
     const AddressKey destination = get_destination_key(retained.sample.input);
     if (second.excluded_ranges.contains(destination)) return nullptr;
-    if (const auto entry = hosts_.find(destination); entry != hosts_.end()) return &entry->second;
+    if (const auto entry = host_index_.find(destination); entry != host_index_.end()) {
+      return entry->second;
+    }
     if (const double share = 1 / (retained.probability * admission_weight_); share < 1) {
       if (random_.generate_fraction() > share) return nullptr;
       retained.probability *= float(share);
     }
-    return &hosts_[destination];
+    return &find_or_add_host(destination);
   };
   for (RetainedSample handshake : second.handshakes) {
     mark_answering(get_destination_key(handshake.sample.input));
@@ -157,7 +165,7 @@ void ProfileTable::add_packet(Host& host, const RetainedSample& retained) {
 
 void ProfileTable::skip_hosts(const ProfileSecond& second) {
   for (const AddressRange& range : second.excluded_ranges.get_ranges()) {
-    if (range.first == range.last) hosts_.try_emplace(range.first);
+    if (range.first == range.last) find_or_add_host(range.first);
     for (auto host = hosts_.lower_bound(range.first);
          host != hosts_.end() && host->first <= range.last; ++host) {
       host->second.skipped_s += to_seconds(second.duration);
@@ -166,14 +174,15 @@ void ProfileTable::skip_hosts(const ProfileSecond& second) {
 }
 
 void ProfileTable::mark_answering(AddressKey server) {
-  Host& host = hosts_[server];
+  Host& host = find_or_add_host(server);
   host.answers_syns = true;
   host.unanswered_second_count = 0;
 }
 
 void ProfileTable::add_verified_clients(std::span<const VerifiedClient> clients) {
   for (const VerifiedClient& client : clients) {
-    const auto [entry, is_new] = hosts_[client.server].source_counts.try_emplace(client.network, 0);
+    const auto [entry, is_new] =
+        find_or_add_host(client.server).source_counts.try_emplace(client.network, 0);
     ++entry->second;
     source_count_ += is_new ? 1 : 0;
   }
@@ -223,7 +232,10 @@ void ProfileTable::limit_hosts() {
       for (ProfileSample& sample : stratum) sample.packet_count *= factor;
       if (factor == 0) sample_count_ -= stratum.size();
     }
-    if (factor == 0) source_count_ -= host.source_counts.size();
+    if (factor == 0) {
+      source_count_ -= host.source_counts.size();
+      host_index_.erase(entry->first);
+    }
     entry = factor == 0 ? hosts_.erase(entry) : std::next(entry);
   }
   get_counter("probe_evicted_profiles_total", "Hosts whose profile was dropped to bound memory.")
@@ -388,7 +400,7 @@ Result<ProfileTable> ProfileTable::decode(const wire::StoredProfiles::Table& mes
       return make_error(ErrorCode::kCorrupt, "a host has a field of a wrong size or a bad count");
     }
     const AddressKey address = load_address_key(to_byte_span(stored.address()).data(), true);
-    Host& host = table.hosts_[address];
+    Host& host = table.find_or_add_host(address);
     host.skipped_s = stored.skipped_s();
     host.completed_count = stored.completed_count();
     host.answers_syns = stored.answers_syns();

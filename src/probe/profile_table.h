@@ -39,7 +39,10 @@ class ProfileTable {
   static constexpr size_t kMaxStratumSampleCount = 1024;
   static constexpr size_t kMaxSourceCount = 65536;
 
-  explicit ProfileTable(uint64_t seed) : random_(seed) {}
+  explicit ProfileTable(uint64_t seed) : random_(seed), host_index_(0, AddressHash{seed}) {}
+  // Not copyable, because host_index_ points into hosts_.
+  ProfileTable(ProfileTable&&) = default;
+  ProfileTable& operator=(ProfileTable&&) = default;
 
   void add_second(const ProfileSecond& second);
   // These two also apply during incidents.
@@ -68,6 +71,19 @@ class ProfileTable {
     uint32_t unanswered_second_count = 0;  // Normal seconds with SYNs since the last answer.
   };
 
+  // Keyed, because the sender chooses the destinations.
+  struct AddressHash {
+    uint64_t seed = 0;
+
+    size_t operator()(AddressKey address) const {
+      constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+      return fold_product(
+          fold_product(uint64_t(address >> 64) ^ seed, kMultiplier) ^ uint64_t(address),
+          kMultiplier);
+    }
+  };
+
+  Host& find_or_add_host(AddressKey address);
   auto find_hosts(const AddressRange& range) const {
     return std::ranges::subrange(hosts_.lower_bound(range.first), hosts_.upper_bound(range.last));
   }
@@ -81,6 +97,8 @@ class ProfileTable {
 
   SamplingRandom random_;
   std::map<AddressKey, Host> hosts_;
+  // Of all hosts. A search of the tree misses the cache at most levels.
+  boost::unordered_flat_map<AddressKey, Host*, AddressHash> host_index_;
   double learned_s_ = 0;  // Halved with all counts, so that old traffic fades.
   size_t sample_count_ = 0;
   size_t source_count_ = 0;
