@@ -24,6 +24,9 @@ verdict table was rarely at fault. Its inputs were: each was an estimate whose a
 | A missing ACK was not sent | A held mirror cut off the ACKs of the last round trip, and 18 of 18 handshakes on a clean link failed | A busy input that falls silent is a gap |
 | A batch's packets arrived during its interval | Empty batches left the window, so the backlog after them implied 42,000 pps for 460 | A silence belongs to the next batch |
 | The margin covers one count's error | The victim's ceiling had one margin per probe, which hid a flood of 300 pps | One margin |
+| The profile has every link's clients | It has only completed handshakes. A flood from the prefixes of clients with hidden answers became a signature that condemned their link | A signature of foreign sources needs a failed handshake on the link, or its ceiling exceeded |
+| A link's peak reached the victim | A probe that was paused for 90 s reported a peak from a flood that had ended | Such a peak creates no limit |
+| Few outcomes mean hidden answers | Three completed handshakes of 47 expected turned the rate test on | One completed handshake keeps it off |
 | A crowd multiplies the peak | It multiplied the margin too, so that 317 pps passed for a crowd of 30 | Only the peak is scaled |
 | A header value makes a flood of any size suspect | A victim without a probe saw 13 pps of a new vector, which is within the margin | An alert that names the vector suffices |
 

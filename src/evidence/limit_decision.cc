@@ -19,6 +19,8 @@ constexpr double kMaxCrowdFactor = 8;
 constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinFloodPps = 5;
 constexpr double kMinLimitPps = 1;
+// Two probes measure the same peak over different seconds.
+constexpr double kMaxPeakRatio = 1.2;
 // Silence with stray packets gives a ceiling below this.
 constexpr double kMaxIdleCeilingPps = 40;
 
@@ -82,14 +84,15 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
   if (completes_handshakes(traffic)) {
     return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_HANDSHAKES_COMPLETE};
   }
-  if (group.is_signature) {
+  const bool is_above_ceiling = exceeds_ceiling(traffic, group);
+  if (group.is_signature &&
+      (!group.needs_handshakes || traffic.incomplete_count > 0 || is_above_ceiling)) {
     if (has_enough_samples && exceeds_normal_matches(traffic, group)) {
       return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_SIGNATURE_MATCHED};
     }
     return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_NEGLIGIBLE_SHARE};
   }
-  const bool is_above_ceiling = exceeds_ceiling(traffic, group);
-  if (!uses_handshakes(traffic, group)) {
+  if (!uses_handshakes(traffic, group) && traffic.complete_count == 0) {
     if (group.is_outside_flood) {
       return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_OUTSIDE_SIGNATURE};
     }
@@ -227,7 +230,12 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   threshold_pps =
       std::max(kMinFloodPps, threshold_pps + kSignificantDeviations * std::sqrt(threshold_pps));
 
-  std::tie(decision.verdict, decision.reason) = judge_traffic(traffic, group);
+  // A peak that the victim never received is a paused probe's backlog.
+  LinkTraffic received = traffic;
+  if (traffic.delivered_pps > 0 && figures.victim_pps > 0 &&
+      traffic.peak_pps > kMaxPeakRatio * figures.flood_pps)
+    received.peak_pps = 0;
+  std::tie(decision.verdict, decision.reason) = judge_traffic(received, group);
   if (decision.is_flood() && traffic.get_rate_pps() < figures.get_negligible_pps()) {
     decision.verdict = wire::VERDICT_LEGITIMATE;
     decision.reason = wire::VERDICT_REASON_NEGLIGIBLE_SHARE;

@@ -314,6 +314,12 @@ class VectorLabeller {
     TrafficGroup& group = signatures_.emplace_back(plain_);
     group.filter = signature;
     group.is_signature = true;
+    group.needs_handshakes =
+        plain_.uses_handshakes &&
+        !std::ranges::all_of(signature.pattern.sources, [&](const Prefix& source) {
+          return std::ranges::any_of(input_.normal.internal_prefixes,
+                                     [&](const Prefix& own) { return own.overlaps(source); });
+        });
     group.normal_pps = sum_weights(select_packets(profile_, signature));
     const size_t matched_count = select_packets(normal_, signature).size();
     group.normal_ratio = (static_cast<double>(matched_count) + kCountMargin) /

@@ -204,6 +204,33 @@ TEST(LimitDecisionTest, CountBoundsRateThatSamplesImply) {
   EXPECT_FALSE(decide_limit(traffic, make_group(), {}, {}).is_flood());
 }
 
+TEST(LimitDecisionTest, PeakThatVictimNeverReceivedIsNoFlood) {
+  const LinkTraffic traffic{.sample_count = 80,
+                            .delivered_pps = 26,
+                            .offered_pps = 27,
+                            .peak_pps = 320,
+                            .ceiling_pps = 76};
+  EXPECT_FALSE(decide_limit(traffic, make_group(), {54, 54}, {}).is_flood());
+  EXPECT_TRUE(decide_limit(traffic, make_group(), {340, 340}, {}).is_flood());
+}
+
+TEST(LimitDecisionTest, ForeignSourcesAreNoFloodOnLinkWithHiddenAnswers) {
+  TrafficGroup group = make_handshake_group();
+  group.is_signature = group.needs_handshakes = true;
+  LinkTraffic traffic{.sample_count = 50, .offered_pps = 13, .ceiling_pps = 78};
+  EXPECT_FALSE(decide_limit(traffic, group, {}, {}).is_flood());
+  traffic.incomplete_count = 1;
+  EXPECT_TRUE(decide_limit(traffic, group, {}, {}).is_flood());
+}
+
+TEST(LimitDecisionTest, CompletedHandshakeKeepsRateTestOff) {
+  LinkTraffic traffic{
+      .sample_count = 300, .expected_handshake_count = 50, .offered_pps = 160, .ceiling_pps = 100};
+  EXPECT_TRUE(decide_limit(traffic, make_handshake_group(), {}, {}).is_flood());
+  traffic.complete_count = 1;
+  EXPECT_FALSE(decide_limit(traffic, make_handshake_group(), {}, {}).is_flood());
+}
+
 TEST(LimitDecisionTest, ScannersCondemnNoLink) {
   const LimitDecision decision = decide_limit(make_syn_traffic(0, 300), make_handshake_group(),
                                               {.victim_pps = 1e6}, kAllLayers);
