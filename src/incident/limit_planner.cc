@@ -354,8 +354,15 @@ class LimitPlanner {
     }
     apply_operator_rate(key.link, desired.limit);
     desired.count = input_.counts.find_count(key.link, key.rule, now_);
+    // Samples from before the rule do not show what it passes.
+    LinkTraffic traffic = judgement.traffic;
+    const TrackedLease* lease = input_.leases.find_enforced_lease(key);
+    if (lease == nullptr || (judgement.evidence != nullptr && judgement.decision.has_classes() &&
+                             judgement.evidence->get_oldest_time() < lease->state_time)) {
+      traffic.delivered_pps = 0;
+    }
     desired.legitimate_loss =
-        estimate_legitimate_loss(judgement.traffic, *judgement.group, key.rule, desired.limit);
+        estimate_legitimate_loss(traffic, *judgement.group, key.rule, desired.limit);
     return desired;
   }
 

@@ -97,6 +97,15 @@ TEST_P(RuleLayerTest, ClassesSpareClientsOnceFloodCopiesThem) {
   EXPECT_EQ(other_clients_.dropped_count, 0);
 }
 
+TEST_P(RuleLayerTest, NewRuleWithClassesIsNotReportedAsHarmful) {
+  flood_.spec.headers = {};
+  start_flood();
+  for (int second = 0; second < 12; ++second) {
+    EXPECT_EQ(get_view().findings.limits().at(0).legitimate_loss_fraction(), 0) << second << " s";
+    run_for(1s);
+  }
+}
+
 TEST_P(RuleLayerTest, ExemptSourcesAreNeverDropped) {
   const Prefix sources = parse_prefix("203.0.113.0/24").value();
   // With the flood's header value, only the exemption can spare these packets.
@@ -202,6 +211,21 @@ TEST_F(PlainRuleTest, PassesGrowingFloodUntilVictimLeavesSynsUnanswered) {
     EXPECT_NEAR(get_rule("c-edge").rate.pps, 3000, 400) << "step " << step;
     run_for(10s);
   }
+}
+
+TEST_F(PlainRuleTest, IsWithdrawnForASignatureThatLacksCapacity) {
+  max_rules_ = 1;
+  add_flow(kFromC, 100).spec.vector = wire::VECTOR_UDP;
+  Flow& flood = add_flow(kFromC, 0);
+  flood.spec.vector = wire::VECTOR_UDP;
+  start_alliance();
+  flood.pps = 3000;
+  open_incident({.filter = {make_alert().filter.destination, wire::VECTOR_UDP}});
+  run_for(2s);
+  EXPECT_FALSE(get_rule("c-edge").match.filter.upper_layer_length);
+  flood.spec.headers.payload_size = 900;
+  run_for(50s);
+  EXPECT_EQ(get_rule("c-edge").match.filter.upper_layer_length, 908);
 }
 
 TEST_F(PlainRuleTest, HasNoMeanLengthUnlikeASignature) {
