@@ -10,6 +10,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [signatures](signatures.md): Finding header values that only the flood has.
 - [handshakes](handshakes.md): Joining SYNs with their ACKs under a flood.
 - [ceilings](ceilings.md): The rate that normal traffic stays under.
+- [client-harm](client-harm.md): Limits that harmed clients, on every back end.
 - [decision-baseline](decision-baseline.md): Labels compared with the onset rule of 0.3.0.
 - [evidence-test](evidence-test.md): The bound on false matches.
 - [attribution-failures](attribution-failures.md): Wrong shares, transit links and hidden entries.

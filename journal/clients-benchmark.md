@@ -25,6 +25,8 @@ clients, so it can only confirm its own assumptions. `bifrost-bench clients` use
 
 ## What it found
 
+[client-harm.md](client-harm.md) continues this list, and resolves its last two rows.
+
 | Cell | Finding | Outcome |
 |---|---|---|
 | Decisions by onset, copied SYNs, SYN cookies | Clients fell from 100% to 3% | Replaced by labels and classes |
