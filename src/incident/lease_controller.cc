@@ -27,6 +27,9 @@ constexpr Duration kCloseArrivalDelay = 3s;
 // A changed rate is sent before the next renewal only if it differs by this factor.
 constexpr double kMinRateChangeFactor = 1.3;
 constexpr double kMinClassReductionFactor = 3;
+// A high rate is a victim's capacity, and each percent that it lacks drops as many clients' SYNs.
+constexpr double kMinHighRateRaiseFactor = 1.02;
+constexpr double kMinHighRateRaisePps = 100;
 constexpr Duration kMinRateChangeInterval = 2s;
 // Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
 constexpr int kAlertAgeDriftDivisor = 500;
@@ -52,7 +55,8 @@ auto find_member_leases(Leases& leases, Asn asn) {
 // The clients' rate is an estimate, so a class is lowered more reluctantly than it is raised.
 bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
   const auto has_changed = [](double old_pps, double new_pps, double min_reduction_factor) {
-    return new_pps > kMinRateChangeFactor * old_pps + 1 ||
+    return new_pps > std::min(kMinRateChangeFactor * old_pps + 1,
+                              kMinHighRateRaiseFactor * old_pps + kMinHighRateRaisePps) ||
            old_pps > min_reduction_factor * new_pps + 1;
   };
   const wire::Limit& old = lease.requested;
