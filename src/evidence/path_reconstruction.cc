@@ -174,6 +174,12 @@ class SamplePath {
       exit_count += member_exit_count;
       if (member_exit_count > 0) exit_members.insert(asn);
     }
+    // Beside an exit elsewhere, the origin's only one is more likely the delivery.
+    const Asn origin = graph_.get_origin();
+    if (exit_members.size() > 1 && exit_members.contains(origin) &&
+        count_exits(origin, graph_.get_nodes().at(origin)) == 1) {
+      exit_members.erase(origin);
+    }
     if (exit_count == 0 || (is_repeated_ && starts_.size() != exit_count + 1)) return;
     const std::set<Asn> upstream_members = find_upstream_members(exit_members);
     double min_pps = INFINITY;

@@ -153,6 +153,13 @@ TEST_F(PathReconstructionTest, LimitBetweenEntriesOrdersThem) {
   EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"b-edge@b"});
 }
 
+TEST_F(PathReconstructionTest, DeliveryIsNoExitBesideUnobservedExit) {
+  unprobed_ends_ = {"b-exit@b"};
+  add_path({"c-edge", "b-c", "b-exit", "a-edge", "a-victim"});
+  EXPECT_EQ(find_entries(EntryKind::kIngress), Names{"c-edge@c"});
+  EXPECT_EQ(find_entries(EntryKind::kReentry), Names{"a-edge@a"});
+}
+
 TEST_F(PathReconstructionTest, ExitOfPacketThatAnOutboundLimitDropsIsNoDelivery) {
   add_path({"a-edge", "a-exit", "b-edge", "a-b"});
   ttls_.erase({'a', "a-b", wire::DIRECTION_IN});
