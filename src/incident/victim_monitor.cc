@@ -1,5 +1,6 @@
 #include "incident/victim_monitor.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "common/protocol_limits.h"
@@ -93,9 +94,17 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
            (is_inbound_turn_ && inbound.peak_pps > 0);
   }
   const double missed_count = inbound.packet_count - outbound.packet_count;
-  return inbound.offered_pps > kMinInboundRateRatio * outbound.offered_pps + kMinMissedPps ||
-         ((is_inbound_turn_ || missed_count > outbound.packet_count) &&
-          missed_count > kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count);
+  const double min_count = kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count;
+  if (inbound.offered_pps > kMinInboundRateRatio * outbound.offered_pps + kMinMissedPps ||
+      missed_count > std::max(min_count, outbound.packet_count)) {
+    return true;
+  }
+  // Traffic that the inbound probes miss can offset what leaves on an unprobed link.
+  const bool may_be_offset = std::ranges::any_of(probes_.get_links(), [](const Link& link) {
+    return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe;
+  });
+  return is_inbound_turn_ && inbound.packet_count > 0 &&
+         (may_be_offset ? std::abs(missed_count) : missed_count) > min_count;
 }
 
 TimePoint VictimMonitor::get_handshake_start() const {

@@ -49,6 +49,19 @@ TEST_F(LimitLifeCycleTest, RetransmissionsBehindPlainRuleDoNotProlongLimit) {
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
+TEST_F(LimitLifeCycleTest, UploadsDoNotEndLimitOfFloodBelowCeiling) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromC, 20);
+  start_alliance();
+  add_flow(kFromD, 15).spec.retransmits = true;
+  open_incident();
+  run_for(10s);
+  for (int second = 0; second < 80; ++second) {
+    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
+    ASSERT_EQ(get_limited_links(), Names{"d-edge"}) << second;
+  }
+}
+
 TEST_F(LimitLifeCycleTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
   add_flow(kFromD, 100);
   start_alliance();

@@ -86,6 +86,16 @@ TEST_F(SampleStreamTest, FindsSmallEntryThatBypassesOutboundProbes) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(SampleStreamTest, FindsBypassingEntryAlthoughInboundProbesMissMoreTraffic) {
+  unprobed_ends_ = {"a-edge@a", "a-d@a"};
+  add_flow(kFromD, 1000);
+  start_alliance();
+  add_flow({"c-edge", "b-c", "a-b", "a-edge"}, 100);
+  open_incident();
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(SampleStreamTest, BacklogOfResumedProbeDoesNotOutweighLaterSamples) {
   unprobed_ends_ = {"c-edge@c"};
   add_flow({"c-edge2", "b-c", "a-b", "a-victim"}, 500);
