@@ -167,6 +167,10 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
   }
 }
 
+bool IncidentDriver::has_recent_recovery() const {
+  return recovery_time_ > loop_.now() - kEvidenceWindow;
+}
+
 bool IncidentDriver::is_urgent() const {
   const bool may_have_unknown_leases =
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
@@ -175,19 +179,19 @@ bool IncidentDriver::is_urgent() const {
 }
 
 bool IncidentDriver::is_urgent(const SampleStream& stream) const {
-  if (stream.source == SampleSource::kLinks && recovery_time_ > loop_.now() - kEvidenceWindow)
-    return true;
+  if (stream.source == SampleSource::kLinks && has_recent_recovery()) return true;
   if (stream.source != SampleSource::kOffered) return is_urgent();
   return !record_.has_named_entry() || !victim_.is_complete || victim_.offered_pps == 0;
 }
 
-// The history is read backward. It is urgent only if the present shows no flood.
+// The history is urgent if the present shows no flood, or a member has just recovered.
 TimePoint IncidentDriver::get_history_due_time() const {
   if (monitor_.is_measuring() || rounds_.get_round_count() == 0 || !victim_.is_available ||
       history_.is_empty()) {
     return TimePoint::max();
   }
-  const Duration interval = record_.has_named_entry() ? kHistoryRoundInterval : 0s;
+  const Duration interval =
+      record_.has_named_entry() && !has_recent_recovery() ? kHistoryRoundInterval : 0s;
   return std::max(start_time_, history_stream_.schedule.get_last_round_time()) + interval;
 }
 
@@ -235,10 +239,9 @@ std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
   }
   std::vector<DirectedLink> links;
   for (const auto& [key, lease] : leases_.get_leases()) {
-    const bool is_first_entry = recovery_time_ < loop_.now() - kEvidenceWindow &&
-                                key.link.direction == wire::DIRECTION_IN &&
-                                lease.requested.placement() == wire::PLACEMENT_INGRESS &&
-                                !reentries.contains(key.link);
+    const bool is_first_entry =
+        !has_recent_recovery() && key.link.direction == wire::DIRECTION_IN &&
+        lease.requested.placement() == wire::PLACEMENT_INGRESS && !reentries.contains(key.link);
     if (lease.is_in_force() && !is_first_entry && links.size() < kMaxSampledLinkCount &&
         (key.link.asn == environment_.local_asn || leases_.shares_samples(key.link.asn)) &&
         (links.empty() || links.back() != key.link)) {
@@ -252,7 +255,8 @@ std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
 void IncidentDriver::measure_victim(SampleStream* stream) {
   MeasurementRequest request{.filter = settings_.filter};
   // The history may be all that shows a small entry of a flood that has paused or moved.
-  const bool is_thorough = is_urgent() || (stream == &history_stream_ && has_history_name_);
+  const bool is_thorough =
+      is_urgent() || (stream == &history_stream_ && (has_history_name_ || has_recent_recovery()));
   if (stream != nullptr) request.max_sample_count = stream->schedule.get_sample_count(is_thorough);
   // A flood that has only just begun shows in the newest handshakes, which a later round omits.
   if (stream == &own_stream_ && !record_.has_named_entry() && profile_.normal.are_answers_visible &&
@@ -305,8 +309,12 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   };
   NormalTraffic& normal = profile.normal;
   normal.are_answers_visible |= profile_.normal.are_answers_visible;
-  if (get_ceiling(normal) < get_ceiling(profile_.normal) &&
-      (!profile_.normal.is_partial || !is_complete)) {
+  const auto get_rank = [&](const NormalTraffic& each, bool is_whole) {
+    const bool is_known = get_ceiling(each) > 0;
+    return std::tuple(is_known, is_known && is_whole, is_known && !each.is_recent,
+                      get_ceiling(each));
+  };
+  if (get_rank(normal, is_complete) < get_rank(profile_.normal, !profile_.normal.is_partial)) {
     normal.ceilings_pps = profile_.normal.ceilings_pps;
     normal.is_silent = profile_.normal.is_silent;
     normal.is_recent = profile_.normal.is_recent;

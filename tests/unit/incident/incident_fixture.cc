@@ -92,6 +92,9 @@ std::vector<Link> IncidentTest::build_links(char member) const {
                              {LinkId{member + std::string("-edge2")}}};
   if (member == 'd' && has_third_edge_at_d_) links.push_back({LinkId{"d-edge3"}});
   if (member == 'a') links.push_back({LinkId{"a-victim"}, wire::LINK_KIND_CUSTOMER});
+  if (member == 'a' && has_second_victim_link_) {
+    links.push_back({LinkId{"a-victim2"}, wire::LINK_KIND_CUSTOMER});
+  }
   for (const std::string_view name : kMemberLinks) {
     if (name.front() != member && name.back() != member) continue;
     links.push_back(

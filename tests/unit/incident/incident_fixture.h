@@ -101,6 +101,7 @@ class IncidentTest : public testing::Test {
   SimulatedNetwork network_{loop_};
   IncidentTraffic traffic_{loop_};
   Names unprobed_ends_;
+  bool has_second_victim_link_ = false;
   bool has_third_edge_at_d_ = false;
   std::vector<std::string> prefixes_of_d_;
   uint32_t offline_member_count_ = 0;  // Further members of the roster, which never run.

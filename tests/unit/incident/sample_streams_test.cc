@@ -87,10 +87,11 @@ TEST_F(SampleStreamTest, FindsSmallEntryThatBypassesOutboundProbes) {
 }
 
 TEST_F(SampleStreamTest, FindsBypassingEntryAlthoughInboundProbesMissMoreTraffic) {
-  unprobed_ends_ = {"a-edge@a", "a-d@a"};
+  has_second_victim_link_ = true;
+  unprobed_ends_ = {"a-victim2@a", "a-d@a"};
   add_flow(kFromD, 1000);
   start_alliance();
-  add_flow({"c-edge", "b-c", "a-b", "a-edge"}, 100);
+  add_flow({"c-edge", "b-c", "a-b", "a-victim2"}, 100);
   open_incident();
   run_for(8s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
