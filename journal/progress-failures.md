@@ -17,6 +17,8 @@ and other changes to labels and paths were made at the same time, so the counts 
 | A running probe samples its own prefixes | It learned them only from a manager | It stores them. The history also reads the inbound probes for the time before an outbound one failed | `default` and `focused`: 30 to 12 |
 | A lease is judged by all that its rule drops | A new signature took its packets from the plain rule's count, and uploads raised a 21 pps flood's threshold to 34 | Every group without a rule of its own counts, and uploads do not replace the counts' judgement | Gaps: 7 to 2 |
 | A sample dates its flood | A resumed probe stamped a backlog up to 40 s late, which restarted the hold | The earliest possible time counts | 2 releases |
+| A profile is replaced only by a better one | A wiped probe's empty profile replaced the one with the signature | Profiles rank by being known, complete and older than 5 s | 2 deadlines |
+| A plain rule passes enough to show its clients | Clients that moved behind a rule of 1 pps kept it with their own count | It passes 10 pps once its count has halved | 1 release |
 
 ## Rejected
 
@@ -28,5 +30,6 @@ and other changes to labels and paths were made at the same time, so the counts 
 
 - Most remaining misses are verdicts: a profile or ceiling that learned a ramp or the flood's first seconds, a second vector
   beside a labelled flood, and floods of 10 to 20 pps, which are under the ceiling's margin.
+- A slow member or probe leaves a lease without counts, which can extend it by the length of that gap.
 - A probe that loses its disk while its managers are down keeps no samples.
 - Names are not stored. If all replicas restart after a limited flood has ended, too few samples remain to name it again.

@@ -180,6 +180,8 @@ bool IncidentDriver::is_urgent() const {
 
 bool IncidentDriver::is_urgent(const SampleStream& stream) const {
   if (stream.source == SampleSource::kLinks && has_recent_recovery()) return true;
+  // A probe that has just returned has no samples yet.
+  if (&stream == &own_stream_ && has_recent_recovery() && !victim_.is_complete) return true;
   if (stream.source != SampleSource::kOffered) return is_urgent();
   return !record_.has_named_entry() || !victim_.is_complete || victim_.offered_pps == 0;
 }

@@ -419,6 +419,14 @@ class LimitPlanner {
                     std::max(lease.max_offered_pps / 2, unsampled_pps));
   }
 
+  // Most of the flood is gone, and only handshakes can show whether the rest are clients.
+  bool may_starve_new_clients(const Judgement& judgement, const TrackedLease& lease) const {
+    return judgement.group->uses_handshakes && !input_.figures.tolerated_pps &&
+           judgement.decision.filter == judgement.group->plain_filter &&
+           judgement.decision.retransmitted_pps == 0 && lease.count &&
+           lease.count->offered_pps > 0 && lease.count->offered_pps < lease.max_offered_pps / 2;
+  }
+
   // A limit also drops bursts of legitimate traffic, so its drops during a short gap mean nothing.
   TimePoint infer_unobserved_flood_time(const TrackedLease& lease) const {
     const bool was_flooding = lease.flood_time >= lease.count_time - kEvidenceWindow;
@@ -489,6 +497,10 @@ class LimitPlanner {
     if (judgement && flood_time < now_ - kProbingDelay) {
       desired.limit.set_rate_pps(
           std::max(desired.limit.rate_pps(), judgement->decision.probing_pps));
+      apply_operator_rate(key.link, desired.limit);
+    }
+    if (judgement && may_starve_new_clients(*judgement, lease)) {
+      desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
       apply_operator_rate(key.link, desired.limit);
     }
     const LinkOverride::Mode mode = get_mode(key.link);

@@ -62,6 +62,22 @@ TEST_F(LimitLifeCycleTest, UploadsDoNotEndLimitOfFloodBelowCeiling) {
   }
 }
 
+TEST_F(LimitLifeCycleTest, ClientsReroutedBehindPlainRuleDoNotKeepIt) {
+  traffic_.are_answers_visible = true;
+  data_plane_traits_['d'] = {};
+  Flow& clients = add_clients(kFromC, 10);
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 100);
+  open_incident();
+  run_for(20s);
+  clients.path = kFromD;
+  run_for(5s);
+  ASSERT_EQ(get_limited_links(), Names{"d-edge"});
+  flood.pps = 0;
+  run_for(75s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(LimitLifeCycleTest, LimitIsHeldAfterReenteringFloodReplacesOwnFlood) {
   add_flow(kFromD, 100);
   start_alliance();

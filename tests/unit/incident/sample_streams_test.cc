@@ -177,5 +177,22 @@ TEST_F(SampleStreamTest, MemberThatAnswersOnlyStatusQueriesCausesFewRounds) {
   EXPECT_LE(rounds.get_increase(), 15);  // 12 are steady rounds.
 }
 
+TEST_F(SampleStreamTest, WipedVictimProbeDoesNotReplaceProfile) {
+  add_flow(kFromC, 500);
+  start_alliance();
+  kill_managers('c');
+  add_flow(kFromC, 300).spec.headers.tcp_window = 512;
+  open_incident();
+  run_for(1s);
+  for (const char* end : {"a-victim@a", "a-b@a"}) {
+    kill_probe(end);
+    start_probe(end);
+  }
+  run_for(15s);
+  start_managers('c');
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 }  // namespace
 }  // namespace bifrost
