@@ -1,7 +1,7 @@
 # Fault campaigns after 0.1.0
 
 **Partly superseded** by [promise-checker.md](promise-checker.md). The seeds and exemptions of releases up to 0.3.0 do not
-apply to the new traffic model. [The last section](#release-check-of-040) has the results of 0.4.0.
+apply to the new traffic model. [The last section](#second-release-check-of-040) has the results of 0.4.0.
 
 At 0.1.0, about 85 of 100,000 simulated schedules broke a promise. The goal was none in 100,000 new
 ones. The fixes have their own entries; this one covers the search for failures and the checker.
@@ -617,3 +617,50 @@ member's upgrade were complete.
 The stored fixtures had no database of 0.3.0, which is the first with sibling incidents. `tests/unit/app/state-0.3.0` now
 has one. It opens with one difference, which is not fixed or asserted: a closed incident with a sibling reports the
 peak of its first vector, 2,051 pps, where 0.3.0 reported 3,273 for both.
+
+## Second release check of 0.4.0
+
+A model that wrote none of the product repeated the check while the 403 failures above were being fixed.
+
+### Audit of the checker
+
+Five `rate` and four `release` failures were read against their scenarios and rules. The checker was right in all
+nine. Another model reviewed the diffs of these changes and accepted them. Each has a unit test.
+
+| Change | Argument | Schedules affected |
+|---|---|---|
+| Stricter: where classes separate a flood from the clients, a limit passes at most half of it beyond its tolerated share and the 50 pps margin | A limit that dropped none of 450 pps beside 430 pps of clients passed the check | That written scenario, and 2 of 175 generated ones before the product changed |
+| That bound applies only while labels show the flood | A crowd can push the flood below a third of the link's answers, which is in the band. My first version missed that | 4 of 99,130 |
+| Stricter: a flood that begins on a whole second has a lower bound on its share | The empty second before it made the bound 0 | 8 of 99,130 fail only with it |
+| Looser: in a flood's first 10 s, its share may be that of the 60 s until it had sent `match_count` packets | The bound counted the rest of that second, even packets sent after the listing | 26 of the 86 earlier `L1` failures pass |
+| An incident's loss fractions count the routers' drops | Offered minus delivered counted packets in flight: 0.43% in a run without a drop | No verdict. The fractions omit losses outside rules, and are not exactly comparable with earlier ones |
+
+The looser bound trusts `match_count`, so in those 10 s it passes a product that understates both figures alike.
+I tried also requiring `match_count / used_sample_count`, which only 9 of the 26 meet. That was wrong: rounds sample at
+different rates, so in `focused` 211000399 an entry had 9.7% of the samples and about 4% of the packets, and reported 4.3%.
+
+| Refused proposal | Reason |
+|---|---|
+| Count clients' ACKs in the allowance of `varied` 211104013 | They go to a host outside the alerted /64. The rule used the ceiling of a wider prefix |
+| Start a restarted victim probe's evidence at its first contact with a manager | It can store its prefixes, or sample every destination until it learns them |
+| Omit the fifth recorded second from the earlier peak | A ceiling that is published after five whole seconds meets L2 and L3, and L4 needs 10 s |
+
+### Documented promises
+
+A separate script used none of `lab/report`. On a ring of four members with a 6,000 pps SYN flood, it fed its own packets to the
+probes, traced them from six clients, and killed, paused or wiped a random daemon every 2 to 8 s for 90 s. It then
+played the operator's actions.
+
+| Source | Promises checked |
+|---|---|
+| `promises.md` | P1 for each fed packet; P3 with the requester and the enforcer frozen; P4 after a kill; P5 with 30 uploads of 60,000 packets at once; L1, L2 and L4 |
+| `README.md` | The flood is removed, and the clients on its link connect |
+| `api.md` | Tokens and roles; statuses 400, 403, 404, 413 and 431; foreign packets are skipped; overrides; the abuse report after a lease's end |
+| `incidents.md` | Alerts merge and are stored at both replicas; takeovers leave no gap; a replica that missed a close installs nothing; `possibly_stale` |
+| `leases.md` | A revocation survives the loss of each disk in turn; approval; `revocation_hold_s` |
+| `security.md` | Only a daemon's user can read its data; the audit log keeps a revocation |
+
+One sentence was ambiguous: approving a revoked lease lifts the revocation only for that incident.
+
+This check did not cover the kernel and BGP back ends, capture inputs other than PCAP-over-IP, the detector, webhooks,
+the console, roster and key changes, lying members, or the upgrade from 0.3.0.
