@@ -48,6 +48,7 @@ WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_
     size_t total_count = 0;
     size_t credit = 0;
     double pending_weight = 0;
+    double pending_uniform_weight = 0;
   };
   boost::unordered_flat_map<DigestInput, Repeats, std::hash<DigestInput>> inputs;
   inputs.reserve(samples.samples.size());
@@ -64,11 +65,13 @@ WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_
   for (size_t index = 0; index < samples.samples.size(); ++index) {
     Repeats& repeats = inputs[samples.samples[index].input];
     repeats.pending_weight += samples.details[index].weight;
+    repeats.pending_uniform_weight += samples.details[index].uniform_weight;
     repeats.credit += max_repeat_count;
     if (repeats.credit < repeats.total_count) continue;
     repeats.credit -= repeats.total_count;
     limited.add_sample(samples.samples[index], samples.details[index]);
     limited.details.back().weight = std::exchange(repeats.pending_weight, 0);
+    limited.details.back().uniform_weight = std::exchange(repeats.pending_uniform_weight, 0);
   }
   return limited;
 }

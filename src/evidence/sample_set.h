@@ -36,6 +36,8 @@ struct SampleDetail {
   Handshake handshake = Handshake::kUnknown;
   // With a known handshake: the SYNs that it represents if only such samples are counted.
   double handshake_weight = 0;
+  // The weight if only uniformly drawn samples are counted. Answered SYNs are older than those.
+  double uniform_weight = weight;
 };
 
 struct WeightedSamples : SampleSet {

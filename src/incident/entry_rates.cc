@@ -34,7 +34,7 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
     const double pps = get_pps(key);
     double& count = counts[key];
     for (const uint32_t sample : attribution.samples) {
-      count += round.result->get_samples().details[sample].weight *
+      count += round.result->get_samples().details[sample].uniform_weight *
                (key.kind == EntryKind::kReentry ? 1 : pps / entry_pps_sums[sample]);
     }
   }
@@ -90,7 +90,7 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
   const WeightedSamples& samples = outcome.result->get_samples();
   const auto sum_weights = [&](const std::vector<uint32_t>& indexes) {
     double weight = 0;
-    for (const uint32_t index : indexes) weight += samples.details[index].weight;
+    for (const uint32_t index : indexes) weight += samples.details[index].uniform_weight;
     return weight;
   };
   const bool has_rates = samples.duration > Duration::zero();
@@ -118,7 +118,7 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
                                       sum_upstream_pps(*round, link) * tally.duration_s)};
   }
   double delivered_count = 0;
-  for (const SampleDetail& detail : samples.details) delivered_count += detail.weight;
+  for (const SampleDetail& detail : samples.details) delivered_count += detail.uniform_weight;
   for (const LinkTally& counts : tally.links | std::views::values)
     tally.packet_count += counts.first_entry_count;
   if (counted_pps.empty()) tally.packet_count = delivered_count;

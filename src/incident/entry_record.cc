@@ -173,7 +173,15 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
   if (has_named_entry()) first_name_time_ = std::min(first_name_time_, outcome.start_time);
   const bool may_be_limited = first_name_time_ < outcome.start_time;
   // The traffic before and after a flood does not dilute its entries' shares.
-  if (flood.is_current && may_be_limited && stream.source <= SampleSource::kOffered) {
+  const bool needs_uploads =
+      stream.source == SampleSource::kOffered && !(flood.is_current && flood.is_fully_sampled);
+  const auto shows_flood = [&](const ConfirmedEntry& found) {
+    const auto entry = entries_.find(found.key.link);
+    return entry != entries_.end() && is_named(entry->second) &&
+           entry->second.reason != wire::VERDICT_REASON_LIMIT_EXCEEDED;
+  };
+  if (flood.is_current && may_be_limited &&
+      (stream.source == SampleSource::kVictim || needs_uploads)) {
     std::map<DirectedLink, double> counted_pps;
     for (const DirectedLink& link : entries_ | std::views::keys) {
       if (const auto count = find_count(link)) counted_pps[link] = count->offered_pps;
@@ -182,8 +190,8 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
   } else if (stream.source == SampleSource::kVictim) {
     if (flood.has_new_name || flood.is_current || !has_named_entry())
       rates_.add_round(stream.window, outcome, {});
-    if (flood.has_new_name && !may_be_limited && !flood.is_fully_sampled) rates_.discount_rounds();
-  } else if (flood.has_new_name && stream.source != SampleSource::kLinks) {
+  } else if (flood.has_new_name && (stream.source == SampleSource::kHistory || needs_uploads) &&
+             std::ranges::any_of(stream.found.entries, shows_flood)) {
     if (!may_be_limited) rates_.discount_rounds();
     rates_.add_stream(stream, find_count, flood.pps);
   }

@@ -80,24 +80,36 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
                     static_cast<size_t>(kMaxHandshakeFraction * static_cast<double>(syn_budget)));
   const std::vector<uint32_t> completed =
       *decode_index_set(response.handshakes().completed(), answered.size());
+  struct AnsweredInput {
+    size_t count = 0;
+    size_t output_index = 0;
+  };
   const size_t first_syn_index = output.samples.size();
-  boost::unordered_flat_map<DigestInput, size_t, std::hash<DigestInput>> answered_counts;
+  boost::unordered_flat_map<DigestInput, AnsweredInput, std::hash<DigestInput>> answered_inputs;
   for (const size_t index : answered_indexes) {
     output.add_sample(
         answered.get_sample(index, reference_time),
         {.ttl = get_ttl(response.handshakes().ttls(), index),
          .handshake = std::ranges::binary_search(completed, index) ? Handshake::kComplete
                                                                    : Handshake::kIncomplete,
-         .handshake_weight = answered_weight / static_cast<double>(answered_indexes.size())});
-    ++answered_counts[output.samples.back().input];
+         .handshake_weight = answered_weight / static_cast<double>(answered_indexes.size()),
+         .uniform_weight = 0});
+    AnsweredInput& input = answered_inputs[output.samples.back().input];
+    input = {input.count + 1, output.samples.size() - 1};
   }
-  for (const size_t index : select_evenly(syn_indexes, syn_budget - answered_indexes.size())) {
+  const std::vector<size_t> uniform_indexes =
+      select_evenly(syn_indexes, syn_budget - answered_indexes.size());
+  for (const size_t index : uniform_indexes) {
+    const double uniform_weight = weight * static_cast<double>(syn_indexes.size()) /
+                                  static_cast<double>(uniform_indexes.size());
     const Sample sample = batch.get_sample(index, reference_time);
-    const auto duplicate = answered_counts.find(sample.input);
-    if (duplicate != answered_counts.end() && duplicate->second > 0) {
-      --duplicate->second;
+    const auto duplicate = answered_inputs.find(sample.input);
+    if (duplicate != answered_inputs.end() && duplicate->second.count > 0) {
+      --duplicate->second.count;
+      output.details[duplicate->second.output_index].uniform_weight += uniform_weight;
     } else {
-      output.add_sample(sample, {.ttl = get_ttl(response.ttls(), index)});
+      output.add_sample(sample,
+                        {.ttl = get_ttl(response.ttls(), index), .uniform_weight = uniform_weight});
     }
   }
   const auto syn_details = std::span(output.details).subspan(first_syn_index);

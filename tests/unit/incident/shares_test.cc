@@ -40,6 +40,20 @@ TEST_F(ShareTest, SharesHoldInFirstSecondOfFlood) {
   EXPECT_NEAR(get_share("c-edge"), 2.0 / 3, 0.05);
 }
 
+TEST_F(ShareTest, AnsweredSynsFromBeforeLimitDoNotInflateUnlimitedEntry) {
+  traffic_.are_answers_visible = true;
+  policies_['d'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  start_alliance();
+  add_flow(kFromC, 2700);
+  add_flow(kFromD, 300);
+  run_for(1s);
+  id_ = submit_alert(make_alert()).value().incident.id;
+  for (int step = 0; step < 16; ++step) {
+    run_for(500ms);
+    ASSERT_NEAR(get_share("d-edge"), 0.1, 0.03) << step;
+  }
+}
+
 TEST_F(ShareTest, TrafficAfterFloodDoesNotDiluteShare) {
   add_flow(kFromB, 1000);
   start_alliance();
