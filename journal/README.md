@@ -6,6 +6,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 ## Which links are limited
 
 - [decision-core](decision-core.md): Verdicts from labelled packets.
+- [progress-failures](progress-failures.md): Missed deadlines, gaps and late releases.
 - [rule-estimates](rule-estimates.md): Why rules were too loose or too wide, and small copies of the clients.
 - [signatures](signatures.md): Finding header values that only the flood has.
 - [handshakes](handshakes.md): Joining SYNs with their ACKs under a flood.
