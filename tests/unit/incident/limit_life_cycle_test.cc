@@ -49,17 +49,16 @@ TEST_F(LimitLifeCycleTest, RetransmissionsBehindPlainRuleDoNotProlongLimit) {
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
-TEST_F(LimitLifeCycleTest, UploadsDoNotEndLimitOfFloodBelowCeiling) {
+TEST_F(LimitLifeCycleTest, LinkSamplesDoNotEndLimitOfFloodBelowCeiling) {
   traffic_.are_answers_visible = true;
   add_clients(kFromC, 20);
   start_alliance();
-  add_flow(kFromD, 15).spec.retransmits = true;
+  add_flow(kFromD, 15);
+  kill_managers('c');
   open_incident();
-  run_for(10s);
-  for (int second = 0; second < 80; ++second) {
-    ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(1s)));
-    ASSERT_EQ(get_limited_links(), Names{"d-edge"}) << second;
-  }
+  run_for(30s);
+  start_managers('c');  // After a recovery, the limited links are sampled.
+  expect_limits_throughout({"d-edge"}, 90s);
 }
 
 TEST_F(LimitLifeCycleTest, ClientsReroutedBehindPlainRuleDoNotKeepIt) {

@@ -179,15 +179,15 @@ TEST_F(SampleStreamTest, MemberThatAnswersOnlyStatusQueriesCausesFewRounds) {
 
 TEST_F(SampleStreamTest, WipedVictimProbeDoesNotReplaceProfile) {
   add_flow(kFromC, 500);
+  add_flow(kFromD, 500);
   start_alliance();
   kill_managers('c');
   add_flow(kFromC, 300).spec.headers.tcp_window = 512;
   open_incident();
   run_for(1s);
-  for (const char* end : {"a-victim@a", "a-b@a"}) {
-    kill_probe(end);
-    start_probe(end);
-  }
+  kill_probe("a-victim@a");
+  run_for(4s);
+  start_probe("a-victim@a");
   run_for(15s);
   start_managers('c');
   run_for(10s);
