@@ -19,6 +19,7 @@ and other changes to labels and paths were made at the same time, so the counts 
 | A sample dates its flood | A resumed probe stamped a backlog up to 40 s late, which restarted the hold | The earliest possible time counts | 2 releases |
 | A profile is replaced only by a better one | A wiped probe's empty profile replaced the one with the signature | Profiles rank by being known, complete and older than 5 s | 2 deadlines |
 | A plain rule passes enough to show its clients | Clients that moved behind a rule of 1 pps kept it with their own count | It passes 10 pps once its count has halved | 1 release |
+| A guess is no observation | Without counts the flood was assumed to last, and each such gap justified the next | A gap under 20 s implies nothing | Releases in `degraded`: 3 to 0 |
 
 ## Rejected
 
@@ -30,6 +31,5 @@ and other changes to labels and paths were made at the same time, so the counts 
 
 - Most remaining misses are verdicts: a profile or ceiling that learned a ramp or the flood's first seconds, a second vector
   beside a labelled flood, and floods of 10 to 20 pps, which are under the ceiling's margin.
-- A slow member or probe leaves a lease without counts, which can extend it by the length of that gap.
 - A probe that loses its disk while its managers are down keeps no samples.
 - Names are not stored. If all replicas restart after a limited flood has ended, too few samples remain to name it again.

@@ -16,6 +16,8 @@ constexpr Duration kFallbackDelay = 5s;
 constexpr Duration kProbingDelay = kLimitHoldTime - 3 * kEvidenceWindow;
 // Applies when neither the link's probe nor the rule's drop counter shows whether the flood lasts.
 constexpr Duration kUnobservedHoldTime = 10min;
+// The hold time covers a gap of this length in the counts, and a pause of 45 s after it.
+constexpr Duration kMaxShortCountGap = 20s;
 // A limit downstream of other entries passes at least this, so that the victim can sample them.
 constexpr double kMinDownstreamLimitPps = 10;
 // Counts of different filters can be subtracted once they cover the same time.
@@ -429,6 +431,7 @@ class LimitPlanner {
 
   // A limit also drops bursts of legitimate traffic, so its drops during a short gap mean nothing.
   TimePoint infer_unobserved_flood_time(const TrackedLease& lease) const {
+    if (lease.count_time > now_ - kMaxShortCountGap) return TimePoint::min();
     const bool was_flooding = lease.flood_time >= lease.count_time - kEvidenceWindow;
     if (!lease.status->has_dropped_packet_count()) {
       return was_flooding ? std::min(now_, lease.count_time + kUnobservedHoldTime)
