@@ -1,6 +1,7 @@
 #include "incident/round_pacer.h"
 
 #include "common/fault_counter.h"
+#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -43,7 +44,9 @@ void RoundPacer::record_outcome(const RoundOutcome& outcome) {
   // Answers are also late after a partition, so only lost answers cause a delay. The shortest one
   // lets a status round refresh the nonces.
   if (backoff_exponent_ == 0) {
-    earliest_round_time_ = loop_.now() + 1ms;
+    // In a large alliance, the other incidents of a burst still await their deferred surveys.
+    const bool is_surveyed = outcome.result->get_members().size() >= kMinSurveyMemberCount;
+    earliest_round_time_ = loop_.now() + (is_surveyed ? duration / 2 : 1ms);
     return;
   }
   const Duration max_delay = std::min(

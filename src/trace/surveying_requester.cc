@@ -88,8 +88,10 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
   }
 
  private:
+  // A deferred survey is cheaper in a burst, but names the entries about 1 s later.
   wire::Priority get_priority() const {
-    return has_reached_entries_ ? wire::PRIORITY_LATER_ROUND : request_.priority();
+    return has_reached_entries_ && survey_delay_ > 0s ? wire::PRIORITY_LATER_ROUND
+                                                      : request_.priority();
   }
 
   void handle_forwarded_answer(size_t member_count, Asn responder, wire::Answer& answer) {
@@ -155,7 +157,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
       return kDeferredBatchDelay + allowance / 4;
     }
     // The candidates place limits when the samples arrive, so only overload justifies a long delay.
-    if (places_limits(request_) && allowance == 0s) return kMinBatchDelay;
+    if (places_limits(request_) && !has_reached_entries_ && allowance == 0s) return kMinBatchDelay;
     return std::clamp((loop_.now() - start_time_) / 2, kMinBatchDelay,
                       kMaxBatchDelay + allowance / 4);
   }

@@ -153,11 +153,11 @@ TEST_F(SurveyingRequesterTest, SurveyCoversTheMembersThatForwardingDidNotReach) 
   send_query(kMinSurveyMemberCount, 1000, true);
   EXPECT_TRUE(calls_.at(0).request.query().forwards_on_match());
   deliver_answer(0, 1, false);
-  deliver_answer(0, 2, false);
+  deliver_answer(0, 2, false, 2);
   loop_.run_for(100ms);
   ASSERT_EQ(calls_.size(), 1);
   calls_.at(0).on_done({});
-  loop_.run_for(1ms);
+  loop_.run_for(50ms);
   EXPECT_TRUE(calls_.at(1).request.query().is_survey());
   EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_LATER_ROUND);
 
