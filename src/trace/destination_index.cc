@@ -1,6 +1,7 @@
 #include "trace/destination_index.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/protocol_limits.h"
 #include "digest/protected_space.h"
@@ -131,8 +132,13 @@ size_t DestinationIndex::Bucket::get_size_bytes() const {
 
 bool DestinationIndex::has_traffic(const QueryScope& scope) const {
   const auto is_in_union = [&](DestinationSlot slot) { return slot_union_[slot]; };
+  const auto is_pair_in_union = [&](const auto& pair) {
+    return is_in_union(pair.first) && is_in_union(pair.second);
+  };
+  const bool tests_pairs = !scope.slot_pairs.empty() && scope.traffic_start > single_slot_end_;
   return (!scope.slots || std::ranges::any_of(*scope.slots, is_in_union)) &&
-         std::ranges::any_of(buckets_,
+         (!tests_pairs || std::ranges::any_of(scope.slot_pairs, is_pair_in_union)) &&
+         std::ranges::any_of(buckets_ | std::views::reverse,
                              [&](const Bucket& bucket) { return bucket.may_contain(scope); });
 }
 
@@ -183,6 +189,7 @@ void DestinationIndex::add_summary(const wire::SummaryResponse& summary, TimePoi
     if (message.has_slots()) bucket.destinations = decode_slots(message.slots());
     bucket.has_second_slots = message.has_second_slots();
     if (message.has_network_slots()) bucket.networks = decode_slots(message.network_slots());
+    if (!bucket.has_second_slots) single_slot_end_ = std::max(single_slot_end_, bucket.end);
     add_to_union(bucket);
   }
   for (const wire::Gap& gap : summary.gaps()) {

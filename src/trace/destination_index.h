@@ -75,7 +75,8 @@ class DestinationIndex {
   std::vector<Bucket> buckets_;
   // A superset of the buckets' slots, which spares most queries the scan of the buckets.
   std::bitset<kDestinationSlotCount> slot_union_;
-  size_t removed_bucket_count_ = 0;  // Since `slot_union_` was last rebuilt.
+  TimePoint single_slot_end_ = TimePoint::min();  // Of the buckets without second slots.
+  size_t removed_bucket_count_ = 0;               // Since `slot_union_` was last rebuilt.
   Coverage coverage_;
 };
 

@@ -20,9 +20,9 @@ constexpr Duration kMaxBatchDelay = 200ms;
 // Nearly all members answer a survey within this time, so its candidates share one request.
 constexpr Duration kDeferredBatchDelay = 700ms;
 // A survey costs every member two signature operations, and would delay the limits of the other
-// incidents in a burst. So it waits this long per member and per such incident.
+// incidents in a burst. So it starts this long after the query, per member and such incident.
 constexpr Duration kSurveyDelayPerMember = 300us;
-constexpr Duration kMaxSurveyDelay = 1800ms;
+constexpr Duration kMaxSurveyDelay = 2s;
 
 bool places_limits(const wire::Request& request) {
   return request.priority() == wire::PRIORITY_FIRST_ROUND && request.query().has_limit_request();
@@ -120,8 +120,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
     TimePoint time = start_time_ + options_.timeout * 2 / 5;
     if (forwarding_end_) {
       const Duration allowance = compute_overload_allowance(loop_.get_scheduling_delay());
-      time =
-          std::min(time, *forwarding_end_ + std::clamp(allowance, survey_delay_, kMaxSurveyDelay));
+      time = std::min(time, std::max(start_time_ + survey_delay_, *forwarding_end_ + allowance));
     }
     survey_timer_ = loop_.schedule(std::max<Duration>(time - loop_.now(), 0s),
                                    [self = shared_from_this()] { self->send_survey(); });
