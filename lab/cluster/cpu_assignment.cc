@@ -15,10 +15,6 @@ constexpr double kMinDaemonsPerCore = 100;
 constexpr size_t kHubLinkFactor = 5;
 // The hubs' share of the CPUs, relative to their share of the links.
 constexpr double kHubCpuFactor = 1;
-// The load of a manager, relative to that of one link with its probe.
-constexpr double kManagerLoad = 2;
-// Excludes the link's load on the hub's managers and router.
-constexpr double kHubProbeLoad = 0.6;
 // Of the scheduler's weights for two consecutive nice values.
 constexpr double kNiceStepRatio = 1.25;
 
@@ -56,25 +52,17 @@ CpuAssignment assign_cpus(std::vector<const NetworkLayout*> networks, const CpuL
   const int64_t hub_cpu_count = std::clamp<int64_t>(std::llround(hub_share * cpus.size()),
                                                     hub_share > 0 ? 1 : 0, std::ssize(cpus) - 1);
   const CpuList hub_cpus(cpus.end() - hub_cpu_count, cpus.end());
+  const CpuList other_cpus(cpus.begin(), cpus.end() - hub_cpu_count);
 
-  std::vector<double> loads(cpus.size() - hub_cpu_count);
-  const auto allocate_cpu = [&](double load) {
-    const auto least_loaded = std::ranges::min_element(loads);
-    *least_loaded += load;
-    return CpuList{cpus[least_loaded - loads.begin()]};
-  };
   CpuAssignment assignment;
   for (const NetworkLayout* network : networks) {
-    const double load = network->links.size() + kManagerLoad * network->managers.size();
-    const CpuList network_cpus = is_hub(network) ? hub_cpus : allocate_cpu(load);
-    assignment.routers[network->asn] = network_cpus;
+    assignment.routers[network->asn] = is_hub(network) ? hub_cpus : other_cpus;
     for (const NodeLayout* node : network->list_nodes()) {
-      if (is_hub(network) && node->id.role == Role::kManager) {
-        const double link_ratio = 1.0 * networks.front()->links.size() / network->links.size();
-        assignment.nice_increments[node->id] = int(std::log(link_ratio) / std::log(kNiceStepRatio));
-      }
-      const bool is_hub_probe = is_hub(network) && node->id.role == Role::kProbe;
-      assignment.daemons[node->id] = is_hub_probe ? allocate_cpu(kHubProbeLoad) : network_cpus;
+      const bool uses_hub_cpus = is_hub(network) && node->id.role != Role::kProbe;
+      assignment.daemons[node->id] = uses_hub_cpus ? hub_cpus : other_cpus;
+      if (!uses_hub_cpus || node->id.role != Role::kManager) continue;
+      const double link_ratio = 1.0 * networks.front()->links.size() / network->links.size();
+      assignment.nice_increments[node->id] = int(std::log(link_ratio) / std::log(kNiceStepRatio));
     }
   }
   return assignment;

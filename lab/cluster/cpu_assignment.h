@@ -1,7 +1,6 @@
 // With hundreds of runnable processes per core, a hub's manager gets the same share as any other,
 // although most requests pass through it. A dense lab therefore reserves CPUs for the managers and
-// routers of hubs, and keeps every other network on one CPU, where its wakeups need no
-// inter-processor interrupt. See journal/density.md.
+// routers of hubs. See journal/match-forwarding.md.
 #pragma once
 
 #include <sys/types.h>

@@ -22,7 +22,7 @@ constexpr Duration kDeferredBatchDelay = 700ms;
 // A survey costs every member two signature operations, and would delay the limits of the other
 // incidents in a burst. So it starts this long after the query, per member and such incident.
 constexpr Duration kSurveyDelayPerMember = 300us;
-constexpr Duration kMaxSurveyDelay = 2s;
+constexpr Duration kMaxSurveyDelay = 2500ms;
 
 bool places_limits(const wire::Request& request) {
   return request.priority() == wire::PRIORITY_FIRST_ROUND && request.query().has_limit_request();

@@ -27,14 +27,10 @@ TEST(CpuAssignmentTest, ReservesCpuForHubManagerAndRouter) {
   }
 }
 
-TEST(CpuAssignmentTest, BalancesAllCpusWithoutHubs) {
+TEST(CpuAssignmentTest, SharesAllCpusWithoutHubs) {
   const CpuAssignment assignment = assign_example_cpus(2, {2, 4, 6});
-  std::map<int, int> network_counts;
-  for (const auto& [asn, cpus] : assignment.routers) {
-    ++network_counts[cpus.at(0)];
-    EXPECT_EQ(assignment.daemons.at({asn, Role::kProbe, "link"}), cpus);
-  }
-  EXPECT_EQ(network_counts, (std::map<int, int>{{2, 10}, {4, 10}, {6, 10}}));
+  EXPECT_FALSE(assignment.daemons.empty());
+  for (const auto& [node, cpus] : assignment.daemons) EXPECT_EQ(cpus, (CpuList{2, 4, 6}));
 }
 
 TEST(CpuAssignmentTest, AssignsNothingWithOneCpu) {

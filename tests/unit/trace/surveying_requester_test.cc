@@ -204,7 +204,7 @@ TEST_F(SurveyingRequesterTest, ReportedBurstDelaysTheSurveyForABoundedTime) {
   calls_.at(0).on_done({});
   loop_.run_for(1s);
   EXPECT_EQ(calls_.size(), 1);
-  loop_.run_for(1s);
+  loop_.run_for(2s);
   EXPECT_EQ(calls_.size(), 2);
 }
 
