@@ -45,22 +45,29 @@ class StagingArea {
   template <typename Visitor>
   void visit_partition(size_t partition_index, const Visitor& visit) const {
     uint32_t end = get_cursor(partition_index);
+    uint32_t prefetched_end = end;
+    for (int count = 1; count < kPrefetchedBlockCount; ++count)
+      prefetch_previous_block(prefetched_end);
     while (end != 0) {
       const uint32_t block_index = (end - 1) / kBlockSize;
       const std::span<const uint32_t> block(get_remainders() + block_index * kBlockSize,
                                             get_remainders() + end);
       end = previous_block_ends_[block_index];
-      if (end != 0) prefetch_block(end - kBlockSize);
+      prefetch_previous_block(prefetched_end);
       visit(block);
     }
   }
 
  private:
   static constexpr uint32_t kBlockSize = PartitionAppender::kBlockSize;
+  static constexpr int kPrefetchedBlockCount = 3;
 
   uint32_t* get_remainders() const { return reinterpret_cast<uint32_t*>(remainders_.data()); }
   // A partition's blocks are scattered, so the hardware prefetcher cannot follow them.
-  void prefetch_block(size_t start) const {
+  void prefetch_previous_block(uint32_t& end) const {
+    if (end != 0) end = previous_block_ends_[(end - 1) / kBlockSize];
+    if (end == 0) return;
+    const size_t start = end - kBlockSize;
     for (size_t offset = 0; offset < kBlockSize;
          offset += PartitionAppender::kRemaindersPerCacheLine) {
       __builtin_prefetch(get_remainders() + start + offset);
