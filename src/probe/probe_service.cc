@@ -84,7 +84,8 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
   }
   restore_own_prefixes();
   recorders_.set_surge_handler([this] {
-    surge_end_ = loop_.now() + kTickInterval;
+    // A flood just above its threshold takes this long to fill the second that is compared.
+    surge_end_ = loop_.now() + kMinSecondDuration;
     check_new_traffic();
   });
   transport.add_connection_handler([this](const NodeId& peer, bool is_connected) {
@@ -344,7 +345,7 @@ void ProbeService::run_detectors() {
     if (!detectors_[direction] || own_prefixes_.empty()) continue;
     // Twice what the link carries in a tick, so that a quiet probe need not wake more often.
     const double packet_count =
-        detectors_[direction]->get_min_threshold().pps / 2 +
+        detectors_[direction]->get_min_threshold().pps * to_seconds(kTickInterval / 2) +
         2 * monitor_.get_link_rate(direction).pps * to_seconds(get_tick_interval());
     recorders_.visit_recordings(direction, [&](Recording& recording) {
       recording.surge_packet_count = is_urgent ? UINT64_MAX : uint64_t(packet_count) + 1;

@@ -117,6 +117,18 @@ TEST_F(FloodDetectorTest, AlertsWithin300MsIfHandshakesAreIncomplete) {
   }
 }
 
+TEST_F(FloodDetectorTest, AlertsWithin700MsAtTwiceTheThresholdInEveryTickPhase) {
+  add_flow(make_clients(20));
+  for (Duration phase = 0ms; phase < 250ms; phase += 30ms) {
+    restart_and_learn();
+    loop_.run_for(phase);
+    Flow& flood = add_flow({.spec = make_spec(kVictim), .pps = 2000, .answered_share = 1});
+    EXPECT_LE(wait_for_alert(), 700ms);
+    flood.pps = 0;
+    collect_alerts(1s);
+  }
+}
+
 TEST_F(FloodDetectorTest, AlertsWithin200MsForASignature) {
   add_flow(
       {.spec = make_spec(kVictim), .pps = 200, .has_random_ports = true, .source_count = 1 << 20});
