@@ -233,7 +233,7 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   // A peak that the victim never received is a paused probe's backlog.
   LinkTraffic received = traffic;
   if (traffic.delivered_pps > 0 && figures.victim_pps > 0 &&
-      traffic.peak_pps > kMaxPeakRatio * figures.flood_pps)
+      traffic.peak_pps > kMaxPeakRatio * figures.victim_pps)
     received.peak_pps = 0;
   std::tie(decision.verdict, decision.reason) = judge_traffic(received, group);
   if (decision.is_flood() && traffic.get_rate_pps() < figures.get_negligible_pps()) {
