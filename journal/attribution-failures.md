@@ -35,6 +35,15 @@ The next campaign, with a stricter checker, failed 52 of about 98,000 schedules.
 | Retransmitted SYNs made a link's packets "repeated", so a first entry and its reentry divided each sample | Copies that fit one path are ordered like one packet |
 | Clients that reenter on a limited link stood for its dropped flood, which then left the total | At most the upstream entries' counts reenter |
 
+The campaign after that failed 35 of 139,420, mostly with SYN floods in their first seconds.
+
+| Cause | Correction |
+|---|---|
+| Three quarters of a round's SYNs are answered ones, which are a second older. Behind a new limit they had the earlier mix | Shares count only the uniformly drawn samples |
+| A new driver took every entry that its predecessor had not named for idle during 10 s | Inherited time counts only for the inherited entries |
+
+Giving little weight to a first round that lacks one of the victim's probes fixed no schedule, and was removed.
+
 ## A member that is crossed twice
 
 All but one of the P2 failures had a member with two departures, one arrival and an unprobed edge link. Either the packet
@@ -75,7 +84,7 @@ I rejected weights from the sampled member's counts: that member could then have
 ## What remains
 
 - A first round that lacks one of the victim's links shows shares of the rest only.
-- A filter with a port has no count for about a second, so early shares can be 1.6 times too high.
+- In a flood's first two seconds, limited links have lagging counts, so a small entry's share can be 1.7 times too high.
 - Copies of a few packets that enter unprobed and also elsewhere cannot be attributed.
 - Link samples prove at most about 500 pps. An outbound entry with a higher ceiling, behind a limited reentry and without
   a rate balance, stays unnamed. Its flood is limited at the reentry.

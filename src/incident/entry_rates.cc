@@ -62,8 +62,7 @@ void EntryRates::Tally::scale_weight(double factor) {
   duration_s *= factor;
   packet_count *= factor;
   for (LinkTally& tally : links | std::views::values) {
-    tally = {factor * tally.packet_count, factor * tally.first_entry_count,
-             factor * tally.unobserved_s};
+    tally = {factor * tally.packet_count, factor * tally.first_entry_count, factor * tally.extra_s};
   }
   for (double& seconds : silent_s | std::views::values) seconds *= factor;
 }
@@ -77,7 +76,7 @@ void EntryRates::Tally::add_later_tally(const Tally& later) {
     LinkTally& sum = links[link];
     sum.packet_count += tally.packet_count;
     sum.first_entry_count += tally.first_entry_count;
-    sum.unobserved_s += tally.unobserved_s;
+    sum.extra_s += tally.extra_s;
   }
   for (const auto& [asn, seconds] : later.silent_s) silent_s[asn] += seconds;
 }
@@ -126,7 +125,7 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
     if (!member.is_partial()) tally.silent_s[member.asn] = tally.duration_s;
     for (const LinkGap& gap : member.gaps) {
       LinkTally& counts = tally.links[{member.asn, gap.link, gap.direction}];
-      if (counts.packet_count == 0) counts.unobserved_s = tally.duration_s;
+      if (counts.packet_count == 0) counts.extra_s = -tally.duration_s;
     }
   }
   std::erase_if(rounds_, [&](const auto& element) {
@@ -174,6 +173,12 @@ void EntryRates::add_rates(const std::map<DirectedLink, EntryRate>& rates, Durat
   past_.add_later_tally(tally);
 }
 
+void EntryRates::inherit_rates(const std::map<DirectedLink, EntryRate>& rates) {
+  const double duration_s = to_seconds(kEvidenceWindow);
+  for (const auto& [link, rate] : rates)
+    past_.links[link] = {rate.pps * duration_s, rate.first_entry_pps * duration_s, duration_s};
+}
+
 void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rate) {
   const double duration_s = sum_tallies().duration_s;
   if (duration_s == 0) return add_rates({{link, rate}}, {});
@@ -198,7 +203,7 @@ EntryRate EntryRates::get_rate(const DirectedLink& link) const {
     if (counts == tally.links.end()) return;
     sum.packet_count += counts->second.packet_count;
     sum.first_entry_count += counts->second.first_entry_count;
-    observed_s -= counts->second.unobserved_s;
+    observed_s += counts->second.extra_s;
   };
   add_tally(past_);
   std::ranges::for_each(rounds_ | std::views::values, add_tally);

@@ -23,7 +23,8 @@ class EntryRates {
   // Adds the entries of a stream that is not the victim's own. `flood_pps` is the scale of relative
   // weights if no entry has a count.
   void add_stream(const SampleStream& stream, const CountFinder& find_count, double flood_pps);
-  void add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration);
+  // Continues from another driver's `rates`, which say nothing about further links.
+  void inherit_rates(const std::map<DirectedLink, EntryRate>& rates);
   // Adds an entry that a limit has hidden from all rounds so far.
   void add_hidden_entry(const DirectedLink& link, const EntryRate& rate);
   // Keeps the rates, but lets the next round outweigh them.
@@ -36,7 +37,7 @@ class EntryRates {
   struct LinkTally {
     double packet_count = 0;
     double first_entry_count = 0;
-    double unobserved_s = 0;
+    double extra_s = 0;  // The time for which the link was observed, less the tally's duration.
   };
 
   struct Tally {
@@ -49,6 +50,7 @@ class EntryRates {
     void add_later_tally(const Tally& later);
   };
 
+  void add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration);
   Tally sum_tallies() const;  // Without the links and members.
 
   Tally past_;

@@ -111,10 +111,8 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
     entries_[get_directed_link(message)] = decode_named_entry(message, EntryKind::kReentry);
     rates[get_directed_link(message)] = {get_pps(message), 0};
   }
-  if (!rates.empty()) {
-    first_name_time_ = TimePoint::min();
-    rates_.add_rates(rates, kEvidenceWindow);
-  }
+  if (!rates.empty()) first_name_time_ = TimePoint::min();
+  rates_.inherit_rates(rates);
   for (const auto& link : findings.path()) path_[get_directed_link(link)] = link;
   for (const int vector : findings.vectors()) vectors_.insert(static_cast<Vector>(vector));
   sample_inputs_.assign(findings.sample_inputs().begin(), findings.sample_inputs().end());

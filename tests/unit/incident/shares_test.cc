@@ -1,8 +1,22 @@
 // L1: each entry's share of the traffic before the limits.
+#include "incident/entry_rates.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
 namespace {
+
+TEST(EntryRatesTest, InheritedRatesDoNotDiluteFurtherEntry) {
+  const DirectedLink inherited{Asn{1}, LinkId{"inherited"}};
+  const DirectedLink further{Asn{2}, LinkId{"further"}};
+  EntryRates rates;
+  rates.inherit_rates({{inherited, {200, 200}}});
+  SampleStream stream{SampleSource::kHistory};
+  stream.found.entries = {{.key = {inherited}, .delivered_pps = 200},
+                          {.key = {further}, .delivered_pps = 800}};
+  rates.add_stream(stream, [](const DirectedLink&) { return std::nullopt; }, 0);
+  EXPECT_NEAR(rates.get_rate(inherited).pps, 200, 1e-6);
+  EXPECT_NEAR(rates.get_rate(further).pps, 800, 1e-6);
+}
 
 class ShareTest : public IncidentTest {
  protected:
