@@ -173,7 +173,8 @@ void EntryRates::add_rates(const std::map<DirectedLink, EntryRate>& rates, Durat
   past_.add_later_tally(tally);
 }
 
-void EntryRates::inherit_rates(const std::map<DirectedLink, EntryRate>& rates) {
+void EntryRates::inherit_rates(const std::map<DirectedLink, EntryRate>& rates, double total_pps) {
+  inherited_total_pps_ = total_pps;
   const double duration_s = to_seconds(kEvidenceWindow);
   for (const auto& [link, rate] : rates)
     past_.links[link] = {rate.pps * duration_s, rate.first_entry_pps * duration_s, duration_s};
@@ -222,7 +223,7 @@ EntryRates::Tally EntryRates::sum_tallies() const {
 
 double EntryRates::get_total_pps() const {
   const Tally sum = sum_tallies();
-  return sum.duration_s > 0 ? sum.packet_count / sum.duration_s : 0;
+  return sum.duration_s > 0 ? sum.packet_count / sum.duration_s : inherited_total_pps_;
 }
 
 }  // namespace bifrost

@@ -24,7 +24,7 @@ class EntryRates {
   // weights if no entry has a count.
   void add_stream(const SampleStream& stream, const CountFinder& find_count, double flood_pps);
   // Continues from another driver's `rates`, which say nothing about further links.
-  void inherit_rates(const std::map<DirectedLink, EntryRate>& rates);
+  void inherit_rates(const std::map<DirectedLink, EntryRate>& rates, double total_pps);
   // Adds an entry that a limit has hidden from all rounds so far.
   void add_hidden_entry(const DirectedLink& link, const EntryRate& rate);
   // Keeps the rates, but lets the next round outweigh them.
@@ -53,6 +53,7 @@ class EntryRates {
   void add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration);
   Tally sum_tallies() const;  // Without the links and members.
 
+  double inherited_total_pps_ = 0;  // Applies until the first round.
   Tally past_;
   std::deque<std::pair<std::weak_ptr<const RoundResult>, Tally>> rounds_;  // Oldest first.
 };

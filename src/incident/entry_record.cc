@@ -112,7 +112,9 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
     rates[get_directed_link(message)] = {get_pps(message), 0};
   }
   if (!rates.empty()) first_name_time_ = TimePoint::min();
-  rates_.inherit_rates(rates);
+  const bool has_share = !findings.ingress().empty() && findings.ingress(0).share() > 0;
+  rates_.inherit_rates(rates,
+                       has_share ? get_pps(findings.ingress(0)) / findings.ingress(0).share() : 0);
   for (const auto& link : findings.path()) path_[get_directed_link(link)] = link;
   for (const int vector : findings.vectors()) vectors_.insert(static_cast<Vector>(vector));
   sample_inputs_.assign(findings.sample_inputs().begin(), findings.sample_inputs().end());

@@ -9,7 +9,8 @@ TEST(EntryRatesTest, InheritedRatesDoNotDiluteFurtherEntry) {
   const DirectedLink inherited{Asn{1}, LinkId{"inherited"}};
   const DirectedLink further{Asn{2}, LinkId{"further"}};
   EntryRates rates;
-  rates.inherit_rates({{inherited, {200, 200}}});
+  rates.inherit_rates({{inherited, {200, 200}}}, 1000);
+  EXPECT_EQ(rates.get_total_pps(), 1000);
   SampleStream stream{SampleSource::kHistory};
   stream.found.entries = {{.key = {inherited}, .delivered_pps = 200},
                           {.key = {further}, .delivered_pps = 800}};
