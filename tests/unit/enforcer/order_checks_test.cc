@@ -115,13 +115,11 @@ TEST_F(OrderChecksTest, UnprobedMemberLinkDoesNotExcuseTransitFromProbedOne) {
   probes_.links.push_back({{"unprobed-peer"}, wire::LINK_KIND_MEMBER, kOtherVictim});
   start_member();
   const auto order_exit_limit = [&](const std::string& inbound_link,
-                                    const std::vector<std::string>& outbound_links,
-                                    double inbound_ttl = 51) {
+                                    const std::vector<std::string>& outbound_links) {
     probes_.lookup_responses.clear();
     const auto add_matches = [&](const std::string& link, Direction direction) {
       wire::DirectionResult& result = *probes_.lookup_responses[link].add_results();
       result.set_direction(direction);
-      result.mutable_rates()->set_mean_ttl(direction == wire::DIRECTION_IN ? inbound_ttl : 50);
       result.add_matches()->mutable_samples()->set_bitmap(std::string(12, '\xff'));
     };
     add_matches(inbound_link, wire::DIRECTION_IN);
@@ -132,10 +130,8 @@ TEST_F(OrderChecksTest, UnprobedMemberLinkDoesNotExcuseTransitFromProbedOne) {
     return place_order(order).refusal();
   };
   EXPECT_EQ(order_exit_limit("transit", {"customer"}), wire::REFUSAL_INSUFFICIENT_EVIDENCE);
-  EXPECT_EQ(order_exit_limit("transit", {"customer", "edge"}), wire::REFUSAL_NONE);
-  EXPECT_EQ(order_exit_limit("transit", {"customer"}, 0), wire::REFUSAL_INSUFFICIENT_EVIDENCE);
-  EXPECT_EQ(order_exit_limit("transit", {"customer"}, 47), wire::REFUSAL_NONE);
-  EXPECT_EQ(order_exit_limit("edge", {"customer"}), wire::REFUSAL_NONE);
+  EXPECT_EQ(order_exit_limit("transit", {"customer", "edge"}), wire::REFUSAL_INSUFFICIENT_EVIDENCE);
+  EXPECT_EQ(order_exit_limit("edge", {"customer"}), wire::REFUSAL_INSUFFICIENT_EVIDENCE);
 }
 
 TEST_F(OrderChecksTest, RequiredMatchCountFollowsTheProbesTrialCount) {
