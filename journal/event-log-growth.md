@@ -68,3 +68,29 @@ runs for one year and one for ten, on a loaded machine with the database in the 
 | Heap after the start | 24 MB | 25 MB |
 | Catch-up of a replica with an empty disk | 8 to 9 s | 108 s |
 | Audit search for the oldest incident | 0.6 to 0.8 s | 8.5 s |
+
+## An archive
+
+| Option | Verdict |
+|---|---|
+| Compressed blocks in the same database | Atomic, but the one file still grows, and each backup copies all of it |
+| Files that an operator may remove, and a checkpoint for empty replicas | The only true bound, but a new replica would lack audit records. Not built |
+| Immutable compressed files that every scan merges with the database | Chosen. Replication and the API do not change |
+
+A file holds 1 MiB of one writer's consecutive events, so its name determines its content. It is synced before the
+transaction that lists it and deletes its rows. The first version archived two files per write. A writer with a slow
+logical clock then always had the oldest event and small files, and the database never shrank. The limit is now in bytes.
+
+The benchmark's findings and rates are now random, because identical ones would compress to nothing. Three alternating
+runs for one year and one for ten, on a loaded machine; the ten-year figures in parentheses are from a later, quieter run.
+
+| | One year, before | After | Ten years, before | After |
+|---|---|---|---|---|
+| Database | 161 MB | 12 MB | 1,615 MB | 12 MB |
+| Archive | | 50 MB | | 528 MB |
+| Start | 0.15 to 0.20 s | 0.20 to 0.25 s | 0.18 s | 0.28 s (0.16) |
+| Heap | 24 MB | 28 MB | 25 MB | 28 MB |
+| Search for the oldest incident | 0.82 to 0.90 s | 0.51 to 0.71 s | 8.6 s | 7.4 s (4.3) |
+| Catch-up of an empty replica | 9.7 to 11.6 s | 11.1 to 13.2 s | 107 s | 144 s (103) |
+
+The archive, a search of all of it and a catch-up remain linear in the number of audit records.

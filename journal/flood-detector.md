@@ -50,3 +50,30 @@ packets/s against a threshold of 1,000, beside 200 packets/s of clients:
 | DNS reflection | 2.2 s. Its 1,500 packets have 20 sources, and one sends two thirds |
 
 A flood of 45 Mpps on one capture thread takes 0.55 s, because 32 outcomes take that long to sample.
+
+## Replies without requests
+
+Reflection from a few large resolvers has too few sources for a signature, and waited 2 s.
+
+| Option | Outcome |
+|---|---|
+| Require fewer sources | Rejected: a host's own burst of queries to one resolver would alert |
+| Compare DNS responses and SYN-ACKs with the requests in the other direction | Chosen |
+
+A second's replies must exceed three times an upper bound of the whole link's requests in 3 s. The destination's own
+SYN-ACKs must cross this link, and the other direction must have no gap. One new false alert is possible: a burst of under
+2 s, above the threshold and five times the peak, at a host whose SYN-ACKs use this link while its requests use another.
+
+## From the first packet to the rule
+
+`bifrost-bench clients --detector-threshold-pps N` polls the ingress for its first active lease. Floods of 20,000 packets/s,
+synthetic SYNs and the five captures, on a loaded machine. The members share a host, so add a real path's one-way delay.
+
+| Wake-up rule | 10 times the threshold | 4 times | 2 times |
+|---|---|---|---|
+| Half a second's threshold in one tick; frequent checks for 0.25 s | 0.24 to 0.47 s (52 runs) | | 0.55 to 0.99 s, median 0.80 |
+| Frequent checks for 0.9 s | 0.22 to 0.39 s | 0.35 to 0.71 s | 0.68 to 0.88 s, median 0.81 |
+| Also an eighth of a second's threshold | 0.24 to 0.41 s | 0.34 to 0.56 s | 0.58 to 0.88 s, median 0.65 |
+
+The other cells have 9 runs. The DNS capture takes 0.24 to 0.27 s. The threshold applies to a whole second, which a flood at
+twice the threshold needs 0.5 s to fill. A shorter window would meet 0.5 s there, but would alert on shorter bursts.
