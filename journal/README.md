@@ -60,6 +60,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [ingest-simd](ingest-simd.md): Part 2: vector parsing, sealing and counting.
 - [ingest-columns](ingest-columns.md): Part 3: transposed parsing, and the roofline.
 - [ingest-batches](ingest-batches.md): Part 4: batches for every input.
+- [ingest-selection](ingest-selection.md): Part 5: samples and handshakes by columns.
 - [probe-throughput](probe-throughput.md): 45 Mpps through a real probe.
 - [rate-table](rate-table.md): Rates for a filter that nobody has asked about. *Partly superseded.*
 - [sample-ring](sample-ring.md): Sampling before the alert. *Partly superseded.*
