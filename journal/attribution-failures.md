@@ -85,6 +85,7 @@ I rejected weights from the sampled member's counts: that member could then have
 
 - A first round that lacks one of the victim's links shows shares of the rest only.
 - In a flood's first two seconds, limited links have lagging counts, so a small entry's share can be 1.7 times too high.
-- Copies of a few packets that enter unprobed and also elsewhere cannot be attributed.
+- A packet that leaves the victim's member and returns is sampled twice, which doubles its weight.
+- Copies of a few packets that enter unprobed and also elsewhere cannot be attributed, and can get a transit link limited.
 - Link samples prove at most about 500 pps. An outbound entry with a higher ceiling, behind a limited reentry and without
   a rate balance, stays unnamed. Its flood is limited at the reentry.
