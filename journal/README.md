@@ -44,7 +44,8 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [overload](overload.md): Hedging when CPU time is short.
 - [admission](admission.md): Fair admission and goodput under overload.
 - [pruning](pruning.md): Skipping probes by their summaries.
-- [survey](survey.md): Asking before sending samples.
+- [survey](survey.md): Asking before sending samples. *Partly superseded.*
+- [match-forwarding](match-forwarding.md): Limits before the survey, at 1,000 networks.
 - [probe-bandwidth](probe-bandwidth.md): Bounding a probe's control traffic.
 - [trace-throughput](trace-throughput.md): 500,000 traced packets a second.
 - [trace-coalescing](trace-coalescing.md): Joining small uploads.
@@ -110,7 +111,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 
 - [clients-benchmark](clients-benchmark.md): Real TCP clients under a flood.
 - [scale](scale.md): 1,000 networks in three sites.
-- [density](density.md): 1,000 networks on one machine.
+- [density](density.md): 1,000 networks on one machine. *Partly superseded.*
 - [baseline](baseline.md): The first working commit.
 - [earlier-figures](earlier-figures.md): The full tables of releases 0.1.0 to 0.3.0.
 - [first-figures-040](first-figures-040.md): The full tables of the first release check of 0.4.0.

@@ -1,5 +1,7 @@
 # 1,000 networks on one machine
 
+**Partly superseded** by [match-forwarding.md](match-forwarding.md): small networks are no longer pinned to one CPU.
+
 The [last section](#removing-the-work-that-overload-creates) meets the target.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Surveying before sending samples
 
+**Partly superseded** by [match-forwarding.md](match-forwarding.md): a round that places limits now follows its matches first.
+
 ## Problem
 
 A first round carried 4,096 samples, 147 KB for IPv4, to every member. The first run at 200 networks,
