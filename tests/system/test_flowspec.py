@@ -29,6 +29,18 @@ VECTOR_COMPONENTS = {
     "fragment": (None, "fragment !0x0/0x6"),
     "icmp": ((1, 58),),
 }
+# The lab's floods have these upper-layer lengths. A rule for SYNs also matches clients, so it
+# assumes 40 bytes instead.
+UPPER_LAYER_LENGTHS = {
+    "tcp_syn": 40,
+    "tcp_syn_ack": 24,
+    "tcp_ack": 20,
+    "tcp_rst": 20,
+    "udp": 64,
+    "dns_response": 512,
+    "fragment": 512,
+    "icmp": 64,
+}
 
 
 def get_expected_flow(lease, rate_unit):
@@ -41,7 +53,7 @@ def get_expected_flow(lease, rate_unit):
         if field in lease:
             components.append(f"{name} {lease[field]}")
     header_size = (48 if lease["vector"] == "fragment" else 40) if is_ipv6 else 20
-    size = header_size + 40 if lease["vector"] in ("tcp_syn", "tcp_syn_ack", "tcp_rst") else 1500
+    size = header_size + UPPER_LAYER_LENGTHS[lease["vector"]]
     if "upper_layer_length" in lease:
         size = header_size + lease["upper_layer_length"]
         components.append(f"length {size}")
