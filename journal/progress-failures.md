@@ -33,3 +33,5 @@ and other changes to labels and paths were made at the same time, so the counts 
   beside a labelled flood, and floods of 10 to 20 pps, which are under the ceiling's margin.
 - A probe that loses its disk while its managers are down keeps no samples.
 - Names are not stored. If all replicas restart after a limited flood has ended, too few samples remain to name it again.
+
+With all changes to release 0.4.0, the 276 schedules have 43 missed deadlines, 3 gaps and 1 late release.
