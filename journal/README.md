@@ -46,6 +46,7 @@ at its time; [docs/](../docs/architecture.md) describes the present. A supersede
 - [pruning](pruning.md): Skipping probes by their summaries.
 - [survey](survey.md): Asking before sending samples. *Partly superseded.*
 - [match-forwarding](match-forwarding.md): Limits before the survey, at 1,000 networks.
+- [burst-diagnosis](burst-diagnosis.md): Late ACKs caused the burst's innocent limits; P1 held.
 - [probe-bandwidth](probe-bandwidth.md): Bounding a probe's control traffic.
 - [trace-throughput](trace-throughput.md): 500,000 traced packets a second.
 - [trace-coalescing](trace-coalescing.md): Joining small uploads.

@@ -96,9 +96,9 @@ allowance stretched its ping timeout. A forwarded query could be hedged sooner, 
 | 1,500 pps, second and sixth rows | Most incidents were never fully limited, and 2 and 12 links without a flood were limited |
 | 600 pps, final | p50 0.56 s, 963 within 3 s, 8 never fully limited, no innocent limit. Another run, with one host's history missing, had about 920 within 3 s |
 
-At 1,500 pps nearly all missed entries lie behind the largest hub. Its lab router is one thread and fell behind by over half a
-second, and traces missed packets on healthy links. So I suspect that packets took longer than the 500 ms that the protocol
-assumes. I did not prove it, nor diagnose the innocent limits. At 600 pps, the delay grows once the first surveys overlap the later
+At 1,500 pps nearly all missed entries lie behind the largest hub. Its lab router is one thread and delayed packets by seconds,
+which also caused the innocent limits: see [burst-diagnosis.md](burst-diagnosis.md).
+At 600 pps, the delay grows once the first surveys overlap the later
 alerts, and the checker reports 3,582 missed deadlines and 71 violations of L1. It also reports one rule 7 ms before its alert,
 which another host's clock dated.
 
