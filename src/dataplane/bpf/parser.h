@@ -58,6 +58,7 @@ static __always_inline const __u8* get_bytes(const struct Frame* frame, __u64 of
     const __u8* start = frame->data + offset;
     if (start + size <= frame->data_end) return start;
   }
+  // NOLINTNEXTLINE(modernize-use-nullptr): this file is C.
   return load_bytes(frame, offset, buffer, size) ? (const __u8*)buffer : NULL;
 }
 

@@ -13,10 +13,10 @@ static int load_frame_bytes(const void* context, size_t offset, void* buffer, si
   return 0;
 }
 
-#define bpf_skb_load_bytes load_frame_bytes
+#define bpf_skb_load_bytes(...) (-1)
 #define bpf_xdp_load_bytes load_frame_bytes
 #define barrier_var(variable)
-#define __noinline
+#define __noinline inline
 #include "dataplane/bpf/parser.h"
 
 // The input is an Ethernet frame.

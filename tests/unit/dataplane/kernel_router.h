@@ -41,7 +41,7 @@ class KernelRouter {
   }
 
   bool recreate_core_interface() {
-    output_ = {};
+    output_ = FileDescriptor();
     output_ = create_device("core");
     return output_ && run_command(
                           "ip link set core up && ip route add 198.18.0.0/15 dev core"
