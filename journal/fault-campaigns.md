@@ -664,3 +664,35 @@ One sentence was ambiguous: approving a revoked lease lifts the revocation only 
 
 This check did not cover the kernel and BGP back ends, capture inputs other than PCAP-over-IP, the detector, webhooks,
 the console, roster and key changes, lying members, or the upgrade from 0.3.0.
+
+### Campaigns
+
+The three campaigns took about 220 core-hours on 8-core virtual machines. Each played blocks of new seeds until a time limit,
+with the families in the earlier order. The goal of no simulated violation was missed.
+
+| Main at | First seed | Simulated | Failed | Kinds | Running daemons |
+|---|---|---|---|---|---|
+| Just before `c01e38a`, with its checker | 220,000,001 | 99,130 | 232 | deadline 112, L1 51, release 33, L2 12, rate 10, gap 6, clients 5, L3 3, scope 2, P2 1 | Small 51064 of 192 failed |
+| `077d304` | 230,000,001 | 139,420 | 150 | deadline 74, L1 35, L2 20, rate 12, release 7, L3 4, gap 2, clients 1 | None of 80 |
+| `6e2351b` | 240,000,001 | 134,620 | 130 | deadline 59, L1 28, rate 15, L2 7, P2 6, clients 6, release 5, L3 3, gap 1, unreached 1 | None of 180 small and 20 large, from seed 53001 |
+
+At `6e2351b` each family ran about 11,000 schedules. The failures were `varied` 37, `irregular` 18, `floods` 17, `restart` 12,
+`visibility` 11, `clients` 7, `focused` 7, `backlog` 5, `operator` 5, `default` 4, `degraded` 4, `early` 3, and none of 320 `long`.
+They are not diagnosed. `P2` rose from 0 to 6, so the last fixes may have caused those: four limit an outbound link with only
+transit (`varied` 241103298), and two a link that the traffic had not crossed for a minute (`focused` 241003852).
+
+L4 decided 237,361 entries and L2 protected 265,195. The band held 54,977 entries with a flood, of which 49,077 were
+limited, and 20,122 without one, of which 4,382 were limited. Averaged over blocks of seeds, the former lost 82% of their
+flood and the latter 7.7% of their packets. Seven deadlines were unchecked.
+
+| Further check at `6e2351b` | Result |
+|---|---|
+| Large 43001 and 41005, small 41005 and 41080, `floods` 41001230 and `visibility` 41001260, on running daemons | Passed. The two large ones still failed in the first campaign. Small 51064 was not played again |
+| The 17 written scenarios | Each gave its expected result. The 450 pps flood beside 430 pps of clients lost 98.9%, and the clients nothing |
+| Real partitions, seeds 9001, 12101, 52001, 53001 and 53002 | Passed |
+| The separate script, three runs | Passed, with 111,380 traced packets. 99.5% of the flood was removed, and all clients connected |
+| Mutants, 600 schedules each | `installs-nothing` failed 429, `limits-every-link` 596, `limits-every-entry` 566 and `never-withdraws` 189. These include schedules in which the fault does not matter; the test that selects the others passed |
+
+Seed 52001 failed at `077d304`, and its later pass is weak evidence. In the failed run the partition began just after the
+floods, so an entry delivered 177 packets at 5 s and no more until 33 s, and was named only then. In the later run the
+partition began at 3.8 s, before the floods.
