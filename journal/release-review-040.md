@@ -26,12 +26,13 @@ its factor of 2.
 
 ## Fuzz targets
 
-Two parsers had none. Neither new target failed in 300 s.
+Three parsers had none. No new target failed, in 3 to 5 minutes each.
 
 | Target | Check | Inputs |
 |---|---|---|
 | `xdp_parser_fuzz` | The BPF parser, compiled for the host, gives the same fields as the probes' parser. The BPF instructions did not change | 29 million |
 | `pinned_rule_fuzz` | A valid pinned rule survives encoding and fits the kernel's arrays | 9.9 million |
+| `event_archive_fuzz` | An archive file is refused or gives its listed number of events | 0.55 million |
 
 The lab's readers of its own output (histories, metrics and `/proc`) have no target.
 
@@ -53,3 +54,56 @@ only for acceptance. Rejected forms are invalid TOML or JSON, bare CR line endin
 | Forged partial checksums cause a gap | Unchanged. The answer is then "unknown", where the alternative is a wrong "not seen" |
 | An ingress learns the /24s of the victim's clients | Unchanged. The verified class needs them, and every member already reads sampled clients' addresses |
 | A webhook's token is sent unencrypted to an `http://` URL | Unchanged. There is no default URL |
+
+## Upgrade from 0.3.0
+
+### With nftables rules in the kernel
+
+The three routers of [deployment.md](../docs/deployment.md) ran the 0.3.0 package under a flood of about 4,300 pps, limited to 100.
+Each then installed the new package and restarted its daemons. Twelve runs on three commits covered both
+directions of a rule, with the victim or the ingress first.
+
+| Rule | Result |
+|---|---|
+| Inbound | No second delivered over 3% of the flood. With the victim first, a second rule stayed beside the inherited one |
+| Outbound | About one second of the flood passed, because the rule moves to another table |
+
+A close left both tables without rules in the four runs where they were inspected.
+
+### In the lab
+
+The [scenario of 48 floods](fault-campaigns.md#upgrade-from-030) ran on the same three commits. No flood delivered over a tenth of
+its rate from 4 s after its alert, and no incident or audit record was lost. Every trace matched all of its packets. Those that were
+incomplete and were examined named a probe that was restarting.
+
+| Order within a member | Runs | Destinations whose clients' link was limited |
+|---|---|---|
+| Probes, enforcer, managers | 3 | 0 |
+| All at once | 3 | 0 |
+| Managers, enforcer, probes | 3 | 2, at `6e2351b` |
+| The same with the lab of 0.3.0 | 3 | 0 |
+
+Those two limits are not diagnosed. They began when a new manager took over a DNS incident with probes of 0.3.0, passed the
+link's ceiling, dropped nothing and lasted about 65 s. The documented order upgrades the probes first.
+
+The earlier rise of a limit from 8 to 1,506 pps was blamed on the order of the upgrade, but no daemon restarted within 9 s of it.
+That rate is the victim's answer rate, which a rule without classes passes if its link may have clients. One falsely matched client
+sample is enough for that at a member that reports no ceiling, and is the probable cause. One such sample is now ignored. The
+original event was not reproduced.
+
+A closed incident of 0.3.0 now reports the sum of its siblings' peaks, as that release did.
+
+## A new system with two cores
+
+In a `debootstrap --variant=minbase` root, clean clones of `f172565` ran with an empty compiler cache, each pinned to two cores of
+a loaded machine. The stages of `scripts/test` were divided among three such pairs. Everything passed, with one system test skipped.
+
+| Command | Minutes |
+|---|---|
+| `scripts/demo`, with packages and build | 7 |
+| `scripts/test unit simulation system lint` | 67, of which system tests 23, linters 17 and listed schedules 16 |
+| `scripts/test asan-unit asan-system` | 39 |
+| `scripts/test tsan-unit tsan-system fuzz` | 36 |
+
+At `8ac7087`, two unit tests and one system test failed on two cores. All three also failed without the pinning, and were fixed.
+The demo and the unit tests passed again at `b2d3076`.
