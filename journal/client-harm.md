@@ -33,6 +33,10 @@ This also settles native XDP, where the probe counts only what passes and the cl
 at a constant rate and harmful under growth. After 150 s the class is now 84,000 pps with cookies and 5,076 pps for the
 finite victim, and 100% and 73% of the clients connect.
 
+The first estimate after saturation can be a quarter too low, because no whole second has been saturated yet. A rate used to
+be sent early only if it changed by 30%, which left FlowSpec's clients at 49% against 54%. A high rate is now raised for 2%.
+The shortfall still lasts until the next round, up to 5 s with two members.
+
 ## Public captures
 
 | Finding | Change | Flood removed |
@@ -44,7 +48,12 @@ A lower default rate would have helped as much, but the passed rate would still 
 rule keeps the largest size: with the flood's, it would pass less than the link's earlier peak.
 
 A socket router without `length_range` cannot match the DNS flood's signature. Its plain rule dropped 52% of the ordinary
-DNS packets. That is left as a miss.
+DNS packets. That is left as a miss. So is a late alert: after 14 s without one, the capture's large responses get no
+signature, and 96.8% is removed. The likely cause is that the unalerted flood has raised the ceiling by then.
+
+A run of all 185 cells at a load average over 100 could not hold the flood's rate, which fell as low as 6,700 pps. Its
+comparisons for finite victims were useless (57 to 97% without limits, and two cells worse with them, as were four of six
+long ones beside it). The cells with copied SYNs and a finite victim were repeated with fewer jobs.
 
 ## The simulation's violations
 
