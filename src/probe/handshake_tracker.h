@@ -119,8 +119,8 @@ class HandshakeTracker {
   std::vector<JoinedSyn> recent_;  // An ACK may still complete these.
   SampleHistory history_;
   std::vector<VerifiedClient> clients_;
-  // Recent completions by their delay. A delay beyond the last bin is that of a retransmission.
-  std::array<uint32_t, 18> delay_counts_{};
+  // Recent completions by their delay.
+  std::array<uint32_t, kLifetime / kDelayBinWidth> delay_counts_{};
 };
 
 }  // namespace bifrost

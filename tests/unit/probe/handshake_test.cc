@@ -173,6 +173,13 @@ TEST_F(HandshakeTest, WaitsLongerWhileClientsAreSlow) {
   }
 }
 
+TEST_F(HandshakeTest, AckTimeoutCoversDelaysOfSeveralSeconds) {
+  add_flow({.spec = syn_, .pps = 1000, .answered_share = 1, .completed_share = 1, .ack_delay = 3s});
+  const Outcomes outcomes = request_outcomes(8s);
+  EXPECT_GT(outcomes.answered_count, 1000);
+  EXPECT_GE(outcomes.completed_count, outcomes.answered_count * 0.99);
+}
+
 TEST_F(HandshakeTest, ReportsRatesAndAnUnbiasedSampleInEitherDirection) {
   for (const Direction direction : kDirections) {
     Flow& flood =
