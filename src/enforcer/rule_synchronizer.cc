@@ -111,11 +111,11 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   }
   has_restored_leases_ = true;
   for (const RuleMatch& match : table_.list_rule_matches()) {
+    const bool is_missing = missing_rules.contains(match);
+    // The data plane's timer has ended the rule just before its lease.
+    if (is_missing && missing_rules.at(match).expiry <= loop_.now() + kMaxExpiryShortfall) continue;
     mark_dirty(match);
-    if (!missing_rules.contains(match) ||
-        missing_rules.at(match).expiry <= loop_.now() + kMaxExpiryShortfall) {
-      continue;
-    }
+    if (!is_missing) continue;
     spdlog::warn("the data plane lost the rule for {}", match.filter);
     count_failure("lost_rule");
   }
