@@ -45,13 +45,31 @@ forwarding. Seeds of 5 in which the slow link was limited, beside 200 pps of fas
 | 20 pps | 0 | 0 | 5 | 5 | 5 |
 | 50 pps | 0 | 5 | 5 | 5 | 5 |
 
-So the lab caused the delay, but **the product keeps L2 (a) only for ACKs within 1 s**. Later rounds use outcomes that are 1 s old,
-and the [ACK timeout](handshakes.md#the-wait) ignores delays over 900 ms. The generated schedules draw at most 150 ms.
+So the lab caused the delay, but **the product kept L2 (a) only for ACKs within 1 s**. Later rounds use outcomes that are 1 s old,
+and the [ACK timeout](handshakes.md#the-wait) ignored delays over 900 ms. The generated schedules draw at most 150 ms.
 
 | Option | Result |
 |---|---|
-| The ACK timeout adapts to delays of up to 4 s | The columns up to 3 s become 0, and 480 generated schedules show no new failure. But with 2.4% of the clients at 3 s, a new flood is limited 3.6 s after its alert, not 0.8 s. Anyone who completes 1% of a probe's handshakes late could cause that. Not adopted |
+| The ACK timeout adapts to delays of up to 4 s | **Chosen.** The columns up to 3 s become 0, and 480 generated schedules show no new failure. But with 2.4% of the clients at 3 s, a new flood is limited 3.6 s after its alert, not 0.8 s. Anyone who completes 1% of a probe's handshakes late could cause that |
 | A link within its ceiling is judged only by outcomes that are 4 s old | Would delay only small floods. Not built |
+
+ACKs later than 4 s still cause a limit. Neither the burst nor a sudden rise in delay was run with this change.
+
+## Why the hubs were late
+
+The burst at 1,500 pps ran once more, before that change, with `/proc/PID/schedstat` sampled and the daemons stopped 8 s after
+its end. It limited 16 innocent links, 3 of them after the end, all with delayed handshakes through AS64512. 443 incidents were never
+fully limited. The traces listed 25 and 357 members as `timeout`, so the earlier shutdowns only changed the reason. P1 held.
+
+| Main thread, from 24 to 34 s | Running | Waiting for a CPU |
+|---|---|---|
+| AS64512's router | 50% | 50% |
+| Each of AS64512's managers | 33% | 60% |
+| Each of AS64523's managers | 27% | 63% |
+
+The lab runs a hub's router, managers and all its probes on one host of 8 cores. These two hosts were 14 and 17% idle, and the median
+host 59%. Some others lost up to 47% to steal time. A manager's low CPU use in these runs therefore shows no spare capacity.
+"Hosts" was not repeated, so the same cause is only inferred there.
 
 ## The new code
 
@@ -62,7 +80,8 @@ A wrong pruning or forwarding decision would hide a link without listing its mem
 | "Hosts", seed 4 | 1,193 | 7 | 0 |
 | Burst, 600 pps | 11,907 | 93 | 0 |
 | Burst, 1,500 pps, second build | 10,005 | 1,628 | 367 |
+| Burst, 1,500 pps, rerun | 10,777 | 1,056 | 167 |
 
-All 367 have a path through AS64512, whose router broke P1's assumption, so the guess does fit those. In the two runs with 100
+All in the last column have a path through AS64512, whose router broke P1's assumption, so the guess does fit those. In the two runs with 100
 networks, all 80 traces were complete, and their 6,062 packets matched on every link of their paths. No run targeted saturated
 slots, which can only add lookups.

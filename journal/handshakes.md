@@ -24,7 +24,8 @@ SYN kept, at five times the cost of its digest. The budget is now 65,000 a secon
 
 A fixed 250 ms labels every client of a distant link as a forger until its ACK corrects that. The wait therefore
 covers 99% of the recent delays below 900 ms; longer ones are retransmissions. The delay is the age at which the ACK
-was last known to be missing, because read times are only as fine as the drains.
+was last known to be missing, because read times are only as fine as the drains. The bound of 900 ms
+[later became 4 s](burst-diagnosis.md).
 
 ## Cost
 
