@@ -54,6 +54,9 @@ A use after a move also duplicated leases. No unit test saw it; the history chec
 
 ## What remains
 
+This list dates from the first campaigns. [rule-estimates.md](rule-estimates.md), [attribution-failures.md](attribution-failures.md)
+and [progress-failures.md](progress-failures.md) supersede all of it but the first item.
+
 - Clients that lose half of their ACKs upstream look like a flood. The `visibility` family has more innocent limits than
   under the old rule for that reason, although they lose fewer packets.
 - A flood that is smaller than three times the link's clients, and copies them, keeps the allowance for first SYNs. Counts

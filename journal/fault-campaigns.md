@@ -696,3 +696,10 @@ flood and the latter 7.7% of their packets. Seven deadlines were unchecked.
 Seed 52001 failed at `077d304`, and its later pass is weak evidence. In the failed run the partition began just after the
 floods, so an entry delivered 177 packets at 5 s and no more until 33 s, and was named only then. In the later run the
 partition began at 3.8 s, before the floods.
+
+## After the last two fixes
+
+The longer wait for ACKs and the end of reinstalling an expiring rule followed that check. At `b8d4cc0`, 139 of 144,800
+new schedules failed: `deadline` 62, L1 24, `rate` 19, L2 15, L3 5, P2 5, `stored` 3, `release`, `unreached` and `clients` 2 each,
+`gap` and `scope` 1 each. Two of the `stored` schedules fail at `f172565` too. All 200 new schedules on running daemons passed.
+The partitions, the written scenarios and the separate script were not repeated.

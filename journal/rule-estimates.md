@@ -71,3 +71,12 @@ victim's rate is twice what the samples imply. The second cause was worse. Where
 a link with a rule reported no rate at all, so no further vector or changed signature on it could start a round. A poll of
 such a link now draws 256 samples, and scales the count by the part that no rule matches. Subtracting the rule's own count
 was rejected, because it is up to 2 s older.
+
+## Left as it is
+
+| Failure | Why no change was made |
+|---|---|
+| Clients rise in a probe's fifth second, after the ceiling is learned | Learning five whole seconds takes up to six, and would learn a flood that starts at 5 s |
+| A slow ramp enters a short profile, so that a small entry is under 8 times the signature's normal rate | Scaling that rate by the link's part of the ceiling would condemn a link whose clients all match |
+| A mirror is held before a count has any peak | Its backlog equals a short pulse. The rule is too loose for up to 60 s |
+| A flood falls under a fifth of its link's SYNs, and the class rule stays open | A lower threshold would never release a link with scanners |

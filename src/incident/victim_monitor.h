@@ -66,7 +66,7 @@ class VictimMonitor {
   TimePoint sampled_through_ = TimePoint::min();
   // Outcomes are known only after a delay, so handshakes lag behind the other samples.
   TimePoint handshakes_through_ = TimePoint::min();
-  bool is_complete_ = false;  // Of the latest measurement.
+  bool is_complete_ = false;                   // Of the latest measurement.
   TimePoint failure_time_ = TimePoint::min();  // An outbound probe may lack the earlier samples.
   bool has_measured_ = false;
   bool is_inbound_turn_ = true;
