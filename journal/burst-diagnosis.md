@@ -85,3 +85,7 @@ A wrong pruning or forwarding decision would hide a link without listing its mem
 All in the last column have a path through AS64512, whose router broke P1's assumption, so the guess does fit those. In the two runs with 100
 networks, all 80 traces were complete, and their 6,062 packets matched on every link of their paths. No run targeted saturated
 slots, which can only add lookups.
+
+The unit test of the longer wait first failed: 183 of 3,653 handshakes were incomplete. Its fixture delivered each 250 ms of
+packets at one instant, and a delay is recorded as of the previous update, so every delay was 250 ms too short. It passes with
+packets every 10 ms. A mirror that delivers in such bursts would have the same effect on its newest handshakes.
