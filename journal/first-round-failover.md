@@ -116,3 +116,19 @@ seeds 88201 to 88203, alternating. Neither limited an innocent link, and both re
 | Slowest (ms) | 119, 107, 85 | 1,170, 290, 305 |
 | Named, slowest (ms) | 224, 187, 158 | 830, 248, 275 |
 | Legitimate traffic lost | No connection | 8.6 to 8.7% of packets |
+
+## After the last change to the product
+
+`bifrost-bench incident --seed 99301 --labs 1 --fault-labs 1 --waves 3`, alternating, with 60 incidents per run.
+
+| Commit | Steal time | p50 | p99 | p99 with faults | Named, p99 | CPU |
+|---|---|---|---|---|---|---|
+| `7aa497a` | 1 s | 0.162 | 0.226 | 0.93 | 0.175 | 280 s |
+| `20a1f64` | 3 s | 0.070 | 0.111 | 0.171 | 0.206 | 413 s |
+| `7aa497a` | 1 s | 0.169 | 0.222 | 1.06 | 0.174 | 298 s |
+| `20a1f64` | 1 s | 0.068 | 0.120 | 0.170 | 0.209 | 408 s |
+| `7aa497a` | 1 s | 0.164 | 0.213 | 1.22 | 0.176 | 291 s |
+| `20a1f64` | 1,022 s | 1.50 | 2.57 | 30 | 10 | 700 s |
+
+The last run missed 32 entries while other tenants took about nine of its cores. No run of `7aa497a` met such contention, so
+it is unknown whether that release copes better. None limited an innocent link.
