@@ -14,7 +14,7 @@
 
 enum {
   kMaxLinkHeaderCount = 32,
-  kMaxExtensionHeaderCount = 256,
+  kMaxExtensionHeaderCount = 1152,  // Fills a jumbo frame of 9,216 bytes.
   kMaxDirectOffset = 0x3fff,
   kUpperLayerSize = 16,
   kVlanIdMask = 0x0fff,
