@@ -107,3 +107,14 @@ a loaded machine. The stages of `scripts/test` were divided among three such pai
 
 At `8ac7087`, two unit tests and one system test failed on two cores. All three also failed without the pinning, and were fixed.
 The demo and the unit tests passed again at `b2d3076`.
+
+## Two later faults
+
+**Extension headers.** The fuzz target of the BPF parser found a frame of 2,778 bytes with 307 IPv6 extension headers. Probes
+read all of them and the BPF parser only 256, so such packets evaded XDP rules. Stopping the probes at 256 too would have
+changed digest inputs between releases. The bound is now 1,152, which fills a frame of 9,216 bytes; a larger frame can still
+exceed it. The programs load on Linux 6.1, their tests pass on 7.3, and 63 million further inputs showed no difference.
+The cost of such a packet was not measured.
+
+**An expiring rule.** A listing just after the router's timer ended a rule made the enforcer install it again for up to 0.1 s
+(`focused` 241003852 and 241008822). A missing rule within 1.5 s of its expiry now stays away, and both schedules pass.
