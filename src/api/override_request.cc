@@ -53,6 +53,7 @@ Result<wire::IncidentEvent::LinkOverride> parse_override_request(std::string_vie
   if (*mode != choice.MODE_ORDERED && *mode != choice.MODE_PINNED) {
     return make_input_error("rate_pps needs the mode ordered or pinned");
   }
+  if (rate->pps == 0) return make_input_error("rate_pps must be greater than 0");
   choice.set_rate_pps(rate->pps);
   return choice;
 }

@@ -190,6 +190,7 @@ struct HandshakeCoverage {
 struct EntryCandidate {
   ConfirmedEntry entry;
   std::vector<uint64_t> input_hashes;
+  std::vector<std::vector<uint64_t>> group_input_hashes;
   double weight = 0;
   size_t reentry_count = 0;
 };
@@ -216,6 +217,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
                                                            detail.weight * pps_per_packet, 0);
     if (handshakes.covers(samples.samples[index])) ++traffic.expected_handshake_count;
     group.samples.samples.push_back(samples.samples[index]);
+    candidate.group_input_hashes[*group_index].push_back(candidate.input_hashes.back());
     if (detail.handshake == Handshake::kIncomplete) {
       group.newest_incomplete_time =
           std::max(group.newest_incomplete_time, samples.samples[index].time);
@@ -332,6 +334,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
         entry.own_traffic.resize(groups.size());
         entry.detour_traffic.resize(groups.size());
         entry.groups.resize(groups.size());
+        candidate->second.group_input_hashes.resize(groups.size());
       }
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
@@ -354,6 +357,11 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     entry.reentry_fraction = static_cast<double>(candidate.reentry_count) /
                              static_cast<double>(candidate.input_hashes.size());
     entry.confirmation = *confirmation;
+    for (size_t index = 0; index < groups.size(); ++index) {
+      const std::vector<uint64_t>& hashes = candidate.group_input_hashes[index];
+      entry.groups[index].is_confirmed = hashes.size() == candidate.input_hashes.size() ||
+                                         confirmer.confirm_link(key.link, hashes).has_value();
+    }
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;
     entry.max_own_pps = bound_own_pps(rounds, key.link);

@@ -19,6 +19,7 @@ struct GroupEvidence {
   TimePoint newest_incomplete_time = TimePoint::min();
   // For an outbound link and relative weights: the rate of the distinct samples themselves.
   double min_pps = 0;
+  bool is_confirmed = false;  // These samples alone pass the evidence test.
 };
 
 struct ConfirmedEntry {

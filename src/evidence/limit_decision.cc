@@ -86,7 +86,7 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
   }
   const bool is_above_ceiling = exceeds_ceiling(traffic, group);
   if (group.is_signature &&
-      (!group.needs_handshakes || traffic.incomplete_count > 0 || is_above_ceiling)) {
+      (!group.needs_link_evidence || traffic.incomplete_count > 0 || is_above_ceiling)) {
     if (has_enough_samples && exceeds_normal_matches(traffic, group)) {
       return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_SIGNATURE_MATCHED};
     }

@@ -189,7 +189,7 @@ bool IncidentDriver::is_urgent(const SampleStream& stream) const {
 // The history is urgent if the present shows no flood, or a member has just recovered.
 TimePoint IncidentDriver::get_history_due_time() const {
   if (monitor_.is_measuring() || rounds_.get_round_count() == 0 || !victim_.is_available ||
-      history_.is_empty()) {
+      !has_requested_profile_ || history_.is_empty()) {
     return TimePoint::max();
   }
   const Duration interval =
@@ -284,6 +284,7 @@ void IncidentDriver::handle_measurement(SampleStream* stream, Measurement measur
   sampling_deadline_ = TimePoint::min();
   // A poll asks only the probes that had traffic.
   has_reachable_probe_ = measurement.is_available || (stream == nullptr && has_reachable_probe_);
+  has_requested_profile_ |= stream == &own_stream_ && measurement.is_available;
   if (stream != nullptr) stream->unsent_samples = std::exchange(measurement.samples, {});
   if (auto profile = std::exchange(measurement.profile, std::nullopt);
       profile && stream == &own_stream_) {
@@ -385,7 +386,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
       signature_time_ = std::max(signature_time_, samples.get_newest_time());
     }
   }
-  if (samples.duration == 0s && victim_.is_available)
+  if (samples.duration == 0s && (victim_.is_available || has_reachable_probe_))
     stream.adopt_rate_tests(own_stream_, victim_.is_complete);
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
   if (&stream == &own_stream_ && may_send_limit_request()) {
@@ -413,7 +414,8 @@ bool IncidentDriver::may_send_limit_request() const {
   if (!settings_.members.is_whole_alliance()) return false;
   return !callbacks_.may_lack_close() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {
-           return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED;
+           return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED &&
+                  !choice.has_rate_pps();
          });
 }
 
@@ -451,6 +453,15 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
     }
   }
   for (const LeaseKey& key : leases_.get_leases() | std::views::keys) add_filter(key.rule);
+  // The count of an overlapped group is the difference to those of the earlier groups.
+  for (const SampleStream* stream : streams_) {
+    for (const TrafficGroup& group : stream->groups) {
+      if (!group.is_overlapped || std::ranges::count(filters, group.filter) == 0) continue;
+      for (const TrafficGroup& earlier : std::span(stream->groups.data(), &group)) {
+        if (may_overlap(group.filter, earlier.filter)) add_filter(earlier.filter);
+      }
+    }
+  }
   return {.incident_id = leases_.get_incident_id(),
           .priority = has_priority ? wire::PRIORITY_FIRST_ROUND : wire::PRIORITY_LATER_ROUND,
           .filters = std::move(filters)};

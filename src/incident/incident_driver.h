@@ -140,6 +140,7 @@ class IncidentDriver {
 
   bool has_probes_ = false;
   bool has_reachable_probe_ = false;
+  bool has_requested_profile_ = false;  // A probe has answered a measurement that asks for it.
   std::optional<bool> is_impaired_;
   TimePoint last_activity_time_ = start_time_;
   TimePoint flood_time_ = TimePoint::min();

@@ -180,10 +180,10 @@ class LimitPlanner {
                         const TrafficGroup& group, LinkTraffic traffic, double own_fraction,
                         bool is_current) const {
     Judgement judgement{&group, traffic, count_group(input_.counts, link, groups, group, now_)};
+    judgement.traffic.ceiling_pps = input_.counts.find_ceiling(link, group.filter);
     if (std::optional<LinkCount>& count = judgement.count) {
       judgement.traffic.offered_pps = count->offered_pps *= own_fraction;
       judgement.traffic.peak_pps = count->peak_pps *= own_fraction;
-      judgement.traffic.ceiling_pps = count->ceiling_pps;
       if (is_current && count->counted_duration >= kEvidenceWindow) {
         judgement.traffic.max_pps = input_.counts.find_count(link, group.filter, now_)->peak_pps;
       }
@@ -227,7 +227,7 @@ class LimitPlanner {
     const std::optional<LinkCount>& count = judgement.count;
     if (judgement.decision.reason == wire::VERDICT_REASON_ABOVE_CEILING && count) {
       const double ceiling_pps =
-          count->ceiling_pps.value_or(judgement.group->ceiling_pps.value_or(0));
+          judgement.traffic.ceiling_pps.value_or(judgement.group->ceiling_pps.value_or(0));
       if (count->offered_pps > ceiling_pps) return count->time;
       if (count->peak_pps > ceiling_pps) return count->peak_time;
     }
@@ -285,6 +285,11 @@ class LimitPlanner {
         judgement.decision.verdict = detour.verdict;
         judgement.decision.reason = detour.reason;
       }
+      // The samples of other groups confirm the link, but not that it carries this one.
+      if (judgement.decision.is_flood() && !evidence.is_confirmed) {
+        judgement.decision.verdict = wire::VERDICT_UNDECIDED;
+        judgement.decision.reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
+      }
       const LinkTraffic& traffic = judgement.traffic;
       const LimitDecision& decision = judgement.decision;
       judgement.placement = get_placement(judged.kind);
@@ -338,14 +343,18 @@ class LimitPlanner {
 
   void apply_operator_rate(const DirectedLink& link, wire::Limit& limit) const {
     const LinkOverride* choice = find_override(link);
-    if (choice != nullptr && choice->has_rate_pps()) limit.set_rate_pps(choice->rate_pps());
+    if (choice == nullptr || !choice->has_rate_pps()) return;
+    // Release 0.4.0 stored rates of 0, which no member accepts.
+    limit.set_rate_pps(choice->rate_pps() > 0 ? choice->rate_pps() : 1);
+    limit.clear_classes();  // Their packets would pass in addition.
   }
 
   DesiredLimit build_limit(const LimitKey& key, const Judgement& judgement) const {
     DesiredLimit desired{.limit = build_wire_limit(key.link.id, key.link.direction,
                                                    judgement.decision, judgement.placement),
                          .evidence = judgement.evidence,
-                         .flood_time = judgement.flood_time};
+                         .flood_time = judgement.flood_time,
+                         .is_manual = get_mode(key.link) != LinkOverride::MODE_AUTOMATIC};
     if (has_transit(key.link, judgement.placement) ||
         judgement.placement == wire::PLACEMENT_REENTRY) {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
@@ -479,11 +488,21 @@ class LimitPlanner {
                                (desired.limit.rate_pps() < lease.requested.rate_pps() ||
                                 desired.limit.classes().retransmitted_pps() <
                                     lease.requested.classes().retransmitted_pps());
+    // Only an operator's order explains a lease that came into force without a flood.
+    const bool lacks_flood =
+        std::max(desired.flood_time, lease.flood_time) < lease.state_time - kLimitHoldTime;
     if (!count || lacks_samples ||
-        (judgement && (!judgement->count || judgement->decision.is_provisional)) ||
+        (judgement &&
+         (!judgement->count || (judgement->decision.is_provisional && !lacks_flood))) ||
         (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {
       desired.limit = lease.requested;
       apply_operator_rate(key.link, desired.limit);
+    }
+    const LinkOverride::Mode mode = get_mode(key.link);
+    desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
+    if (lacks_flood) {
+      if (is_ordered(mode, desired, lease)) plan_.limits.insert_or_assign(key, std::move(desired));
+      return;
     }
     TimePoint& flood_time = desired.flood_time;
     flood_time = std::max(flood_time, lease.flood_time);
@@ -506,13 +525,18 @@ class LimitPlanner {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
       apply_operator_rate(key.link, desired.limit);
     }
-    const LinkOverride::Mode mode = get_mode(key.link);
-    desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
     if (!desired.is_manual && is_superseded_fallback(key.link, lease)) return;
-    if (flood_time > now_ - kLimitHoldTime || mode == LinkOverride::MODE_PINNED ||
-        (mode == LinkOverride::MODE_ORDERED && desired.get_peak_pps() > desired.limit.rate_pps())) {
+    if (flood_time > now_ - kLimitHoldTime || is_ordered(mode, desired, lease)) {
       plan_.limits.insert_or_assign(key, std::move(desired));
     }
+  }
+
+  // True if the operator's `mode` keeps `lease`, with or without a flood.
+  bool is_ordered(LinkOverride::Mode mode, const DesiredLimit& desired,
+                  const TrackedLease& lease) const {
+    if (mode != LinkOverride::MODE_ORDERED) return mode == LinkOverride::MODE_PINNED;
+    return desired.count ? desired.count->peak_pps > desired.limit.rate_pps()
+                         : lease.count_time > now_ - kUnobservedHoldTime;
   }
 
   // An operator's order applies to the link's largest group, unless the link has a limit.

@@ -1,6 +1,7 @@
 #include "incident/link_counts.h"
 
 #include "common/protocol_limits.h"
+#include "evidence/link_map.h"
 
 namespace bifrost {
 namespace {
@@ -43,7 +44,13 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
     auto previous_links = std::move(member.links);
     member = {time, outcome.filters, {}, measure_drops(asn, report, member.drops, time)};
     for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
-      member.links[link.link] = decode_counts(*outcome.filters, link.rates, time);
+      const auto& counts = member.links[link.link] =
+          decode_counts(*outcome.filters, link.rates, time);
+      if (!has_capacity_for(ceilings_pps_, link.link)) continue;
+      for (const auto& [filter, count] : counts) {
+        if (count.ceiling_pps)
+          ceilings_pps_[link.link][{filter.destination, filter.vector}] = *count.ceiling_pps;
+      }
     }
     // A member omits a link that has been idle for a few seconds, but its earlier peaks still hold.
     for (auto& [link, counts] : previous_links) {
@@ -98,6 +105,14 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
     count->time = count->peak_time = drops->second.change_time - kMinDropInterval;
   }
   return count;
+}
+
+std::optional<double> LinkCounts::find_ceiling(const DirectedLink& link,
+                                               const TrafficFilter& filter) const {
+  const auto ceilings = ceilings_pps_.find(link);
+  if (ceilings == ceilings_pps_.end()) return std::nullopt;
+  const auto ceiling = ceilings->second.find({filter.destination, filter.vector});
+  return ceiling == ceilings->second.end() ? std::nullopt : std::optional(ceiling->second);
 }
 
 std::optional<LinkCount> LinkCounts::find_probe_count(const MemberCounts& member,

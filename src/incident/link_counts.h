@@ -24,6 +24,9 @@ class LinkCounts {
   // Absent if the link's member or probe has not answered recently, or did not count `filter`.
   std::optional<LinkCount> find_count(const DirectedLink& link, const TrafficFilter& filter,
                                       TimePoint now) const;
+  // The latest one that the link reported for the destination and vector of `filter`. A ceiling
+  // does not change during an incident, so it outlasts a missing count.
+  std::optional<double> find_ceiling(const DirectedLink& link, const TrafficFilter& filter) const;
 
  private:
   // XDP drops a packet before a probe on the same router sees it, so a count is at least the drops.
@@ -49,6 +52,7 @@ class LinkCounts {
                                                    const TrafficFilter& filter);
 
   std::map<Asn, MemberCounts> members_;
+  std::map<DirectedLink, std::map<std::pair<Prefix, Vector>, double>> ceilings_pps_;
 };
 
 }  // namespace bifrost

@@ -229,8 +229,9 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
     samples.push_back(batch.get_sample(index, {}));
     if (packet.ttl) ttls.push_back(static_cast<char>(*packet.ttl));
   }
-  response.set_offered_count(response.offered_count() * samples.size() /
-                             std::max<size_t>(1, batch.size()));
+  // `batch` is a view of the samples that are replaced below.
+  const size_t batch_size = std::max<size_t>(1, batch.size());
+  response.set_offered_count(response.offered_count() * samples.size() / batch_size);
   *response.mutable_samples() =
       encode_sample_batch(samples, {}, batch.get_window_before(), batch.get_window_after());
   response.set_ttls(std::move(ttls));
@@ -238,7 +239,7 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   const size_t kept_count = samples.size() < kMinGroupSampleCount ? 0 : samples.size();
   wire::RateReport& rates = *response.mutable_rates();
   rates.set_offered_pps(rates.offered_pps() * static_cast<double>(kept_count) /
-                        std::max<double>(1, batch.size()));
+                        static_cast<double>(batch_size));
   rates.set_observed_packet_count(kept_count);
 }
 

@@ -3,6 +3,12 @@
 #include "common/protocol_limits.h"
 
 namespace bifrost {
+namespace {
+
+// A link's SYNs must lack outcomes for this long before its answers count as hidden.
+constexpr Duration kMinHiddenAnswerDuration = 2s;
+
+}  // namespace
 
 bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                                  const NormalTraffic& normal,
@@ -55,7 +61,8 @@ void SampleStream::update_entries() {
     for (LinkTraffic& traffic : entry.traffic) {
       if (traffic.get_handshake_count() >= kMinGroupSampleCount) {
         answer_time = entry.newest_time;
-      } else if (answer_time > entry.newest_time - kRetentionWindow) {
+      } else if (answer_time > entry.newest_time - kRetentionWindow ||
+                 entry.confirmed_duration < kMinHiddenAnswerDuration) {
         traffic.expected_handshake_count = 0;
       }
     }

@@ -27,7 +27,7 @@ GroupMessage encode_group(const TrafficGroup& group) {
   message.set_may_hide_clients(group.may_hide_clients);
   message.set_has_normal_packets(group.has_normal_packets);
   message.set_is_overlapped(group.is_overlapped);
-  message.set_needs_handshakes(group.needs_handshakes);
+  message.set_needs_handshakes(group.needs_link_evidence);
   return message;
 }
 
@@ -57,7 +57,7 @@ Result<TrafficGroup> decode_group(const GroupMessage& message) {
       .is_outside_flood = message.is_outside_flood(),
       .may_hide_clients = message.may_hide_clients(),
       .is_overlapped = message.is_overlapped(),
-      .needs_handshakes = message.needs_handshakes()};
+      .needs_link_evidence = message.needs_handshakes()};
   BIFROST_ASSIGN(group.filter, from_wire(message.filter()));
   BIFROST_ASSIGN(group.plain_filter, from_wire(message.plain_filter()));
   return group;

@@ -157,8 +157,13 @@ class VectorLabeller {
       consider(find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction),
                false);
     }
-    if (best) add_signature(*best);
-    return best.has_value();
+    if (!best) return false;
+    // The victim's ceiling is exceeded only with what a plain limit drops, perhaps on another link.
+    const PacketPointers matched = select_packets(rest_, *best);
+    const bool may_be_transfer = !has_many_sources(matched) && !exceeds_ceiling(matched, 1);
+    add_signature(*best);
+    signatures_.back().needs_link_evidence |= may_be_transfer;
+    return true;
   }
 
   // The SYNs that are not shown to be forged, as a multiple of the usual ones.
@@ -314,13 +319,18 @@ class VectorLabeller {
     TrafficGroup& group = signatures_.emplace_back(plain_);
     group.filter = signature;
     group.is_signature = true;
-    group.needs_handshakes =
+    // The profile has only completed handshakes, so it lacks the clients of a link whose answers
+    // take another route.
+    const bool may_match_hidden_clients =
         plain_.uses_handshakes &&
         !std::ranges::all_of(signature.pattern.sources, [&](const Prefix& source) {
           return std::ranges::any_of(input_.normal.internal_prefixes,
                                      [&](const Prefix& own) { return own.overlaps(source); });
         });
     group.normal_pps = sum_weights(select_packets(profile_, signature));
+    // The profile gives a mean, which periodic traffic exceeds. A partial one lacks some services.
+    group.needs_link_evidence =
+        may_match_hidden_clients || group.normal_pps > 0 || input_.normal.is_partial;
     const size_t matched_count = select_packets(normal_, signature).size();
     group.normal_ratio = (static_cast<double>(matched_count) + kCountMargin) /
                          (static_cast<double>(normal_.size() - matched_count) + kCountMargin);

@@ -52,9 +52,9 @@ struct TrafficGroup {
   bool may_hide_clients = false;         // Too few handshakes completed to show the clients' links.
   bool forges_verified_sources = false;  // Most incomplete handshakes come from them.
   bool is_overlapped = false;            // `filter` also matches packets of an earlier group.
-  // A signature of foreign sources. The profile has only completed handshakes, so it lacks the
-  // clients of a link whose answers take another route.
-  bool needs_handshakes = false;
+  // A signature that legitimate traffic may match too. It condemns a link only with a failed
+  // handshake there, or above the link's ceiling.
+  bool needs_link_evidence = false;
 
   bool operator==(const TrafficGroup&) const = default;
 };

@@ -24,6 +24,7 @@ TEST(OverrideRequestTest, NamesInvalidField) {
         {R"({"asn": 1, "link": "a b", "mode": "lifted"})", "link"},
         {R"({"asn": 1, "link": "a", "mode": "pin"})", "ordered, pinned"},
         {R"({"asn": 1, "link": "a", "mode": "lifted", "rate_pps": 5})", "rate_pps needs"},
+        {R"({"asn": 1, "link": "a", "mode": "pinned", "rate_pps": 0})", "greater than 0"},
         {R"({"asn": 1, "link": "a", "mode": "pinned", "rate": 5})", "unknown field"}}) {
     EXPECT_THAT(parse_override_request(body).error().message, testing::HasSubstr(cause));
   }

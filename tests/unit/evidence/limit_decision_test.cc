@@ -216,7 +216,7 @@ TEST(LimitDecisionTest, PeakThatVictimNeverReceivedIsNoFlood) {
 
 TEST(LimitDecisionTest, ForeignSourcesAreNoFloodOnLinkWithHiddenAnswers) {
   TrafficGroup group = make_handshake_group();
-  group.is_signature = group.needs_handshakes = true;
+  group.is_signature = group.needs_link_evidence = true;
   LinkTraffic traffic{.sample_count = 50, .offered_pps = 13, .ceiling_pps = 78};
   EXPECT_FALSE(decide_limit(traffic, group, {}, {}).is_flood());
   traffic.incomplete_count = 1;
