@@ -53,8 +53,10 @@ std::optional<WebhookConfig> read_webhook_config(const TomlTable& root) {
 }
 
 Result<std::unique_ptr<WebhookSender>> WebhookSender::create(const WebhookConfig& config) {
-  HttpClientOptions options{
-      .url = config.server_url, .timeout = kWebhookTimeout, .ca_file = config.ca_file};
+  HttpClientOptions options{.url = config.server_url,
+                            .timeout = kWebhookTimeout,
+                            .ca_file = config.ca_file,
+                            .ignores_body = true};
   if (!config.token_file.empty()) {
     BIFROST_ASSIGN(options.bearer_token, read_token_file(config.token_file));
   }

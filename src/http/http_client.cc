@@ -17,6 +17,7 @@ using asio::awaitable;
 using asio::ip::tcp;
 using boost::system::error_code;
 
+constexpr uint32_t kMaxResponseHeaderBytes = 60 << 10;
 constexpr uint64_t kMaxResponseBytes = 1 << 30;
 
 struct ServerAddress {
@@ -68,9 +69,9 @@ class BeastClient final : public HttpClient {
         endpoint_(std::move(endpoint)),
         tls_context_(std::move(tls_context)) {}
 
-  Result<HttpResponse> send(const HttpRequest& request) override {
+  Result<HttpResponse> send(const HttpRequest& request) override try {
     if (!is_connection_reusable()) stream_.emplace(tcp::socket(context_), tls_context_.get());
-    HttpResponse response;
+    HttpResponse response{.status = 0};
     std::optional<error_code> outcome;
     is_timed_out_ = false;
     asio::co_spawn(context_, exchange_messages(request, response),
@@ -91,6 +92,10 @@ class BeastClient final : public HttpClient {
     context_.run();
     return make_error(ErrorCode::kTimeout, "no response from {} within {} s", options_.url,
                       to_seconds(options_.timeout));
+  } catch (const std::exception& exception) {
+    if (stream_) close_connection();
+    return make_error(ErrorCode::kUnavailable, "the request to {} failed: {}", options_.url,
+                      exception.what());
   }
 
  private:
@@ -145,13 +150,27 @@ class BeastClient final : public HttpClient {
     // A write can fail because the server refused the request early, so read in either case.
     co_await http::async_write(*stream_, message, kAwaitTuple);
 
-    http::response_parser<http::string_body> parser;
-    parser.body_limit(kMaxResponseBytes);
     buffer_.clear();
     buffer_.reserve(kHttpReadSizeBytes);
-    const auto [error, size] = co_await http::async_read(*stream_, buffer_, parser, kAwaitTuple);
+    error_code error;
+    // Interim responses (1xx) precede the final one.
+    while (!error && response.status < 200) error = co_await read_response(response);
+    co_return error;
+  }
+
+  awaitable<error_code> read_response(HttpResponse& response) {
+    BoundedHttpParser<false> parser(kMaxResponseHeaderBytes);
+    parser.body_limit(kMaxResponseBytes);
+    error_code error;
+    std::tie(error, std::ignore) =
+        co_await http::async_read_header(*stream_, buffer_, parser, kAwaitTuple);
+    if (!error && !options_.ignores_body) {
+      std::tie(error, std::ignore) =
+          co_await http::async_read(*stream_, buffer_, parser, kAwaitTuple);
+    }
     if (error) co_return error;
-    if (!parser.keep_alive()) close_connection();
+    const bool is_final = parser.get().result_int() >= 200;
+    if (is_final && !(parser.is_done() && parser.keep_alive())) close_connection();
     response.status = parser.get().result_int();
     response.body = std::move(parser.get().body());
     response.headers = convert_headers(parser.get());
@@ -164,7 +183,7 @@ class BeastClient final : public HttpClient {
   std::unique_ptr<asio::ssl::context> tls_context_;
   asio::io_context context_{1};
   std::optional<HttpStream> stream_;
-  boost::beast::flat_buffer buffer_;
+  boost::beast::flat_buffer buffer_{2 * kHttpReadSizeBytes};
   bool is_timed_out_ = false;
 };
 

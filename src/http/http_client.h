@@ -17,6 +17,7 @@ struct HttpClientOptions {
   std::string bearer_token;       // Optional.
   Duration timeout = 30s;         // For one whole request, including the connection setup.
   std::filesystem::path ca_file;  // Trusted for https. Empty: the system's certificates.
+  bool ignores_body = false;      // Returns a response as soon as its headers have arrived.
 };
 
 class HttpClient {

@@ -21,7 +21,7 @@ namespace http = boost::beast::http;
 using asio::awaitable;
 using asio::ip::tcp;
 using boost::system::error_code;
-using RequestParser = http::request_parser<http::string_body>;
+using RequestParser = BoundedHttpParser<true>;
 // The value, or the response that refuses the request.
 template <typename T = void>
 using Admission = tl::expected<T, HttpResponse>;
@@ -107,7 +107,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     server_->connections.erase(position_);
   }
 
-  static awaitable<void> serve(std::shared_ptr<Connection> self) {
+  static awaitable<void> serve(std::shared_ptr<Connection> self) try {
     if (self->stream_.tls) {
       self->set_timeout(self->server_->options.header_timeout);
       const auto [error] =
@@ -121,6 +121,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     std::ignore = self->stream_.socket.shutdown(tcp::socket::shutdown_send, ignored);
     co_await self->discard_input(kUnlimitedBytes);
+  } catch (const std::exception& exception) {
+    // A library that throws on a client's bytes ends that connection, not the process.
+    get_counter("http_exceptions_total", "HTTP connections that an exception closed").Increment();
+    if (self->server_->log_throttle.admit_record(std::chrono::steady_clock::now())) {
+      spdlog::error("closed an HTTP connection after an exception: {}",
+                    quote_text(exception.what()));
+    }
   }
 
   // When the connection may be evicted, or TimePoint::max() if it is not waiting for its client. A
@@ -154,8 +161,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   // Returns whether the connection can carry another request.
   awaitable<bool> serve_request() {
-    RequestParser parser;
-    parser.header_limit(kMaxHeaderBytes);
+    RequestParser parser(kMaxHeaderBytes);
     parser.body_limit(kUnlimitedBytes);
     const error_code error = co_await read_headers(parser);
     is_upload_ = false;

@@ -49,6 +49,35 @@ struct HttpStream {
   std::optional<boost::asio::ssl::stream<Socket&>> tls;
 };
 
+// Fails with `header_limit` once the request target, headers and trailers exceed `max_header_bytes`
+// together, and discards trailers. Beast's own limit covers neither the trailers nor the fields
+// that it has consumed already, and Beast throws on a field of 64 KiB.
+template <bool kIsRequest>
+class BoundedHttpParser final
+    : public boost::beast::http::parser<kIsRequest, boost::beast::http::string_body> {
+ public:
+  // `max_header_bytes` must be under 64 KiB.
+  explicit BoundedHttpParser(uint32_t max_header_bytes) : max_header_bytes_(max_header_bytes) {
+    this->header_limit(max_header_bytes);
+  }
+
+ private:
+  void on_field_impl(boost::beast::http::field field, boost::beast::string_view name,
+                     boost::beast::string_view value, boost::system::error_code& error) override {
+    field_bytes_ += name.size() + value.size() + std::string_view(":\r\n").size();
+    size_t target_bytes = 0;
+    if constexpr (kIsRequest) target_bytes = this->get().target().size();
+    if (target_bytes + field_bytes_ > max_header_bytes_) {
+      error = boost::beast::http::error::header_limit;
+    } else if (!this->is_header_done()) {
+      this->get().insert(field, name, value);
+    }
+  }
+
+  size_t max_header_bytes_;
+  size_t field_bytes_ = 0;
+};
+
 inline HttpHeaders convert_headers(const boost::beast::http::fields& fields) {
   HttpHeaders headers;
   for (const auto& field : fields) {

@@ -64,6 +64,7 @@ class HttpServerTest : public testing::Test {
   void start_server() {
     auto handle_request = [this](HttpRequest request, const HttpResponder& respond) {
       if (request.target == "/deferred") return deferred_responder_.set_value(respond);
+      if (request.target == "/throw") throw std::length_error("test");
       respond({200, std::move(request.body)});
     };
     auto check_headers =
@@ -145,6 +146,41 @@ TEST_F(HttpServerTest, RefusesMalformedAndOversizedHeaders) {
   EXPECT_THAT(
       open_connection().send_text("GET / HTTP/1.1\r\nX: " + std::string(40'000, 'x')).read_text(),
       StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(HttpServerTest, CountsTrailersTowardHeaderLimit) {
+  start_server();
+  const auto send_trailer = [&](const std::string& field) {
+    return open_connection()
+        .send_text(
+            "POST / HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+            "1\r\na\r\n0\r\n" +
+            field + "\r\n\r\n")
+        .read_text();
+  };
+  EXPECT_THAT(send_trailer("X: " + std::string(70'000, 'x')), StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(send_trailer(std::string(70'000, 'x') + ": x"), StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(send_trailer("X: x"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, LimitsHeadersThatArriveInSegments) {
+  start_server();
+  RawConnection connection = open_connection();
+  connection.send_text("GET / HTTP/1.1\r\nConnection: close\r\nX");
+  // Beast consumes the complete fields of a segment that ends one byte into the next field.
+  for (int index = 0; index < 8; ++index) {
+    std::this_thread::sleep_for(20ms);
+    connection.send_text(": " + std::string(8'000, 'x') + "\r\nX");
+  }
+  EXPECT_THAT(connection.send_text(": x\r\n\r\n").read_text(), StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(HttpServerTest, ExceptionClosesOnlyItsConnection) {
+  const CounterWatcher exceptions("http_exceptions_total", {});
+  start_server();
+  EXPECT_EQ(open_connection().send_text("GET /throw HTTP/1.1\r\n\r\n").read_text(), "");
+  EXPECT_EQ(exceptions.get_increase(), 1);
+  EXPECT_EQ(create_client()->send({"GET", "/"}).value().status, 200);
 }
 
 TEST_F(HttpServerTest, ReportsTimeoutOfEachPhase) {
