@@ -1,11 +1,8 @@
 #include "dataplane/nftables_data_plane.h"
 
-#include <net/if.h>
 #include <nftables/libnftables.h>
 
 #include <set>
-
-#include "dataplane/routed_interface.h"
 
 namespace bifrost {
 namespace {
@@ -16,21 +13,14 @@ constexpr Duration kMaxGateDelay = 3s;
 constexpr size_t kMaxBatchSize = 256;
 constexpr Duration kRetryInterval = 500ms;
 
-Result<> check_interface(const NftablesConfig& config, const LinkId& link) {
-  const auto entry = config.interfaces.find(link);
-  return entry == config.interfaces.end() ? Result<>() : check_routed_interface(entry->second);
-}
-
 }  // namespace
 
 NftablesRunner create_libnftables_runner() {
   const std::shared_ptr<nft_ctx> context(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
   nft_ctx_buffer_output(context.get());
   nft_ctx_buffer_error(context.get());
+  nft_ctx_output_set_flags(context.get(), NFT_CTX_OUTPUT_JSON);
   return [context](const std::string& script) -> Result<std::string> {
-    const bool is_terse = !script.starts_with("list set ");
-    nft_ctx_output_set_flags(context.get(),
-                             NFT_CTX_OUTPUT_JSON | (is_terse ? NFT_CTX_OUTPUT_TERSE : 0));
     const int status = nft_run_cmd_from_buffer(context.get(), script.c_str());
     // Reading a buffer also rewinds it.
     std::string output = nft_ctx_get_output_buffer(context.get());
@@ -74,28 +64,67 @@ void NftablesDataPlane::start_next_operations() {
   operations_.front().on_listing ? start_listing() : start_changes();
 }
 
+// Updates the names in config_, and returns the links whose rules no longer match their packets.
+std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
+  std::set<LinkDirection> stale_links;
+  for (const auto& [link, configured_name] : configured_interfaces_) {
+    const Result<RoutedInterface> interface = find_routed_interface(configured_name);
+    std::string& name = config_.interfaces.at(link);
+    const bool is_renamed = interface && interfaces_.contains(link) && interface->name != name;
+    // Some kernels keep the egress chain of a deleted interface and do not attach it to a new one
+    // of that name, which no listing shows.
+    const bool is_recreated = interface && interfaces_.contains(link) && interfaces_.at(link) &&
+                              interfaces_.at(link)->index != interface->index;
+    if (!interface || is_renamed) stale_links.insert({link, wire::DIRECTION_IN});
+    if (!interface || is_renamed || is_recreated) stale_links.insert({link, wire::DIRECTION_OUT});
+    if (interface) name = interface->name;
+    interfaces_.insert_or_assign(link, interface);
+  }
+  return stale_links;
+}
+
+std::vector<std::string> NftablesDataPlane::list_warnings() const {
+  std::vector<std::string> warnings;
+  for (const auto& [link, interface] : interfaces_) {
+    if (interface) continue;
+    warnings.push_back(
+        fmt::format("link {} cannot be limited: {}", link, interface.error().message));
+  }
+  return warnings;
+}
+
+Result<> NftablesDataPlane::check_interface(const LinkId& link) const {
+  const auto entry = configured_interfaces_.find(link);
+  if (entry == configured_interfaces_.end()) return {};
+  BIFROST_ASSIGN(const RoutedInterface interface, find_routed_interface(entry->second));
+  if (interface.name == config_.interfaces.at(link)) return {};
+  // The next listing adopts the name.
+  return make_error(ErrorCode::kUnavailable, "interface {} is now named {}", entry->second,
+                    interface.name);
+}
+
 void NftablesDataPlane::start_listing() {
   const auto listing = std::make_shared<Result<NftablesListing>>();
-  std::map<LinkId, uint32_t> interface_indexes;
-  std::set<LinkId> recreated_links;
-  for (const auto& [link, name] : config_.interfaces) {
-    const uint32_t index = interface_indexes[link] = if_nametoindex(name.c_str());
-    const uint32_t previous_index = interface_indexes_[link];
-    if (previous_index != 0 && previous_index != index) recreated_links.insert(link);
-  }
-  // Nothing changes rules_ while an operation runs.
+  const std::vector<std::string> previous_warnings = list_warnings();
+  stale_links_.merge(resolve_interfaces());
+  // The listing that ends an outage is reported anyway.
+  const bool have_warnings_changed = are_rules_known_ && list_warnings() != previous_warnings;
+  if (!are_rules_known_) rules_.clear();
+  // Nothing changes these members while an operation runs.
   loop_.run_blocking(
-      [this, listing, recreated_links, now = loop_.now()] {
-        *listing = read_nftables_listing(config_, run_script_, are_rules_known_ ? &rules_ : nullptr,
-                                         now, recreated_links);
+      [this, listing, now = loop_.now()] {
+        *listing = read_nftables_tables(config_).and_then([&](const NftablesTables& tables) {
+          return build_nftables_listing(config_, tables, run_script_, rules_, now, stale_links_);
+        });
       },
-      [this, listing, interface_indexes] {
+      [this, listing, have_warnings_changed] {
         if (!*listing) return handle_failure(listing->error());
         rules_ = std::move((*listing)->rules);
         are_rules_known_ = true;
-        submit_script(std::move((*listing)->cleanup_script), [this, interface_indexes] {
-          interface_indexes_ = interface_indexes;
+        submit_script(std::move((*listing)->cleanup_script), [this, have_warnings_changed] {
+          stale_links_.clear();
           finish_operations(1);
+          if (have_warnings_changed) on_change_({});
         });
       });
 }
@@ -113,7 +142,7 @@ void NftablesDataPlane::start_changes() {
       new_rules.erase(operation.match);
       continue;
     }
-    operation.result = check_interface(config_, operation.match.link);
+    operation.result = check_interface(operation.match.link);
     if (!operation.result) continue;
     const uint64_t suffix = loop_.generate_random();
     NftablesRule entry{*operation.rule, suffix, fmt::format("gate_{:016x}", suffix)};

@@ -11,6 +11,7 @@
 #include "common/event_loop.h"
 #include "dataplane/data_plane.h"
 #include "dataplane/nftables_listing.h"
+#include "dataplane/routed_interface.h"
 
 namespace bifrost {
 
@@ -20,10 +21,14 @@ class NftablesDataPlane final : public DataPlane {
  public:
   // `run_script` is called only on the loop's background thread.
   NftablesDataPlane(EventLoop& loop, NftablesConfig config, NftablesRunner run_script)
-      : loop_(loop), config_(std::move(config)), run_script_(std::move(run_script)) {}
+      : loop_(loop),
+        configured_interfaces_(config.interfaces),
+        config_(std::move(config)),
+        run_script_(std::move(run_script)) {}
 
   DataPlaneTraits get_traits() const override;
   void start(AvailabilityHandler on_change) override;
+  std::vector<std::string> list_warnings() const override;
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
@@ -40,6 +45,8 @@ class NftablesDataPlane final : public DataPlane {
   void create_table();
   void enqueue_operation(Operation operation);
   void start_next_operations();
+  std::set<LinkDirection> resolve_interfaces();
+  Result<> check_interface(const LinkId& link) const;
   void start_listing();
   void start_changes();
   void finish_operations(size_t count);
@@ -48,13 +55,15 @@ class NftablesDataPlane final : public DataPlane {
   void handle_failure(const Error& cause);
 
   EventLoop& loop_;
-  NftablesConfig config_;
+  std::map<LinkId, std::string> configured_interfaces_;
+  NftablesConfig config_;  // With the primary names of the interfaces, as of the last listing.
   NftablesRunner run_script_;
   AvailabilityHandler on_change_;
   NftablesRules rules_;
   bool are_rules_known_ = false;       // False until the first listing after a start or a failure.
   std::vector<Operation> operations_;  // The running ones come first.
-  std::map<LinkId, uint32_t> interface_indexes_;  // At the last listing; 0 for no interface.
+  std::map<LinkId, Result<RoutedInterface>> interfaces_;  // At the last listing.
+  std::set<LinkDirection> stale_links_;  // Until a listing has deleted their rules.
   Timer timer_;
 };
 

@@ -3,7 +3,6 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <array>
 #include <charconv>
 #include <nlohmann/json.hpp>
 
@@ -18,10 +17,7 @@ using nlohmann::json;
 
 // A timeout of 0 never expires, and the kernel counts timeouts in whole jiffies.
 constexpr Duration kMinTimeout = 100ms;
-constexpr size_t kMaxObjectNameLength = 64;
 constexpr size_t kHexChunkLength = 126;
-constexpr std::array<std::string_view, 8> kObjectPrefixes = {
-    "inbound", "outbound", "rule_", "limit_", "gate_", "verified_", "seen_", "recent_"};
 
 // The gate's element "/N" stores field N. No interface has a slash in its name. A rule with a
 // pattern or classes also has elements "/xN", which hold a serialized wire::Limit in hexadecimal.
@@ -153,71 +149,31 @@ Result<Rule> parse_gate(const NftablesConfig& config, const json& entries, TimeP
   return rule;
 }
 
-// Bifrost's objects in its two tables.
-struct TableContents {
-  NftablesObjects objects;
-  // The comments of each chain's statements, which name the chain, gate or counter that they use.
-  std::map<NftablesObject, std::set<std::string>> references;
-  std::map<NftablesObject, uint64_t> packet_counts;
+bool has_reference(const NftablesTables& tables, const NftablesObject& chain,
+                   const std::string& name) {
+  const auto entry = tables.references.find(chain);
+  return entry != tables.references.end() && entry->second.contains(name);
+}
 
-  void add_entry(const json& entry, const std::string& table) {
-    for (const std::string type : {"chain", "counter", "set", "rule"}) {
-      const json& object = get_field(entry, type.c_str());
-      if (get_string(object, "family") + " " + get_string(object, "table") != table) continue;
-      const std::string name = get_string(object, type == "rule" ? "chain" : "name");
-      if (!is_nftables_literal(name, "._-", kMaxObjectNameLength) ||
-          std::ranges::none_of(kObjectPrefixes,
-                               [&](auto prefix) { return name.starts_with(prefix); })) {
-        continue;
-      }
-      if (type == "rule") {
-        references[{"chain", table, name}].insert(get_string(object, "comment"));
-      } else {
-        objects.insert({type, table, name});
-      }
-      if (type == "counter") packet_counts[{type, table, name}] = get_unsigned(object, "packets");
-    }
-  }
-
-  bool has_reference(const NftablesObject& chain, const std::string& name) const {
-    const auto entry = references.find(chain);
-    return entry != references.end() && entry->second.contains(name);
-  }
-
-  bool is_in_force(const NftablesConfig& config, const NftablesRule& entry) const {
-    const NftablesObject base = get_base_chain(config, entry.rule.match);
-    const std::string chain = entry.get_object_name("rule");
-    const NftablesObject limit{"chain", base.table, entry.get_object_name("limit")};
-    NftablesObjects required = list_rule_objects(config, entry);
-    // A rule of release 0.3.0 has its limit in its first chain.
-    if (!objects.contains(limit)) required.erase(limit);
-    return std::ranges::all_of(required,
-                               [this](const auto& object) { return objects.contains(object); }) &&
-           has_reference(base, chain) && has_reference({"chain", base.table, chain}, entry.gate) &&
-           (!objects.contains(limit) || has_reference(limit, chain));
-  }
-};
-
-// Even for terse output, "list table" of nftables 1.0.6 fetches all elements, which takes seconds
-// for a filled retransmission set. "list ruleset" does not, but it reads the other tables too.
-Result<TableContents> read_tables(const NftablesConfig& config, const NftablesRunner& run_script,
-                                  bool may_have_large_sets) {
-  TableContents contents;
-  for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
-    const std::string table = get_nftables_table(config, direction);
-    const std::string command = may_have_large_sets
-                                    ? "list ruleset " + get_nftables_family(direction)
-                                    : "list table " + table;
-    BIFROST_ASSIGN(const json entries, run_list_command(run_script, command));
-    for (const json& entry : entries) contents.add_entry(entry, table);
-  }
-  return contents;
+bool is_in_force(const NftablesConfig& config, const NftablesTables& tables,
+                 const NftablesRule& entry) {
+  const NftablesObject base = get_base_chain(config, entry.rule.match);
+  const std::string chain = entry.get_object_name("rule");
+  const NftablesObject limit{"chain", base.table, entry.get_object_name("limit")};
+  NftablesObjects required = list_rule_objects(config, entry);
+  // A rule of release 0.3.0 has its limit in its first chain.
+  if (!tables.objects.contains(limit)) required.erase(limit);
+  return std::ranges::all_of(required,
+                             [&](const auto& object) { return tables.objects.contains(object); }) &&
+         has_reference(tables, base, chain) &&
+         has_reference(tables, {"chain", base.table, chain}, entry.gate) &&
+         (!tables.objects.contains(limit) || has_reference(tables, limit, chain));
 }
 
 // Returns the rules in the gates that a chain uses, except those of `known_rules`.
 Result<std::vector<NftablesRule>> read_unknown_gates(const NftablesConfig& config,
                                                      const NftablesRunner& run_script,
-                                                     const TableContents& contents,
+                                                     const NftablesTables& contents,
                                                      const NftablesRules& known_rules,
                                                      TimePoint now) {
   std::set<std::string> known_gates;
@@ -267,16 +223,11 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
                      to_milliseconds(timeout), elements);
 }
 
-Result<NftablesListing> read_nftables_listing(const NftablesConfig& config,
-                                              const NftablesRunner& run_script,
-                                              const NftablesRules* known_rules, TimePoint now,
-                                              const std::set<LinkId>& recreated_links) {
-  const NftablesRules no_rules;
-  const NftablesRules& known = known_rules == nullptr ? no_rules : *known_rules;
-  const bool has_classes = std::ranges::any_of(
-      known, [](const auto& entry) { return entry.second.rule.classes.has_value(); });
-  BIFROST_ASSIGN(const TableContents contents,
-                 read_tables(config, run_script, known_rules == nullptr || has_classes));
+Result<NftablesListing> build_nftables_listing(const NftablesConfig& config,
+                                               const NftablesTables& contents,
+                                               const NftablesRunner& run_script,
+                                               const NftablesRules& known, TimePoint now,
+                                               const std::set<LinkDirection>& stale_links) {
   BIFROST_ASSIGN(std::vector<NftablesRule> entries,
                  read_unknown_gates(config, run_script, contents, known, now));
   for (const auto& [match, entry] : known) {
@@ -284,9 +235,9 @@ Result<NftablesListing> read_nftables_listing(const NftablesConfig& config,
   }
   NftablesListing listing;
   for (NftablesRule& entry : entries) {
-    if (!contents.is_in_force(config, entry)) continue;
+    if (!is_in_force(config, contents, entry)) continue;
     const RuleMatch match = entry.rule.match;
-    if (match.direction == wire::DIRECTION_OUT && recreated_links.contains(match.link)) continue;
+    if (stale_links.contains({match.link, match.direction})) continue;
     entry.rule.dropped_packet_count = contents.packet_counts.at(
         {"counter", get_nftables_table(config, match.direction), entry.get_object_name("rule")});
     listing.rules.try_emplace(match, std::move(entry));

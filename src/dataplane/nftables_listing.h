@@ -4,12 +4,11 @@
 #include <functional>
 #include <string>
 
-#include "dataplane/nftables_ruleset.h"
+#include "dataplane/nftables_tables.h"
 
 namespace bifrost {
 
-// Runs a script as one transaction and returns its output as JSON. Only "list set" returns the
-// elements of a named set. Blocks.
+// Runs a script as one transaction and returns its output as JSON. Blocks.
 using NftablesRunner = std::function<Result<std::string>(const std::string& script)>;
 
 struct NftablesListing {
@@ -21,13 +20,14 @@ struct NftablesListing {
 Result<std::string> build_gate_script(const NftablesConfig& config, const NftablesRule& entry,
                                       TimePoint now);
 
-// `known_rules` are those that the caller last installed or listed, whose gates need not be read
-// again, or null after a start or a failure. `now` is a time before the call.
-// Outbound rules on `recreated_links` count as missing: some kernels keep the egress chain of a
-// deleted interface and do not attach it to a new one of that name, which no listing shows.
-Result<NftablesListing> read_nftables_listing(const NftablesConfig& config,
-                                              const NftablesRunner& run_script,
-                                              const NftablesRules* known_rules, TimePoint now,
-                                              const std::set<LinkId>& recreated_links = {});
+using LinkDirection = std::pair<LinkId, Direction>;
+
+// `known` are the rules that the caller last installed or listed, whose gates need not be read
+// again. `now` is a time before `contents` was read. Rules on `stale_links` count as missing.
+Result<NftablesListing> build_nftables_listing(const NftablesConfig& config,
+                                               const NftablesTables& contents,
+                                               const NftablesRunner& run_script,
+                                               const NftablesRules& known, TimePoint now,
+                                               const std::set<LinkDirection>& stale_links = {});
 
 }  // namespace bifrost

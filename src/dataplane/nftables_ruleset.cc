@@ -38,12 +38,14 @@ std::string build_verified_script(const std::string& table, const NftablesRule& 
   }
   const std::string set = fmt::format("{} {}", table, entry.get_object_name("verified"));
   const bool is_ipv6 = entry.rule.match.filter.destination.address.is_ipv6;
-  std::string script =
-      fmt::format("add set {0} {{ type ipv{1}_addr; }}\nflush set {0}\n", set, is_ipv6 ? 6 : 4);
+  const std::string definition =
+      fmt::format("add set {} {{ type ipv{}_addr;", set, is_ipv6 ? 6 : 4);
+  std::string script = fmt::format("{} }}\nflush set {}\n", definition, set);
   if (networks.empty()) return script;
-  script += fmt::format("add element {} {{ ", set);
+  // For "add element", libnftables 1.0.6 first fetches the elements of every table's interval sets.
+  script += definition + " elements = { ";
   for (const Prefix& network : networks) script += to_string(network.address) + ", ";
-  return script + "}\n";
+  return script + "}; }\n";
 }
 
 // `previous` is null if the contents of the rule's objects are unknown.

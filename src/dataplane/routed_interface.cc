@@ -7,9 +7,12 @@
 #include <cstring>
 
 #include "common/files.h"
+#include "dataplane/nftables_ruleset.h"
 
 namespace bifrost {
 namespace {
+
+constexpr size_t kAttributesOffset = sizeof(nlmsghdr) + sizeof(ifinfomsg);
 
 // Returns the payload of the attribute `type`, which is empty if `attributes` has none.
 std::string_view find_attribute(std::string_view attributes, uint16_t type) {
@@ -46,7 +49,6 @@ Result<std::string> query_link(const std::string& name) {
 }  // namespace
 
 Result<std::string_view> parse_master_kind(std::string_view reply) {
-  constexpr size_t kAttributesOffset = sizeof(nlmsghdr) + sizeof(ifinfomsg);
   nlmsghdr header{};
   if (reply.size() >= kAttributesOffset) std::memcpy(&header, reply.data(), sizeof(header));
   if (header.nlmsg_type != RTM_NEWLINK) {
@@ -57,12 +59,19 @@ Result<std::string_view> parse_master_kind(std::string_view reply) {
   return kind.substr(0, kind.find('\0'));
 }
 
-Result<> check_routed_interface(const std::string& name) {
+Result<RoutedInterface> find_routed_interface(const std::string& name) {
   BIFROST_ASSIGN(const std::string reply, query_link(name));
   BIFROST_ASSIGN(const std::string_view kind, parse_master_kind(reply));
-  if (kind.empty() || kind == "vrf") return {};
-  return make_input_error("interface {0} is a {1} port; configure the {1} interface instead", name,
-                          kind);
+  if (!kind.empty() && kind != "vrf") {
+    return make_input_error("interface {0} is a {1} port; configure the {1} interface instead",
+                            name, kind);
+  }
+  ifinfomsg link{};
+  std::memcpy(&link, reply.data() + sizeof(nlmsghdr), sizeof(link));
+  const std::string_view text =
+      find_attribute(std::string_view(reply).substr(kAttributesOffset), IFLA_IFNAME);
+  BIFROST_ASSIGN(std::string primary_name, parse_interface_name(text.substr(0, text.find('\0'))));
+  return RoutedInterface{static_cast<uint32_t>(link.ifi_index), std::move(primary_name)};
 }
 
 }  // namespace bifrost

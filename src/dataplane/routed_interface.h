@@ -1,5 +1,5 @@
-// nftables accepts any interface name. A rule for a misspelled one, or for a port of a bond or
-// bridge, whose name the IP hooks never see, would be confirmed but limit nothing.
+// nftables accepts any interface name. A rule for a misspelled or alternative one, or for a port of
+// a bond or bridge, whose name the IP hooks never see, would be confirmed but limit nothing.
 #pragma once
 
 #include <string>
@@ -13,7 +13,12 @@ namespace bifrost {
 // kernel's reply to RTM_GETLINK.
 Result<std::string_view> parse_master_kind(std::string_view reply);
 
+struct RoutedInterface {
+  uint32_t index = 0;
+  std::string name;  // The primary one.
+};
+
 // Fails unless the interface exists in this network namespace and has no master other than a VRF.
-Result<> check_routed_interface(const std::string& name);
+Result<RoutedInterface> find_routed_interface(const std::string& name);
 
 }  // namespace bifrost

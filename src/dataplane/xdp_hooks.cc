@@ -2,14 +2,19 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <libmnl/libmnl.h>
 #include <linux/ethtool.h>
 #include <linux/if_link.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+
+#include "dataplane/netlink_dump.h"
 
 namespace bifrost {
 namespace {
@@ -39,6 +44,30 @@ uint32_t query_program(int interface_index, BpfHook hook) {
   if (hook != BpfHook::kXdp) return TcFilter(interface_index, hook).query_program();
   uint32_t program_id = 0;
   return bpf_xdp_query_id(interface_index, XDP_FLAGS_DRV_MODE, &program_id) == 0 ? program_id : 0;
+}
+
+// The first filter that matches a packet ends its classification.
+Result<> check_no_earlier_filter(int interface_index, BpfHook hook) {
+  const bool is_ingress = hook == BpfHook::kTcIngress;
+  uint32_t first_priority = kFilterPriority;
+  BIFROST_TRY(dump_netlink_objects(
+      NETLINK_ROUTE,
+      [&](nlmsghdr* request) {
+        request->nlmsg_type = RTM_GETTFILTER;
+        *static_cast<tcmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(tcmsg))) = {
+            .tcm_ifindex = interface_index,
+            .tcm_parent = TC_H_MAKE(TC_H_CLSACT, is_ingress ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS)};
+        mnl_attr_put_u32(request, TCA_CHAIN, 0);  // Packets start in this chain.
+      },
+      [&](const nlmsghdr* message) {
+        const auto* filter = static_cast<const tcmsg*>(mnl_nlmsg_get_payload(message));
+        first_priority = std::min(first_priority, TC_H_MAJ(filter->tcm_info) >> 16);
+      }));
+  if (first_priority == kFilterPriority) return {};
+  return make_error(ErrorCode::kBusy,
+                    "the {} tc filter with priority {} can hide packets from the limits; give it a "
+                    "priority above {}",
+                    is_ingress ? "ingress" : "egress", first_priority, kFilterPriority);
 }
 
 }  // namespace
@@ -85,8 +114,18 @@ std::filesystem::path XdpHooks::get_pin_path(uint32_t program_id) const {
 }
 
 Result<> XdpHooks::attach_program(int interface_index, BpfHook hook) const {
-  if (query_program(interface_index, hook) == program_ids_.at(hook)) return {};
-  if (hook != BpfHook::kXdp) return attach_tc_filter(interface_index, hook);
+  const uint32_t attached_id = query_program(interface_index, hook);
+  if (hook != BpfHook::kXdp) {
+    if (attached_id != 0 && access(get_pin_path(attached_id).c_str(), F_OK) != 0) {
+      return make_error(ErrorCode::kBusy,
+                        "the tc filter with priority {} belongs to another enforcer; use one "
+                        "enforcer for all links of an interface",
+                        kFilterPriority);
+    }
+    if (attached_id != program_ids_.at(hook)) BIFROST_TRY(attach_tc_filter(interface_index, hook));
+    return check_no_earlier_filter(interface_index, hook);
+  }
+  if (attached_id == program_ids_.at(hook)) return {};
   return replace_xdp_program(interface_index, program_->get_program_descriptor(hook));
 }
 

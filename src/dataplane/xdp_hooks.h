@@ -1,5 +1,5 @@
 // Attaches an XdpProgram to interfaces. The attachments outlive the process. They atomically
-// replace those of the previous process, and never another application's XDP program.
+// replace those of the previous process, and never another application's program.
 #pragma once
 
 #include "dataplane/xdp_program.h"
@@ -13,7 +13,7 @@ class XdpHooks {
  public:
   static Result<XdpHooks> create(const XdpProgram& program, std::filesystem::path pin_directory);
 
-  // Does nothing if this process's program is attached already.
+  // Keeps this process's program if it is attached already. Fails unless it sees every packet.
   Result<> attach_program(int interface_index, BpfHook hook) const;
   // Detaches and unpins the programs of previous processes.
   void remove_previous_programs() const;

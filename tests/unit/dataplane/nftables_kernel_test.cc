@@ -342,6 +342,55 @@ TEST_P(NftablesKernelTest, RecreatedInterfaceGetsNewEgressChain) {
   EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
 }
 
+TEST_P(NftablesKernelTest, LimitsInterfaceThatIsConfiguredByAlternativeName) {
+  for (auto& [link, name] : config_.interfaces) {
+    ASSERT_TRUE(KernelRouter::run_command(
+        fmt::format("ip link property add dev {0} altname {0}-alt", name)));
+    name += "-alt";
+  }
+  restart_data_plane();
+  set_rule(make_strict_rule());
+  EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
+  EXPECT_EQ(restart_data_plane().size(), 1);
+}
+
+TEST_P(NftablesKernelTest, RuleOnRenamedInterfaceIsNotListed) {
+  const Rule rule = make_strict_rule();
+  set_rule(rule);
+  ASSERT_TRUE(KernelRouter::run_command(
+      fmt::format("ip link set {0} down && ip link set {0} name renamed up", rule.match.link)));
+  EXPECT_TRUE(list_rules().empty());
+  EXPECT_THAT(data_plane_->list_warnings(),
+              testing::ElementsAre(testing::HasSubstr("does not exist")));
+}
+
+TEST_P(NftablesKernelTest, NeverListsOrFetchesOtherTables) {
+  for (const char* table : {"inet first", "inet second", "inet third", "netdev fourth"}) {
+    ASSERT_TRUE(
+        run_script_(fmt::format("table {} {{ flags dormant; chain rule_1 {{ }}; }}", table)));
+  }
+  set_rule(make_classified_rule());
+  for (int index = 0; index < 20; ++index) ASSERT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(restart_data_plane().size(), 1);
+  // In libnftables 1.0.6, these commands read other tables' flags or elements.
+  EXPECT_THAT(scripts_, testing::Not(testing::ContainsRegex("list ruleset|add element")));
+}
+
+TEST_P(NftablesKernelTest, DormantOwnTableIsAnOutageUntilItIsActivated) {
+  std::vector<bool> availability;
+  data_plane_.emplace(loop_, config_, run_script_);
+  data_plane_->start([&](const Result<>& state) { availability.push_back(state.has_value()); });
+  list_rules();
+  set_rule(make_strict_rule());
+  ASSERT_TRUE(run_script_(fmt::format("add table {} {{ flags dormant; }}",
+                                      get_nftables_table(config_, std::get<1>(GetParam())))));
+  EXPECT_TRUE(list_rules().empty());
+  loop_.run_for(1s);
+  EXPECT_EQ(availability, (std::vector{true, false, true}));
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
+}
+
 TEST_P(NftablesKernelTest, AdoptsInboundRuleOfThePreviousRelease) {
   const Rule rule = make_strict_rule();
   const bool is_inbound = rule.match.direction == wire::DIRECTION_IN;

@@ -200,5 +200,34 @@ TEST_F(XdpLimiterTest, ExplainsUnsuitableInterfacesAndDirectories) {
   EXPECT_THAT(XdpLimiter::create(config_).error().message, HasSubstr("not in a mounted BPF file"));
 }
 
+TEST_F(XdpLimiterTest, RuleBehindEarlierTcFilterIsRefusedAndNotListed) {
+  config_.uses_tc_ingress = true;
+  restart_limiter();
+  for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
+    const auto add_filter = [&](int priority) {
+      run_script(fmt::format(
+          "tc filter add dev edge {} prio {} bpf bytecode '1,6 0 0 4294967295' flowid 1:1",
+          direction == wire::DIRECTION_IN ? "ingress" : "egress", priority));
+    };
+    Rule rule = make_strict_rule();
+    rule.match.direction = direction;
+    add_filter(49152);
+    EXPECT_EQ(get_refusal(rule), "");
+    add_filter(1);
+    EXPECT_TRUE(list_rules().empty());
+    EXPECT_THAT(get_refusal(rule), HasSubstr("tc filter with priority 1"));
+  }
+}
+
+TEST_F(XdpLimiterTest, SecondEnforcerDoesNotReplaceTcFilter) {
+  config_.uses_tc_ingress = true;
+  restart_limiter();
+  ASSERT_EQ(get_refusal(make_strict_rule()), "");
+  config_.pin_directory += "_second";
+  const auto second = XdpLimiter::create(config_).value();
+  EXPECT_THAT(second->list_warnings(), testing::Contains(HasSubstr("belongs to another enforcer")));
+  EXPECT_EQ(count_delivered(), 5);
+}
+
 }  // namespace
 }  // namespace bifrost

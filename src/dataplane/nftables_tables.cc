@@ -1,0 +1,142 @@
+#include "dataplane/nftables_tables.h"
+
+#include <libmnl/libmnl.h>
+#include <libnftnl/chain.h>
+#include <libnftnl/object.h>
+#include <libnftnl/rule.h>
+#include <libnftnl/set.h>
+#include <libnftnl/table.h>
+#include <libnftnl/udata.h>
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "dataplane/netlink_dump.h"
+
+namespace bifrost {
+namespace {
+
+constexpr size_t kMaxObjectNameLength = 64;
+constexpr std::array<std::string_view, 8> kObjectPrefixes = {
+    "inbound", "outbound", "rule_", "limit_", "gate_", "verified_", "seen_", "recent_"};
+
+bool is_own_object_name(std::string_view name) {
+  return is_nftables_literal(name, "._-", kMaxObjectNameLength) &&
+         std::ranges::any_of(kObjectPrefixes,
+                             [&](auto prefix) { return name.starts_with(prefix); });
+}
+
+std::string get_rule_comment(const nftnl_rule* rule) {
+  uint32_t size = 0;
+  const void* data = nftnl_rule_get_data(rule, NFTNL_RULE_USERDATA, &size);
+  std::string comment;
+  const auto read_attribute = [](const nftnl_udata* attribute, void* output) {
+    if (nftnl_udata_type(attribute) != NFTNL_UDATA_RULE_COMMENT) return 0;
+    const std::string_view text(static_cast<const char*>(nftnl_udata_get(attribute)),
+                                nftnl_udata_len(attribute));
+    *static_cast<std::string*>(output) = text.substr(0, text.find('\0'));
+    return 0;
+  };
+  if (data != nullptr) nftnl_udata_parse(data, size, read_attribute, &comment);
+  return comment;
+}
+
+class TableReader {
+ public:
+  TableReader(const NftablesConfig& config, Direction direction, NftablesTables& tables)
+      : name_(config.table),
+        table_(get_nftables_table(config, direction)),
+        family_(direction == wire::DIRECTION_IN ? NFPROTO_INET : NFPROTO_NETDEV),
+        tables_(tables) {}
+
+  Result<> read_table() {
+    bool is_active = false;
+    BIFROST_TRY(dump_objects(NFT_MSG_GETTABLE, nftnl_table_alloc, nftnl_table_free,
+                             nftnl_table_nlmsg_parse, [&](nftnl_table* table) {
+                               is_active = (nftnl_table_get_u32(table, NFTNL_TABLE_FLAGS) &
+                                            NFT_TABLE_F_DORMANT) == 0;
+                             }));
+    if (!is_active)
+      return make_error(ErrorCode::kNotFound, "table {} is missing or dormant", table_);
+    BIFROST_TRY(dump_objects(NFT_MSG_GETCHAIN, nftnl_chain_alloc, nftnl_chain_free,
+                             nftnl_chain_nlmsg_parse, [&](nftnl_chain* chain) {
+                               add_object("chain", nftnl_chain_get_str(chain, NFTNL_CHAIN_NAME));
+                             }));
+    BIFROST_TRY(dump_objects(
+        NFT_MSG_GETSET, nftnl_set_alloc, nftnl_set_free, nftnl_set_nlmsg_parse,
+        [&](nftnl_set* set) { add_object("set", nftnl_set_get_str(set, NFTNL_SET_NAME)); }));
+    BIFROST_TRY(dump_objects(NFT_MSG_GETOBJ, nftnl_obj_alloc, nftnl_obj_free, nftnl_obj_nlmsg_parse,
+                             [&](nftnl_obj* object) {
+                               if (nftnl_obj_get_u32(object, NFTNL_OBJ_TYPE) != NFT_OBJECT_COUNTER)
+                                 return;
+                               const char* name = nftnl_obj_get_str(object, NFTNL_OBJ_NAME);
+                               add_object("counter", name);
+                               tables_.packet_counts[{"counter", table_, name}] =
+                                   nftnl_obj_get_u64(object, NFTNL_OBJ_CTR_PKTS);
+                             }));
+    return dump_objects(
+        NFT_MSG_GETRULE, nftnl_rule_alloc, nftnl_rule_free, nftnl_rule_nlmsg_parse,
+        [&](nftnl_rule* rule) {
+          const char* chain = nftnl_rule_get_str(rule, NFTNL_RULE_CHAIN);
+          if (!is_own_object_name(chain)) return;
+          tables_.references[{"chain", table_, chain}].insert(get_rule_comment(rule));
+        });
+  }
+
+ private:
+  // Every message type has its table's name in this attribute.
+  static constexpr uint16_t kTableAttribute = NFTA_TABLE_NAME;
+
+  // The kernel ignores the requested table for some message types.
+  bool is_in_table(const nlmsghdr* message) const {
+    const auto check_attribute = [](const nlattr* attribute, void* name) -> int {
+      if (mnl_attr_get_type(attribute) != kTableAttribute) return MNL_CB_OK;
+      return *static_cast<std::string_view*>(name) == mnl_attr_get_str(attribute) ? MNL_CB_STOP
+                                                                                  : MNL_CB_ERROR;
+    };
+    std::string_view name = name_;
+    return mnl_attr_parse(message, sizeof(nfgenmsg), check_attribute, &name) == MNL_CB_STOP;
+  }
+
+  template <typename Object, typename Handler>
+  Result<> dump_objects(uint16_t message_type, Object* (*allocate)(),
+                        void (*release)(const Object*), int (*parse)(const nlmsghdr*, Object*),
+                        Handler on_object) const {
+    return dump_netlink_objects(
+        NETLINK_NETFILTER,
+        [&](nlmsghdr* request) {
+          nftnl_nlmsg_build_hdr(reinterpret_cast<char*>(request), message_type, family_, 0, 0);
+          mnl_attr_put_strz(request, kTableAttribute, name_.c_str());
+        },
+        [&](const nlmsghdr* message) {
+          if (!is_in_table(message)) return;
+          const std::unique_ptr<Object, decltype(release)> object(allocate(), release);
+          if (parse(message, object.get()) >= 0) on_object(object.get());
+        });
+  }
+
+  void add_object(const char* type, const char* name) {
+    if (is_own_object_name(name)) tables_.objects.insert({type, table_, name});
+  }
+
+  std::string name_;
+  std::string table_;  // With its family.
+  uint16_t family_;
+  NftablesTables& tables_;
+};
+
+}  // namespace
+
+Result<NftablesTables> read_nftables_tables(const NftablesConfig& config) {
+  NftablesTables tables;
+  for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
+    BIFROST_TRY(TableReader(config, direction, tables).read_table());
+  }
+  return tables;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,21 @@
+// Lists the objects of Bifrost's two nftables tables over netlink. The list commands of libnftables
+// 1.0.6 cannot: "list table" fetches all elements, which takes seconds for a filled retransmission
+// set, and "list ruleset" formats other applications' tables, of which a dormant one corrupts the
+// heap.
+#pragma once
+
+#include "dataplane/nftables_ruleset.h"
+
+namespace bifrost {
+
+struct NftablesTables {
+  NftablesObjects objects;
+  // The comments of each chain's statements, which name the chain, gate or counter that they use.
+  std::map<NftablesObject, std::set<std::string>> references;
+  std::map<NftablesObject, uint64_t> packet_counts;  // Of each counter.
+};
+
+// Fails if a table is missing or dormant, which the setup script repairs. Blocks.
+Result<NftablesTables> read_nftables_tables(const NftablesConfig& config);
+
+}  // namespace bifrost
