@@ -77,7 +77,8 @@ class DigestStoreImpl final : public DigestStore {
       : loop_(loop),
         options_(options),
         sync_queue_(loop, SegmentLog(file_system, std::move(recovered.segments)),
-                    {get_boot_hash(options), options.sync_interval, recovered.sealed_through},
+                    {get_boot_hash(options), options.sync_interval, recovered.sealed_through,
+                     recovered.acknowledgment_hold_end},
                     [this] { enforce_memory_limit(); }),
         disk_search_(loop, file_system),
         sealer_(loop, options.max_inline_seal_packet_count) {

@@ -127,6 +127,16 @@ Coverage derive_coverage(const std::vector<const wire::SegmentRecord*>& records,
   return coverage;
 }
 
+// Continues what SyncQueue::abandon_bucket() began in the previous process.
+void hold_acknowledgment(const wire::SegmentRecord& record, RecoveredState& state) {
+  for (const wire::StoredGap& gap : record.gaps()) {
+    if (gap.reason() != wire::GAP_REASON_EVICTED) continue;
+    state.sealed_through = std::min(state.sealed_through, {to_time_point(gap.start_ns())});
+    state.acknowledgment_hold_end =
+        std::max(state.acknowledgment_hold_end, to_time_point(gap.end_ns()) + kBucketLifetime);
+  }
+}
+
 }  // namespace
 
 Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock,
@@ -140,12 +150,15 @@ Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock
     if (!segment_id) continue;
     are_segments_synced &= sync_segment(file_system, entry);
     SegmentContents contents = scan_segment(file_system, *segment_id, entry.size);
-    if (contents.skipped_size != 0) {
+    if (contents.read_error) {
+      report_degraded_mode("read_failed", contents.read_error->message);
+    } else if (contents.skipped_size != 0) {
       report_degraded_mode("damaged_segment", fmt::format("skipped {} torn or corrupt bytes of {}",
                                                           contents.skipped_size, entry.name));
     }
     std::ranges::move(contents.records, std::back_inserter(records));
-    segment_ends[*segment_id] = TimePoint::min();
+    // An unread record may be of any age, so its file must outlive the newest possible one.
+    segment_ends[*segment_id] = contents.read_error ? clock.now() : TimePoint::min();
   }
   sort_and_deduplicate(records);
 
@@ -178,6 +191,9 @@ Result<RecoveredState> recover_state(FileSystem& file_system, const Clock& clock
   if (are_segments_synced && !covering_records[0].empty() && !covering_records[1].empty()) {
     state.sealed_through = to_time_point(std::min(covering_records[0].back()->next_start_ns(),
                                                   covering_records[1].back()->next_start_ns()));
+  }
+  for (const auto& direction_records : covering_records) {
+    for (const wire::SegmentRecord* record : direction_records) hold_acknowledgment(*record, state);
   }
   return state;
 }

@@ -24,6 +24,8 @@ struct RecoveredState {
   std::array<RecoveredDirection, kDirectionCount> directions;
   std::vector<SegmentInfo> segments;
   std::optional<TimePoint> sealed_through;
+  // `sealed_through` must not advance until then, because an evicted bucket has not expired.
+  TimePoint acknowledgment_hold_end = TimePoint::min();
 };
 
 // Fails only if the files cannot be listed.

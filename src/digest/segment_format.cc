@@ -53,7 +53,7 @@ class SegmentScanner {
 
   std::optional<StoredRecord> read_record(uint64_t offset) {
     std::array<uint8_t, kFixedHeaderSize> header{};
-    if (!file_system_.read_range(name_, offset, header) ||
+    if (offset + header.size() > file_size_ || !read_bytes(offset, header) ||
         !to_string_view(header).starts_with(kRecordMagic)) {
       return std::nullopt;
     }
@@ -63,7 +63,7 @@ class SegmentScanner {
 
     std::vector<uint8_t> bytes(metadata_size);
     StoredRecord record;
-    if (!file_system_.read_range(name_, offset + kFixedHeaderSize, bytes) ||
+    if (!read_bytes(offset + kFixedHeaderSize, bytes) ||
         compute_checksum(bytes, segment_id_) != load_big_u64(&header[kChecksumOffset]) ||
         !record.metadata.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
         !is_valid_record(record.metadata)) {
@@ -81,18 +81,27 @@ class SegmentScanner {
     std::vector<uint8_t> chunk;
     for (; offset < file_size_; offset += kStepSize) {
       chunk.resize(std::min(kStepSize + kRecordMagic.size(), file_size_ - offset));
-      if (!file_system_.read_range(name_, offset, chunk)) continue;
+      if (!read_bytes(offset, chunk)) continue;
       const size_t position = to_string_view(chunk).find(kRecordMagic);
       if (position != std::string_view::npos) return offset + position;
     }
     return file_size_;
   }
 
+  const std::optional<Error>& get_read_error() const { return read_error_; }
+
  private:
+  bool read_bytes(uint64_t offset, std::span<uint8_t> output) {
+    const Result<> result = file_system_.read_range(name_, offset, output);
+    if (!result) read_error_ = result.error();
+    return result.has_value();
+  }
+
   FileSystem& file_system_;
   uint64_t segment_id_;
   std::string name_;
   uint64_t file_size_;
+  std::optional<Error> read_error_;
 };
 
 }  // namespace
@@ -137,6 +146,7 @@ SegmentContents scan_segment(FileSystem& file_system, uint64_t segment_id, uint6
       contents.skipped_size += next_offset - std::exchange(offset, next_offset);
     }
   }
+  contents.read_error = scanner.get_read_error();
   return contents;
 }
 

@@ -31,6 +31,7 @@ struct StoredRecord {
 struct SegmentContents {
   std::vector<StoredRecord> records;
   uint64_t skipped_size = 0;  // Bytes that are torn, corrupt, unreadable or of another version.
+  std::optional<Error> read_error;  // If present, the skipped bytes may hold intact records.
 };
 
 // Reads every intact record's metadata, but no filter.

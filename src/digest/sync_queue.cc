@@ -26,7 +26,8 @@ SyncQueue::SyncQueue(EventLoop& loop, SegmentLog log, const Options& options,
       options_(options),
       on_write_done_(std::move(on_write_done)),
       run_id_(loop.generate_random()),
-      sealed_through_{options.sealed_through, options.sealed_through} {}
+      sealed_through_{options.sealed_through, options.sealed_through},
+      acknowledgment_hold_end_(options.acknowledgment_hold_end) {}
 
 void SyncQueue::push_interval(ClosedInterval interval) {
   const uint64_t sequence = next_sequences_[interval.direction]++;

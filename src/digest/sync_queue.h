@@ -33,7 +33,8 @@ class SyncQueue {
   struct Options {
     uint64_t boot_hash = 0;
     Duration sync_interval{};
-    std::optional<TimePoint> sealed_through;  // From recovery.
+    std::optional<TimePoint> sealed_through;  // These two are from recovery.
+    TimePoint acknowledgment_hold_end = TimePoint::min();
   };
 
   // `on_write_done` runs after each write. After a successful one, its buckets have a location.
@@ -75,7 +76,7 @@ class SyncQueue {
   std::optional<TimePoint> last_write_time_;
   bool has_last_write_failed_ = false;
   std::array<std::optional<TimePoint>, kDirectionCount> sealed_through_;
-  TimePoint acknowledgment_hold_end_ = TimePoint::min();
+  TimePoint acknowledgment_hold_end_;
 };
 
 }  // namespace bifrost

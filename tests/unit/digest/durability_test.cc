@@ -130,6 +130,21 @@ TEST_F(DurabilityTest, OldOrEmptyDiskGivesGaps) {
   EXPECT_EQ(store->get_sealed_through(), std::nullopt);
 }
 
+TEST_F(DurabilityTest, KeepsAnUnreadableSegmentUntilItMustHaveExpired) {
+  const PacketGroup group = record_buckets(2)[0];
+  const std::string name = disk->files.begin()->first;
+  for (const int rotation_count : {5, 80}) {
+    disk->fails_reads = true;
+    restart_process();
+    disk->fails_reads = false;
+    EXPECT_EQ(get_verdict(group), "not_recording");
+    rotate_buckets(rotation_count);
+    restart_process();
+    EXPECT_EQ(get_verdict(group), rotation_count == 5 ? "seen" : "expired");
+  }
+  EXPECT_FALSE(disk->files.contains(name));
+}
+
 TEST_F(DurabilityTest, FullFailingOrStalledDiskDelaysOnlyTheAcknowledgment) {
   const DegradedModeCounter counter("write_failed");
   const std::vector<std::function<void(bool)>> faults = {
@@ -262,6 +277,20 @@ TEST_F(MemoryLimitTest, FullDiskEvictsIntoGapsThatAreNeverAcknowledged) {
   restart_process();
   EXPECT_EQ(get_verdict(groups.front()), "evicted");
   EXPECT_EQ(get_verdict(groups.back()), "seen");
+}
+
+TEST_F(MemoryLimitTest, RestartDoesNotAcknowledgeAnEvictedBucket) {
+  const PacketGroup durable_group = record_buckets(2)[0];
+  disk->free_bytes = 0;
+  const PacketGroup evicted_group = record_buckets(30, 10'000)[0];
+  disk->free_bytes = SIZE_MAX;
+  rotate_buckets(5);
+  restart_process();
+  const PacketGroup later_group = record_buckets(5)[0];
+  EXPECT_TRUE(is_acknowledged(durable_group));
+  EXPECT_FALSE(is_acknowledged(evicted_group));
+  rotate_buckets(75);
+  EXPECT_TRUE(is_acknowledged(later_group));
 }
 
 void apply_random_fault(StoreDriver& driver, std::mt19937_64& random) {
