@@ -43,6 +43,7 @@ wire::SampleRequest make_sample_request(const Prefix& destination, TimePoint now
   request.set_after_ns((now - kMaxSampleAge).time_since_epoch().count());
   request.set_min_count(1);
   request.set_max_count(1);
+  request.set_is_passive(true);
   request.set_timeout_ms(to_milliseconds(kSampleTimeout));
   return request;
 }

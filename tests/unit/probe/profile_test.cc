@@ -63,6 +63,20 @@ TEST_F(ProfileTest, IsUsableAfterFiveSecondsAndRepresentsQuietVectors) {
   EXPECT_NEAR(response.handshakes().usual_completed_pps(), 200, 15);
 }
 
+TEST_F(ProfileTest, PassiveRequestsDoNotPauseLearning) {
+  add_initial_flow(make_clients(200));
+  start_probe();
+  wire::SampleRequest request = make_sample_request(make_filter("198.18.0.0/16"), 1s);
+  request.set_is_passive(true);
+  for (int second = 0; second < 4; ++second) {
+    EXPECT_GT(call_sampler(request).samples().ages_ms_size(), 0);
+    loop_.run_for(1s);
+  }
+  const wire::NormalProfile profile = request_profile().profile();
+  EXPECT_NEAR(sum_rates(profile, make_filter(kVictim)), 200, 15);
+  EXPECT_EQ(profile.ceilings_pps_size(), wire::Vector_ARRAYSIZE);
+}
+
 TEST_F(ProfileTest, HoldsNoHostAddressSequenceNumberOrPayload) {
   PacketSpec spec = make_spec("2001:db8::1", wire::VECTOR_UDP);
   spec.source = *parse_address("2001:db8:5:6::7");
