@@ -74,7 +74,7 @@ SegmentKey SegmentHash::get_key(const DigestInput& input, bool is_from_client,
     addresses = std::rotl(addresses, 32);
   }
   const auto address_hash = uint32_t((addresses * (secrets_[4] | 1)) >> 32);
-  return uint64_t{get_rank(input, is_from_client)} << 32 | (address_hash ^ number);
+  return uint64_t{get_rank(input, is_from_client)} << 32 | uint32_t(address_hash + number);
 }
 
 SegmentKey SegmentHash::get_syn_key(const DigestInput& syn, uint32_t data_size) const {
@@ -89,7 +89,10 @@ void HandshakeRecorder::add_packets(const PacketBatch& batch, const PacketColumn
   if (!has_any_input(candidates)) return;
   add_syns(batch, intersect_inputs(candidates, columns.select_handshake_flags(kTcpFlagSyn)), now,
            max_read_delay_ms);
-  const InputBits acks = intersect_inputs(candidates, columns.select_handshake_flags(kTcpFlagAck));
+  // A health check may acknowledge the SYN-ACK with its reset.
+  const InputBits acks = intersect_inputs(
+      candidates, unite_inputs(columns.select_handshake_flags(kTcpFlagAck),
+                               columns.select_handshake_flags(kTcpFlagRst | kTcpFlagAck)));
   if (!has_any_input(acks)) return;
   add_acks(batch, intersect_inputs(
                       acks, columns.select_flows(hash_.get_flow_hash(), segments_.max_ack_rank)));
@@ -143,12 +146,15 @@ void HandshakeRecorder::add_answer(const DigestInput& input, TimePoint now) {
   const AddressKey server = get_source_key(input);
   if (!servers_->may_contain(server) || !servers_->contains(server)) return;
   // With TCP Fast Open, the SYN-ACK may carry the response, which the ACK then covers.
-  const uint32_t next_sequence =
-      load_big_u32(&input.bytes[kTcpSequenceOffset]) + 1 + get_tcp_data_size(input);
+  const uint32_t data_size = get_tcp_data_size(input);
+  const uint32_t next_sequence = load_big_u32(&input.bytes[kTcpSequenceOffset]) + 1 + data_size;
   const AnswerRecord answer{
-      server, get_network_number(get_destination_key(input)),
+      server,
+      get_network_number(get_destination_key(input)),
       hash_.get_key(input, false, load_big_u32(&input.bytes[kTcpAcknowledgmentOffset])),
-      hash_.get_key(input, false, next_sequence), now};
+      hash_.get_key(input, false, next_sequence),
+      now,
+      data_size};
   if (get_flow_rank(answer.syn_key) > segments_.max_answer_rank) return;
   segments_.answers.push_back(answer);
   limit_by_rank(std::mem_fn(&AnswerRecord::syn_key), kMaxAnswerPps, segments_.answers,

@@ -16,8 +16,8 @@
 
 namespace bifrost {
 
-// The upper half is a hash of the flow, called its rank. The lower half covers the addresses and a
-// sequence number.
+// The upper half is a hash of the flow, called its rank. The lower half is the sum of a hash of the
+// addresses and a sequence number, so two keys of one connection differ as their numbers do.
 using SegmentKey = uint64_t;
 
 inline uint32_t get_flow_rank(SegmentKey key) {
@@ -49,8 +49,9 @@ struct AnswerRecord {
   AddressKey server = 0;
   uint64_t client_network = 0;  // See get_network_number().
   SegmentKey syn_key = 0;
-  SegmentKey ack_key = 0;  // Of the ACK that completes the handshake.
+  SegmentKey ack_key = 0;  // Of an ACK that covers the whole SYN-ACK.
   TimePoint time;
+  uint32_t data_size = 0;  // Of the SYN-ACK.
 };
 
 // Returns the leading 24 or 48 bits of an address.

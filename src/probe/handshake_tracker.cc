@@ -18,6 +18,10 @@ constexpr size_t kMinBitmapWordCount = 1024;
 constexpr double kTimeoutQuantile = 0.99;
 constexpr uint32_t kMaxDelaySampleCount = 4096;
 constexpr Duration kMinArchivedDuration = 200ms;
+// Bounds what a Fast Open server sends before the first ACK: its initial congestion window.
+constexpr uint32_t kMaxInitialWindowSize = 1 << 18;
+// Beyond this many in one batch, a sample of the unanswered SYNs waits for late answers.
+constexpr size_t kMaxUnansweredBatchCount = 2048;
 
 }  // namespace
 
@@ -39,7 +43,7 @@ void HandshakeTracker::add_input(HandshakeInput input) {
     if (max_rank != UINT32_MAX) rank_limits_.push_back({input.now, max_rank});
     for (const AnswerRecord& answer : std::exchange(segments.answers, {})) add_answer(answer);
     if (segments.syns.empty() && segments.acks.empty()) continue;
-    batches_.push_back({input.now, std::move(segments)});
+    batches_.push_back({settled_through_, input.now, std::move(segments)});
   }
   // An ACK may have been read before its SYN-ACK, so those of earlier batches are tried again.
   for (size_t index = 0; index < batches_.size(); ++index) {
@@ -48,11 +52,13 @@ void HandshakeTracker::add_input(HandshakeInput input) {
   }
   settled_through_ =
       std::max({settled_through_, input.drained_through, input.now - kMaxHandshakeInputLag});
-  update_timeout();
 
   uint32_t max_rank = UINT32_MAX;
   for (const RankLimit& limit : rank_limits_) max_rank = std::min(max_rank, limit.max_rank);
   for (Batch& batch : batches_) join_syns(batch, max_rank);
+  join_unanswered_syns(max_rank);
+  match_fast_open_acks();
+  update_timeout();
   const TimePoint joined_through = settled_through_ - kMinAckTimeout - max_mirror_delay_;
   for (Batch& batch : batches_) {
     if (batch.end <= joined_through) syn_buffer_ = std::move(batch.segments.syns);
@@ -99,6 +105,8 @@ void HandshakeTracker::add_answer(const AnswerRecord& answer) {
   Connection& connection = connections_[answer.syn_key];
   connection.client = {answer.server, answer.client_network};
   connection.answer_time = std::max(connection.answer_time, answer.time);
+  connection.ack_key = answer.ack_key;
+  connection.answer_data_size = answer.data_size;
   ++connection.unclaimed_answer_count;
   if (!connection.is_completed) awaited_acks_[answer.ack_key] = answer.syn_key;
   expiries_.push_back({answer.time, answer.syn_key, answer.ack_key});
@@ -122,16 +130,38 @@ void HandshakeTracker::match_acks(std::span<const SegmentKey> acks,
     if (awaited == awaited_acks_.end()) continue;
     const auto entry = connections_.find(awaited->second);
     awaited_acks_.erase(awaited);
-    if (entry == connections_.end()) continue;
-    Connection& connection = entry->second;
-    if (std::exchange(connection.is_completed, true)) continue;
-    clients_.push_back(connection.client);
-    ++busy_completion_count_;
-    record_ack_delay(settled_through_ - connection.answer_time);
+    if (entry != connections_.end()) complete_connection(entry->second, settled_through_);
   }
 }
 
-// `delay` is the age at which the ACK was last known to be missing.
+// RFC 9293 3.10.7.4 accepts SND.UNA < SEG.ACK <= SND.NXT. That is one number, unless the server has
+// accepted Fast Open data, which it does only from an address that holds its cookie.
+void HandshakeTracker::match_fast_open_acks() {
+  std::erase_if(fast_open_connections_, [&](const auto& item) {
+    const auto entry = connections_.find(item.second);
+    return entry == connections_.end() || entry->second.is_completed;
+  });
+  if (fast_open_connections_.empty()) return;
+  for (const Batch& batch : batches_) {
+    for (const SegmentKey key : batch.segments.acks) {
+      const auto [first, last] = fast_open_connections_.equal_range(get_flow_rank(key));
+      for (const auto& [rank, syn_key] : std::ranges::subrange(first, last)) {
+        Connection& connection = connections_.at(syn_key);
+        const auto data_size = uint32_t(key - connection.ack_key + connection.answer_data_size);
+        if (data_size <= kMaxInitialWindowSize) complete_connection(connection, batch.start);
+      }
+    }
+  }
+}
+
+// `missing_time` is when the ACK was last known to be missing.
+void HandshakeTracker::complete_connection(Connection& connection, TimePoint missing_time) {
+  if (std::exchange(connection.is_completed, true)) return;
+  clients_.push_back(connection.client);
+  ++busy_completion_count_;
+  record_ack_delay(missing_time - connection.answer_time);
+}
+
 void HandshakeTracker::record_ack_delay(Duration delay) {
   const auto bin = size_t(std::max<Duration>(delay, 0s) / kDelayBinWidth);
   if (bin < delay_counts_.size()) ++delay_counts_[bin];
@@ -147,29 +177,50 @@ void HandshakeTracker::update_timeout() {
 }
 
 void HandshakeTracker::join_syns(Batch& batch, uint32_t max_rank) {
-  const std::vector<RetainedSample>& syns = batch.segments.syns;
+  std::vector<RetainedSample>& syns = batch.segments.syns;
   const TimePoint end = settled_through_ - kMinAckTimeout - max_mirror_delay_;
-  const auto probability = float((max_rank + 1.0) * 0x1p-32 / batch.segments.syn_stride);
+  const double kept_fraction = std::min(1.0, kMaxUnansweredBatchCount / (double(syns.size()) + 1));
   for (; batch.joined_count < syns.size(); ++batch.joined_count) {
-    const RetainedSample& syn = syns[batch.joined_count];
+    RetainedSample& syn = syns[batch.joined_count];
     if (syn.sample.time > end) return;
-    if (connections_.empty()) continue;
-    auto entry = connections_.find(hash_.get_syn_key(syn.sample.input, 0));
-    // TCP Fast Open: the server may acknowledge the SYN's data too.
-    if (const uint32_t size = get_tcp_data_size(syn.sample.input);
-        size > 0 && entry == connections_.end()) {
-      entry = connections_.find(hash_.get_syn_key(syn.sample.input, size));
-    }
-    if (entry == connections_.end() || get_flow_rank(entry->first) > max_rank ||
-        entry->second.unclaimed_answer_count == 0) {
-      continue;
-    }
-    --entry->second.unclaimed_answer_count;
-    JoinedSyn& handshake = recent_.emplace_back(
-        JoinedSyn{syn, entry->first, std::max(syn.sample.time, entry->second.answer_time)});
-    handshake.syn.probability = probability;
-    handshake.syn.rank = float(random_.generate_fraction() * probability);
+    syn.probability = 1.0F / float(batch.segments.syn_stride);
+    if (join_syn(syn, max_rank, TimePoint::max())) continue;
+    if (kept_fraction < 1 && random_.generate_fraction() > kept_fraction) continue;
+    unanswered_.emplace_back(syn).probability *= float(kept_fraction);
   }
+}
+
+// An answer to a retransmitted SYN is left to that SYN, which has been joined by `max_answer_time`.
+void HandshakeTracker::join_unanswered_syns(uint32_t max_rank) {
+  const TimePoint max_answer_time = settled_through_ - kMinAckTimeout - 2 * max_mirror_delay_;
+  std::erase_if(unanswered_, [&](const RetainedSample& syn) {
+    return syn.sample.time <= archived_through_ || join_syn(syn, max_rank, max_answer_time);
+  });
+}
+
+// Returns false if `syn` has no answer yet.
+bool HandshakeTracker::join_syn(const RetainedSample& syn, uint32_t max_rank,
+                                TimePoint max_answer_time) {
+  if (connections_.empty()) return false;
+  auto entry = connections_.find(hash_.get_syn_key(syn.sample.input, 0));
+  // TCP Fast Open: the server may acknowledge the SYN's data too.
+  const uint32_t data_size = entry == connections_.end() ? get_tcp_data_size(syn.sample.input) : 0;
+  if (data_size > 0) entry = connections_.find(hash_.get_syn_key(syn.sample.input, data_size));
+  if (entry == connections_.end()) return false;
+  auto& [syn_key, connection] = *entry;
+  if (connection.unclaimed_answer_count == 0 || connection.answer_time > max_answer_time) {
+    return false;
+  }
+  if (get_flow_rank(syn_key) > max_rank) return true;
+  --connection.unclaimed_answer_count;
+  if ((data_size > 0 || connection.answer_data_size > 0) && !connection.is_completed) {
+    fast_open_connections_.emplace(get_flow_rank(syn_key), syn_key);
+  }
+  JoinedSyn& handshake = recent_.emplace_back(
+      JoinedSyn{syn, syn_key, std::max(syn.sample.time, connection.answer_time)});
+  handshake.syn.probability *= float((max_rank + 1.0) * 0x1p-32);
+  handshake.syn.rank = float(random_.generate_fraction() * handshake.syn.probability);
+  return true;
 }
 
 void HandshakeTracker::archive_handshakes() {
@@ -197,6 +248,7 @@ void HandshakeTracker::archive_handshakes() {
   awaited_acks_.rehash(0);
   expiries_.shrink_to_fit();
   recent_.shrink_to_fit();
+  unanswered_.shrink_to_fit();
 }
 
 bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {

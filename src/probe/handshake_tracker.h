@@ -1,10 +1,11 @@
-// Tells, for the SYNs that the member's own servers answered on one link, whether an ACK with the
-// right number followed. A forger cannot know that number. The SYNs and ACKs cross the link in the
+// Tells, for the SYNs that the member's own servers answered on one link, whether an ACK with an
+// acceptable number followed. A forger cannot know one. The SYNs and ACKs cross the link in the
 // tracker's direction and the SYN-ACKs in the other one; they may be read in any order.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "digest/coverage.h"
@@ -27,7 +28,7 @@ struct HandshakeInput {
 
 class HandshakeTracker {
  public:
-  // An ACK may complete a handshake this late, after two retransmissions.
+  // An answer or an ACK counts for this long after the SYN, which covers two retransmissions.
   static constexpr Duration kLifetime = 4s;
   // An outcome is known after the mirror delay and this much, or longer while clients are slower.
   static constexpr Duration kMinAckTimeout = 200ms;
@@ -36,7 +37,9 @@ class HandshakeTracker {
                    Duration retention);
 
   void add_input(HandshakeInput input);
-  bool is_idle() const { return batches_.empty() && expiries_.empty() && recent_.empty(); }
+  bool is_idle() const {
+    return batches_.empty() && expiries_.empty() && recent_.empty() && unanswered_.empty();
+  }
   // Returns the memory of a processed batch, for a recorder to reuse.
   std::vector<RetainedSample> take_syn_buffer() { return std::exchange(syn_buffer_, {}); }
   // Returns the clients that completed a handshake since the last call.
@@ -63,7 +66,9 @@ class HandshakeTracker {
   // All answers to one SYN and its retransmissions.
   struct Connection {
     VerifiedClient client;
-    TimePoint answer_time;  // Of the latest answer.
+    TimePoint answer_time;  // These three are of the latest answer.
+    SegmentKey ack_key = 0;
+    uint32_t answer_data_size = 0;
     uint32_t unclaimed_answer_count = 0;
     bool is_completed = false;
   };
@@ -73,6 +78,7 @@ class HandshakeTracker {
     SegmentKey ack_key;
   };
   struct Batch {
+    TimePoint start;  // No segment of the batch had been read by then.
     TimePoint end;
     HandshakeSegments segments;
     size_t joined_count = 0;  // Of the SYNs.
@@ -90,9 +96,13 @@ class HandshakeTracker {
   void add_gaps(const HandshakeInput& input);
   void add_answer(const AnswerRecord& answer);
   void match_acks(std::span<const SegmentKey> acks, std::span<const Expiry> answers);
+  void match_fast_open_acks();
+  void complete_connection(Connection& connection, TimePoint missing_time);
   void record_ack_delay(Duration delay);
   void update_timeout();
   void join_syns(Batch& batch, uint32_t max_rank);
+  void join_unanswered_syns(uint32_t max_rank);
+  bool join_syn(const RetainedSample& syn, uint32_t max_rank, TimePoint max_answer_time);
   void archive_handshakes();
   bool is_known(const JoinedSyn& handshake) const;
 
@@ -115,8 +125,11 @@ class HandshakeTracker {
   std::vector<RetainedSample> syn_buffer_;
   boost::unordered_flat_map<SegmentKey, Connection> connections_;   // By the SYN's key.
   boost::unordered_flat_map<SegmentKey, SegmentKey> awaited_acks_;  // To the SYN's key.
+  // From the flow's rank to the SYN's key, for servers that may send before the client's ACK.
+  std::unordered_multimap<uint32_t, SegmentKey> fast_open_connections_;
   std::vector<Expiry> expiries_;
-  std::vector<JoinedSyn> recent_;  // An ACK may still complete these.
+  std::vector<RetainedSample> unanswered_;  // A slow server may still answer these.
+  std::vector<JoinedSyn> recent_;           // An ACK may still complete these.
   SampleHistory history_;
   std::vector<VerifiedClient> clients_;
   // Recent completions by their delay.

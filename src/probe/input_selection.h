@@ -25,6 +25,10 @@ inline InputBits intersect_inputs(const InputBits& left, const InputBits& right)
   return {left[0] & right[0], left[1] & right[1], left[2] & right[2], left[3] & right[3]};
 }
 
+inline InputBits unite_inputs(const InputBits& left, const InputBits& right) {
+  return {left[0] | right[0], left[1] | right[1], left[2] | right[2], left[3] | right[3]};
+}
+
 // Calls visit(size_t index) for each set bit, in order.
 [[gnu::always_inline]] inline void visit_inputs(const InputBits& bits, const auto& visit) {
   for (size_t word = 0; word < bits.size(); ++word) {

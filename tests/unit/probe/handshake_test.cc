@@ -89,7 +89,8 @@ RC_GTEST_PROP(HandshakeRecorderTest, InstructionSetsAgree, (std::vector<uint8_t>
     const HandshakeSegments segments = recorder.take_segments(1s, {});
     RC_ASSERT(segments.syns.size() == count_flags(kTcpFlagSyn));
     RC_ASSERT(segments.answers.size() == count_flags(kTcpFlagSyn | kTcpFlagAck));
-    RC_ASSERT(segments.acks.size() == count_flags(kTcpFlagAck));
+    RC_ASSERT(segments.acks.size() ==
+              count_flags(kTcpFlagAck) + count_flags(kTcpFlagRst | kTcpFlagAck));
   }
 }
 
@@ -98,8 +99,10 @@ TEST_F(HandshakeTest, OnlyTheRightNumberCompletes) {
   PacketSpec wrong = ack;
   ++wrong.tcp_acknowledgment;
   record_spec(wrong);
-  wrong = ack;
   wrong.tcp_flags |= kTcpFlagRst;
+  record_spec(wrong);
+  wrong = ack;
+  wrong.tcp_flags = kTcpFlagRst;
   record_spec(wrong);
   EXPECT_EQ(request_outcomes(200ms), Outcomes(0, 0));
   EXPECT_EQ(request_outcomes(60ms), Outcomes(1, 0));
@@ -142,6 +145,61 @@ TEST_F(HandshakeTest, AckCoversTheDataOfTheAnswer) {
   ack.tcp_acknowledgment += 300;
   record_spec(ack);
   EXPECT_EQ(request_outcomes(), Outcomes(1, 1));
+}
+
+TEST_F(HandshakeTest, ResetWithTheRightNumberCompletes) {
+  PacketSpec reset = make_ack(record_answered_syn());
+  reset.tcp_flags |= kTcpFlagRst;
+  record_spec(reset);
+  EXPECT_EQ(request_outcomes(), Outcomes(1, 1));
+}
+
+TEST_F(HandshakeTest, FastOpenAckMayCoverLaterSegmentsOnlyIfTheServerAcceptedTheData) {
+  syn_.payload_size = 200;
+  const auto record_handshake = [&](uint32_t accepted_size, uint32_t acknowledged_size,
+                                    Duration ack_delay) {
+    ++syn_.source_port;
+    record_spec(syn_);
+    PacketSpec answer = make_answer(build_digest_input(syn_), UINT32_MAX - 7);
+    answer.tcp_acknowledgment += accepted_size;
+    record_spec(answer, kIn);
+    loop_.run_for(ack_delay);
+    PacketSpec ack = make_ack(answer);
+    ack.tcp_acknowledgment += acknowledged_size;
+    record_spec(ack);
+    return request_outcomes();
+  };
+  EXPECT_EQ(record_handshake(0, 5000, 40ms), Outcomes(1, 0));
+  EXPECT_EQ(record_handshake(200, UINT32_MAX, 40ms), Outcomes(2, 0));
+  EXPECT_EQ(record_handshake(200, 1 << 20, 40ms), Outcomes(3, 0));
+  EXPECT_EQ(record_handshake(200, 5000, 40ms), Outcomes(4, 1));
+  record_handshake(200, 14'600, 2s);
+  EXPECT_EQ(request_outcomes(3s), Outcomes(5, 2));
+}
+
+TEST_F(HandshakeTest, SlowAnswersHaveOutcomes) {
+  size_t count = 0;
+  for (const Duration delay : {600ms, 1500ms, 3000ms}) {
+    for (const bool is_completed : {false, true}) {
+      ++syn_.source_port;
+      record_spec(syn_);
+      loop_.run_for(delay);
+      const PacketSpec answer = make_answer(build_digest_input(syn_), 7);
+      record_spec(answer, kIn);
+      if (is_completed) record_spec(make_ack(answer));
+    }
+    ++count;
+    EXPECT_EQ(request_outcomes(600ms), Outcomes(2 * count, count));
+  }
+}
+
+TEST_F(HandshakeTest, AnswerBelongsToTheRetransmissionThatCausedIt) {
+  record_spec(syn_);
+  loop_.run_for(1s);
+  record_answered_syn();
+  for (int poll = 0; poll < 20; ++poll) request_outcomes(25ms);
+  EXPECT_EQ(count_outcomes(request_report(1s)), Outcomes(1, 0));
+  EXPECT_EQ(request_outcomes(), Outcomes(1, 0));
 }
 
 TEST_F(HandshakeTest, UnansweredSynHasNoOutcome) {
