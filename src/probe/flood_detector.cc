@@ -1,6 +1,7 @@
 #include "probe/flood_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace bifrost {
@@ -12,14 +13,19 @@ constexpr Duration kMinUnlabelledDuration = 2s;
 // A candidate is judged after every slice for this long, and then less often.
 constexpr Duration kNewCandidateDuration = 1s;
 constexpr Duration kCheckInterval = 500ms - kTimerTolerance;
-// A part of a prefix with this share of its rate is reported instead of the prefix.
+// A few parts of a prefix with this share of its rate are reported instead of the prefix.
 constexpr double kDominantShare = 0.8;
+constexpr size_t kMaxDominantPartCount = 15;
+
+struct PrefixRate {
+  Prefix prefix;
+  PacketRate rate;
+};
 
 // Traffic toward one prefix that no longer prefix has accounted for.
 struct Aggregate {
   PacketRate rate;
-  Prefix largest_part;
-  PacketRate largest_part_rate;
+  std::vector<PrefixRate> parts;
 };
 
 // A backlog counts toward the time in which it arrived, and `min_duration` bounds a burst's rate.
@@ -51,10 +57,30 @@ std::map<Prefix, Aggregate> aggregate_hosts(std::span<const RateSlice> slices,
   return hosts;
 }
 
-// Returns the longest prefix that has a dominant share of the aggregate's rate.
-Prefix narrow_prefix(const Prefix& prefix, const Aggregate& aggregate) {
-  return aggregate.largest_part_rate >= aggregate.rate * kDominantShare ? aggregate.largest_part
-                                                                        : prefix;
+// Returns the parts that have a dominant share of the aggregate's rate, unless they are many or
+// fill most of `prefix`. The sum of simultaneous floods passes a threshold before any one of them
+// does.
+std::vector<PrefixRate> narrow_prefix(const Prefix& prefix, const Aggregate& aggregate) {
+  std::vector<PrefixRate> parts(std::min(aggregate.parts.size(), kMaxDominantPartCount + 1));
+  std::ranges::partial_sort_copy(aggregate.parts, parts, std::greater(), &PrefixRate::rate,
+                                 &PrefixRate::rate);
+  PacketRate sum;
+  PacketRate min_rate;  // Equal floods are all selected, whatever their order in this second.
+  double address_fraction = 0;
+  size_t count = 0;
+  for (; count < parts.size() && parts[count].rate >= min_rate; ++count) {
+    const PrefixRate& part = parts[count];
+    sum += part.rate;
+    if (min_rate.pps == 0 && sum >= aggregate.rate * kDominantShare) min_rate = part.rate * 0.5;
+    if (part.prefix.length < part.prefix.address.get_bit_count()) {
+      address_fraction += std::exp2(prefix.length - part.prefix.length);
+    }
+  }
+  if (min_rate.pps == 0 || count > kMaxDominantPartCount || (count > 1 && address_fraction > 0.5)) {
+    return {{prefix, aggregate.rate}};
+  }
+  parts.resize(count);
+  return parts;
 }
 
 std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>& parts,
@@ -63,9 +89,7 @@ std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>
   for (const auto& [prefix, part] : parts) {
     Aggregate& aggregate = aggregates[make_prefix(prefix.address, length)];
     aggregate.rate += part.rate;
-    if (part.rate <= aggregate.largest_part_rate) continue;
-    aggregate.largest_part = narrow_prefix(prefix, part);
-    aggregate.largest_part_rate = part.rate;
+    std::ranges::copy(narrow_prefix(prefix, part), std::back_inserter(aggregate.parts));
   }
   return aggregates;
 }
@@ -166,10 +190,15 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
   const DetectorThreshold* threshold = find_threshold(filter.destination, filter.vector);
   if (filter.vector == wire::VECTOR_UDP && checks_udp_by_reflection_ && !threshold->vector) {
     const bool checks_dns = thresholds_.contains(wire::VECTOR_DNS_RESPONSE);
-    if (evidence_.has_reflection(filter, start, checks_dns)) return "reflection";
+    if (evidence_.has_reflection(filter, start, rate, checks_dns)) return "reflection";
     return std::nullopt;
   }
   if (evidence_.has_unsolicited_replies(filter, rate)) return "reflection";
+  // A bulk transfer of large datagrams consists of fragments.
+  if (filter.vector == wire::VECTOR_FRAGMENT && !threshold->vector &&
+      evidence_.has_few_sources(filter, start)) {
+    return std::nullopt;
+  }
   if (has_lasted && handshakes == HandshakeEvidence::kNone) return "rate";
   if (evidence_.has_signature(filter, start, rate)) return "signature";
   return std::nullopt;
@@ -208,8 +237,11 @@ void FloodDetector::find_candidates(std::span<const RateSlice> slices, const Tra
       const auto& [prefix, aggregate] = entry;
       const DetectorThreshold* threshold = find_threshold(prefix, scope.vector);
       const bool is_exceeded = threshold != nullptr && aggregate.rate >= threshold->rate;
-      if (is_exceeded)
-        candidates[{narrow_prefix(prefix, aggregate), scope.vector}] = aggregate.rate;
+      if (is_exceeded) {
+        for (const PrefixRate& part : narrow_prefix(prefix, aggregate)) {
+          candidates[{part.prefix, scope.vector}] = part.rate;
+        }
+      }
       // Traffic that has a threshold of its own does not count toward a shorter prefix's.
       return is_exceeded || threshold_prefixes.contains(prefix);
     });

@@ -16,7 +16,10 @@ constexpr size_t kMaxJudgedPacketCount = 1024;
 constexpr size_t kMinFloodSourceCount = 16;
 // Of the packets of a reflection flood, at least this part has one source port.
 constexpr double kMinReflectionFraction = 0.1;
+// A port is rare with this part of the normal packets, or of its current rate. The second covers a
+// host whose only UDP is an occasional NTP response.
 constexpr double kMaxRarePortFraction = 0.01;
+constexpr double kMaxRarePortRateRatio = 0.001;
 // A resolver may answer this late, and a server retransmits a SYN-ACK twice within it.
 constexpr Duration kRequestWindow = 3s;
 constexpr double kMaxRepliesPerRequest = 3;
@@ -58,8 +61,11 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
   const HandshakeTracker& tracker = handshakes.get_tracker(direction_);
   const TimePoint end = tracker.get_known_through();
   std::vector<std::pair<TimePoint, bool>> outcomes;
+  std::set<std::optional<uint16_t>> served_ports;
   tracker.visit_handshakes(end - kHandshakeWindow, end, [&](const RetainedSample& syn) {
-    if (syn.matches(filter)) outcomes.emplace_back(syn.sample.time, syn.is_completed);
+    if (!syn.matches(filter)) return;
+    outcomes.emplace_back(syn.sample.time, syn.is_completed);
+    if (syn.is_completed) served_ports.insert(syn.sample.input.get_destination_port());
   });
   if (outcomes.size() < kMinHandshakeCount) return HandshakeEvidence::kNone;
   const auto get_incomplete_fraction = [&] {
@@ -76,8 +82,14 @@ HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) c
   if (get_incomplete_fraction() >= kNearlyAllFraction) {
     return HandshakeEvidence::kNearlyAllIncomplete;
   }
-  return is_mostly_complete ? HandshakeEvidence::kMostlyComplete
-                            : HandshakeEvidence::kMostlyIncomplete;
+  if (!is_mostly_complete) return HandshakeEvidence::kMostlyIncomplete;
+  // A saturated server answers only a part of a crowd, so the outcomes stand for their ports' SYNs.
+  const std::vector<ObservedPacket> syns = draw_packets(filter, end - kHandshakeWindow);
+  const size_t served_count = std::ranges::count_if(syns, [&](const ObservedPacket& syn) {
+    return served_ports.contains(syn.input.get_destination_port());
+  });
+  return 2 * served_count >= syns.size() ? HandshakeEvidence::kMostlyComplete
+                                         : HandshakeEvidence::kNone;
 }
 
 bool FloodEvidence::awaits_handshakes(const TrafficFilter& filter, TimePoint time) const {
@@ -99,18 +111,28 @@ bool FloodEvidence::has_unsolicited_replies(const TrafficFilter& filter, PacketR
   return rate.pps * to_seconds(kMinSecondDuration) > kMaxRepliesPerRequest * request_count;
 }
 
-bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start,
+bool FloodEvidence::has_few_sources(const TrafficFilter& filter, TimePoint start) const {
+  const size_t source_count = count_sources(draw_packets(filter, start), filter);
+  return source_count > 0 && source_count < kMinFloodSourceCount;
+}
+
+bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start, PacketRate rate,
                                    bool excludes_dns) const {
   const std::vector<ObservedPacket> packets = draw_packets(filter, start);
-  std::map<uint16_t, double> normal_fractions =
-      get_port_fractions(draw_normal_packets(filter.destination), filter);
+  const std::vector<ObservedPacket> normal = draw_normal_packets(filter.destination);
+  std::map<uint16_t, double> normal_fractions = get_port_fractions(normal, filter);
+  double normal_pps = 0;
+  for (const ObservedPacket& packet : normal)
+    normal_pps += packet.fits(filter) ? packet.weight_pps : 0;
   const auto dns_port = get_vector_definition(wire::VECTOR_DNS_RESPONSE, false).source_port;
   return std::ranges::any_of(get_port_fractions(packets, filter), [&](const auto& entry) {
     const auto& [port, fraction] = entry;
     TrafficFilter reflected = filter;
     reflected.source_port = port;
-    return fraction >= kMinReflectionFraction && normal_fractions[port] < kMaxRarePortFraction &&
-           !(excludes_dns && port == dns_port) &&
+    const bool is_rare =
+        normal_fractions[port] < kMaxRarePortFraction ||
+        normal_fractions[port] * normal_pps < kMaxRarePortRateRatio * fraction * rate.pps;
+    return fraction >= kMinReflectionFraction && is_rare && !(excludes_dns && port == dns_port) &&
            count_sources(packets, reflected) >= kMinFloodSourceCount;
   });
 }

@@ -13,7 +13,7 @@
 namespace bifrost {
 
 enum class HandshakeEvidence {
-  kNone,              // Too few outcomes are known.
+  kNone,              // Too few outcomes are known, or none for the ports of most SYNs.
   kMostlyComplete,    // A crowd.
   kMostlyIncomplete,  // A flood, or a crowd whose ACKs are still on their way.
   kNearlyAllIncomplete,
@@ -39,10 +39,13 @@ class FloodEvidence {
   // other direction. False unless the destination's own packets are known to cross this link.
   bool has_unsolicited_replies(const TrafficFilter& filter, PacketRate rate) const;
 
-  // These two judge the packets that arrived after `start`.
+  // These three judge the packets that arrived after `start`.
+  // True if there are samples, and they have as few sources as a transfer.
+  bool has_few_sources(const TrafficFilter& filter, TimePoint start) const;
   // True if many sources send from one port that normal traffic rarely has, other than DNS's if
   // `excludes_dns`.
-  bool has_reflection(const TrafficFilter& filter, TimePoint start, bool excludes_dns) const;
+  bool has_reflection(const TrafficFilter& filter, TimePoint start, PacketRate rate,
+                      bool excludes_dns) const;
   // True if many sources send packets of a flood signature, and none of those is an answered SYN.
   bool has_signature(const TrafficFilter& filter, TimePoint start, PacketRate rate) const;
 

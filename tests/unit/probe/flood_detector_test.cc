@@ -81,6 +81,41 @@ TEST_F(FloodDetectorTest, NamesTheDominantHostOfASubnet) {
   EXPECT_EQ(alert_counter.get_increase(), 1);
 }
 
+TEST_F(FloodDetectorTest, NamesEachOfSeveralHostsWhoseFloodsStartTogether) {
+  add_flow(make_clients(200)).host_count = 1024;
+  restart_and_learn();
+  for (const auto* host : {"198.18.0.1", "198.18.0.9", "198.18.2.1"}) {
+    add_flow({.spec = make_spec(host, wire::VECTOR_DNS_RESPONSE), .pps = 1500, .source_count = 99});
+  }
+  add_flow({make_spec("198.18.3.1", wire::VECTOR_DNS_RESPONSE), 150});
+  EXPECT_THAT(collect_alerts(), testing::UnorderedElementsAre("dns_response to 198.18.0.1/32",
+                                                              "dns_response to 198.18.0.9/32",
+                                                              "dns_response to 198.18.2.1/32"));
+}
+
+TEST_F(FloodDetectorTest, NamesTheHostsOrSubnetsWhoseSumExceedsTheThreshold) {
+  add_flow({make_spec("198.18.0.1"), 700});
+  add_flow({make_spec("198.18.2.1"), 700});
+  add_flow({make_spec("198.18.4.0", wire::VECTOR_ICMP), 700, kOut, 256});
+  add_flow({make_spec("198.18.9.0", wire::VECTOR_ICMP), 700, kOut, 256});
+  EXPECT_THAT(collect_alerts(),
+              testing::UnorderedElementsAre("tcp_syn to 198.18.0.1/32", "tcp_syn to 198.18.2.1/32",
+                                            "icmp to 198.18.4.0/24", "icmp to 198.18.9.0/24"));
+}
+
+TEST_F(FloodDetectorTest, IgnoresFragmentsFromFewSourcesUnlessAThresholdNamesThem) {
+  Flow& transfer = add_flow({make_spec(kVictim, wire::VECTOR_FRAGMENT), 5000});
+  EXPECT_THAT(collect_alerts(10s), IsEmpty());
+  transfer.source_count = 1000;
+  EXPECT_THAT(collect_alerts(), testing::Contains("fragment to 198.18.0.1/32"));
+
+  transfer.pps = 0;
+  options_.detector.thresholds = {{std::nullopt, wire::VECTOR_FRAGMENT, {1000}}};
+  restart_and_learn();
+  add_flow({make_spec("198.18.0.2", wire::VECTOR_FRAGMENT), 5000});
+  EXPECT_THAT(collect_alerts(), testing::Contains("fragment to 198.18.0.2/32"));
+}
+
 TEST_F(FloodDetectorTest, IgnoresBulkVectorsInboundTrafficAndForeignPrefixes) {
   add_flow({make_spec(kVictim, wire::VECTOR_TCP_ACK), 5000});
   add_flow({make_spec(kVictim, wire::VECTOR_UDP), 5000});
@@ -181,6 +216,15 @@ TEST_F(FloodDetectorTest, CompletedHandshakesOfClientsDoNotHideAnUnansweredFlood
   EXPECT_LE(wait_for_alert(), 350ms);
 }
 
+TEST_F(FloodDetectorTest, CompletedHandshakesVouchOnlyForTheirPort) {
+  add_flow(make_clients(200));
+  restart_and_learn();
+  Flow flood{.spec = make_spec(kVictim), .pps = 45'000};
+  flood.spec.destination_port = 81;
+  add_flow(flood);
+  EXPECT_LE(wait_for_alert(), 2600ms);
+}
+
 TEST_F(FloodDetectorTest, IgnoresACrowdWithANewHeaderValue) {
   add_flow(make_clients(200));
   restart_and_learn();
@@ -220,6 +264,13 @@ TEST_F(FloodDetectorTest, FindsReflectionFromAnyPort) {
   add_flow(make_udp_flow(45'000, 37810, 1000));
   EXPECT_LE(wait_for_alert(), 200ms);
   EXPECT_THAT(collect_alerts(1s), ElementsAre("udp to 198.18.0.1/32"));
+}
+
+TEST_F(FloodDetectorTest, FindsReflectionFromAPortThatTheHostRarelyUses) {
+  add_flow(make_udp_flow(1, 123, 1));
+  restart_and_learn();
+  add_flow(make_udp_flow(45'000, 123, 1000));
+  EXPECT_LE(wait_for_alert(), 200ms);
 }
 
 class ReplyFloodTest : public FloodDetectorTest, public testing::WithParamInterface<Vector> {
