@@ -191,8 +191,10 @@ struct EntryCandidate {
   ConfirmedEntry entry;
   std::vector<uint64_t> input_hashes;
   std::vector<std::vector<uint64_t>> group_input_hashes;
+  std::vector<std::vector<TimePoint>> incomplete_times;  // By group.
   double weight = 0;
   size_t reentry_count = 0;
+  size_t unique_count = 0;  // Of the samples that have no copies.
 };
 
 void add_attribution(const Round& round, const Attribution& attribution, bool is_reentry,
@@ -206,6 +208,10 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     const SampleDetail& detail = samples.details[index];
     candidate.input_hashes.push_back(round.result->get_input_hashes()[index]);
     candidate.weight += detail.weight;
+    if (!round.has_several_paths[index] &&
+        !std::ranges::binary_search(attribution.repeated_samples, index)) {
+      ++candidate.unique_count;
+    }
     const std::optional<size_t> group_index = group_indexes[index];
     if (!group_index) continue;
     GroupEvidence& group = candidate.entry.groups[*group_index];
@@ -219,8 +225,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     group.samples.samples.push_back(samples.samples[index]);
     candidate.group_input_hashes[*group_index].push_back(candidate.input_hashes.back());
     if (detail.handshake == Handshake::kIncomplete) {
-      group.newest_incomplete_time =
-          std::max(group.newest_incomplete_time, samples.samples[index].time);
+      candidate.incomplete_times[*group_index].push_back(samples.samples[index].time);
     }
   }
   // A rule on a link with transit must leave room for the clients among it too.
@@ -275,6 +280,14 @@ void add_detours(const Round& round, std::span<const std::optional<size_t>> grou
           .add_sample(detail.handshake, detail.weight * pps_per_packet, 0);
     }
   }
+}
+
+void record_incomplete_times(std::vector<TimePoint> times, GroupEvidence& group) {
+  if (times.empty()) return;
+  std::ranges::sort(times);
+  group.newest_incomplete_time = times.back();
+  group.incomplete_duration =
+      times[times.size() - 1 - times.size() / 10] - times[times.size() / 10];
 }
 
 // Scales the counts of covered SYNs by the part that has a handshake on the links with answers.
@@ -335,6 +348,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
         entry.detour_traffic.resize(groups.size());
         entry.groups.resize(groups.size());
         candidate->second.group_input_hashes.resize(groups.size());
+        candidate->second.incomplete_times.resize(groups.size());
       }
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
@@ -352,6 +366,12 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
   for (auto& [key, candidate] : candidates) {
     const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
     if (!confirmation) continue;
+    candidate.entry.max_own_pps = bound_own_pps(rounds, key.link);
+    // A copy in transit can lack its inbound match, so the counts must show packets of its own.
+    if (key.link.direction == wire::DIRECTION_OUT && key.kind == EntryKind::kIngress &&
+        candidate.unique_count < test.min_match_count && candidate.entry.max_own_pps == 0) {
+      continue;
+    }
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));
     entry.has_reentries = candidate.reentry_count > 1;  // One may be a false match.
     entry.reentry_fraction = static_cast<double>(candidate.reentry_count) /
@@ -361,10 +381,10 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       const std::vector<uint64_t>& hashes = candidate.group_input_hashes[index];
       entry.groups[index].is_confirmed = hashes.size() == candidate.input_hashes.size() ||
                                          confirmer.confirm_link(key.link, hashes).has_value();
+      record_incomplete_times(std::move(candidate.incomplete_times[index]), entry.groups[index]);
     }
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;
-    entry.max_own_pps = bound_own_pps(rounds, key.link);
     sum_vector_traffic(groups, entry.traffic);
     sum_vector_traffic(groups, entry.own_traffic);
   }

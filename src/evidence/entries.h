@@ -17,6 +17,7 @@ struct Confirmation {
 struct GroupEvidence {
   SampleSet samples;
   TimePoint newest_incomplete_time = TimePoint::min();
+  Duration incomplete_duration{};  // The time that holds the middle 80% of those handshakes.
   // For an outbound link and relative weights: the rate of the distinct samples themselves.
   double min_pps = 0;
   bool is_confirmed = false;  // These samples alone pass the evidence test.

@@ -23,6 +23,8 @@ constexpr double kMinLimitPps = 1;
 constexpr double kMaxPeakRatio = 1.2;
 // Silence with stray packets gives a ceiling below this.
 constexpr double kMaxIdleCeilingPps = 40;
+// A count of this multiple of the current one may be a backlog, and raises no share.
+constexpr double kMaxSharedPeakRatio = 4;
 
 using Judgement = std::pair<wire::Verdict, wire::VerdictReason>;
 
@@ -42,6 +44,17 @@ std::optional<double> get_ceiling(const LinkTraffic& traffic, const TrafficGroup
 bool exceeds_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
   const std::optional<double> ceiling_pps = get_ceiling(traffic, group);
   return ceiling_pps && traffic.get_rate_pps() > *ceiling_pps;
+}
+
+// Tests the whole vector, of which the group's samples give the other groups' part.
+bool exceeds_earlier_peak(const LinkTraffic& traffic) {
+  const double other_pps = traffic.vector_sample_count > traffic.sample_count
+                               ? traffic.delivered_pps *
+                                     (traffic.vector_sample_count - traffic.sample_count) /
+                                     std::max(1U, traffic.sample_count)
+                               : 0;
+  return traffic.get_rate_pps() + other_pps >
+         kMaxPeakRatio * (traffic.ceiling_pps.value_or(INFINITY) - kCeilingMarginPps) / 2;
 }
 
 // A few SYNs of a link with hidden answers still get an outcome, from an equal SYN on another link.
@@ -76,9 +89,28 @@ bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& grou
          traffic.get_rate_pps() > kMaxCrowdFactor * group.normal_pps;
 }
 
+// The link has no more SYNs than before, and the victim lacks as many clients as fail there.
+bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& group) {
+  const double rate_pps = traffic.get_rate_pps();
+  return !traffic.has_final_handshakes && traffic.ceiling_pps && !exceeds_earlier_peak(traffic) &&
+         rate_pps * traffic.incomplete_count <
+             2 * group.missing_client_pps * traffic.get_handshake_count();
+}
+
+// The link carries more than a crowd brings, and the destination has risen by half as much.
+bool explains_surplus(const LinkTraffic& traffic, const TrafficGroup& group) {
+  const double rate_pps = traffic.get_rate_pps();
+  const double ceiling_pps = get_ceiling(traffic, group).value_or(INFINITY);
+  return rate_pps > kMaxCrowdFactor * (ceiling_pps - kCeilingMarginPps) / 2 &&
+         rate_pps < 2 * group.surplus_pps;
+}
+
 Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
   const bool has_enough_samples = traffic.sample_count >= kMinGroupSampleCount;
   if (has_enough_samples && fails_handshakes(traffic, group)) {
+    if (may_have_delayed_clients(traffic, group)) {
+      return {wire::VERDICT_UNDECIDED, wire::VERDICT_REASON_TOO_FEW_LABELS};
+    }
     return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE};
   }
   if (completes_handshakes(traffic)) {
@@ -86,14 +118,15 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
   }
   const bool is_above_ceiling = exceeds_ceiling(traffic, group);
   if (group.is_signature &&
-      (!group.needs_link_evidence || traffic.incomplete_count > 0 || is_above_ceiling)) {
+      (!group.needs_link_evidence || traffic.incomplete_count > 0 || is_above_ceiling ||
+       (group.accepts_rise && exceeds_earlier_peak(traffic)))) {
     if (has_enough_samples && exceeds_normal_matches(traffic, group)) {
       return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_SIGNATURE_MATCHED};
     }
     return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_NEGLIGIBLE_SHARE};
   }
   if (!uses_handshakes(traffic, group) && traffic.complete_count == 0) {
-    if (group.is_outside_flood) {
+    if (group.is_outside_flood && !explains_surplus(traffic, group)) {
       return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_OUTSIDE_SIGNATURE};
     }
     if (has_enough_samples && is_above_ceiling) {
@@ -118,8 +151,17 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
       std::max(traffic.peak_pps, std::min(traffic.delivered_pps, traffic.max_pps));
   const double flood_pps = std::max({figures.flood_pps, link_pps, kMinFloodPps});
   const double link_fraction = link_pps / flood_pps;
-  const double share_pps =
-      link_fraction * figures.tolerated_pps.value_or(kDefaultToleratedFraction * flood_pps);
+  const double shared_pps = traffic.offered_pps > 0
+                                ? std::min(link_pps, kMaxSharedPeakRatio * traffic.offered_pps)
+                                : link_pps;
+  const double share_pps = figures.tolerated_pps ? link_fraction * *figures.tolerated_pps
+                                                 : kDefaultToleratedFraction * shared_pps;
+  // Chance adds to the count of the clients, but not to what the operator tolerates.
+  const auto get_threshold_pps = [&](double client_pps) {
+    const double varying_pps = client_pps + (figures.tolerated_pps ? 0 : share_pps);
+    return std::max(kMinFloodPps,
+                    client_pps + share_pps + kSignificantDeviations * std::sqrt(varying_pps));
+  };
   if (group.is_signature && layers.has_signature) {
     const double normal_pps = std::max(traffic.client_pps, std::min(group.normal_pps, ceiling_pps));
     const double rate_pps = 2 * normal_pps + share_pps;
@@ -128,7 +170,7 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
     return {.filter = group.filter,
             .rate_pps = rate_pps,
             .retransmitted_pps = spares_clients ? 2 * normal_pps : 0,
-            .flood_threshold_pps = rate_pps};
+            .flood_threshold_pps = get_threshold_pps(2 * normal_pps)};
   }
 
   const bool knows_clients = group.uses_handshakes &&
@@ -144,15 +186,19 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
       has_sent_syns && (traffic.ceiling_pps || group.may_hide_clients) ? 0 : 1;
   const bool may_have_clients =
       !knows_clients || assumes_clients || traffic.vector_complete_count > max_false_count;
-  std::optional<double> capacity_pps = figures.capacity_pps;
-  if (!capacity_pps && uses_handshakes(traffic, group)) capacity_pps = figures.answered_pps;
-  const double served_pps = may_have_clients && capacity_pps && !figures.tolerated_pps
-                                ? link_fraction * *capacity_pps
-                                : 0;
+  double served_pps = 0;
+  if (may_have_clients && !figures.tolerated_pps) {
+    if (figures.capacity_pps) {
+      served_pps = *figures.capacity_pps * link_pps /
+                   std::max({flood_pps - figures.signature_pps, link_pps, kMinFloodPps});
+    } else if (uses_handshakes(traffic, group)) {
+      served_pps = link_fraction * figures.answered_pps.value_or(0);
+    }
+  }
   LimitDecision rule{
       .filter = layers.has_signature ? group.filter : group.plain_filter,
       .rate_pps = std::max(allowance_pps + share_pps, served_pps),
-      .flood_threshold_pps = allowance_pps + share_pps,
+      .flood_threshold_pps = get_threshold_pps(allowance_pps),
       .is_provisional = assumes_clients || (!knows_clients && (uses_handshakes(traffic, group) ||
                                                                !get_ceiling(traffic, group)))};
   if (group.plain_filter.vector != wire::VECTOR_TCP_SYN) return rule;
@@ -163,14 +209,15 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   // Clients that no sample shows must get through too. The ceiling bounds them, unless it includes
   // other ports or has learned the flood.
   const bool is_whole_vector = !rule.filter.source_port && !rule.filter.destination_port;
-  const double unseen_pps =
-      is_whole_vector && exceeds_ceiling(traffic, group) ? ceiling_pps : kCeilingMarginPps;
+  const bool is_bounded =
+      exceeds_ceiling(traffic, group) || (traffic.has_transit && client_pps > 0);
+  const double unseen_pps = is_whole_vector && is_bounded ? ceiling_pps : kCeilingMarginPps;
   rule.retransmitted_pps = std::max({allowance_pps, served_pps, unseen_pps});
   rule.rate_pps = allowance_pps + share_pps;
   if (knows_clients) {
     rule.probing_pps = std::exchange(rule.rate_pps, share_pps);
     // The rule makes clients retransmit.
-    rule.flood_threshold_pps += client_pps;
+    rule.flood_threshold_pps = get_threshold_pps(allowance_pps + client_pps);
   }
   return rule;
 }
@@ -226,9 +273,6 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   decision.probing_pps = std::ceil(decision.probing_pps);
   decision.verified_pps = std::ceil(decision.verified_pps);
   decision.retransmitted_pps = std::ceil(decision.retransmitted_pps);
-  double& threshold_pps = decision.flood_threshold_pps;
-  threshold_pps =
-      std::max(kMinFloodPps, threshold_pps + kSignificantDeviations * std::sqrt(threshold_pps));
 
   // A peak that the victim never received is a paused probe's backlog.
   LinkTraffic received = traffic;

@@ -32,6 +32,9 @@ struct LinkTraffic {
   // link: a backlog compresses them, and identical packets match on every link that carries one.
   double max_pps = INFINITY;
   std::optional<double> ceiling_pps;
+  bool has_transit = false;  // The ceiling also covers packets that the counts leave out.
+  // The incomplete handshakes are too old or too persistent to be those of delayed ACKs.
+  bool has_final_handshakes = false;
   // The sums over all groups with the same plain filter. See sum_vector_traffic().
   uint32_t vector_sample_count = 0;
   uint32_t vector_handshake_count = 0;
@@ -54,6 +57,7 @@ struct FloodFigures {
   std::optional<double> tolerated_pps;  // The operator's.
   std::optional<double> capacity_pps;   // The operator's.
   std::optional<double> answered_pps;   // The capacity that the victim's answers suggest.
+  double signature_pps = 0;  // The part of `flood_pps` that rules with a signature remove.
 
   // Less than this is scanning or noise, and condemns no link. No other member can raise it.
   double get_negligible_pps() const;

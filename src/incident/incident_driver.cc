@@ -372,16 +372,23 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   const WeightedSamples samples = limit_repeats(batch, kMaxRepeatsPerRound);
   TrafficFilter filter = settings_.filter;
   filter.pattern.excluded_sources = settings_.exempt_sources;
-  const auto limited = list_limited_traffic(leases_, counts_, own_stream_.groups, loop_.now());
+  const auto limited =
+      list_limited_traffic(settings_, leases_, counts_, own_stream_.groups, loop_.now());
   // Each step of the history is judged alone.
   if (&stream == &history_stream_) stream = {stream.source, stream.schedule};
   if (const Member* member = environment_.roster.get()->find_member(environment_.local_asn)) {
     profile_.normal.internal_prefixes = member->prefixes;
   }
+  if (&stream != &link_stream_) {
+    connected_hosts_.add_samples(samples, filter.destination, &stream == &own_stream_);
+  }
+  profile_.normal.connected_hosts = connected_hosts_.list_hosts();
   if (!stream.update_groups(samples, filter, profile_.normal, limited, may_follow_flood(stream)))
     return schedule_step(loop_.now());
   for (const TrafficGroup& group : stream.groups) {
+    // A partial profile may lack a whole vector that is normal.
     if (group.is_signature && !samples.samples.empty() &&
+        (group.has_normal_packets || !profile_.normal.is_partial) &&
         std::ranges::count(limited, group.filter, &LimitedTraffic::filter) == 0) {
       signature_time_ = std::max(signature_time_, samples.get_newest_time());
     }
@@ -552,11 +559,20 @@ FloodFigures IncidentDriver::get_figures() const {
   };
   const double victim_pps = std::max(victim_.peak_pps, victim_.offered_pps);
   const double observed_pps = victim_pps > 0 ? 0 : get_pps(settings_.observed_rate).value_or(0);
+  double signature_pps = 0;
+  for (const auto& [key, lease] : leases_.get_leases()) {
+    const auto group = std::ranges::find(own_stream_.groups, key.rule, &TrafficGroup::filter);
+    if (lease.is_in_force() && lease.count && group != own_stream_.groups.end() &&
+        group->is_signature) {
+      signature_pps += lease.count->peak_pps;
+    }
+  }
   return {.victim_pps = victim_pps,
           .flood_pps = std::max({victim_pps, leases_.sum_peak_pps(), observed_pps}),
           .tolerated_pps = get_pps(settings_.tolerated_rate),
           .capacity_pps = get_pps(settings_.capacity),
-          .answered_pps = profile_.estimate_capacity_pps()};
+          .answered_pps = profile_.estimate_capacity_pps(),
+          .signature_pps = signature_pps};
 }
 
 // It rests on the victim's own rate, so that no other member's counts can hide an entry.

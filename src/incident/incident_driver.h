@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "common/token_bucket.h"
+#include "incident/connected_hosts.h"
 #include "incident/entry_record.h"
 #include "incident/incident_view.h"
 #include "incident/offered_sample_queue.h"
@@ -105,6 +106,10 @@ class IncidentDriver {
   VictimMonitor monitor_{loop_, environment_.probes};
   Measurement victim_;  // The latest one that a probe answered, without samples.
   VictimProfile profile_;
+  ConnectedHostTracker connected_hosts_{loop_, environment_.probes, [this] {
+                                          own_stream_.schedule.request_round();
+                                          resume_steps();
+                                        }};
   SampleStream own_stream_{SampleSource::kVictim};
   SampleStream offered_stream_{SampleSource::kOffered};
   SampleStream history_stream_{SampleSource::kHistory};

@@ -28,6 +28,10 @@ constexpr double kMinEvasionFactor = 4;
 constexpr double kMaxRetransmissionFactor = 4;
 // This many handshakes show clients alone, if all of them complete.
 constexpr uint32_t kMinClientCount = 5;
+// A rise in the clients' delay makes their handshakes look incomplete for less than this.
+constexpr Duration kMaxAckDelay = 4s;
+// A flood that has left this many signatures behind on a link will leave the next one too.
+constexpr int kMaxAbandonedSignatureCount = 3;
 
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;
@@ -37,6 +41,13 @@ wire::Placement get_placement(EntryKind kind) {
 // Such a link also carries packets that entered the alliance elsewhere.
 bool has_transit(const DirectedLink& link, wire::Placement placement) {
   return link.direction == wire::DIRECTION_OUT || placement == wire::PLACEMENT_FALLBACK;
+}
+
+TrafficFilter update_exemptions(TrafficFilter rule, const IncidentSettings& settings) {
+  if (rule.destination == settings.filter.destination) {
+    rule.pattern.excluded_sources = settings.exempt_sources;
+  }
+  return rule;
 }
 
 int get_rank(wire::Verdict verdict) {
@@ -107,8 +118,10 @@ class LimitPlanner {
       for (const ConfirmedEntry& entry : stream->found.entries) judge_entry(*stream, entry);
     }
     for (const auto& [key, lease] : input_.leases.get_leases()) {
-      if (lease.is_held() && !has_outdated_exemptions(key.rule))
-        keep_limit({key.link, key.rule}, lease);
+      if (lease.is_held()) keep_limit({key.link, key.rule}, lease);
+    }
+    for (const auto& [key, lease] : input_.leases.get_leases()) {
+      replace_outdated_limit({key.link, key.rule}, lease);
     }
     for (const auto& [key, judgement] : judgements_) create_limit(key, judgement);
     for (const LinkOverride& choice : input_.settings.link_overrides) order_limit(choice);
@@ -176,6 +189,20 @@ class LimitPlanner {
     return passes_rule || input_.leases.find_enforced_lease({link, group.plain_filter}) != nullptr;
   }
 
+  bool is_changing_signatures(const DirectedLink& link, std::span<const TrafficGroup> groups,
+                              const TrafficGroup& group, const LinkTraffic& traffic) const {
+    if (input_.leases.find_enforced_lease({link, group.filter}) != nullptr ||
+        traffic.offered_pps <= traffic.ceiling_pps.value_or(INFINITY)) {
+      return false;
+    }
+    const auto is_abandoned = [&](const TrafficGroup& other) {
+      const TrackedLease* lease = input_.leases.find_enforced_lease({link, other.filter});
+      return other.is_signature && other.plain_filter == group.plain_filter && lease != nullptr &&
+             lease->count && lease->count->offered_pps < lease->requested.rate_pps();
+    };
+    return std::ranges::count_if(groups, is_abandoned) >= kMaxAbandonedSignatureCount;
+  }
+
   Judgement judge_group(const DirectedLink& link, std::span<const TrafficGroup> groups,
                         const TrafficGroup& group, LinkTraffic traffic, double own_fraction,
                         bool is_current) const {
@@ -189,7 +216,8 @@ class LimitPlanner {
       }
     }
     RuleLayers layers = get_rule_layers(group, input_.leases.get_rule_support(link).features());
-    if (group.is_signature && is_evaded(link, group, judgement.traffic)) {
+    if (group.is_signature && (is_evaded(link, group, judgement.traffic) ||
+                               is_changing_signatures(link, groups, group, judgement.traffic))) {
       layers.has_signature = false;
     }
     judgement.decision = decide_limit(judgement.traffic, group, input_.figures, layers);
@@ -207,13 +235,8 @@ class LimitPlanner {
     const double own_fraction = is_relayed ? 1 : get_own_fraction(link, filter);
     if (input_.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
     const std::optional<LinkCount> count = input_.counts.find_count(link, filter, now_);
-    const bool has_sampled_rate =
-        entry.delivered_pps > 0 ||
-        (link.direction == wire::DIRECTION_OUT && stream.source == SampleSource::kOffered &&
-         input_.streams.front()->found.own_fractions.contains({link, filter}));
     if (!count || count->peak_pps == 0) return 0;
-    const double balance_pps =
-        has_sampled_rate ? 0 : std::min(own_fraction * count->offered_pps, entry.max_own_pps);
+    const double balance_pps = std::min(own_fraction * count->offered_pps, entry.max_own_pps);
     return std::min(1.0,
                     std::max(balance_pps, entry.groups[group_index].min_pps) / count->peak_pps);
   }
@@ -263,6 +286,27 @@ class LimitPlanner {
     return true;
   }
 
+  bool has_completed_handshake(const DirectedLink& link) const {
+    return std::ranges::any_of(
+        input_.streams.front()->found.entries, [&](const ConfirmedEntry& entry) {
+          return entry.key.link == link &&
+                 std::ranges::any_of(entry.traffic, &LinkTraffic::complete_count);
+        });
+  }
+
+  LinkTraffic build_traffic(const SampleStream& stream, const ConfirmedEntry& entry,
+                            size_t group_index) const {
+    LinkTraffic traffic = entry.traffic[group_index];
+    traffic.has_transit = has_transit(entry.key.link, get_placement(entry.key.kind));
+    traffic.has_final_handshakes = stream.source != SampleSource::kVictim ||
+                                   entry.groups[group_index].incomplete_duration >= kMaxAckDelay;
+    // Uploads have no handshakes, so they are like SYNs whose answers take another route.
+    if (stream.source == SampleSource::kOffered && !has_completed_handshake(entry.key.link)) {
+      traffic.expected_handshake_count = INFINITY;
+    }
+    return traffic;
+  }
+
   void judge_entry(const SampleStream& stream, const ConfirmedEntry& entry) {
     const DirectedLink& link = entry.key.link;
     const bool is_limit_allowed = may_limit(entry);
@@ -275,9 +319,9 @@ class LimitPlanner {
       const GroupEvidence& evidence = entry.groups[index];
       if (entry.traffic[index].sample_count == 0) continue;
       const TrafficGroup& group = stream.found_groups[index];
-      Judgement judgement = judge_group(link, stream.found_groups, group, entry.traffic[index],
-                                        get_count_fraction(stream, entry, index),
-                                        stream.source == SampleSource::kVictim);
+      Judgement judgement = judge_group(
+          link, stream.found_groups, group, build_traffic(stream, entry, index),
+          get_count_fraction(stream, entry, index), stream.source == SampleSource::kVictim);
       // A limit at the reentry removes the flood from this link's samples, but not its clients.
       if (const LimitDecision detour =
               decide_limit(entry.detour_traffic[index], group, input_.figures, {});
@@ -312,7 +356,8 @@ class LimitPlanner {
         judged.reason = decision.reason;
         judged.ceiling_pps = traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
       }
-      if (is_limit_allowed) add_judgement({link, decision.filter}, judgement);
+      if (is_limit_allowed && (!group.is_solicited || decision.filter == group.filter))
+        add_judgement({link, decision.filter}, judgement);
     }
     const bool is_listed = entry.key.kind <= EntryKind::kReentry ||
                            (entry.key.kind == EntryKind::kBoundary && entry.is_in_latest_round);
@@ -394,7 +439,8 @@ class LimitPlanner {
     const wire::Placement placement = lease.requested.placement();
     // A plain rule also stands in for the signatures that have no rule on the link.
     for (const TrafficGroup& group : groups) {
-      if (key.rule != group.filter && key.rule != group.plain_filter) continue;
+      if (key.rule != group.filter && (key.rule != group.plain_filter || group.is_solicited))
+        continue;
       const double own_fraction =
           has_transit(key.link, placement) ? get_own_fraction(key.link, group.filter) : 1;
       Judgement judgement = judge_group(key.link, groups, group, {}, own_fraction, true);
@@ -564,9 +610,35 @@ class LimitPlanner {
     return limit != plan_.limits.end() && limit->first.link == link;
   }
 
-  bool has_outdated_exemptions(const TrafficFilter& rule) const {
-    return rule.destination == input_.settings.filter.destination &&
-           rule.pattern.excluded_sources != input_.settings.exempt_sources;
+  // A rule with other exempt sources stays until its replacement is in force, which needs evidence.
+  // It ends earlier if it keeps dropping packets that are now exempt.
+  void replace_outdated_limit(const LimitKey& key, const TrackedLease& lease) {
+    const LimitKey new_key{key.link, update_exemptions(key.rule, input_.settings)};
+    const auto outdated = plan_.limits.find(key);
+    if (new_key == key || outdated == plan_.limits.end()) return;
+    const std::optional<LinkCount> old_count = outdated->second.count;
+    const std::optional<LinkCount> new_count =
+        input_.counts.find_count(key.link, new_key.rule, now_);
+    bool is_obsolete = false;
+    if (old_count && new_count && old_count->offered_pps > lease.requested.rate_pps()) {
+      const bool has_rest = new_count->peak_pps > lease.requested.rate_pps();
+      is_obsolete =
+          new_count->counted_duration >= (has_rest ? kEvidenceWindow : kMinComparableDuration);
+    }
+    const auto judgement = judgements_.find(new_key);
+    if (!is_obsolete && judgement != judgements_.end()) {
+      DesiredLimit desired = outdated->second;
+      *desired.limit.mutable_filter() = to_wire(new_key.rule);
+      desired.evidence = judgement->second.evidence;
+      plan_.limits.try_emplace(new_key, std::move(desired));
+    }
+    is_obsolete |=
+        std::ranges::any_of(input_.leases.find_link_leases(key.link), [&](const auto& element) {
+          const auto& [other, replacement] = element;
+          return other.rule == new_key.rule &&
+                 (replacement.is_in_force() || replacement.is_declined());
+        });
+    if (is_obsolete) plan_.limits.erase(outdated);
   }
 
   // A plain rule from before the signature was known must not keep the capacity that it needs.
@@ -636,13 +708,14 @@ LimitPlan plan_limits(const PlanInput& input) {
   return LimitPlanner(input).plan_limits();
 }
 
-std::vector<LimitedTraffic> list_limited_traffic(const LeaseController& leases,
+std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& settings,
+                                                 const LeaseController& leases,
                                                  const LinkCounts& counts,
                                                  std::span<const TrafficGroup> groups,
                                                  TimePoint now) {
   std::map<TrafficFilter, double> dropped_rates;
   for (const auto& [key, lease] : leases.get_leases()) {
-    double& dropped_pps = dropped_rates[key.rule];
+    double& dropped_pps = dropped_rates[update_exemptions(key.rule, settings)];
     const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
     if (!lease.is_in_force()) continue;
     const std::optional<LinkCount> count = group == groups.end()

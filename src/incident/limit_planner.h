@@ -44,8 +44,9 @@ struct PlanInput {
 // The limits point to samples in `input.streams`.
 LimitPlan plan_limits(const PlanInput& input);
 
-// Returns each filter that has a lease, with what its rules drop.
-std::vector<LimitedTraffic> list_limited_traffic(const LeaseController& leases,
+// Returns each filter that has a lease, with what its rules drop and the current exempt sources.
+std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& settings,
+                                                 const LeaseController& leases,
                                                  const LinkCounts& counts,
                                                  std::span<const TrafficGroup> groups,
                                                  TimePoint now);

@@ -38,12 +38,13 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
 
 void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete) {
   for (TrafficGroup& group : groups) {
-    if (group.is_signature) continue;
+    if (group.is_signature || group.is_solicited) continue;
     const auto own = std::ranges::find(victim.groups, group.filter, &TrafficGroup::filter);
     if (own != victim.groups.end()) {
       // Without ceilings, the victim knows only whether labels show a flood.
       group.is_outside_flood =
           own->is_outside_flood || (group.is_outside_flood && !group.ceiling_pps);
+      group.surplus_pps = own->surplus_pps;
     } else if (group.ceiling_pps && is_complete && !victim.groups.empty()) {
       group.is_outside_flood = true;
     }

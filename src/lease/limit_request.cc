@@ -28,6 +28,7 @@ GroupMessage encode_group(const TrafficGroup& group) {
   message.set_has_normal_packets(group.has_normal_packets);
   message.set_is_overlapped(group.is_overlapped);
   message.set_needs_handshakes(group.needs_link_evidence);
+  message.set_missing_client_pps(group.missing_client_pps);
   return message;
 }
 
@@ -45,8 +46,8 @@ std::optional<double> make_optional_rate(bool is_present, double pps) {
 }
 
 Result<TrafficGroup> decode_group(const GroupMessage& message) {
-  BIFROST_TRY(validate_figures(
-      {message.normal_pps(), message.normal_ratio(), message.ceiling_pps(), message.sample_pps()}));
+  BIFROST_TRY(validate_figures({message.normal_pps(), message.normal_ratio(), message.ceiling_pps(),
+                                message.sample_pps(), message.missing_client_pps()}));
   TrafficGroup group{
       .is_signature = message.is_signature(),
       .normal_pps = message.normal_pps(),
@@ -57,7 +58,8 @@ Result<TrafficGroup> decode_group(const GroupMessage& message) {
       .is_outside_flood = message.is_outside_flood(),
       .may_hide_clients = message.may_hide_clients(),
       .is_overlapped = message.is_overlapped(),
-      .needs_link_evidence = message.needs_handshakes()};
+      .needs_link_evidence = message.needs_handshakes(),
+      .missing_client_pps = message.missing_client_pps()};
   BIFROST_ASSIGN(group.filter, from_wire(message.filter()));
   BIFROST_ASSIGN(group.plain_filter, from_wire(message.plain_filter()));
   return group;

@@ -17,6 +17,7 @@ constexpr std::array kVectorOrder = {wire::VECTOR_FRAGMENT,    wire::VECTOR_TCP_
                                      wire::VECTOR_TCP_ACK,     wire::VECTOR_DNS_RESPONSE,
                                      wire::VECTOR_UDP,         wire::VECTOR_ICMP};
 constexpr size_t kMaxOtherProtocolCount = 4;
+// They share their groups with the solicited traffic.
 constexpr size_t kMaxSignatureCount = kMaxGroupCount - kVectorOrder.size() - kMaxOtherProtocolCount;
 constexpr size_t kMaxSearchedSampleCount = 1024;
 // A ceiling is twice the peak, so traffic below this many ceilings can be a crowd of 8 times it.
@@ -37,6 +38,10 @@ constexpr double kMinProfileRateFraction = 0.1;
 constexpr size_t kMinLocatedClientCount = 64;
 // A count of n is at most n plus this, at 95% confidence for n = 0.
 constexpr double kCountMargin = 3;
+// A packet with this many samples is one that a flood repeats.
+constexpr size_t kMinRepeatCount = 4;
+// A SYN causes at most one reset, but the two rates are estimates.
+constexpr double kMaxResetsPerSyn = 1.5;
 
 size_t count_handshakes(const PacketPointers& packets, Handshake handshake) {
   return std::ranges::count(packets, handshake, &ObservedPacket::handshake);
@@ -49,6 +54,24 @@ bool has_many_sources(const PacketPointers& packets) {
     sources.insert(packet->input.get_source());
     return sources.size() >= kMinGroupSampleCount / 2;
   });
+}
+
+// A flood that repeats a set of packets would otherwise get one signature for each.
+bool splits_repeated_packets(const TrafficFilter& signature, const PacketPointers& packets) {
+  std::map<DigestInput, PacketPointers> copies;
+  for (const ObservedPacket* packet : packets) copies[packet->input].push_back(packet);
+  double matched_weight = 0;
+  double matched_repeat_weight = 0;
+  double repeat_weight = 0;
+  for (const auto& [input, equal_packets] : copies) {
+    const double weight = sum_weights(equal_packets);
+    const double repeated = equal_packets.size() >= kMinRepeatCount ? weight : 0;
+    repeat_weight += repeated;
+    if (!equal_packets.front()->fits(signature)) continue;
+    matched_weight += weight;
+    matched_repeat_weight += repeated;
+  }
+  return matched_repeat_weight > matched_weight / 2 && matched_repeat_weight < 0.4 * repeat_weight;
 }
 
 PacketPointers thin_packets(const PacketPointers& packets) {
@@ -87,6 +110,10 @@ TrafficFilter get_plain_filter(TrafficFilter filter, const TrafficFilter& narrow
   return filter;
 }
 
+bool is_catch_all(const TrafficFilter& filter) {
+  return filter.vector == wire::VECTOR_ANY && !filter.pattern.protocol;
+}
+
 // Groups the samples of one vector.
 class VectorLabeller {
  public:
@@ -94,7 +121,8 @@ class VectorLabeller {
       : input_(input),
         plain_{.filter = filter, .plain_filter = filter},
         rest_(std::move(samples)),
-        vector_pps_(sum_weights(rest_)) {
+        delivered_pps_(sum_weights(rest_)),
+        vector_pps_(delivered_pps_) {
     const NormalTraffic& normal = input.normal;
     if (normal.ceilings_pps) plain_.ceiling_pps = (*normal.ceilings_pps)[filter.vector];
     plain_.uses_handshakes = filter.vector == wire::VECTOR_TCP_SYN && normal.are_answers_visible;
@@ -108,19 +136,48 @@ class VectorLabeller {
     // An alert's ports are a signature if the vector's normal packets have other ones.
     const TrafficFilter vector{filter.destination, filter.vector};
     plain_.has_normal_packets =
-        !normal_.empty() ||
+        !normal_.empty() || is_new_protocol() ||
         ((filter.source_port || filter.destination_port) &&
          std::ranges::any_of(normal.packets, [&](const auto& each) { return each.fits(vector); }));
     plain_.may_hide_clients =
         !normal_.empty() && normal_.size() - profile_.size() < kMinLocatedClientCount;
     plain_.forges_verified_sources = has_forged_verified_sources();
+    if (plain_.uses_handshakes && input.has_rates) {
+      plain_.missing_client_pps = std::max(0.0, sum_weights(profile_) - estimate_client_pps());
+    }
+    if (const auto hosts = normal.connected_hosts.find(filter.vector);
+        hosts != normal.connected_hosts.end()) {
+      TrafficFilter connections = filter;
+      connections.pattern.sources = hosts->second;
+      add_solicited_traffic(connections);
+    }
+  }
+
+  // A live host whose address a SYN forged answers the SYN-ACK with a bare reset without a window.
+  void allow_for_forged_syns(const VectorLabeller& syn_labeller) {
+    if (plain_.filter.vector != wire::VECTOR_TCP_RST ||
+        syn_labeller.plain_.filter.vector != wire::VECTOR_TCP_SYN) {
+      return;
+    }
+    TrafficFilter resets = plain_.filter;
+    resets.pattern.tcp_flags = kTcpFlagRst;
+    resets.pattern.tcp_window = 0;
+    const double reset_pps = sum_weights(select_packets(rest_, resets));
+    if (reset_pps > 0 && reset_pps <= kMaxResetsPerSyn * syn_labeller.delivered_pps_) {
+      add_solicited_traffic(resets);
+    }
   }
 
   // A limited signature stays a group, because the victim receives too little of it to find it
   // again.
   void add_limited_traffic(const LimitedTraffic& limited) {
     vector_pps_ += limited.dropped_pps;
-    if (lacks_profile() && !limited.filter.pattern.sources.empty() && !source_filter_) {
+    // A filter that matches most normal packets is an earlier, narrower alert's.
+    const bool is_plain =
+        (lacks_profile() && !limited.filter.pattern.sources.empty()) ||
+        (limited.filter != plain_.filter && limited.filter.pattern.sources.empty() &&
+         2 * select_packets(profile_, limited.filter).size() > profile_.size());
+    if (is_plain && !source_filter_) {
       source_filter_ = limited.filter;
       dropped_pps_ += limited.dropped_pps;
     } else if (limited.filter != plain_.filter || (normal_.empty() && can_lack_vector())) {
@@ -142,7 +199,8 @@ class VectorLabeller {
       if (!candidate) return;
       const PacketPointers matched = select_packets(rest_, *candidate);
       if (sum_weights(matched) > best_weight &&
-          is_flood_signature(*candidate, matched, may_be_new_clients)) {
+          is_flood_signature(*candidate, matched, may_be_new_clients) &&
+          !splits_repeated_packets(*candidate, rest_)) {
         best = candidate;
         best_weight = sum_weights(matched);
       }
@@ -169,11 +227,7 @@ class VectorLabeller {
   // The SYNs that are not shown to be forged, as a multiple of the usual ones.
   double estimate_client_growth() const {
     if (plain_.filter.vector != wire::VECTOR_TCP_SYN || !input_.has_rates) return 0;
-    const auto incomplete_count =
-        static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
-    const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
-    const double client_fraction = (complete_count + 1) / (complete_count + incomplete_count + 1);
-    return client_fraction * sum_weights(rest_) / std::max(1.0, sum_weights(profile_));
+    return estimate_client_pps() / std::max(1.0, sum_weights(profile_));
   }
 
   // A crowd's connections bring their ACKs and resets.
@@ -186,6 +240,7 @@ class VectorLabeller {
   }
 
   const std::vector<TrafficGroup>& get_signatures() const { return signatures_; }
+  const std::optional<TrafficGroup>& get_solicited_group() const { return solicited_; }
   double get_rest_pps() const { return sum_weights(rest_) + dropped_pps_; }
 
   // True if handshakes or a signature show a flood, so that rates need not.
@@ -196,7 +251,7 @@ class VectorLabeller {
   }
 
   // Returns the group of the remaining packets, unless a signature is the whole vector.
-  std::optional<TrafficGroup> build_plain_group(bool has_labelled_flood) const {
+  std::optional<TrafficGroup> build_plain_group(bool has_labelled_flood, bool has_signature) const {
     if (std::ranges::count(signatures_, plain_.filter, &TrafficGroup::filter) > 0) {
       return std::nullopt;
     }
@@ -208,6 +263,9 @@ class VectorLabeller {
     if (input_.has_rates && plain_.ceiling_pps) {
       group.is_outside_flood = (has_labelled_flood || (!is_named() && shows_rise)) &&
                                get_rest_pps() <= scale_ceiling(ceiling_factor);
+      if (group.is_outside_flood && !has_signature && !input_.normal.is_partial) {
+        group.surplus_pps = std::max(0.0, get_rest_pps() - estimate_normal_peak_pps());
+      }
     } else {
       group.is_outside_flood = has_labelled_flood;
     }
@@ -231,6 +289,34 @@ class VectorLabeller {
     return normal_.empty() && !can_lack_vector() && !plain_.uses_handshakes;
   }
 
+  // The ceiling of such traffic is that of all vectors, so only the profile shows that it is new.
+  bool is_new_protocol() const {
+    return plain_.filter.vector == wire::VECTOR_ANY && plain_.filter.pattern.protocol &&
+           normal_.empty() && !input_.normal.packets.empty();
+  }
+
+  double estimate_client_pps() const {
+    const auto incomplete_count =
+        static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
+    const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
+    return sum_weights(rest_) * (complete_count + 1) / (complete_count + incomplete_count + 1);
+  }
+
+  // The highest second, less the part that chance adds to a steady rate.
+  double estimate_normal_peak_pps() const {
+    const double peak_pps = std::max(0.0, plain_.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2;
+    return client_growth_ * std::max(sum_weights(profile_), peak_pps - 2 * std::sqrt(peak_pps));
+  }
+
+  // Signatures must spare these packets like normal ones.
+  void add_solicited_traffic(const TrafficFilter& filter) {
+    solicited_ = plain_;
+    solicited_->filter = filter;
+    solicited_->is_solicited = solicited_->is_outside_flood = true;
+    std::ranges::copy(select_packets(rest_, filter), std::back_inserter(normal_));
+    std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(filter); });
+  }
+
   bool has_forged_verified_sources() const {
     const size_t incomplete_count = count_handshakes(rest_, Handshake::kIncomplete);
     if (incomplete_count < kMinGroupSampleCount) return false;
@@ -249,8 +335,8 @@ class VectorLabeller {
 
   // A crowd multiplies the peak behind the ceiling, but not its counting margin.
   double scale_ceiling(double factor) const {
-    return client_growth_ * (factor * plain_.ceiling_pps.value_or(0) -
-                             std::max(0.0, factor - 1) * kCeilingMarginPps);
+    return client_growth_ * factor * (plain_.ceiling_pps.value_or(0) - kCeilingMarginPps) +
+           std::min(1.0, factor) * kCeilingMarginPps;
   }
 
   // An alert that names the vector is itself the sign that the vector floods.
@@ -302,6 +388,7 @@ class VectorLabeller {
       return false;
     if (is_forged && !signature.pattern.sources.empty()) return true;
     if (normal_.empty() && is_named()) return true;
+    if (is_new_protocol() && sum_weights(matched) > kCeilingMarginPps) return true;
     // A profile that was learned during a flood lacks the clients that remain after it.
     if (!is_forged && input_.has_rates &&
         vector_pps_ < kMinProfileRateFraction * sum_weights(profile_))
@@ -329,8 +416,9 @@ class VectorLabeller {
         });
     group.normal_pps = sum_weights(select_packets(profile_, signature));
     // The profile gives a mean, which periodic traffic exceeds. A partial one lacks some services.
-    group.needs_link_evidence =
-        may_match_hidden_clients || group.normal_pps > 0 || input_.normal.is_partial;
+    const bool may_match_clients = may_match_hidden_clients || group.normal_pps > 0;
+    group.needs_link_evidence = may_match_clients || input_.normal.is_partial;
+    group.accepts_rise = !may_match_clients;
     const size_t matched_count = select_packets(normal_, signature).size();
     group.normal_ratio = (static_cast<double>(matched_count) + kCountMargin) /
                          (static_cast<double>(normal_.size() - matched_count) + kCountMargin);
@@ -342,15 +430,32 @@ class VectorLabeller {
   const LabelInput& input_;
   TrafficGroup plain_;
   PacketPointers rest_;  // The samples that no signature matches.
-  double vector_pps_;    // Before the limits.
+  double delivered_pps_;
+  double vector_pps_;  // Before the limits.
   PacketPointers profile_;
   PacketPointers normal_;  // The profile and the completed handshakes.
   std::vector<TrafficGroup> signatures_;
-  std::optional<TrafficFilter> source_filter_;  // Of a lease, if there is no profile.
+  std::optional<TrafficFilter> source_filter_;  // Of a lease that is no signature.
+  std::optional<TrafficGroup> solicited_;
   double dropped_pps_ = 0;
   double client_growth_ = 1;
   bool follows_clients_ = false;
 };
+
+// The packets of all protocols that have no group of their own share that of `filter`.
+void merge_rare_protocols(const TrafficFilter& filter,
+                          std::map<TrafficFilter, PacketPointers>& samples) {
+  std::vector<TrafficFilter> protocols;
+  for (const auto& [plain_filter, packets] : samples) {
+    if (plain_filter.vector == wire::VECTOR_ANY) protocols.push_back(plain_filter);
+  }
+  std::ranges::stable_sort(protocols, std::greater{},
+                           [&](const TrafficFilter& each) { return samples.at(each).size(); });
+  for (size_t index = kMaxOtherProtocolCount - 1; index < protocols.size(); ++index) {
+    const PacketPointers packets = std::move(samples.extract(protocols[index]).mapped());
+    std::ranges::copy(packets, std::back_inserter(samples[filter]));
+  }
+}
 
 // Returns a labeller for each vector that has samples or a limit, in the order of kVectorOrder.
 std::vector<VectorLabeller> create_labellers(const LabelInput& input) {
@@ -361,14 +466,14 @@ std::vector<VectorLabeller> create_labellers(const LabelInput& input) {
       samples[get_plain_filter(input.filter, packet.input)].push_back(&packet);
     }
   }
+  merge_rare_protocols(input.filter, samples);
   for (const LimitedTraffic& limited : input.limited) {
     const TrafficFilter filter = get_plain_filter(input.filter, limited.filter);
     // A limit on all vectors, or for a part of the destination, is not one of this incident's
-    // groups.
+    // groups. One on the DNS responses or fragments among its UDP packets is.
     if (limited.filter.destination != filter.destination ||
-        limited.filter.vector != filter.vector ||
-        limited.filter.pattern.excluded_sources != filter.pattern.excluded_sources ||
-        (filter.vector == wire::VECTOR_ANY && !filter.pattern.protocol)) {
+        (limited.filter.vector != filter.vector && !may_overlap(filter, limited.filter)) ||
+        (limited.filter == filter && is_catch_all(filter) && !samples.contains(filter))) {
       continue;
     }
     limits[filter].push_back(&limited);
@@ -376,13 +481,16 @@ std::vector<VectorLabeller> create_labellers(const LabelInput& input) {
   }
   std::vector<std::pair<TrafficFilter, PacketPointers>> vectors(samples.begin(), samples.end());
   std::ranges::stable_sort(vectors, {}, [](const auto& element) {
-    return std::pair(std::ranges::find(kVectorOrder, element.first.vector) - kVectorOrder.begin(),
-                     -std::ssize(element.second));
+    return std::tuple(std::ranges::find(kVectorOrder, element.first.vector) - kVectorOrder.begin(),
+                      is_catch_all(element.first), -std::ssize(element.second));
   });
   std::vector<VectorLabeller> labellers;
   size_t other_protocol_count = 0;
   for (auto& [filter, packets] : vectors) {
-    if (filter.vector == wire::VECTOR_ANY && ++other_protocol_count > kMaxOtherProtocolCount) break;
+    if (filter.vector == wire::VECTOR_ANY && !is_catch_all(filter) &&
+        ++other_protocol_count >= kMaxOtherProtocolCount) {
+      continue;
+    }
     VectorLabeller& labeller = labellers.emplace_back(input, filter, std::move(packets));
     // The whole vector comes last, so that it does not take the packets of narrower filters.
     std::ranges::stable_partition(limits[filter], [&plain = filter](const LimitedTraffic* limited) {
@@ -399,16 +507,21 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
   std::vector<VectorLabeller> labellers = create_labellers(input);
   std::vector<VectorLabeller*> searched;
   size_t signature_count = 0;
+  for (const VectorLabeller& syn_labeller : labellers) {
+    const double growth = syn_labeller.estimate_client_growth();
+    for (VectorLabeller& labeller : labellers) {
+      labeller.allow_for_clients(growth);
+      labeller.allow_for_forged_syns(syn_labeller);
+    }
+  }
+  size_t free_signature_count = kMaxSignatureCount;
   for (VectorLabeller& labeller : labellers) {
     searched.push_back(&labeller);
     signature_count += labeller.get_signatures().size();
-  }
-  for (const VectorLabeller& syn_labeller : labellers) {
-    const double growth = syn_labeller.estimate_client_growth();
-    for (VectorLabeller& labeller : labellers) labeller.allow_for_clients(growth);
+    if (labeller.get_solicited_group()) --free_signature_count;
   }
   // The largest remaining traffic gets the next signature.
-  while (!searched.empty() && signature_count < kMaxSignatureCount) {
+  while (!searched.empty() && signature_count < free_signature_count) {
     const auto largest = std::ranges::max_element(searched, {}, &VectorLabeller::get_rest_pps);
     if ((*largest)->find_signature()) {
       ++signature_count;
@@ -419,14 +532,15 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
   const bool has_labelled_flood =
       input.follows_flood || std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
   std::vector<TrafficGroup> groups;
-  size_t free_signature_count = kMaxSignatureCount;
   for (const VectorLabeller& labeller : labellers) {
+    if (const auto& solicited = labeller.get_solicited_group()) groups.push_back(*solicited);
     for (const TrafficGroup& signature : labeller.get_signatures()) {
       if (free_signature_count == 0) break;
       --free_signature_count;
       groups.push_back(signature);
     }
-    std::optional<TrafficGroup> plain = labeller.build_plain_group(has_labelled_flood);
+    std::optional<TrafficGroup> plain =
+        labeller.build_plain_group(has_labelled_flood, input.follows_flood || signature_count > 0);
     if (!plain) continue;
     const auto add_plain_group = [&](const TrafficFilter& filter) {
       plain->filter = filter;
@@ -473,6 +587,7 @@ bool has_suspect_traffic(std::span<const TrafficGroup> groups,
 }
 
 bool may_overlap(const TrafficFilter& filter, const TrafficFilter& other) {
+  if (is_catch_all(filter)) return true;
   if (filter.vector == other.vector) {
     return filter.vector != wire::VECTOR_ANY || filter.pattern.protocol == other.pattern.protocol;
   }

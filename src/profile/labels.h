@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -17,6 +18,9 @@ namespace bifrost {
 inline constexpr size_t kMinGroupSampleCount = 16;
 inline constexpr size_t kMaxGroupCount = 24;
 
+// By vector: the hosts with which the destination has connections of a high rate.
+using ConnectedHosts = std::map<Vector, std::vector<Prefix>>;
+
 // What the destination's probes know about its traffic without a flood.
 struct NormalTraffic {
   std::vector<ObservedPacket> packets;  // Of all vectors.
@@ -28,6 +32,7 @@ struct NormalTraffic {
   bool are_answers_visible = false;
   std::vector<Prefix> verified_sources;  // Networks with completed handshakes, most frequent first.
   std::vector<Prefix> internal_prefixes;  // Of the destination's member.
+  ConnectedHosts connected_hosts;
 };
 
 // A filter that the incident limits now, and therefore hides from the victim.
@@ -55,6 +60,13 @@ struct TrafficGroup {
   // A signature that legitimate traffic may match too. It condemns a link only with a failed
   // handshake there, or above the link's ceiling.
   bool needs_link_evidence = false;
+  // Only a partial profile makes it doubtful, so any rise above the link's earlier peak suffices.
+  bool accepts_rise = false;
+  bool is_solicited = false;  // The packets answer the destination's own, so they are no flood.
+  // With `is_outside_flood`: the part of the destination's rate that rerouting cannot explain, if
+  // no signature shows the flood.
+  double surplus_pps = 0;
+  double missing_client_pps = 0;  // How many fewer handshakes complete than usually.
 
   bool operator==(const TrafficGroup&) const = default;
 };

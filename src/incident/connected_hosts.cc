@@ -1,0 +1,201 @@
+#include "incident/connected_hosts.h"
+
+#include <ranges>
+#include <set>
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+constexpr size_t kMinHostSampleCount = 8;
+// Successive samples of a connection are this close in both numbers. Random ones are in 0.1%.
+constexpr uint32_t kMaxSequenceStep = 1U << 26;
+constexpr uint16_t kMinClientPort = 1024;
+// A probe samples a foreign destination only from the first request on.
+constexpr Duration kReplySamplingDelay = 50ms;
+constexpr Duration kReplyCheckDuration = 300ms;
+constexpr Duration kReplyRequestTimeout = 1s;  // A probe waits for its mirror's delay.
+constexpr Duration kReplyCheckInterval = 10s;
+constexpr size_t kMaxReplySampleCount = 1024;
+constexpr size_t kMinCheckedSampleCount = 4;
+// Receive offloads merge up to 45 segments, which get one acknowledgment.
+constexpr double kMaxPacketsPerReply = 64;
+
+bool continues_tcp_stream(const DigestInput& earlier, const DigestInput& later) {
+  constexpr std::array<size_t, 2> kNumberOffsets = {DigestInput::kUpperLayerOffset + 4,
+                                                    DigestInput::kUpperLayerOffset + 8};
+  bool has_advanced = false;
+  for (const size_t offset : kNumberOffsets) {
+    const uint32_t step = load_big_u32(&later.bytes[offset]) - load_big_u32(&earlier.bytes[offset]);
+    if (std::min(step, -step) > kMaxSequenceStep) return false;
+    has_advanced |= step != 0;
+  }
+  return has_advanced;
+}
+
+// Returns the vector of a packet that may belong to a connection. A UDP service also answers a
+// flood, so only the victim's own clients count.
+std::optional<Vector> find_connection_vector(const DigestInput& input) {
+  if (matches_vector(input, wire::VECTOR_TCP_ACK)) return wire::VECTOR_TCP_ACK;
+  if (!matches_vector(input, wire::VECTOR_UDP) || input.is_fragment() ||
+      matches_vector(input, wire::VECTOR_DNS_RESPONSE) ||
+      input.get_destination_port() < std::max(input.get_source_port(), {kMinClientPort})) {
+    return std::nullopt;
+  }
+  return wire::VECTOR_UDP;
+}
+
+}  // namespace
+
+bool ConnectedHostTracker::resembles_connections(Vector vector, std::vector<HostPacket> packets) {
+  if (packets.size() < kMinHostSampleCount) return false;
+  std::ranges::stable_sort(packets, {}, [](const HostPacket& packet) {
+    return std::pair(packet.ports, packet.sample->time);
+  });
+  size_t continuation_count = 0;
+  std::set<DigestInput> inputs{packets[0].sample->input};
+  for (size_t index = 1; index < packets.size(); ++index) {
+    const DigestInput& input = packets[index].sample->input;
+    if (inputs.insert(input).second && packets[index - 1].ports == packets[index].ports &&
+        (vector == wire::VECTOR_UDP ||
+         continues_tcp_stream(packets[index - 1].sample->input, input))) {
+      ++continuation_count;
+    }
+  }
+  return 2 * continuation_count > packets.size();
+}
+
+void ConnectedHostTracker::add_samples(const WeightedSamples& samples, const Prefix& destination,
+                                       bool is_current) {
+  const TimePoint now = loop_.now();
+  // The links' peaks and the history include a host's packets for this long.
+  std::erase_if(hosts_, [&](const auto& element) {
+    return element.second.sample_time < now - kRetentionWindow - kEvidenceWindow;
+  });
+  std::map<HostKey, std::vector<HostPacket>> packets_by_host;
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    const Sample& sample = samples.samples[index];
+    const DigestInput& input = sample.input;
+    if (const auto vector = find_connection_vector(input)) {
+      packets_by_host[{*vector, input.get_source()}].push_back(
+          {&sample,
+           {*input.get_source_port(), *input.get_destination_port()},
+           samples.details[index].weight});
+    }
+  }
+  std::vector<std::pair<size_t, HostKey>> new_hosts;
+  for (const auto& [key, packets] : packets_by_host) {
+    // Only replies tell UDP connections from floods, and those of the past are not recorded.
+    if (!hosts_.contains(key) && (is_current || key.first != wire::VECTOR_UDP) &&
+        resembles_connections(key.first, packets)) {
+      new_hosts.emplace_back(packets.size(), key);
+    }
+  }
+  std::ranges::sort(new_hosts, std::greater{});
+  for (const HostKey& key : new_hosts | std::views::values |
+                                std::views::take(HeaderPattern::kMaxSourceCount - hosts_.size())) {
+    hosts_[key].is_connected = refutation_time_ < now - kRetentionWindow;
+  }
+  for (auto& [key, host] : hosts_) {
+    const auto packets = packets_by_host.find(key);
+    if (packets != packets_by_host.end()) host.sample_time = now;
+    if (!is_current) continue;
+    if (packets != packets_by_host.end()) add_packets(key, packets->second, destination);
+    if (host.check && host.check->is_done) conclude_check(host);
+  }
+}
+
+void ConnectedHostTracker::add_packets(const HostKey& key, std::span<const HostPacket> packets,
+                                       const Prefix& destination) {
+  Host& host = hosts_.at(key);
+  if (host.check) {
+    for (const HostPacket& packet : packets) {
+      if (packet.sample->time < host.check->start || packet.sample->time > host.check->end)
+        continue;
+      ++host.check->sample_count;
+      host.check->received_counts[packet.ports] += packet.weight;
+    }
+    return;
+  }
+  if (host.decision_time > loop_.now() - kReplyCheckInterval) return;
+  ReplyCheck& check = host.check.emplace();
+  check.start = loop_.now() + kReplySamplingDelay;
+  check.end = check.start + kReplyCheckDuration;
+  request_replies(key, 0, [](const Result<wire::SampleResponse>& /*response*/) {});
+  check.timer = loop_.schedule(check.end - loop_.now(), [this, key, destination, &check] {
+    check.pending_count = std::ranges::count_if(
+        probes_.get_links(), [](const Link& link) { return link.probe.has_value(); });
+    request_replies(key, kMaxReplySampleCount,
+                    check.guard.wrap_callback(std::bind_front(&ConnectedHostTracker::add_replies,
+                                                              this, key, destination)));
+  });
+}
+
+// A check that lacks one of the directions decides nothing, and the next samples start another.
+void ConnectedHostTracker::conclude_check(Host& host) {
+  ReplyCheck& check = *host.check;
+  if (check.has_response && check.sample_count >= kMinCheckedSampleCount) {
+    double received_count = 0;
+    double answered_count = 0;
+    for (const auto& [ports, count] : check.received_counts) {
+      received_count += count;
+      answered_count += std::min(count, kMaxPacketsPerReply * check.reply_counts[ports]);
+    }
+    host.is_connected = 2 * answered_count >= received_count;
+    host.decision_time = loop_.now();
+    if (!host.is_connected) refutation_time_ = loop_.now();
+  }
+  host.check.reset();
+}
+
+// The victim's packets enter on its customer link, and leave on any other.
+void ConnectedHostTracker::request_replies(
+    const HostKey& key, size_t max_count,
+    const std::function<void(Result<wire::SampleResponse>)>& on_response) {
+  const auto& [vector, address] = key;
+  const ReplyCheck& check = *hosts_.at(key).check;
+  wire::SampleRequest request;
+  *request.mutable_filter() = to_wire(TrafficFilter{{address, address.get_bit_count()}, vector});
+  request.set_after_ns(std::min(check.start, loop_.now()).time_since_epoch().count());
+  request.set_before_ns(check.end.time_since_epoch().count());
+  request.set_min_count(max_count);
+  request.set_max_count(max_count);
+  request.set_timeout_ms(to_milliseconds(kReplyRequestTimeout));
+  for (const Link& link : probes_.get_links()) {
+    if (!link.probe) continue;
+    request.set_direction(link.kind == wire::LINK_KIND_CUSTOMER ? wire::DIRECTION_IN
+                                                                : wire::DIRECTION_OUT);
+    probes_.request_samples(link.id, request, kReplyRequestTimeout + kMaxPathDelay, on_response);
+  }
+}
+
+void ConnectedHostTracker::add_replies(const HostKey& key, const Prefix& destination,
+                                       const Result<wire::SampleResponse>& response) {
+  ReplyCheck& check = *hosts_.at(key).check;
+  if (response) {
+    if (const auto batch = SampleBatchView::create(response->samples())) {
+      check.has_response = true;
+      for (size_t index = 0; index < batch->size(); ++index) {
+        const DigestInput input = batch->get_input(index);
+        if (!destination.contains(input.get_source()) || !input.get_source_port()) continue;
+        check.reply_counts[{*input.get_destination_port(), *input.get_source_port()}] +=
+            std::max(1.0, static_cast<double>(response->offered_count()) /
+                              static_cast<double>(batch->size()));
+      }
+    }
+  }
+  check.is_done = --check.pending_count == 0;
+  if (check.is_done && (hosts_.at(key).is_connected || !check.reply_counts.empty())) on_replies_();
+}
+
+ConnectedHosts ConnectedHostTracker::list_hosts() const {
+  ConnectedHosts connected;
+  for (const auto& [key, host] : hosts_) {
+    const auto& [vector, address] = key;
+    if (host.is_connected) connected[vector].push_back({address, address.get_bit_count()});
+  }
+  return connected;
+}
+
+}  // namespace bifrost

@@ -1,0 +1,76 @@
+// Finds the hosts with which the victim has connections of a high rate, such as a download. Their
+// ports and rates are as new as a flood's, but the victim replies on the same ports.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "common/callback_guard.h"
+#include "common/event_loop.h"
+#include "evidence/sample_set.h"
+#include "profile/labels.h"
+#include "trace/probe_client.h"
+
+namespace bifrost {
+
+// A host whose packets look like a connection's counts as connected until the probes show that the
+// victim does not reply to them. Such a finding ends that presumption for a retention window, so a
+// flood that changes its source gains nothing.
+class ConnectedHostTracker {
+ public:
+  // `on_replies` asks for the victim's next samples, with which the replies are compared.
+  ConnectedHostTracker(EventLoop& loop, ProbeClient& probes, std::function<void()> on_replies)
+      : loop_(loop), probes_(probes), on_replies_(std::move(on_replies)) {}
+
+  // With `is_current`, `samples` are the victim's since its previous ones.
+  void add_samples(const WeightedSamples& samples, const Prefix& destination, bool is_current);
+  ConnectedHosts list_hosts() const;
+
+ private:
+  using HostKey = std::pair<Vector, IpAddress>;
+  using Ports = std::pair<uint16_t, uint16_t>;  // The host's and the victim's.
+
+  struct HostPacket {
+    const Sample* sample = nullptr;
+    Ports ports;
+    double weight = 0;
+  };
+
+  // Both directions of a host's traffic in one short interval.
+  struct ReplyCheck {
+    TimePoint start;
+    TimePoint end;
+    size_t sample_count = 0;
+    std::map<Ports, double> received_counts;
+    std::map<Ports, double> reply_counts;
+    size_t pending_count = 0;  // Of the probes.
+    bool has_response = false;
+    bool is_done = false;
+    Timer timer;
+    CallbackGuard guard;
+  };
+
+  struct Host {
+    bool is_connected = false;
+    TimePoint sample_time;
+    TimePoint decision_time = TimePoint::min();
+    std::optional<ReplyCheck> check;
+  };
+
+  static bool resembles_connections(Vector vector, std::vector<HostPacket> packets);
+  void add_packets(const HostKey& key, std::span<const HostPacket> packets,
+                   const Prefix& destination);
+  void conclude_check(Host& host);
+  void request_replies(const HostKey& key, size_t max_count,
+                       const std::function<void(Result<wire::SampleResponse>)>& on_response);
+  void add_replies(const HostKey& key, const Prefix& destination,
+                   const Result<wire::SampleResponse>& response);
+
+  EventLoop& loop_;
+  ProbeClient& probes_;
+  std::function<void()> on_replies_;
+  std::map<HostKey, Host> hosts_;
+  TimePoint refutation_time_ = TimePoint::min();
+};
+
+}  // namespace bifrost
