@@ -18,6 +18,11 @@ enum class HistoryState {
   kCurrent,
 };
 
+// Of two conflicting events, the one with the higher value is the later one.
+inline uint64_t get_order_time_us(const wire::Event& event) {
+  return event.order_time_us() != 0 ? event.order_time_us() : event.logical_time() * 1000;
+}
+
 class EventLog {
  public:
   using EventHandler = std::function<void(const wire::Event&)>;
@@ -30,6 +35,14 @@ class EventLog {
   // and `on_done`, which may be null, runs once the reachable replicas hold it too. Neither
   // happens during this call.
   virtual void append(wire::Event event, AppendCallback on_done) = 0;
+  // For a change that has already taken effect. `on_done` reports the first attempt. After an
+  // error the event keeps its times and is written again, always before any later event.
+  virtual void append_with_retry(wire::Event event, AppendCallback on_done) = 0;
+  // Like an append without an event: succeeds once all events that this replica has accepted so
+  // far are durable.
+  virtual void flush(AppendCallback on_done) = 0;
+  // False for an event that the subscribers have seen although the local disk lacks it.
+  virtual bool is_stored(uint64_t writer_id, uint64_t sequence) const = 0;
 
   // Call before the loop runs. `handler` sees each event once: stored, new and replicated ones.
   virtual void subscribe(EventHandler handler) = 0;

@@ -1,17 +1,18 @@
 #include "store/local_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <optional>
 
-#include "common/metrics.h"
+#include "common/fault_counter.h"
 #include "store/checkpoint_builder.h"
 
 namespace bifrost {
 namespace {
 
 constexpr size_t kMaxQueuedSubmissions = 16384;
+// Other replicas send their events again, so only a few are kept while the disk fails.
+constexpr size_t kMaxRetainedRemoteByteCount = 4 << 20;
+constexpr size_t kMaxRetainedLocalByteCount = 64 << 20;
 constexpr size_t kMaxBatchEventCount = 512;
 // With the event that exceeds this, a batch stays well below the transport's message size limit.
 constexpr size_t kMaxBatchByteCount = 1 << 20;
@@ -39,9 +40,9 @@ struct MissingRange {
   uint64_t last_sequence = 0;
 };
 
-void record_write_error(std::string_view subject, const Error& error) {
-  spdlog::error("cannot store {}: {}", subject, error.message);
-  get_counter("store_write_errors_total", "Failed commits to the event log.").Increment();
+void record_write_error(const Clock& clock, std::string_view subject, const Error& error) {
+  static FaultCounter counter("store_write_errors_total", "Failed commits to the event log.");
+  counter.record(clock, "cannot store {}: {}", subject, error.message);
 }
 
 // Keeps the first batch of `events`, in EventOrder. Returns true if that batch is full.
@@ -98,7 +99,7 @@ Result<wire::LogCheckpoint> LocalLog::advance_checkpoint(size_t recent_count) {
   }));
   checkpoint = builder.build_checkpoint(end_time);
   if (const Result<> result = storage_.write_checkpoint(checkpoint); !result) {
-    record_write_error("the checkpoint", result.error());
+    record_write_error(loop_, "the checkpoint", result.error());
   }
   return checkpoint;
 }
@@ -110,6 +111,8 @@ Result<> LocalLog::replay(size_t recent_count) {
     positions_.set_sequence(writer.writer_id(), writer.sequence());
     first_logical_times_[writer.writer_id()] = writer.first_logical_time();
   }
+  published_positions_ = positions_;
+  order_time_us_ = logical_time_ * 1000;
   for (const wire::Event& event : checkpoint.events()) {
     for (const auto& handler : handlers_) handler(event);
   }
@@ -119,9 +122,19 @@ Result<> LocalLog::replay(size_t recent_count) {
   });
 }
 
-void LocalLog::append(wire::Event event, CommitCallback on_done) {
-  event.set_unix_ms(to_milliseconds(loop_.wall_now().time_since_epoch()));
-  submit({.events = {std::move(event)}, .is_local = true, .on_done = std::move(on_done)});
+void LocalLog::append(wire::Event event, bool is_retried, CommitCallback on_done) {
+  event.set_unix_ms(to_unix_ms(loop_.wall_now()));
+  order_time_us_ =
+      std::max<uint64_t>(order_time_us_ + 1, std::max<int64_t>(0, event.unix_ms()) * 1000);
+  // A replica of an earlier release orders its own later changes and decisions by logical_time.
+  logical_time_ = std::max({logical_time_ + 1, order_time_us_ / 1000, event.decision_time()});
+  event.set_order_time_us(order_time_us_);
+  event.set_logical_time(logical_time_);
+  event.set_writer_id(writer_id_);
+  submit({.events = {std::move(event)},
+          .is_local = true,
+          .is_retried = is_retried,
+          .on_done = std::move(on_done)});
 }
 
 void LocalLog::merge(std::vector<wire::Event> events, CommitCallback on_done) {
@@ -129,7 +142,7 @@ void LocalLog::merge(std::vector<wire::Event> events, CommitCallback on_done) {
 }
 
 void LocalLog::submit(Submission submission) {
-  if (queue_.size() >= kMaxQueuedSubmissions) {
+  if (queue_.size() >= kMaxQueuedSubmissions * (submission.is_retried ? 4 : 1)) {
     loop_.post([on_done = std::move(submission.on_done)] {
       on_done(make_error(ErrorCode::kBusy, "{} writes are waiting for the disk",
                          kMaxQueuedSubmissions));
@@ -143,21 +156,17 @@ void LocalLog::submit(Submission submission) {
 // Sequences are assigned here, one commit at a time, so a failed commit leaves no hole.
 void LocalLog::start_commit() {
   auto commit = std::make_shared<Commit>();
-  commit->submissions = std::exchange(queue_, {});
+  commit->submissions = std::exchange(failed_submissions_, {});
+  std::ranges::move(queue_, std::back_inserter(commit->submissions));
+  queue_.clear();
   LogPositions positions = positions_;
   for (Submission& submission : commit->submissions) {
     for (wire::Event& event : submission.events) {
-      if (submission.is_local) {
-        event.set_writer_id(writer_id_);
-        event.set_sequence(positions.get_sequence(writer_id_) + 1);
-        // A replica of release 0.3.0 orders its own later decisions by logical_time.
-        logical_time_ = std::max(logical_time_ + 1, event.decision_time());
-        event.set_logical_time(logical_time_);
-      }
+      if (submission.is_local) event.set_sequence(positions.get_sequence(writer_id_) + 1);
       submission.last_sequence = event.sequence();
       if (event.sequence() != positions.get_sequence(event.writer_id()) + 1) continue;
       positions.set_sequence(event.writer_id(), event.sequence());
-      commit->events.push_back(std::move(event));
+      commit->events.push_back(event);
     }
   }
   loop_.run_blocking([this, commit] { commit->result = storage_.write(commit->events); },
@@ -165,19 +174,49 @@ void LocalLog::start_commit() {
 }
 
 void LocalLog::finish_commit(const Commit& commit) {
+  write_error_.reset();
   if (commit.result) {
     for (const wire::Event& event : commit.events) record_stored_event(event);
   } else {
-    record_write_error(fmt::format("{} events", commit.events.size()), commit.result.error());
-    for (const wire::Event& event : commit.events) {
-      if (event.writer_id() != writer_id_) publish_event(event);
-    }
+    record_write_error(loop_, fmt::format("{} events", commit.events.size()),
+                       commit.result.error());
+    retain_failed_events(commit);
+    if (!failed_submissions_.empty()) write_error_ = commit.result.error();
   }
   for (const Submission& submission : commit.submissions) {
+    if (!submission.on_done) continue;
     submission.on_done(commit.result.map([&] { return submission.last_sequence; }));
   }
   is_committing_ = !queue_.empty();
   if (is_committing_) start_commit();
+}
+
+void LocalLog::retain_failed_events(const Commit& commit) {
+  Submission remote;
+  size_t remote_byte_count = 0;
+  for (const wire::Event& event : commit.events) {
+    if (event.writer_id() == writer_id_ || remote_byte_count > kMaxRetainedRemoteByteCount)
+      continue;
+    remote_byte_count += remote.events.emplace_back(event).ByteSizeLong();
+  }
+  if (!remote.events.empty()) failed_submissions_.push_back(std::move(remote));
+  size_t local_byte_count = 0;
+  for (const Submission& submission : commit.submissions) {
+    for (const wire::Event& event : submission.events) {
+      if (!submission.is_local) {
+        const uint64_t published_sequence = published_positions_.get_sequence(event.writer_id());
+        if (event.sequence() == published_sequence + 1) publish_event(event);
+      } else if (submission.is_retried && local_byte_count <= kMaxRetainedLocalByteCount) {
+        local_byte_count += event.ByteSizeLong();
+        failed_submissions_.push_back({.events = {event}, .is_local = true, .is_retried = true});
+      } else if (submission.is_retried) {
+        static FaultCounter counter("store_discarded_events_total",
+                                    "Unstored events that exceeded the memory for retries.");
+        counter.record(loop_, "discarding an event: over {} bytes of events wait for the disk",
+                       kMaxRetainedLocalByteCount);
+      }
+    }
+  }
 }
 
 void LocalLog::record_stored_event(const wire::Event& event) {
@@ -190,6 +229,7 @@ void LocalLog::publish_event(const wire::Event& event) {
   if (event.sequence() <= published_positions_.get_sequence(event.writer_id())) return;
   published_positions_.set_sequence(event.writer_id(), event.sequence());
   logical_time_ = std::max(logical_time_, event.logical_time());
+  order_time_us_ = std::max(order_time_us_, get_order_time_us(event));
   for (const auto& handler : handlers_) handler(event);
 }
 

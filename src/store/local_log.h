@@ -1,9 +1,11 @@
 // One replica's part of the event log: it numbers new events, commits them in groups off the loop's
 // thread, and passes each event to the subscribers once it is durable here or, if the local disk
-// fails, at the replica that sent it.
+// fails, at the replica that sent it. After a failed commit, the other replicas' events and the
+// retried local ones become the start of the next commit.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "common/event_log.h"
@@ -41,7 +43,9 @@ class LocalLog {
   // still affect their state. Blocks; call once, before the loop runs.
   Result<> replay(size_t recent_count = 50'000);
 
-  void append(wire::Event event, CommitCallback on_done);
+  void append(wire::Event event, bool is_retried, CommitCallback on_done);
+  // Commits the events that earlier commits failed to store.
+  void flush(CommitCallback on_done) { submit({.on_done = std::move(on_done)}); }
   // Stores those of another replica's events that extend the local positions.
   void merge(std::vector<wire::Event> events, CommitCallback on_done);
 
@@ -54,11 +58,17 @@ class LocalLog {
 
   uint64_t get_writer_id() const { return writer_id_; }
   const LogPositions& get_positions() const { return positions_; }
+  // Includes the events that only the subscribers have received.
+  const LogPositions& get_published_positions() const { return published_positions_; }
+  // Of the latest commit, for as long as some of its events wait for another attempt.
+  const std::optional<Error>& get_write_error() const { return write_error_; }
+  bool is_committing() const { return is_committing_; }
 
  private:
   struct Submission {
     std::vector<wire::Event> events;
     bool is_local = false;
+    bool is_retried = false;  // A local event; those of other replicas always are.
     CommitCallback on_done;
     uint64_t last_sequence = 0;
   };
@@ -73,6 +83,7 @@ class LocalLog {
   void submit(Submission submission);
   void start_commit();
   void finish_commit(const Commit& commit);
+  void retain_failed_events(const Commit& commit);
   void record_stored_event(const wire::Event& event);
   void publish_event(const wire::Event& event);
   void continue_search(const std::shared_ptr<Search>& search);
@@ -82,11 +93,14 @@ class LocalLog {
   EventStorage& storage_;
   const uint64_t writer_id_;
   uint64_t logical_time_ = 0;
+  uint64_t order_time_us_ = 0;
   LogPositions positions_;
   LogPositions published_positions_;
   std::map<uint64_t, uint64_t> first_logical_times_;  // By writer id.
   std::vector<EventLog::EventHandler> handlers_;
   std::vector<Submission> queue_;
+  std::vector<Submission> failed_submissions_;  // Without callbacks.
+  std::optional<Error> write_error_;
   bool is_committing_ = false;
 };
 

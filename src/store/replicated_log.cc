@@ -16,6 +16,24 @@ constexpr Duration kReplicaTimeout = 2s;
 constexpr Duration kMaxPause = kReplicaTimeout * 3 / 4;
 constexpr uint64_t kBatchBeingRead = UINT64_MAX;
 
+using WirePositions = google::protobuf::RepeatedPtrField<wire::ReplicaSync::Position>;
+
+LogPositions decode_positions(const WirePositions& messages) {
+  LogPositions positions;
+  for (const auto& message : messages) {
+    positions.set_sequence(message.writer_id(), message.sequence());
+  }
+  return positions;
+}
+
+void encode_positions(const LogPositions& positions, WirePositions& messages) {
+  for (const auto& [writer_id, sequence] : positions) {
+    auto& message = *messages.Add();
+    message.set_writer_id(writer_id);
+    message.set_sequence(sequence);
+  }
+}
+
 }  // namespace
 
 ReplicatedLog::ReplicatedLog(EventLoop& loop, Transport& transport, EventStorage& storage)
@@ -59,19 +77,34 @@ bool ReplicatedLog::may_be_ahead(const NodeId& peer, const Replica& replica) con
 }
 
 void ReplicatedLog::append(wire::Event event, AppendCallback on_done) {
-  local_log_.append(
-      std::move(event), [this, on_done = std::move(on_done)](const Result<uint64_t>& sequence) {
-        if (on_done && sequence) {
-          pending_appends_.push_back({*sequence, loop_.now() + kReplicaTimeout, on_done});
-        } else if (on_done) {
-          on_done(tl::unexpected(sequence.error()));
-        }
-        handle_progress();
-      });
+  local_log_.append(std::move(event), false, make_commit_callback(std::move(on_done)));
+}
+
+void ReplicatedLog::append_with_retry(wire::Event event, AppendCallback on_done) {
+  local_log_.append(std::move(event), true, make_commit_callback(std::move(on_done)));
+}
+
+void ReplicatedLog::flush(AppendCallback on_done) {
+  local_log_.flush(make_commit_callback(std::move(on_done)));
+}
+
+LocalLog::CommitCallback ReplicatedLog::make_commit_callback(AppendCallback on_done) {
+  return [this, on_done = std::move(on_done)](const Result<uint64_t>& sequence) {
+    if (on_done && sequence) {
+      // A flush has no sequence of its own.
+      LogPositions positions = *sequence == 0 ? local_log_.get_positions() : LogPositions{};
+      if (*sequence != 0) positions.set_sequence(local_log_.get_writer_id(), *sequence);
+      pending_appends_.push_back({std::move(positions), loop_.now() + kReplicaTimeout, on_done});
+    } else if (on_done) {
+      on_done(tl::unexpected(sequence.error()));
+    }
+    handle_progress();
+  };
 }
 
 void ReplicatedLog::handle_tick() {
   tick_timer_ = loop_.schedule_coalesced(kTickInterval, [this] { handle_tick(); });
+  if (get_write_error() && !local_log_.is_committing()) flush(nullptr);
   handle_progress();
   // Repeats what a full send queue or a failed write at the replica interrupted.
   for (auto& [peer, replica] : replicas_) {
@@ -141,10 +174,10 @@ void ReplicatedLog::handle_sync(const NodeId& sender, wire::ReplicaSync& message
   Replica& replica = replicas_[sender];
   replica.writer_id = message.writer_id();
   replica.received_sync_number = message.sync_number();
-  replica.positions.emplace();
-  for (const auto& position : message.positions()) {
-    replica.positions->set_sequence(position.writer_id(), position.sequence());
-  }
+  replica.positions = decode_positions(message.positions());
+  replica.received_positions = message.received_positions().empty()
+                                   ? *replica.positions
+                                   : decode_positions(message.received_positions());
   const uint64_t echoed_number =
       message.echoed_writer_id() == local_log_.get_writer_id() ? message.echoed_sync_number() : 0;
   if (echoed_number >= replica.batch_sync_number) replica.batch_sync_number = 0;
@@ -173,10 +206,9 @@ uint64_t ReplicatedLog::send_sync(const NodeId& peer, bool expects_reply,
                                   std::vector<wire::Event> events) {
   wire::Envelope envelope;
   wire::ReplicaSync& message = *envelope.mutable_replica_sync();
-  for (const auto& [writer_id, sequence] : local_log_.get_positions()) {
-    auto& position = *message.add_positions();
-    position.set_writer_id(writer_id);
-    position.set_sequence(sequence);
+  encode_positions(local_log_.get_positions(), *message.mutable_positions());
+  if (get_write_error()) {
+    encode_positions(local_log_.get_published_positions(), *message.mutable_received_positions());
   }
   for (wire::Event& event : events) *message.add_events() = std::move(event);
   message.set_writer_id(local_log_.get_writer_id());
@@ -193,12 +225,12 @@ uint64_t ReplicatedLog::send_sync(const NodeId& peer, bool expects_reply,
 void ReplicatedLog::send_missing_events(const NodeId& peer) {
   Replica& replica = replicas_[peer];
   if (!replica.positions || replica.batch_sync_number != 0 ||
-      replica.positions->includes(local_log_.get_positions())) {
+      replica.received_positions.includes(local_log_.get_positions())) {
     return;
   }
   replica.batch_sync_number = kBatchBeingRead;
   local_log_.read_missing(
-      *replica.positions, [this, peer](Result<std::vector<wire::Event>> events) {
+      replica.received_positions, [this, peer](Result<std::vector<wire::Event>> events) {
         if (!replicas_.contains(peer)) return;
         if (!events) spdlog::error("cannot read events for {}: {}", peer, events.error().message);
         // After an error, the reply to the next tick's message triggers the retry.
@@ -209,7 +241,12 @@ void ReplicatedLog::send_missing_events(const NodeId& peer) {
 
 void ReplicatedLog::handle_progress() {
   detect_pause();
-  for (const auto& [peer, replica] : replicas_) send_missing_events(peer);
+  const bool has_disk_recovered =
+      std::exchange(had_write_error_, get_write_error().has_value()) && !get_write_error();
+  for (const auto& [peer, replica] : replicas_) {
+    if (has_disk_recovered) send_sync(peer, false);
+    send_missing_events(peer);
+  }
   update_state();
   acknowledge_appends();
 }
@@ -219,8 +256,7 @@ void ReplicatedLog::acknowledge_appends() {
     const PendingAppend& append = pending_appends_.front();
     int copy_count = 1;
     for (const auto& [peer, replica] : replicas_) {
-      if (replica.positions &&
-          replica.positions->get_sequence(local_log_.get_writer_id()) >= append.sequence) {
+      if (replica.positions && replica.positions->includes(append.positions)) {
         ++copy_count;
       } else if (transport_.get_peer_status(peer) && loop_.now() < append.deadline) {
         return;  // A replica that misses heartbeats may only be short of CPU time.

@@ -27,6 +27,13 @@ class ReplicatedLog final : public EventLog {
   Result<> start();
 
   void append(wire::Event event, AppendCallback on_done) override;
+  void append_with_retry(wire::Event event, AppendCallback on_done) override;
+  void flush(AppendCallback on_done) override;
+  bool is_stored(uint64_t writer_id, uint64_t sequence) const override {
+    return sequence != 0 && local_log_.get_positions().get_sequence(writer_id) >= sequence;
+  }
+  // Present while events wait for a disk that has failed to store them.
+  const std::optional<Error>& get_write_error() const { return local_log_.get_write_error(); }
   void subscribe(EventHandler handler) override { local_log_.subscribe(std::move(handler)); }
   HistoryState get_state() const override;
   bool has_caught_up() const override { return has_caught_up_; }
@@ -41,6 +48,7 @@ class ReplicatedLog final : public EventLog {
   // Describes one connection, and is reset with it.
   struct Replica {
     std::optional<LogPositions> positions;
+    LogPositions received_positions;  // Ahead of `positions` while its disk fails.
     // Its positions in the first message that echoes `catch_up_sync_number` or a later one.
     std::optional<LogPositions> catch_up_target;
     uint64_t catch_up_sync_number = 1;
@@ -55,11 +63,12 @@ class ReplicatedLog final : public EventLog {
     uint64_t batch_sync_number = 0;
   };
   struct PendingAppend {
-    uint64_t sequence = 0;
+    LogPositions positions;
     TimePoint deadline;
     AppendCallback on_done;
   };
 
+  LocalLog::CommitCallback make_commit_callback(AppendCallback on_done);
   void handle_tick();
   void detect_pause();
   void begin_catch_up();
@@ -81,6 +90,7 @@ class ReplicatedLog final : public EventLog {
   std::list<PendingAppend> pending_appends_;
   uint64_t sync_number_ = 0;
 
+  bool had_write_error_ = false;
   bool is_catching_up_ = true;
   bool has_caught_up_ = false;  // At least once since this process started.
   TimePoint catch_up_deadline_;

@@ -25,7 +25,10 @@ struct Replica {
     std::vector<NodeId> managers(replica_count);
     for (int other = 0; other < replica_count; ++other) managers[other] = make_manager_id(other);
     log.set_replicas(managers);
-    log.subscribe([this](const wire::Event& event) { actors.push_back(event.actor()); });
+    log.subscribe([this](const wire::Event& event) {
+      actors.push_back(event.actor());
+      order_times_us[event.actor()] = get_order_time_us(event);
+    });
     EXPECT_TRUE(log.start());
   }
 
@@ -36,10 +39,21 @@ struct Replica {
                [this](const Result<int>& count) { copy_counts.push_back(count.value_or(0)); });
   }
 
+  void append_with_retry(const std::string& actor) {
+    wire::Event event;
+    event.set_actor(actor);
+    log.append_with_retry(event, nullptr);
+  }
+
+  void flush() {
+    log.flush([this](const Result<int>& count) { copy_counts.push_back(count.value_or(0)); });
+  }
+
   MemoryEventStorage storage;
   ReplicatedLog log;
   std::vector<std::string> actors;
-  std::vector<int> copy_counts;  // 0 for an error.
+  std::map<std::string, uint64_t> order_times_us;  // By actor.
+  std::vector<int> copy_counts;                    // 0 for an error.
 };
 
 class ReplicatedLogTest : public testing::Test {
@@ -227,6 +241,57 @@ TEST_F(ReplicatedLogTest, WaitsForConnectedReplicaThatMissesHeartbeats) {
   first_.append("a");
   loop_.run_for(2s);
   EXPECT_THAT(first_.copy_counts, ElementsAre(2));
+}
+
+TEST_F(ReplicatedLogTest, RetriedEventIsStoredBeforeLaterEvents) {
+  connect();
+  first_.storage.is_full = true;
+  first_.append_with_retry("retried");
+  first_.flush();
+  loop_.run_for(100ms);
+  EXPECT_THAT(first_.actors, ElementsAre());
+  first_.storage.is_full = false;
+  first_.append("later");
+  first_.flush();
+  loop_.run_for(20ms);
+  EXPECT_THAT(first_.copy_counts, ElementsAre(0, 2, 2));
+  EXPECT_THAT(second_.actors, ElementsAre("retried", "later"));
+}
+
+TEST_F(ReplicatedLogTest, RetriedEventNeedsNoFurtherWriteAndKeepsItsTime) {
+  connect();
+  first_.storage.is_full = true;
+  first_.append_with_retry("earlier");
+  loop_.run_for(1s);
+  second_.append("later");
+  loop_.run_for(1s);
+  EXPECT_TRUE(first_.log.get_write_error());
+  first_.storage.is_full = false;
+  loop_.run_for(1s);
+  EXPECT_FALSE(first_.log.get_write_error());
+  EXPECT_LT(second_.order_times_us.at("earlier"), second_.order_times_us.at("later"));
+}
+
+TEST_F(ReplicatedLogTest, LaterEventWinsAfterBurstAcrossPartition) {
+  for (int index = 0; index < 10'000; ++index) first_.append("earlier");
+  loop_.run_for(100ms);
+  second_.append("later");
+  connect();
+  loop_.run_for(1s);
+  EXPECT_LT(first_.order_times_us.at("earlier"), first_.order_times_us.at("later"));
+}
+
+TEST_F(ReplicatedLogTest, ReplicaWithFullDiskReceivesEveryEvent) {
+  constexpr size_t kEventCount = 3000;  // Several batches, and more bytes than it retains.
+  connect();
+  second_.storage.is_full = true;
+  for (size_t index = 0; index < kEventCount; ++index) first_.append(std::string(2000, 'x'));
+  loop_.run_for(5s);
+  EXPECT_EQ(second_.actors.size(), kEventCount);
+  second_.storage.is_full = false;
+  loop_.run_for(1s);
+  EXPECT_EQ(second_.log.get_state(), HistoryState::kCurrent);
+  EXPECT_EQ(second_.actors.size(), kEventCount);
 }
 
 }  // namespace
