@@ -26,6 +26,11 @@ constexpr Duration kMinLaterHandshakeAge = 1s;
 // Show which part of a limited link's rate its rules do not match.
 constexpr size_t kPolledSampleCount = 256;
 constexpr size_t kMaxProfileCount = 2048;
+constexpr Duration kInboundCheckInterval = 1s;
+
+bool has_surplus(double inbound_pps, double outbound_pps) {
+  return inbound_pps > kMinInboundRateRatio * outbound_pps + kMinMissedPps;
+}
 
 }  // namespace
 
@@ -64,25 +69,49 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
   start_time_ = std::clamp(request_.end_time ? loop_.now() - kMaxFloodSampleAge : sampled_through_,
                            start_time_, end_time_);
   if (request_.max_sample_count == 0 && !active_points_.empty()) {
-    return survey_points(active_points_, std::bind_front(&VictimMonitor::finish_measurement, this));
+    const auto finish = active_points_[0].second == wire::DIRECTION_OUT
+                            ? &VictimMonitor::finish_outbound_measurement
+                            : &VictimMonitor::finish_measurement;
+    return survey_points(active_points_, 0, std::bind_front(finish, this));
   }
-  survey_points(get_points(wire::DIRECTION_OUT), [this](const Survey& outbound) {
-    const bool has_unprobed_edge = std::ranges::any_of(
-        probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
-    if (outbound.failure_count > 0) failure_time_ = loop_.now();
-    if (!has_unprobed_edge && failure_time_ < (request_.end_time ? start_time_ : end_time_) &&
-        (request_.end_time || outbound.offered_pps > 0)) {
-      return finish_measurement(outbound);
-    }
-    const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,
-                                                      .offered_pps = outbound.offered_pps,
-                                                      .peak_pps = outbound.peak_pps,
-                                                      .packet_count = outbound.packet_count});
-    survey_points(get_points(wire::DIRECTION_IN), [this, kept](const Survey& inbound) {
-      is_inbound_turn_ ^= request_.max_sample_count > 0 && !request_.end_time;
-      finish_measurement(prefers_inbound(inbound, *kept) ? inbound : *kept);
-    });
-  });
+  survey_points(
+      get_points(wire::DIRECTION_OUT), request_.max_sample_count, [this](const Survey& outbound) {
+        const bool has_unprobed_edge = std::ranges::any_of(
+            probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
+        if (outbound.failure_count > 0) failure_time_ = loop_.now();
+        if (!has_unprobed_edge && !has_inbound_surplus_ &&
+            failure_time_ < (request_.end_time ? start_time_ : end_time_) &&
+            (request_.end_time || outbound.offered_pps > 0)) {
+          return finish_outbound_measurement(outbound);
+        }
+        const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,
+                                                          .offered_pps = outbound.offered_pps,
+                                                          .peak_pps = outbound.peak_pps,
+                                                          .packet_count = outbound.packet_count});
+        survey_points(get_points(wire::DIRECTION_IN), request_.max_sample_count,
+                      [this, kept](const Survey& inbound) {
+                        has_inbound_surplus_ &= inbound.failure_count > 0 ||
+                                                has_surplus(inbound.offered_pps, kept->offered_pps);
+                        is_inbound_turn_ ^= request_.max_sample_count > 0 && !request_.end_time;
+                        finish_measurement(prefers_inbound(inbound, *kept) ? inbound : *kept);
+                      });
+      });
+}
+
+// A SYN proxy or a filter inside the member hides a flood from the outbound probes. The check
+// delays no measurement, because any of the member's probes may be frozen.
+void VictimMonitor::finish_outbound_measurement(const Survey& outbound) {
+  if (!has_inbound_surplus_ && outbound.failure_count == 0 &&
+      loop_.now() >= next_inbound_check_time_) {
+    next_inbound_check_time_ = loop_.now() + kInboundCheckInterval;
+    survey_points(get_points(wire::DIRECTION_IN), 0,
+                  [this, outbound_pps = outbound.offered_pps](const Survey& inbound) {
+                    if (!has_surplus(inbound.offered_pps, outbound_pps)) return;
+                    has_inbound_surplus_ = true;
+                    active_points_.clear();
+                  });
+  }
+  finish_measurement(outbound);
 }
 
 // If each direction may miss some traffic, they take turns.
@@ -95,7 +124,7 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
   }
   const double missed_count = inbound.packet_count - outbound.packet_count;
   const double min_count = kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count;
-  if (inbound.offered_pps > kMinInboundRateRatio * outbound.offered_pps + kMinMissedPps ||
+  if (has_surplus(inbound.offered_pps, outbound.offered_pps) ||
       missed_count > std::max(min_count, outbound.packet_count)) {
     return true;
   }
@@ -111,14 +140,14 @@ TimePoint VictimMonitor::get_handshake_start() const {
   return std::max(handshakes_through_, end_time_ - kMaxSampledDuration - kMinLaterHandshakeAge);
 }
 
-wire::SampleRequest VictimMonitor::build_request() const {
+wire::SampleRequest VictimMonitor::build_request(size_t max_sample_count) const {
   wire::SampleRequest request;
   *request.mutable_filter() = to_wire(request_.filter);
   request.set_after_ns(start_time_.time_since_epoch().count());
   request.set_before_ns(end_time_.time_since_epoch().count());
-  if (request_.max_sample_count == 0) return request;
-  request.set_max_count(request_.max_sample_count);
-  request.set_max_handshake_count(request_.max_sample_count);
+  if (max_sample_count == 0) return request;
+  request.set_max_count(max_sample_count);
+  request.set_max_handshake_count(max_sample_count);
   if (!request_.end_time) {
     request.set_max_profile_count(kMaxProfileCount);
     request.set_max_verified_source_count(kMaxVerifiedSourceCount);
@@ -137,7 +166,7 @@ std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction di
   return points;
 }
 
-void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points,
+void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
                                   SurveyCallback on_done) {
   const auto survey = std::make_shared<Survey>();
   survey->point_count = points.size();
@@ -162,10 +191,10 @@ void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points,
         loop_.schedule(kMinStragglerDelay + 2 * (loop_.now() - start_time),
                        guard_.wrap_callback([pending = survey.get()] { pending->finish(); }));
   };
-  wire::SampleRequest request = build_request();
+  wire::SampleRequest request = build_request(max_sample_count);
   for (const SamplingPoint& point : points) {
     request.set_direction(point.second);
-    if (request_.max_sample_count == 0) {
+    if (max_sample_count == 0) {
       const bool has_rules =
           point.second == wire::DIRECTION_IN && request_.inbound_rules.contains(point.first);
       request.set_max_count(has_rules ? kPolledSampleCount : 0);
@@ -205,9 +234,11 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   active_points_.clear();
   bool precedes_limit = false;
   for (const auto& [point, response] : survey.responses) {
-    if (response.rates().peak_pps() == 0 && response.offered_count() == 0) continue;
+    const bool is_active = response.rates().peak_pps() > 0 || response.offered_count() > 0;
+    // After a failover, only the idle link has a profile of the traffic.
+    if (is_active || response.profile().weights_pps_size() > 0) responses.push_back(&response);
+    if (!is_active) continue;
     active_points_.push_back(point);
-    responses.push_back(&response);
     precedes_limit |= request_.limited_outbound_links.contains(point.first);
   }
   const TimePoint now = loop_.now();

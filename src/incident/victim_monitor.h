@@ -1,6 +1,7 @@
 // Measures and samples, at the member's own probes, the traffic that reaches an incident's victim.
 // The outbound direction of the edge links shows exactly that traffic. If the victim's link has no
-// working probe, the inbound direction of all links stands in for it.
+// working probe, or the member filters the flood before that link, the inbound direction of all
+// links stands in for it.
 #pragma once
 
 #include <functional>
@@ -49,9 +50,11 @@ class VictimMonitor {
   using SurveyCallback = std::function<void(const Survey&)>;
 
   TimePoint get_handshake_start() const;
-  wire::SampleRequest build_request() const;
+  wire::SampleRequest build_request(size_t max_sample_count) const;
   std::vector<SamplingPoint> get_points(Direction direction) const;
-  void survey_points(const std::vector<SamplingPoint>& points, SurveyCallback on_done);
+  void survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
+                     SurveyCallback on_done);
+  void finish_outbound_measurement(const Survey& outbound);
   bool prefers_inbound(const Survey& inbound, const Survey& outbound) const;
   bool has_active_customer(const Survey& survey) const;
   bool is_complete(const Survey& survey) const;
@@ -70,6 +73,8 @@ class VictimMonitor {
   TimePoint failure_time_ = TimePoint::min();  // An outbound probe may lack the earlier samples.
   bool has_measured_ = false;
   bool is_inbound_turn_ = true;
+  bool has_inbound_surplus_ = false;  // Far more traffic enters the member than leaves it.
+  TimePoint next_inbound_check_time_ = TimePoint::min();
   std::vector<SamplingPoint> active_points_;
   CallbackGuard guard_;
 };

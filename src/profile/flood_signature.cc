@@ -34,8 +34,15 @@ enum class Field : uint8_t {
 constexpr std::array kFields = {Field::kSourcePort,      Field::kProtocol, Field::kLength,
                                 Field::kDestinationPort, Field::kFlags,    Field::kMinLength,
                                 Field::kWindow,          Field::kTtlBand};
-// The victim sees a lower TTL than the entry does, so only the initial value is usable.
+// The victim sees a lower TTL than the entry does, so only the initial value is usable. A forger
+// may start just above a band, so a rule extends it by the hops from an entry to the victim.
 constexpr std::array<FieldRange, 3> kTtlBands = {{{0, 64}, {65, 128}, {129, 255}}};
+constexpr int kMaxEntryHopCount = 31;
+
+FieldRange get_entry_ttls(size_t band_index) {
+  const FieldRange band = kTtlBands.at(band_index);
+  return {band.min, uint16_t(std::min(band.max + kMaxEntryHopCount, UINT8_MAX))};
+}
 
 struct Condition {
   Field field = Field::kSourcePort;
@@ -114,7 +121,7 @@ TrafficFilter add_condition(TrafficFilter filter, const Condition& condition) {
       filter.pattern.tcp_window = value;
       break;
     case Field::kTtlBand:
-      filter.pattern.ttls = kTtlBands.at(value);
+      filter.pattern.ttls = get_entry_ttls(value);
       break;
   }
   return filter;
@@ -134,6 +141,7 @@ class HeaderSearch {
         normal_(normal),
         traffic_weight_(sum_weights(traffic)),
         normal_count_(static_cast<double>(normal.size())),
+        normal_scale_(normal),
         max_normal_count_(max_normal_fraction * normal_count_) {}
 
   std::optional<TrafficFilter> narrow_filter(TrafficFilter filter) {
@@ -148,7 +156,7 @@ class HeaderSearch {
   }
 
  private:
-  bool is_precise() const { return static_cast<double>(normal_.size()) <= max_normal_count_; }
+  bool is_precise() const { return normal_scale_.count_packets(normal_) <= max_normal_count_; }
 
   // One unseen normal packet is assumed, so that a rare value does not look perfect.
   double compute_log_precision(const Coverage& coverage) const {
@@ -158,7 +166,7 @@ class HeaderSearch {
   // Maximizes FOIL's gain: the traffic that is kept, times the rise in log precision.
   std::optional<Condition> select_condition(const TrafficFilter& filter) const {
     const Coverage current{sum_weights(traffic_) / traffic_weight_,
-                           static_cast<double>(normal_.size()) / normal_count_};
+                           normal_scale_.count_packets(normal_) / normal_count_};
     const double min_traffic = is_precise() ? kMinKeptFraction * current.traffic : 0;
     std::optional<Condition> best_condition;
     double best_gain = 0;
@@ -185,7 +193,14 @@ class HeaderSearch {
       }
     }
     for (const ObservedPacket* packet : normal_) {
-      if (const auto value = get_field(*packet, field)) values[*value].normal += 1 / normal_count_;
+      const auto value = get_field(*packet, field);
+      if (!value) continue;
+      const double fraction = normal_scale_.count_packet(*packet) / normal_count_;
+      values[*value].normal += fraction;
+      if (field == Field::kTtlBand && *value > 0 &&
+          get_entry_ttls(*value - 1).contains(*packet->ttl)) {
+        values[*value - 1].normal += fraction;
+      }
     }
     if (field != Field::kMinLength) return values;
     Coverage total;
@@ -200,6 +215,7 @@ class HeaderSearch {
   PacketPointers normal_;
   const double traffic_weight_;
   const double normal_count_;
+  const NormalScale normal_scale_;
   const double max_normal_count_;
 };
 
@@ -281,6 +297,28 @@ std::optional<TrafficFilter> build_source_signature(TrafficFilter signature,
 }
 
 }  // namespace
+
+NormalScale::NormalScale(const PacketPointers& normal) {
+  double count = 0;
+  double pps = 0;
+  for (const ObservedPacket* packet : normal) {
+    if (packet->handshake == Handshake::kComplete) continue;
+    ++count;
+    pps += packet->weight_pps;
+  }
+  if (pps > 0) mean_weight_pps_ = pps / count;
+}
+
+double NormalScale::count_packet(const ObservedPacket& packet) const {
+  const bool is_weighted = mean_weight_pps_ > 0 && packet.handshake != Handshake::kComplete;
+  return is_weighted ? packet.weight_pps / mean_weight_pps_ : 1;
+}
+
+double NormalScale::count_packets(const PacketPointers& packets) const {
+  double count = 0;
+  for (const ObservedPacket* packet : packets) count += count_packet(*packet);
+  return count;
+}
 
 double sum_weights(const PacketPointers& packets) {
   double sum = 0;

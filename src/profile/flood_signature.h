@@ -12,6 +12,20 @@ namespace bifrost {
 
 using PacketPointers = std::vector<const ObservedPacket*>;
 
+// Counts normal packets as a uniform sample of the same size would. A profile keeps as many samples
+// of a rare vector as of a frequent one. A completed handshake, which has no normal rate, counts
+// once.
+class NormalScale {
+ public:
+  explicit NormalScale(const PacketPointers& normal);
+
+  double count_packet(const ObservedPacket& packet) const;
+  double count_packets(const PacketPointers& packets) const;
+
+ private:
+  double mean_weight_pps_ = 0;
+};
+
 // Narrows `base` by header fields, so that it keeps as much of `traffic` as the greedy search can
 // and at most `max_normal_fraction` of `normal`. All packets must fit `base`. Of equally good
 // conditions it takes the one that more back ends support. Without normal packets the result is

@@ -133,7 +133,7 @@ TEST_F(LabelsTest, CombinationOfNormalValuesIsSignature) {
     spec.tcp_window = 8192;
     spec.ttl = 52;
   });
-  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, window 8192, TTL 0-64"));
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, window 8192, TTL 0-95"));
 }
 
 TEST_F(LabelsTest, CopiesAndCrowdsNeverGiveSignature) {
