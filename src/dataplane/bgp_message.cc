@@ -57,6 +57,8 @@ enum Component : uint8_t {
   kProtocol = 3,
   kDestinationPortComponent = 5,
   kSourcePortComponent = 6,
+  kIcmpType = 7,
+  kIcmpCode = 8,
   kTcpFlags = 9,
   kPacketLength = 10,
   kFragment = 12,
@@ -333,7 +335,8 @@ int get_assumed_header_size(const TrafficFilter& filter) {
   return filter.vector == wire::VECTOR_FRAGMENT ? 48 : 40;
 }
 
-FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source) {
+FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source,
+                          bool selects_path_mtu_errors) {
   const bool is_ipv6 = filter.destination.address.is_ipv6;
   const auto vector = get_vector_definition(filter.vector, is_ipv6);
   // Components must be in increasing order of type.
@@ -343,6 +346,10 @@ FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefi
   nlri += encode_equality(kDestinationPortComponent, filter.destination_port);
   nlri += encode_equality(kSourcePortComponent,
                           filter.source_port ? filter.source_port : vector.source_port);
+  if (selects_path_mtu_errors) {
+    nlri += is_ipv6 ? encode_equality(kIcmpType, 2)
+                    : encode_equality(kIcmpType, 3) + encode_equality(kIcmpCode, 4);
+  }
   nlri += encode_tcp_flags(vector, filter.pattern.tcp_flags);
   nlri += encode_packet_length(filter);
   if (vector.requires_fragment) nlri += encode_component(kFragment, {{0, kFirstOrLaterFragment}});

@@ -86,8 +86,10 @@ std::string encode_bgp_open(const BgpOpen& open);
 std::string encode_bgp_keepalive();
 std::string encode_bgp_notification(const BgpNotification& notification);
 
-// `source` replaces the pattern's two lists. FlowSpec has no TTL and no TCP window.
-FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source = {});
+// `source` replaces the pattern's two lists. FlowSpec has no TTL and no TCP window. The route
+// for the path MTU errors of an ICMP filter precedes the filter's own (RFC 8955, 5.1).
+FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source = {},
+                          bool selects_path_mtu_errors = false);
 std::string encode_flow_announcement(const FlowNlri& nlri, FlowAction action, const BgpPath& path);
 std::string encode_flow_withdrawal(const FlowNlri& nlri);
 

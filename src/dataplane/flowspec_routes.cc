@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "dataplane/client_allowances.h"
+
 namespace bifrost {
 namespace {
 
@@ -63,8 +65,12 @@ void add_required_routes(const Rule& rule, const FlowRouteOptions& options, Flow
   const auto sources = list_limited_sources(filter.pattern);
   for (const std::optional<Prefix>& source : sources) {
     const FlowRate rate = to_flow_rate(rule.rate.pps / sources.size(), rule, options);
-    FlowAction& action = routes[encode_flow_nlri(filter, source)];
-    if (!action || rate.units_per_s < action->units_per_s) action = rate;
+    const auto add_route = [&](bool selects_path_mtu_errors) {
+      FlowAction& action = routes[encode_flow_nlri(filter, source, selects_path_mtu_errors)];
+      if (!action || rate.units_per_s < action->units_per_s) action = rate;
+    };
+    add_route(false);
+    if (has_path_mtu_limit(filter)) add_route(true);
   }
   for (const Prefix& source : list_exempt_sources(filter.pattern)) {
     routes.try_emplace(encode_flow_nlri(filter, source));
@@ -89,7 +95,8 @@ void add_verified_route(const Rule& rule, size_t index, const FlowRouteOptions& 
 
 size_t count_required_routes(const TrafficFilter& filter) {
   return std::max<size_t>(
-      1, list_limited_sources(filter.pattern).size() + list_exempt_sources(filter.pattern).size());
+      1, list_limited_sources(filter.pattern).size() * (has_path_mtu_limit(filter) ? 2 : 1) +
+             list_exempt_sources(filter.pattern).size());
 }
 
 FlowRoutes build_flow_routes(const std::map<RuleMatch, Rule>& rules,

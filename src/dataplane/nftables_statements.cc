@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "dataplane/client_allowances.h"
+
 namespace bifrost {
 namespace {
 
@@ -90,12 +92,12 @@ std::string build_conditions(const TrafficFilter& filter, const VectorDefinition
   return text;
 }
 
-// Rates are integers, so a low one is given per minute. The burst is 50 ms of traffic.
-std::string format_nftables_rate(PacketRate rate) {
+// Rates are integers, so a low one is given per minute.
+std::string format_nftables_rate(PacketRate rate, double burst_size) {
   const bool is_per_minute = rate.pps < 1000;
   return fmt::format("{:.0f}/{} burst {:.0f} packets",
                      std::ceil(is_per_minute ? 60 * rate.pps : rate.pps),
-                     is_per_minute ? "minute" : "second", std::max(5.0, rate.pps / 20));
+                     is_per_minute ? "minute" : "second", burst_size);
 }
 
 // A SYN is a retransmission if it is in the seen set but no longer in the recent one. Every SYN
@@ -112,7 +114,8 @@ void add_retransmission_statements(const NftablesRule& entry, PacketRate rate,
   const std::string updates =
       fmt::format("update @{1} {{ {0} }} update @{2} {{ {0} }}", key, seen, recent);
   statements.push_back(fmt::format("{0} @{1} {0} != @{2} {3} limit rate {4} return", key, seen,
-                                   recent, updates, format_nftables_rate(rate)));
+                                   recent, updates,
+                                   format_nftables_rate(rate, get_class_burst_size(rate))));
   statements.push_back(updates);
 }
 
@@ -133,20 +136,29 @@ std::vector<std::string> build_match_statements(const NftablesRule& entry) {
 
 std::vector<std::string> build_limit_statements(const NftablesRule& entry) {
   const std::optional<ClientClasses>& classes = entry.rule.classes;
+  const bool is_ipv6 = entry.rule.match.filter.destination.address.is_ipv6;
   std::vector<std::string> statements;
   if (classes && classes->retransmitted_rate.pps > 0) {
     add_retransmission_statements(entry, classes->retransmitted_rate, statements);
   }
   if (classes && classes->verified_rate.pps > 0) {
-    const bool is_ipv6 = entry.rule.match.filter.destination.address.is_ipv6;
-    statements.push_back(fmt::format(
-        "{} @{} limit rate {} return",
-        is_ipv6 ? "ip6 saddr & ffff:ffff:ffff::" : "ip saddr & 255.255.255.0",
-        entry.get_object_name("verified"), format_nftables_rate(classes->verified_rate)));
+    statements.push_back(
+        fmt::format("{} @{} limit rate {} return",
+                    is_ipv6 ? "ip6 saddr & ffff:ffff:ffff::" : "ip saddr & 255.255.255.0",
+                    entry.get_object_name("verified"),
+                    format_nftables_rate(classes->verified_rate,
+                                         get_class_burst_size(classes->verified_rate))));
   }
-  statements.push_back(fmt::format("limit rate over {0} counter name {1} drop comment \"{1}\"",
-                                   format_nftables_rate(entry.rule.rate),
-                                   entry.get_object_name("rule")));
+  const std::string limit =
+      fmt::format("limit rate over {0} counter name {1} drop comment \"{1}\"",
+                  format_nftables_rate(entry.rule.rate, get_rule_burst_size(entry.rule.rate)),
+                  entry.get_object_name("rule"));
+  if (has_path_mtu_limit(entry.rule.match.filter)) {
+    const std::string_view condition = is_ipv6 ? "icmpv6 type 2" : "icmp type 3 icmp code 4";
+    statements.push_back(fmt::format("{} {}", condition, limit));
+    statements.push_back(fmt::format("{} return", condition));
+  }
+  statements.push_back(limit);
   return statements;
 }
 

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "common/protocol_limits.h"
+#include "dataplane/client_allowances.h"
 
 namespace bifrost {
 namespace {
@@ -81,14 +82,13 @@ XdpPrefixList compile_prefixes(const std::vector<Prefix>& prefixes) {
   return list;
 }
 
-// The burst is 50 ms of traffic and at least 5 packets, as for nftables.
-void write_bucket(XdpBucket& bucket, PacketRate rate) {
+void write_bucket(XdpBucket& bucket, PacketRate rate, double (*get_burst_size)(PacketRate)) {
   const double ticks_per_s = 1e9 * (1 << kXdpTickShift);
   const auto ticks_per_packet = static_cast<uint64_t>(
       rate.pps > 0 ? std::round(ticks_per_s / std::clamp(rate, kMinRuleRate, kMaxRuleRate).pps)
                    : 0);
   if (ticks_per_packet == bucket.ticks_per_packet) return;
-  publish_word(bucket.burst_ticks, std::max<uint64_t>(4 * ticks_per_packet, ticks_per_s / 20));
+  publish_word(bucket.burst_ticks, uint64_t(get_burst_size(rate) - 1) * ticks_per_packet);
   publish_word(bucket.ticks_per_packet, ticks_per_packet);
   publish_word(bucket.next_tick, 0);
 }
@@ -168,10 +168,15 @@ Result<> XdpRuleTable::set_rule(const Rule& rule, uint32_t slot, uint32_t interf
               .excluded_sources = compile_prefixes(pattern.excluded_sources)};
   }
   BIFROST_TRY(write_verified_set(entry, rule));
-  write_bucket(target.retransmitted,
-               rule.classes ? rule.classes->retransmitted_rate : PacketRate{});
-  write_bucket(target.verified, rule.classes ? rule.classes->verified_rate : PacketRate{});
-  write_bucket(target.general, rule.rate);
+  write_bucket(target.retransmitted, rule.classes ? rule.classes->retransmitted_rate : PacketRate{},
+               get_class_burst_size);
+  if (has_path_mtu_limit(rule.match.filter)) {
+    write_bucket(target.verified, rule.rate, get_rule_burst_size);
+  } else {
+    write_bucket(target.verified, rule.classes ? rule.classes->verified_rate : PacketRate{},
+                 get_class_burst_size);
+  }
+  write_bucket(target.general, rule.rate, get_rule_burst_size);
   publish_word(target.expiry_ns, std::max(rule.expiry, TimePoint{}).time_since_epoch().count());
   entry.rule = rule;
   if (std::exchange(entry.interface_index, interface_index) == interface_index) return {};

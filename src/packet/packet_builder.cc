@@ -115,7 +115,10 @@ void write_ipv6_header(const PacketSpec& spec, size_t upper_layer_length, FieldW
 
 // Returns the offset of the checksum field, which is left at 0.
 size_t write_upper_layer_header(const PacketSpec& spec, size_t length, FieldWriter& writer) {
-  if (is_icmp(spec)) writer.write_u32(spec.protocol == kProtocolIcmp ? 8U << 24 : 128U << 24);
+  if (is_icmp(spec)) {
+    const uint16_t echo_request = spec.protocol == kProtocolIcmp ? 8 << 8 : 128 << 8;
+    writer.write_u32(uint32_t{spec.icmp_type_and_code.value_or(echo_request)} << 16);
+  }
   writer.write_u16(spec.source_port);
   writer.write_u16(spec.destination_port);
   if (is_icmp(spec)) return 2;

@@ -37,8 +37,9 @@ struct PacketSpec {
   uint16_t payload_size = 0;  // At most kMaxPayloadSize.
   uint64_t payload_prefix = 0;
 
-  std::optional<uint16_t> vlan_id;     // Ignored for link types without an EtherType.
-  std::optional<uint32_t> mpls_label;  // The same.
+  std::optional<uint16_t> vlan_id;             // Ignored for link types without an EtherType.
+  std::optional<uint32_t> mpls_label;          // The same.
+  std::optional<uint16_t> icmp_type_and_code;  // Absent: an echo request.
 };
 
 inline constexpr size_t kMaxPayloadSize = 1500;

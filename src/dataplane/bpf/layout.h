@@ -67,6 +67,7 @@ struct XdpRule {
   __u32 next_slot;  // In this rule's chain, or kXdpNoSlot.
   __u32 verified_set_index;
   struct XdpMatch match;
+  // A rule on ICMP has no verified sources, and uses that bucket for path MTU errors.
   struct XdpBucket retransmitted, verified, general;
   struct XdpPrefixList sources, excluded_sources;
 } __attribute__((aligned(64)));

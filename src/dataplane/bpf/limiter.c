@@ -165,8 +165,18 @@ static __always_inline bool is_verified(const struct XdpRule* rule, const struct
   return (set->bitmap[bit_index / 64] >> (bit_index % 64) & 1) && contains_network(set, network);
 }
 
+// ICMP type 3 with code 4, or ICMPv6 type 2. The target is little-endian.
+static __always_inline bool is_path_mtu_error(const struct Packet* packet) {
+  const __u16 type_and_code = packet->header_size >= 2 ? packet->header[0] : 0;
+  return packet->is_ipv6 ? packet->protocol == 58 && (__u8)type_and_code == 2
+                         : packet->protocol == 1 && type_and_code == 0x0403;
+}
+
 static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot,
                                          const struct Packet* packet, __u64 now_ns) {
+  if (rule->verified.ticks_per_packet != 0 && is_path_mtu_error(packet)) {
+    return take_token(&rule->verified, now_ns);
+  }
   return (rule->retransmitted.ticks_per_packet != 0 && record_syn(slot, packet, now_ns) &&
           take_token(&rule->retransmitted, now_ns)) ||
          (rule->verified.ticks_per_packet != 0 && is_verified(rule, packet) &&

@@ -24,6 +24,19 @@ FlowAction find_route_action(const FlowRoutes& routes, const TrafficFilter& filt
   return std::nullopt;
 }
 
+TEST(FlowRoutesTest, PathMtuErrorsHaveARouteOfTheirOwn) {
+  Rule rule = make_rule("198.18.0.1", {});
+  TrafficFilter& filter = rule.match.filter;
+  filter.vector = wire::VECTOR_ICMP;
+  const FlowRoutes routes = build_flow_routes({{rule.match, rule}}, {});
+  EXPECT_EQ(routes.size(), 2);
+  EXPECT_EQ(count_required_routes(filter), 2);
+  // The length, the destination, protocol 1, type 3 and code 4.
+  const std::string bytes("\x0f\x01\x20\xc6\x12\x00\x01\x03\x81\x01\x07\x81\x03\x08\x81\x04", 16);
+  EXPECT_EQ(routes.at({false, bytes}).value().units_per_s,
+            routes.at(encode_flow_nlri(filter)).value().units_per_s);
+}
+
 TEST(FlowRoutesTest, LimitsExactlyTheSourcesOfThePattern) {
   const auto generate_prefixes = [] {
     std::vector<Prefix> prefixes(*rc::gen::inRange(0, 5));

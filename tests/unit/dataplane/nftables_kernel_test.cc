@@ -234,6 +234,29 @@ TEST_P(NftablesKernelTest, RenewalsDuringAFloodLeakNoPacket) {
   EXPECT_LE(forwarded_count, kBurstSize + 3);
 }
 
+TEST_P(NftablesKernelTest, VerifiedClientMayConnectInParallel) {
+  Rule rule = make_strict_rule();
+  rule.classes = {{}, {4}, {get_network(1)}};
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(), 100), kBurstSize);
+  EXPECT_EQ(forward_packets(make_syn(1), 40), 40);
+  EXPECT_LT(forward_packets(make_syn(1), 100), 50);
+}
+
+TEST_P(NftablesKernelTest, PathMtuErrorsHaveALimitOfTheirOwn) {
+  Rule rule = make_strict_rule();
+  rule.match.filter.vector = wire::VECTOR_ICMP;
+  set_rule(rule);
+  PacketSpec echo = make_syn();
+  apply_vector(wire::VECTOR_ICMP, echo);
+  PacketSpec error = echo;
+  error.icmp_type_and_code = is_ipv6() ? 0x0200 : 0x0304;
+  EXPECT_EQ(forward_packets(error, 2), 2);
+  EXPECT_EQ(forward_packets(echo, 100), kBurstSize);
+  EXPECT_EQ(forward_packets(error, 98), kBurstSize - 2);
+  EXPECT_EQ(list_rules().at(0).dropped_packet_count, 200 - 2 * kBurstSize);
+}
+
 TEST_P(NftablesKernelTest, FullClassFallsBackToTheNextLimit) {
   Rule rule = make_strict_rule();
   set_rule(rule);

@@ -209,6 +209,31 @@ TEST_F(XdpProgramTest, PacketMustPassEveryRuleThatContainsItsDestination) {
   }));
 }
 
+TEST_F(XdpProgramTest, VerifiedClientMayConnectInParallel) {
+  Rule rule = make_strict_rule();
+  rule.classes = {{}, {4}, {*parse_prefix("203.0.113.0/24")}};
+  set_rule(rule);
+  EXPECT_EQ(count_passed_syns(make_syn(), 100), kMinBurstSize);
+  EXPECT_EQ(count_passed_syns(make_syn("203.0.113.7"), 40), 40);
+  EXPECT_LT(count_passed_syns(make_syn("203.0.113.7"), 100), 50);
+}
+
+TEST_F(XdpProgramTest, PathMtuErrorsHaveALimitOfTheirOwn) {
+  for (const bool is_ipv6 : {false, true}) {
+    const std::string destination = is_ipv6 ? "2001:db8::1" : "198.18.0.1";
+    Rule rule = make_strict_rule(destination);
+    rule.match.filter.vector = wire::VECTOR_ICMP;
+    set_rule(rule);
+    PacketSpec echo = make_syn(destination, destination);
+    apply_vector(wire::VECTOR_ICMP, echo);
+    PacketSpec error = echo;
+    error.icmp_type_and_code = is_ipv6 ? 0x0200 : 0x0304;
+    EXPECT_EQ(count_passed_syns(error, 2), 2);
+    EXPECT_EQ(count_passed_syns(echo, 100), kMinBurstSize);
+    EXPECT_EQ(count_passed_syns(error, 100), kMinBurstSize - 2);
+  }
+}
+
 TEST_F(XdpProgramTest, SignatureDropsTakeNoTokenFromAPlainRule) {
   Rule signature = make_strict_rule("198.18.0.0/24");
   signature.match.filter.pattern.tcp_window = 0;
