@@ -53,7 +53,11 @@ Roster apply_revocations(const Roster& installed, const Roster& newer, Asn local
       members.push_back(member);
     }
   }
-  return {installed.get_version(), std::move(members)};
+  std::vector<Asn> pending_asns;
+  for (const Member& member : newer.get_members()) {
+    if (installed.find_member(member.asn) == nullptr) pending_asns.push_back(member.asn);
+  }
+  return {installed.get_version(), std::move(members), std::move(pending_asns)};
 }
 
 }  // namespace bifrost

@@ -22,8 +22,8 @@ bool Member::may_protect(const IpAddress& destination) const {
   return may_protect(Prefix{destination, destination.get_bit_count()});
 }
 
-Roster::Roster(uint64_t version, std::vector<Member> members)
-    : version_(version), members_(std::move(members)) {
+Roster::Roster(uint64_t version, std::vector<Member> members, std::vector<Asn> pending_asns)
+    : version_(version), members_(std::move(members)), pending_asns_(std::move(pending_asns)) {
   std::ranges::sort(members_, {}, &Member::asn);
   std::vector<std::vector<Asn>> neighbors(members_.size());
   for (size_t index = 0; index < members_.size(); ++index) {

@@ -45,10 +45,12 @@ class Roster {
   // The ASNs must be distinct. Sorts the members by ASN, and sorts and deduplicates their lists.
   // Two members become neighbors of each other when either lists the other; neighbors that are not
   // members are dropped.
-  Roster(uint64_t version, std::vector<Member> members);
+  Roster(uint64_t version, std::vector<Member> members, std::vector<Asn> pending_asns = {});
 
   uint64_t get_version() const { return version_; }
   const std::vector<Member>& get_members() const { return members_; }
+  // The members that only a newer roster lists, which is valid but not installed yet.
+  const std::vector<Asn>& get_pending_asns() const { return pending_asns_; }
 
   // Returns an index into get_members().
   std::optional<size_t> find_index(Asn asn) const;
@@ -63,6 +65,7 @@ class Roster {
  private:
   uint64_t version_ = 0;
   std::vector<Member> members_;
+  std::vector<Asn> pending_asns_;
 };
 
 // The roster in force, which a reload replaces. Single-threaded.

@@ -44,6 +44,9 @@ OriginRequest::OriginRequest(DelegationContext& context, const Signer& signer,
   for (const Member& member : graph_->get_roster().get_members()) {
     pending_.insert(pending_.end(), member.asn);
   }
+  // start() lists these as not in the roster.
+  const std::vector<Asn>& new_members = graph_->get_roster().get_pending_asns();
+  pending_.insert(new_members.begin(), new_members.end());
   for (const Asn asn : options.excluded_members) pending_.erase(asn);
 }
 

@@ -101,7 +101,7 @@ TEST_F(RosterExchangeTest, ReceivedRosterGrantsNothingUntilItIsInstalled) {
   expected[3].prefixes = {*parse_prefix("198.18.4.0/25")};
   expected[3].signing_keys.clear();
   expected[3].ca_certificates.clear();
-  EXPECT_EQ(get_roster(2), Roster(1, expected));
+  EXPECT_EQ(get_roster(2), Roster(1, expected, {Asn{5}}));
   install_roster(2, 2);
   EXPECT_EQ(get_roster(2), Roster(2, members_));
 }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "roster/revocations.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/trace/test_alliance.h"
 
@@ -235,6 +236,16 @@ TEST(DelegationTest, MemberOfNewerRosterIsListed) {
   EXPECT_THAT(alliance.run_request().failures, ElementsAre(Pair(5, "not_in_roster")));
   alliance.managers.at(make_manager_id(1)).roster.set(holder.get());
   EXPECT_THAT(alliance.run_request().failures, ElementsAre(Pair(5, "unreachable")));
+}
+
+TEST(DelegationTest, MemberOfReceivedRosterIsListed) {
+  TestAlliance alliance(kLine);
+  RosterHolder& holder = alliance.managers.at(make_manager_id(1)).roster;
+  std::vector<Member> members = holder.get()->get_members();
+  members.push_back(make_test_member({5}, {}, {{4}}));
+  holder.set(std::make_shared<Roster>(
+      apply_revocations(*holder.get(), *make_test_roster(members, 2), {1}, {})));
+  EXPECT_THAT(alliance.run_request().failures, ElementsAre(Pair(5, "not_in_roster")));
 }
 
 TEST(DelegationTest, RandomFaultsLeaveExactlyOneOutcomePerMember) {
