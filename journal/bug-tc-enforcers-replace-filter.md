@@ -6,9 +6,12 @@
 
 **Cause:** Each attached its filter with the same priority and handle, and with `BPF_TC_F_REPLACE`.
 
-**Fix:** An enforcer replaces only a program that it has pinned, as it already did for XDP. Otherwise the link's leases
-stay `pending`, and `doctor` gives the cause.
+**Fix:** An enforcer replaces only a program that it has pinned, as it already did for XDP, and otherwise takes the
+first free one of 16 handles. The program continues with the next filter unless it drops.
 
-**Cost:** One port needs one enforcer.
+**Failed attempts:** Refusing the second enforcer's rules was truthful, but left the flood unlimited whenever the idle
+enforcer had started first.
+
+**Cost:** The filter of an enforcer whose pins were lost stays attached, with rules that expire.
 
 **Test:** `XdpLimiterTest.SecondEnforcerDoesNotReplaceTcFilter`.

@@ -22,14 +22,16 @@ namespace {
 constexpr std::string_view kProgramPinPrefix = "program_";
 // Precedes the default priorities, which start at 49152.
 constexpr uint32_t kFilterPriority = 0xb1f;
+// Enforcers on the VLANs of one port have a filter each, in one of these slots.
+constexpr uint32_t kFilterSlotCount = 16;
 
 // libbpf writes its results to `options`, so each object serves one call.
 struct TcFilter {
-  TcFilter(int interface_index, BpfHook hook_type) {
+  TcFilter(int interface_index, BpfHook hook_type, uint32_t slot) {
     hook.ifindex = interface_index;
     hook.attach_point = hook_type == BpfHook::kTcIngress ? BPF_TC_INGRESS : BPF_TC_EGRESS;
     options.priority = kFilterPriority;
-    options.handle = hook.attach_point;
+    options.handle = hook.attach_point + 2 * slot;
   }
 
   // Returns the ID of the attached program, or 0.
@@ -40,8 +42,7 @@ struct TcFilter {
   BpfOptions<bpf_tc_opts> options;
 };
 
-uint32_t query_program(int interface_index, BpfHook hook) {
-  if (hook != BpfHook::kXdp) return TcFilter(interface_index, hook).query_program();
+uint32_t query_xdp_program(int interface_index) {
   uint32_t program_id = 0;
   return bpf_xdp_query_id(interface_index, XDP_FLAGS_DRV_MODE, &program_id) == 0 ? program_id : 0;
 }
@@ -114,25 +115,18 @@ std::filesystem::path XdpHooks::get_pin_path(uint32_t program_id) const {
 }
 
 Result<> XdpHooks::attach_program(int interface_index, BpfHook hook) const {
-  const uint32_t attached_id = query_program(interface_index, hook);
   if (hook != BpfHook::kXdp) {
-    if (attached_id != 0 && access(get_pin_path(attached_id).c_str(), F_OK) != 0) {
-      return make_error(ErrorCode::kBusy,
-                        "the tc filter with priority {} belongs to another enforcer; use one "
-                        "enforcer for all links of an interface",
-                        kFilterPriority);
-    }
-    if (attached_id != program_ids_.at(hook)) BIFROST_TRY(attach_tc_filter(interface_index, hook));
+    BIFROST_TRY(attach_tc_filter(interface_index, hook));
     return check_no_earlier_filter(interface_index, hook);
   }
-  if (attached_id == program_ids_.at(hook)) return {};
+  if (query_xdp_program(interface_index) == program_ids_.at(hook)) return {};
   return replace_xdp_program(interface_index, program_->get_program_descriptor(hook));
 }
 
 // A descriptor of -1 stands for no program.
 Result<> XdpHooks::replace_xdp_program(int interface_index, int descriptor) const {
   const FileDescriptor previous(
-      bpf_obj_get(get_pin_path(query_program(interface_index, BpfHook::kXdp)).c_str()));
+      bpf_obj_get(get_pin_path(query_xdp_program(interface_index)).c_str()));
   BpfOptions<bpf_xdp_attach_opts> options;
   options.old_prog_fd = previous ? previous.get() : -1;
   if (bpf_xdp_attach(interface_index, descriptor, XDP_FLAGS_DRV_MODE, &options) == 0) return {};
@@ -147,18 +141,30 @@ Result<> XdpHooks::replace_xdp_program(int interface_index, int descriptor) cons
 }
 
 Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {
-  TcFilter filter(interface_index, hook);
+  std::optional<uint32_t> slot;  // That of this enforcer's previous process, or the first free one.
+  bool is_replacement = false;
+  for (uint32_t index = 0; index < kFilterSlotCount && !is_replacement; ++index) {
+    const uint32_t program_id = TcFilter(interface_index, hook, index).query_program();
+    if (program_id == program_ids_.at(hook)) return {};
+    is_replacement = program_id != 0 && access(get_pin_path(program_id).c_str(), F_OK) == 0;
+    if (is_replacement || (program_id == 0 && !slot)) slot = index;
+  }
+  if (!slot) {
+    return make_error(ErrorCode::kBusy, "other enforcers have {} tc filters here",
+                      kFilterSlotCount);
+  }
+  TcFilter filter(interface_index, hook, *slot);
   filter.options.prog_fd = program_->get_program_descriptor(hook);
-  filter.options.flags = BPF_TC_F_REPLACE;
+  if (is_replacement) filter.options.flags = BPF_TC_F_REPLACE;
   if ((bpf_tc_hook_create(&filter.hook) != 0 && errno != EEXIST) ||
       bpf_tc_attach(&filter.hook, &filter.options) != 0) {
     return make_system_error("attach", "the tc filter");
   }
   // An ingress qdisc accepts an egress filter, but runs it on inbound packets.
-  TcFilter misplaced(interface_index, BpfHook::kTcEgress);
+  TcFilter misplaced(interface_index, BpfHook::kTcEgress, *slot);
   misplaced.hook.attach_point = BPF_TC_INGRESS;
   if (misplaced.query_program() == 0) return {};
-  TcFilter(interface_index, BpfHook::kTcEgress).detach_program();
+  TcFilter(interface_index, BpfHook::kTcEgress, *slot).detach_program();
   return make_input_error("outbound rules need a clsact qdisc instead of the ingress qdisc");
 }
 
@@ -169,13 +175,16 @@ void XdpHooks::remove_previous_programs() const {
       if_nameindex(), if_freenameindex);
   if (previous_ids.empty() || !interfaces) return;
   for (const auto* interface = interfaces.get(); interface->if_index != 0; ++interface) {
-    for (const BpfHook hook : kBpfHooks) {
-      if (std::ranges::count(previous_ids, query_program(interface->if_index, hook)) == 0) continue;
-      // After a failure, the program's rules still expire.
-      if (hook == BpfHook::kXdp) {
-        std::ignore = replace_xdp_program(interface->if_index, -1);
-      } else {
-        TcFilter(interface->if_index, hook).detach_program();
+    const int index = static_cast<int>(interface->if_index);
+    // After a failure, the program's rules still expire.
+    if (std::ranges::count(previous_ids, query_xdp_program(index)) > 0) {
+      std::ignore = replace_xdp_program(index, -1);
+    }
+    for (const BpfHook hook : {BpfHook::kTcIngress, BpfHook::kTcEgress}) {
+      for (uint32_t slot = 0; slot < kFilterSlotCount; ++slot) {
+        if (std::ranges::count(previous_ids, TcFilter(index, hook, slot).query_program()) == 0)
+          continue;
+        TcFilter(index, hook, slot).detach_program();
       }
     }
   }

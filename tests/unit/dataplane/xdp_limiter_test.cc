@@ -225,8 +225,10 @@ TEST_F(XdpLimiterTest, SecondEnforcerDoesNotReplaceTcFilter) {
   ASSERT_EQ(get_refusal(make_strict_rule()), "");
   config_.pin_directory += "_second";
   const auto second = XdpLimiter::create(config_).value();
-  EXPECT_THAT(second->list_warnings(), testing::Contains(HasSubstr("belongs to another enforcer")));
+  ASSERT_TRUE(second->set_rule(make_strict_rule("198.18.0.2")));
   EXPECT_EQ(count_delivered(), 5);
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_EQ(count_delivered("edge-peer", make_syn("192.0.2.1", "198.18.0.2")), 5);
 }
 
 }  // namespace
