@@ -655,6 +655,7 @@ components:
         kind: {$ref: "#/components/schemas/LinkKind"}
         peer_asn: {type: integer}
         match_count: {type: integer}
+        expected_false_matches: {type: number, description: In a trace. The mean match_count of a link that carried none of the packets.}
         false_match_bound: {type: number}
         offered_pps: {type: number}
 

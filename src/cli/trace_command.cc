@@ -1,8 +1,11 @@
 #include "cli/trace_command.h"
 
+#include <set>
+
 #include "api/incident_report.h"
 #include "api/path_diagram.h"
 #include "api/route.h"
+#include "cli/trace_significance.h"
 #include "common/files.h"
 #include "common/protocol_limits.h"
 
@@ -11,6 +14,7 @@ namespace {
 
 struct PacketCounts {
   size_t found = 0;
+  size_t inconclusive = 0;  // False matches can explain all matches of these.
   size_t unknown = 0;
   size_t not_seen = 0;
   size_t expired = 0;
@@ -19,11 +23,25 @@ struct PacketCounts {
   std::map<std::string, size_t> skipped_by_reason;
 };
 
+std::string format_link_end(const Json& link) {
+  return fmt::format("AS{} {} {}", link.at("asn").dump(), link.at("link").get<std::string>(),
+                     link.at("direction").get<std::string>());
+}
+
 PacketCounts count_packets(const Json& trace) {
+  std::set<std::string> path_links;
+  for (const Json& link : trace.at("links")) {
+    if (is_link_significant(link)) path_links.insert(format_link_end(link));
+  }
+  const auto is_on_path = [&](const Json& link) {
+    return path_links.contains(format_link_end(link));
+  };
   PacketCounts counts{.total = trace.at("packets").size() + trace.at("skipped").size()};
   for (const Json& packet : trace.at("packets")) {
-    if (!packet.at("matches").empty()) {
+    if (std::ranges::any_of(packet.at("matches"), is_on_path)) {
       ++counts.found;
+    } else if (!packet.at("matches").empty()) {
+      ++counts.inconclusive;
     } else if (packet.value("expired", false)) {
       ++counts.expired;
     } else if (packet.value("may_be_merged", false)) {
@@ -47,7 +65,7 @@ Result<Json> request_trace(ApiClient& client, std::string capture, const std::st
 
   request.target = any_time_target;
   BIFROST_ASSIGN(Json wider_trace, client.fetch_json(request));
-  if (count_packets(wider_trace).found <= counts.found) return trace;
+  if (!has_significant_gain(trace, wider_trace)) return trace;
   fmt::print(stderr,
              "note: packets were seen at other times than the capture's timestamps; showing the "
              "result of --time any\n");
@@ -60,6 +78,9 @@ Section describe_counts(const Json& trace, const PacketCounts& counts) {
                                  {"Not seen", std::to_string(counts.not_seen)},
                                  {"Unknown", std::to_string(counts.unknown)},
                                  {"Expired", std::to_string(counts.expired)}}};
+  if (counts.inconclusive > 0) {
+    section.properties.emplace_back("Inconclusive", std::to_string(counts.inconclusive));
+  }
   if (counts.possibly_merged > 0) {
     section.properties.emplace_back("Possibly merged", std::to_string(counts.possibly_merged));
   }
@@ -95,9 +116,19 @@ Document describe_trace(const Json& trace, const MemberDirectory& members) {
                             return fmt::format("{} of {}", link.at("match_count").dump(),
                                                trace.at("packets").size());
                           }};
+  Json path_links = Json::array();
+  Section other_matches{.title = "Matches that chance explains"};
+  for (const Json& link : trace.at("links")) {
+    if (is_link_significant(link)) {
+      path_links.push_back(link);
+    } else {
+      other_matches.properties.emplace_back(format_link_end(link), labels.get_link_note(link));
+    }
+  }
   Document document = {describe_counts(trace, counts),
                        {.title = "Path, from the destination upstream",
-                        .preformatted_lines = draw_path_tree(trace.at("links"), labels)}};
+                        .preformatted_lines = draw_path_tree(path_links, labels)}};
+  if (!other_matches.properties.empty()) document.push_back(std::move(other_matches));
   add_unreached_sections(trace.at("unreached"), members, document);
   document.push_back({.paragraph = get_hint(trace, counts)});
   return document;

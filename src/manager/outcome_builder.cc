@@ -40,6 +40,7 @@ Result<> OutcomeBuilder::add_answer(Asn responder, const wire::QueryAnswer& answ
       matches.emplace_back(
           TraceMatch{responder, {link.link()}, result.direction(), link.kind(), {link.peer_asn()}},
           get_matched_indexes(result, sample_count));
+      false_match_rates_[matches.back().first] = result.expected_false_matches() / sample_count;
       match_count += matches.back().second.size();
       if (match_count > max_match_count) {
         return make_error(ErrorCode::kTooLarge, "more than {} matches for {} samples",
@@ -79,6 +80,8 @@ TraceOutcome OutcomeBuilder::build_outcome(uint32_t group,
     const Label& label = labels_[groups_[group].label_index];
     if (const auto* match = std::get_if<TraceMatch>(&label)) {
       outcome.link_indexes.push_back(result.add_link(*match));
+      double& rate = result.false_match_rates[outcome.link_indexes.back()];
+      rate = std::max(rate, false_match_rates_.at(*match));
     } else {
       outcome.unknown.push_back(std::get<Asn>(label));
     }

@@ -52,6 +52,7 @@ class OutcomeBuilder {
   std::vector<uint32_t> sample_groups_;
   std::vector<Group> groups_ = std::vector<Group>(1);
   std::vector<Label> labels_;
+  std::map<TraceMatch, double> false_match_rates_;  // Expected false matches per sample.
 };
 
 }  // namespace bifrost

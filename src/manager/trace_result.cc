@@ -37,6 +37,7 @@ nlohmann::json summarize_links(const TraceResult& result) {
     link["direction"] = to_string(match.direction);
     link["kind"] = to_string(match.kind);
     link["match_count"] = match_counts[index];
+    link["expected_false_matches"] = result.false_match_rates[index] * result.packets.size();
     if (match.kind == wire::LINK_KIND_MEMBER) link["peer_asn"] = match.peer_asn.value;
   }
   return links;
@@ -59,6 +60,7 @@ std::string format_summary(const TraceResult& result) {
 uint32_t TraceResult::add_link(const TraceMatch& match) {
   const auto [entry, is_new] = link_indexes.try_emplace(match, links.size());
   if (is_new) links.push_back(match);
+  false_match_rates.resize(links.size());
   return entry->second;
 }
 

@@ -45,6 +45,8 @@ struct TraceResult {
   std::vector<UnreachedMember> unreached;
   std::vector<TraceMatch> links;                // Each distinct match.
   std::map<TraceMatch, uint32_t> link_indexes;  // The inverse of `links`.
+  // Parallel to `links`: the most expected false matches per packet in any batch.
+  std::vector<double> false_match_rates;
   std::deque<TraceOutcome> outcomes;
   std::vector<TracedPacket> packets;  // Sorted by index, as is `skipped`.
   std::deque<SkippedPacket> skipped;

@@ -119,7 +119,8 @@ TEST_F(TraceServiceTest, ResultAccountsForEveryPacket) {
     "complete": false,
     "unreached": [{"asn": 1, "reason": "expired", "partial": true},
                   {"asn": 2, "reason": "timeout", "partial": false}],
-    "links": [{"asn": 2, "link": "edge", "direction": "in", "kind": "external", "match_count": 1}],
+    "links": [{"asn": 2, "link": "edge", "direction": "in", "kind": "external", "match_count": 1,
+               "expected_false_matches": 0.0}],
     "packets": [
       {"index": 0, "matches": [], "unknown": [2]},
       {"index": 1, "matches": [{"asn": 2, "link": "edge", "direction": "in"}], "unknown": []},
