@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "digest/keyed_hash_vaes.h"
+#include "packet/packet_identity.h"
 
 namespace bifrost {
 namespace {
@@ -117,9 +118,14 @@ void KeyedHash::hash_inputs(std::span<const DigestInput> inputs, uint64_t* hashe
   }
 #endif
   EVP_CIPHER_CTX* context = get_cipher_context(key_.data());
+  thread_local std::array<DigestInput, kChunkSize> identities;
   for (size_t offset = 0; offset < inputs.size(); offset += kChunkSize) {
-    hash_chunk(context, inputs.subspan(offset, std::min(kChunkSize, inputs.size() - offset)),
-               hashes + offset);
+    auto chunk = inputs.subspan(offset, std::min(kChunkSize, inputs.size() - offset));
+    if (implementation_ != HashImplementation::kSegmentFormat1) {
+      std::ranges::transform(chunk, identities.begin(), get_packet_identity);
+      chunk = {identities.data(), chunk.size()};
+    }
+    hash_chunk(context, chunk, hashes + offset);
   }
 }
 

@@ -1,5 +1,5 @@
 // The sender chooses the packets, so the digest is a keyed pseudorandom function: the first 64 bits
-// (little-endian) of AES-128 CBC-MAC over the digest input. CBC-MAC is a PRF if no input is a
+// (little-endian) of AES-128 CBC-MAC over the packet's identity. CBC-MAC is a PRF if no input is a
 // prefix of another, which holds because an input's first byte determines its length.
 #pragma once
 
@@ -15,9 +15,12 @@ namespace bifrost {
 enum class HashImplementation {
   kPortable,  // OpenSSL.
   kVaes,      // Vector AES, in 256-bit or 512-bit registers.
+  // OpenSSL, over the whole digest input instead of the identity. Another function than the above,
+  // for buckets of segment format 1.
+  kSegmentFormat1,
 };
 
-// Returns the fastest implementation that this CPU supports. All compute the same function.
+// Returns the fastest implementation that this CPU supports.
 HashImplementation detect_hash_implementation();
 
 using HashKey = std::array<uint8_t, 16>;

@@ -3,6 +3,7 @@
 #ifdef __x86_64__
 
 #include "packet/intrinsics.h"
+#include "packet/packet_identity.h"
 
 #define BIFROST_VAES_TARGET gnu::target(BIFROST_AVX2_FEATURES ",aes,vaes")
 
@@ -13,6 +14,18 @@ constexpr size_t kBlockSize = 16;
 // Eight independent registers hide the latency of the AES instructions.
 constexpr size_t kMaxRegisterCount = 8;
 constexpr size_t kInterleavedStepCount = 16;
+
+// The bits of an input's first and second block that the identity of a TCP packet omits.
+constexpr HashKey kTcpLengthBits = [] {
+  HashKey bits{};
+  bits[DigestInput::kLengthOffset] = bits[DigestInput::kLengthOffset + 1] = UINT8_MAX;
+  return bits;
+}();
+constexpr HashKey kTcpDataOffsetBits = [] {
+  HashKey bits{};
+  bits[kTcpDataOffsetIndex - kBlockSize] = kTcpDataOffsetMask;
+  return bits;
+}();
 
 struct InterleavedCounts {
   size_t hashed_count = 0;
@@ -55,6 +68,13 @@ constexpr size_t kLaneCount = 2;
   return load_halves_256([=](size_t lane) { return &inputs[lane].bytes[offset]; });
 }
 
+// Sets all bits of the lanes whose first block has the protocol TCP.
+[[BIFROST_TARGET]] inline Register select_tcp_lanes(Register headers) {
+  return _mm256_cmpeq_epi8(
+      _mm256_shuffle_epi8(headers, _mm256_set1_epi8(DigestInput::kProtocolOffset)),
+      _mm256_set1_epi8(kProtocolTcp));
+}
+
 [[BIFROST_TARGET]] inline Register encrypt_round(Register state, Register key) {
   return _mm256_aesenc_epi128(state, key);
 }
@@ -91,6 +111,12 @@ constexpr size_t kLaneCount = 4;
 
 [[BIFROST_TARGET]] inline Halves512 load_blocks(const DigestInput* inputs, size_t offset) {
   return load_halves_512([=](size_t lane) { return &inputs[lane].bytes[offset]; });
+}
+
+[[BIFROST_TARGET]] inline Register select_tcp_lanes(Register headers) {
+  return _mm512_movm_epi8(_mm512_cmpeq_epi8_mask(
+      _mm512_shuffle_epi8(headers, _mm512_set1_epi8(DigestInput::kProtocolOffset)),
+      _mm512_set1_epi8(kProtocolTcp)));
 }
 
 [[BIFROST_TARGET]] inline Register encrypt_round(Register state, Register key) {

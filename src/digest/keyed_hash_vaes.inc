@@ -13,7 +13,12 @@ template <size_t kRegisterCount>
   Register chaining_keys[kRegisterCount];
 #pragma GCC unroll 8
   for (size_t row = 0; row < kRegisterCount; ++row) {
-    const auto [first, second] = load_blocks(inputs + kLaneCount * row, offset);
+    auto [first, second] = load_blocks(inputs + kLaneCount * row, offset);
+    if (offset == 0) {  // As get_packet_identity() does.
+      const Register is_tcp = select_tcp_lanes(first);
+      first &= ~(is_tcp & load_round_key(kTcpLengthBits));
+      second &= ~(is_tcp & load_round_key(kTcpDataOffsetBits));
+    }
     first_blocks[row] = first;
     states[row] ^= first ^ first_key;
     chaining_keys[row] = second ^ (first_key ^ last_key);

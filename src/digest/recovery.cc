@@ -96,7 +96,8 @@ Bucket restore_bucket(const StoredRecord& record, const ClockTranslator& transla
                    .start = translator.get_start(record.metadata),
                    .end = translator.get_end(record.metadata),
                    .is_recovered = true},
-          .hash = KeyedHash(key, hash_implementation),
+          .hash = KeyedHash(
+              key, record.is_format_1 ? HashImplementation::kSegmentFormat1 : hash_implementation),
           .destinations = std::make_shared<const DestinationSummary>(
               decode_index_set(stored.destination_slots(), kDestinationSlotCount).value()),
           .location = record.location};

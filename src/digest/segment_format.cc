@@ -11,8 +11,10 @@
 namespace bifrost {
 namespace {
 
-// The last character is the format version.
-constexpr std::string_view kRecordMagic = "BFRSTSG1";
+// The format version follows.
+constexpr std::string_view kRecordMagic = "BFRSTSG";
+constexpr char kFirstFormatVersion = '1';
+constexpr char kFormatVersion = '2';
 constexpr size_t kMetadataSizeOffset = 8;
 constexpr size_t kChecksumOffset = 12;
 constexpr size_t kFixedHeaderSize = 20;
@@ -57,12 +59,14 @@ class SegmentScanner {
         !to_string_view(header).starts_with(kRecordMagic)) {
       return std::nullopt;
     }
+    const char version = static_cast<char>(header[kRecordMagic.size()]);
+    if (version < kFirstFormatVersion || version > kFormatVersion) return std::nullopt;
     const size_t metadata_size = load_big_u32(&header[kMetadataSizeOffset]);
     const uint64_t filter_offset = offset + kFixedHeaderSize + metadata_size;
     if (metadata_size > kMaxMetadataSize || filter_offset > file_size_) return std::nullopt;
 
     std::vector<uint8_t> bytes(metadata_size);
-    StoredRecord record;
+    StoredRecord record{.is_format_1 = version == kFirstFormatVersion};
     if (!read_bytes(offset + kFixedHeaderSize, bytes) ||
         compute_checksum(bytes, segment_id_) != load_big_u64(&header[kChecksumOffset]) ||
         !record.metadata.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
@@ -126,6 +130,7 @@ void append_record_header(const wire::SegmentRecord& metadata, uint64_t segment_
   const std::string bytes = metadata.SerializeAsString();
   std::array<uint8_t, kFixedHeaderSize> header{};
   std::ranges::copy(kRecordMagic, header.begin());
+  header[kRecordMagic.size()] = kFormatVersion;
   store_big_u32(&header[kMetadataSizeOffset], bytes.size());
   // A sender controls the destination bitmap. The random seed prevents it from embedding a record
   // there for the scanner to find after corruption.

@@ -26,6 +26,7 @@ void append_record_header(const wire::SegmentRecord& metadata, uint64_t segment_
 struct StoredRecord {
   wire::SegmentRecord metadata;  // Validated.
   FilterLocation location;
+  bool is_format_1 = false;  // Its digests cover the whole digest input.
 };
 
 struct SegmentContents {

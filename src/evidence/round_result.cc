@@ -4,6 +4,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 
+#include "packet/packet_identity.h"
+
 namespace bifrost {
 namespace {
 
@@ -24,7 +26,7 @@ RoundResult::RoundResult(Asn origin, WeightedSamples samples)
   std::vector<uint32_t> equal_counts(samples_.samples.size());
   is_repeated_.resize(samples_.samples.size());
   for (const Sample& sample : samples_.samples) {
-    const uint64_t hash = std::hash<DigestInput>{}(sample.input);
+    const uint64_t hash = std::hash<DigestInput>{}(get_packet_identity(sample.input));
     first_equal_samples_.push_back(
         first_indexes.try_emplace(hash, input_hashes_.size()).first->second);
     is_repeated_[first_equal_samples_.back()] = ++equal_counts[first_equal_samples_.back()] > 2;

@@ -4,13 +4,16 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/protocol_limits.h"
+#include "packet/packet_identity.h"
 
 namespace bifrost {
 
 std::vector<Sample> SampleSet::select_new_inputs(std::vector<Sample> candidates) const {
   boost::unordered_flat_set<DigestInput, std::hash<DigestInput>> inputs;
-  for (const Sample& sample : samples) inputs.insert(sample.input);
-  std::erase_if(candidates, [&](const Sample& sample) { return inputs.contains(sample.input); });
+  for (const Sample& sample : samples) inputs.insert(get_packet_identity(sample.input));
+  std::erase_if(candidates, [&](const Sample& sample) {
+    return inputs.contains(get_packet_identity(sample.input));
+  });
   return candidates;
 }
 
@@ -54,7 +57,8 @@ WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_
   inputs.reserve(samples.samples.size());
   size_t largest_count = 0;
   for (const Sample& sample : samples.samples) {
-    largest_count = std::max(largest_count, ++inputs[sample.input].total_count);
+    largest_count =
+        std::max(largest_count, ++inputs[get_packet_identity(sample.input)].total_count);
   }
   if (largest_count <= max_repeat_count) return samples;
 
@@ -63,7 +67,7 @@ WeightedSamples limit_repeats(const WeightedSamples& samples, size_t max_repeat_
                           .unanswered_end = samples.unanswered_end};
   limited.widen_errors(samples);
   for (size_t index = 0; index < samples.samples.size(); ++index) {
-    Repeats& repeats = inputs[samples.samples[index].input];
+    Repeats& repeats = inputs[get_packet_identity(samples.samples[index].input)];
     repeats.pending_weight += samples.details[index].weight;
     repeats.pending_uniform_weight += samples.details[index].uniform_weight;
     repeats.credit += max_repeat_count;

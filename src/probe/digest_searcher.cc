@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/protocol_limits.h"
+#include "packet/packet_identity.h"
 
 namespace bifrost {
 namespace {
@@ -14,9 +15,10 @@ constexpr size_t kRepeatCheckSampleCount = 64;
 constexpr size_t kMinRepeatCount = 4;  // False matches put fewer samples into two buckets.
 
 size_t count_distinct_inputs(const SampleBatchView& samples, std::span<const uint32_t> indexes) {
-  std::vector<std::string_view> inputs;
+  std::vector<DigestInput> inputs;
   inputs.reserve(indexes.size());
-  for (const uint32_t index : indexes) inputs.push_back(samples.get_varying_bytes(index));
+  for (const uint32_t index : indexes)
+    inputs.push_back(get_packet_identity(samples.get_input(index)));
   std::ranges::sort(inputs);
   return inputs.size() - std::ranges::unique(inputs).size();
 }

@@ -5,11 +5,16 @@
 
 #include "common/protocol_limits.h"
 #include "packet/destination_slot.h"
+#include "packet/packet_identity.h"
+#include "trace/match_compaction.h"
 
 namespace bifrost {
 namespace {
 
 using std::chrono::milliseconds;
+
+// Both directions together stay far below the size of a frame.
+constexpr size_t kMaxDirectionBytes = 2 << 20;
 
 // Rounds outward.
 template <typename Message>
@@ -74,6 +79,7 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
     }
     *matches.mutable_samples() = encode_index_set(bucket.matched_indexes);
   }
+  compact_matches(message, kMaxDirectionBytes);
   message.set_expected_false_matches(expected_false_matches);
   if (!result.gaps.empty()) encode_unknown_samples(search, result, message);
   return message;
@@ -86,6 +92,7 @@ wire::SummaryResponse encode_summary(const SearchResult& search, const DigestSto
   const Duration before = after + search.samples.get_window_after();
   wire::SummaryResponse summary;
   for (const DirectionSearchResult& result : search.directions) {
+    size_t byte_count = 0;
     for (const auto& [bucket, slots, network_slots, has_second_slots] :
          store.get_destinations(result.direction, search.get_window_start(0s),
                                 search.get_window_end(0s), protected_space_id)) {
@@ -93,10 +100,13 @@ wire::SummaryResponse encode_summary(const SearchResult& search, const DigestSto
       message.set_bucket_id(bucket.id);
       set_ages(bucket.start - before, bucket.end + after, search.reference.time, message);
       message.set_has_second_slots(has_second_slots);
+      // A bucket without slots may hold any destination, which makes the manager look it up.
+      if (byte_count > kMaxDirectionBytes) continue;
       if (slots.size() < kDestinationSlotCount) *message.mutable_slots() = encode_index_set(slots);
       if (network_slots && network_slots->size() < kDestinationSlotCount) {
         *message.mutable_network_slots() = encode_index_set(*network_slots);
       }
+      byte_count += message.ByteSizeLong();
     }
     for (const CoverageGap& gap : result.gaps) {
       *summary.add_gaps() =
@@ -133,7 +143,7 @@ size_t count_evidence_matches(const SampleBatchView& samples,
   for (const BucketResult& bucket : buckets) {
     if (bucket.bucket.is_recovered) continue;
     for (const uint32_t index : bucket.matched_indexes) {
-      Tally& tally = tallies[samples.get_input(index)];
+      Tally& tally = tallies[get_packet_identity(samples.get_input(index))];
       if (!is_counted[index]) ++tally.sample_count;
       is_counted[index] = true;
       if (std::exchange(tally.last_bucket, &bucket) != &bucket) ++tally.bucket_count;

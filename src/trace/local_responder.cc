@@ -1,6 +1,7 @@
 #include "trace/local_responder.h"
 
 #include "common/fault_counter.h"
+#include "trace/match_compaction.h"
 
 namespace bifrost {
 namespace {
@@ -9,6 +10,23 @@ constexpr size_t kMaxCachedBytes = 16 << 20;
 
 size_t estimate_cached_bytes(const wire::Signed& answer) {
   return answer.payload().size() + 512;
+}
+
+// Compacts an answer that would not fit in a frame, or else replaces it by a refusal.
+void fit_answer(wire::Answer& answer) {
+  constexpr size_t kMaxBodyBytes = kMaxAnswerBytes - (1 << 20);
+  if (answer.ByteSizeLong() <= kMaxBodyBytes) return;
+  for (wire::LinkResult& link : *answer.mutable_query()->mutable_links()) {
+    for (wire::DirectionResult& result : *link.mutable_results()) {
+      // Half of the size is left for the first match of each sample.
+      compact_matches(result,
+                      kMaxBodyBytes / 2 / answer.query().links_size() / link.results_size());
+    }
+  }
+  if (answer.query().links().empty() || answer.ByteSizeLong() > kMaxBodyBytes) {
+    answer.set_refusal(
+        fmt::format("the answer exceeds {} bytes; send fewer samples", kMaxBodyBytes));
+  }
 }
 
 }  // namespace
@@ -91,6 +109,7 @@ void LocalResponder::complete_execution(ExecutionId id, wire::Answer answer) {
   VerifiedRequest& request = execution.request;
 
   const auto roster = roster_.get();
+  fit_answer(answer);
   answer.set_request_hash(request.hash);
   answer.set_roster_version(roster->get_version());
   if (roster->get_version() > request.request->roster_version()) {

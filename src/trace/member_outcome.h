@@ -10,6 +10,8 @@ namespace bifrost {
 
 inline constexpr Duration kBusyRetryDelay = 500ms;
 inline constexpr size_t kMaxReplyBytes = 1 << 20;
+// Of a signed answer. It leaves room in a frame for what each relay adds.
+inline constexpr size_t kMaxAnswerBytes = 7 << 20;
 
 // The member's answer, which may be unverified, or why there is none.
 using MemberOutcome = tl::expected<wire::Signed, MemberFailure>;
@@ -36,10 +38,13 @@ inline MemberFailure from_wire(const wire::Failure& message) {
 // `Message` is wire::DelegationReply or wire::ForwardedOutcomes.
 template <typename Message>
 void append_outcome(MemberOutcome outcome, Message& message) {
-  if (outcome) {
-    *message.add_answers() = std::move(*outcome);
-  } else {
+  if (!outcome) {
     *message.add_failures() = to_wire(outcome.error());
+  } else if (outcome->ByteSizeLong() > kMaxAnswerBytes) {
+    *message.add_failures() =
+        to_wire(MemberFailure{{outcome->signer_asn()}, wire::FAILURE_REASON_INVALID_ANSWER});
+  } else {
+    *message.add_answers() = std::move(*outcome);
   }
 }
 

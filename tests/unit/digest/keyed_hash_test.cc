@@ -6,6 +6,8 @@
 
 #include <random>
 
+#include "packet/packet_identity.h"
+
 namespace bifrost {
 namespace {
 
@@ -30,7 +32,10 @@ void check_against_reference(HashImplementation implementation) {
     for (DigestInput& input : inputs) {
       input.bytes[0] = random() % 100 < ipv6_percent ? 6 : 4;
       for (size_t index = 1; index < input.get_size(); ++index) input.bytes[index] = random();
-      expected.push_back(compute_reference_hash(key, input));
+      if (random() % 2 == 0) input.bytes[DigestInput::kProtocolOffset] = kProtocolTcp;
+      const bool is_whole_input = implementation == HashImplementation::kSegmentFormat1;
+      expected.push_back(
+          compute_reference_hash(key, is_whole_input ? input : get_packet_identity(input)));
     }
     std::vector<uint64_t> actual(inputs.size());
     KeyedHash(key, implementation).hash_inputs(inputs, actual.data());
@@ -40,6 +45,10 @@ void check_against_reference(HashImplementation implementation) {
 
 TEST(KeyedHashTest, PortablePathEqualsCbcMac) {
   check_against_reference(HashImplementation::kPortable);
+}
+
+TEST(KeyedHashTest, SegmentFormat1CoversWholeInput) {
+  check_against_reference(HashImplementation::kSegmentFormat1);
 }
 
 TEST(KeyedHashTest, VaesPathEqualsCbcMac) {

@@ -132,6 +132,38 @@ TEST_F(LookupTest, CountsARepeatedSampleOnce) {
   EXPECT_EQ(request_evidence(repeated).match_count(), 1);
 }
 
+TEST_F(LookupTest, PacketKeepsItsIdentityWhenRouterInsertsMssOption) {
+  for (const char* destination : {"198.18.0.1", "2001:db8::1"}) {
+    PacketSpec spec = make_spec(destination);
+    const std::vector<Sample> recorded = {{build_digest_input(spec), loop_.now()}};
+    record_samples(recorded, kOut);
+    spec.tcp_mss = 1400;
+    const std::vector<Sample> variants = {{build_digest_input(spec), loop_.now()}, recorded[0]};
+    ASSERT_NE(variants[0].input, variants[1].input);
+    EXPECT_EQ(count_matches(look_up(variants)), 2);
+    EXPECT_EQ(request_evidence(variants, make_filter(destination)).match_count(), 1);
+  }
+}
+
+TEST_F(LookupTest, SummaryOfManyFullBucketsFitsInFrame) {
+  std::vector<Sample> samples;
+  for (int index = 0; index < 12'000; ++index) {
+    samples.push_back(
+        {build_digest_input(make_spec(fmt::format("198.18.{}.{}", index / 256, index % 256)))});
+  }
+  for (int index = 0; index < 1100; ++index) {
+    record_samples(samples, kOut);
+    loop_.run_for(10ms);
+    store_->rotate_bucket(kOut, loop_.now());
+  }
+  wire::Envelope message;
+  *message.mutable_summary_request()->mutable_reference() = to_wire(TimeEstimate{loop_.now()});
+  message.mutable_summary_request()->set_start_age_ms(30'000);
+  const wire::Envelope response = call_probe(message, wire::Envelope::kSummaryResponse);
+  EXPECT_GE(response.summary_response().buckets_size(), 1100);
+  EXPECT_LT(response.ByteSizeLong(), 8 << 20);
+}
+
 TEST_F(LookupTest, CountsOnlySamplesThatFitTheRuleAndTheWindow) {
   auto samples = record_packets(syn_flow_, 30);
   loop_.run_for(kEvidenceWindow + 1s);

@@ -62,7 +62,7 @@ class ProbeTest : public testing::Test {
     using wire::Envelope;
     for (const auto type :
          {Envelope::kLookupResponse, Envelope::kSampleResponse, Envelope::kEvidenceResponse,
-          Envelope::kProbeStatus, Envelope::kFloodAlert}) {
+          Envelope::kSummaryResponse, Envelope::kProbeStatus, Envelope::kFloodAlert}) {
       network_.get_transport(manager_).set_handler(
           type,
           [this, type](const NodeId&, Envelope& message) { received_[type].push_back(message); });
