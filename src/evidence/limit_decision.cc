@@ -17,7 +17,6 @@ constexpr double kSignificantDeviations = 3;
 // A crowd may multiply the normal packets that a signature matches by this factor.
 constexpr double kMaxCrowdFactor = 8;
 constexpr double kNegligibleFraction = 0.001;
-constexpr double kMinFloodPps = 5;
 constexpr double kMinLimitPps = 1;
 // Two probes measure the same peak over different seconds.
 constexpr double kMaxPeakRatio = 1.2;
@@ -89,12 +88,10 @@ bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& grou
          traffic.get_rate_pps() > kMaxCrowdFactor * group.normal_pps;
 }
 
-// The link has no more SYNs than before, and the victim lacks as many clients as fail there.
+// The link has no more SYNs than before, and the victim's usual clients could be all of them.
 bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& group) {
-  const double rate_pps = traffic.get_rate_pps();
   return !traffic.has_final_handshakes && traffic.ceiling_pps && !exceeds_earlier_peak(traffic) &&
-         rate_pps * traffic.incomplete_count <
-             2 * group.missing_client_pps * traffic.get_handshake_count();
+         traffic.get_rate_pps() < 2 * group.usual_client_pps;
 }
 
 // The link carries more than a crowd brings, and the destination has risen by half as much.
@@ -264,7 +261,8 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   // packets take another way, or the profile is younger than the flood.
   TrafficGroup group = labelled_group;
   if (group.is_signature && !group.has_normal_packets &&
-      get_ceiling(traffic, group).value_or(INFINITY) > kCeilingMarginPps) {
+      get_ceiling(traffic, group).value_or(INFINITY) >
+          std::max<double>(kCeilingMarginPps, traffic.silent_ceiling_pps)) {
     group.is_signature = false;
     group.filter = group.plain_filter;
   }
@@ -276,7 +274,7 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
 
   // A peak that the victim never received is a paused probe's backlog.
   LinkTraffic received = traffic;
-  if (traffic.delivered_pps > 0 && figures.victim_pps > 0 &&
+  if ((traffic.delivered_pps > 0 || traffic.reaches_victim_probes) && figures.victim_pps > 0 &&
       traffic.peak_pps > kMaxPeakRatio * figures.victim_pps)
     received.peak_pps = 0;
   std::tie(decision.verdict, decision.reason) = judge_traffic(received, group);

@@ -14,6 +14,7 @@ namespace bifrost {
 
 // The part of a flood that is tolerated unless the operator states a rate.
 inline constexpr double kDefaultToleratedFraction = 0.005;
+inline constexpr double kMinFloodPps = 5;
 
 // One group's traffic on one link.
 struct LinkTraffic {
@@ -32,7 +33,9 @@ struct LinkTraffic {
   // link: a backlog compresses them, and identical packets match on every link that carries one.
   double max_pps = INFINITY;
   std::optional<double> ceiling_pps;
-  bool has_transit = false;  // The ceiling also covers packets that the counts leave out.
+  double silent_ceiling_pps = 0;  // What the sampling error alone makes of a ceiling on this link.
+  bool reaches_victim_probes = false;  // For relative weights: the victim's samples have the link.
+  bool has_transit = false;            // The ceiling also covers packets that the counts leave out.
   // The incomplete handshakes are too old or too persistent to be those of delayed ACKs.
   bool has_final_handshakes = false;
   // The sums over all groups with the same plain filter. See sum_vector_traffic().

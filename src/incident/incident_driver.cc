@@ -387,13 +387,18 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     return schedule_step(loop_.now());
   for (const TrafficGroup& group : stream.groups) {
     // A partial profile may lack a whole vector that is normal.
-    if (group.is_signature && !samples.samples.empty() &&
-        (group.has_normal_packets || !profile_.normal.is_partial) &&
-        std::ranges::count(limited, group.filter, &LimitedTraffic::filter) == 0) {
-      signature_time_ = std::max(signature_time_, samples.get_newest_time());
+    if (!group.is_signature || samples.samples.empty() ||
+        (!group.has_normal_packets && profile_.normal.is_partial)) {
+      continue;
     }
+    // A limited signature stays a group after its flood has ended.
+    const bool is_limited = std::ranges::count(limited, group.filter, &LimitedTraffic::filter) > 0;
+    signature_time_ =
+        std::max(signature_time_, is_limited ? flood_time_ : samples.get_newest_time());
   }
-  if (samples.duration == 0s && (victim_.is_available || has_reachable_probe_))
+  // A failed measurement does not undo what the recent ones showed.
+  if (samples.duration == 0s && has_requested_profile_ &&
+      (has_reachable_probe_ || measurement_time_ > loop_.now() - kEvidenceWindow))
     stream.adopt_rate_tests(own_stream_, victim_.is_complete);
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
   if (&stream == &own_stream_ && may_send_limit_request()) {

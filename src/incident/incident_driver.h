@@ -126,7 +126,7 @@ class IncidentDriver {
   SampleStream* latest_stream_ = &own_stream_;
   bool has_unexplained_flood_ = true;
   std::optional<double> mean_victim_pps_;        // Since its latest step.
-  TimePoint signature_time_ = TimePoint::min();  // Of the newest samples with an unlimited one.
+  TimePoint signature_time_ = TimePoint::min();  // The latest sign of a flood with one.
   TimePoint rise_time_ = TimePoint::min();
   TimePoint recovery_time_ = TimePoint::min();  // When an unreached member answered a round.
   bool awaits_recovered_member_ = false;

@@ -104,6 +104,7 @@ struct Judgement {
   LimitDecision decision;
   wire::Placement placement = wire::PLACEMENT_INGRESS;
   const SampleSet* evidence = nullptr;
+  const SampleStream* stream = nullptr;
   bool is_current = false;  // The samples are the victim's latest.
   TimePoint newest_incomplete_time = TimePoint::min();
   TimePoint flood_time = TimePoint::min();  // With a flood verdict: the latest sign of the flood.
@@ -211,6 +212,7 @@ class LimitPlanner {
     if (std::optional<LinkCount>& count = judgement.count) {
       judgement.traffic.offered_pps = count->offered_pps *= own_fraction;
       judgement.traffic.peak_pps = count->peak_pps *= own_fraction;
+      judgement.traffic.silent_ceiling_pps = count->min_ceiling_pps;
       if (is_current && count->counted_duration >= kEvidenceWindow) {
         judgement.traffic.max_pps = input_.counts.find_count(link, group.filter, now_)->peak_pps;
       }
@@ -286,6 +288,16 @@ class LimitPlanner {
     return true;
   }
 
+  // A rule on all ACKs makes the link's clients look like a SYN flood.
+  bool drops_acks(const DirectedLink& link) const {
+    return std::ranges::any_of(input_.leases.find_link_leases(link), [](const auto& element) {
+      const auto& [key, lease] = element;
+      TrafficFilter plain{key.rule.destination, wire::VECTOR_TCP_ACK};
+      plain.pattern.excluded_sources = key.rule.pattern.excluded_sources;
+      return key.rule == plain && lease.is_in_force();
+    });
+  }
+
   bool has_completed_handshake(const DirectedLink& link) const {
     return std::ranges::any_of(
         input_.streams.front()->found.entries, [&](const ConfirmedEntry& entry) {
@@ -298,8 +310,12 @@ class LimitPlanner {
                             size_t group_index) const {
     LinkTraffic traffic = entry.traffic[group_index];
     traffic.has_transit = has_transit(entry.key.link, get_placement(entry.key.kind));
-    traffic.has_final_handshakes = stream.source != SampleSource::kVictim ||
-                                   entry.groups[group_index].incomplete_duration >= kMaxAckDelay;
+    traffic.has_final_handshakes = !drops_acks(entry.key.link) &&
+                                   (stream.source != SampleSource::kVictim ||
+                                    entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
+    traffic.reaches_victim_probes = std::ranges::any_of(
+        input_.streams.front()->found.entries,
+        [&](const ConfirmedEntry& own) { return own.key.link == entry.key.link; });
     // Uploads have no handshakes, so they are like SYNs whose answers take another route.
     if (stream.source == SampleSource::kOffered && !has_completed_handshake(entry.key.link)) {
       traffic.expected_handshake_count = INFINITY;
@@ -338,6 +354,7 @@ class LimitPlanner {
       const LimitDecision& decision = judgement.decision;
       judgement.placement = get_placement(judged.kind);
       judgement.evidence = &evidence.samples;
+      judgement.stream = &stream;
       judgement.is_current = stream.source == SampleSource::kVictim;
       judgement.newest_incomplete_time = evidence.newest_incomplete_time;
       if (decision.is_flood()) {
@@ -377,7 +394,17 @@ class LimitPlanner {
   void add_judgement(const LimitKey& key, const Judgement& judgement) {
     const auto [known, is_new] = judgements_.try_emplace(key, judgement);
     Judgement& best = known->second;
-    if (is_new || !judgement.decision.is_flood()) return;
+    if (is_new) return;
+    // A plain rule stands in for several groups, and a few stray samples must not determine it.
+    const auto get_precedence = [](const Judgement& each) {
+      return std::pair(each.decision.is_flood(), each.traffic.sample_count);
+    };
+    if (judgement.stream == best.stream && get_precedence(judgement) > get_precedence(best)) {
+      const TimePoint flood_time = std::max(best.flood_time, judgement.flood_time);
+      best = judgement;
+      best.flood_time = flood_time;
+    }
+    if (!judgement.decision.is_flood()) return;
     // A later stream has older samples or no handshakes, so it only supplies what the first lacks.
     if (best.decision.is_flood() || input_.leases.find_enforced_lease(key) != nullptr) {
       best.flood_time = std::max(best.flood_time, judgement.flood_time);
@@ -457,7 +484,15 @@ class LimitPlanner {
   }
 
   // Clients can exceed a limit too, but then the handshakes that pass it complete.
-  static bool passes_only_clients(const Judgement& judgement) {
+  bool passes_only_clients(const DirectedLink& link, const Judgement& judgement) const {
+    // Few of them may pass, so that some windows lack the link.
+    const auto& client_times = input_.streams.front()->client_times;
+    if (const auto time = client_times.find(link);
+        judgement.group->uses_handshakes && !judgement.group->is_signature &&
+        time != client_times.end() && time->second > now_ - kMaxShortCountGap &&
+        judgement.traffic.incomplete_count == 0) {
+      return true;
+    }
     return judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_COMPLETE ||
            (judgement.traffic.complete_count >= kMinClientCount &&
             judgement.traffic.incomplete_count == 0);
@@ -554,7 +589,8 @@ class LimitPlanner {
     flood_time = std::max(flood_time, lease.flood_time);
     if (!count) {
       flood_time = std::max(flood_time, infer_unobserved_flood_time(lease));
-    } else if (count->peak_pps > threshold_pps && !(judgement && passes_only_clients(*judgement))) {
+    } else if (count->peak_pps > threshold_pps &&
+               !(judgement && passes_only_clients(key.link, *judgement))) {
       flood_time =
           std::max(flood_time, count->offered_pps > threshold_pps ? count->time : count->peak_time);
     } else if (judgement && count->offered_pps > threshold_pps &&
@@ -718,6 +754,14 @@ std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& setting
     double& dropped_pps = dropped_rates[update_exemptions(key.rule, settings)];
     const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
     if (!lease.is_in_force()) continue;
+    // A plain rule also hides the signatures for which it stands in.
+    for (const TrafficGroup& signature : groups) {
+      if (!signature.is_signature || signature.plain_filter != key.rule) continue;
+      const std::optional<LinkCount> count = counts.find_count(key.link, signature.filter, now);
+      if (count && count->peak_pps > std::max(kMinFloodPps, 2 * signature.normal_pps)) {
+        dropped_rates.try_emplace(update_exemptions(signature.filter, settings));
+      }
+    }
     const std::optional<LinkCount> count = group == groups.end()
                                                ? counts.find_count(key.link, key.rule, now)
                                                : count_group(counts, key.link, groups, *group, now);

@@ -29,7 +29,8 @@ std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> 
         .peak_time = time - 1ms * report.peak_age_ms(),
         .counted_duration = 1ms * report.counted_ms(),
         .ceiling_pps =
-            report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt};
+            report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt,
+        .min_ceiling_pps = report.min_ceiling_pps()};
   }
   return counts;
 }

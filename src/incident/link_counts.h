@@ -15,6 +15,7 @@ struct LinkCount {
   TimePoint peak_time;
   Duration counted_duration{};
   std::optional<double> ceiling_pps;
+  double min_ceiling_pps = 0;
 };
 
 class LinkCounts {

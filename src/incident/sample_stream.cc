@@ -57,6 +57,13 @@ void SampleStream::update_entries() {
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
   // A route hides answers for long. A burst at an overloaded victim only resembles that.
   for (ConfirmedEntry& entry : found.entries) {
+    if (std::ranges::any_of(entry.traffic, &LinkTraffic::incomplete_count)) {
+      client_times.erase(entry.key.link);
+    } else if (std::ranges::any_of(entry.traffic, [](const LinkTraffic& traffic) {
+                 return traffic.complete_count >= kMinGroupSampleCount;
+               })) {
+      client_times[entry.key.link] = entry.newest_time;
+    }
     TimePoint& answer_time =
         answer_times.try_emplace(entry.key.link, TimePoint::min()).first->second;
     for (LinkTraffic& traffic : entry.traffic) {

@@ -23,6 +23,8 @@ struct SampleStream {
   FoundEntries found;  // find_entries() of `window` and `found_groups`.
   std::vector<TrafficGroup> found_groups;
   std::map<DirectedLink, TimePoint> answer_times;  // When an entry last had many handshakes.
+  // The newest sample of each entry whose latest handshakes all completed.
+  std::map<DirectedLink, TimePoint> client_times;
   // Samples have been requested. The other streams' rounds do not wait for them.
   bool is_collecting = false;
   std::optional<WeightedSamples> unsent_samples;

@@ -28,7 +28,7 @@ GroupMessage encode_group(const TrafficGroup& group) {
   message.set_has_normal_packets(group.has_normal_packets);
   message.set_is_overlapped(group.is_overlapped);
   message.set_needs_handshakes(group.needs_link_evidence);
-  message.set_missing_client_pps(group.missing_client_pps);
+  message.set_usual_client_pps(group.usual_client_pps);
   return message;
 }
 
@@ -47,7 +47,7 @@ std::optional<double> make_optional_rate(bool is_present, double pps) {
 
 Result<TrafficGroup> decode_group(const GroupMessage& message) {
   BIFROST_TRY(validate_figures({message.normal_pps(), message.normal_ratio(), message.ceiling_pps(),
-                                message.sample_pps(), message.missing_client_pps()}));
+                                message.sample_pps(), message.usual_client_pps()}));
   TrafficGroup group{
       .is_signature = message.is_signature(),
       .normal_pps = message.normal_pps(),
@@ -59,7 +59,7 @@ Result<TrafficGroup> decode_group(const GroupMessage& message) {
       .may_hide_clients = message.may_hide_clients(),
       .is_overlapped = message.is_overlapped(),
       .needs_link_evidence = message.needs_handshakes(),
-      .missing_client_pps = message.missing_client_pps()};
+      .usual_client_pps = message.usual_client_pps()};
   BIFROST_ASSIGN(group.filter, from_wire(message.filter()));
   BIFROST_ASSIGN(group.plain_filter, from_wire(message.plain_filter()));
   return group;
@@ -110,6 +110,7 @@ void add_counts(const wire::Watch& watch, const wire::DirectionResult& result,
   }
   if (report == nullptr) return;
   traffic.ceiling_pps = make_optional_rate(report->has_ceiling_pps(), report->ceiling_pps());
+  traffic.silent_ceiling_pps = report->min_ceiling_pps();
   if (1ms * report->counted_ms() >= kEvidenceWindow) traffic.max_pps = report->peak_pps();
   if (group.is_overlapped) return;
   traffic.offered_pps = report->offered_pps();

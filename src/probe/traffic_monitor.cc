@@ -186,6 +186,7 @@ wire::RateReport TrafficMonitor::report_rates(const TrafficFilter& filter, Direc
       get_counted_time(direction, filter.pattern.is_empty() ? TimePoint::min() : watch.start)));
   if (const auto ceilings = ceilings_.get_table(direction).find_ceilings(filter.destination)) {
     report.set_ceiling_pps((*ceilings)[filter.vector]);
+    report.set_min_ceiling_pps(std::ranges::min(*ceilings));
   }
   return report;
 }

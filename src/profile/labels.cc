@@ -142,8 +142,11 @@ class VectorLabeller {
     plain_.may_hide_clients =
         !normal_.empty() && normal_.size() - profile_.size() < kMinLocatedClientCount;
     plain_.forges_verified_sources = has_forged_verified_sources();
-    if (plain_.uses_handshakes && input.has_rates) {
-      plain_.missing_client_pps = std::max(0.0, sum_weights(profile_) - estimate_client_pps());
+    if (plain_.uses_handshakes) plain_.usual_client_pps = sum_weights(profile_);
+    // On a busy link, a vector without packets has the ceiling of the sampling error.
+    if (normal.ceilings_pps && normal_.empty() && can_lack_vector() &&
+        plain_.ceiling_pps <= std::ranges::min(*normal.ceilings_pps)) {
+      plain_.ceiling_pps = kCeilingMarginPps;
     }
     if (const auto hosts = normal.connected_hosts.find(filter.vector);
         hosts != normal.connected_hosts.end()) {
@@ -227,7 +230,11 @@ class VectorLabeller {
   // The SYNs that are not shown to be forged, as a multiple of the usual ones.
   double estimate_client_growth() const {
     if (plain_.filter.vector != wire::VECTOR_TCP_SYN || !input_.has_rates) return 0;
-    return estimate_client_pps() / std::max(1.0, sum_weights(profile_));
+    const auto incomplete_count =
+        static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
+    const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
+    const double client_fraction = (complete_count + 1) / (complete_count + incomplete_count + 1);
+    return client_fraction * sum_weights(rest_) / std::max(1.0, sum_weights(profile_));
   }
 
   // A crowd's connections bring their ACKs and resets.
@@ -293,13 +300,6 @@ class VectorLabeller {
   bool is_new_protocol() const {
     return plain_.filter.vector == wire::VECTOR_ANY && plain_.filter.pattern.protocol &&
            normal_.empty() && !input_.normal.packets.empty();
-  }
-
-  double estimate_client_pps() const {
-    const auto incomplete_count =
-        static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
-    const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
-    return sum_weights(rest_) * (complete_count + 1) / (complete_count + incomplete_count + 1);
   }
 
   // The highest second, less the part that chance adds to a steady rate.

@@ -66,7 +66,7 @@ struct TrafficGroup {
   // With `is_outside_flood`: the part of the destination's rate that rerouting cannot explain, if
   // no signature shows the flood.
   double surplus_pps = 0;
-  double missing_client_pps = 0;  // How many fewer handshakes complete than usually.
+  double usual_client_pps = 0;  // The profile's rate of completed handshakes.
 
   bool operator==(const TrafficGroup&) const = default;
 };
