@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "evidence/link_ends.h"
+#include "evidence/sample_graph.h"
 
 namespace bifrost {
 namespace {
@@ -106,6 +107,32 @@ double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link) 
     max_received_pps = std::max(max_received_pps, sum_received_pps(*round.result, link.asn));
   }
   return std::max(0.0, sent_pps - max_received_pps);
+}
+
+// A copy in transit can lack its inbound match. True if copies arrive at the link's member, and its
+// counts do not show that it sends more than it receives.
+bool may_forward_copies(const std::deque<Round>& rounds, const DirectedLink& link) {
+  constexpr double kMinOwnFraction = 0.25;
+  bool has_arrivals = false;
+  for (const Round& round : rounds) {
+    const LinkObservation* departure = round.result->find_link(link);
+    if (departure == nullptr) continue;
+    for (const LinkObservation* arrival : round.result->find_arrival_links(link.asn)) {
+      has_arrivals |= is_above_noise(arrival) &&
+                      std::ranges::any_of(arrival->matched_samples, [&](uint32_t sample) {
+                        return std::ranges::binary_search(departure->matched_samples, sample);
+                      });
+    }
+  }
+  const RoundResult& latest = *rounds.back().result;
+  const LinkObservation* departure = latest.find_link(link);
+  if (!has_arrivals || departure == nullptr) return has_arrivals;
+  double sent_pps = 0;
+  for (const LinkObservation& each : latest.find_member(link.asn)->links) {
+    if (!each.is_inbound()) sent_pps += each.get_offered_pps();
+  }
+  return sent_pps - sum_received_pps(latest, link.asn) <=
+         kMinOwnFraction * departure->get_offered_pps();
 }
 
 // Counts, by link and group, the matches whose packets came from further upstream.
@@ -367,9 +394,9 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
     if (!confirmation) continue;
     candidate.entry.max_own_pps = bound_own_pps(rounds, key.link);
-    // A copy in transit can lack its inbound match, so the counts must show packets of its own.
     if (key.link.direction == wire::DIRECTION_OUT && key.kind == EntryKind::kIngress &&
-        candidate.unique_count < test.min_match_count && candidate.entry.max_own_pps == 0) {
+        candidate.unique_count < test.min_match_count && candidate.entry.max_own_pps == 0 &&
+        may_forward_copies(rounds, key.link)) {
       continue;
     }
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));

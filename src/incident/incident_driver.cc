@@ -459,7 +459,8 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
   };
   for (const SampleStream* stream : streams_) {
     for (const TrafficGroup& group : stream->groups) {
-      if (group.is_signature || group.uses_handshakes || !group.is_outside_flood) {
+      if (group.is_signature || group.uses_handshakes || !group.is_outside_flood ||
+          group.surplus_pps > kCeilingMarginPps) {
         add_filter(group.filter);
       }
     }

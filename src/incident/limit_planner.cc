@@ -54,12 +54,28 @@ int get_rank(wire::Verdict verdict) {
   return verdict == wire::VERDICT_FLOOD ? 2 : verdict == wire::VERDICT_UNDECIDED ? 1 : 0;
 }
 
+// True if `rule` limits the DNS responses or fragments among the UDP packets of `filter`.
+bool is_narrower_vector(const TrafficFilter& rule, const TrafficFilter& filter) {
+  return filter.vector == wire::VECTOR_UDP && rule.vector != filter.vector &&
+         rule.destination == filter.destination && may_overlap(filter, rule);
+}
+
 // Returns the count of `group` on `link`, without the packets of the earlier groups.
 std::optional<LinkCount> count_group(const LinkCounts& counts, const DirectedLink& link,
                                      std::span<const TrafficGroup> groups,
                                      const TrafficGroup& group, TimePoint now) {
   std::optional<LinkCount> count = counts.find_count(link, group.filter, now);
-  if (!count || !group.is_overlapped) return count;
+  if (!count) return count;
+  // Another incident's rule drops a part of the count, and is no group yet.
+  if (group.filter.vector == wire::VECTOR_UDP && !group.is_signature) {
+    for (const auto& [rule_link, rule] : counts.list_rules()) {
+      if (rule_link == link && is_narrower_vector(rule, group.filter) &&
+          std::ranges::count(groups, rule, &TrafficGroup::filter) == 0) {
+        count->offered_pps = count->peak_pps = 0;
+      }
+    }
+  }
+  if (!group.is_overlapped) return count;
   for (const TrafficGroup& earlier : groups.first(&group - groups.data())) {
     if (!may_overlap(group.filter, earlier.filter)) continue;
     const std::optional<LinkCount> part = counts.find_count(link, earlier.filter, now);
@@ -238,7 +254,16 @@ class LimitPlanner {
     if (input_.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
     const std::optional<LinkCount> count = input_.counts.find_count(link, filter, now_);
     if (!count || count->peak_pps == 0) return 0;
-    const double balance_pps = std::min(own_fraction * count->offered_pps, entry.max_own_pps);
+    // The balance of counts is too coarse for the rate test, if samples give the rate.
+    const TrafficGroup& group = stream.found_groups[group_index];
+    const bool has_sampled_rate =
+        entry.delivered_pps > 0 ||
+        (link.direction == wire::DIRECTION_OUT && stream.source == SampleSource::kOffered &&
+         input_.streams.front()->found.own_fractions.contains({link, filter}));
+    const bool is_labelled = group.is_signature || entry.traffic[group_index].incomplete_count > 0;
+    const double balance_pps = has_sampled_rate && !is_labelled
+                                   ? 0
+                                   : std::min(own_fraction * count->offered_pps, entry.max_own_pps);
     return std::min(1.0,
                     std::max(balance_pps, entry.groups[group_index].min_pps) / count->peak_pps);
   }
@@ -707,7 +732,10 @@ class LimitPlanner {
     if (group.is_signature) return traffic.delivered_pps;
     if (labelled_count > 0)
       return traffic.delivered_pps * traffic.incomplete_count / labelled_count;
-    return group.is_outside_flood && !group.uses_handshakes ? 0 : traffic.delivered_pps;
+    return group.is_outside_flood && !group.uses_handshakes &&
+                   group.surplus_pps <= kCeilingMarginPps
+               ? 0
+               : traffic.delivered_pps;
   }
 
   void measure_unexplained_traffic() {
@@ -766,6 +794,9 @@ std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& setting
                                                ? counts.find_count(key.link, key.rule, now)
                                                : count_group(counts, key.link, groups, *group, now);
     if (count) dropped_pps += std::max(0.0, count->peak_pps - lease.status->limit().rate_pps());
+  }
+  for (const auto& [link, rule] : counts.list_rules()) {
+    if (is_narrower_vector(rule, settings.filter)) dropped_rates.try_emplace(rule);
   }
   std::vector<LimitedTraffic> limited;
   limited.reserve(dropped_rates.size());

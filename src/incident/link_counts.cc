@@ -44,6 +44,14 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
     const TimePoint time = outcome.query_time;
     auto previous_links = std::move(member.links);
     member = {time, outcome.filters, {}, measure_drops(asn, report, member.drops, time)};
+    for (const wire::LeaseStatus& lease : report.leases()) {
+      const auto filter = from_wire(lease.limit().filter());
+      if (filter && (lease.state() == wire::LEASE_STATE_ACTIVE ||
+                     lease.state() == wire::LEASE_STATE_ANNOUNCED)) {
+        member.rules.emplace_back(
+            DirectedLink{asn, LinkId{lease.limit().link()}, lease.limit().direction()}, *filter);
+      }
+    }
     for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
       const auto& counts = member.links[link.link] =
           decode_counts(*outcome.filters, link.rates, time);
@@ -114,6 +122,14 @@ std::optional<double> LinkCounts::find_ceiling(const DirectedLink& link,
   if (ceilings == ceilings_pps_.end()) return std::nullopt;
   const auto ceiling = ceilings->second.find({filter.destination, filter.vector});
   return ceiling == ceilings->second.end() ? std::nullopt : std::optional(ceiling->second);
+}
+
+std::vector<std::pair<DirectedLink, TrafficFilter>> LinkCounts::list_rules() const {
+  std::vector<std::pair<DirectedLink, TrafficFilter>> rules;
+  for (const auto& [asn, member] : members_) {
+    rules.insert(rules.end(), member.rules.begin(), member.rules.end());
+  }
+  return rules;
 }
 
 std::optional<LinkCount> LinkCounts::find_probe_count(const MemberCounts& member,

@@ -28,6 +28,8 @@ class LinkCounts {
   // The latest one that the link reported for the destination and vector of `filter`. A ceiling
   // does not change during an incident, so it outlasts a missing count.
   std::optional<double> find_ceiling(const DirectedLink& link, const TrafficFilter& filter) const;
+  // The rules that any of the requester's incidents has in force, with their links.
+  std::vector<std::pair<DirectedLink, TrafficFilter>> list_rules() const;
 
  private:
   // XDP drops a packet before a probe on the same router sees it, so a count is at least the drops.
@@ -44,6 +46,7 @@ class LinkCounts {
     // A link that is absent had no traffic. One whose probe did not answer has no counts.
     std::map<DirectedLink, std::map<TrafficFilter, LinkCount>> links;
     DropsByRule drops;
+    std::vector<std::pair<DirectedLink, TrafficFilter>> rules;
   };
 
   static DropsByRule measure_drops(Asn asn, const wire::EnforcementReport& report,
