@@ -146,8 +146,8 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
     add_peer_managers(manager, *member, status);
   }
   explain_disconnections(manager, status);
-  status["ready"] = member && manager.get_log().has_caught_up() &&
-                    history != HistoryState::kCatchingUp && are_all_connected(status);
+  status["ready"] = member && history == HistoryState::kCurrent &&
+                    !manager.get_log().get_write_error() && are_all_connected(status);
   call.reply.send_json(std::move(status));
   return {};
 }

@@ -24,10 +24,13 @@ Result<> reload_settings(const std::filesystem::path& config_path, Manager& mana
   return {};
 }
 
-Result<> check_history(const EventLog& log) {
-  if (log.has_caught_up() || log.is_starting()) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "no other replica has answered since this manager started");
+Result<> check_history(const ReplicatedLog& log) {
+  if (const std::optional<Error>& error = log.get_write_error()) return tl::unexpected(*error);
+  if (log.get_state() != HistoryState::kPossiblyStale) return {};
+  return make_error(ErrorCode::kUnavailable, "the history is possibly stale: {}",
+                    log.has_caught_up()
+                        ? "another replica is unreachable or ahead"
+                        : "no other replica has answered since this manager started");
 }
 
 }  // namespace

@@ -160,6 +160,12 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
     results.push_back({Severity::kWarning, "manager", warning});
   }
 
+  if (status.value("history", "") == "possibly_stale") {
+    results.push_back({Severity::kError, "manager",
+                       "the history is possibly stale: another replica is unreachable, or holds "
+                       "changes that this one has not stored"});
+  }
+
   Check enforcers("enforcers", results);
   if (status.at("enforcers").empty()) enforcers.report(Severity::kWarning, "none is configured");
   for (const Json& enforcer : status.at("enforcers")) {

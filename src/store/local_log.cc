@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/fault_counter.h"
+#include "common/recent_warnings.h"
 #include "store/checkpoint_builder.h"
 
 namespace bifrost {
@@ -43,6 +44,7 @@ struct MissingRange {
 void record_write_error(const Clock& clock, std::string_view subject, const Error& error) {
   static FaultCounter counter("store_write_errors_total", "Failed commits to the event log.");
   counter.record(clock, "cannot store {}: {}", subject, error.message);
+  record_warning("event_log_write", "cannot write to the event log: " + error.message);
 }
 
 // Keeps the first batch of `events`, in EventOrder. Returns true if that batch is full.
@@ -55,21 +57,24 @@ bool truncate_to_batch(std::vector<wire::Event>& events) {
   return size.is_full();
 }
 
-// `ranges` is sorted by min_logical_time.
-Result<> read_batch(EventStorage& storage, const std::vector<MissingRange>& ranges,
-                    std::vector<wire::Event>& events) {
+// `ranges` is sorted by min_logical_time. An unreadable event holds back only its own writer's.
+LocalLog::Batch read_batch(EventStorage& storage, const std::vector<MissingRange>& ranges) {
+  LocalLog::Batch batch;
+  std::vector<wire::Event>& events = batch.events;
   bool is_full = false;
   for (const MissingRange& range : ranges) {
     if (is_full && range.min_logical_time > events.back().logical_time()) break;
     BatchSize size;
-    BIFROST_TRY(storage.scan_writer(range.writer_id, range.after_sequence, [&](wire::Event& event) {
-      size.add_event(event);
-      return events.emplace_back(std::move(event)).sequence() < range.last_sequence &&
-             !size.is_full();
-    }));
+    const Result<> result =
+        storage.scan_writer(range.writer_id, range.after_sequence, [&](wire::Event& event) {
+          size.add_event(event);
+          return events.emplace_back(std::move(event)).sequence() < range.last_sequence &&
+                 !size.is_full();
+        });
+    if (!result) batch.errors.emplace(range.writer_id, result.error());
     is_full = truncate_to_batch(events);
   }
-  return {};
+  return batch;
 }
 
 }  // namespace
@@ -116,10 +121,19 @@ Result<> LocalLog::replay(size_t recent_count) {
   for (const wire::Event& event : checkpoint.events()) {
     for (const auto& handler : handlers_) handler(event);
   }
-  return storage_.scan_after(logical_time_, [this](const wire::Event& event) {
+  Result<> continuity;
+  BIFROST_TRY(storage_.scan_after(logical_time_, [&](const wire::Event& event) {
+    const uint64_t expected_sequence = positions_.get_sequence(event.writer_id()) + 1;
+    if (event.sequence() != expected_sequence) {
+      continuity =
+          make_error(ErrorCode::kCorrupt, "the event log is corrupt: writer {:016x} lacks event {}",
+                     event.writer_id(), expected_sequence);
+      return false;
+    }
     record_stored_event(event);
     return true;
-  });
+  }));
+  return continuity;
 }
 
 void LocalLog::append(wire::Event event, bool is_retried, CommitCallback on_done) {
@@ -130,7 +144,6 @@ void LocalLog::append(wire::Event event, bool is_retried, CommitCallback on_done
   logical_time_ = std::max({logical_time_ + 1, order_time_us_ / 1000, event.decision_time()});
   event.set_order_time_us(order_time_us_);
   event.set_logical_time(logical_time_);
-  event.set_writer_id(writer_id_);
   submit({.events = {std::move(event)},
           .is_local = true,
           .is_retried = is_retried,
@@ -155,6 +168,7 @@ void LocalLog::submit(Submission submission) {
 
 // Sequences are assigned here, one commit at a time, so a failed commit leaves no hole.
 void LocalLog::start_commit() {
+  if (std::exchange(needs_new_writer_id_, false)) writer_id_ = loop_.generate_random();
   auto commit = std::make_shared<Commit>();
   commit->submissions = std::exchange(failed_submissions_, {});
   std::ranges::move(queue_, std::back_inserter(commit->submissions));
@@ -162,7 +176,10 @@ void LocalLog::start_commit() {
   LogPositions positions = positions_;
   for (Submission& submission : commit->submissions) {
     for (wire::Event& event : submission.events) {
-      if (submission.is_local) event.set_sequence(positions.get_sequence(writer_id_) + 1);
+      if (submission.is_local) {
+        event.set_writer_id(writer_id_);
+        event.set_sequence(positions.get_sequence(writer_id_) + 1);
+      }
       submission.last_sequence = event.sequence();
       if (event.sequence() != positions.get_sequence(event.writer_id()) + 1) continue;
       positions.set_sequence(event.writer_id(), event.sequence());
@@ -233,7 +250,7 @@ void LocalLog::publish_event(const wire::Event& event) {
   for (const auto& handler : handlers_) handler(event);
 }
 
-void LocalLog::read_missing(const LogPositions& positions, ReadCallback on_done) {
+void LocalLog::read_missing(const LogPositions& positions, BatchCallback on_done) {
   std::vector<MissingRange> ranges;
   for (const auto& [writer_id, last_sequence] : positions_) {
     const uint64_t after_sequence = positions.get_sequence(writer_id);
@@ -242,7 +259,18 @@ void LocalLog::read_missing(const LogPositions& positions, ReadCallback on_done)
         {first_logical_times_.at(writer_id), writer_id, after_sequence, last_sequence});
   }
   std::ranges::sort(ranges, {}, &MissingRange::min_logical_time);
-  run_read(std::bind_front(read_batch, std::ref(storage_), std::move(ranges)), std::move(on_done));
+  auto batch = std::make_shared<Batch>();
+  loop_.run_blocking(
+      [this, batch, ranges = std::move(ranges)] { *batch = read_batch(storage_, ranges); },
+      [this, batch, on_done = std::move(on_done)] {
+        for (const auto& [writer_id, error] : batch->errors) {
+          get_counter("store_read_errors_total", "Failed reads of events that a replica lacks.")
+              .Increment();
+          record_warning("event_log_read", "cannot copy events to a replica: " + error.message);
+          needs_new_writer_id_ |= writer_id == writer_id_;
+        }
+        on_done(std::move(*batch));
+      });
 }
 
 struct LocalLog::Search {

@@ -33,6 +33,11 @@ class LocalLog {
   // Receives the sequence of the last event.
   using CommitCallback = std::function<void(const Result<uint64_t>&)>;
   using ReadCallback = std::function<void(Result<std::vector<wire::Event>>)>;
+  struct Batch {
+    std::vector<wire::Event> events;
+    std::map<uint64_t, Error> errors;  // By the id of the writer whose next event is unreadable.
+  };
+  using BatchCallback = std::function<void(Batch)>;
   // Runs on the background thread.
   using EventPredicate = std::function<bool(const wire::Event&)>;
 
@@ -51,7 +56,7 @@ class LocalLog {
 
   // Reads the first events, in EventOrder, that a replica at `positions` lacks. They fit one
   // message.
-  void read_missing(const LogPositions& positions, ReadCallback on_done);
+  void read_missing(const LogPositions& positions, BatchCallback on_done);
   // Reads up to `max_count` events before `end` that satisfy `predicate`, newest first.
   void read_backward(EventOrder end, size_t max_count, EventPredicate predicate,
                      ReadCallback on_done);
@@ -91,7 +96,9 @@ class LocalLog {
 
   EventLoop& loop_;
   EventStorage& storage_;
-  const uint64_t writer_id_;
+  uint64_t writer_id_;
+  // Replicas store a writer's events without holes, so an unreadable one would block the new ones.
+  bool needs_new_writer_id_ = false;
   uint64_t logical_time_ = 0;
   uint64_t order_time_us_ = 0;
   LogPositions positions_;

@@ -179,7 +179,7 @@ void ReplicatedLog::handle_sync(const NodeId& sender, wire::ReplicaSync& message
                                    ? *replica.positions
                                    : decode_positions(message.received_positions());
   const uint64_t echoed_number =
-      message.echoed_writer_id() == local_log_.get_writer_id() ? message.echoed_sync_number() : 0;
+      message.echoed_writer_id() == process_id_ ? message.echoed_sync_number() : 0;
   if (echoed_number >= replica.batch_sync_number) replica.batch_sync_number = 0;
   if (echoed_number >= replica.catch_up_sync_number && !replica.catch_up_target) {
     replica.catch_up_target = replica.positions;
@@ -211,7 +211,7 @@ uint64_t ReplicatedLog::send_sync(const NodeId& peer, bool expects_reply,
     encode_positions(local_log_.get_published_positions(), *message.mutable_received_positions());
   }
   for (wire::Event& event : events) *message.add_events() = std::move(event);
-  message.set_writer_id(local_log_.get_writer_id());
+  message.set_writer_id(process_id_);
   message.set_sync_number(++sync_number_);
   const Replica& replica = replicas_[peer];
   message.set_echoed_writer_id(replica.writer_id);
@@ -229,14 +229,12 @@ void ReplicatedLog::send_missing_events(const NodeId& peer) {
     return;
   }
   replica.batch_sync_number = kBatchBeingRead;
-  local_log_.read_missing(
-      replica.received_positions, [this, peer](Result<std::vector<wire::Event>> events) {
-        if (!replicas_.contains(peer)) return;
-        if (!events) spdlog::error("cannot read events for {}: {}", peer, events.error().message);
-        // After an error, the reply to the next tick's message triggers the retry.
-        replicas_[peer].batch_sync_number =
-            events ? send_sync(peer, false, std::move(*events)) : sync_number_ + 1;
-      });
+  local_log_.read_missing(replica.received_positions, [this, peer](LocalLog::Batch batch) {
+    if (!replicas_.contains(peer)) return;
+    // Without a readable event, the reply to the next tick's message triggers the retry.
+    replicas_[peer].batch_sync_number =
+        batch.events.empty() ? sync_number_ + 1 : send_sync(peer, false, std::move(batch.events));
+  });
 }
 
 void ReplicatedLog::handle_progress() {

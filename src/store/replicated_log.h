@@ -86,6 +86,7 @@ class ReplicatedLog final : public EventLog {
   EventLoop& loop_;
   Transport& transport_;
   LocalLog local_log_;
+  const uint64_t process_id_ = local_log_.get_writer_id();
   std::map<NodeId, Replica> replicas_;
   std::list<PendingAppend> pending_appends_;
   uint64_t sync_number_ = 0;

@@ -1,12 +1,15 @@
 #include "store/sqlite_storage.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <boost/crc.hpp>
 
 #include "common/files.h"
 #include "common/metrics.h"
+#include "common/recent_warnings.h"
 #include "store/event_archive.h"
 
 namespace bifrost {
@@ -17,15 +20,22 @@ constexpr int kFormatVersion = 2;
 // A long log of an earlier release is archived in steps, so that no write waits for all of it.
 constexpr size_t kMaxFullFilesPerWrite = 2;
 
-// In WAL mode only synchronous=FULL syncs at each commit. The exclusive lock keeps the WAL index in
-// process memory, so the database and its WAL are the only files.
+// With a rollback journal the database file holds every commit, and between commits another process
+// may read it for a backup. Releases up to 0.4.0 used a WAL, which needs no shared memory file
+// under the exclusive lock.
 constexpr const char* kConnectionSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA synchronous = FULL;
+  PRAGMA busy_timeout = 5000;
+)";
+// The next read releases the exclusive lock.
+constexpr const char* kJournalSettings = R"(
+  PRAGMA journal_mode = TRUNCATE;
+  PRAGMA locking_mode = NORMAL;
+  PRAGMA user_version;
 )";
 
 constexpr const char* kSchema = R"(
-  PRAGMA journal_mode = WAL;
   BEGIN;
   CREATE TABLE events (
     writer_id INTEGER NOT NULL,
@@ -149,23 +159,27 @@ class SqliteStorage final : public EventStorage {
     BIFROST_TRY(check_status(status));
     BIFROST_TRY(execute(kConnectionSettings));
     BIFROST_ASSIGN(const uint64_t version, read_integer("PRAGMA user_version"));
-    if (version == 0) {
-      BIFROST_TRY(execute(kSchema));
-    } else if (version > kFormatVersion) {
+    if (version > kFormatVersion) {
       return make_error(ErrorCode::kCorrupt,
                         "{} has format version {}; this release reads up to version {}",
                         path_.native(), version, kFormatVersion);
     }
+    enable_rollback_journal();
+    if (version == 0) BIFROST_TRY(execute(kSchema));
+    BIFROST_TRY(repair_indexes());
     if (version == kFormatVersion) BIFROST_TRY(read_archive_files());
     BIFROST_ASSIGN(event_byte_count_, read_integer("SELECT sum(length(event)) FROM events"));
     report_archive_error(release_free_pages());
     // A process killed between a write and its sync leaves events that are readable but not
     // durable.
-    BIFROST_TRY(execute("PRAGMA wal_checkpoint(FULL)"));
+    const std::string journal_path = path_.native() + "-journal";
+    const FileDescriptor journal(::open(journal_path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (journal && fsync(journal.get()) != 0) return make_system_error("sync", journal_path);
     return sync_directory(path_.parent_path());
   }
 
   Result<> write(std::span<const wire::Event> events) override {
+    if (!has_rollback_journal_) enable_rollback_journal();
     BIFROST_TRY(end_transaction(insert_events(events)));
     for (const wire::Event& event : events) event_byte_count_ += event.ByteSizeLong();
     report_archive_error(archive_excess_events());
@@ -243,6 +257,30 @@ class SqliteStorage final : public EventStorage {
     BIFROST_ASSIGN(const Statement row, prepare(sql, {}));
     BIFROST_TRY(check_status(sqlite3_step(row.get()), SQLITE_ROW));
     return get_integer(row, 0);
+  }
+
+  // On a full disk the WAL stays in use, and the next write tries again.
+  void enable_rollback_journal() {
+    const Result<> result = execute(kJournalSettings);
+    has_rollback_journal_ = result.has_value();
+    if (result) return;
+    record_warning("event_log_wal", fmt::format("the latest changes are only in {}-wal: {}",
+                                                path_.native(), result.error().message));
+  }
+
+  // Checksums cover the events but not the indexes, through which every scan finds them.
+  Result<> repair_indexes() {
+    const char* count_errors =
+        "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'";
+    if (read_integer(count_errors) == 0U) return {};
+    spdlog::warn("{} fails the integrity check; rebuilding its indexes", path_.native());
+    get_counter("store_index_repairs_total", "Starts that rebuilt the event log's indexes.")
+        .Increment();
+    BIFROST_TRY(execute("REINDEX"));
+    BIFROST_ASSIGN(const uint64_t error_count, read_integer(count_errors));
+    if (error_count == 0) return {};
+    return make_error(ErrorCode::kCorrupt, "{} is corrupt: its integrity check finds {} errors",
+                      path_.native(), error_count);
   }
 
   Result<> end_transaction(Result<> result) {
@@ -329,7 +367,10 @@ class SqliteStorage final : public EventStorage {
   Result<> scan_events(const EventRange& range, const EventVisitor& visitor) {
     return scan_serialized(range, [&](const SerializedEvent& serialized) -> Result<bool> {
       wire::Event event;
-      if (!parse_message(serialized.bytes, event)) return make_corruption_error(serialized.order);
+      if (!parse_message(serialized.bytes, event) || get_event_order(event) != serialized.order ||
+          event.sequence() != serialized.sequence) {
+        return make_corruption_error(serialized.order);
+      }
       return visitor(event);
     });
   }
@@ -418,6 +459,7 @@ class SqliteStorage final : public EventStorage {
   std::vector<ArchiveFile> archive_files_;
   uint64_t event_byte_count_ = 0;  // In the database.
   bool has_archiving_failed_ = false;
+  bool has_rollback_journal_ = false;
   Database database_{nullptr, sqlite3_close};
 };
 

@@ -13,7 +13,8 @@ struct ArchiveOptions {
   size_t max_file_bytes = 1 << 20;
 };
 
-// Opens or creates the database at `path`. Refuses a corrupt file or a newer format, unchanged.
+// Opens or creates the database at `path`. Rebuilds corrupt indexes, and refuses a file that is
+// otherwise corrupt or has a newer format.
 // The archive is the directory of the same name with the extension `.archive`.
 Result<std::unique_ptr<EventStorage>> open_sqlite_storage(const std::filesystem::path& path,
                                                           const ArchiveOptions& options = {});

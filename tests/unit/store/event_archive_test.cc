@@ -183,5 +183,31 @@ TEST_F(EventArchiveTest, NamesCorruptOrMissingFile) {
   expect_scan_error();
 }
 
+TEST_F(EventArchiveTest, MissingFilesDoNotStopReplicationOfNewEvents) {
+  SimulatedLoop loop;
+  SimulatedNetwork network(loop);
+  const std::vector<NodeId> managers{{Asn{1}, Role::kManager, "0"}, {Asn{1}, Role::kManager, "1"}};
+  reopen_storage();
+  MemoryEventStorage empty_storage;
+  ReplicatedLog source(loop, network.get_transport(managers[0]), *storage_);
+  ReplicatedLog copy(loop, network.get_transport(managers[1]), empty_storage);
+  for (ReplicatedLog* log : {&source, &copy}) {
+    log->set_replicas(managers);
+    ASSERT_TRUE(log->start());
+  }
+  wire::Event event;
+  event.set_actor(std::string(1000, 'a'));
+  for (int index = 0; index < 50; ++index) source.append(event, nullptr);
+  loop.run_for(1s);
+  ASSERT_GT(std::filesystem::remove_all(archive_directory_), 1);
+  network.connect(managers[0], managers[1]);
+  loop.run_for(1s);
+  Result<int> copy_count = 0;
+  source.append(event, [&](const Result<int>& result) { copy_count = result; });
+  loop.run_for(3s);
+  EXPECT_EQ(copy_count, 2);
+  EXPECT_EQ(copy.get_state(), HistoryState::kPossiblyStale);
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -1,6 +1,10 @@
 #include "store/sqlite_storage.h"
 
 #include <gmock/gmock.h>
+#include <sqlite3.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "common/files.h"
 #include "tests/support/temporary_directory.h"
@@ -28,6 +32,18 @@ class SqliteStorageTest : public testing::Test {
                                 make_event(UINT64_MAX, 1, 1, "first"),
                                 make_event(UINT64_MAX, 2, 3, "third")};
     ASSERT_TRUE(open_sqlite_storage(path_).value()->write(events));
+  }
+
+  // Leaves the changes of `sql` in the WAL, like a crashed manager of release 0.4.0.
+  void write_to_wal(const char* sql) {
+    sqlite3* database = nullptr;
+    ASSERT_EQ(sqlite3_open(path_.c_str(), &database), SQLITE_OK);
+    sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    for (const char* statement :
+         {"PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL", sql}) {
+      EXPECT_EQ(sqlite3_exec(database, statement, nullptr, nullptr, nullptr), SQLITE_OK);
+    }
+    sqlite3_close(database);
   }
 
   TemporaryDirectory directory_;
@@ -72,6 +88,50 @@ TEST_F(SqliteStorageTest, RefusesNewerFormatWithoutChangingIt) {
   ASSERT_FALSE(storage);
   EXPECT_THAT(storage.error().message, HasSubstr("format version 3"));
   EXPECT_EQ(*read_file(path_), content);
+}
+
+TEST_F(SqliteStorageTest, DatabaseFileOfOpenStorageHoldsEveryCommit) {
+  write_to_wal("DELETE FROM events WHERE logical_time = 1");
+  const auto storage = open_sqlite_storage(path_).value();
+  ASSERT_TRUE(storage->write(std::vector{make_event(7, 2, 4, "fourth")}));
+  std::filesystem::copy(path_, directory_.get_path() / "copy.sqlite");
+  ASSERT_TRUE(
+      open_sqlite_storage(directory_.get_path() / "copy.sqlite").value()->scan_after(0, visitor_));
+  EXPECT_THAT(logical_times_, ElementsAre(2, 3, 4));
+}
+
+TEST_F(SqliteStorageTest, OpensWhileNoFileCanGrow) {
+  write_to_wal("CREATE TABLE padding AS SELECT zeroblob(100000)");
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit low_limit{std::filesystem::file_size(path_), limit.rlim_max};
+  const auto previous_handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &low_limit);
+  const auto storage = open_sqlite_storage(path_);
+  const bool is_readable = storage && (*storage)->scan_after(0, visitor_);
+  setrlimit(RLIMIT_FSIZE, &limit);
+  std::ignore = std::signal(SIGXFSZ, previous_handler);
+  ASSERT_TRUE(is_readable);
+  EXPECT_THAT(logical_times_, ElementsAre(1, 2, 3));
+
+  ASSERT_TRUE((*storage)->write(std::vector{make_event(7, 2, 4, "fourth")}));
+  EXPECT_FALSE(std::filesystem::exists(path_.native() + "-wal"));
+}
+
+TEST_F(SqliteStorageTest, RebuildsCorruptIndex) {
+  // The last byte of the last page is in the row id of an entry of events_by_order.
+  std::string content = *read_file(path_);
+  content.back() ^= 1;
+  ASSERT_TRUE(write_file_atomically(path_, content));
+  ASSERT_TRUE(open_sqlite_storage(path_).value()->scan_after(0, visitor_));
+  EXPECT_THAT(logical_times_, ElementsAre(1, 2, 3));
+}
+
+TEST_F(SqliteStorageTest, DetectsCorruptKey) {
+  write_to_wal("UPDATE events SET logical_time = 9 WHERE logical_time = 2");
+  const Result<> result = open_sqlite_storage(path_).value()->scan_after(0, visitor_);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kCorrupt);
 }
 
 }  // namespace

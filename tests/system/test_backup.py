@@ -1,0 +1,77 @@
+"""The manual's backup and restore commands, and the health of a replica that cannot store."""
+
+import concurrent.futures
+import os
+import re
+import resource
+import subprocess
+import threading
+from pathlib import Path
+
+from support.lab import send_request, wait_until
+from support.scenarios import VICTIM, VICTIM_ASN, make_chain
+
+MANUAL = Path(__file__).resolve().parents[2] / "docs" / "deployment.md"
+
+
+def start_victim_managers(start_lab, count):
+    scenario = make_chain()
+    scenario["networks"][0]["manager_count"] = count
+    lab = start_lab(scenario)
+    return [lab.get_manager(VICTIM_ASN, index) for index in range(count)]
+
+
+def test_backup_of_running_manager_restores_acknowledged_changes(start_lab, tmp_path):
+    section = MANUAL.read_text().partition("## Back up and restore")[2].partition("\n## ")[0]
+    backup_script, restore_script = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+    (manager,) = start_victim_managers(start_lab, 1)
+    variables = {"DATA_DIRECTORY": manager.data_directory, "BACKUP": str(tmp_path / "backup")}
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    path = "/v1/incidents/" + manager.request("POST", "/v1/incidents", alert).body["id"]
+    acknowledged_rates = []
+    is_copied = threading.Event()
+
+    def raise_tolerated_rate():
+        for rate in range(1, 10_000):
+            assert manager.request("PATCH", path, {"tolerated_pps": rate}).status == 200
+            acknowledged_rates.append(rate)
+            if is_copied.is_set():
+                return
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writer = pool.submit(raise_tolerated_rate)
+        try:
+            wait_until(lambda: len(acknowledged_rates) >= 20)
+            min_rate = acknowledged_rates[-1]
+            subprocess.run(["sh", "-ec", backup_script], env=os.environ | variables, check=True)
+        finally:
+            is_copied.set()
+        writer.result()
+    assert manager.request("DELETE", path).status == 200
+
+    manager.kill()
+    subprocess.run(["sh", "-ec", restore_script], env=os.environ | variables, check=True)
+    manager.restart()
+    manager.wait_until_ready()
+    assert manager.get(path)["tolerated_pps"] >= min_rate
+    assert len(manager.get("/v1/audit?action=tolerated_rate_set&limit=1000")["records"]) >= 20
+
+
+def test_replica_that_cannot_store_is_not_ready(start_lab):
+    first, second = start_victim_managers(start_lab, 2)
+    health_url = first.metrics_url.replace("/metrics", "/healthz")
+    # With SIGXFSZ ignored, RLIMIT_FSIZE makes writes fail as a full disk does.
+    first.command = ["env", "--ignore-signal=XFSZ", *first.command]
+    first.restart()
+    first.wait_until_ready()
+    limits = resource.prlimit(first.pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(first.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    assert second.request("POST", "/v1/incidents", alert).status == 201
+    wait_until(lambda: first.get("/v1/status")["history"] == "possibly_stale")
+    assert not first.get("/v1/status")["ready"]
+    assert send_request("GET", health_url).status == 503
+
+    resource.prlimit(first.pid, resource.RLIMIT_FSIZE, limits)
+    first.wait_until_ready()
+    wait_until(lambda: send_request("GET", health_url).status == 200)
