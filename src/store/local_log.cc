@@ -14,6 +14,8 @@ constexpr size_t kMaxQueuedSubmissions = 16384;
 // Other replicas send their events again, so only a few are kept while the disk fails.
 constexpr size_t kMaxRetainedRemoteByteCount = 4 << 20;
 constexpr size_t kMaxRetainedLocalByteCount = 64 << 20;
+// After this long, the other replicas' events no longer wait for the local disk.
+constexpr Duration kCommitStallTimeout = 1500ms;
 constexpr size_t kMaxBatchEventCount = 512;
 // With the event that exceeds this, a batch stays well below the transport's message size limit.
 constexpr size_t kMaxBatchByteCount = 1 << 20;
@@ -151,7 +153,13 @@ void LocalLog::append(wire::Event event, bool is_retried, CommitCallback on_done
 }
 
 void LocalLog::merge(std::vector<wire::Event> events, CommitCallback on_done) {
-  submit({.events = std::move(events), .on_done = std::move(on_done)});
+  Submission submission{.events = std::move(events), .on_done = std::move(on_done)};
+  if (!is_stalled_) return submit(std::move(submission));
+  // The sender repeats these events once the disk has recovered.
+  publish_remote_events(submission);
+  loop_.post([on_done = std::move(submission.on_done), error = *write_error_] {
+    on_done(tl::unexpected(error));
+  });
 }
 
 void LocalLog::submit(Submission submission) {
@@ -186,11 +194,36 @@ void LocalLog::start_commit() {
       commit->events.push_back(event);
     }
   }
+  stall_timer_ = loop_.schedule(kCommitStallTimeout, [this, commit] { handle_stall(*commit); });
   loop_.run_blocking([this, commit] { commit->result = storage_.write(commit->events); },
                      [this, commit] { finish_commit(std::exchange(*commit, {})); });
 }
 
+void LocalLog::handle_stall(const Commit& commit) {
+  static FaultCounter counter("store_stalled_commits_total",
+                              "Commits that exceeded their timeout.");
+  is_stalled_ = true;
+  write_error_ = make_error(ErrorCode::kTimeout, "a commit to the event log has taken over {} ms",
+                            to_milliseconds(kCommitStallTimeout))
+                     .value();
+  counter.record(loop_, "{}", write_error_->message);
+  for (const Submission& submission : commit.submissions) publish_remote_events(submission);
+  // A subscriber may append to the queue.
+  for (const Submission& submission : std::vector(queue_)) publish_remote_events(submission);
+}
+
+void LocalLog::publish_remote_events(const Submission& submission) {
+  if (submission.is_local) return;
+  for (const wire::Event& event : submission.events) {
+    if (event.sequence() == published_positions_.get_sequence(event.writer_id()) + 1) {
+      publish_event(event);
+    }
+  }
+}
+
 void LocalLog::finish_commit(const Commit& commit) {
+  stall_timer_.cancel();
+  is_stalled_ = false;
   write_error_.reset();
   if (commit.result) {
     for (const wire::Event& event : commit.events) record_stored_event(event);
@@ -219,20 +252,18 @@ void LocalLog::retain_failed_events(const Commit& commit) {
   if (!remote.events.empty()) failed_submissions_.push_back(std::move(remote));
   size_t local_byte_count = 0;
   for (const Submission& submission : commit.submissions) {
-    for (const wire::Event& event : submission.events) {
-      if (!submission.is_local) {
-        const uint64_t published_sequence = published_positions_.get_sequence(event.writer_id());
-        if (event.sequence() == published_sequence + 1) publish_event(event);
-      } else if (submission.is_retried && local_byte_count <= kMaxRetainedLocalByteCount) {
-        local_byte_count += event.ByteSizeLong();
-        failed_submissions_.push_back({.events = {event}, .is_local = true, .is_retried = true});
-      } else if (submission.is_retried) {
-        static FaultCounter counter("store_discarded_events_total",
-                                    "Unstored events that exceeded the memory for retries.");
-        counter.record(loop_, "discarding an event: over {} bytes of events wait for the disk",
-                       kMaxRetainedLocalByteCount);
-      }
+    publish_remote_events(submission);
+    if (!submission.is_retried) continue;
+    local_byte_count += submission.events.front().ByteSizeLong();
+    if (local_byte_count <= kMaxRetainedLocalByteCount) {
+      failed_submissions_.push_back(
+          {.events = submission.events, .is_local = true, .is_retried = true});
+      continue;
     }
+    static FaultCounter counter("store_discarded_events_total",
+                                "Unstored events that exceeded the memory for retries.");
+    counter.record(loop_, "discarding an event: over {} bytes of events wait for the disk",
+                   kMaxRetainedLocalByteCount);
   }
 }
 

@@ -1,7 +1,7 @@
 // One replica's part of the event log: it numbers new events, commits them in groups off the loop's
 // thread, and passes each event to the subscribers once it is durable here or, if the local disk
-// fails, at the replica that sent it. After a failed commit, the other replicas' events and the
-// retried local ones become the start of the next commit.
+// fails or stalls, at the replica that sent it. After a failed commit, the other replicas' events
+// and the retried local ones become the start of the next commit.
 #pragma once
 
 #include <map>
@@ -65,7 +65,7 @@ class LocalLog {
   const LogPositions& get_positions() const { return positions_; }
   // Includes the events that only the subscribers have received.
   const LogPositions& get_published_positions() const { return published_positions_; }
-  // Of the latest commit, for as long as some of its events wait for another attempt.
+  // Present while a commit stalls, or events of a failed one wait for another attempt.
   const std::optional<Error>& get_write_error() const { return write_error_; }
   bool is_committing() const { return is_committing_; }
 
@@ -87,6 +87,8 @@ class LocalLog {
   Result<wire::LogCheckpoint> advance_checkpoint(size_t recent_count);
   void submit(Submission submission);
   void start_commit();
+  void handle_stall(const Commit& commit);
+  void publish_remote_events(const Submission& submission);
   void finish_commit(const Commit& commit);
   void retain_failed_events(const Commit& commit);
   void record_stored_event(const wire::Event& event);
@@ -109,6 +111,8 @@ class LocalLog {
   std::vector<Submission> failed_submissions_;  // Without callbacks.
   std::optional<Error> write_error_;
   bool is_committing_ = false;
+  bool is_stalled_ = false;
+  Timer stall_timer_;
 };
 
 }  // namespace bifrost

@@ -73,7 +73,8 @@ HistoryState ReplicatedLog::get_state() const {
 bool ReplicatedLog::may_be_ahead(const NodeId& peer, const Replica& replica) const {
   const auto status = transport_.get_peer_status(peer);
   return !status || !status->is_responsive || status->reply_age > kMaxPause ||
-         !replica.is_matched || (replica.lead && loop_.now() - replica.lead->second > kMaxPause);
+         status->round_trip > kReplicaTimeout || !replica.is_matched ||
+         (replica.lead && loop_.now() - replica.lead->second > kMaxPause);
 }
 
 void ReplicatedLog::append(wire::Event event, AppendCallback on_done) {
@@ -214,9 +215,10 @@ uint64_t ReplicatedLog::send_sync(const NodeId& peer, bool expects_reply,
   message.set_writer_id(process_id_);
   message.set_sync_number(++sync_number_);
   const Replica& replica = replicas_[peer];
+  const bool is_merging = replica.merging_sync_number != 0 && !get_write_error();
   message.set_echoed_writer_id(replica.writer_id);
-  message.set_echoed_sync_number(replica.merging_sync_number != 0 ? replica.merging_sync_number - 1
-                                                                  : replica.received_sync_number);
+  message.set_echoed_sync_number(is_merging ? replica.merging_sync_number - 1
+                                            : replica.received_sync_number);
   message.set_expects_reply(expects_reply);
   transport_.send(peer, envelope);
   return sync_number_;

@@ -22,7 +22,7 @@ void SimulatedLoop::post_after(Duration delay, std::function<void()> callback) {
 }
 
 void SimulatedLoop::run_blocking(std::function<void()> work, std::function<void()> on_done) {
-  post_after(1ms, [work = std::move(work), on_done = std::move(on_done)] {
+  post_after(blocking_duration_, [work = std::move(work), on_done = std::move(on_done)] {
     work();
     if (on_done) on_done();
   });

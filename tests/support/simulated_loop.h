@@ -21,6 +21,8 @@ class SimulatedLoop final : public EventLoop {
   Duration get_scheduling_delay() const override { return scheduling_delay_; }
   uint64_t generate_random() override { return random_(); }
 
+  // Applies to later calls of run_blocking().
+  void set_blocking_duration(Duration duration) { blocking_duration_ = duration; }
   void post_after(Duration delay, std::function<void()> callback);
   // Runs every callback that becomes due within `duration`.
   void run_for(Duration duration);
@@ -35,6 +37,7 @@ class SimulatedLoop final : public EventLoop {
 
   TimePoint now_{1h};
   Duration wall_offset_ = 1'800'000'000s;
+  Duration blocking_duration_ = 1ms;
   Duration scheduling_delay_{};
   uint64_t next_sequence_ = 0;
   std::map<Key, std::function<void()>> queue_;

@@ -294,5 +294,29 @@ TEST_F(ReplicatedLogTest, ReplicaWithFullDiskReceivesEveryEvent) {
   EXPECT_EQ(second_.actors.size(), kEventCount);
 }
 
+TEST_F(ReplicatedLogTest, ReplicaWithStalledDiskReceivesEveryEvent) {
+  connect();
+  loop_.set_blocking_duration(60s);
+  second_.append("stalled");
+  loop_.run_for(10ms);
+  loop_.set_blocking_duration(1ms);
+  for (const char* actor : {"a", "b", "c"}) {
+    first_.append(actor);
+    loop_.run_for(2s);
+    ASSERT_THAT(second_.actors, testing::Contains(actor));
+  }
+  EXPECT_EQ(second_.log.get_state(), HistoryState::kPossiblyStale);
+  loop_.run_for(60s);
+  EXPECT_EQ(second_.log.get_state(), HistoryState::kCurrent);
+  EXPECT_THAT(second_.actors, ElementsAre("a", "b", "c", "stalled"));
+}
+
+TEST_F(ReplicatedLogTest, IsPossiblyStaleBehindLinkSlowerThanAcknowledgments) {
+  network_.connect(make_manager_id(0), make_manager_id(1), 6s);
+  loop_.run_for(30s);
+  ASSERT_TRUE(second_.log.has_caught_up());
+  EXPECT_EQ(second_.log.get_state(), HistoryState::kPossiblyStale);
+}
+
 }  // namespace
 }  // namespace bifrost
