@@ -172,10 +172,12 @@ void DigestSearcher::count_trials(const SampleBatchView& samples, DirectionSearc
     std::iota(indexes.begin(), indexes.end(), 0);
     max_trial_count = count_distinct_inputs(samples, indexes);
   }
-  const TrialDestinations destinations(samples);
+  const auto groups = group_trial_destinations(samples, *protected_prefixes_);
   for (BucketResult& bucket : result.buckets) {
     bucket.trial_count = std::min<size_t>(bucket.trial_count, max_trial_count);
-    trial_counters_[result.direction].add_trials(bucket.bucket, destinations, bucket.trial_count);
+    for (const TrialDestinations& group : groups) {
+      trial_counters_[result.direction].add_trials(bucket.bucket, group, bucket.trial_count);
+    }
   }
 }
 

@@ -64,6 +64,10 @@ class DigestSearcher {
   double get_window_false_matches(const SearchResult& search, Direction direction,
                                   const Prefix& destination) const;
 
+  void set_protected_prefixes(std::span<const Prefix> prefixes) {
+    protected_prefixes_ = make_prefix_set(to_address_ranges(prefixes));
+  }
+
   // Call right after rotating both directions.
   void remove_expired_trials();
 
@@ -91,6 +95,7 @@ class DigestSearcher {
   DigestStore& store_;
   RecorderGroup& recorders_;
   const Duration max_mirror_delay_;
+  std::shared_ptr<const PrefixIndex> protected_prefixes_ = make_prefix_set({});
   std::array<TrialCounter, 2> trial_counters_;  // Indexed by Direction.
   std::map<uint64_t, Search> searches_;
   uint64_t next_search_id_ = 0;

@@ -1,6 +1,7 @@
 #include "probe/trial_counter.h"
 
 #include <algorithm>
+#include <map>
 
 #include "common/protocol_limits.h"
 #include "packet/byte_order.h"
@@ -21,15 +22,51 @@ size_t compute_slot(const IpAddress& address) {
          56;
 }
 
+AddressRange get_family_range(const IpAddress& address) {
+  return to_address_range(make_prefix(address, 0));
+}
+
+// Returns the longest protected prefix that contains `address`.
+AddressRange find_protected_range(const IpAddress& address, const PrefixIndex& protected_prefixes) {
+  AddressRange longest = get_family_range(address);
+  for (const uint32_t index :
+       protected_prefixes.find_prefixes(load_address_key(address.bytes.data(), address.is_ipv6))) {
+    const AddressRange& range = protected_prefixes.get_ranges()[index];
+    if (longest.contains(range)) longest = range;
+  }
+  return longest;
+}
+
 }  // namespace
 
-TrialDestinations::TrialDestinations(const SampleBatchView& samples)
-    : common_prefix(samples.get_common_destination()) {
-  const bool has_one_slot = common_prefix.length >= get_slot_prefix_length(common_prefix.address);
-  for (size_t index = 0; index < samples.size(); ++index) {
-    slots.set(compute_slot(samples.get_input(index).get_destination()));
-    if (has_one_slot) break;
+std::vector<TrialDestinations> group_trial_destinations(const SampleBatchView& samples,
+                                                        const PrefixIndex& protected_prefixes) {
+  const Prefix& common = samples.get_common_destination();
+  if (common.length >= get_slot_prefix_length(common.address)) {
+    TrialDestinations group{
+        to_address_range(make_prefix(common.address, get_slot_prefix_length(common.address))),
+        common,
+        {},
+        samples.size()};
+    const AddressRange range = find_protected_range(common.address, protected_prefixes);
+    if (range.contains(to_address_range(common))) group.protected_range = range;
+    group.slots.set(compute_slot(common.address));
+    return {group};
   }
+  std::vector<TrialDestinations> groups;
+  std::map<AddressRange, size_t> indexes;
+  for (size_t index = 0; index < samples.size(); ++index) {
+    const IpAddress address = samples.get_input(index).get_destination();
+    const Prefix host{address, address.get_bit_count()};
+    const auto [entry, is_new] =
+        indexes.try_emplace(find_protected_range(address, protected_prefixes), groups.size());
+    if (is_new) groups.push_back({entry->first, host});
+    TrialDestinations& group = groups[entry->second];
+    group.common_prefix = find_common_prefix(group.common_prefix, host);
+    group.slots.set(compute_slot(address));
+    ++group.sample_count;
+  }
+  return groups;
 }
 
 void TrialCounter::add_trials(const BucketInfo& bucket, const TrialDestinations& destinations,
@@ -38,11 +75,15 @@ void TrialCounter::add_trials(const BucketInfo& bucket, const TrialDestinations&
   trials.start = bucket.start;
   trials.end = bucket.end;
   auto& sums = trials.sums;
-  const Prefix& destination = destinations.common_prefix;
-  const AddressRange range = to_address_range(destination);
-  const bool has_room = sums.size() < kMaxPrefixesPerBucket || sums.contains(range);
-  TrialSum& sum = sums[has_room ? range : to_address_range(make_prefix(destination.address, 0))];
-  sum.expected_false_matches += double(trial_count) * bucket.false_match_rate;
+  AddressRange range = to_address_range(destinations.common_prefix);
+  if (sums.size() >= kMaxPrefixesPerBucket && !sums.contains(range))
+    range = destinations.protected_range;
+  if (sums.size() >= kMaxProtectedPrefixesPerBucket && !sums.contains(range)) {
+    range = get_family_range(destinations.common_prefix.address);
+  }
+  TrialSum& sum = sums[range];
+  sum.expected_false_matches +=
+      double(std::min(trial_count, destinations.sample_count)) * bucket.false_match_rate;
   sum.slots |= destinations.slots;
 }
 

@@ -13,21 +13,29 @@
 
 namespace bifrost {
 
-// The destinations of one lookup. A member's prefixes may lie far apart, and their common prefix
-// alone would charge its trials to every victim between them.
+// The destinations of one lookup in one prefix of the roster. A member's prefixes may lie far
+// apart, and their common prefix would charge its trials to the other members between them.
 struct TrialDestinations {
   static constexpr size_t kSlotCount = 256;
 
-  explicit TrialDestinations(const SampleBatchView& samples);
-
+  AddressRange protected_range;
   Prefix common_prefix;
   std::bitset<kSlotCount> slots;  // The hashes of their /24 or /48 prefixes.
+  size_t sample_count = 0;
 };
+
+// Destinations outside `protected_prefixes` form one group, whose range is their address family.
+std::vector<TrialDestinations> group_trial_destinations(const SampleBatchView& samples,
+                                                        const PrefixIndex& protected_prefixes);
 
 class TrialCounter {
  public:
+  // Beyond the first count, a lookup is charged to its prefix of the roster, and beyond the second
+  // to all addresses, in both cases only in its slots.
   static constexpr size_t kMaxPrefixesPerBucket = 1024;
+  static constexpr size_t kMaxProtectedPrefixesPerBucket = 8192;
 
+  // `trial_count` is that of the whole lookup.
   void add_trials(const BucketInfo& bucket, const TrialDestinations& destinations,
                   size_t trial_count);
 

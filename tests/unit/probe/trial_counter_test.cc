@@ -18,8 +18,10 @@ class TrialAttributionTest : public testing::Test {
       samples.push_back({build_digest_input({.source = address, .destination = address})});
     }
     const wire::SampleBatch batch = encode_sample_batch(samples, {}, 0s, 0s);
-    counter_.add_trials({.false_match_rate = 0.5},
-                        TrialDestinations(SampleBatchView::create(batch).value()), 2);
+    for (const auto& group : group_trial_destinations(SampleBatchView::create(batch).value(),
+                                                      PrefixIndex(protected_prefixes_))) {
+      counter_.add_trials({.false_match_rate = 1.0 / samples.size()}, group, samples.size());
+    }
   }
 
   double get_sum(std::string_view prefix) const {
@@ -27,6 +29,7 @@ class TrialAttributionTest : public testing::Test {
                                                TimePoint::max());
   }
 
+  std::vector<Prefix> protected_prefixes_;
   TrialCounter counter_;
 };
 
@@ -47,6 +50,20 @@ TEST_F(TrialAttributionTest, PrefixesOverTheLimitAreNotChargedToOtherVictims) {
   }
   EXPECT_EQ(get_sum("2001:db8:1::/48"), TrialCounter::kMaxPrefixesPerBucket + 1);
   EXPECT_EQ(get_sum("2001:db8:2::1"), 0);
+}
+
+TEST_F(TrialAttributionTest, LookupIsChargedOnlyWithinItsPrefixesOfTheRoster) {
+  for (const char* text : {"198.18.0.0/24", "198.18.8.0/24", "198.19.129.0/24", "10.0.0.0/8"}) {
+    protected_prefixes_.push_back(parse_prefix(text).value());
+  }
+  add_lookup({"198.18.0.1", "198.19.129.1"});  // The second has the slot of 198.18.8.0/24.
+  EXPECT_EQ(get_sum("198.19.129.1"), 0.5);
+  EXPECT_EQ(get_sum("198.18.0.0/15"), 1);
+  for (size_t index = 0; index < 2 * TrialCounter::kMaxPrefixesPerBucket; ++index) {
+    add_lookup({fmt::format("10.{}.{}.1", index / 256, index % 256)});
+  }
+  EXPECT_EQ(get_sum("10.0.0.0/8"), 2 * TrialCounter::kMaxPrefixesPerBucket);
+  EXPECT_EQ(get_sum("198.18.8.1"), 0);
 }
 
 }  // namespace
