@@ -14,8 +14,15 @@ void sort_and_deduplicate(std::vector<T>& values) {
 }  // namespace
 
 bool Member::may_protect(const Prefix& destination) const {
-  return std::ranges::any_of(prefixes,
-                             [&](const Prefix& prefix) { return prefix.contains(destination); });
+  // A prefix that contains `candidate` sorts before it, and contains all prefixes between the two.
+  for (Prefix candidate = destination;;) {
+    const auto next = std::ranges::upper_bound(prefixes, candidate);
+    if (next == prefixes.begin()) return false;
+    const Prefix& previous = *std::prev(next);
+    if (previous.address.is_ipv6 != candidate.address.is_ipv6) return false;
+    if (previous.contains(candidate)) return true;
+    candidate = find_common_prefix(previous, candidate);
+  }
 }
 
 bool Member::may_protect(const IpAddress& destination) const {

@@ -32,7 +32,7 @@ struct Member {
   std::vector<ManagerAddress> managers;
   std::vector<Asn> neighbors;
 
-  // True when one of `prefixes` contains `destination`.
+  // True when one of `prefixes` contains `destination`. Requires sorted ones, as in a Roster.
   bool may_protect(const Prefix& destination) const;
   bool may_protect(const IpAddress& destination) const;
   bool operator==(const Member&) const = default;

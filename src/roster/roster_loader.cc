@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/fault_counter.h"
 #include "common/files.h"
 #include "common/metrics.h"
 #include "roster/revocations.h"
@@ -28,23 +29,36 @@ std::string compute_file_fingerprint(const RosterConfig& config) {
   return fingerprint;
 }
 
+// `newest` is the roster with the highest version that this manager knows, or null.
 Result<Membership> accept_membership(const RosterConfig& config, Asn local_asn,
-                                     const std::filesystem::path& data_directory) {
+                                     const std::filesystem::path& data_directory,
+                                     const SignedRoster* newest) {
   BIFROST_ASSIGN(Membership membership, read_membership(config, local_asn));
   const Roster& roster = *membership.roster;
-  BIFROST_ASSIGN(const uint64_t accepted_version,
-                 check_accepted_version(roster, config.file, data_directory));
-  if (roster.get_version() > accepted_version) {
+  BIFROST_TRY(check_accepted_version(roster, config.file, data_directory));
+  if (newest != nullptr && newest->roster.get_version() == roster.get_version() &&
+      verify_roster(*newest, membership.trust)) {
     BIFROST_TRY(
-        write_file_atomically(data_directory / kVersionFile,
-                              fmt::format("version = {}\nhash = \"{}\"\n", roster.get_version(),
-                                          encode_base64(hash_roster(roster)))));
+        check_succession(roster, config.file, roster.get_version(), hash_roster(newest->roster)));
   }
+  return membership;
+}
+
+// A failure does not keep `roster` from taking effect, because it may remove a member.
+Result<> store_accepted_version(const Roster& roster, const std::filesystem::path& data_directory) {
+  BIFROST_ASSIGN(const uint64_t accepted_version,
+                 check_accepted_version(roster, {}, data_directory));
+  if (roster.get_version() == accepted_version) return {};
+  return write_file_atomically(data_directory / kVersionFile,
+                               fmt::format("version = {}\nhash = \"{}\"\n", roster.get_version(),
+                                           encode_base64(hash_roster(roster))));
+}
+
+void report_loaded_roster(const Roster& roster) {
   get_gauge("roster_version", "Version of the roster in force.")
       .Set(static_cast<double>(roster.get_version()));
   spdlog::info("loaded roster version {} with {} members", roster.get_version(),
                roster.get_members().size());
-  return membership;
 }
 
 prometheus::Counter& get_failure_counter() {
@@ -116,11 +130,16 @@ Result<std::unique_ptr<RosterLoader>> RosterLoader::create(
     const std::filesystem::path& data_directory) {
   // Taken first, so that a change during the load is noticed.
   std::string fingerprint = compute_file_fingerprint(config);
-  BIFROST_ASSIGN(const Membership membership, accept_membership(config, local_asn, data_directory));
+  auto received = read_trust_file(config.trust_file).and_then([&](const AllianceTrust& trust) {
+    return read_verified_roster(data_directory / kReceivedRosterFile, trust);
+  });
+  BIFROST_ASSIGN(const Membership membership, accept_membership(config, local_asn, data_directory,
+                                                                received ? &*received : nullptr));
   std::unique_ptr<RosterLoader> loader(
       new RosterLoader(loop, config, local_asn, data_directory, membership));
   loader->file_fingerprint_ = std::move(fingerprint);
-  auto received = read_verified_roster(data_directory / kReceivedRosterFile, membership.trust);
+  report_loaded_roster(*membership.roster);
+  loader->handle_version_write(store_accepted_version(*membership.roster, data_directory));
   if (received || received.error().code != ErrorCode::kNotFound) {
     loader->keep_if_newest(std::move(received));
   }
@@ -146,9 +165,25 @@ RosterLoader::RosterLoader(EventLoop& loop, RosterConfig config, Asn local_asn,
 
 void RosterLoader::reload() {
   const auto membership = std::make_shared<Result<Membership>>();
+  const auto write_result = std::make_shared<Result<>>();
   loop_.run_blocking(
-      [this, membership] { *membership = accept_membership(config_, local_asn_, data_directory_); },
-      [this, membership] { apply_membership(*membership); });
+      [this, membership, write_result, newest = newest_] {
+        *membership = accept_membership(config_, local_asn_, data_directory_, newest.get());
+        if (*membership)
+          *write_result = store_accepted_version(*(*membership)->roster, data_directory_);
+      },
+      [this, membership, write_result] {
+        apply_membership(*membership);
+        handle_version_write(*write_result);
+      });
+}
+
+void RosterLoader::handle_version_write(const Result<>& result) {
+  if (result) return;
+  static FaultCounter failures("roster_version_write_failures_total",
+                               "Failed attempts to store the accepted roster version.");
+  failures.record(loop_, "cannot store the accepted roster version: {}", result.error().message);
+  file_fingerprint_.clear();  // The next poll tries again.
 }
 
 void RosterLoader::receive_roster(std::string text, const NodeId& sender,
@@ -182,10 +217,13 @@ void RosterLoader::apply_membership(const Result<Membership>& membership) {
   const uint64_t current_version = installed_.roster->get_version();
   if (!membership) {
     get_failure_counter().Increment();
+    // A file that could not be read may become readable without changing.
+    if (membership.error().code == ErrorCode::kIo) file_fingerprint_.clear();
     spdlog::error("roster reload failed, keeping version {}: {}", current_version,
                   membership.error().message);
   } else if (membership->roster->get_version() >= current_version) {
     installed_ = *membership;
+    report_loaded_roster(*installed_.roster);
     signer_ = Ed25519Signer(local_asn_, installed_.signing_key);
     if (get_newest_version() <= installed_.roster->get_version() ||
         !verify_roster(*newest_, installed_.trust)) {

@@ -69,6 +69,7 @@ class RosterLoader {
 
   void poll_files();
   void apply_membership(const Result<Membership>& membership);
+  void handle_version_write(const Result<>& result);
   void keep_if_newest(Result<SignedRoster> roster);
   void update_holder();
 

@@ -513,7 +513,14 @@ void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes) {
       peers.try_emplace(NodeId{member.asn, Role::kManager, name}, address);
     }
   };
-  if (const Member* local_member = roster.find_member(get_local_node().asn)) {
+  const NodeId& local_node = get_local_node();
+  const Member* local_member = roster.find_member(local_node.asn);
+  if (local_member == nullptr ||
+      std::ranges::count(local_member->managers, local_node.name, &ManagerAddress::name) == 0) {
+    // Probes and enforcers have no roster, and would go on obeying and reporting to this manager.
+    spdlog::error("the roster does not list {}, so it connects to no node", local_node);
+    peers.clear();
+  } else {
     add_managers(*local_member);
     for (const Asn asn : local_member->neighbors) {
       const Member& neighbor = *roster.find_member(asn);

@@ -185,5 +185,19 @@ TEST_F(RosterExchangeTest, AnswersRepeatedRequestsOnceAndIgnoresUnrequestedRoste
   EXPECT_EQ(errors_.get_increase(), 0);
 }
 
+TEST_F(RosterExchangeTest, DifferentRosterOfReceivedVersionIsRefused) {
+  connect_managers(1, 2);
+  const Member removed_member = members_.back();
+  members_.pop_back();
+  install_roster(1, 2);
+  members_.push_back(removed_member);
+  install_roster(2, 2);
+  EXPECT_EQ(get_roster(2).find_member(removed_member.asn), nullptr);
+  EXPECT_FALSE(RosterLoader::create(loop_, hosts_[2].config, {2}, hosts_[2].directory.get_path()));
+  members_.pop_back();
+  install_roster(2, 2);
+  EXPECT_EQ(get_roster(2), Roster(2, members_));
+}
+
 }  // namespace
 }  // namespace bifrost

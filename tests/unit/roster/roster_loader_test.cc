@@ -108,5 +108,17 @@ TEST_F(RosterLoaderTest, SignsWithOldKeyUntilRosterDropsIt) {
   EXPECT_TRUE(is_signing_with(new_key));
 }
 
+TEST_F(RosterLoaderTest, RosterAppliesAtOnceAndItsVersionIsStoredWhenDiskAllows) {
+  const std::filesystem::path data_directory = directory_.get_path() / "data";
+  std::filesystem::create_directory(data_directory);
+  loader_ = RosterLoader::create(loop_, config_, kAsn, data_directory).value();
+  std::filesystem::remove_all(data_directory);
+  write_roster(6);
+  EXPECT_EQ(loader_->get_holder().get()->get_version(), 6);
+  std::filesystem::create_directory(data_directory);
+  loop_.run_for(3s);
+  EXPECT_FALSE(check_accepted_version(Roster(5, {member_}), config_.file, data_directory));
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -168,6 +168,18 @@ TEST_F(AuthenticationTest, RevocationDropsOnlyThatMember) {
   EXPECT_GT(disconnections.get_increase(), 0);
 }
 
+TEST_F(AuthenticationTest, RemovedManagerDisconnectsFromItsOwnNodes) {
+  TestNode& manager = start_node(kManagerA);
+  TestNode& probe = start_node(kProbeA);
+  Member member = make_member(manager, {});
+  manager.transport->apply_roster(Roster(1, {member}), {{kProbeA, probe.get_address()}});
+  ASSERT_TRUE(wait_until_connected(manager, probe));
+  member.managers.front().name = "1";
+  manager.transport->apply_roster(Roster(2, {member}), {{kProbeA, probe.get_address()}});
+  EXPECT_TRUE(run_until([&] { return !probe.is_connected(kManagerA); }));
+  EXPECT_TRUE(manager.transport->list_peers().empty());
+}
+
 TEST_F(AuthenticationTest, RemovingCaDropsItsConnections) {
   TestNode& dialer = start_node(kManagerA);
   TestNode& acceptor = start_node(kManagerB);

@@ -1,0 +1,44 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <ctime>
+
+#include "roster/roster.h"
+
+namespace bifrost {
+namespace {
+
+Prefix generate_prefix() {
+  const IpAddress address{*rc::gen::arbitrary<bool>(), {*rc::gen::arbitrary<uint8_t>()}};
+  return make_prefix(address, *rc::gen::inRange(0, 10));
+}
+
+TEST(MemberPrefixesTest, AgreesWithLinearScan) {
+  EXPECT_TRUE(rc::check([] {
+    std::vector<Prefix> prefixes(*rc::gen::inRange(0, 20));
+    std::ranges::generate(prefixes, generate_prefix);
+    const Roster roster(1, {{.asn = {1}, .prefixes = prefixes}});
+    for (int index = 0; index < 50; ++index) {
+      const Prefix destination = generate_prefix();
+      RC_ASSERT(roster.may_protect({1}, destination) ==
+                std::ranges::any_of(
+                    prefixes, [&](const Prefix& prefix) { return prefix.contains(destination); }));
+    }
+  }));
+}
+
+// A linear scan makes 4 billion comparisons here.
+TEST(MemberPrefixesTest, CheckOfEachPacketDoesNotScanAllPrefixes) {
+  std::vector<Prefix> prefixes;
+  for (int index = 0; index < 65'536; ++index) {
+    prefixes.push_back(make_prefix({false, {10, uint8_t(index / 256), uint8_t(index)}}, 24));
+  }
+  const Roster roster(1, {{.asn = {1}, .prefixes = prefixes}});
+  const std::clock_t start = std::clock();
+  for (int index = 0; index < 65'536; ++index)
+    ASSERT_TRUE(roster.may_protect({1}, prefixes.back()));
+  EXPECT_LT(std::clock() - start, 3 * CLOCKS_PER_SEC);
+}
+
+}  // namespace
+}  // namespace bifrost
