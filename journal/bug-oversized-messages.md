@@ -11,7 +11,7 @@ or taken for a broken connection.
 
 **Fix:** Nothing is dropped for its size. A summary omits the slots beyond 2 MiB per direction, which only causes a
 lookup. Large results keep their newest buckets, and of the older ones only the samples that are not matched yet. An
-answer that still exceeds 6 MiB becomes a signed refusal, and a relay reports one over 7 MiB as invalid for that member
+answer that still exceeds 4 MiB becomes a signed refusal, and a relay reports one over 7 MiB as invalid for that member
 alone.
 
 **Cost:** Compacted matches count for less in the evidence test, never for more.

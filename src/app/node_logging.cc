@@ -1,10 +1,13 @@
 #include "app/node_logging.h"
 
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+
+#include "common/fault_counter.h"
 
 namespace bifrost {
 namespace {
@@ -38,6 +41,12 @@ class EscapedMessageFlag final : public spdlog::custom_flag_formatter {
   bool is_json_;
 };
 
+// The library logs every string of a peer that is not UTF-8.
+void log_protobuf_error(google::protobuf::LogLevel, const char*, int, const std::string& message) {
+  static FaultCounter errors("protobuf_errors_total", "Errors that Protocol Buffers reported.");
+  errors.record(SystemClock(), "Protocol Buffers: {}", message);
+}
+
 }  // namespace
 
 void configure_logging(const NodeConfig& config) {
@@ -54,6 +63,7 @@ void configure_logging(const NodeConfig& config) {
   logger->set_formatter(std::move(formatter));
   logger->set_level(spdlog::level::from_str(config.log_level));
   spdlog::set_default_logger(logger);
+  google::protobuf::SetLogHandler(log_protobuf_error);
 }
 
 }  // namespace bifrost

@@ -98,9 +98,14 @@ size_t find_string_end(std::string_view text, size_t index) {
   return text.size();
 }
 
-// toml++ limits the nesting of values, but overflows the stack on a long dotted key.
-Result<> check_key_depth(std::string_view text, const std::filesystem::path& path) {
+// toml++ limits the nesting of values, but overflows the stack on a long dotted key. It takes
+// hundreds of bytes for each table, so the size of a file does not bound its memory either.
+Result<> check_structure_size(std::string_view text, const std::filesystem::path& path) {
   constexpr int kMaxDotCount = 256;
+  constexpr int kMaxSettingCount = 200'000;  // A roster has about 22 per member.
+  constexpr int kMaxListEntryCount = 500'000;
+  int setting_count = 0;
+  int list_entry_count = 0;
   int dot_count = 0;
   int bracket_depth = 0;
   for (size_t index = 0; index < text.size(); ++index) {
@@ -110,6 +115,13 @@ Result<> check_key_depth(std::string_view text, const std::filesystem::path& pat
     if (character == '[') ++bracket_depth;
     if (character == ']') --bracket_depth;
     if (character == '\n' && bracket_depth == 0) dot_count = 0;
+    if (std::string_view("{[=.").find(character) != text.npos) ++setting_count;
+    if (character == ',') ++list_entry_count;
+    if (setting_count > kMaxSettingCount || list_entry_count > kMaxListEntryCount) {
+      return make_error(ErrorCode::kTooLarge,
+                        "{}: more than {} settings and tables, or {} list entries", path.native(),
+                        kMaxSettingCount, kMaxListEntryCount);
+    }
     if (character == '.' && ++dot_count > kMaxDotCount) {
       return make_input_error("{}:{}: a setting has more than {} dots outside quotes",
                               path.native(), std::ranges::count(text.substr(0, index), '\n') + 1,
@@ -301,7 +313,7 @@ void TomlTable::visit_list(std::string_view key, const TextVisitor& visit) const
 }
 
 Result<TomlTable> parse_toml(std::string_view text, const std::filesystem::path& path) {
-  BIFROST_TRY(check_key_depth(text, path));
+  BIFROST_TRY(check_structure_size(text, path));
   const auto document = std::make_shared<Document>();
   document->path = path;
   try {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/bounded_message.h"
 #include "rpc/transport_metrics.h"
 
 namespace bifrost {
@@ -176,8 +177,8 @@ Result<> PeerConnection::process_certificate_update(std::string_view payload) {
 
 Result<> PeerConnection::process_envelope(std::string_view payload) {
   wire::Envelope message;
-  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-    return make_input_error("malformed message of {} bytes", payload.size());
+  if (!parse_bounded_message(payload, message)) {
+    return make_input_error("malformed or oversized message of {} bytes", payload.size());
   }
   owner_.handle_message(*this, message);
   return {};

@@ -14,7 +14,8 @@ size_t estimate_cached_bytes(const wire::Signed& answer) {
 
 // Compacts an answer that would not fit in a frame, or else replaces it by a refusal.
 void fit_answer(wire::Answer& answer) {
-  constexpr size_t kMaxBodyBytes = kMaxAnswerBytes - (1 << 20);
+  // The origin can parse this many bytes of the smallest matches within kMaxParsedMessageBytes.
+  constexpr size_t kMaxBodyBytes = 4 << 20;
   if (answer.ByteSizeLong() <= kMaxBodyBytes) return;
   for (wire::LinkResult& link : *answer.mutable_query()->mutable_links()) {
     for (wire::DirectionResult& result : *link.mutable_results()) {

@@ -1,5 +1,6 @@
 #include "trace/origin_request.h"
 
+#include "common/bounded_message.h"
 #include "common/fault_counter.h"
 #include "common/text.h"
 #include "trace/match_forwarder.h"
@@ -8,8 +9,9 @@
 namespace bifrost {
 namespace {
 
-// Bounds the members that a responder's roster can add to the failures.
-constexpr size_t kMaxFailureCount = 16384;
+// A responder's claim of further members is unverified, and each is copied to every packet of a
+// trace. A valid roster that lists them arrives separately, and names them all.
+constexpr size_t kMaxClaimedMemberCount = 16;
 // Allows for clock drift since the offsets along the path were measured.
 constexpr Duration kReferenceTolerance = 20ms;
 
@@ -123,7 +125,7 @@ Result<wire::Answer> OriginRequest::verify_answer(const wire::Signed& message) c
     return make_input_error("invalid signature");
   }
   wire::Answer answer;
-  if (!answer.ParseFromString(message.payload()) || answer.request_hash() != request_.hash) {
+  if (!parse_bounded_message(message.payload(), answer) || answer.request_hash() != request_.hash) {
     return make_input_error("the answer belongs to another request");
   }
   BIFROST_TRY(check_reference_time(answer));
@@ -192,9 +194,11 @@ void OriginRequest::record_failed_hops(Asn responder, const wire::Answer& answer
 }
 
 void OriginRequest::add_unknown_members(Asn responder, const wire::Answer& answer) {
+  if (answer.roster_version() <= request_.request->roster_version()) return;
+  const size_t max_failure_count = failures_.size() + kMaxClaimedMemberCount;
   for (const uint32_t value : answer.roster_asns()) {
     const Asn asn{value};
-    if (failures_.size() >= kMaxFailureCount) return;
+    if (failures_.size() >= max_failure_count) return;
     if (graph_->get_roster().find_member(asn) || failures_.contains(asn)) continue;
     failures_[asn] = {.asn = asn,
                       .reason = wire::FAILURE_REASON_NOT_IN_ROSTER,

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "common/bounded_message.h"
 #include "common/protocol_limits.h"
 #include "packet/sample_batch.h"
 #include "packet/traffic_filter.h"
@@ -153,7 +154,8 @@ Result<wire::Request> parse_signed_request(const wire::Signed& message, const Si
                       origin, roster.get_version());
   }
   wire::Request request;
-  if (!request.ParseFromString(message.payload())) return make_input_error("malformed request");
+  if (!parse_bounded_message(message.payload(), request))
+    return make_input_error("malformed request");
   BIFROST_TRY(validate_request(request, origin, roster));
   return request;
 }

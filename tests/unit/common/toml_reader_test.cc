@@ -75,5 +75,16 @@ TEST(TomlReaderTest, QuotedTextRoundTrips) {
   }));
 }
 
+TEST(TomlSizeTest, RefusesMillionsOfTablesOrEntriesButNotLargestRoster) {
+  const auto parse_list = [](std::string_view entry, int count) {
+    std::string text = "members = [";
+    for (int index = 0; index < count; ++index) text.append(entry).append(",");
+    return parse_toml(text + "]", "roster.toml");
+  };
+  EXPECT_EQ(parse_list("{}", 2'000'000).error().code, ErrorCode::kTooLarge);
+  EXPECT_EQ(parse_list("1", 4'000'000).error().code, ErrorCode::kTooLarge);
+  EXPECT_TRUE(parse_list("\"198.18.0.0/24\"", 400'000));
+}
+
 }  // namespace
 }  // namespace bifrost

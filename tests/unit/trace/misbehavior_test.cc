@@ -228,5 +228,19 @@ TEST(MisbehaviorTest, UnprobedLinksCountTowardTheLinkLimit) {
   EXPECT_FALSE(validate_query_answer(answer, 0));
 }
 
+TEST(InventedMembersTest, OneResponderAddsFewUnreachedMembers) {
+  TestAlliance alliance({{1, 2}});
+  alliance.handlers[2] = [](const IncomingRequest&, const ReplyFunction& reply) {
+    wire::Answer answer;
+    answer.mutable_query();
+    for (uint32_t asn = 1000; asn < 20'000; ++asn) answer.add_roster_asns(asn);
+    reply(answer);
+  };
+  EXPECT_THAT(alliance.run_request().failures, IsEmpty());
+  RosterHolder& holder = alliance.managers.at(make_manager_id(2)).roster;
+  holder.set(make_test_roster(holder.get()->get_members(), 2));
+  EXPECT_EQ(alliance.run_request().failures.size(), 16);
+}
+
 }  // namespace
 }  // namespace bifrost
