@@ -3,19 +3,65 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <set>
 #include <tuple>
+
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
 
-bool can_aggregate(const TrafficFilter& left, const TrafficFilter& right) {
-  return left.vector == right.vector &&
-         left.destination.address.is_ipv6 == right.destination.address.is_ipv6;
+TrafficFilter replace_destination(TrafficFilter filter, const Prefix& destination) {
+  filter.destination = destination;
+  return filter;
+}
+
+// Equal for the filters that one rule can replace without matching another service.
+auto get_conditions(const TrafficFilter& filter) {
+  return std::tuple(filter.vector, filter.destination.address.is_ipv6, filter.source_port,
+                    filter.destination_port, filter.upper_layer_length);
+}
+
+auto get_vector_and_family(const TrafficFilter& filter) {
+  return std::tuple(filter.vector, filter.destination.address.is_ipv6);
 }
 
 double count_addresses(const Prefix& prefix) {
   return std::ldexp(1, (prefix.address.is_ipv6 ? 128 : 32) - prefix.length);
+}
+
+// Joins the closest filters with equal `get_key`, until at most `max_count` remain. Replaces the
+// joined ones in `filters`.
+void join_closest_filters(std::vector<TrafficFilter>& filters, size_t max_count, auto get_key,
+                          const PrefixPredicate& is_allowed) {
+  std::ranges::sort(filters, {}, [&](const TrafficFilter& filter) {
+    return std::pair(get_key(filter), filter.destination);
+  });
+  // In this order, the closest pair is always adjacent.
+  std::vector<TrafficFilter> joins;
+  for (size_t index = 1; index < filters.size(); ++index) {
+    if (get_key(filters[index - 1]) != get_key(filters[index])) continue;
+    const Prefix prefix =
+        find_common_prefix(filters[index - 1].destination, filters[index].destination);
+    if (is_allowed(prefix)) joins.push_back(replace_destination(filters[index], prefix));
+  }
+  std::ranges::stable_sort(
+      joins, {}, [](const TrafficFilter& join) { return count_addresses(join.destination); });
+  // Each join saves one rule.
+  joins.resize(std::min(joins.size(), filters.size() - std::min(filters.size(), max_count)));
+
+  for (TrafficFilter& join : joins) {
+    std::erase_if(filters, [&](const TrafficFilter& part) {
+      if (get_key(part) != get_key(join) || !join.destination.contains(part.destination)) {
+        return false;
+      }
+      for (const auto field : {&TrafficFilter::source_port, &TrafficFilter::destination_port,
+                               &TrafficFilter::upper_layer_length}) {
+        if (part.*field != join.*field) (join.*field).reset();
+      }
+      return true;
+    });
+    filters.push_back(join);
+  }
 }
 
 }  // namespace
@@ -23,13 +69,18 @@ double count_addresses(const Prefix& prefix) {
 std::optional<TrafficFilter> find_dense_aggregate(const TrafficFilter& filter,
                                                   std::span<const FloodedTarget> targets,
                                                   const PrefixPredicate& is_allowed) {
-  // By the length of the prefix that they share with `filter`. Filters that differ only in their
-  // ports count once.
+  // By the length of the prefix that they share with `filter`.
   std::map<int, std::vector<const FloodedTarget*>, std::greater<>> groups;
-  std::set<Prefix> destinations;
+  const Prefix* counted = nullptr;
   for (const FloodedTarget& target : targets) {
     const Prefix& destination = target.filter.destination;
-    if (!can_aggregate(filter, target.filter) || !destinations.insert(destination).second) continue;
+    // Each address counts once, and a prefix around `filter` says nothing about its other hosts.
+    if (get_conditions(filter) != get_conditions(target.filter) ||
+        (counted != nullptr && counted->contains(destination)) ||
+        (destination != filter.destination && destination.contains(filter.destination))) {
+      continue;
+    }
+    counted = &destination;
     groups[find_common_prefix(filter.destination, destination).length].push_back(&target);
   }
   std::optional<TrafficFilter> aggregate;
@@ -48,7 +99,7 @@ std::optional<TrafficFilter> find_dense_aggregate(const TrafficFilter& filter,
         (2 * alerted_addresses > added_addresses ||
          added_addresses <= count_addresses(prefix) / 8) &&
         is_allowed(prefix)) {
-      aggregate = {.destination = prefix, .vector = filter.vector};
+      aggregate = replace_destination(filter, prefix);
     }
   }
   return aggregate;
@@ -57,30 +108,17 @@ std::optional<TrafficFilter> find_dense_aggregate(const TrafficFilter& filter,
 std::vector<TrafficFilter> find_capacity_aggregates(std::vector<TrafficFilter> filters,
                                                     size_t max_count,
                                                     const PrefixPredicate& is_allowed) {
-  std::ranges::sort(filters, {}, [](const TrafficFilter& filter) {
-    return std::tie(filter.vector, filter.destination);
+  // A result that equals one of the original filters is new if it has replaced others.
+  const std::vector<TrafficFilter> originals = filters;
+  join_closest_filters(filters, max_count, get_conditions, is_allowed);
+  join_closest_filters(filters, max_count, get_vector_and_family, is_allowed);
+  std::vector<TrafficFilter> replaced = originals;
+  for (const TrafficFilter& filter : filters) std::erase(replaced, filter);
+  std::erase_if(filters, [&](const TrafficFilter& filter) {
+    return std::ranges::none_of(
+        replaced, [&](const TrafficFilter& part) { return includes_filter(filter, part); });
   });
-  // In this order, the closest pair is always adjacent.
-  std::vector<TrafficFilter> joins;
-  for (size_t index = 1; index < filters.size(); ++index) {
-    if (!can_aggregate(filters[index - 1], filters[index])) continue;
-    const Prefix prefix =
-        find_common_prefix(filters[index - 1].destination, filters[index].destination);
-    if (is_allowed(prefix)) joins.push_back({prefix, filters[index].vector});
-  }
-  std::ranges::stable_sort(
-      joins, {}, [](const TrafficFilter& join) { return count_addresses(join.destination); });
-  // Each join saves one rule.
-  joins.resize(std::min(joins.size(), filters.size() - std::min(filters.size(), max_count)));
-
-  std::vector<TrafficFilter> aggregates;
-  for (const TrafficFilter& join : joins) {
-    std::erase_if(aggregates, [&](const TrafficFilter& smaller) {
-      return smaller.vector == join.vector && join.destination.contains(smaller.destination);
-    });
-    aggregates.push_back(join);
-  }
-  return aggregates;
+  return filters;
 }
 
 }  // namespace bifrost

@@ -23,15 +23,17 @@ struct FloodedTarget {
 
 using PrefixPredicate = std::function<bool(const Prefix&)>;
 
-// Returns the filter for the shortest allowed prefix around `filter` in which `targets` of its
-// vector hold over half of the addresses that no aggregate covers yet, or in which aggregates cover
-// seven eighths. The prefix must also hold an aggregate or kMinAggregatedAlertCount targets.
+// Returns the filter for the shortest allowed prefix around `filter` in which `targets` with its
+// vector, ports and length hold over half of the addresses that no aggregate covers yet, or in
+// which aggregates cover seven eighths. The prefix must also hold an aggregate or
+// kMinAggregatedAlertCount targets. `targets` must be sorted by destination.
 std::optional<TrafficFilter> find_dense_aggregate(const TrafficFilter& filter,
                                                   std::span<const FloodedTarget> targets,
                                                   const PrefixPredicate& is_allowed);
 
 // Joins the `filters` with the longest allowed common prefix and the same vector, until at most
-// `max_count` remain or no pair qualifies. Returns the resulting filters that are new.
+// `max_count` remain or no pair qualifies. Filters with different ports or lengths are joined last,
+// and keep those that they share. Returns the resulting filters that are new.
 std::vector<TrafficFilter> find_capacity_aggregates(std::vector<TrafficFilter> filters,
                                                     size_t max_count,
                                                     const PrefixPredicate& is_allowed);

@@ -11,11 +11,6 @@ void keep_earliest(std::optional<Ordered<T>>& field, EventRank order, T value) {
   if (!field || order < field->order) field = Ordered<T>{order, std::move(value)};
 }
 
-template <typename T>
-void keep_latest(std::optional<Ordered<T>>& field, EventRank order, T value) {
-  if (!field || order > field->order) field = Ordered<T>{order, std::move(value)};
-}
-
 void apply_link_override(const LinkOverride& choice, EventRank order, IncidentRecord& record) {
   const auto [entry, is_new] = record.link_overrides.try_emplace(
       {choice.asn(), choice.link(), choice.direction()}, Ordered<LinkOverride>{order, choice});
@@ -69,10 +64,16 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     apply_closed(event, order, record);
   } else if (change.has_tolerated_pps()) {
     keep_latest(record.tolerated_rate, order, PacketRate{change.tolerated_pps()});
+    groups_.reset();
   } else if (change.has_inferred_vector() && wire::Vector_IsValid(change.inferred_vector())) {
     keep_earliest(record.legacy_vector, order, change.inferred_vector());
   } else if (change.has_link_override()) {
     apply_link_override(change.link_override(), order, record);
+    groups_.reset();
+  } else if (change.has_retired()) {
+    record.is_retired = true;
+    if (const uint32_t asn = change.retired().refusing_asn()) record.refusing_members.insert({asn});
+    groups_.reset();
   } else if (change.is_refused()) {
     record.is_refused = true;
     groups_.reset();
@@ -189,13 +190,14 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
     if (primary == enclosing.end()) {
       enclosing.push_back(record);
       groups.primaries.push_back(record);
-      if (record->sole_member) groups.member_aggregates.push_back(record);
       groups.primaries_by_id[record->id] = record;
     } else {
       groups.primaries_by_id[record->id] = *primary;
       groups.merged_ids[(*primary)->id].insert(record->id);
     }
   }
+  groups.records = std::move(records);
+  assign_targets(groups);
   return groups;
 }
 
@@ -209,17 +211,6 @@ const IncidentRecord* IncidentCatalog::find_primary(const std::string& id) const
 
 const std::vector<const IncidentRecord*>& IncidentCatalog::get_open_primaries() const {
   return get_groups().primaries;
-}
-
-std::vector<const IncidentRecord*> IncidentCatalog::find_member_aggregates(
-    const IncidentRecord& primary) const {
-  std::vector<const IncidentRecord*> aggregates;
-  for (const IncidentRecord* aggregate : get_groups().member_aggregates) {
-    if (!primary.sole_member && !primary.closure && aggregate->covers_filter(primary.filter)) {
-      aggregates.push_back(aggregate);
-    }
-  }
-  return aggregates;
 }
 
 std::vector<const IncidentRecord*> IncidentCatalog::get_closed_primaries(size_t max_count) const {
@@ -248,20 +239,6 @@ std::vector<const IncidentRecord*> IncidentCatalog::get_records(
     if (const IncidentRecord* record = find_record(id)) records.push_back(record);
   }
   return records;
-}
-
-const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert) const {
-  const IncidentRecord* narrower = nullptr;
-  for (const IncidentRecord* incident : get_open_primaries()) {
-    if (incident->sole_member || !is_verified(*incident) || has_only_refused_alerts(*incident))
-      continue;
-    if (incident->covers_filter(alert.filter)) return incident;
-    if (alert.infers_vector && narrower == nullptr && !incident->is_aggregate &&
-        incident->filter.destination == alert.filter.destination) {
-      narrower = incident;
-    }
-  }
-  return narrower;
 }
 
 bool IncidentCatalog::has_only_refused_alerts(const IncidentRecord& primary) const {
@@ -296,34 +273,6 @@ bool IncidentCatalog::has_closed_duplicate(const IncidentRecord& primary) const 
   return std::any_of(
       closings_.lower_bound({primary.alert->order, ""}), closings_.end(),
       [&](const auto& closing) { return covers_record(find_record(closing.second), primary); });
-}
-
-std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentRecord& primary) const {
-  std::optional<Ordered<PacketRate>> latest;
-  for (const IncidentRecord* record : get_records(primary)) {
-    if (record->filter.destination != primary.filter.destination) continue;
-    if (const auto& rate = record->tolerated_rate) {
-      keep_latest(latest, rate->order, rate->value);
-    } else if (const auto& alert_rate = record->alert->value.tolerated_rate) {
-      keep_latest(latest, record->alert->order, *alert_rate);
-    }
-  }
-  return latest ? std::optional(latest->value) : std::nullopt;
-}
-
-std::vector<LinkOverride> IncidentCatalog::get_link_overrides(const IncidentRecord& primary) const {
-  IncidentRecord combined;
-  for (const IncidentRecord* record : get_records(primary)) {
-    if (record->filter.destination != primary.filter.destination) continue;
-    for (const auto& [link, choice] : record->link_overrides) {
-      apply_link_override(choice.value, choice.order, combined);
-    }
-  }
-  std::vector<LinkOverride> overrides;
-  for (const auto& [link, choice] : combined.link_overrides) {
-    if (choice.value.mode() != LinkOverride::MODE_AUTOMATIC) overrides.push_back(choice.value);
-  }
-  return overrides;
 }
 
 std::set<Vector> IncidentCatalog::get_stored_vectors(const IncidentRecord& primary) const {

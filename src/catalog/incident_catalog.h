@@ -1,9 +1,13 @@
 // The stored incidents, folded from the event log. The result depends neither on the order of the
 // events nor on how often each is applied.
 //
-// Every alert that a replica could not merge has a record. An open record that another open record
-// covers (enclosing destination, and the same vector or `any`) is merged into it. The records that
-// are not merged are the primary ones: only they are listed and driven.
+// Every alert for a new destination or filter has a record. An open record that another open record
+// covers (enclosing destination, and the same vector or `any`) is merged into it. A primary record
+// and its merged ones are one incident: they are listed and closed together.
+//
+// A merge does not change how a destination is protected. A *target* is a record with its own
+// driver, and so with its own ceilings, settings, findings and leases. A target serves another
+// record only if they have the same destination, or if it is the aggregate of that record's burst.
 #pragma once
 
 #include <map>
@@ -25,6 +29,13 @@ inline constexpr size_t kMaxListedClosedIncidents = 200;
 // Earlier closed incidents, merged ones included, remain only in the audit log.
 inline constexpr size_t kMaxClosedRecordCount = 10'000;
 
+// A further alert joins the incident without a record of its own.
+inline constexpr size_t kMaxMergedRecordCount = 2048;
+
+// An aggregate serves the records that are opened up to this long after it. A later alert reports
+// another flood, which the prefix's ceilings and rules may miss.
+inline constexpr Duration kAggregatedBurstDuration = 10s;
+
 // The actor of the events that no operator or detector caused.
 inline constexpr const char* kSystemActor = "bifrost";
 
@@ -38,6 +49,11 @@ struct Ordered {
   EventRank order;
   T value;
 };
+
+template <typename T>
+void keep_latest(std::optional<Ordered<T>>& field, EventRank order, T value) {
+  if (!field || order > field->order) field = Ordered<T>{order, std::move(value)};
+}
 
 struct Closure {
   WallTime time;
@@ -57,8 +73,10 @@ struct IncidentRecord {
   bool is_refused = false;      // The opening alert was answered with an error.
   std::string duplicate_of_id;  // The opening alert was answered with this other incident's id.
   bool is_aggregate = false;
-  // Such an aggregate limits at this member only, and the incidents under it stay primary ones.
+  // Such an aggregate limits at this member only, and the records under it keep their drivers.
   std::optional<Asn> sole_member;
+  bool is_retired = false;         // It is no target, and serves no other record.
+  std::set<Asn> refusing_members;  // Their policies refuse the prefix of this retired aggregate.
   // Of the event with which an alert without a vector was given to this record.
   std::optional<EventRank> widening_order;
   bool is_local = false;  // Opened by this process.
@@ -95,18 +113,32 @@ class IncidentCatalog {
     return is_history_verified_ || record.is_local;
   }
 
+  // Returns null until the opening event has arrived, and after the record is removed.
+  const IncidentRecord* find_record(const std::string& id) const;
   // Returns the record that `id` is or is merged into, or null.
   const IncidentRecord* find_primary(const std::string& id) const;
   // Sorted by destination.
   const std::vector<const IncidentRecord*>& get_open_primaries() const;
-  // Returns the open aggregates that hold the rules of `primary` at their sole members.
-  std::vector<const IncidentRecord*> find_member_aggregates(const IncidentRecord& primary) const;
+  // Of all open incidents, sorted by destination.
+  const std::vector<const IncidentRecord*>& get_targets() const { return get_groups().targets; }
+  std::vector<const IncidentRecord*> get_targets(const IncidentRecord& primary) const;
+  // Returns the target that serves `id`, or null if that record is unknown, closed or retired.
+  const IncidentRecord* find_target(const std::string& id) const;
+  // The other records whose leases belong to `target`.
+  std::set<std::string> get_served_ids(const IncidentRecord& target) const;
+  // Includes the retired ones, and those that another target serves.
+  const std::vector<const IncidentRecord*>& get_open_aggregates() const {
+    return get_groups().aggregates;
+  }
+  // Returns the aggregates that hold the rules of `target` at their sole members.
+  std::vector<const IncidentRecord*> find_member_aggregates(const IncidentRecord& target) const;
   // Newest first.
   std::vector<const IncidentRecord*> get_closed_primaries(size_t max_count) const;
   std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
   // Returns `primary` and those of its merged records whose opening has arrived.
   std::vector<const IncidentRecord*> get_records(const IncidentRecord& primary) const;
-  // Returns the open incident that `alert` repeats, or that it widens to all vectors, or null.
+  // Returns the open record that `alert` repeats, or that it widens to all vectors, or null. It may
+  // be a merged one.
   const IncidentRecord* find_covering_incident(const Alert& alert) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
@@ -115,10 +147,16 @@ class IncidentCatalog {
   std::vector<const IncidentRecord*> find_duplicates_of_closed(const ReplicaClocks& clocks) const;
   WallTime get_latest_close_time() const { return latest_close_time_; }
 
-  // The operator's latest choices for `primary` or a merged record with the same destination.
-  std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& primary) const;
-  // Omits the links whose latest mode is automatic.
+  // The latest rate that was set for the destination of `record`, for its whole incident, or by an
+  // alert that joined it. An aggregate has the sum of its alerts' rates.
+  std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& record) const;
+  // The choices that are in effect in the incident, without those whose mode is automatic.
   std::vector<LinkOverride> get_link_overrides(const IncidentRecord& primary) const;
+  // One per link. The rules of `target` also match the destinations inside it, so it gets their
+  // lifts, and their rates as MODE_AUTOMATIC with a lower bound in `rate_pps`.
+  std::vector<LinkOverride> get_target_overrides(const IncidentRecord& target) const;
+  // True if an override is in effect for a destination that is a proper part of `prefix`.
+  bool has_override_within(const Prefix& prefix) const;
   // The vectors that the records of `primary` name.
   std::set<Vector> get_stored_vectors(const IncidentRecord& primary) const;
   // Returns null unless `primary` is one of the last kMaxListedClosedIncidents closed ones.
@@ -126,12 +164,29 @@ class IncidentCatalog {
 
  private:
   struct Groups {
+    std::vector<const IncidentRecord*>
+        records;  // The open ones; a filter precedes those it covers.
     std::vector<const IncidentRecord*> primaries;
-    std::vector<const IncidentRecord*> member_aggregates;  // The primaries with a sole member.
+    std::vector<const IncidentRecord*> targets;
+    std::vector<const IncidentRecord*> aggregates;
+    std::vector<const IncidentRecord*> member_aggregates;  // The targets with a sole member.
+    std::vector<const IncidentRecord*> records_with_overrides;
     std::map<std::string, const IncidentRecord*> primaries_by_id;
-    std::map<std::string, std::set<std::string>> merged_ids;
+    std::map<std::string, const IncidentRecord*> targets_by_id;
+    std::map<std::string, std::set<std::string>> merged_ids;  // By the primary's id.
+    std::map<std::string, std::set<std::string>> served_ids;  // By the target's id.
+    std::map<std::string, std::vector<const IncidentRecord*>> records_with_rates;  // By primary.
   };
 
+  struct ScopedOverride {
+    Prefix destination;
+    LinkOverride choice;
+  };
+
+  static void assign_targets(Groups& groups);
+  // By link and then oldest first, without those that a later choice for an enclosing destination
+  // has replaced.
+  std::vector<ScopedOverride> list_effective_overrides(const IncidentRecord& primary) const;
   void apply_opened(const wire::Event& event, EventRank order, IncidentRecord& record);
   void apply_closed(const wire::Event& event, EventRank order, IncidentRecord& primary);
   // True if an incident that covers `primary` was closed, and its opener did not know of that
@@ -139,8 +194,6 @@ class IncidentCatalog {
   bool has_closed_duplicate(const IncidentRecord& primary) const;
   // Invalidates the pointers to the removed records.
   void remove_old_records();
-  // Returns null until the opening event has arrived, and after the record is removed.
-  const IncidentRecord* find_record(const std::string& id) const;
   IncidentRecord& get_record(const std::string& id);
   const Groups& get_groups() const;
 

@@ -17,6 +17,12 @@ bool lacks_capacity(const wire::IncidentFindings::Lease& lease) {
   return lease.status().refusal() == wire::REFUSAL_CAPACITY;
 }
 
+// Only these refusals by policy may spare a longer prefix. Release 0.4.0 has no code for them.
+bool refuses_destination(const wire::IncidentFindings::Lease& lease) {
+  return lease.status().refusal() == wire::REFUSAL_POLICY &&
+         lease.status().detail().starts_with("destination ");
+}
+
 }  // namespace
 
 std::optional<TrafficFilter> IncidentAggregator::find_dense_aggregate(
@@ -26,15 +32,16 @@ std::optional<TrafficFilter> IncidentAggregator::find_dense_aggregate(
   for (const IncidentRecord* other : find_candidates()) {
     if (!other->sole_member) targets.push_back({other->filter, other->is_aggregate});
   }
-  return bifrost::find_dense_aggregate(incident.filter, targets,
-                                       std::bind_front(&IncidentAggregator::is_allowed, this));
+  return bifrost::find_dense_aggregate(incident.filter, targets, [this](const Prefix& prefix) {
+    return is_allowed(prefix) && !is_refused(prefix, std::nullopt);
+  });
 }
 
 std::vector<Aggregate> IncidentAggregator::find_capacity_aggregates() {
   const TimePoint now = clock_.now();
   auto previous_times = std::exchange(refusal_times_, {});
   std::set<Asn> full_members;
-  for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
+  for (const IncidentRecord* incident : catalog_.get_targets()) {
     const IncidentReplica* replica = supervisor_.find_replica(incident->id);
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     for (const auto& lease : replica->get_reported_findings().limits()) {
@@ -51,8 +58,8 @@ std::vector<Aggregate> IncidentAggregator::find_capacity_aggregates() {
   std::vector<Aggregate> aggregates;
   for (const Asn asn : full_members) {
     for (TrafficFilter& filter : fit_member_capacity(asn, find_candidates())) {
-      aggregates.push_back(
-          {std::move(filter), is_mass_refusal ? std::nullopt : std::optional(asn)});
+      const bool is_global = is_mass_refusal && !is_refused(filter.destination, std::nullopt);
+      aggregates.push_back({std::move(filter), is_global ? std::nullopt : std::optional(asn)});
     }
     if (is_mass_refusal && !aggregates.empty()) break;
   }
@@ -72,45 +79,70 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
     // The rules that it replaces are not listed yet.
     if (incident->is_aggregate && !has_findings) return {};
     if (!has_findings) continue;
-    bool is_refused = false;
+    bool lacks_rule = false;
     std::set<std::string> holder_ids;
     for (const auto& lease : replica->get_reported_findings().limits()) {
       if (lease.asn() != asn.value) continue;
-      is_refused |= lacks_capacity(lease);
+      lacks_rule |= lacks_capacity(lease);
       if (lease.status().expires_in_ms() > 0) holder_ids.insert(lease.status().incident_id());
     }
     // It withdraws the rules that it replaces, and then orders again.
-    if (is_refused && incident->is_aggregate &&
+    if (lacks_rule && incident->is_aggregate &&
         incident->is_newer_than(kAggregateSettleTime, clock_)) {
       return {};
     }
-    if (is_refused || !holder_ids.empty()) filters.push_back(incident->filter);
+    if (lacks_rule || !holder_ids.empty()) filters.push_back(incident->filter);
     holds_rule |= !holder_ids.empty();
-    if (is_refused) holder_ids.erase(incident->id);
+    if (lacks_rule) holder_ids.erase(incident->id);
     served_count += holder_ids.size();
   }
   // If other requesters hold all of the capacity, an aggregate would be refused too.
   if (!holds_rule) return {};
-  return bifrost::find_capacity_aggregates(std::move(filters), std::max<size_t>(served_count, 1),
-                                           std::bind_front(&IncidentAggregator::is_allowed, this));
+  return bifrost::find_capacity_aggregates(
+      std::move(filters), std::max<size_t>(served_count, 1),
+      [&](const Prefix& prefix) { return is_allowed(prefix) && !is_refused(prefix, asn); });
 }
 
-bool IncidentAggregator::has_ended(const IncidentRecord& incident) const {
+std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
+  std::vector<wire::IncidentEvent> events;
+  for (const IncidentRecord* aggregate : catalog_.get_open_aggregates()) {
+    const IncidentRecord* target = catalog_.find_target(aggregate->id);
+    const IncidentReplica* replica = target ? supervisor_.find_replica(target->id) : nullptr;
+    if (replica == nullptr || replica->get_driver() == nullptr) continue;
+    const Prefix& prefix = aggregate->filter.destination;
+    const auto& leases = replica->get_reported_findings().limits();
+    // The smaller aggregates take over, unless they are refused in turn.
+    const auto refusal = target->filter.destination == prefix
+                             ? std::ranges::find_if(leases, refuses_destination)
+                             : leases.end();
+    if (refusal == leases.end() && is_allowed(prefix) && !is_obsolete(*target, *replica)) continue;
+    wire::IncidentEvent& event = events.emplace_back();
+    event.set_incident_id(aggregate->id);
+    event.mutable_retired()->set_refusing_asn(refusal == leases.end() ? 0 : refusal->asn());
+  }
+  return events;
+}
+
+bool IncidentAggregator::is_obsolete(const IncidentRecord& target,
+                                     const IncidentReplica& replica) const {
   const auto is_covered = [&](const IncidentRecord* other) {
-    return !other->sole_member && incident.covers_filter(other->filter);
+    return !other->sole_member && target.covers_filter(other->filter);
   };
-  if (incident.sole_member &&
-      std::ranges::count_if(catalog_.get_open_primaries(), is_covered) < 2) {
+  if (target.sole_member && std::ranges::count_if(catalog_.get_targets(), is_covered) < 2) {
     return true;
   }
-  const IncidentReplica* replica = supervisor_.find_replica(incident.id);
-  return incident.is_aggregate && supervisor_.is_idle(incident) &&
-         replica->get_driver() != nullptr &&
-         clock_.now() - replica->get_driver_start_time() > kMinAggregateLifetime;
+  return replica.has_healthy_driver() && supervisor_.is_idle(target) &&
+         clock_.now() - replica.get_driver_start_time() > kMinAggregateLifetime;
+}
+
+bool IncidentAggregator::has_ended(const IncidentRecord& primary) const {
+  // The record of a refusal keeps the aggregate from being opened again.
+  return primary.sole_member && primary.is_retired && primary.refusing_members.empty() &&
+         catalog_.get_targets(primary).empty();
 }
 
 std::vector<const IncidentRecord*> IncidentAggregator::find_candidates() const {
-  std::vector<const IncidentRecord*> incidents = catalog_.get_open_primaries();
+  std::vector<const IncidentRecord*> incidents = catalog_.get_targets();
   std::erase_if(incidents, [&](const IncidentRecord* incident) {
     return !catalog_.is_verified(*incident) || !supervisor_.is_flooded(*incident);
   });
@@ -119,7 +151,16 @@ std::vector<const IncidentRecord*> IncidentAggregator::find_candidates() const {
 
 bool IncidentAggregator::is_allowed(const Prefix& prefix) const {
   return roster_.get()->may_protect(local_asn_, prefix) &&
-         keeps_exempt_sources(supervisor_.get_prefix_settings(), prefix);
+         keeps_exempt_sources(supervisor_.get_prefix_settings(), prefix) &&
+         !catalog_.has_override_within(prefix);
+}
+
+bool IncidentAggregator::is_refused(const Prefix& prefix, std::optional<Asn> asn) const {
+  return std::ranges::any_of(catalog_.get_open_aggregates(), [&](const IncidentRecord* aggregate) {
+    const std::set<Asn>& members = aggregate->refusing_members;
+    return (asn ? members.contains(*asn) : !members.empty()) &&
+           prefix.contains(aggregate->filter.destination);
+  });
 }
 
 }  // namespace bifrost

@@ -1,4 +1,4 @@
-// Applies catalog/alert_aggregation.h to the incidents that are flooded now. An idle incident never
+// Applies catalog/alert_aggregation.h to the targets that are flooded now. An idle target never
 // counts, and an aggregate ends with its flood, so that it cannot widen the rule of a later one.
 #pragma once
 
@@ -28,15 +28,21 @@ class IncidentAggregator {
   // Returns the aggregates that make room at a member that refused a rule of an incident
   // that this replica drives.
   std::vector<Aggregate> find_capacity_aggregates();
-  // True for an aggregate without a flood and without a lease, and for one with a sole member
-  // that covers fewer than two incidents.
-  bool has_ended(const IncidentRecord& incident) const;
+  // Returns the events that retire the aggregates which have ended, which a member's policy
+  // refuses, or which would limit what the operator has exempted.
+  std::vector<wire::IncidentEvent> find_retirements() const;
+  // True for an incident that only an aggregate with a sole member has formed, once that is
+  // retired.
+  bool has_ended(const IncidentRecord& primary) const;
 
  private:
   std::vector<const IncidentRecord*> find_candidates() const;
   std::vector<TrafficFilter> fit_member_capacity(
       Asn asn, const std::vector<const IncidentRecord*>& candidates) const;
   bool is_allowed(const Prefix& prefix) const;
+  // True if the policy of `asn`, or of any member, has refused `prefix` or a part of it.
+  bool is_refused(const Prefix& prefix, std::optional<Asn> asn) const;
+  bool is_obsolete(const IncidentRecord& target, const IncidentReplica& replica) const;
 
   const Clock& clock_;
   const RosterHolder& roster_;

@@ -14,26 +14,40 @@ constexpr Duration kMaxCloseRetryDelay = 2s;
 
 }  // namespace
 
-void IncidentCloser::withdraw_leases(const std::string& incident_id,
+void IncidentCloser::withdraw_leases(const std::string& incident_id, bool is_merged,
                                      const std::optional<TimedFilter>& operator_close) {
-  const TimePoint now = loop_.now();
-  queue_.emplace(
-      now,
-      Withdrawal{incident_id, {}, now + kMaxRuleLifetime, kMinCloseRetryDelay, operator_close});
-  timer_ = loop_.schedule(0s, [this] { send_due_orders(); });
+  enqueue_withdrawal(is_merged ? background_queue_ : primary_queue_, incident_id, {},
+                     operator_close);
 }
 
-void IncidentCloser::send_due_orders() {
-  while (!queue_.empty() && in_flight_count_ < kMaxInFlightCount) {
-    if (const Duration delay = queue_.begin()->first - loop_.now(); delay > 0s) {
-      timer_ = loop_.schedule(delay, [this] { send_due_orders(); });
-      return;
+void IncidentCloser::withdraw_member_leases(const std::string& incident_id, Asn asn) {
+  enqueue_withdrawal(member_queues_[asn], incident_id, {asn}, std::nullopt);
+}
+
+void IncidentCloser::enqueue_withdrawal(Queue& queue, const std::string& incident_id,
+                                        std::vector<Asn> targets,
+                                        const std::optional<TimedFilter>& operator_close) {
+  const TimePoint now = loop_.now();
+  queue.withdrawals.emplace(now, Withdrawal{incident_id, std::move(targets), now + kMaxRuleLifetime,
+                                            kMinCloseRetryDelay, operator_close});
+  schedule_orders(queue, 0s);
+}
+
+void IncidentCloser::schedule_orders(Queue& queue, Duration delay) {
+  queue.timer = loop_.schedule(delay, [this, &queue] { send_due_orders(queue); });
+}
+
+void IncidentCloser::send_due_orders(Queue& queue) {
+  auto& withdrawals = queue.withdrawals;
+  while (!withdrawals.empty() && queue.in_flight_count < kMaxInFlightCount) {
+    if (const Duration delay = withdrawals.begin()->first - loop_.now(); delay > 0s) {
+      return schedule_orders(queue, delay);
     }
-    send_order(queue_.extract(queue_.begin()).mapped());
+    send_order(queue, withdrawals.extract(withdrawals.begin()).mapped());
   }
 }
 
-void IncidentCloser::send_order(const Withdrawal& withdrawal) {
+void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
   wire::Request request;
   request.set_priority(wire::PRIORITY_ORDER);
   request.set_incident_id(withdrawal.incident_id);
@@ -56,18 +70,20 @@ void IncidentCloser::send_order(const Withdrawal& withdrawal) {
       on_withdrawn_(retry->incident_id, responder);
     }
   };
-  const auto on_done = [this, retry](const std::vector<MemberFailure>& failures) {
-    --in_flight_count_;
+  const auto on_done = [this, retry, &queue](const std::vector<MemberFailure>& failures) {
+    --queue.in_flight_count;
     for (const MemberFailure& failure : failures) retry->targets.push_back(failure.asn);
-    if (!retry->targets.empty()) schedule_retry(std::move(*retry));
-    send_due_orders();
+    if (!retry->targets.empty()) {
+      schedule_retry(&queue == &primary_queue_ ? background_queue_ : queue, std::move(*retry));
+    }
+    send_due_orders(queue);
   };
-  ++in_flight_count_;
+  ++queue.in_flight_count;
   requester_.send_request(std::move(request), {.targets = withdrawal.targets, .reference = {now}},
                           on_answer, on_done);
 }
 
-void IncidentCloser::schedule_retry(Withdrawal withdrawal) {
+void IncidentCloser::schedule_retry(Queue& queue, Withdrawal withdrawal) {
   const TimePoint due_time = loop_.now() + withdrawal.retry_delay;
   if (due_time > withdrawal.deadline) {
     static auto& counter = get_counter("incident_unconfirmed_closes_total",
@@ -78,7 +94,8 @@ void IncidentCloser::schedule_retry(Withdrawal withdrawal) {
     return;
   }
   withdrawal.retry_delay = std::min(2 * withdrawal.retry_delay, kMaxCloseRetryDelay);
-  queue_.emplace(due_time, std::move(withdrawal));
+  queue.withdrawals.emplace(due_time, std::move(withdrawal));
+  schedule_orders(queue, 0s);
 }
 
 }  // namespace bifrost

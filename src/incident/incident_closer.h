@@ -20,9 +20,13 @@ class IncidentCloser {
   IncidentCloser(EventLoop& loop, Requester& requester, WithdrawalHandler on_withdrawn)
       : loop_(loop), requester_(requester), on_withdrawn_(std::move(on_withdrawn)) {}
 
-  // Incidents are handled in the order of the calls, a few at a time.
-  void withdraw_leases(const std::string& incident_id,
+  // Orders every member to close `incident_id`. The ids of merged records wait in another queue,
+  // so that a large incident delays no other one.
+  void withdraw_leases(const std::string& incident_id, bool is_merged,
                        const std::optional<TimedFilter>& operator_close);
+  // Orders only `asn`, which has reported a lease of `incident_id`. Each member has its own queue,
+  // so that the ids which one reports, and its silence, delay no order to another.
+  void withdraw_member_leases(const std::string& incident_id, Asn asn);
 
  private:
   struct Withdrawal {
@@ -33,16 +37,26 @@ class IncidentCloser {
     std::optional<TimedFilter> operator_close;
   };
 
-  void send_due_orders();
-  void send_order(const Withdrawal& withdrawal);
-  void schedule_retry(Withdrawal withdrawal);
+  // Sends its orders in the order of their due times, a few at a time.
+  struct Queue {
+    std::multimap<TimePoint, Withdrawal> withdrawals;  // By due time.
+    size_t in_flight_count = 0;
+    Timer timer;
+  };
+
+  void enqueue_withdrawal(Queue& queue, const std::string& incident_id, std::vector<Asn> targets,
+                          const std::optional<TimedFilter>& operator_close);
+  void schedule_orders(Queue& queue, Duration delay);
+  void send_due_orders(Queue& queue);
+  void send_order(Queue& queue, const Withdrawal& withdrawal);
+  void schedule_retry(Queue& queue, Withdrawal withdrawal);
 
   EventLoop& loop_;
   Requester& requester_;
   WithdrawalHandler on_withdrawn_;
-  std::multimap<TimePoint, Withdrawal> queue_;  // By due time.
-  size_t in_flight_count_ = 0;
-  Timer timer_;
+  Queue primary_queue_;
+  Queue background_queue_;  // Merged records, and the retries of `primary_queue_`.
+  std::map<Asn, Queue> member_queues_;
 };
 
 }  // namespace bifrost

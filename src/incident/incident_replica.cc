@@ -4,6 +4,7 @@
 
 #include "common/fault_counter.h"
 #include "incident/driver_report.h"
+#include "incident/merged_findings.h"
 
 namespace bifrost {
 namespace {
@@ -29,6 +30,17 @@ constexpr int kSlownessRatio = 4;
 // A needless takeover repeats a round, whose cost grows with the alliance. So do these thresholds.
 constexpr Duration kPingMarginPerMember = 300us;
 constexpr Duration kSlowSchedulingDelayPerMember = 1ms;
+
+// Without a ceiling, only a fall of the rate shows that an alerted flood has ended.
+bool may_have_flood(const wire::IncidentFindings& findings, double peak_pps) {
+  const auto lacks_ceiling = [](const auto& entries) {
+    return std::ranges::count(entries, wire::VERDICT_REASON_NO_CEILING,
+                              &wire::IncidentFindings::Entry::reason) > 0;
+  };
+  return findings.is_flooded() ||
+         (findings.offered_pps() > peak_pps / 2 &&
+          (lacks_ceiling(findings.undecided_entries()) || lacks_ceiling(findings.boundaries())));
+}
 
 }  // namespace
 
@@ -209,6 +221,7 @@ void IncidentReplica::send_report() {
   message.set_incident_id(id_);
   *message.mutable_report() = build_driver_report(*driver_, report_.is_impaired());
   *message.mutable_report()->mutable_filter() = to_wire(driver_->get_settings().filter);
+  message.mutable_report()->set_supports_targets(true);
   message.mutable_report()->set_scheduling_delay_ms(to_milliseconds(loop_.get_scheduling_delay()));
   // An isolated replica resumes soon after it meets the others, but a catch-up may last minutes.
   if (!callbacks_.is_suspended() || !replicas_.has_responsive_replica()) active_time_ = loop_.now();
@@ -231,6 +244,10 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   report_time_ = loop_.now();
   if (!report_.findings().vectors().empty()) vectors_ = report_.findings().vectors();
   peak_pps_ = std::max(peak_pps_, report_.findings().offered_pps());
+  if (may_have_flood(report_.findings(), peak_pps_)) flood_time_ = report_time_;
+  activity_time_ = has_pending_or_held_limit(report_.findings())
+                       ? report_time_
+                       : std::max(activity_time_, flood_time_);
   if (report_time_ < next_rate_point_time_ || !report_.has_completed_round()) return;
   next_rate_point_time_ = report_time_ + kReportInterval * 9 / 10;
   if (rate_history_.size() == kMaxRatePointCount) rate_history_.pop_front();

@@ -46,6 +46,14 @@ class IncidentReplica {
   // The latest findings that were sent or received.
   const wire::IncidentFindings& get_reported_findings() const { return report_.findings(); }
   bool has_completed_round() const { return has_completed_round_; }
+  // True if a driver at any replica has completed a round and is not impaired.
+  bool has_healthy_driver() const {
+    return has_recent_report() && report_.has_completed_round() && !report_.is_impaired();
+  }
+  // True if a healthy replica of release 0.4.0 drives it, and with it all of its merged records.
+  bool has_legacy_driver() const {
+    return has_healthy_remote_driver() && !report_.supports_targets();
+  }
   bool has_known_driver() const { return !driver_name_.empty(); }
   // True if a healthy replica reports that it drives this incident with `filter`.
   bool is_driven_remotely(const TrafficFilter& filter) const;
@@ -53,6 +61,10 @@ class IncidentReplica {
   TimePoint get_driver_start_time() const { return driver_start_time_; }
   // Of the latest alert that this process received.
   TimePoint get_alert_time() const { return alert_time_; }
+  // Of the latest report of a flood.
+  TimePoint get_flood_time() const { return flood_time_; }
+  // Of the latest alert, flood or limit, and no earlier than this object's creation.
+  TimePoint get_activity_time() const { return std::max(activity_time_, alert_time_); }
   void fill_view(IncidentView& view, bool includes_history) const;
 
  private:
@@ -94,6 +106,8 @@ class IncidentReplica {
   TimePoint earliest_takeover_time_ = TimePoint::min();
   TimePoint driver_start_time_;
   TimePoint alert_time_ = TimePoint::min();
+  TimePoint flood_time_ = TimePoint::min();
+  TimePoint activity_time_ = report_time_;
   google::protobuf::RepeatedField<int> vectors_;  // Of the latest report that named any.
   double peak_pps_ = 0;
   std::deque<RatePoint> rate_history_;

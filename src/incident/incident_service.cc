@@ -74,7 +74,7 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
     return post_result(std::move(on_done), error);
   }
   const std::string id = covering != nullptr ? covering->id : open_incident(alert, nullptr);
-  supervisor_.get_replica(catalog_.find_primary(id)->id).record_alert();
+  supervisor_.get_replica(catalog_.find_target(id)->id).record_alert();
   if (covering != nullptr) on_done = chain_alert_changes(alert, *covering, std::move(on_done));
   store_opening(id);
   if (on_done) {
@@ -96,13 +96,12 @@ IncidentService::ChangeCallback IncidentService::chain_alert_changes(const Alert
       record_decision(change, actor, on_done);
     };
   };
-  if (alert.tolerated_rate && covering.filter.destination == alert.filter.destination &&
-      alert.tolerated_rate != catalog_.get_tolerated_rate(covering)) {
+  if (alert.tolerated_rate && alert.tolerated_rate != catalog_.get_tolerated_rate(covering)) {
     change.set_tolerated_pps(alert.tolerated_rate->pps);
     chain_change();
   }
-  if (covering.alert->value.filter.vector != wire::VECTOR_ANY && !covering.has_durable_widening() &&
-      (covering.widening_order || alert.infers_vector)) {
+  if (!covering.has_durable_widening() &&
+      (covering.widening_order || !covering.covers_filter(alert.filter))) {
     change.set_covers_all_vectors(true);
     catalog_.apply_event(make_event(change, alert.actor));  // Takes effect even if the disk fails.
     chain_change();
@@ -141,7 +140,7 @@ std::string IncidentService::open_incident(const Alert& alert, const Aggregate* 
   catalog_.apply_event(event);
   unstored_openings_[id] = {std::move(event)};
   store_opening(id);
-  const IncidentRecord& incident = *catalog_.find_primary(id);
+  const IncidentRecord& incident = *catalog_.find_target(id);
   if (incident.id != id) return id;
   if (const auto filter = aggregator_.find_dense_aggregate(incident)) {
     open_aggregate({*filter});
@@ -153,9 +152,9 @@ std::string IncidentService::open_incident(const Alert& alert, const Aggregate* 
 }
 
 bool IncidentService::reserve_incident_slot() {
-  if (catalog_.get_open_primaries().size() < kMaxOpenIncidents) return true;
+  if (catalog_.get_targets().size() < kMaxOpenIncidents) return true;
   const IncidentRecord* oldest = nullptr;
-  for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
+  for (const IncidentRecord* incident : catalog_.get_targets()) {
     if ((oldest == nullptr || incident->opened_at < oldest->opened_at) &&
         supervisor_.is_idle(*incident)) {
       oldest = incident;
@@ -166,7 +165,13 @@ bool IncidentService::reserve_incident_slot() {
                               "Idle incidents closed early to make room for an alert.");
   counter.record(loop_, "incident {}: closing it, because it is idle and {} incidents are open",
                  oldest->id, kMaxOpenIncidents);
-  record_system_change(build_close(*oldest));
+  const IncidentRecord& primary = *catalog_.find_primary(oldest->id);
+  wire::IncidentEvent retirement;
+  retirement.set_incident_id(oldest->id);
+  retirement.mutable_retired();
+  // The other destinations of its incident may be flooded.
+  record_system_change(catalog_.get_targets(primary).size() == 1 ? build_close(primary)
+                                                                 : retirement);
   return true;
 }
 
@@ -207,7 +212,7 @@ void IncidentService::reply_to_alerts() {
     }
     const IncidentRecord& incident = **record;
     const Duration age = loop_.now() - alert.arrival_time;
-    const bool is_isolated = supervisor_.is_isolated(incident.id);
+    const bool is_isolated = supervisor_.is_isolated(alert.id);
     if (!alert.copy_count) {
       alert.on_done(make_error(ErrorCode::kUnavailable,
                                "incident {} is being handled, but this replica could not store it "
@@ -297,14 +302,7 @@ void IncidentService::close_duplicates() {
 
 wire::IncidentEvent IncidentService::build_close(const IncidentRecord& incident) const {
   const IncidentView view = build_view(incident, true);
-  std::set<std::string> merged_ids = catalog_.get_merged_ids(incident);
-  for (const wire::IncidentFindings::Lease& lease : view.findings.limits()) {
-    // A lease may have been adopted from a duplicate that never reached this replica.
-    const std::string& lease_incident_id = lease.status().incident_id();
-    if (!lease_incident_id.empty() && catalog_.find_primary(lease_incident_id) == nullptr) {
-      merged_ids.insert(lease_incident_id);
-    }
-  }
+  const std::set<std::string> merged_ids = catalog_.get_merged_ids(incident);
   wire::IncidentEvent change;
   change.set_incident_id(incident.id);
   change.mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),
@@ -383,18 +381,20 @@ void IncidentService::set_prefix_settings(std::vector<PrefixSettings> entries) {
 
 Result<size_t> IncidentService::add_samples(const std::string& id, const SampleSet& samples) {
   BIFROST_ASSIGN(const IncidentRecord* incident, find_open_incident(id));
-  return offer_samples(*incident, samples);
+  for (const IncidentRecord* target : catalog_.get_targets(*incident)) {
+    offer_samples(*target, samples);
+  }
+  return select_usable_samples(samples, incident->filter, loop_.now()).samples.size();
 }
 
-size_t IncidentService::offer_samples(const IncidentRecord& incident, const SampleSet& samples) {
+void IncidentService::offer_samples(const IncidentRecord& incident, const SampleSet& samples) {
   const SampleSet usable = select_usable_samples(samples, incident.filter, loop_.now());
   supervisor_.get_replica(incident.id).offer_samples(usable);
-  return usable.samples.size();
 }
 
 void IncidentService::add_flow_samples(const SampleSet& samples) {
   recent_flow_samples_.add_samples(samples);
-  for (const IncidentRecord* incident : catalog_.get_open_primaries()) {
+  for (const IncidentRecord* incident : catalog_.get_targets()) {
     offer_samples(*incident, samples);
   }
 }
@@ -430,11 +430,13 @@ IncidentView IncidentService::build_view(const IncidentRecord& incident,
                                          bool includes_history) const {
   IncidentView view = build_stored_view(catalog_, incident);
   if (!includes_history) view.rate_history.clear();
-  if (const IncidentReplica* replica = supervisor_.find_replica(incident.id)) {
-    replica->fill_view(view, includes_history);
-  }
+  supervisor_.fill_view(incident, view, includes_history);
   for (const IncidentRecord* aggregate : catalog_.find_member_aggregates(incident)) {
-    view.findings.mutable_limits()->MergeFrom(build_view(*aggregate, false).findings.limits());
+    if (catalog_.find_primary(aggregate->id) == &incident) continue;
+    IncidentView aggregate_view;
+    if (const IncidentReplica* replica = supervisor_.find_replica(aggregate->id))
+      replica->fill_view(aggregate_view, false);
+    view.findings.mutable_limits()->MergeFrom(aggregate_view.findings.limits());
   }
   set_displayed_vector(catalog_, incident, view);
   PrefixSettings prefix = resolve_prefix_settings(get_prefix_settings(), view.filter.destination);
@@ -503,6 +505,10 @@ void IncidentService::update_incidents() {
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     close_if_idle(*incident);
   }
+  for (wire::IncidentEvent& retirement : aggregator_.find_retirements()) {
+    spdlog::info("incident {}: retiring the aggregate", retirement.incident_id());
+    record_system_change(std::move(retirement));
+  }
   for (const Aggregate& aggregate : aggregator_.find_capacity_aggregates()) {
     open_aggregate(aggregate);
   }
@@ -513,9 +519,7 @@ void IncidentService::update_incidents() {
 }
 
 void IncidentService::close_if_idle(const IncidentRecord& incident) {
-  const IncidentDriver* driver = supervisor_.get_replica(incident.id).get_driver();
-  if (driver == nullptr || driver->is_impaired() != false) return;
-  const Duration idle_duration = loop_.now() - driver->get_last_activity_time();
+  const Duration idle_duration = supervisor_.find_idle_duration(incident).value_or(0s);
   if ((idle_duration > kIdleTimeout || aggregator_.has_ended(incident)) &&
       idle_ids_.insert(incident.id).second) {
     spdlog::info("incident {}: closing after {:.0f} s without a flood or a limit", incident.id,

@@ -110,7 +110,7 @@ class IncidentService {
   void schedule_update(Duration delay);
   void update_incidents();
   void close_if_idle(const IncidentRecord& incident);
-  size_t offer_samples(const IncidentRecord& incident, const SampleSet& samples);
+  void offer_samples(const IncidentRecord& incident, const SampleSet& samples);
   IncidentView build_view(const IncidentRecord& incident, bool includes_history) const;
 
   EventLoop& loop_;

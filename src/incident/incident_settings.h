@@ -1,6 +1,7 @@
 // The stored part of an incident, as its driver needs it. Times are on the local monotonic clock.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,26 +19,32 @@ namespace bifrost {
 struct MemberScope {
   std::optional<Asn> sole_member;
   std::set<Asn> excluded_members;
+  bool only_withdraws = false;  // The record is retired.
 
   bool includes(Asn asn) const {
     return sole_member.value_or(asn) == asn && !excluded_members.contains(asn);
   }
-  bool is_whole_alliance() const { return !sole_member && excluded_members.empty(); }
+  bool is_whole_alliance() const {
+    return !sole_member && excluded_members.empty() && !only_withdraws;
+  }
 };
 
 struct IncidentSettings {
   std::string id;
   TrafficFilter filter;
-  std::set<std::string> merged_ids;
+  std::set<std::string> merged_ids;  // Of the records that this target serves.
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
   // An upper bound. Absent while another replica responds, because that one sends its closes.
   std::optional<TimePoint> latest_alert_time;
-  std::vector<wire::IncidentEvent::LinkOverride> link_overrides;  // At most one per directed link.
+  // At most one per directed link. With MODE_AUTOMATIC, `rate_pps` is a lower bound.
+  std::vector<wire::IncidentEvent::LinkOverride> link_overrides;
   // From the manager's settings for the longest prefix that contains the destination.
   std::optional<PacketRate> capacity;
   std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the destination's family.
   MemberScope members;
+  // True if this replica has a record with the id, whether open or closed.
+  std::function<bool(const std::string& id)> is_known_id = [](const auto&) { return false; };
 };
 
 }  // namespace bifrost

@@ -1,7 +1,10 @@
 #include "incident/incident_supervisor.h"
 
+#include <ranges>
+
 #include "common/protocol_limits.h"
 #include "incident/driver_report.h"
+#include "incident/merged_findings.h"
 
 namespace bifrost {
 namespace {
@@ -16,6 +19,10 @@ constexpr Duration kNewIncidentAge = 3s;
 constexpr Duration kAlertValidity = 10s;
 // Time for the events that a partition held back to arrive and be stored.
 constexpr Duration kReplicaSettleTime = 2s;
+// Longer than the interval between the rounds that show a flood without a limit.
+constexpr Duration kMinIdleDuration = 40s;
+// Time for the hosts' drivers to order their rules at the members that accepted their aggregate.
+constexpr Duration kHandoverDuration = 10s;
 
 }  // namespace
 
@@ -48,19 +55,30 @@ void IncidentSupervisor::update_replicas() {
   if (replica_set_.has_responsive_replica()) default_alert_time_ = loop_.now();
   transfer_merged_drivers();
   remove_unused_replicas();
-  for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
+  for (const IncidentRecord* incident : std::vector(catalog_.get_targets())) {
     IncidentReplica& replica = get_replica(incident->id);
+    if (is_served_by_legacy_driver(*incident)) {
+      replica.stop_driving();
+      continue;
+    }
     if (replica.has_completed_round() && is_isolated(incident->id)) {
       reconnection_deadline_ = loop_.now() + kReplicaSettleTime;
     }
     // A replica that cannot catch up resumes its stored incidents, because every enforcer rejects
     // the orders of a closed one. The sender of a refused alert has used another replica.
-    const bool may_resume =
-        catalog_.is_verified(*incident) || !catalog_.has_only_refused_alerts(*incident);
+    const bool may_resume = catalog_.is_verified(*incident) ||
+                            !catalog_.has_only_refused_alerts(*catalog_.find_primary(incident->id));
     if (replica.get_driver() != nullptr || (may_resume && !log_.is_starting())) {
       replica.update_role(build_settings(*incident), false);
     }
   }
+}
+
+// Two drivers would order and withdraw the same lease in turn.
+bool IncidentSupervisor::is_served_by_legacy_driver(const IncidentRecord& target) const {
+  const IncidentRecord* primary = catalog_.find_primary(target.id);
+  const IncidentReplica* replica = find_replica(primary->id);
+  return primary != &target && replica != nullptr && replica->has_legacy_driver();
 }
 
 // An alert that waited at a frozen replica may outrank the duplicate that has done all the work.
@@ -69,9 +87,8 @@ void IncidentSupervisor::transfer_merged_drivers() {
   for (auto next = replicas_.begin(); next != replicas_.end();) {
     const auto merged = next++;
     const IncidentDriver* driver = merged->second->get_driver();
-    const IncidentRecord* primary = catalog_.find_primary(merged->first);
+    const IncidentRecord* primary = catalog_.find_target(merged->first);
     if (driver == nullptr || primary == nullptr || primary->id == merged->first ||
-        primary->closure ||
         primary->filter.destination != driver->get_settings().filter.destination) {
       continue;
     }
@@ -99,18 +116,45 @@ void IncidentSupervisor::remove_unused_replicas() {
       replica->stop_driving();
       return loop_.now() - replica->get_report_time() > kUnknownIncidentTimeout;
     }
-    if (primary->closure) replica->stop_driving();
+    if (!primary->closure && catalog_.find_target(id) == catalog_.find_record(id)) return false;
+    if (const IncidentRecord* record = catalog_.find_record(id);
+        record->is_retired && !primary->closure) {
+      drain_retired_driver(*record, *replica);
+      return false;
+    }
+    replica->stop_driving();
     if (primary->id != id) {
       default_alert_time_ = std::max(default_alert_time_, replica->get_alert_time());
     }
-    return primary->id != id || (primary->closure && listed.size() == kMaxListedClosedIncidents &&
+    // A record that another target serves keeps its named entries.
+    if (!primary->closure) return !has_named_entry(replica->get_reported_findings());
+    return primary->id != id || (listed.size() == kMaxListedClosedIncidents &&
                                  primary->closure->order < listed.back()->closure->order);
   });
+  std::erase_if(retirement_times_, [&](const auto& element) {
+    const IncidentReplica* replica = find_replica(element.first);
+    return replica == nullptr || replica->get_driver() == nullptr;
+  });
+}
+
+// No replica takes this over, because the leases expire by themselves.
+void IncidentSupervisor::drain_retired_driver(const IncidentRecord& record,
+                                              IncidentReplica& replica) {
+  if (replica.get_driver() == nullptr) return;
+  const Duration age =
+      loop_.now() - retirement_times_.try_emplace(record.id, loop_.now()).first->second;
+  if (!has_pending_or_held_limit(replica.get_driver()->get_findings()) || age > kMaxRuleLifetime) {
+    return replica.stop_driving();
+  }
+  IncidentSettings settings = build_settings(record);
+  settings.members.only_withdraws = record.refusing_members.empty() || age > kHandoverDuration;
+  replica.update_role(std::move(settings), false);
 }
 
 // A sender repeats its alert here when another replica acknowledges slowly. A second first round
 // would double the incident's load just when the alliance is slow.
 void IncidentSupervisor::start_driving(const IncidentRecord& incident) {
+  if (is_served_by_legacy_driver(incident)) return;
   const auto original = std::ranges::find_if(replicas_, [&](const auto& element) {
     const auto& [id, replica] = element;
     return catalog_.find_primary(id) == nullptr && replica->is_driven_remotely(incident.filter);
@@ -139,28 +183,40 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
       loop_.wall_now() - from_unix_ms(closing_event.unix_ms()) > kMaxRuleLifetime) {
     return;
   }
-  std::set<std::string> leased_ids{id};
-  if (replica != replicas_.end()) {
-    replica->second->stop_driving();
-    for (const auto& lease : replica->second->get_reported_findings().limits()) {
-      leased_ids.insert(lease.status().incident_id());
-    }
-  }
-  std::vector<std::string> ids{id};
-  ids.insert(ids.end(), merged_ids.begin(), merged_ids.end());
-  std::ranges::stable_partition(ids, [&](const auto& each) { return leased_ids.contains(each); });
-  std::map<std::string, std::optional<TimedFilter>> operator_closes;
+  std::optional<TimedFilter> operator_close;
   const IncidentRecord* primary = catalog_.find_primary(id);
   if (operator_close_time && primary != nullptr && !primary->sole_member) {
-    operator_closes[id] = {primary->filter, *operator_close_time};
+    operator_close = {primary->filter, *operator_close_time};
   }
-  for (const std::string& closed_id : ids) {
-    closer_.withdraw_leases(closed_id, operator_closes[closed_id]);
+  closer_.withdraw_leases(id, false, operator_close);
+  std::set<std::pair<Asn, std::string>> holders;
+  const auto stop_replica = [&](const std::string& closed_id) {
+    if (!replicas_.contains(closed_id)) return;
+    IncidentReplica& closed = get_replica(closed_id);
+    closed.stop_driving();
+    for (const auto& lease : closed.get_reported_findings().limits()) {
+      const std::string& lease_incident_id = lease.status().incident_id();
+      // Only the reporting member is told about an id that no record has, because it may be
+      // invented.
+      const IncidentRecord* record = catalog_.find_record(lease_incident_id);
+      if (!lease_incident_id.empty() && (record == nullptr || record->closure)) {
+        holders.emplace(Asn{lease.asn()}, lease_incident_id);
+      }
+    }
+  };
+  stop_replica(id);
+  for (const std::string& merged_id : merged_ids) {
+    stop_replica(merged_id);
+    closer_.withdraw_leases(merged_id, true, std::nullopt);
+  }
+  for (const auto& [asn, lease_incident_id] : holders) {
+    closer_.withdraw_member_leases(lease_incident_id, asn);
   }
 }
 
 bool IncidentSupervisor::is_isolated(const std::string& id) const {
-  const IncidentReplica* replica = find_replica(id);
+  const IncidentRecord* target = catalog_.find_target(id);
+  const IncidentReplica* replica = find_replica(target != nullptr ? target->id : id);
   const IncidentDriver* driver = replica == nullptr ? nullptr : replica->get_driver();
   return driver != nullptr && !driver->has_contact() && !replica_set_.get_other_names().empty() &&
          !replica_set_.has_responsive_replica();
@@ -176,7 +232,48 @@ bool IncidentSupervisor::is_flooded(const IncidentRecord& incident) const {
 bool IncidentSupervisor::is_idle(const IncidentRecord& incident) const {
   const IncidentReplica* replica = find_replica(incident.id);
   return replica != nullptr && replica->has_completed_round() && !is_flooded(incident) &&
-         replica->get_reported_findings().limits().empty();
+         replica->get_flood_time() < loop_.now() - kMinIdleDuration &&
+         !has_pending_or_held_limit(replica->get_reported_findings());
+}
+
+std::optional<Duration> IncidentSupervisor::find_idle_duration(
+    const IncidentRecord& primary) const {
+  TimePoint activity_time = TimePoint::min();
+  bool is_first_target = true;
+  for (const IncidentRecord* record : catalog_.get_records(primary)) {
+    const IncidentReplica* replica = find_replica(record->id);
+    if (replica != nullptr) activity_time = std::max(activity_time, replica->get_activity_time());
+    if (catalog_.find_target(record->id) != record) continue;
+    if (replica == nullptr || !replica->has_healthy_driver() ||
+        (std::exchange(is_first_target, false) && replica->get_driver() == nullptr)) {
+      return std::nullopt;
+    }
+  }
+  return loop_.now() - std::max(activity_time, creation_time_);
+}
+
+void IncidentSupervisor::fill_view(const IncidentRecord& primary, IncidentView& view,
+                                   bool includes_history) const {
+  const std::vector<const IncidentRecord*> records = catalog_.get_records(primary);
+  const IncidentReplica* own = find_replica(primary.id);
+  // The close has stored the findings of all destinations.
+  const bool is_stored = primary.closure && std::ranges::any_of(records, [&](const auto* record) {
+                           return record->filter.destination != primary.filter.destination;
+                         });
+  if (is_stored) return;
+  if (own != nullptr) own->fill_view(view, includes_history);
+  if (primary.closure) return;
+  const bool is_target = catalog_.find_target(primary.id) == &primary;
+  std::vector<TargetView> parts;
+  for (const IncidentRecord* record : records | std::views::drop(1)) {
+    const IncidentReplica* replica = find_replica(record->id);
+    if (replica == nullptr) continue;
+    TargetView& part = parts.emplace_back();
+    replica->fill_view(part.view, includes_history);
+    part.is_current =
+        catalog_.find_target(record->id) == record && !is_served_by_legacy_driver(*record);
+  }
+  merge_target_views(parts, is_target, view);
 }
 
 IncidentReplica& IncidentSupervisor::get_replica(const std::string& id) {
@@ -201,23 +298,24 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
   }
   return {.id = incident.id,
           .filter = incident.filter,
-          .merged_ids = catalog_.get_merged_ids(incident),
+          .merged_ids = catalog_.get_served_ids(incident),
           .observed_rate = incident.alert->value.observed_rate,
           .tolerated_rate = catalog_.get_tolerated_rate(incident),
           .latest_alert_time = find_latest_alert_time(incident),
-          .link_overrides = catalog_.get_link_overrides(incident),
+          .link_overrides = catalog_.get_target_overrides(incident),
           .capacity = prefix.capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
-          .members = std::move(members)};
+          .members = std::move(members),
+          .is_known_id = [this](const auto& id) { return catalog_.find_record(id) != nullptr; }};
 }
 
 DriverCallbacks IncidentSupervisor::build_callbacks(const std::string& id) {
   DriverCallbacks callbacks;
   callbacks.on_findings = on_findings_;
   callbacks.is_suspended = [this, id, creation_time = loop_.now()] {
-    const IncidentRecord* primary =
-        suspended_ids_.contains(id) ? catalog_.find_primary(id) : nullptr;
-    if (primary != nullptr && catalog_.has_only_refused_alerts(*primary)) {
+    const IncidentRecord* primary = suspended_ids_.empty() ? nullptr : catalog_.find_primary(id);
+    if (primary != nullptr && suspended_ids_.contains(primary->id) &&
+        catalog_.has_only_refused_alerts(*primary)) {
       return true;
     }
     return loop_.now() - creation_time > kNewIncidentAge && log_.is_starting();
@@ -244,7 +342,8 @@ void IncidentSupervisor::handle_message(const NodeId& sender, wire::IncidentSync
     const SampleSet samples{batch->get_samples(reference.time),
                             batch->get_window_before() + reference.error,
                             batch->get_window_after() + reference.error};
-    get_replica(primary != nullptr ? primary->id : id)
+    const IncidentRecord* target = catalog_.find_target(id);
+    get_replica(target != nullptr ? target->id : id)
         .queue_samples(samples, message.samples().omitted_count());
   }
 }

@@ -1,5 +1,5 @@
 // Keeps what runs on this replica in line with the stored incidents: an IncidentReplica for each
-// open incident, and the withdrawal of each closed incident's leases.
+// target, and the withdrawal of each closed incident's leases.
 #pragma once
 
 #include <map>
@@ -27,7 +27,7 @@ class IncidentSupervisor {
 
   // Call periodically, and after the catalog or a connection to a replica changed.
   void update_replicas();
-  // Starts to drive an incident that this replica has just opened.
+  // Starts to drive a target that this replica has just opened.
   void start_driving(const IncidentRecord& incident);
   // `operator_close_time` is present if this process accepted the close from an operator.
   void withdraw_limits(const wire::Event& closing_event,
@@ -36,10 +36,17 @@ class IncidentSupervisor {
   // True if there are other replicas, but none responds and nor does any node to the driver of
   // `id`.
   bool is_isolated(const std::string& id) const;
-  // True if the driver finds a flood now, or an alert has just reported one.
+  // True if the driver of the target `incident` finds a flood now, or an alert has just reported
+  // one.
   bool is_flooded(const IncidentRecord& incident) const;
-  // True if a driver has found neither a flood nor a lease, and no alert is recent.
+  // True if the driver of the target `incident` has found neither a flood nor a lease, and no alert
+  // is recent.
   bool is_idle(const IncidentRecord& incident) const;
+  // Returns for how long no record of `primary` has had an alert, a flood or a limit. Absent if a
+  // target has no healthy driver, or if another replica drives the first one and so decides.
+  std::optional<Duration> find_idle_duration(const IncidentRecord& primary) const;
+  // Adds the findings of all records of `primary` to its stored `view`.
+  void fill_view(const IncidentRecord& primary, IncidentView& view, bool includes_history) const;
   IncidentReplica& get_replica(const std::string& id);
   // Returns null if this process knows no findings of the incident.
   const IncidentReplica* find_replica(const std::string& id) const;
@@ -54,6 +61,8 @@ class IncidentSupervisor {
   void handle_message(const NodeId& sender, wire::IncidentSync& message);
   void transfer_merged_drivers();
   void remove_unused_replicas();
+  void drain_retired_driver(const IncidentRecord& record, IncidentReplica& replica);
+  bool is_served_by_legacy_driver(const IncidentRecord& target) const;
 
   DriverEnvironment environment_;
   EventLoop& loop_;
@@ -65,6 +74,9 @@ class IncidentSupervisor {
   ReplicaSet replica_set_;
   IncidentCloser closer_;
   std::set<std::string> suspended_ids_;
+  std::map<std::string, TimePoint>
+      retirement_times_;  // Of the retired records with a local driver.
+  const TimePoint creation_time_ = loop_.now();
   TimePoint last_isolation_time_;
   TimePoint reconnection_deadline_;
   // Bounds the alerts that no IncidentReplica has recorded, such as another replica's.

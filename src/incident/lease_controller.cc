@@ -37,6 +37,8 @@ constexpr size_t kInitialEvidenceCount = 64;
 constexpr size_t kMaxEvidenceCount = 1024;
 constexpr int kMaxTimeoutExponent = 2;
 constexpr size_t kMaxLeasesPerMember = 1024;
+// Each other replica, and each lost disk, can leave one duplicate that this replica lacks.
+constexpr size_t kMaxAdoptedIdsPerMember = 8;
 
 template <typename Leases, typename Value, typename Projection>
 auto find_leases(Leases& leases, const DirectedLink& first_link, const Value& value,
@@ -108,12 +110,13 @@ double TrackedLease::get_total_pps() const {
 }
 
 void LeaseController::apply_settings(const IncidentSettings& settings) {
-  // A new lease keeps the first id, so that a merge does not order the limits again.
-  if (incident_id_.empty()) incident_id_ = settings.id;
   filter_ = settings.filter;
   scope_ = settings.members;
   merged_ids_ = settings.merged_ids;
   merged_ids_.insert(settings.id);
+  is_known_id_ = settings.is_known_id;
+  // A new lease keeps the first id while that is open, so that a merge does not order it again.
+  if (!is_own_id(incident_id_)) incident_id_ = settings.id;
   const std::optional<TimePoint>& time = settings.latest_alert_time;
   if (std::exchange(latest_alert_time_, time) >= time) return;
   // A new alert must not wait for the backoff of the orders that a close has rejected.
@@ -139,21 +142,38 @@ TrackedLease& LeaseController::track_lease(const LeaseKey& key) {
 }
 
 bool LeaseController::is_own_id(const std::string& incident_id) const {
-  return incident_id == incident_id_ || merged_ids_.contains(incident_id);
+  return merged_ids_.contains(incident_id);
+}
+
+bool LeaseController::owns_lease(const LeaseKey& key) const {
+  if (!scope_.includes(key.link.asn)) return false;
+  if (is_own_id(key.incident_id)) return true;
+  return !is_known_id_(key.incident_id) &&
+         (filter_ == TrafficFilter{key.rule.destination, key.rule.vector} ||
+          filter_ == TrafficFilter{key.rule.destination});
+}
+
+// A member can invent leases and ids, so each has its own bounds.
+bool LeaseController::has_room_for(const LeaseKey& key) const {
+  size_t lease_count = 0;
+  std::set<std::string_view> adopted_ids{key.incident_id};
+  for (const LeaseKey& other : find_member_leases(leases_, key.link.asn) | std::views::keys) {
+    ++lease_count;
+    if (!is_own_id(other.incident_id)) adopted_ids.insert(other.incident_id);
+  }
+  return lease_count < kMaxLeasesPerMember &&
+         (is_own_id(key.incident_id) || adopted_ids.size() <= kMaxAdoptedIdsPerMember);
 }
 
 std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseStatus& status) const {
   const wire::Limit& limit = status.limit();
   const auto rule = from_wire(limit.filter());
-  if (!rule || !scope_.includes(asn) || !validate_name(limit.link()) ||
-      !validate_name(status.incident_id()) || !wire::Direction_IsValid(limit.direction())) {
+  if (!rule || !validate_name(limit.link()) || !validate_name(status.incident_id()) ||
+      !wire::Direction_IsValid(limit.direction())) {
     return std::nullopt;
   }
-  const bool is_covered = (filter_ == TrafficFilter{filter_.destination, rule->vector} ||
-                           filter_ == TrafficFilter{filter_.destination}) &&
-                          filter_.destination.contains(rule->destination);
-  if (!is_covered && !is_own_id(status.incident_id())) return std::nullopt;
-  return LeaseKey{{asn, LinkId{limit.link()}, limit.direction()}, *rule, status.incident_id()};
+  LeaseKey key{{asn, LinkId{limit.link()}, limit.direction()}, *rule, status.incident_id()};
+  return owns_lease(key) ? std::optional(std::move(key)) : std::nullopt;
 }
 
 void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus& status,
@@ -165,11 +185,7 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
       !is_rate(classes.verified_pps()) || !is_rate(classes.retransmitted_pps())) {
     return;
   }
-  if (!leases_.contains(key) &&
-      std::cmp_greater_equal(std::ranges::distance(find_member_leases(leases_, key.link.asn)),
-                             kMaxLeasesPerMember)) {
-    return;
-  }
+  if (!leases_.contains(key) && !has_room_for(key)) return;
   TrackedLease& lease = track_lease(key);
   const bool was_held = lease.is_held();
   const bool was_in_force = lease.is_in_force();
@@ -244,6 +260,9 @@ void LeaseController::inherit_lease(const wire::IncidentFindings::Lease& lease,
 }
 
 void LeaseController::expire_leases() {
+  std::erase_if(leases_, [&](const auto& element) {
+    return !owns_lease(element.first) && !members_[element.first.link.asn].has_order_in_flight;
+  });
   for (auto& [key, lease] : leases_) {
     if (!lease.is_held() || lease.expiry_time > loop_.now()) continue;
     if (lease.is_in_force()) lease.state_time = loop_.now();
@@ -252,6 +271,7 @@ void LeaseController::expire_leases() {
 }
 
 void LeaseController::send_orders(const DesiredLimits& desired, bool may_create) {
+  if (scope_.only_withdraws && !desired.empty()) return send_orders({}, false);
   std::map<LimitKey, LeaseKey> primary_keys;
   for (const auto& [key, limit] : desired) {
     if (!scope_.includes(key.link.asn)) continue;
@@ -270,8 +290,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   std::erase_if(leases_, [&](const auto& element) {
     const auto& [key, lease] = element;
     const LeaseKey* primary_key = find_value(primary_keys, key);
-    return (!lease.is_held() || !scope_.includes(key.link.asn)) &&
-           !members_[key.link.asn].has_order_in_flight &&
+    return !lease.is_held() && !members_[key.link.asn].has_order_in_flight &&
            (primary_key == nullptr || *primary_key != key);
   });
 

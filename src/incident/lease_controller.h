@@ -78,8 +78,8 @@ class LeaseController {
   LeaseController(EventLoop& loop, Requester& requester, std::function<void()> on_change)
       : loop_(loop), requester_(requester), on_change_(std::move(on_change)) {}
 
-  // The leases of merged incidents belong to this incident too, as do all that its filter covers:
-  // their incident is a duplicate that this replica has not heard of.
+  // The controller owns the leases of `settings.id` and `settings.merged_ids`. It also adopts those
+  // of an unknown id for its own destination, which is a duplicate that this replica lacks.
   void apply_settings(const IncidentSettings& settings);
   void set_verified_sources(std::span<const Prefix> sources) {
     verified_sources_ = encode_source_networks(sources);
@@ -95,6 +95,7 @@ class LeaseController {
   // Takes over a lease that the previous driver reported at `report_time`.
   void inherit_lease(const wire::IncidentFindings::Lease& lease, TimePoint report_time);
 
+  // Also forgets, without a withdrawal, the leases that now belong to another target.
   void expire_leases();
   // Orders, renews and withdraws what is due.
   void send_orders(const DesiredLimits& desired, bool may_create);
@@ -141,6 +142,8 @@ class LeaseController {
   const wire::EnforcementReport& get_report(Asn asn) const;
   TrackedLease& track_lease(const LeaseKey& key);
   bool is_own_id(const std::string& incident_id) const;
+  bool owns_lease(const LeaseKey& key) const;
+  bool has_room_for(const LeaseKey& key) const;
   std::optional<LeaseKey> parse_key(Asn asn, const wire::LeaseStatus& status) const;
   void record_status(const LeaseKey& key, const wire::LeaseStatus& status, TimePoint time);
   LeaseKey select_primary_lease(const LimitKey& limit_key);
@@ -161,6 +164,7 @@ class LeaseController {
   TrafficFilter filter_;
   MemberScope scope_;
   std::set<std::string> merged_ids_;
+  std::function<bool(const std::string&)> is_known_id_;
   Duration min_order_timeout_{};
   std::optional<TimePoint> latest_alert_time_;
   std::function<void()> on_change_;

@@ -1,0 +1,160 @@
+#include "incident/merged_findings.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "evidence/round_result.h"
+
+namespace bifrost {
+namespace {
+
+using Findings = wire::IncidentFindings;
+
+using EntryListAccessor = google::protobuf::RepeatedPtrField<Findings::Entry>* (Findings::*)();
+// In the order of precedence: a link is listed once, in the first list that any record has it in.
+constexpr std::array<EntryListAccessor, 5> kEntryLists = {
+    &Findings::mutable_ingress, &Findings::mutable_reentries, &Findings::mutable_boundaries,
+    &Findings::mutable_undecided_entries, &Findings::mutable_minor_entries};
+constexpr size_t kBoundaryListIndex = 2;
+
+struct UnitedEntry {
+  size_t list_index = kEntryLists.size();
+  Findings::Entry entry;
+  // The primary's destination contains those of the parts, so these two are not added up.
+  double primary_pps = 0;
+  double part_pps = 0;
+};
+
+void remove_outdated_findings(IncidentView& view) {
+  Findings& findings = view.findings;
+  findings.clear_boundaries();
+  findings.clear_undecided_entries();
+  findings.clear_minor_entries();
+  findings.clear_limits();
+  findings.clear_offered_pps();
+  findings.clear_delivered_pps();
+  findings.clear_is_flooded();
+  for (auto& entry : *findings.mutable_ingress()) entry.clear_offered_pps();
+  for (auto& entry : *findings.mutable_reentries()) entry.clear_offered_pps();
+  view.unreached.clear();
+  view.driver_name.clear();
+}
+
+// Moves the entries of `findings` to `entries`.
+void take_entries(Findings& findings, double UnitedEntry::* rate,
+                  std::map<DirectedLink, UnitedEntry>& entries) {
+  for (size_t index = 0; index < kEntryLists.size(); ++index) {
+    auto& list = *(findings.*kEntryLists[index])();
+    for (Findings::Entry& entry : list) {
+      UnitedEntry& united = entries[get_directed_link(entry)];
+      united.*rate += entry.unlimited_pps();
+      entry.set_offered_pps(std::max(entry.offered_pps(), united.entry.offered_pps()));
+      united.entry.set_offered_pps(entry.offered_pps());
+      if (index >= united.list_index) continue;
+      united.list_index = index;
+      united.entry = std::move(entry);
+    }
+    list.Clear();
+  }
+}
+
+void list_entries(std::map<DirectedLink, UnitedEntry> entries, Findings& findings) {
+  std::vector<UnitedEntry*> sorted;
+  double total_pps = 0;
+  for (UnitedEntry& united : entries | std::views::values) {
+    united.entry.set_unlimited_pps(std::max(united.primary_pps, united.part_pps));
+    const bool is_first_entry = united.list_index == 0 || united.list_index > kBoundaryListIndex;
+    if (is_first_entry) total_pps += united.entry.unlimited_pps();
+    sorted.push_back(&united);
+  }
+  std::ranges::stable_sort(sorted, std::greater<>{},
+                           [](const UnitedEntry* united) { return united->entry.unlimited_pps(); });
+  for (UnitedEntry* united : sorted) {
+    const double pps = united->entry.unlimited_pps();
+    united->entry.set_share(pps > 0 ? pps / std::max(pps, total_pps) : 0);
+    *(findings.*kEntryLists[united->list_index])()->Add() = std::move(united->entry);
+  }
+}
+
+// Appends the elements of `source` whose key is not in `destination`.
+void append_missing(const auto& source, auto& destination, auto get_key) {
+  std::set<decltype(get_key(*source.begin()))> keys;
+  for (const auto& element : destination) keys.insert(get_key(element));
+  for (const auto& element : source) {
+    if (keys.insert(get_key(element)).second) *destination.Add() = element;
+  }
+}
+
+// The chart before a record's first point is that of the records which had a driver then.
+void extend_rate_history(const std::vector<RatePoint>& other, std::vector<RatePoint>& history) {
+  if (history.empty()) {
+    history = other;
+    return;
+  }
+  const auto begin = std::ranges::find_if(
+      other, [&](const RatePoint& point) { return point.time >= history.front().time; });
+  const auto end = std::ranges::find_if(
+      other, [&](const RatePoint& point) { return point.time > history.back().time; });
+  auto overlapping = begin;
+  for (RatePoint& point : history) {
+    for (; overlapping != end && overlapping->time <= point.time; ++overlapping) {
+      point.offered.pps = std::max(point.offered.pps, overlapping->offered.pps);
+    }
+  }
+  history.insert(history.end(), end, other.end());
+  history.insert(history.begin(), other.begin(), begin);
+}
+
+}  // namespace
+
+bool has_named_entry(const wire::IncidentFindings& findings) {
+  return !findings.ingress().empty() || !findings.reentries().empty();
+}
+
+bool has_pending_or_held_limit(const wire::IncidentFindings& findings) {
+  return std::ranges::any_of(findings.limits(), [](const Findings::Lease& lease) {
+    return lease.status().state() < wire::LEASE_STATE_WITHDRAWN;
+  });
+}
+
+void merge_target_views(std::span<TargetView> parts, bool is_primary_current, IncidentView& view) {
+  if (parts.empty()) return;
+  if (!is_primary_current) remove_outdated_findings(view);
+  Findings& findings = view.findings;
+  std::map<DirectedLink, UnitedEntry> entries;
+  take_entries(findings, &UnitedEntry::primary_pps, entries);
+  for (auto& [part_view, is_current] : parts) {
+    if (!is_current) remove_outdated_findings(part_view);
+    Findings& part = part_view.findings;
+    take_entries(part, &UnitedEntry::part_pps, entries);
+    append_missing(part.path(), *findings.mutable_path(), get_directed_link<Findings::PathLink>);
+    append_missing(part.vectors(), *findings.mutable_vectors(), [](int vector) { return vector; });
+    findings.mutable_limits()->MergeFrom(part.limits());
+    if (findings.sample_inputs().empty()) *findings.mutable_sample_inputs() = part.sample_inputs();
+    findings.set_is_flooded(findings.is_flooded() || part.is_flooded());
+    findings.set_round_count(findings.round_count() + part.round_count());
+    findings.set_used_sample_count(findings.used_sample_count() + part.used_sample_count());
+    // The primary's driver counts what a part receives, but not what the part's limits drop.
+    const double counted_pps = is_primary_current ? part.delivered_pps() : 0;
+    findings.set_offered_pps(findings.offered_pps() +
+                             std::max(0.0, part.offered_pps() - counted_pps));
+    findings.set_delivered_pps(findings.delivered_pps() + part.delivered_pps() - counted_pps);
+
+    for (const UnreachedMember& member : part_view.unreached) {
+      if (std::ranges::count(view.unreached, member.asn, &UnreachedMember::asn) == 0) {
+        view.unreached.push_back(member);
+      }
+    }
+    if (view.driver_name.empty()) view.driver_name = part_view.driver_name;
+    view.peak_rate = std::max(view.peak_rate, part_view.peak_rate);
+    extend_rate_history(part_view.rate_history, view.rate_history);
+  }
+  list_entries(std::move(entries), findings);
+  if (findings.offered_pps() > view.peak_rate.value_or(PacketRate{}).pps) {
+    view.peak_rate = PacketRate{findings.offered_pps()};
+  }
+}
+
+}  // namespace bifrost

@@ -1,0 +1,24 @@
+// Unites the findings of an incident's records into the one view that the API shows.
+#pragma once
+
+#include <span>
+
+#include "incident/incident_view.h"
+
+namespace bifrost {
+
+struct TargetView {
+  IncidentView view;
+  // Otherwise the record has no driver now, and only what it has named is still true.
+  bool is_current = false;
+};
+
+bool has_named_entry(const wire::IncidentFindings& findings);
+// False if every limit has been withdrawn or has expired.
+bool has_pending_or_held_limit(const wire::IncidentFindings& findings);
+
+// Adds the merged records' `parts` to `view`, which has the findings of the primary record.
+// `is_primary_current` means that these cover the present traffic of all parts.
+void merge_target_views(std::span<TargetView> parts, bool is_primary_current, IncidentView& view);
+
+}  // namespace bifrost

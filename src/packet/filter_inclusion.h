@@ -1,0 +1,11 @@
+#pragma once
+
+#include "packet/traffic_filter.h"
+
+namespace bifrost {
+
+// True only if `outer` matches every packet that `inner` matches. It compares each condition with
+// the same one of the other filter, and so may miss an inclusion that only their combination gives.
+bool includes_filter(const TrafficFilter& outer, const TrafficFilter& inner);
+
+}  // namespace bifrost
