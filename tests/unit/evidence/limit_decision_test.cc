@@ -260,6 +260,37 @@ TEST(LimitDecisionTest, SignatureWithoutProfileCondemnsOnlyLinksWithSilentCeilin
             wire::VERDICT_REASON_SIGNATURE_MATCHED);
 }
 
+TEST(LimitDecisionTest, CeilingOfSamplingErrorIsSilent) {
+  TrafficGroup group = make_group(wire::VECTOR_UDP);
+  group.is_signature = true;
+  group.has_normal_packets = false;
+  LinkTraffic traffic{.sample_count = 120, .peak_pps = 400, .ceiling_pps = 720};
+  traffic.vector_sample_count = traffic.sample_count;
+  EXPECT_FALSE(decide_limit(traffic, group, {}, kAllLayers).is_flood());
+  traffic.silent_ceiling_pps = 720;
+  EXPECT_TRUE(decide_limit(traffic, group, {}, kAllLayers).is_flood());
+}
+
+TEST(LimitDecisionTest, RiseOutsideFloodCountsOnlyIfReroutingCannotExplainIt) {
+  TrafficGroup group = make_group(wire::VECTOR_UDP);
+  group.is_outside_flood = true;
+  const LinkTraffic traffic{.sample_count = 100, .peak_pps = 100, .ceiling_pps = 20};
+  group.surplus_pps = 30;
+  EXPECT_FALSE(decide_limit(traffic, group, {}, {}).is_flood());
+  group.surplus_pps = 90;
+  EXPECT_TRUE(decide_limit(traffic, group, {}, {}).is_flood());
+}
+
+TEST(LimitDecisionTest, FailuresWithinEarlierPeakCountOnceTheyAreFinal) {
+  TrafficGroup group = make_handshake_group();
+  group.usual_client_pps = 400;
+  LinkTraffic traffic = make_syn_traffic(200, 200);
+  traffic.ceiling_pps = 820;
+  EXPECT_EQ(decide_limit(traffic, group, {}, {}).verdict, wire::VERDICT_UNDECIDED);
+  traffic.has_final_handshakes = true;
+  EXPECT_TRUE(decide_limit(traffic, group, {}, {}).is_flood());
+}
+
 TEST(LimitDecisionTest, CompletedHandshakesRaiseCeilingOfAcks) {
   const std::array groups = {make_handshake_group(), make_group(wire::VECTOR_TCP_ACK)};
   const LinkTraffic acks{.sample_count = 100, .peak_pps = 300, .ceiling_pps = 100};

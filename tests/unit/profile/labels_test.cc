@@ -117,6 +117,38 @@ TEST_F(LabelsTest, SingleSourceBehindAPlainLimitHasASignature) {
   EXPECT_EQ(get_groups().at(0).filter.source_port, 19);
 }
 
+TEST_F(LabelsTest, DownloadFromConnectedHostIsNoFloodAndHidesNone) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_ACK, 100);
+  add_flood(wire::VECTOR_TCP_ACK, 4000, [](PacketSpec& spec) {
+    spec.source = *parse_address("192.0.2.1");
+    spec.source_port = 443;
+  });
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_ack, source port 443"));
+  normal_.connected_hosts[wire::VECTOR_TCP_ACK] = {*parse_prefix("192.0.2.1")};
+  EXPECT_THAT(describe_groups(), IsEmpty());
+  add_flood(wire::VECTOR_TCP_ACK, 2000, [](PacketSpec& spec) { spec.tcp_window = 512; });
+  EXPECT_THAT(describe_groups(), ElementsAre("tcp_ack, window 512"));
+}
+
+TEST_F(LabelsTest, FloodOfManyProtocolsHasOneSignature) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_UDP, 4000);
+  add_flood(wire::VECTOR_ANY, 2000, [&](PacketSpec& spec) {
+    spec.protocol = 64 + random_() % 192;
+    spec.payload_size = 900;
+  });
+  EXPECT_THAT(describe_groups(), testing::Contains("any, length 900"));
+}
+
+TEST_F(LabelsTest, SamplingErrorOfCeilingsHidesNoNewVector) {
+  filter_.vector = wire::VECTOR_ANY;
+  normal_.ceilings_pps->fill(720);
+  add_clients(wire::VECTOR_TCP_ACK, 100);
+  add_flood(wire::VECTOR_UDP, 400);
+  EXPECT_THAT(describe_groups(), ElementsAre("udp"));
+}
+
 TEST_F(LabelsTest, FixedFingerprintGivesMostPortableSignature) {
   add_clients(wire::VECTOR_TCP_SYN, 400);
   add_flood(wire::VECTOR_TCP_SYN, 8000, [](PacketSpec& spec) {

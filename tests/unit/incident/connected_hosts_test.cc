@@ -1,0 +1,119 @@
+#include "incident/connected_hosts.h"
+
+#include <gmock/gmock.h>
+
+#include "packet/packet_builder.h"
+#include "tests/support/simulated_loop.h"
+
+namespace bifrost {
+namespace {
+
+class ConnectedHostsTest : public testing::Test, private ProbeClient {
+ protected:
+  // Passes `duration` of 1,000 pps from `packet_` to the tracker, in batches of 250 ms. Returns
+  // whether its source then counts as connected.
+  bool receive_for(Duration duration, bool is_current = true) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+      WeightedSamples samples{.duration = 250ms};
+      for (int index = 0; index < 25; ++index) {
+        loop_.run_for(10ms);
+        packet_.tcp_sequence += sequence_step_;
+        ++packet_.identification;
+        samples.add_sample({build_digest_input(packet_), loop_.now()}, {.weight = 10});
+      }
+      tracker_.add_samples(samples, {packet_.destination, 32}, is_current);
+    }
+    return std::ranges::any_of(tracker_.list_hosts(), [&](const auto& element) {
+      return std::ranges::count(element.second, Prefix{packet_.source, 32}) > 0;
+    });
+  }
+
+  PacketSpec packet_{.source = *parse_address("203.0.113.1"),
+                     .destination = *parse_address("198.18.0.1"),
+                     .source_port = 443,
+                     .destination_port = 50000,
+                     .tcp_flags = kTcpFlagAck};
+  uint32_t sequence_step_ = 14'600;
+  size_t reply_count_ = 100;  // Per check.
+  uint16_t reply_port_ = 50000;
+  bool is_probe_up_ = true;
+
+ private:
+  const std::vector<Link>& get_links() const override { return links_; }
+  void request_samples(const LinkId& /*link*/, wire::SampleRequest request, Duration /*timeout*/,
+                       Callback<wire::SampleResponse> on_done) override {
+    EXPECT_EQ(request.direction(), wire::DIRECTION_IN);
+    PacketSpec reply = packet_;
+    std::swap(reply.source, reply.destination);
+    reply.destination_port = std::exchange(reply.source_port, reply_port_);
+    std::vector<Sample> replies(reply_count_, {build_digest_input(reply)});
+    if (!from_wire(request.filter())->matches(build_digest_input(reply))) replies.clear();
+    Result<wire::SampleResponse> response = wire::SampleResponse();
+    *response->mutable_samples() = encode_sample_batch(replies, {}, 0s, 0s);
+    if (!is_probe_up_) response = make_error(ErrorCode::kUnavailable, "the probe is down");
+    loop_.post([response, on_done = std::move(on_done)] { on_done(response); });
+  }
+  void request_lookup(const LinkId& /*link*/, wire::LookupRequest /*request*/, Duration /*timeout*/,
+                      Callback<wire::LookupResponse> /*on_done*/) override {
+    ADD_FAILURE();
+  }
+  void request_evidence(const LinkId& /*link*/, wire::EvidenceRequest /*request*/,
+                        Duration /*timeout*/,
+                        Callback<wire::EvidenceResponse> /*on_done*/) override {
+    ADD_FAILURE();
+  }
+
+  std::vector<Link> links_ = {
+      {.id = {"victim"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}}};
+  SimulatedLoop loop_;
+  ConnectedHostTracker tracker_{loop_, *this, [] {}};
+};
+
+TEST_F(ConnectedHostsTest, DownloadIsConnectedFromItsFirstSamples) {
+  for (int step = 0; step < 100; ++step) ASSERT_TRUE(receive_for(250ms));
+}
+
+TEST_F(ConnectedHostsTest, RandomOrRepeatedSequenceNumbersAreNoConnection) {
+  for (const uint32_t step : {0x9e3779b9U, 0U}) {
+    sequence_step_ = step;
+    EXPECT_FALSE(receive_for(250ms));
+  }
+}
+
+TEST_F(ConnectedHostsTest, StreamWithoutRepliesEndsThePresumptionForOtherSources) {
+  reply_count_ = 0;
+  EXPECT_FALSE(receive_for(750ms));
+  packet_.source = *parse_address("203.0.113.2");
+  EXPECT_FALSE(receive_for(250ms));
+  reply_count_ = 100;
+  EXPECT_TRUE(receive_for(500ms));
+}
+
+TEST_F(ConnectedHostsTest, FewRepliesDoNotVouchForAFlood) {
+  reply_count_ = 1;
+  EXPECT_FALSE(receive_for(750ms));
+}
+
+TEST_F(ConnectedHostsTest, FloodThatForgesAConnectedHostIsNoConnection) {
+  ASSERT_TRUE(receive_for(1s));
+  packet_.destination_port = 80;
+  EXPECT_FALSE(receive_for(12s));
+}
+
+TEST_F(ConnectedHostsTest, FailedProbeRefutesNothing) {
+  is_probe_up_ = false;
+  EXPECT_TRUE(receive_for(5s));
+}
+
+TEST_F(ConnectedHostsTest, UdpCountsOnlyForTheVictimsOwnClientsAndInThePresent) {
+  packet_.protocol = kProtocolUdp;
+  EXPECT_FALSE(receive_for(1s, false));
+  EXPECT_TRUE(receive_for(1s));
+  packet_.source = *parse_address("203.0.113.2");
+  std::swap(packet_.source_port, packet_.destination_port);
+  reply_port_ = 443;
+  EXPECT_FALSE(receive_for(1s));
+}
+
+}  // namespace
+}  // namespace bifrost

@@ -1,0 +1,98 @@
+// Floods that the ceilings, counts or signatures of other traffic could hide.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class UnusualFloodTest : public IncidentTest {
+ protected:
+  Flow& add_vector(const Path& path, Vector vector, double pps) {
+    Flow& flow = add_flow(path, pps);
+    flow.spec.vector = vector;
+    return flow;
+  }
+
+  static Alert make_vectorless_alert() {
+    Alert alert = make_alert();
+    alert.filter.vector = wire::VECTOR_ANY;
+    return alert;
+  }
+};
+
+TEST_F(UnusualFloodTest, NewProtocolBelowTheCeilingOfAllTraffic) {
+  add_vector(kFromB, wire::VECTOR_UDP, 1000);
+  start_alliance();
+  const Flow& flood = add_vector(kFromB, wire::VECTOR_ANY, 1000);
+  open_incident(make_vectorless_alert());
+  run_for(5s);
+  EXPECT_LT(measure_delivered_pps(flood, 5s), 50);
+}
+
+TEST_F(UnusualFloodTest, ResetsWithAWindowBesideASynFlood) {
+  start_alliance();
+  add_flow(kFromB, 2000);
+  add_vector(kFromD, wire::VECTOR_TCP_RST, 1000);
+  open_incident(make_vectorless_alert());
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), (Names{"b-edge", "d-edge"}));
+}
+
+TEST_F(UnusualFloodTest, ChangingSourcePortGetsPlainRule) {
+  add_vector(kFromB, wire::VECTOR_UDP, 100);
+  start_alliance();
+  Flow& flood = add_vector(kFromB, wire::VECTOR_UDP, 4000);
+  flood.spec.source_port = 100;
+  open_incident(make_vectorless_alert());
+  double max_delivered_pps = 0;
+  for (int step = 0; step < 12; ++step) {
+    ++*flood.spec.source_port;
+    const double pps = measure_delivered_pps(flood, 4s);
+    if (step >= 7) max_delivered_pps = std::max(max_delivered_pps, pps);
+  }
+  EXPECT_LT(max_delivered_pps, 500);
+}
+
+TEST_F(UnusualFloodTest, PlainUdpLimitLastsBesideDnsResponses) {
+  add_vector(kFromB, wire::VECTOR_UDP, 100);
+  add_vector(kFromB, wire::VECTOR_DNS_RESPONSE, 10);
+  add_vector(kFromD, wire::VECTOR_UDP, 300);
+  start_alliance();
+  const Flow& flood = add_vector(kFromB, wire::VECTOR_UDP, 3000);
+  open_incident(make_vectorless_alert());
+  run_for(5s);
+  for (int second = 0; second < 90; ++second) {
+    ASSERT_LT(measure_delivered_pps(flood, 1s), 450) << "second " << second;
+  }
+}
+
+TEST_F(UnusualFloodTest, FloodWithSignatureTakesNoCapacity) {
+  add_vector(kFromB, wire::VECTOR_UDP, 100);
+  start_alliance();
+  for (const int index : {0, 1}) {
+    get_service(index).set_prefix_settings(
+        {{.prefix = make_alert().filter.destination, .capacity = PacketRate{1000}}});
+  }
+  const Flow& copies = add_vector(kFromB, wire::VECTOR_UDP, 3000);
+  add_vector(kFromD, wire::VECTOR_UDP, 9000).spec.source_port = 123;
+  open_incident(make_vectorless_alert());
+  run_for(15s);
+  EXPECT_NEAR(measure_delivered_pps(copies, 5s), 1000, 150);
+}
+
+TEST_F(UnusualFloodTest, WiderAlertKeepsTheClassesOfAPortRule) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 200).spec.destination_port = 80;
+  start_alliance();
+  Flow& flood = add_flow(kFromB, 3000);
+  flood.spec.destination_port = 80;
+  Alert alert = make_alert();
+  alert.filter.destination_port = 80;
+  open_incident(alert);
+  run_for(10s);
+  open_incident(make_vectorless_alert());
+  run_for(15s);
+  EXPECT_LT(measure_delivered_pps(flood, 5s), 100);
+}
+
+}  // namespace
+}  // namespace bifrost
