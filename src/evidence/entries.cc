@@ -89,9 +89,19 @@ double sum_received_pps(const RoundResult& round, Asn asn) {
   return received_pps;
 }
 
+double sum_sent_pps(const RoundResult& round, Asn asn) {
+  double sent_pps = 0;
+  for (const LinkObservation& link : round.find_member(asn)->links) {
+    if (!link.is_inbound()) sent_pps += link.get_offered_pps();
+  }
+  return sent_pps;
+}
+
 // An outbound link's own traffic is what its member sends there and did not receive. Probes update
 // their counts at different instants, so the balance must hold across the newest rounds.
-double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link) {
+// With `sums_links`, it is that of all outbound links of the member.
+double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link,
+                     bool sums_links = false) {
   constexpr size_t kRoundCount = 3;
   const bool is_inbound = link.direction == wire::DIRECTION_IN;
   const bool spans_update =
@@ -102,7 +112,8 @@ double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link) 
   for (const Round& round : rounds | std::views::reverse | std::views::take(kRoundCount)) {
     const LinkObservation* observation = round.result->find_link(link);
     if (observation == nullptr) return 0;
-    sent_pps = std::min(sent_pps, observation->get_offered_pps());
+    sent_pps = std::min(sent_pps, sums_links ? sum_sent_pps(*round.result, link.asn)
+                                             : observation->get_offered_pps());
     if (is_inbound) return sent_pps;
     max_received_pps = std::max(max_received_pps, sum_received_pps(*round.result, link.asn));
   }
@@ -124,15 +135,10 @@ bool may_forward_copies(const std::deque<Round>& rounds, const DirectedLink& lin
                       });
     }
   }
-  const RoundResult& latest = *rounds.back().result;
-  const LinkObservation* departure = latest.find_link(link);
-  if (!has_arrivals || departure == nullptr) return has_arrivals;
-  double sent_pps = 0;
-  for (const LinkObservation& each : latest.find_member(link.asn)->links) {
-    if (!each.is_inbound()) sent_pps += each.get_offered_pps();
-  }
-  return sent_pps - sum_received_pps(latest, link.asn) <=
-         kMinOwnFraction * departure->get_offered_pps();
+  const LinkObservation* departure = rounds.back().result->find_link(link);
+  return has_arrivals &&
+         (departure == nullptr ||
+          bound_own_pps(rounds, link, true) <= kMinOwnFraction * departure->get_offered_pps());
 }
 
 // Counts, by link and group, the matches whose packets came from further upstream.

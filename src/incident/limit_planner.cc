@@ -208,14 +208,17 @@ class LimitPlanner {
 
   bool is_changing_signatures(const DirectedLink& link, std::span<const TrafficGroup> groups,
                               const TrafficGroup& group, const LinkTraffic& traffic) const {
-    if (input_.leases.find_enforced_lease({link, group.filter}) != nullptr ||
-        traffic.offered_pps <= traffic.ceiling_pps.value_or(INFINITY)) {
+    // The order in the query may just have placed this signature too.
+    const TrackedLease* own_lease = input_.leases.find_enforced_lease({link, group.filter});
+    if ((own_lease != nullptr && own_lease->state_time < now_ - kMinComparableDuration) ||
+        traffic.get_rate_pps() <= traffic.ceiling_pps.value_or(INFINITY)) {
       return false;
     }
     const auto is_abandoned = [&](const TrafficGroup& other) {
       const TrackedLease* lease = input_.leases.find_enforced_lease({link, other.filter});
       return other.is_signature && other.plain_filter == group.plain_filter && lease != nullptr &&
-             lease->count && lease->count->offered_pps < lease->requested.rate_pps();
+             lease->count && lease->count->offered_pps < lease->requested.rate_pps() &&
+             lease->state_time < now_ - kMinComparableDuration;
     };
     return std::ranges::count_if(groups, is_abandoned) >= kMaxAbandonedSignatureCount;
   }
@@ -254,16 +257,17 @@ class LimitPlanner {
     if (input_.leases.find_enforced_lease({link, filter}) != nullptr) return own_fraction;
     const std::optional<LinkCount> count = input_.counts.find_count(link, filter, now_);
     if (!count || count->peak_pps == 0) return 0;
-    // The balance of counts is too coarse for the rate test, if samples give the rate.
+    // The samples' rate serves the rate test. Labels show a flood without it, and a few samples can
+    // make that look negligible.
     const TrafficGroup& group = stream.found_groups[group_index];
     const bool has_sampled_rate =
         entry.delivered_pps > 0 ||
         (link.direction == wire::DIRECTION_OUT && stream.source == SampleSource::kOffered &&
          input_.streams.front()->found.own_fractions.contains({link, filter}));
     const bool is_labelled = group.is_signature || entry.traffic[group_index].incomplete_count > 0;
-    const double balance_pps = has_sampled_rate && !is_labelled
-                                   ? 0
-                                   : std::min(own_fraction * count->offered_pps, entry.max_own_pps);
+    if (has_sampled_rate && is_labelled) return own_fraction;
+    const double balance_pps =
+        has_sampled_rate ? 0 : std::min(own_fraction * count->offered_pps, entry.max_own_pps);
     return std::min(1.0,
                     std::max(balance_pps, entry.groups[group_index].min_pps) / count->peak_pps);
   }
@@ -315,34 +319,31 @@ class LimitPlanner {
 
   // A rule on all ACKs makes the link's clients look like a SYN flood.
   bool drops_acks(const DirectedLink& link) const {
-    return std::ranges::any_of(input_.leases.find_link_leases(link), [](const auto& element) {
-      const auto& [key, lease] = element;
-      TrafficFilter plain{key.rule.destination, wire::VECTOR_TCP_ACK};
-      plain.pattern.excluded_sources = key.rule.pattern.excluded_sources;
-      return key.rule == plain && lease.is_in_force();
+    return std::ranges::any_of(input_.counts.list_rules(), [&](const auto& element) {
+      const auto& [rule_link, rule] = element;
+      TrafficFilter plain{rule.destination, wire::VECTOR_TCP_ACK};
+      plain.pattern.excluded_sources = rule.pattern.excluded_sources;
+      return rule_link == link && rule == plain;
     });
-  }
-
-  bool has_completed_handshake(const DirectedLink& link) const {
-    return std::ranges::any_of(
-        input_.streams.front()->found.entries, [&](const ConfirmedEntry& entry) {
-          return entry.key.link == link &&
-                 std::ranges::any_of(entry.traffic, &LinkTraffic::complete_count);
-        });
   }
 
   LinkTraffic build_traffic(const SampleStream& stream, const ConfirmedEntry& entry,
                             size_t group_index) const {
     LinkTraffic traffic = entry.traffic[group_index];
     traffic.has_transit = has_transit(entry.key.link, get_placement(entry.key.kind));
-    traffic.has_final_handshakes = !drops_acks(entry.key.link) &&
+    traffic.has_final_handshakes = traffic.incomplete_count > 0 && !drops_acks(entry.key.link) &&
                                    (stream.source != SampleSource::kVictim ||
                                     entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
-    traffic.reaches_victim_probes = std::ranges::any_of(
-        input_.streams.front()->found.entries,
-        [&](const ConfirmedEntry& own) { return own.key.link == entry.key.link; });
+    // The counts are current, so the clients that raise the ceiling of ACKs must be too.
+    bool has_clients = false;
+    for (const ConfirmedEntry& own : input_.streams.front()->found.entries) {
+      if (own.key.link != entry.key.link || own.traffic.empty()) continue;
+      traffic.reaches_victim_probes = true;
+      traffic.link_client_pps = std::max(traffic.link_client_pps, own.traffic[0].link_client_pps);
+      has_clients |= std::ranges::any_of(own.traffic, &LinkTraffic::complete_count);
+    }
     // Uploads have no handshakes, so they are like SYNs whose answers take another route.
-    if (stream.source == SampleSource::kOffered && !has_completed_handshake(entry.key.link)) {
+    if (stream.source == SampleSource::kOffered && !has_clients) {
       traffic.expected_handshake_count = INFINITY;
     }
     return traffic;
@@ -528,7 +529,9 @@ class LimitPlanner {
   // flood, so the count must also have halved, or be near what the rule passes.
   static double bound_client_pps(const Judgement& judgement, const TrackedLease& lease) {
     const TrafficFilter& rule = judgement.decision.filter;
-    if (rule != judgement.group->plain_filter || rule.vector != wire::VECTOR_TCP_SYN) return 0;
+    if (judgement.group->is_signature || rule != judgement.group->plain_filter ||
+        rule.vector != wire::VECTOR_TCP_SYN)
+      return 0;
     const double peak_pps = (judgement.traffic.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2;
     const double unsampled_pps =
         judgement.evidence == nullptr ? 2 * (lease.get_total_pps() - kCeilingMarginPps) : 0;

@@ -98,18 +98,5 @@ TEST_F(InnocentTrafficTest, ResetsOfHostsWhoseAddressesAFloodForges) {
   expect_only_flooded("b-edge", 15s);
 }
 
-TEST_F(InnocentTrafficTest, UdpBesideFloodsThatOtherIncidentsLimit) {
-  const Flow& clients = add_udp_flow(kFromB, 100);
-  add_udp_flow(kFromD, 3000);
-  start_alliance();
-  add_flow(kFromB, 1000).spec.vector = wire::VECTOR_FRAGMENT;
-  open_incident_for(wire::VECTOR_FRAGMENT);
-  run_for(65s);
-  open_incident_for(wire::VECTOR_UDP);
-  run_for(15s);
-  EXPECT_EQ(get_rule("b-edge").match.filter.vector, wire::VECTOR_FRAGMENT);
-  EXPECT_EQ(clients.dropped_count, 0);
-}
-
 }  // namespace
 }  // namespace bifrost

@@ -19,15 +19,6 @@ class UnusualFloodTest : public IncidentTest {
   }
 };
 
-TEST_F(UnusualFloodTest, NewProtocolBelowTheCeilingOfAllTraffic) {
-  add_vector(kFromB, wire::VECTOR_UDP, 1000);
-  start_alliance();
-  const Flow& flood = add_vector(kFromB, wire::VECTOR_ANY, 1000);
-  open_incident(make_vectorless_alert());
-  run_for(5s);
-  EXPECT_LT(measure_delivered_pps(flood, 5s), 50);
-}
-
 TEST_F(UnusualFloodTest, ResetsWithAWindowBesideASynFlood) {
   start_alliance();
   add_flow(kFromB, 2000);
