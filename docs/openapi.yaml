@@ -226,6 +226,12 @@ paths:
           in: query
           description: Fail with 409 unless the lease is still in this state.
           schema: {enum: [any, awaiting_approval, revoked], default: any}
+        - name: revocation_id
+          in: query
+          description: >-
+            Fail with 409 unless this is the lease's latest revocation. Required to lift a
+            revocation that followed an approval of the lease.
+          schema: {type: integer}
       responses:
         "200": {$ref: "#/components/responses/Decision"}
         default: {$ref: "#/components/responses/Error"}
@@ -584,6 +590,7 @@ components:
           expires_in_s: {type: number}
           match_count: {type: integer, description: The hosting member's own count.}
           required_match_count: {type: integer}
+          revocation_id: {type: integer, description: The revocation that an approval would lift.}
           false_match_bound: {type: number}
           refusal: {type: string}
           detail: {type: string}

@@ -82,9 +82,10 @@ export async function submitRevocation(path) {
  * @param {Lease} lease
  */
 async function submitApproval(lease) {
+  const condition = `expected_state=${lease.state}` +
+    (lease.revocation_id ? `&revocation_id=${lease.revocation_id}` : '');
   /** @type {{leases: Lease[]}} */
-  let {leases} =
-    await callApi('POST', `leases/${lease.id}/approval?expected_state=${lease.state}`);
+  let {leases} = await callApi('POST', `leases/${lease.id}/approval?${condition}`);
   const deadline = Date.now() + APPROVAL_TIMEOUT_MS;
   // After a revocation, the requester may order the limit again with another match.
   while (!leases.some((other) => isInForce(other) && other.incident_id === lease.incident_id &&

@@ -45,6 +45,7 @@ interface Lease extends LinkEvidence {
   rate_pps: number;
   expires_in_s: number;
   required_match_count: number;
+  revocation_id?: number;
   refusal?: string;
   detail?: string;
   dropped_packet_count?: number;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxReportEventCount = 20'000;
 
-OrderService::DecisionCallback make_decision_callback(const ApiCall& call) {
+DecisionService::Callback make_decision_callback(const ApiCall& call) {
   return [reply = call.reply](const Result<DecisionOutcome>& outcome) {
     if (!outcome) return reply.send_error(outcome.error());
     reply.send_json({{"leases", convert_all(outcome->leases, convert_lease)},
@@ -21,24 +21,30 @@ OrderService::DecisionCallback make_decision_callback(const ApiCall& call) {
 
 Result<> list_leases(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const auto state, call.get_choice("state", {"current", "ended"}));
-  const OrderService& orders = manager.get_orders();
-  call.reply.send(
-      [leases = state == "ended" ? orders.list_ended_leases() : orders.list_leases(),
-       is_complete = std::ranges::all_of(orders.list_enforcers(), &EnforcerView::is_connected)] {
-        return make_json_response(
-            {{"leases", convert_all(leases, convert_lease)}, {"complete", is_complete}});
-      });
+  OrderService& orders = manager.get_orders();
+  orders.fetch_leases([&orders, lists_ended = state == "ended", reply = call.reply](
+                          std::vector<wire::LeaseStatus> live_leases, bool is_complete) {
+    reply.send(
+        [leases = lists_ended ? orders.list_ended_leases() : std::move(live_leases), is_complete] {
+          return make_json_response(
+              {{"leases", convert_all(leases, convert_lease)}, {"complete", is_complete}});
+        });
+  });
   return {};
 }
 
 Result<> approve_lease(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const auto name,
                  call.get_choice("expected_state", {"any", "awaiting_approval", "revoked"}));
-  std::optional<wire::LeaseState> expected_state;
-  if (name == "awaiting_approval") expected_state = wire::LEASE_STATE_AWAITING_APPROVAL;
-  if (name == "revoked") expected_state = wire::LEASE_STATE_REVOKED;
-  manager.get_orders().approve_lease(call.id, expected_state, call.token.name,
-                                     make_decision_callback(call));
+  ApprovalCondition condition;
+  if (name == "awaiting_approval") condition.state = wire::LEASE_STATE_AWAITING_APPROVAL;
+  if (name == "revoked") condition.state = wire::LEASE_STATE_REVOKED;
+  if (const auto text = call.query.find("revocation_id"); text != call.query.end()) {
+    condition.revocation_id = parse_unsigned(text->second, UINT64_MAX);
+    if (!condition.revocation_id) return make_input_error("revocation_id must be an integer");
+  }
+  manager.get_orders().get_decisions().approve_lease(call.id, condition, call.token.name,
+                                                     make_decision_callback(call));
   return {};
 }
 
@@ -85,12 +91,14 @@ Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
 }
 
 Result<> revoke_lease(Manager& manager, const ApiCall& call) {
-  manager.get_orders().revoke_lease(call.id, call.token.name, make_decision_callback(call));
+  manager.get_orders().get_decisions().revoke_lease(call.id, call.token.name,
+                                                    make_decision_callback(call));
   return {};
 }
 
 Result<> revoke_all_leases(Manager& manager, const ApiCall& call) {
-  manager.get_orders().revoke_all_leases(call.token.name, make_decision_callback(call));
+  manager.get_orders().get_decisions().revoke_all_leases(call.token.name,
+                                                         make_decision_callback(call));
   return {};
 }
 
@@ -120,7 +128,7 @@ void add_lease_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "POST",
                     .path = "/v1/leases/{id}/approval",
                     .handle = approve_lease,
-                    .query_names = {"expected_state"},
+                    .query_names = {"expected_state", "revocation_id"},
                     .needs_history = true});
 }
 

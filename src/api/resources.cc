@@ -245,6 +245,7 @@ Json convert_lease(const wire::LeaseStatus& lease) {
   }
   if (lease.refusal() != wire::REFUSAL_NONE) json["refusal"] = to_string(lease.refusal());
   if (!lease.detail().empty()) json["detail"] = lease.detail();
+  if (lease.revocation_id() != 0) json["revocation_id"] = lease.revocation_id();
   if (lease.has_dropped_packet_count()) json["dropped_packet_count"] = lease.dropped_packet_count();
   for (const std::string& link : lease.other_affected_links()) {
     json["other_affected_links"].push_back(link);

@@ -319,6 +319,10 @@ void add_lease_commands(CLI::App& app, const OperatorArgumentsPointer& arguments
   approve.add_flag_callback(
       "--unless-revoked", [arguments] { arguments->query["expected_state"] = "awaiting_approval"; },
       "Fail if an operator has revoked the lease");
+  approve.add_option_function<std::string>(
+      "--revocation-id",
+      [arguments](const std::string& value) { arguments->query["revocation_id"] = value; },
+      "Lift only this revocation; required if it followed an approval of the lease");
 
   CLI::App& revoke = add_api_command(group, "revoke", "Remove a limit and refuse its renewal",
                                      arguments, std::bind_front(revoke_leases, arguments));

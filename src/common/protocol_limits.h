@@ -32,6 +32,7 @@ inline constexpr size_t kMaxOperatorDecisionCount = 20'000;
 
 inline constexpr size_t kMaxSamplesPerQuery = 16384;
 inline constexpr int kMaxOrderEntryCount = 1024;
+inline constexpr int kMaxMergedIncidentIdCount = 4096;
 inline constexpr int kMaxFurtherFilterCount = 32;
 inline constexpr size_t kMaxVerifiedSourceCount = 4096;
 

@@ -5,6 +5,11 @@
 #include <algorithm>
 
 namespace bifrost {
+namespace {
+
+constexpr Duration kWriteRetryInterval = 1s;
+
+}  // namespace
 
 void DecisionKeeper::attach_storage(const std::optional<wire::StoredDecisions>& stored,
                                     StoreFunction store) {
@@ -12,27 +17,34 @@ void DecisionKeeper::attach_storage(const std::optional<wire::StoredDecisions>& 
   if (!stored) return;
   has_complete_file_ = !stored->is_incomplete();
   has_granted_lease_ = !stored->has_no_lease_history();
-  const int64_t now_ms = to_unix_ms(clock_.wall_now());
+  const int64_t now_ms = to_unix_ms(loop_.wall_now());
   const int64_t age_ms = now_ms - std::clamp(stored->unix_ms(), now_ms - UINT32_MAX, now_ms);
   auto decisions = stored->decisions();
   for (wire::Decision& decision : decisions) {
     decision.set_hold_ms(std::max<int64_t>(0, decision.hold_ms() - age_ms));
   }
-  table_.apply_decisions(decisions, clock_.now());
+  table_.apply_decisions(decisions, loop_.now());
 }
 
-std::vector<wire::Decision> DecisionKeeper::apply_request(const wire::EnforcerRequest& request) {
+std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& manager_name,
+                                                          const wire::EnforcerRequest& request) {
   std::vector<wire::Decision> new_decisions;
   for (const wire::Decision& decision : request.decisions()) {
     if (!is_shared(decision) || table_.get_decisions().contains(decision)) continue;
     new_decisions.emplace_back(decision).clear_operator_close();
   }
-  bool has_changed = table_.apply_decisions(request.decisions(), clock_.now());
+  bool has_changed = table_.apply_decisions(request.decisions(), loop_.now());
+  // A full table rejects a decision that is older than all others.
+  std::erase_if(new_decisions, [&](const wire::Decision& decision) {
+    return !table_.get_decisions().contains(decision);
+  });
   has_changed |= !new_decisions.empty();
 
   const wire::DecisionHistory history = request.history();
+  reported_managers_.insert(manager_name);
   const bool has_quorum =
       history == wire::DECISION_HISTORY_COMPLETE ||
+      (request.replica_count() > 0 && reported_managers_.size() >= request.replica_count()) ||
       (has_complete_file_ && (history == wire::DECISION_HISTORY_STORED || !has_granted_lease_));
   if (has_quorum && !std::exchange(is_complete_, true)) {
     has_changed |= !std::exchange(has_complete_file_, true);
@@ -48,7 +60,7 @@ bool DecisionKeeper::is_shared(const wire::Decision& decision) const {
 }
 
 std::vector<wire::Decision> DecisionKeeper::list_shared_decisions() const {
-  std::vector<wire::Decision> decisions = table_.get_decisions().list_decisions(clock_.now());
+  std::vector<wire::Decision> decisions = table_.get_decisions().list_decisions(loop_.now());
   std::erase_if(decisions, [&](const wire::Decision& decision) { return !is_shared(decision); });
   for (wire::Decision& decision : decisions) decision.clear_operator_close();
   return decisions;
@@ -66,17 +78,17 @@ void DecisionKeeper::confirm_storage(StoreCallback on_done) {
   start_write();
 }
 
-// Changes that arrive during a write share the next one. After a failure, the next change or
-// confirmation repeats the write.
+// Changes that arrive during a write share the next one.
 void DecisionKeeper::start_write() {
   if (!store_ || std::exchange(is_writing_, true)) return;
   is_dirty_ = false;
+  retry_timer_.cancel();
   wire::StoredDecisions stored;
-  for (wire::Decision& decision : table_.get_decisions().list_decisions(clock_.now())) {
+  for (wire::Decision& decision : table_.get_decisions().list_decisions(loop_.now())) {
     decision.clear_operator_close();
     *stored.add_decisions() = std::move(decision);
   }
-  stored.set_unix_ms(to_unix_ms(clock_.wall_now()));
+  stored.set_unix_ms(to_unix_ms(loop_.wall_now()));
   stored.set_is_incomplete(!has_complete_file_);
   stored.set_has_no_lease_history(!has_granted_lease_);
   store_(stored, [this, callbacks = std::exchange(callbacks_, {})](bool is_stored) mutable {
@@ -86,6 +98,7 @@ void DecisionKeeper::start_write() {
     } else {
       std::ranges::move(std::exchange(callbacks_, {}), std::back_inserter(callbacks));
       is_dirty_ = !is_stored;
+      if (is_dirty_) retry_timer_ = loop_.schedule(kWriteRetryInterval, [this] { start_write(); });
     }
     for (const StoreCallback& callback : callbacks) callback(is_stored);
   });

@@ -1,15 +1,15 @@
 // The enforcer's disk is a vote beside those of the manager replicas. The keeper stores the
 // decisions, passes them on to the managers, and tracks whether it may lack a revocation.
 //
-// A revocation is acknowledged once this enforcer has applied it or two managers have stored it. So
-// the decisions are complete after a manager that has caught up has sent its own, or once this
-// enforcer's file and one manager's disk are combined.
+// A revocation is acknowledged once this enforcer or every manager has stored it. So the decisions
+// are complete once every manager's are combined, or this enforcer's file and one manager's disk.
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
-#include "common/clock.h"
+#include "common/event_loop.h"
 #include "common/identifiers.h"
 #include "lease/lease_table.h"
 
@@ -21,14 +21,15 @@ class DecisionKeeper {
   // Replaces the stored decisions. `on_done` runs on the loop, after the call.
   using StoreFunction = std::function<void(const wire::StoredDecisions&, StoreCallback on_done)>;
 
-  DecisionKeeper(const Clock& clock, Asn local_asn, LeaseTable& table)
-      : clock_(clock), local_asn_(local_asn), table_(table) {}
+  DecisionKeeper(EventLoop& loop, Asn local_asn, LeaseTable& table)
+      : loop_(loop), local_asn_(local_asn), table_(table) {}
 
   // `stored` is absent if the file is missing or corrupt.
   void attach_storage(const std::optional<wire::StoredDecisions>& stored, StoreFunction store);
 
   // Applies the decisions of `request`. Returns the new ones that the managers need.
-  std::vector<wire::Decision> apply_request(const wire::EnforcerRequest& request);
+  std::vector<wire::Decision> apply_request(const std::string& manager_name,
+                                            const wire::EnforcerRequest& request);
   // The operators' decisions and the local member's closed incidents.
   std::vector<wire::Decision> list_shared_decisions() const;
   bool is_complete() const { return is_complete_; }
@@ -42,16 +43,18 @@ class DecisionKeeper {
   bool is_shared(const wire::Decision& decision) const;
   void start_write();
 
-  const Clock& clock_;
+  EventLoop& loop_;
   Asn local_asn_;
   LeaseTable& table_;
   StoreFunction store_;
+  std::set<std::string> reported_managers_;
   bool is_complete_ = false;
   bool has_complete_file_ = false;
   bool has_granted_lease_ = false;
   bool is_dirty_ = false;
   bool is_writing_ = false;
   std::vector<StoreCallback> callbacks_;  // Wait for the end of the next write.
+  Timer retry_timer_;
 };
 
 }  // namespace bifrost

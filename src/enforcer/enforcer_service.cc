@@ -75,7 +75,8 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
 void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerRequest& request) {
   const TimePoint now = loop_.now();
   table_.expire_leases(now);
-  std::ranges::move(keeper_.apply_request(request), std::back_inserter(unsent_decisions_));
+  std::ranges::move(keeper_.apply_request(sender.name, request),
+                    std::back_inserter(unsent_decisions_));
   release_held_grants(now);
   for (const wire::LeaseCommand& command : request.commands()) {
     if (command.awaits_storage()) {
@@ -115,6 +116,11 @@ EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::Lea
     table_.terminate_lease(termination.lease_id(), termination.detail());
     return {make_refusal(termination.lease_id(), wire::REFUSAL_POLICY, termination.detail())};
   }
+  if (command.has_mode_change()) {
+    held_grants_.erase(command.mode_change().lease_id());
+    table_.set_mode(command.mode_change().lease_id(), command.mode_change().mode(), now);
+    return {};
+  }
   const Result<Lease> lease = from_wire(command.inspection());
   if (!lease) return {make_refusal("", wire::REFUSAL_INVALID, "unknown command")};
   if (!is_live(command.inspection().state())) {
@@ -136,6 +142,12 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
                        .mode = grant.mode(),
                        .max_requester_rules = grant.max_requester_rules(),
                        .latest_alert = from_wire(grant.latest_alert())};
+  std::vector<std::string>& merged_ids = validated.lease.merged_incident_ids;
+  merged_ids.assign(grant.merged_incident_ids().begin(), grant.merged_incident_ids().end());
+  std::ranges::sort(merged_ids);
+  if (grant.requested_pps() >= kMinRuleRate.pps) {
+    validated.requested_rate = std::min(lease->rate, PacketRate{grant.requested_pps()});
+  }
   if (grant.has_verified_sources()) {
     auto sources = read_verified_sources(grant.verified_sources(), lease->match.filter.destination);
     if (!sources) return {make_refusal(*lease, wire::REFUSAL_INVALID, sources.error().message)};
@@ -264,11 +276,15 @@ void EnforcerService::send_to_managers(const wire::EnforcerStatus& changes, Time
                            !changes.leases().empty() || !changes.decisions().empty() ||
                            was_complete_ != keeper_.is_complete() || has_new_warnings;
   was_complete_ = keeper_.is_complete();
+  // The managers check a whole table against their policy, so restored leases arrive as one.
+  const bool is_restored =
+      std::exchange(was_restoring_, changes.is_restoring()) && !changes.is_restoring();
   const auto auditor = std::ranges::max_element(managers_, {}, [this](const auto& manager) {
     const auto peer = transport_.get_peer_status(manager.first);
     return peer && peer->is_responsive;
   });
   for (auto& [node, manager] : managers_) {
+    manager.needs_whole_table |= is_restored;
     wire::EnforcerResponse response = std::exchange(manager.unsent_response, {});
     if (!has_changes && !manager.needs_whole_table && response.results().empty()) continue;
     wire::EnforcerStatus& status = *response.mutable_status() = changes;
@@ -297,6 +313,10 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   status.set_time_ns(now.time_since_epoch().count());
   status.set_max_rule_count(table_.get_options().max_rules);
   status.set_rule_count(table_.get_rule_count());
+  for (const auto& [requester, count] : table_.get_requester_rule_counts()) {
+    if (count > 0) (*status.mutable_requester_rule_counts())[requester.value] = count;
+  }
+  status.set_is_restoring(!synchronizer_.has_restored_leases());
   status.set_rule_features(synchronizer_.get_features());
   status.set_may_lack_decisions(!keeper_.is_complete());
   for (const std::string& warning : synchronizer_.list_warnings()) status.add_warnings(warning);

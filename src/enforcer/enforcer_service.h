@@ -87,6 +87,7 @@ class EnforcerService {
   // Grants that await approval only because the decisions may be incomplete, by lease id.
   std::map<std::string, LeaseGrant> held_grants_;
   bool was_complete_ = false;
+  bool was_restoring_ = false;
   RuleSynchronizer synchronizer_;
   std::map<NodeId, Manager> managers_;
   std::map<RuleMatch, PendingUpdate> pending_updates_;

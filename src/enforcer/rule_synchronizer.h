@@ -26,6 +26,7 @@ class RuleSynchronizer {
 
   // Fails until the data plane is available and has been listed.
   const Result<>& get_readiness() const { return readiness_; }
+  bool has_restored_leases() const { return has_restored_leases_; }
   RuleFeatures get_features() const { return data_plane_.get_traits().features; }
   std::vector<std::string> list_warnings() const { return data_plane_.list_warnings(); }
   bool is_in_flight(const RuleMatch& match) const { return in_flight_matches_.contains(match); }

@@ -16,25 +16,28 @@ void DecisionLog::append_decisions(const std::vector<wire::Decision>& decisions,
   event_log_.append(std::move(event),
                     [this, decisions, on_done = std::move(on_done)](const Result<int>& copy_count) {
                       if (!copy_count) {
-                        for (const wire::Decision& decision : decisions) expect_decision(decision);
+                        for (const wire::Decision& decision : decisions) {
+                          expect_decision(decision, true);
+                        }
                       }
                       if (on_done) on_done(copy_count);
                     });
 }
 
-void DecisionLog::expect_decision(const wire::Decision& decision) {
+void DecisionLog::expect_decision(const wire::Decision& decision, bool is_new) {
   if (missing_.size() >= kMaxOperatorDecisionCount) return;
   if (missing_.empty()) {
     retry_timer_ = loop_.schedule(kDecisionRetryDelay, [this] { append_missing_decisions(); });
   }
-  missing_.try_emplace(get_key(decision), decision, loop_.now() + kDecisionRetryDelay);
+  missing_.try_emplace(get_key(decision), decision, loop_.now() + kDecisionRetryDelay, is_new);
 }
 
 void DecisionLog::append_missing_decisions() {
   static FaultCounter counter("decision_rewrites_total",
                               "Writes of operator decisions that the event log lacked.");
   for (auto entry = missing_.begin(); entry != missing_.end();) {
-    if (entry->second.retry_time > loop_.now()) {
+    if (entry->second.retry_time > loop_.now() ||
+        (!entry->second.is_new && event_log_.get_state() != HistoryState::kCurrent)) {
       ++entry;
       continue;
     }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "common/event_log.h"
@@ -20,19 +21,21 @@ class DecisionLog {
   void append_decisions(const std::vector<wire::Decision>& decisions, wire::Event event,
                         EventLog::AppendCallback on_done);
   // For a decision that an enforcer passed on. The log normally receives it from its replica.
-  void expect_decision(const wire::Decision& decision);
+  // Any replica's log may hold one that is not `is_new`, so it waits until the history is current.
+  void expect_decision(const wire::Decision& decision, bool is_new);
   // For a decision that the log has delivered.
   void confirm_decision(const wire::Decision& decision) { missing_.erase(get_key(decision)); }
 
  private:
-  using Key = std::pair<uint64_t, std::string>;  // Logical time and lease id.
+  using Key = std::tuple<uint64_t, wire::LeaseAction, std::string>;
   struct MissingDecision {
     wire::Decision decision;
     TimePoint retry_time;
+    bool is_new = false;
   };
 
   static Key get_key(const wire::Decision& decision) {
-    return {decision.logical_time(), decision.lease().lease_id()};
+    return {decision.logical_time(), decision.action(), decision.lease().lease_id()};
   }
   void append_missing_decisions();
 

@@ -1,6 +1,7 @@
 #include "lease/decision_table.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/protocol_limits.h"
 
@@ -9,16 +10,48 @@ namespace {
 
 constexpr size_t kMaxClosedIncidentCount = 16'384;
 
+bool contains_prefixes(const std::vector<Prefix>& outer, const std::vector<Prefix>& inner) {
+  return std::ranges::all_of(inner, [&](const Prefix& prefix) {
+    return std::ranges::any_of(outer, [&](const Prefix& other) { return other.contains(prefix); });
+  });
+}
+
+bool contains_range(const std::optional<FieldRange>& outer,
+                    const std::optional<FieldRange>& inner) {
+  return !outer || (inner && outer->contains(inner->min) && outer->contains(inner->max));
+}
+
+bool contains_pattern(const HeaderPattern& outer, const TrafficFilter& filter) {
+  HeaderPattern inner = filter.pattern;
+  if (!inner.protocol) {
+    inner.protocol =
+        get_vector_definition(filter.vector, filter.destination.address.is_ipv6).protocol;
+  }
+  if (const auto length = filter.upper_layer_length) inner.upper_layer_lengths = {*length, *length};
+  const auto contains = [&](auto field) { return !(outer.*field) || outer.*field == inner.*field; };
+  return (outer.sources.empty() ||
+          (!inner.sources.empty() && contains_prefixes(outer.sources, inner.sources))) &&
+         contains_prefixes(inner.excluded_sources, outer.excluded_sources) &&
+         contains(&HeaderPattern::protocol) && contains(&HeaderPattern::tcp_flags) &&
+         contains(&HeaderPattern::tcp_window) && contains_range(outer.ttls, inner.ttls) &&
+         contains_range(outer.upper_layer_lengths, inner.upper_layer_lengths);
+}
+
 bool contains_filter(const TrafficFilter& outer, const TrafficFilter& inner) {
   const auto contains = [&](auto field) { return !(outer.*field) || outer.*field == inner.*field; };
   return outer.destination.contains(inner.destination) &&
          (outer.vector == wire::VECTOR_ANY || outer.vector == inner.vector) &&
          contains(&TrafficFilter::source_port) && contains(&TrafficFilter::destination_port) &&
-         contains(&TrafficFilter::upper_layer_length);
+         contains(&TrafficFilter::upper_layer_length) && contains_pattern(outer.pattern, inner);
+}
+
+bool has_incident_id(const Lease& lease, const std::string& incident_id) {
+  return lease.incident_id == incident_id ||
+         std::ranges::binary_search(lease.merged_incident_ids, incident_id);
 }
 
 bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subject) {
-  const bool is_same_incident = lease.incident_id == subject.incident_id;
+  const bool is_same_incident = has_incident_id(lease, subject.incident_id);
   const bool is_same_link = lease.match.link == subject.match.link;
   if (action == wire::LEASE_ACTION_APPROVED) {
     return is_same_incident && is_same_link && lease.match.direction == subject.match.direction &&
@@ -46,14 +79,17 @@ bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) 
   const Result<Lease> lease = from_wire(decision.lease());
   if (!lease) return false;
   const Key key{lease->requester, decision.logical_time(), action, lease->id};
-  const Scope scope{*lease, now + std::chrono::milliseconds(decision.hold_ms())};
+  const Scope scope{*lease, now + std::chrono::milliseconds(decision.hold_ms()), decision.actor(),
+                    decision.unix_ms()};
   if (!operator_decisions_.emplace(key, scope).second) return false;
   latest_logical_time_ = std::max(latest_logical_time_, key.logical_time);
   if (operator_decisions_.size() > kMaxOperatorDecisionCount) {
-    operator_decisions_.erase(std::ranges::min_element(
-        operator_decisions_, {}, [](const auto& entry) { return entry.first.logical_time; }));
+    operator_decisions_.erase(
+        std::ranges::min_element(operator_decisions_, {}, [](const auto& entry) {
+          return std::max<uint64_t>(entry.first.logical_time, entry.second.unix_ms);
+        }));
   }
-  return true;
+  return operator_decisions_.contains(key);
 }
 
 bool DecisionTable::contains(const wire::Decision& decision) const {
@@ -74,32 +110,74 @@ bool DecisionTable::add_closed_incident(const Incident& incident,
     entry->second = operator_close;
     return true;
   }
-  closing_order_.push_back(incident);
-  if (closing_order_.size() > kMaxClosedIncidentCount) {
-    closed_incidents_.erase(closing_order_.front());
-    closing_order_.pop_front();
+  closing_orders_[incident.first].push_back(incident.second);
+  if (closed_incidents_.size() > kMaxClosedIncidentCount) {
+    auto& [requester, incident_ids] = *std::ranges::max_element(
+        closing_orders_, {}, [](const auto& entry) { return entry.second.size(); });
+    closed_incidents_.erase({requester, incident_ids.front()});
+    incident_ids.pop_front();
   }
   return true;
+}
+
+std::ranges::subrange<DecisionTable::OperatorDecisions::const_iterator>
+DecisionTable::find_decisions(Asn requester) const {
+  return {operator_decisions_.lower_bound({requester, UINT64_MAX}),
+          operator_decisions_.upper_bound({requester})};
 }
 
 LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const {
   if (is_closed(lease.requester, lease.incident_id)) return LeaseVerdict::kIncidentClosed;
   bool needs_approval = false;
   bool is_lifted = false;
-  for (auto entry = operator_decisions_.lower_bound(Key{lease.requester, UINT64_MAX});
-       entry != operator_decisions_.end() && entry->first.requester == lease.requester; ++entry) {
-    const auto& [key, scope] = *entry;
-    const bool is_same_incident = scope.lease.incident_id == lease.incident_id;
-    is_lifted |= key.action == wire::LEASE_ACTION_APPROVED && is_same_incident &&
-                 is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease);
+  bool was_revoked = false;
+  for (const auto& [key, scope] : find_decisions(lease.requester)) {
+    const bool is_same_incident = has_incident_id(lease, scope.lease.incident_id);
+    const bool is_approval = key.action == wire::LEASE_ACTION_APPROVED;
+    // A requester must not reuse a closed incident's approval by naming it as merged.
+    if (is_approval && (!is_same_incident || is_closed(lease.requester, scope.lease.incident_id))) {
+      continue;
+    }
+    is_lifted |= is_approval && is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease);
     if (!is_in_scope(lease, key.action, scope.lease)) continue;
-    if (key.action == wire::LEASE_ACTION_APPROVED) {
-      return needs_approval ? LeaseVerdict::kNeedsApproval : LeaseVerdict::kApproved;
+    if (is_approval) {
+      if (needs_approval || was_revoked) break;
+      return LeaseVerdict::kApproved;
     }
     if (is_same_incident && !is_lifted) return LeaseVerdict::kRevoked;
+    was_revoked |= is_same_incident;
     needs_approval |= !is_same_incident && now < scope.hold_end;
   }
   return needs_approval ? LeaseVerdict::kNeedsApproval : LeaseVerdict::kUndecided;
+}
+
+uint64_t DecisionTable::find_revocation_time(const Lease& lease) const {
+  for (const auto& [key, scope] : find_decisions(lease.requester)) {
+    if (key.action != wire::LEASE_ACTION_APPROVED && is_in_scope(lease, key.action, scope.lease)) {
+      return key.logical_time;
+    }
+  }
+  return 0;
+}
+
+bool DecisionTable::has_revoked_approval(const Lease& lease) const {
+  for (const auto& [key, scope] : find_decisions(lease.requester)) {
+    if (key.action == wire::LEASE_ACTION_APPROVED && key.lease_id == lease.id) {
+      return key.logical_time <= find_revocation_time(lease);
+    }
+  }
+  return false;
+}
+
+std::vector<std::string> DecisionTable::select_decided_incidents(
+    Asn requester, const google::protobuf::RepeatedPtrField<std::string>& incident_ids) const {
+  if (incident_ids.empty()) return {};
+  const std::set<std::string_view> candidates(incident_ids.begin(), incident_ids.end());
+  std::set<std::string> selected;
+  for (const auto& [key, scope] : find_decisions(requester)) {
+    if (candidates.contains(scope.lease.incident_id)) selected.insert(scope.lease.incident_id);
+  }
+  return {selected.begin(), selected.end()};
 }
 
 bool DecisionTable::has_close_after(Asn requester, const TimedFilter& alert) const {
@@ -120,15 +198,19 @@ std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {
     decision.set_action(key.action);
     *decision.mutable_lease() = to_wire(scope.lease, {});
     decision.set_logical_time(key.logical_time);
+    decision.set_actor(scope.actor);
+    decision.set_unix_ms(scope.unix_ms);
     decision.set_hold_ms(std::max<int64_t>(0, to_milliseconds(scope.hold_end - now)));
   }
-  for (const auto& [requester, incident_id] : closing_order_) {
-    wire::Decision& decision = decisions.emplace_back();
-    decision.set_action(wire::LEASE_ACTION_INCIDENT_CLOSED);
-    decision.mutable_lease()->set_requester_asn(requester.value);
-    decision.mutable_lease()->set_incident_id(incident_id);
-    if (const auto& operator_close = closed_incidents_.at({requester, incident_id})) {
-      *decision.mutable_operator_close() = to_wire(*operator_close);
+  for (const auto& [requester, incident_ids] : closing_orders_) {
+    for (const std::string& incident_id : incident_ids) {
+      wire::Decision& decision = decisions.emplace_back();
+      decision.set_action(wire::LEASE_ACTION_INCIDENT_CLOSED);
+      decision.mutable_lease()->set_requester_asn(requester.value);
+      decision.mutable_lease()->set_incident_id(incident_id);
+      if (const auto& operator_close = closed_incidents_.at({requester, incident_id})) {
+        *decision.mutable_operator_close() = to_wire(*operator_close);
+      }
     }
   }
   return decisions;

@@ -9,11 +9,16 @@
 //
 // The latest operator decision whose scope contains a lease governs it, in whatever order the
 // decisions were added. An approval also lifts its incident's earlier revocations for every filter
-// with an overlapping destination on its link. The table is bounded and evicts its oldest entries.
+// with an overlapping destination on its link, but restores no approval from before them. An
+// incident is the same under each of a lease's merged identifiers, except for a close.
+//
+// The table is bounded. It evicts the oldest operator decision, and the oldest close of the
+// requester that has the most.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <ranges>
 #include <vector>
 
 #include "lease/lease.h"
@@ -41,6 +46,13 @@ class DecisionTable {
   // Of all operator decisions that were added; 0 for none.
   uint64_t get_latest_logical_time() const { return latest_logical_time_; }
   LeaseVerdict get_verdict(const Lease& lease, TimePoint now) const;
+  // Returns the logical time of the latest revocation whose scope contains `lease`, or 0.
+  uint64_t find_revocation_time(const Lease& lease) const;
+  // True if `lease` itself was approved, and only before its latest revocation.
+  bool has_revoked_approval(const Lease& lease) const;
+  // Returns, sorted, those of `incident_ids` that an operator decision on `requester` names.
+  std::vector<std::string> select_decided_incidents(
+      Asn requester, const google::protobuf::RepeatedPtrField<std::string>& incident_ids) const;
   // True if an operator of `requester` closed an incident that covers `alert`, after `alert.time`.
   bool has_close_after(Asn requester, const TimedFilter& alert) const;
   std::vector<wire::Decision> list_decisions(TimePoint now) const;
@@ -56,15 +68,21 @@ class DecisionTable {
   struct Scope {
     Lease lease;
     TimePoint hold_end;
+    std::string actor;
+    int64_t unix_ms = 0;
   };
   using Incident = std::pair<Asn, std::string>;
 
+  using OperatorDecisions = std::map<Key, Scope, std::greater<>>;
+
+  // Newest first.
+  std::ranges::subrange<OperatorDecisions::const_iterator> find_decisions(Asn requester) const;
   bool add_closed_incident(const Incident& incident,
                            const std::optional<TimedFilter>& operator_close);
 
-  std::map<Key, Scope, std::greater<>> operator_decisions_;
+  OperatorDecisions operator_decisions_;
   std::map<Incident, std::optional<TimedFilter>> closed_incidents_;  // With the operator's close.
-  std::deque<Incident> closing_order_;
+  std::map<Asn, std::deque<std::string>> closing_orders_;
   uint64_t latest_logical_time_ = 0;
 };
 

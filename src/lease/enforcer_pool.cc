@@ -69,6 +69,8 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   merge_decisions(enforcer, status, is_whole_table);
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
   enforcer.view.is_router_wide = status.is_router_wide();
+  enforcer.view.is_restoring = status.is_restoring();
+  enforcer.view.is_auditor = status.is_auditor();
   // A restarted enforcer learns a socket router's features only when it has connected.
   if (status.is_data_plane_ready() || status.rule_features() != 0) {
     enforcer.view.rule_features = status.rule_features();
@@ -77,6 +79,10 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   enforcer.view.warnings.assign(status.warnings().begin(), status.warnings().end());
   enforcer.view.rule_count = status.rule_count();
   enforcer.view.max_rule_count = status.max_rule_count();
+  enforcer.view.requester_rule_counts.clear();
+  for (const auto& [asn, count] : status.requester_rule_counts()) {
+    enforcer.view.requester_rule_counts[Asn{asn}] = count;
+  }
 
   const TimePoint now = loop_.now();
   const TimePoint status_time =
@@ -108,9 +114,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   });
   for (const auto& [lease_id, copy] : lost_leases) {
     if (!is_live(copy.status.state())) continue;
-    callbacks_.on_change(to_wire(copy.lease, wire::LEASE_STATE_EXPIRED,
-                                 "ended while the enforcer was not connected"),
-                         status.is_auditor());
+    callbacks_.on_change(make_lost_status(copy.status), status.is_auditor());
   }
   if (is_whole_table) callbacks_.on_connected();
 }
@@ -118,7 +122,9 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
 void EnforcerPool::merge_decisions(Enforcer& enforcer, const wire::EnforcerStatus& status,
                                    bool is_whole_table) {
   for (const wire::Decision& decision : status.decisions()) {
-    if (add_decision(decision) && !decision.actor().empty()) callbacks_.on_decision(decision);
+    if (add_decision(decision) && !decision.actor().empty()) {
+      callbacks_.on_decision(decision, !is_whole_table);
+    }
   }
   enforcer.view.may_lack_decisions = status.may_lack_decisions();
   enforcer.has_sent_complete_decisions |= !status.may_lack_decisions();
@@ -215,6 +221,19 @@ void EnforcerPool::confirm_decisions(std::function<void(bool is_confirmed)> on_d
       });
 }
 
+void EnforcerPool::refresh_leases(std::function<void(Result<>)> on_done) {
+  confirm_decisions([this, on_done = std::move(on_done)](bool is_confirmed) {
+    for (const auto& [name, enforcer] : enforcers_) {
+      if (!enforcer.view.is_connected) return on_done(make_unavailable_error(name));
+      if (!enforcer.view.is_restoring) continue;
+      return on_done(make_error(ErrorCode::kUnavailable,
+                                "enforcer {} has not read its router's rules yet", name));
+    }
+    if (is_confirmed) return on_done({});
+    on_done(make_error(ErrorCode::kUnavailable, "an enforcer did not answer"));
+  });
+}
+
 void EnforcerPool::confirm_storage(const std::set<std::string>& names,
                                    std::function<void(bool)> on_done) {
   wire::LeaseCommand command;
@@ -232,7 +251,21 @@ void EnforcerPool::confirm_storage(const std::set<std::string>& names,
 }
 
 LeaseVerdict EnforcerPool::get_verdict(const Lease& lease) const {
-  return decisions_.get_verdict(lease, loop_.now());
+  const LeaseVerdict verdict = decisions_.get_verdict(lease, loop_.now());
+  const auto enforcer = enforcers_.find(find_enforcer("", lease.match.link.value));
+  if (verdict != LeaseVerdict::kUndecided || enforcer == enforcers_.end() ||
+      !enforcer->second.view.is_router_wide) {
+    return verdict;
+  }
+  Lease moved = lease;
+  for (const Link& link : links_) {
+    moved.match.link = link.id;
+    if (link.enforcer_name == enforcer->first &&
+        decisions_.get_verdict(moved, loop_.now()) == LeaseVerdict::kRevoked) {
+      return LeaseVerdict::kRevoked;
+    }
+  }
+  return verdict;
 }
 
 void EnforcerPool::schedule_send(Enforcer& enforcer, Duration delay) {
@@ -252,8 +285,11 @@ void EnforcerPool::send_request(Enforcer& enforcer) {
       !enforcer.view.may_lack_decisions) {
     return;
   }
-  request.set_history(enforcer.has_sent_complete_decisions ? wire::DECISION_HISTORY_COMPLETE
-                                                           : callbacks_.get_history());
+  request.set_history(callbacks_.get_history());
+  if (request.history() == wire::DECISION_HISTORY_EMPTY && enforcer.has_sent_complete_decisions) {
+    request.set_history(wire::DECISION_HISTORY_STORED);
+  }
+  request.set_replica_count(callbacks_.get_replica_count());
   if (transport_.send(enforcer.node, message)) return;
 
   spdlog::warn("the send queue to {} is full", enforcer.node);
@@ -300,8 +336,18 @@ std::string EnforcerPool::find_enforcer(const std::string& lease_id,
   return entry == links_.end() ? "" : entry->enforcer_name;
 }
 
-std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(const std::string& lease_id) const {
+std::vector<std::string> EnforcerPool::list_holders(const std::string& lease_id) const {
+  std::vector<std::string> names;
   for (const auto& [name, enforcer] : enforcers_) {
+    if (find_live_lease(lease_id, name)) names.push_back(name);
+  }
+  return names;
+}
+
+std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(
+    const std::string& lease_id, const std::string& enforcer_name) const {
+  for (const auto& [name, enforcer] : enforcers_) {
+    if (!enforcer_name.empty() && name != enforcer_name) continue;
     const auto entry = enforcer.leases.find(lease_id);
     if (entry != enforcer.leases.end() && is_live(entry->second.status.state()) &&
         entry->second.expiry > loop_.now()) {
@@ -311,10 +357,12 @@ std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(const std::string
   return std::nullopt;
 }
 
-std::vector<wire::LeaseStatus> EnforcerPool::list_leases(const LeasePredicate& is_selected) const {
+std::vector<wire::LeaseStatus> EnforcerPool::list_leases(const LeasePredicate& is_selected,
+                                                         const std::string& enforcer_name) const {
   const TimePoint now = loop_.now();
   std::vector<wire::LeaseStatus> leases;
   for (const auto& [name, enforcer] : enforcers_) {
+    if (!enforcer_name.empty() && name != enforcer_name) continue;
     for (const auto& [lease_id, copy] : enforcer.leases) {
       if (copy.expiry > now && is_selected(copy.lease, copy.status.state())) {
         leases.push_back(get_status(copy));

@@ -27,8 +27,10 @@ class EnforcerPool {
     // `is_auditor` is true at one of the member's replicas.
     std::function<void(const wire::LeaseStatus& status, bool is_auditor)> on_change;
     std::function<void()> on_connected;  // An enforcer has sent its whole table.
-    // An enforcer has passed on a decision that another replica has just made.
-    std::function<void(const wire::Decision& decision)> on_decision;
+    // An enforcer has passed on a decision that this replica lacked. `is_new` is false for one
+    // from its whole table.
+    std::function<void(const wire::Decision& decision, bool is_new)> on_decision;
+    std::function<size_t()> get_replica_count;
     std::function<wire::DecisionHistory()> get_history;  // Of the event log alone.
   };
 
@@ -42,8 +44,12 @@ class EnforcerPool {
   bool add_decision(const wire::Decision& decision);
   // Passes true to `on_done` if every enforcer has applied all decisions that were added so far.
   void confirm_decisions(std::function<void(bool is_confirmed)> on_done);
+  // Succeeds if every enforcer has answered and has restored its leases, so that the copies of the
+  // leases and decisions are complete and no older than this call.
+  void refresh_leases(std::function<void(Result<>)> on_done);
   // Passes true to `on_done` if each enforcer in `names` has those decisions on its disk.
   void confirm_storage(const std::set<std::string>& names, std::function<void(bool)> on_done);
+  // A router-wide rule also limits the enforcer's other links, so their revocations apply too.
   LeaseVerdict get_verdict(const Lease& lease) const;
   const DecisionTable& get_decisions() const { return decisions_; }
 
@@ -55,10 +61,14 @@ class EnforcerPool {
 
   // Returns the enforcer that holds the lease, or else the enforcer of `link`, or else "".
   std::string find_enforcer(const std::string& lease_id, const std::string& link) const;
-  std::optional<wire::LeaseStatus> find_live_lease(const std::string& lease_id) const;
+  std::vector<std::string> list_holders(const std::string& lease_id) const;  // Of a live lease.
+  // Searches only the enforcer `enforcer_name`, unless that is empty.
+  std::optional<wire::LeaseStatus> find_live_lease(const std::string& lease_id,
+                                                   const std::string& enforcer_name = "") const;
   // Selects among the live leases and those that were revoked within the default lifetime. The
   // leases of a disconnected enforcer remain until they expire, as their rules do.
-  std::vector<wire::LeaseStatus> list_leases(const LeasePredicate& is_selected) const;
+  std::vector<wire::LeaseStatus> list_leases(const LeasePredicate& is_selected,
+                                             const std::string& enforcer_name = "") const;
   std::vector<EnforcerView> list_enforcers() const;
   // Returns a default view if the link has no enforcer.
   EnforcerView get_link_enforcer(const LinkId& link) const;

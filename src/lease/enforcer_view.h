@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,9 +15,12 @@ struct EnforcerView {
   bool is_connected = false;
   bool is_data_plane_ready = false;
   bool may_lack_decisions = false;  // New leases need an operator's approval.
+  bool is_restoring = false;        // Its data plane may hold leases that it has not listed.
+  bool is_auditor = false;          // This replica records the ends of its leases.
   bool is_router_wide = false;
   uint32_t rule_count = 0;
   uint32_t max_rule_count = 0;
+  std::map<Asn, uint32_t> requester_rule_counts;
   RuleFeatures rule_features = 0;  // The latest that the data plane has reported.
   bool are_features_known = false;
   std::vector<std::string> warnings;  // About its data plane.

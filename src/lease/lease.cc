@@ -143,6 +143,14 @@ wire::LeaseStatus make_refusal(const std::string& lease_id, wire::Refusal refusa
   return status;
 }
 
+wire::LeaseStatus make_lost_status(wire::LeaseStatus status) {
+  status.set_state(wire::LEASE_STATE_EXPIRED);
+  status.set_detail("ended while the enforcer was not connected");
+  status.clear_expires_in_ms();
+  status.clear_other_affected_links();
+  return status;
+}
+
 bool is_live(wire::LeaseState state) {
   return has_rule(state) || state == wire::LEASE_STATE_AWAITING_APPROVAL ||
          state == wire::LEASE_STATE_DRY_RUN;

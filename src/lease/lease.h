@@ -3,6 +3,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 #include "lease/rule.h"
@@ -29,6 +30,8 @@ struct Lease {
   // precision of a float, so that they fit an annotation.
   std::optional<ClientClasses> classes;
   uint16_t mean_length = 0;  // See wire::Limit.
+  // The incident's other identifiers that have an operator decision. Sorted, and not in a status.
+  std::vector<std::string> merged_incident_ids;
 };
 
 // A limit with classes is in a field of its own, which older nodes refuse instead of misreading.
@@ -48,6 +51,9 @@ wire::LeaseStatus make_refusal(const Lease& lease, wire::Refusal refusal, std::s
 // For a lease of which at most the id is known.
 wire::LeaseStatus make_refusal(const std::string& lease_id, wire::Refusal refusal,
                                std::string detail);
+
+// The final status of a live lease that its enforcer no longer holds. Keeps the drop count.
+wire::LeaseStatus make_lost_status(wire::LeaseStatus status);
 
 // True for the states of a lease that is in an enforcer's table.
 bool is_live(wire::LeaseState state);

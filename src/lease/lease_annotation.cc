@@ -13,6 +13,7 @@ namespace {
 
 // An annotation is "INCIDENT_ID BASE64URL". These are the offsets of the big-endian fields in the
 // decoded second part, whose first byte is the version. Only version 2 has the class rates.
+// A rule with a pattern needs version 2 too: release 0.3.0 would restore it without the pattern.
 constexpr uint8_t kPlainVersion = 1;
 constexpr uint8_t kClassifiedVersion = 2;
 constexpr size_t kPlacementOffset = 1;
@@ -44,7 +45,8 @@ PacketRate load_class_rate(const uint8_t* field) {
 
 std::string format_annotation(const AnnotatedLease& annotated) {
   const Lease& lease = annotated.lease;
-  Fields fields{lease.classes ? kClassifiedVersion : kPlainVersion};
+  const bool is_plain = !lease.classes && lease.match.filter.pattern.is_empty();
+  Fields fields{is_plain ? kPlainVersion : kClassifiedVersion};
   fields[kPlacementOffset] = lease.placement;
   store_big_u32(&fields[kRequesterOffset], lease.requester.value);
   store_big_u64(&fields[kRateOffset], std::bit_cast<uint64_t>(lease.rate.pps));

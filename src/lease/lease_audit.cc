@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
+#include "common/protocol_limits.h"
 
 namespace bifrost {
 namespace {
@@ -54,35 +55,39 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status) {
                status.detail().empty() ? "" : ": ", status.detail());
 
   // Suppresses duplicates until the event, whose version is higher, comes back from the log.
-  store_record(record_order_.empty() ? Version{} : record_order_.rbegin()->first, status);
+  store_record(record_order_.empty() ? Version{} : record_order_.rbegin()->first, status,
+               to_unix_ms(clock_.wall_now()));
   wire::Event event;
   const bool is_local_cause =
       action == wire::LEASE_ACTION_ENDED && status.state() != wire::LEASE_STATE_WITHDRAWN;
   event.set_actor(is_local_cause ? "enforcer" : to_string(lease->requester));
   event.mutable_lease()->set_action(action);
   *event.mutable_lease()->add_leases() = status;
-  event_log_.append(std::move(event), [](const Result<int>& copy_count) {
+  event_log_.append_with_retry(std::move(event), [](const Result<int>& copy_count) {
     if (copy_count) return;
-    spdlog::error("cannot store a lease audit record: {}", copy_count.error().message);
-    count_lost_record("storage");
+    spdlog::error("cannot store a lease audit record yet: {}", copy_count.error().message);
+    if (copy_count.error().code == ErrorCode::kBusy) count_lost_record("storage");
   });
 }
 
 void LeaseAudit::apply_event(const wire::Event& event) {
   if (!event.has_lease() || event.lease().action() == wire::LEASE_ACTION_APPROVED) return;
   for (const wire::LeaseStatus& status : event.lease().leases()) {
-    store_record({event.logical_time(), event.writer_id()}, status);
+    store_record({event.logical_time(), event.writer_id()}, status, event.unix_ms());
   }
 }
 
-void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status) {
+void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status, int64_t unix_ms) {
   Record& record = records_[status.lease_id()];
   if (version < record.version) return;
   record_order_.erase({record.version, status.lease_id()});
-  record = {version, status};
+  record = {version, status, unix_ms};
+  live_lease_ids_.erase(status.lease_id());
+  if (is_live(status.state())) live_lease_ids_.insert(status.lease_id());
   record_order_.emplace(version, status.lease_id());
   if (records_.size() > kMaxRecordCount) {
     records_.erase(record_order_.begin()->second);
+    live_lease_ids_.erase(record_order_.begin()->second);
     record_order_.erase(record_order_.begin());
   }
 }
@@ -90,6 +95,24 @@ void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status) 
 const wire::LeaseStatus* LeaseAudit::find_status(const std::string& lease_id) const {
   const auto record = records_.find(lease_id);
   return record == records_.end() ? nullptr : &record->second.status;
+}
+
+std::vector<wire::LeaseStatus> LeaseAudit::list_live_leases() const {
+  std::vector<wire::LeaseStatus> leases;
+  leases.reserve(live_lease_ids_.size());
+  for (const std::string& lease_id : live_lease_ids_) leases.push_back(*find_status(lease_id));
+  return leases;
+}
+
+std::vector<wire::LeaseStatus> LeaseAudit::list_recently_expired_leases() const {
+  const int64_t min_unix_ms = to_unix_ms(clock_.wall_now() - kMaxRuleLifetime);
+  std::vector<wire::LeaseStatus> leases;
+  for (const auto& [lease_id, record] : records_) {
+    if (record.status.state() == wire::LEASE_STATE_EXPIRED && record.unix_ms >= min_unix_ms) {
+      leases.push_back(record.status);
+    }
+  }
+  return leases;
 }
 
 std::vector<wire::LeaseStatus> LeaseAudit::list_ended_leases(size_t max_count) const {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
@@ -16,6 +17,13 @@ namespace {
 constexpr Duration kRateHandoverTime = 2s;
 constexpr size_t kMaxLeaseCount = 20'000;
 constexpr size_t kMaxTombstoneCount = 65'536;
+// So no rule gets less than a tenth of the policy's lowest rate.
+constexpr size_t kMaxRateSharingRuleCount = 10;
+
+PacketRate get_shared_rate(PacketRate requested, PacketRate unshared, size_t rule_count) {
+  const auto divisor = static_cast<double>(std::min(rule_count, kMaxRateSharingRuleCount));
+  return std::max(requested, PacketRate{unshared.pps / divisor});
+}
 
 wire::LeaseState select_state(wire::PolicyMode mode, LeaseVerdict verdict) {
   if (mode == wire::POLICY_MODE_DRY_RUN) return wire::LEASE_STATE_DRY_RUN;
@@ -57,6 +65,7 @@ std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant
   }
 
   Entry entry{lease, grant.mode, {}, nonce_time, nonce_time, nonce_time + lifetime};
+  entry.requested_rate = grant.requested_rate.value_or(lease.rate);
   if (const auto existing = entries_.find(lease.id); existing != entries_.end()) {
     if (nonce_time < existing->second.last_nonce_time) return std::nullopt;
     entry.first_nonce_time = existing->second.first_nonce_time;
@@ -75,7 +84,7 @@ std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant
 
 std::optional<wire::LeaseStatus> LeaseTable::check_new_lease(const LeaseGrant& grant) const {
   const Lease& lease = grant.lease;
-  if (grant.nonce_time <= get_tombstone_time(lease)) {
+  if (grant.nonce_time <= get_tombstone_time({lease.requester, lease.id})) {
     return make_refusal(lease, wire::REFUSAL_STALE_NONCE, "the nonce predates a withdrawal");
   }
   if (grant.latest_alert && decisions_.has_close_after(lease.requester, *grant.latest_alert)) {
@@ -94,41 +103,134 @@ std::optional<wire::LeaseStatus> LeaseTable::check_new_lease(const LeaseGrant& g
         lease, wire::REFUSAL_CAPACITY,
         fmt::format("the requester has reached its max_rules of {}", grant.max_requester_rules));
   }
-  if (entries_.size() >= kMaxLeaseCount) {
-    return make_refusal(lease, wire::REFUSAL_CAPACITY, "the lease table is full");
-  }
   return std::nullopt;
 }
 
-std::optional<wire::LeaseStatus> LeaseTable::check_rule_capacity(const Entry& entry) const {
+std::optional<wire::LeaseStatus> LeaseTable::reserve_capacity(const Entry& entry) {
+  const Asn requester = entry.lease.requester;
+  if (entries_.size() >= kMaxLeaseCount && !entries_.contains(entry.lease.id)) {
+    const size_t own_count = requester_lease_counts_[requester];
+    if (std::ranges::max(requester_lease_counts_ | std::views::values) <= own_count + 1 ||
+        !preempt_lease(requester, list_lease_ids())) {
+      return make_refusal(entry.lease, wire::REFUSAL_CAPACITY, "the lease table is full");
+    }
+  }
   if (!has_rule(entry.state)) return std::nullopt;
   const auto rule = rule_leases_.find(get_rule_match(entry.lease));
   if (rule == rule_leases_.end()) {
     const size_t cost = get_rule_cost(get_rule_match(entry.lease));
-    if (rule_count_ + cost <= options_.max_rules) return std::nullopt;
+    if (rule_count_ + cost <= options_.max_rules || preempt_rules(requester, cost)) {
+      return std::nullopt;
+    }
     return make_refusal(entry.lease, wire::REFUSAL_CAPACITY,
                         fmt::format("{} of {} rules are in use, and the limit needs {}",
                                     rule_count_, options_.max_rules, cost));
   }
   if (options_.is_router_wide || rule->second.size() < kMaxLeasesPerMatch ||
-      rule->second.contains(entry.lease.id)) {
+      rule->second.contains(entry.lease.id) ||
+      preempt_lease(requester, {rule->second.begin(), rule->second.end()})) {
     return std::nullopt;
   }
   return make_refusal(entry.lease, wire::REFUSAL_CAPACITY,
                       fmt::format("{} leases already share this rule", kMaxLeasesPerMatch));
 }
 
+// Each preemption lowers the largest share involved, so two requesters never alternate.
+bool LeaseTable::preempt_rules(Asn requester, size_t cost) {
+  std::map<Asn, size_t> counts = requester_rule_counts_;
+  const size_t own_count = counts[requester] + cost;
+  std::set<RuleMatch> preempted;
+  for (size_t used_count = rule_count_; used_count + cost > options_.max_rules;) {
+    if (std::ranges::max(counts | std::views::values) <= own_count) return false;
+    const RuleMatch* selected = nullptr;
+    std::pair highest_rank(own_count, TimePoint::max());
+    for (const auto& [match, lease_ids] : rule_leases_) {
+      // A shared rule ranks with its smallest requester and its oldest lease.
+      std::pair rank(SIZE_MAX, TimePoint::max());
+      for (const std::string& lease_id : lease_ids) {
+        const Entry& entry = entries_.at(lease_id);
+        rank = {std::min(rank.first, counts[entry.lease.requester]),
+                std::min(rank.second, entry.first_nonce_time)};
+      }
+      if (rank <= highest_rank || preempted.contains(match)) continue;
+      highest_rank = rank;
+      selected = &match;
+    }
+    if (selected == nullptr) return false;
+    preempted.insert(*selected);
+    used_count -= get_rule_cost(*selected);
+    for (auto& [holder, count] : counts) {
+      if (has_requester(rule_leases_.at(*selected), holder)) count -= get_rule_cost(*selected);
+    }
+  }
+  for (const RuleMatch& match : preempted) {
+    for (const std::string& lease_id : list_lease_ids(match)) end_preempted_lease(lease_id);
+  }
+  return true;
+}
+
+bool LeaseTable::preempt_lease(Asn requester, const std::vector<std::string>& lease_ids) {
+  std::map<Asn, size_t> counts;
+  for (const std::string& lease_id : lease_ids) ++counts[find_lease(lease_id)->requester];
+  const std::string& selected = *std::ranges::max_element(lease_ids, {}, [&](const auto& lease_id) {
+    const Entry& entry = entries_.at(lease_id);
+    return std::pair(counts[entry.lease.requester], entry.first_nonce_time);
+  });
+  if (counts[find_lease(selected)->requester] <= counts[requester] + 1) return false;
+  end_preempted_lease(selected);
+  return true;
+}
+
+void LeaseTable::end_preempted_lease(const std::string& lease_id) {
+  static auto& counter = get_counter("preempted_leases_total",
+                                     "Leases that ended to make room for a smaller requester");
+  counter.Increment();
+  end_lease(make_refusal(*find_lease(lease_id), wire::REFUSAL_CAPACITY,
+                         "preempted by a requester that holds fewer rules"));
+}
+
+bool LeaseTable::has_requester(const std::set<std::string>& lease_ids, Asn requester) const {
+  return std::ranges::any_of(lease_ids, [&](const std::string& lease_id) {
+    return find_lease(lease_id)->requester == requester;
+  });
+}
+
+LeaseTable::RateGroup LeaseTable::get_rate_group(const Lease& lease) {
+  return {lease.requester, lease.incident_id, lease.match.link, lease.match.direction,
+          lease.match.filter.destination};
+}
+
+// An incident's rules for one destination and link share the policy's lowest rate. Otherwise each
+// further vector or signature would let more of a flood pass.
+void LeaseTable::share_min_rate(const RateGroup& group) {
+  const auto lease_ids = rate_groups_.find(group);
+  if (lease_ids == rate_groups_.end() || lease_ids->second.size() > kMaxRateSharingRuleCount)
+    return;
+  for (const std::string& lease_id : lease_ids->second) {
+    Entry& entry = entries_.at(lease_id);
+    const PacketRate rate =
+        get_shared_rate(entry.requested_rate, entry.unshared_rate, lease_ids->second.size());
+    if (std::exchange(entry.lease.rate, rate) == rate) continue;
+    changes_.push_back({get_rule_match(entry.lease), to_wire(entry.lease, entry.state)});
+  }
+}
+
 std::optional<wire::LeaseStatus> LeaseTable::admit_entry(Entry entry, TimePoint now) {
   const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
   entry.state = select_state(entry.mode, verdict);
   auto final_status = get_final_status(entry.lease, verdict);
-  if (!final_status) final_status = check_rule_capacity(entry);
+  if (!final_status) final_status = reserve_capacity(entry);
   if (final_status) {
     end_lease(*final_status);
     return final_status;
   }
   erase_entry(entry.lease.id);
+  const RateGroup group = get_rate_group(entry.lease);
+  const auto others = rate_groups_.find(group);
+  entry.lease.rate = get_shared_rate(entry.requested_rate, entry.unshared_rate,
+                                     others == rate_groups_.end() ? 1 : others->second.size() + 1);
   insert_entry(entry);
+  share_min_rate(group);
   return std::nullopt;
 }
 
@@ -139,7 +241,11 @@ void LeaseTable::insert_entry(const Entry& entry) {
   ++requester_lease_counts_[lease.requester];
   if (has_rule(entry.state)) {
     const auto [rule, is_new] = rule_leases_.try_emplace(get_rule_match(lease));
+    if (!has_requester(rule->second, lease.requester)) {
+      requester_rule_counts_[lease.requester] += get_rule_cost(rule->first);
+    }
     rule->second.insert(lease.id);
+    rate_groups_[get_rate_group(lease)].insert(lease.id);
     if (is_new) rule_count_ += get_rule_cost(rule->first);
   }
   changes_.push_back({get_rule_match(lease), to_wire(lease, entry.state)});
@@ -154,6 +260,12 @@ void LeaseTable::erase_entry(const std::string& lease_id) {
   if (!has_rule(entry.state)) return;
   const auto rule = rule_leases_.find(get_rule_match(entry.lease));
   rule->second.erase(lease_id);
+  if (!has_requester(rule->second, entry.lease.requester)) {
+    requester_rule_counts_[entry.lease.requester] -= get_rule_cost(rule->first);
+  }
+  const auto group = rate_groups_.find(get_rate_group(entry.lease));
+  group->second.erase(lease_id);
+  if (group->second.empty()) rate_groups_.erase(group);
   if (!rule->second.empty()) return;
   rule_count_ -= get_rule_cost(rule->first);
   rule_leases_.erase(rule);
@@ -167,25 +279,30 @@ void LeaseTable::end_lease(const wire::LeaseStatus& final_status) {
   const Lease* lease = find_lease(final_status.lease_id());
   if (lease == nullptr) return;
   changes_.push_back({get_rule_match(*lease), final_status});
+  const RateGroup group = get_rate_group(*lease);
   erase_entry(final_status.lease_id());
+  share_min_rate(group);
 }
 
 bool LeaseTable::withdraw_lease(const std::string& lease_id, Asn requester, TimePoint nonce_time,
                                 TimePoint now) {
+  const TombstoneKey key{requester, lease_id};
   if (const auto entry = entries_.find(lease_id); entry != entries_.end()) {
     const Lease& lease = entry->second.lease;
     if (lease.requester != requester || nonce_time < entry->second.first_nonce_time) return false;
     end_lease(to_wire(lease, wire::LEASE_STATE_WITHDRAWN, "withdrawn by the requester"));
+    add_tombstone(key, now, now);
+  } else if (nonce_time > get_tombstone_time(key)) {
+    // A repeated or delayed withdrawal must not reject the orders that followed it.
+    add_tombstone(key, std::min(now, nonce_time + kNonceLifetime), now);
   }
-  add_tombstone({requester, lease_id}, now);
   return true;
 }
 
-void LeaseTable::add_tombstone(const TombstoneKey& key, TimePoint now) {
-  TimePoint& time = tombstones_[key];
-  tombstone_order_.erase({time, key});
-  time = now;
-  tombstone_order_.emplace(now, key);
+void LeaseTable::add_tombstone(const TombstoneKey& key, TimePoint time, TimePoint now) {
+  if (time < now - kMaxRuleLifetime) return;
+  tombstone_order_.erase({std::exchange(tombstones_[key], time), key});
+  tombstone_order_.emplace(time, key);
   // A tombstone lasts as long as a rule can, because restore_leases() consults it too.
   while (tombstones_.size() > kMaxTombstoneCount ||
          tombstone_order_.begin()->first < now - kMaxRuleLifetime) {
@@ -196,10 +313,10 @@ void LeaseTable::add_tombstone(const TombstoneKey& key, TimePoint now) {
   }
 }
 
-TimePoint LeaseTable::get_tombstone_time(const Lease& lease) const {
-  const auto tombstone = tombstones_.find({lease.requester, lease.id});
+TimePoint LeaseTable::get_tombstone_time(const TombstoneKey& key) const {
+  const auto tombstone = tombstones_.find(key);
   if (tombstone != tombstones_.end()) return tombstone->second;
-  const auto evicted = evicted_tombstone_times_.find(lease.requester);
+  const auto evicted = evicted_tombstone_times_.find(key.first);
   return evicted == evicted_tombstone_times_.end() ? TimePoint::min() : evicted->second;
 }
 
@@ -207,6 +324,12 @@ void LeaseTable::terminate_lease(const std::string& lease_id, const std::string&
   if (const Lease* lease = find_lease(lease_id)) {
     end_lease(make_refusal(*lease, wire::REFUSAL_POLICY, detail));
   }
+}
+
+void LeaseTable::set_mode(const std::string& lease_id, wire::PolicyMode mode, TimePoint now) {
+  const auto entry = entries_.find(lease_id);
+  if (entry == entries_.end() || std::exchange(entry->second.mode, mode) == mode) return;
+  admit_entry(entry->second, now);
 }
 
 bool LeaseTable::apply_decisions(
@@ -220,6 +343,7 @@ bool LeaseTable::apply_decisions(
   }
   if (!has_new_decision) return false;
   for (const std::string& lease_id : list_lease_ids()) {
+    if (!entries_.contains(lease_id)) continue;  // An approved lease has preempted it.
     const Entry& entry = entries_.at(lease_id);
     const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
     if (get_final_status(entry.lease, verdict) ||

@@ -2,13 +2,16 @@
 //
 // A lease's lifetime starts at the time in its order's nonce, not at the order's arrival, so a
 // delayed or replayed order never extends it. A withdrawal leaves a tombstone that rejects every
-// order with an earlier nonce. Call expire_leases() before any other method with a later `now`.
+// order with an earlier nonce. When the table is full, a requester's lease preempts the newest
+// ones of a requester that holds more than it would. Call expire_leases() before any other method
+// with a later `now`.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "lease/decision_table.h"
@@ -33,6 +36,7 @@ struct LeaseGrant {
   size_t max_requester_rules = SIZE_MAX;
   std::optional<TimedFilter> latest_alert;  // Present if the requester may lack a close.
   std::optional<std::vector<Prefix>> verified_sources;  // Absent: the lease keeps its list.
+  std::optional<PacketRate> requested_rate;  // Present if the policy raised `lease.rate`.
 };
 
 struct LeaseChange {
@@ -50,6 +54,7 @@ class LeaseTable {
   bool withdraw_lease(const std::string& lease_id, Asn requester, TimePoint nonce_time,
                       TimePoint now);
   void terminate_lease(const std::string& lease_id, const std::string& detail);
+  void set_mode(const std::string& lease_id, wire::PolicyMode mode, TimePoint now);
   // Returns true if an operator's decision was new, or if a close ended a lease. Every close in the
   // alliance reaches every enforcer, so the other closes do not justify a disk write.
   bool apply_decisions(const google::protobuf::RepeatedPtrField<wire::Decision>& decisions,
@@ -75,6 +80,8 @@ class LeaseTable {
   std::vector<RuleMatch> list_rule_matches() const;
   const DecisionTable& get_decisions() const { return decisions_; }
   size_t get_rule_count() const { return rule_count_; }  // The sum of the rules' costs.
+  // A shared rule counts for each of its requesters.
+  const std::map<Asn, size_t>& get_requester_rule_counts() const { return requester_rule_counts_; }
   size_t get_rule_cost(const RuleMatch& rule_match) const;
   const LeaseTableOptions& get_options() const { return options_; }
 
@@ -87,21 +94,32 @@ class LeaseTable {
     TimePoint last_nonce_time = TimePoint::min();
     TimePoint expiry;
     std::shared_ptr<const std::vector<Prefix>> verified_sources;  // May be null.
+    PacketRate requested_rate = lease.rate;
+    PacketRate unshared_rate = lease.rate;
 
     PacketRate get_total_rate() const { return bifrost::get_total_rate(lease.rate, lease.classes); }
   };
+  using RateGroup = std::tuple<Asn, std::string, LinkId, Direction, Prefix>;
   using TombstoneKey = std::pair<Asn, std::string>;
 
   std::optional<wire::LeaseStatus> check_new_lease(const LeaseGrant& grant) const;
-  std::optional<wire::LeaseStatus> check_rule_capacity(const Entry& entry) const;
+  // Preempts other requesters' leases if that makes room for `entry`, or else returns its refusal.
+  std::optional<wire::LeaseStatus> reserve_capacity(const Entry& entry);
+  bool preempt_rules(Asn requester, size_t cost);
+  // Ends one of `lease_ids` if its requester has at least two more of them than `requester`.
+  bool preempt_lease(Asn requester, const std::vector<std::string>& lease_ids);
+  void end_preempted_lease(const std::string& lease_id);
+  bool has_requester(const std::set<std::string>& lease_ids, Asn requester) const;
+  static RateGroup get_rate_group(const Lease& lease);
+  void share_min_rate(const RateGroup& group);
   // Stores `entry` in the state that the decisions and its mode give it, or else ends it and
   // returns its final status.
   std::optional<wire::LeaseStatus> admit_entry(Entry entry, TimePoint now);
   void insert_entry(const Entry& entry);
   void erase_entry(const std::string& lease_id);
   void end_lease(const wire::LeaseStatus& final_status);
-  void add_tombstone(const TombstoneKey& key, TimePoint now);
-  TimePoint get_tombstone_time(const Lease& lease) const;
+  void add_tombstone(const TombstoneKey& key, TimePoint time, TimePoint now);
+  TimePoint get_tombstone_time(const TombstoneKey& key) const;
 
   LeaseTableOptions options_;
   DecisionTable decisions_;
@@ -109,6 +127,8 @@ class LeaseTable {
   std::map<RuleMatch, std::set<std::string>> rule_leases_;
   size_t rule_count_ = 0;
   std::map<Asn, size_t> requester_lease_counts_;
+  std::map<Asn, size_t> requester_rule_counts_;
+  std::map<RateGroup, std::set<std::string>> rate_groups_;  // The leases that have a rule.
   std::set<std::pair<TimePoint, std::string>> expiries_;
   std::map<TombstoneKey, TimePoint> tombstones_;
   std::set<std::pair<TimePoint, TombstoneKey>> tombstone_order_;

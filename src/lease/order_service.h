@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "common/event_log.h"
 #include "common/event_loop.h"
 #include "common/transport.h"
+#include "lease/decision_service.h"
 #include "lease/enforcer_view.h"
 #include "lease/policy.h"
 #include "roster/roster.h"
@@ -20,26 +22,15 @@
 
 namespace bifrost {
 
-class DecisionLog;
 class EnforcerPool;
 class EvidenceChecker;
 class LeaseAudit;
 struct Lease;
 
-struct DecisionOutcome {
-  std::vector<wire::LeaseStatus> leases;  // The affected leases, after the decision.
-  int copy_count = 0;                     // Replicas that hold the decision durably.
-  bool is_stored_by_enforcer = false;
-  // False if an enforcer or a data plane has not confirmed yet. It applies the decision when it
-  // becomes reachable.
-  bool is_applied = true;
-};
-
 class OrderService {
  public:
-  // Runs exactly once, possibly during the call. An unknown lease is kNotFound. A decision takes
-  // effect at once. It is kUnavailable if one failed node could still undo it.
-  using DecisionCallback = std::function<void(Result<DecisionOutcome> outcome)>;
+  using LeaseListCallback =
+      std::function<void(std::vector<wire::LeaseStatus> leases, bool is_complete)>;
 
   // The enforcers are those that probes.get_links() names. Construct before the loop runs.
   OrderService(EventLoop& loop, Transport& transport, EventLog& event_log, RosterHolder& roster,
@@ -53,6 +44,8 @@ class OrderService {
 
   // Leases that are pending, active, announced, awaiting approval or in dry run.
   std::vector<wire::LeaseStatus> list_leases() const;
+  // Like list_leases(), but asks the enforcers first. The list is complete if all have answered.
+  void fetch_leases(const LeaseListCallback& on_done);
   // The most recently refused, revoked, withdrawn and expired ones.
   std::vector<wire::LeaseStatus> list_ended_leases() const;
   std::vector<EnforcerView> list_enforcers() const;
@@ -61,16 +54,12 @@ class OrderService {
   // True if this replica or one of its enforcers has received the close of an own incident.
   bool is_closed(const std::string& incident_id) const;
 
-  // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument. Fails
-  // with kConflict if the lease is no longer in `expected_state`, unless it has a rule now.
-  void approve_lease(const std::string& lease_id, std::optional<wire::LeaseState> expected_state,
-                     const std::string& actor, const DecisionCallback& on_done);
-  void revoke_lease(const std::string& lease_id, const std::string& actor,
-                    const DecisionCallback& on_done);
-  void revoke_all_leases(const std::string& actor, DecisionCallback on_done);
+  // True if an operator has closed an own incident that covers `alert`, after `alert.time`.
+  bool has_close_after(const TimedFilter& alert) const;
 
-  // For a reload. Ends the leases that `policy` forbids; the rest follow it from their next
-  // renewal.
+  DecisionService& get_decisions() { return *decisions_; }
+
+  // For a reload. A changed rate, or the mode automatic, applies from a lease's next renewal.
   void set_policy(Policy policy);
 
  private:
@@ -88,16 +77,10 @@ class OrderService {
                       StatusCallback on_done);
   void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
-  Result<wire::LeaseStatus> find_live_or_revoked_lease(const std::string& lease_id) const;
-  void record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,
-                       const std::string& actor, const DecisionCallback& on_done);
-  Result<> check_durability(const DecisionOutcome& outcome, const Result<int>& copy_count) const;
   size_t get_replica_count() const;
   wire::DecisionHistory get_history() const;
-  void inspect_leases(const std::vector<wire::LeaseStatus>& leases,
-                      std::function<void(DecisionOutcome)> on_done);
-  void apply_event(const wire::Event& event);
-  std::vector<wire::Decision> list_decisions(const wire::Event& event) const;
+  void audit_lease_end(wire::LeaseStatus status);
+  void audit_lost_leases();
   void terminate_forbidden_leases();
 
   EventLoop& loop_;
@@ -109,16 +92,16 @@ class OrderService {
   std::unique_ptr<EvidenceChecker> evidence_;
   std::unique_ptr<LeaseAudit> audit_;
   std::unique_ptr<EnforcerPool> enforcers_;
-  std::unique_ptr<DecisionLog> decision_log_;
+  std::unique_ptr<DecisionService> decisions_;
   bool is_replaying_ = true;  // The loop has not run yet.
   bool has_stored_events_ = false;
   Timer replay_timer_;
+  Timer audit_timer_;
+  // Final statuses that another replica should record, by lease id, until it has.
+  std::map<std::string, wire::LeaseStatus> unaudited_ends_;
   // Orders wait for the event log's first catch-up, because it may lack a revocation.
   std::vector<std::pair<IncomingRequest, ReplyFunction>> waiting_orders_;
   Timer catch_up_timer_;
 };
-
-// "accepted", "revoked_all" and so on.
-std::string get_action_name(wire::LeaseAction action);
 
 }  // namespace bifrost

@@ -61,6 +61,7 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
   if (query.limit_request().has_latest_alert()) {
     *order.mutable_latest_alert() = query.limit_request().latest_alert();
   }
+  *order.mutable_merged_incident_ids() = query.limit_request().merged_incident_ids();
   orders_.handle_order(
       {request.origin, message, request.reference, request.deadline},
       [on_done = std::move(on_done)](const wire::Answer& /*answer*/) { on_done(); });

@@ -1,5 +1,6 @@
 """A member's policy and its operator's decisions, on running daemons."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -113,7 +114,10 @@ def test_rule_returns_after_each_approval(start_lab):
     for index, delay_s in enumerate((0, 0.1, 1, 3)):
         (lease,) = wait_for_leases(managers[index // 2], state="active")
         path = f"/v1/leases/{lease['id']}"
-        assert managers[index // 2].request("DELETE", path).status == 200
+        revocation = managers[index // 2].request("DELETE", path)
+        assert revocation.status == 200
         lab.sleep_until(lab.get_time_s() + delay_s)
-        assert managers[index % 2].request("POST", f"{path}/approval").status == 200
+        revocation_id = json.loads(revocation.text)["leases"][0]["revocation_id"]
+        approval_path = f"{path}/approval?revocation_id={revocation_id}"
+        assert managers[index % 2].request("POST", approval_path).status == 200
         wait_for_leases(managers[0], state="active")

@@ -16,10 +16,8 @@ class DecisionsTest : public MemberFixture {
     if (!keeps_enforcer_disk) stored_decisions_.reset();
     MemoryEventLog& log = restarted_logs_.emplace_back(loop_);
     log.state = HistoryState::kPossiblyStale;
-    network_.remove_node(replicas_[0].node);
-    replicas_[0].service = std::make_unique<OrderService>(
-        loop_, network_.get_transport(replicas_[0].node), log, roster_, probes_, policy_);
-    if (keeps_manager_disk) log.replay(replicas_[0].log.events);
+    restart_manager(0, log,
+                    keeps_manager_disk ? replicas_[0].log.events : std::vector<wire::Event>());
     loop_.run_for(10s);
     start_enforcer({0});
   }
@@ -125,13 +123,14 @@ TEST_F(DecisionsTest, RevocationRemovesRuleWhenEveryDiskIsFullAndIsStoredLater) 
 
 TEST_F(DecisionsTest, LatestDecisionWinsAcrossReplicasAndClockSteps) {
   const wire::LeaseStatus lease = place_revoked_lease();
+  uint64_t revocation_id = get_service().list_ended_leases().at(0).revocation_id();
   for (int round = 0; round < 4; ++round) {
     loop_.step_wall_clock(-1h);
     replica_index_ = round % 2;
-    ASSERT_TRUE(approve_lease(lease));
+    ASSERT_TRUE(approve_lease(lease, {}, revocation_id));
     EXPECT_EQ(order_limit(), wire::LEASE_STATE_ACTIVE);
     replica_index_ = round / 2;
-    ASSERT_TRUE(revoke_lease(lease));
+    revocation_id = revoke_lease(lease).value().leases.at(0).revocation_id();
     EXPECT_EQ(count_rules(), 0);
   }
 }

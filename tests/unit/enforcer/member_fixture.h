@@ -103,6 +103,31 @@ class MemberFixture : public testing::Test {
     network_.remove_node(enforcer_node_);
   }
 
+  // The new process has `log`, of which it replays `stored_events`, and is not connected.
+  void restart_manager(size_t index, MemoryEventLog& log,
+                       const std::vector<wire::Event>& stored_events) {
+    Replica& replica = replicas_[index];
+    network_.disconnect(replica.node, enforcer_node_);
+    network_.remove_node(replica.node);
+    replica.service = std::make_unique<OrderService>(loop_, network_.get_transport(replica.node),
+                                                     log, roster_, probes_, policy_);
+    log.replay(stored_events);
+  }
+
+  // Drops the messages of replica `index` without ending its connection.
+  void isolate_manager(size_t index) {
+    network_.set_interceptor([node = replicas_[index].node](auto& sender, auto& receiver, auto&) {
+      return sender != node && receiver != node;
+    });
+  }
+
+  void reconnect_manager(size_t index) {
+    network_.set_interceptor(nullptr);
+    network_.disconnect(replicas_[index].node, enforcer_node_);
+    network_.connect(replicas_[index].node, enforcer_node_);
+    loop_.run_for(kSettleTime);
+  }
+
   OrderService& get_service() { return *replicas_[replica_index_].service; }
 
   wire::EnforcementReport get_report() {
@@ -152,7 +177,7 @@ class MemberFixture : public testing::Test {
   Value wait_for_result(Start start) {
     std::optional<Value> result;
     start([&](Value value) { result = std::move(value); });
-    for (const TimePoint deadline = loop_.now() + 5s; !result && loop_.now() < deadline;) {
+    for (const TimePoint deadline = loop_.now() + 8s; !result && loop_.now() < deadline;) {
       loop_.run_for(1ms);
     }
     return result.value();
@@ -172,20 +197,31 @@ class MemberFixture : public testing::Test {
   }
 
   Result<DecisionOutcome> approve_lease(const wire::LeaseStatus& lease,
-                                        std::optional<wire::LeaseState> expected_state = {}) {
+                                        std::optional<wire::LeaseState> expected_state = {},
+                                        std::optional<uint64_t> revocation_id = {}) {
     return wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
-      get_service().approve_lease(lease.lease_id(), expected_state, "noc", on_done);
+      get_service().get_decisions().approve_lease(lease.lease_id(), {expected_state, revocation_id},
+                                                  "noc", on_done);
     });
   }
 
   Result<DecisionOutcome> revoke_lease(const wire::LeaseStatus& lease) {
-    return wait_for_result<Result<DecisionOutcome>>(
-        [&](auto on_done) { get_service().revoke_lease(lease.lease_id(), "noc", on_done); });
+    return wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
+      get_service().get_decisions().revoke_lease(lease.lease_id(), "noc", on_done);
+    });
   }
 
   Result<DecisionOutcome> revoke_all_leases() {
     return wait_for_result<Result<DecisionOutcome>>(
-        [&](auto on_done) { get_service().revoke_all_leases("noc", on_done); });
+        [&](auto on_done) { get_service().get_decisions().revoke_all_leases("noc", on_done); });
+  }
+
+  // Returns the live leases, and whether the list is complete.
+  std::pair<std::vector<wire::LeaseStatus>, bool> fetch_leases() {
+    return wait_for_result<std::pair<std::vector<wire::LeaseStatus>, bool>>([&](auto on_done) {
+      get_service().fetch_leases(
+          [=](auto leases, bool is_complete) { on_done({std::move(leases), is_complete}); });
+    });
   }
 
   size_t count_rules() { return router_.get_rules().size(); }

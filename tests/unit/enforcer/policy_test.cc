@@ -1,4 +1,3 @@
-#include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -202,13 +201,14 @@ TEST_F(PolicyTest, OldEnforcerDiskDoesNotUndoALaterDecision) {
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
 }
 
-TEST_F(PolicyTest, FullDiskLosesTheAuditRecordButFailsNoOrder) {
-  const CounterWatcher lost_records("lease_audit_records_lost_total", {{"cause", "storage"}});
+TEST_F(PolicyTest, FullDiskDelaysTheAuditRecordButFailsNoOrder) {
   start_member();
   replicas_[0].log.is_full = true;
-  const wire::LeaseStatus lease = place_order(make_order());
-  EXPECT_EQ(lease.state(), wire::LEASE_STATE_ACTIVE);
-  EXPECT_EQ(lost_records.get_increase(), 1);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+  loop_.run_for(2s);
+  replicas_[0].log.is_full = false;
+  loop_.run_for(1s);
+  EXPECT_EQ(replicas_[0].log.events.size(), 1);
 }
 
 }  // namespace

@@ -311,14 +311,20 @@ void IncidentTest::open_incident(const Alert& alert) {
 std::string IncidentTest::revoke_lease(char member) {
   OrderService& orders = get_manager(member).get_orders();
   std::string lease_id = orders.list_leases().at(0).lease_id();
-  orders.revoke_lease(lease_id, "test", [](const auto& outcome) { EXPECT_TRUE(outcome); });
+  orders.get_decisions().revoke_lease(lease_id, "test",
+                                      [](const auto& outcome) { EXPECT_TRUE(outcome); });
   run_for(100ms);
   return lease_id;
 }
 
 void IncidentTest::approve_lease(char member, const std::string& lease_id) {
-  get_manager(member).get_orders().approve_lease(lease_id, std::nullopt, "test",
-                                                 [](const auto& outcome) { EXPECT_TRUE(outcome); });
+  OrderService& orders = get_manager(member).get_orders();
+  ApprovalCondition condition;
+  for (const wire::LeaseStatus& lease : orders.list_ended_leases()) {
+    if (lease.lease_id() == lease_id) condition.revocation_id = lease.revocation_id();
+  }
+  orders.get_decisions().approve_lease(lease_id, condition, "test",
+                                       [](const auto& outcome) { EXPECT_TRUE(outcome); });
   run_for(100ms);
 }
 

@@ -1,0 +1,304 @@
+#include "lease/decision_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/fault_counter.h"
+#include "common/text.h"
+#include "lease/collect_results.h"
+#include "lease/enforcer_pool.h"
+#include "lease/lease_audit.h"
+
+namespace bifrost {
+namespace {
+
+auto make_unknown_lease_error(const std::string& lease_id, const Result<>& refresh) {
+  if (refresh)
+    return make_error(ErrorCode::kNotFound, "there is no lease {}", quote_text(lease_id));
+  return make_error(ErrorCode::kUnavailable, "this manager knows no lease {}, but {}",
+                    quote_text(lease_id), refresh.error().message);
+}
+
+}  // namespace
+
+DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerPool& enforcers,
+                                 const LeaseAudit& audit, const Policy& policy,
+                                 std::function<size_t()> get_replica_count)
+    : loop_(loop),
+      enforcers_(enforcers),
+      audit_(audit),
+      policy_(policy),
+      get_replica_count_(std::move(get_replica_count)),
+      log_(loop, event_log) {
+  event_log.subscribe([this](const wire::Event& event) {
+    for (const wire::Decision& decision : list_decisions(event)) {
+      enforcers_.add_decision(decision);
+      log_.confirm_decision(decision);
+    }
+  });
+}
+
+// The enforcer may be disconnected or may not have confirmed a revocation yet, and the log may not
+// have stored it.
+std::optional<wire::LeaseStatus> DecisionService::find_lease(const std::string& lease_id) const {
+  auto leases = enforcers_.list_leases(
+      [&](const Lease& lease, wire::LeaseState /*state*/) { return lease.id == lease_id; });
+  const wire::LeaseStatus* recorded = audit_.find_status(lease_id);
+  if (recorded != nullptr) leases.push_back(*recorded);
+  if (leases.empty()) return std::nullopt;
+  const Result<Lease> lease = from_wire(leases.front());
+  if (!lease) return std::nullopt;
+  if (enforcers_.get_verdict(*lease) == LeaseVerdict::kRevoked) {
+    set_final_state(leases, LeaseVerdict::kRevoked);
+  }
+  const wire::LeaseState state = leases.front().state();
+  if (!is_live(state) && state != wire::LEASE_STATE_REVOKED) return std::nullopt;
+  return leases.front();
+}
+
+// A lease that an enforcer's restart has lost returns with its requester's next order.
+std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
+  std::vector<wire::LeaseStatus> leases =
+      enforcers_.list_leases([](const Lease&, wire::LeaseState state) { return is_live(state); });
+  std::ranges::move(audit_.list_live_leases(), std::back_inserter(leases));
+  std::ranges::move(audit_.list_recently_expired_leases(), std::back_inserter(leases));
+  std::set<std::string> lease_ids;
+  std::erase_if(leases, [&](const wire::LeaseStatus& status) {
+    return !lease_ids.insert(status.lease_id()).second;
+  });
+  return leases;
+}
+
+void DecisionService::approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
+                                    const std::string& actor, const Callback& on_done) {
+  enforcers_.refresh_leases([=, this](const Result<>& refresh) {
+    const auto status = find_lease(lease_id);
+    if (!status) return on_done(make_unknown_lease_error(lease_id, refresh));
+    const Lease lease = *from_wire(*status);
+    if (const Result<> result = check_approval(lease, status->state(), condition); !result) {
+      return on_done(tl::make_unexpected(result.error()));
+    }
+    const bool is_conditional = condition.state || condition.revocation_id || !refresh;
+    const DecisionTable& decisions = enforcers_.get_decisions();
+    const uint64_t decision_time =
+        is_conditional ? decisions.find_revocation_time(lease) + 1 : create_decision_time();
+    record_decision(
+        wire::LEASE_ACTION_APPROVED, {*status}, decision_time, actor,
+        [=, &decisions](Result<DecisionOutcome> outcome) {
+          if (is_conditional && decisions.find_revocation_time(lease) >= decision_time) {
+            outcome = make_error(ErrorCode::kConflict,
+                                 "lease {} is now revoked by a concurrent decision", lease_id);
+          }
+          on_done(std::move(outcome));
+        });
+  });
+}
+
+Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState state,
+                                         const ApprovalCondition& condition) const {
+  if (condition.state && state != *condition.state && !has_rule(state)) {
+    return make_error(ErrorCode::kConflict, "lease {} is now {}, not {}", lease.id,
+                      to_string(state), to_string(*condition.state));
+  }
+  if (state == wire::LEASE_STATE_DRY_RUN ||
+      policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_DRY_RUN) {
+    return make_input_error("lease {} is in dry run; change the policy mode for {}", lease.id,
+                            lease.requester);
+  }
+  const DecisionTable& decisions = enforcers_.get_decisions();
+  const uint64_t revocation_id = decisions.find_revocation_time(lease);
+  if (condition.revocation_id && *condition.revocation_id != revocation_id) {
+    return make_error(ErrorCode::kConflict, "the revocation_id of lease {} is now {}, not {}",
+                      lease.id, revocation_id, *condition.revocation_id);
+  }
+  if (!condition.revocation_id && !has_rule(state) && decisions.has_revoked_approval(lease)) {
+    return make_error(ErrorCode::kConflict,
+                      "lease {0} was revoked after its approval; to lift that revocation, pass "
+                      "revocation_id={1} (--revocation-id {1})",
+                      lease.id, revocation_id);
+  }
+  return {};
+}
+
+void DecisionService::revoke_lease(const std::string& lease_id, const std::string& actor,
+                                   const Callback& on_done) {
+  if (const auto status = find_lease(lease_id)) return record_revocation(*status, actor, on_done);
+  enforcers_.refresh_leases([=, this](const Result<>& refresh) {
+    const std::vector<wire::LeaseStatus> leases = list_revocable_leases();
+    const auto status = std::ranges::find(leases, lease_id, &wire::LeaseStatus::lease_id);
+    if (status == leases.end()) return on_done(make_unknown_lease_error(lease_id, refresh));
+    record_revocation(*status, actor, on_done);
+  });
+}
+
+// The router-wide rules of the requester's leases on other links limit the revoked link too.
+void DecisionService::record_revocation(const wire::LeaseStatus& status, const std::string& actor,
+                                        const Callback& on_done) {
+  std::vector<wire::LeaseStatus> leases = {status};
+  const Result<Lease> revoked = from_wire(status);
+  const EnforcerView enforcer = enforcers_.get_link_enforcer(LinkId{status.limit().link()});
+  if (revoked && enforcer.is_router_wide) {
+    const auto limits_link = [&](const Lease& lease, wire::LeaseState state) {
+      return is_live(state) && lease.requester == revoked->requester &&
+             lease.match.link != revoked->match.link &&
+             lease.match.filter.destination.overlaps(revoked->match.filter.destination);
+    };
+    std::ranges::move(enforcers_.list_leases(limits_link, enforcer.name),
+                      std::back_inserter(leases));
+  }
+  record_decision(wire::LEASE_ACTION_REVOKED, std::move(leases), create_decision_time(), actor,
+                  on_done);
+}
+
+void DecisionService::revoke_all_leases(const std::string& actor, const Callback& on_done) {
+  enforcers_.refresh_leases([=, this](const Result<>& refresh) {
+    record_decision(wire::LEASE_ACTION_REVOKED_ALL, list_revocable_leases(), create_decision_time(),
+                    actor, [=](const Result<DecisionOutcome>& outcome) {
+                      if (refresh || !outcome) return on_done(outcome);
+                      on_done(make_error(ErrorCode::kUnavailable,
+                                         "revoked the {} known leases, but there may be more: {}; "
+                                         "repeat the request or use another replica",
+                                         outcome->leases.size(), refresh.error().message));
+                    });
+  });
+}
+
+// The wall clock orders decisions of replicas that do not know of each other.
+uint64_t DecisionService::create_decision_time() const {
+  return std::max<uint64_t>(enforcers_.get_decisions().get_latest_logical_time() + 1,
+                            std::max<int64_t>(0, to_unix_ms(loop_.wall_now())));
+}
+
+void DecisionService::record_decision(wire::LeaseAction action,
+                                      std::vector<wire::LeaseStatus> leases, uint64_t decision_time,
+                                      const std::string& actor, const Callback& on_done) {
+  if (action != wire::LEASE_ACTION_APPROVED) set_final_state(leases, LeaseVerdict::kRevoked);
+  spdlog::info("decision {} by {} for {} leases", get_action_name(action), quote_text(actor),
+               leases.size());
+  wire::Event event = make_lease_event(action, leases, actor);
+  event.set_unix_ms(to_unix_ms(loop_.wall_now()));
+  event.set_decision_time(decision_time);
+  std::vector<wire::Decision> decisions = list_decisions(event);
+  std::set<std::string> holders;
+  for (wire::Decision& decision : decisions) {
+    const wire::LeaseStatus& status = decision.lease();
+    holders.insert(enforcers_.find_enforcer(status.lease_id(), status.limit().link()));
+    decision.set_actor(actor);
+    enforcers_.add_decision(decision);
+  }
+  log_.append_decisions(decisions, std::move(event), [=, this](const Result<int>& copies) {
+    enforcers_.confirm_storage(holders, [=, this](bool is_stored) {
+      inspect_leases(leases, [=, this](DecisionOutcome outcome) {
+        outcome.copy_count = copies.value_or(0);
+        outcome.is_stored_by_enforcer = is_stored && !holders.empty();
+        describe_revocations(outcome.leases);
+        on_done(check_durability(outcome, copies).map([&] { return std::move(outcome); }));
+      });
+    });
+  });
+}
+
+// A restarted enforcer combines its file with any one manager's disk.
+Result<> DecisionService::check_durability(const DecisionOutcome& outcome,
+                                           const Result<int>& copy_count) const {
+  const size_t required_count = outcome.leases.empty() ? 1 : get_replica_count_();
+  if (outcome.is_stored_by_enforcer || std::cmp_greater_equal(outcome.copy_count, required_count)) {
+    return {};
+  }
+  static FaultCounter counter("unconfirmed_decisions_total",
+                              "Operator decisions that too few nodes have stored.");
+  const auto error = make_error(
+      ErrorCode::kUnavailable,
+      "the decision {}, but {}; it may be lost if a node fails, so repeat the request later",
+      outcome.is_applied ? "is in force" : "has not reached the router",
+      copy_count ? fmt::format("only {} of {} managers and no enforcer stored it", *copy_count,
+                               required_count)
+                 : "no disk has stored it (" + copy_count.error().message + ")");
+  counter.record(loop_, "{}", error.value().message);
+  return error;
+}
+
+void DecisionService::describe_revocations(std::vector<wire::LeaseStatus>& leases) const {
+  for (wire::LeaseStatus& status : leases) {
+    const bool is_revoked = status.state() == wire::LEASE_STATE_REVOKED;
+    if (!is_revoked && status.state() != wire::LEASE_STATE_AWAITING_APPROVAL) continue;
+    const Result<Lease> lease = from_wire(status);
+    if (!lease) continue;
+    status.set_revocation_id(enforcers_.get_decisions().find_revocation_time(*lease));
+    if (is_revoked && enforcers_.get_verdict(*lease) == LeaseVerdict::kApproved) {
+      status.set_detail(
+          "the revocation is lifted; the rule returns with the requester's next order");
+    }
+  }
+}
+
+void DecisionService::inspect_leases(const std::vector<wire::LeaseStatus>& leases,
+                                     std::function<void(DecisionOutcome)> on_done) {
+  collect_results<EnforcerPool::CommandResult>(
+      leases.size(),
+      [&](size_t index, auto on_result) {
+        const wire::LeaseStatus& status = leases[index];
+        wire::LeaseCommand command;
+        *command.mutable_inspection() = status;
+        enforcers_.send_command(enforcers_.find_enforcer(status.lease_id(), status.limit().link()),
+                                std::move(command), std::move(on_result));
+      },
+      [leases,
+       on_done = std::move(on_done)](const std::vector<EnforcerPool::CommandResult>& results) {
+        DecisionOutcome outcome{leases};
+        for (size_t index = 0; index < results.size(); ++index) {
+          if (results[index]) outcome.leases[index] = results[index]->lease();
+          if (!results[index] || !results[index]->is_applied()) outcome.is_applied = false;
+        }
+        on_done(std::move(outcome));
+      });
+}
+
+std::vector<wire::Decision> DecisionService::list_decisions(const wire::Event& event) const {
+  if (event.lease().action() < wire::LEASE_ACTION_APPROVED) return {};
+  // A stored event has only a wall-clock time. From here on the hold runs on the monotonic clock.
+  const int64_t hold_ms = to_milliseconds(policy_.revocation_hold);
+  const int64_t now_ms = to_milliseconds(loop_.wall_now().time_since_epoch());
+  const int64_t age_ms = now_ms - std::clamp(event.unix_ms(), now_ms - hold_ms, now_ms);
+  wire::Decision decision;
+  decision.set_action(event.lease().action());
+  decision.set_logical_time(event.decision_time() != 0 ? event.decision_time()
+                                                       : event.logical_time());
+  decision.set_hold_ms(hold_ms - age_ms);
+  decision.set_unix_ms(event.unix_ms());
+  std::vector<wire::Decision> decisions;
+  for (const wire::LeaseStatus& status : event.lease().leases()) {
+    *decisions.emplace_back(decision).mutable_lease() = status;
+  }
+  return decisions;
+}
+
+void set_final_state(std::vector<wire::LeaseStatus>& leases, LeaseVerdict verdict) {
+  for (wire::LeaseStatus& status : leases) {
+    const auto lease = from_wire(status);
+    if (!lease) continue;
+    const wire::LeaseStatus previous = std::exchange(status, *get_final_status(*lease, verdict));
+    if (previous.has_dropped_packet_count()) {
+      status.set_dropped_packet_count(previous.dropped_packet_count());
+    }
+  }
+}
+
+wire::Event make_lease_event(wire::LeaseAction action, const std::vector<wire::LeaseStatus>& leases,
+                             const std::string& actor) {
+  wire::Event event;
+  event.set_actor(actor);
+  event.mutable_lease()->set_action(action);
+  event.mutable_lease()->mutable_leases()->Assign(leases.begin(), leases.end());
+  return event;
+}
+
+std::string get_action_name(wire::LeaseAction action) {
+  const std::string& name = wire::LeaseAction_Name(action);
+  return name.empty() ? "unknown"
+                      : normalize_text(name.substr(std::string_view("LEASE_ACTION_").size()));
+}
+
+}  // namespace bifrost

@@ -1,0 +1,95 @@
+// Operators' approvals and revocations at one manager replica.
+//
+// Decisions are ordered by their wall-clock time. An approval that has a condition, or that could
+// not consult the enforcers, instead sorts directly after the revocation that it lifts. Every node
+// then lets a revocation that this replica had not seen win over it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/event_log.h"
+#include "common/event_loop.h"
+#include "lease/decision_log.h"
+#include "lease/decision_table.h"
+#include "lease/policy.h"
+
+namespace bifrost {
+
+class EnforcerPool;
+class LeaseAudit;
+
+struct DecisionOutcome {
+  std::vector<wire::LeaseStatus> leases;  // The affected leases, after the decision.
+  int copy_count = 0;                     // Replicas that hold the decision durably.
+  bool is_stored_by_enforcer = false;
+  // False if an enforcer or a data plane has not confirmed yet. It applies the decision when it
+  // becomes reachable.
+  bool is_applied = true;
+};
+
+struct ApprovalCondition {
+  std::optional<wire::LeaseState> state;  // A lease that has a rule now satisfies any.
+  std::optional<uint64_t> revocation_id;  // Of the lease's latest revocation.
+};
+
+class DecisionService {
+ public:
+  // Runs exactly once, possibly during the call. An unknown lease is kNotFound. A decision takes
+  // effect at once. It is kUnavailable if one failed node could still undo it.
+  using Callback = std::function<void(Result<DecisionOutcome> outcome)>;
+
+  // Construct before the loop runs.
+  DecisionService(EventLoop& loop, EventLog& event_log, EnforcerPool& enforcers,
+                  const LeaseAudit& audit, const Policy& policy,
+                  std::function<size_t()> get_replica_count);
+
+  // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument. Fails
+  // with kConflict unless `condition` holds. If the revocation followed an approval of the lease,
+  // the request could be a repetition of that approval, and `condition` must name the revocation.
+  void approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
+                     const std::string& actor, const Callback& on_done);
+  void revoke_lease(const std::string& lease_id, const std::string& actor, const Callback& on_done);
+  // Is kUnavailable, after revoking the known leases, if an enforcer may hold others.
+  void revoke_all_leases(const std::string& actor, const Callback& on_done);
+
+  // Adds each lease's revocation_id, and explains a lifted revocation.
+  void describe_revocations(std::vector<wire::LeaseStatus>& leases) const;
+  // Asks the enforcers for the state of `leases` once their data planes have caught up.
+  void inspect_leases(const std::vector<wire::LeaseStatus>& leases,
+                      std::function<void(DecisionOutcome)> on_done);
+  void expect_decision(const wire::Decision& decision, bool is_new) {
+    log_.expect_decision(decision, is_new);
+  }
+
+ private:
+  std::optional<wire::LeaseStatus> find_lease(const std::string& lease_id) const;
+  std::vector<wire::LeaseStatus> list_revocable_leases() const;
+  Result<> check_approval(const Lease& lease, wire::LeaseState state,
+                          const ApprovalCondition& condition) const;
+  void record_revocation(const wire::LeaseStatus& status, const std::string& actor,
+                         const Callback& on_done);
+  uint64_t create_decision_time() const;
+  void record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,
+                       uint64_t decision_time, const std::string& actor, const Callback& on_done);
+  Result<> check_durability(const DecisionOutcome& outcome, const Result<int>& copy_count) const;
+  std::vector<wire::Decision> list_decisions(const wire::Event& event) const;
+
+  EventLoop& loop_;
+  EnforcerPool& enforcers_;
+  const LeaseAudit& audit_;
+  const Policy& policy_;
+  std::function<size_t()> get_replica_count_;
+  DecisionLog log_;
+};
+
+// Replaces each status with the one that `verdict` ends it with, and keeps its drop count.
+void set_final_state(std::vector<wire::LeaseStatus>& leases, LeaseVerdict verdict);
+wire::Event make_lease_event(wire::LeaseAction action, const std::vector<wire::LeaseStatus>& leases,
+                             const std::string& actor);
+// "accepted", "revoked_all" and so on.
+std::string get_action_name(wire::LeaseAction action);
+
+}  // namespace bifrost

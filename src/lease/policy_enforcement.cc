@@ -1,0 +1,73 @@
+#include "lease/policy_enforcement.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "lease/limit_checks.h"
+
+namespace bifrost {
+namespace {
+
+void send_policy_command(EnforcerPool& enforcers, const std::string& enforcer_name,
+                         const Lease& lease, wire::LeaseCommand command) {
+  enforcers.send_command(
+      enforcer_name, std::move(command), [lease](const EnforcerPool::CommandResult& result) {
+        if (result) return;
+        spdlog::warn("{} is forbidden but remains for now: {}", lease, result.error().message);
+      });
+}
+
+void send_termination(EnforcerPool& enforcers, const std::string& enforcer_name, const Lease& lease,
+                      const std::string& detail) {
+  wire::LeaseCommand command;
+  command.mutable_termination()->set_lease_id(lease.id);
+  command.mutable_termination()->set_detail(detail);
+  send_policy_command(enforcers, enforcer_name, lease, std::move(command));
+}
+
+}  // namespace
+
+void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vector<Link>& links,
+                  const Policy& policy, const Policy& previous_policy) {
+  for (const EnforcerView& enforcer : enforcers.list_enforcers()) {
+    std::vector<wire::LeaseStatus> leases = enforcers.list_leases(
+        [](const Lease&, wire::LeaseState state) { return is_live(state); }, enforcer.name);
+    std::ranges::stable_partition(leases, has_rule, &wire::LeaseStatus::state);
+    std::map<Asn, uint32_t> lease_counts;
+    for (const wire::LeaseStatus& status : leases) {
+      const Result<Lease> lease = from_wire(status);
+      if (!lease) continue;
+      const RequesterPolicy& requester = policy.get_requester_policy(lease->requester);
+      const bool has_new_mode =
+          requester.mode != previous_policy.get_requester_policy(lease->requester).mode;
+      if (const auto refusal = check_limit(*lease, roster, links, policy)) {
+        send_termination(enforcers, enforcer.name, *lease, refusal->detail());
+      } else if (enforcers.find_enforcer("", lease->match.link.value) != enforcer.name) {
+        terminate_moved_lease(enforcers, *lease);
+      } else if (++lease_counts[lease->requester] > requester.max_rules) {
+        send_termination(
+            enforcers, enforcer.name, *lease,
+            fmt::format("the requester exceeds its max_rules of {}", requester.max_rules));
+      } else if (requester.mode == wire::POLICY_MODE_DRY_RUN ||
+                 (requester.mode == wire::POLICY_MODE_MANUAL && has_new_mode)) {
+        wire::LeaseCommand command;
+        command.mutable_mode_change()->set_lease_id(lease->id);
+        command.mutable_mode_change()->set_mode(requester.mode);
+        send_policy_command(enforcers, enforcer.name, *lease, std::move(command));
+      }
+    }
+  }
+}
+
+void terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease) {
+  const std::string link_enforcer = enforcers.find_enforcer("", lease.match.link.value);
+  for (const std::string& holder : enforcers.list_holders(lease.id)) {
+    if (holder == link_enforcer) continue;
+    send_termination(
+        enforcers, holder, lease,
+        fmt::format("link {} has moved to enforcer {}", lease.match.link, link_enforcer));
+  }
+}
+
+}  // namespace bifrost

@@ -1,0 +1,21 @@
+// Brings existing leases in line with the roster, the links and the policy.
+#pragma once
+
+#include <vector>
+
+#include "lease/enforcer_pool.h"
+#include "lease/policy.h"
+#include "roster/roster.h"
+
+namespace bifrost {
+
+// Ends the leases that are forbidden, exceed their requester's max_rules or are at the wrong
+// enforcer, and applies a mode that is stricter than in `previous_policy`. Every replica selects
+// the same leases.
+void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vector<Link>& links,
+                  const Policy& policy, const Policy& previous_policy);
+
+// Ends `lease` at every enforcer other than that of its link.
+void terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease);
+
+}  // namespace bifrost

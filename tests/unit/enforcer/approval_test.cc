@@ -1,0 +1,118 @@
+// What an approval covers, and how it is ordered against revocations.
+#include "tests/unit/enforcer/member_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class ApprovalTest : public MemberFixture {
+ protected:
+  ApprovalTest() { policy_.defaults.mode = wire::POLICY_MODE_MANUAL; }
+
+  wire::LeaseStatus order_filter(Vector vector, const HeaderPattern& pattern = {}) {
+    wire::Order order = make_order();
+    *get_limit(order).mutable_filter() = to_wire(TrafficFilter{
+        .destination = *parse_prefix("198.18.0.1"), .vector = vector, .pattern = pattern});
+    return place_order(order);
+  }
+
+  wire::LeaseState order_as_duplicate() {
+    wire::Order order = make_order();
+    order.set_incident_id("duplicate");
+    order.add_merged_incident_ids(incident_id_);
+    return place_order(order).state();
+  }
+};
+
+TEST_F(ApprovalTest, CoversNoWiderPattern) {
+  max_rules_ = 20;
+  start_member();
+  const HeaderPattern approved{.sources = {*parse_prefix("203.0.113.0/24")},
+                               .excluded_sources = {*parse_prefix("203.0.113.0/28")},
+                               .upper_layer_lengths = FieldRange{20, 40},
+                               .tcp_flags = 2,
+                               .tcp_window = 512,
+                               .ttls = FieldRange{129, 255}};
+  ASSERT_TRUE(approve_lease(order_filter(wire::VECTOR_TCP_SYN, approved)));
+  std::vector<HeaderPattern> wider(9, approved);
+  wider[0] = {};
+  wider[1].sources.clear();
+  wider[2].sources = {*parse_prefix("203.0.112.0/23")};
+  wider[3].excluded_sources = {*parse_prefix("203.0.113.0/29")};
+  wider[4].upper_layer_lengths = {20, 41};
+  wider[5].tcp_flags.reset();
+  wider[6].tcp_window = 513;
+  wider[7].ttls = {128, 255};
+  wider[8].ttls.reset();
+  for (const HeaderPattern& pattern : wider) {
+    EXPECT_EQ(order_filter(wire::VECTOR_TCP_SYN, pattern).state(),
+              wire::LEASE_STATE_AWAITING_APPROVAL)
+        << to_string(pattern);
+  }
+  HeaderPattern narrower = approved;
+  narrower.sources = {*parse_prefix("203.0.113.0/25")};
+  narrower.excluded_sources = {*parse_prefix("203.0.113.0/27")};
+  narrower.ttls = {200, 250};
+  EXPECT_EQ(order_filter(wire::VECTOR_TCP_SYN, narrower).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(ApprovalTest, ApprovalAtStaleReplicaLosesToUnseenRevocation) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  isolate_manager(1);
+  ASSERT_TRUE(revoke_lease(lease));
+  loop_.run_for(5s);
+  replica_index_ = 1;
+  EXPECT_FALSE(approve_lease(lease, wire::LEASE_STATE_AWAITING_APPROVAL));
+  EXPECT_FALSE(approve_lease(lease));
+  reconnect_manager(1);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(ApprovalTest, RepetitionLiftsNoNewerRevocation) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  ASSERT_TRUE(approve_lease(lease));
+  const uint64_t first_id = revoke_lease(lease).value().leases.at(0).revocation_id();
+  EXPECT_EQ(approve_lease(lease).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(approve_lease(lease, wire::LEASE_STATE_REVOKED).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+
+  ASSERT_TRUE(approve_lease(lease, {}, first_id));
+  ASSERT_TRUE(approve_lease(lease, {}, first_id));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+  ASSERT_TRUE(revoke_lease(lease));
+  EXPECT_EQ(approve_lease(lease, {}, first_id).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(ApprovalTest, LiftingRestoresNoEarlierApproval) {
+  start_member();
+  const wire::LeaseStatus udp = order_filter(wire::VECTOR_UDP);
+  const wire::LeaseStatus syn = order_filter(wire::VECTOR_TCP_SYN);
+  ASSERT_TRUE(approve_lease(udp));
+  ASSERT_TRUE(revoke_lease(udp));
+  ASSERT_TRUE(approve_lease(syn));
+  EXPECT_EQ(order_filter(wire::VECTOR_TCP_SYN).state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(order_filter(wire::VECTOR_UDP).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
+TEST_F(ApprovalTest, DecisionsCoverMergedIdentifiers) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  ASSERT_TRUE(approve_lease(lease));
+  EXPECT_EQ(order_as_duplicate(), wire::LEASE_STATE_ACTIVE);
+  ASSERT_TRUE(revoke_lease(lease));
+  EXPECT_EQ(count_rules(), 0);
+  loop_.run_for(2 * policy_.revocation_hold);
+  EXPECT_EQ(order_as_duplicate(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(ApprovalTest, ClosedIncidentLendsNoApproval) {
+  start_member();
+  ASSERT_TRUE(approve_lease(place_order(make_order())));
+  send_order(make_close());
+  EXPECT_EQ(order_as_duplicate(), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
+}  // namespace
+}  // namespace bifrost

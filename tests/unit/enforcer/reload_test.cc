@@ -1,0 +1,129 @@
+// A changed policy applies to existing leases, and requesters share an enforcer fairly.
+#include "tests/unit/enforcer/member_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class ReloadTest : public MemberFixture {
+ protected:
+  void reload_policy() {
+    for (Replica& replica : replicas_) replica.service->set_policy(policy_);
+    loop_.run_for(kSettleTime);
+  }
+
+  // Returns how many of the limits for consecutive hosts became active.
+  int order_hosts(int first_host, int host_count) {
+    int active_count = 0;
+    for (int host = first_host; host < first_host + host_count; ++host) {
+      const auto status = place_order(make_order(fmt::format("198.18.0.{}", host)));
+      if (status.state() == wire::LEASE_STATE_ACTIVE) ++active_count;
+    }
+    return active_count;
+  }
+};
+
+using SharingTest = ReloadTest;
+
+TEST_F(ReloadTest, LowerMaxRulesEndsTheExcessLeases) {
+  start_member();
+  order_hosts(1, 4);
+  policy_.defaults.max_rules = 1;
+  reload_policy();
+  EXPECT_EQ(count_rules(), 1);
+}
+
+TEST_F(ReloadTest, DryRunRemovesRulesAndRefusesApprovals) {
+  policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
+  start_member();
+  ASSERT_TRUE(approve_lease(place_order(make_order())));
+  const wire::LeaseStatus waiting = place_order(make_order("198.18.0.2"));
+  policy_.defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  reload_policy();
+  EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(approve_lease(waiting).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(ReloadTest, ManualModeKeepsOnlyApprovedRules) {
+  start_member();
+  ASSERT_TRUE(approve_lease(place_order(make_order())));
+  place_order(make_order("198.18.0.2"));
+  policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
+  reload_policy();
+  EXPECT_EQ(get_only_rule().match.filter.destination, *parse_prefix("198.18.0.1"));
+}
+
+TEST_F(ReloadTest, AppliesToLeasesThatAreRestoredLate) {
+  start_member();
+  place_order(make_order());
+  kill_enforcer();
+  router_.set_available(false);
+  start_enforcer();
+  loop_.run_for(3s);
+  policy_.protected_destinations = {*parse_prefix("198.18.0.0/24")};
+  reload_policy();
+  router_.set_available(true);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(ReloadTest, LeaseLeavesTheEnforcerThatItsLinkHasLeft) {
+  start_member();
+  place_order(make_order());
+  probes_.links[0].enforcer_name = "1";
+  MemoryEventLog log(loop_);
+  restart_manager(0, log, replicas_[0].log.events);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 0);
+  replicas_[0].service.reset();
+}
+
+TEST_F(SharingTest, SecondRequesterGetsHalfOfAFullEnforcer) {
+  start_member();
+  EXPECT_EQ(order_hosts(1, 12), 10);
+  requester_ = kOtherVictim;
+  EXPECT_EQ(order_hosts(101, 8), 5);
+  requester_ = kVictim;
+  EXPECT_EQ(order_hosts(1, 12), 5);
+  EXPECT_EQ(count_rules(), 10);
+}
+
+TEST_F(SharingTest, SecondRequesterJoinsARuleWithTheMostLeases) {
+  start_member();
+  for (size_t index = 0; index < kMaxLeasesPerMatch; ++index) {
+    incident_id_ = std::to_string(index);
+    ASSERT_EQ(order_hosts(1, 1), 1);
+  }
+  requester_ = kOtherVictim;
+  EXPECT_EQ(order_hosts(1, 1), 1);
+}
+
+TEST_F(SharingTest, OnlyInstalledRulesShareTheLowestRate) {
+  policy_.defaults.min_rate = {6000};
+  max_rules_ = 2;
+  start_member();
+  wire::Order order = make_order();
+  for (int port = 1; port <= 4; ++port) {
+    wire::LimitOrder& limit = *order.add_limits() = order.limits(0);
+    limit.mutable_limit()->mutable_filter()->set_destination_port(port);
+    if (port > 2) limit.clear_evidence();
+  }
+  order.mutable_limits(0)->clear_evidence();
+  const wire::LeaseStatus lease = send_order(order).order().leases().at(1);
+  EXPECT_EQ(lease.limit().rate_pps(), 3000);
+  place_order(make_withdrawal(lease));
+  EXPECT_EQ(get_only_rule().rate.pps, 6000);
+}
+
+TEST_F(SharingTest, RepeatedWithdrawalRejectsNoLaterOrder) {
+  start_member();
+  const wire::Order withdrawal = make_withdrawal(place_order(make_order()));
+  place_order(withdrawal);
+  loop_.run_for(1s);
+  const wire::Order order = make_order();
+  place_order(withdrawal);
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+}  // namespace
+}  // namespace bifrost

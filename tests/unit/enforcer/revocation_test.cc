@@ -1,0 +1,168 @@
+// Revocations and audit records when a manager's copy of the lease table is outdated.
+#include "tests/unit/enforcer/member_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class RevocationTest : public MemberFixture {
+ protected:
+  const wire::LeaseStatus& get_last_record(size_t index) {
+    return replicas_[index].log.events.back().lease().leases().at(0);
+  }
+
+  MemoryEventLog restarted_log_{loop_};
+};
+
+TEST_F(RevocationTest, SingleCopyIsNotAcknowledgedAndEnforcerRepeatsItsWrite) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  is_enforcer_disk_full_ = true;
+  EXPECT_EQ(revoke_lease(lease).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(count_rules(), 0);
+  is_enforcer_disk_full_ = false;
+  loop_.run_for(2s);
+  EXPECT_EQ(stored_decisions_.value().decisions_size(), 1);
+}
+
+TEST_F(RevocationTest, IsolatedReplicaReportsNeitherCompleteListNorSuccess) {
+  start_member();
+  EXPECT_TRUE(fetch_leases().second);
+  isolate_manager(1);
+  place_order(make_order());
+  replica_index_ = 1;
+  EXPECT_FALSE(fetch_leases().second);
+  EXPECT_EQ(revoke_all_leases().error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(RevocationTest, RevokeAllCoversRulesThatAreRestoredLate) {
+  start_member();
+  place_order(make_order());
+  kill_enforcer();
+  router_.set_available(false);
+  start_enforcer();
+  loop_.run_for(3s);
+  EXPECT_FALSE(fetch_leases().second);
+  EXPECT_EQ(revoke_all_leases().error().code, ErrorCode::kUnavailable);
+  router_.set_available(true);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(RevocationTest, RevokeAllCoversLeasesThatARestartLost) {
+  start_member();
+  place_order(make_order());
+  kill_enforcer();
+  router_.get_rules().clear();
+  start_enforcer();
+  EXPECT_EQ(revoke_all_leases().value().leases.size(), 1);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(RevocationTest, RestartedManagerRevokesWhileEnforcerIsDown) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  kill_enforcer();
+  restarted_log_.copy_count = 2;
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  EXPECT_EQ(revoke_lease({}).error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(revoke_lease(lease));
+  start_enforcer();
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(RevocationTest, RouterWideRevocationCoversEveryLink) {
+  router_.traits.is_router_wide = true;
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  wire::Order order = make_order();
+  get_limit(order).set_link("customer");
+  place_order(order);
+  EXPECT_EQ(revoke_lease(lease).value().leases.size(), 2);
+  EXPECT_EQ(count_rules(), 0);
+
+  ASSERT_TRUE(revoke_lease(place_order(make_order("198.18.0.2"))));
+  order = make_order("198.18.0.2");
+  get_limit(order).set_link("customer");
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(RevocationTest, RecordIsRecoveredFromEnforcersFile) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  replicas_[0].log.is_full = true;
+  ASSERT_TRUE(revoke_lease(lease));
+  kill_enforcer();
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  start_enforcer({0});
+  loop_.run_for(4s);
+  EXPECT_EQ(restarted_log_.events.at(0).actor(), "noc");
+  EXPECT_EQ(restarted_log_.events.at(0).lease().action(), wire::LEASE_ACTION_REVOKED);
+}
+
+TEST_F(RevocationTest, LeaseThatExpiresWithoutManagersIsRecordedAsEnded) {
+  start_member();
+  place_order(make_order());
+  kill_enforcer();
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  loop_.run_for(70s);
+  start_enforcer({0});
+  loop_.run_for(20s);
+  ASSERT_EQ(restarted_log_.events.size(), 1);
+  EXPECT_EQ(restarted_log_.events[0].lease().leases(0).state(), wire::LEASE_STATE_EXPIRED);
+}
+
+TEST_F(RevocationTest, LostLeaseKeepsItsDropCount) {
+  start_member();
+  place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 700;
+  loop_.run_for(6s);
+  kill_enforcer();
+  loop_.run_for(70s);
+  start_enforcer();
+  EXPECT_EQ(get_last_record(0).state(), wire::LEASE_STATE_EXPIRED);
+  EXPECT_EQ(get_last_record(0).dropped_packet_count(), 700);
+}
+
+TEST_F(RevocationTest, OtherReplicaRecordsTheEndWhenTheAuditorHasFailed) {
+  start_member();
+  replica_index_ = 1;
+  const wire::LeaseStatus lease = place_order(make_order());
+  isolate_manager(0);
+  place_order(make_withdrawal(lease));
+  loop_.run_for(7s);
+  network_.set_responsive(replicas_[0].node, enforcer_node_, false);
+  loop_.run_for(6s);
+  EXPECT_EQ(get_last_record(1).state(), wire::LEASE_STATE_WITHDRAWN);
+}
+
+TEST_F(RevocationTest, ReconnectedReplicaDoesNotRecordARevokedLeaseAsExpired) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  isolate_manager(0);
+  replica_index_ = 1;
+  ASSERT_TRUE(revoke_lease(lease));
+  reconnect_manager(0);
+  EXPECT_EQ(get_last_record(0).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(RevocationTest, ReplicaThatOnceCaughtUpIsNoQuorumForAWipedEnforcer) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  network_.disconnect(replicas_[1].node, enforcer_node_);
+  replicas_[1].log.state = HistoryState::kPossiblyStale;
+  ASSERT_TRUE(revoke_lease(lease));
+  kill_enforcer();
+  stored_decisions_.reset();
+  start_enforcer({1});
+  replica_index_ = 1;
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
+TEST_F(RevocationTest, PartitionedReplicasTogetherAreAQuorum) {
+  for (Replica& replica : replicas_) replica.log.state = HistoryState::kPossiblyStale;
+  start_member();
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+}  // namespace
+}  // namespace bifrost
