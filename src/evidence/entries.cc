@@ -6,12 +6,21 @@
 #include <ranges>
 
 #include "evidence/link_ends.h"
-#include "evidence/sample_graph.h"
 
 namespace bifrost {
 namespace {
 
 using Round = EvidenceWindow::Round;
+
+double sum_expected_false_matches(const std::deque<Round>& rounds, const DirectedLink& link) {
+  double count = 0;
+  for (const Round& round : rounds) {
+    if (const LinkObservation* observation = round.result->find_link(link)) {
+      count += observation->expected_false_matches;
+    }
+  }
+  return count;
+}
 
 // The evidence test of P2, for subsets of a link's samples.
 class LinkConfirmer {
@@ -26,16 +35,15 @@ class LinkConfirmer {
   std::optional<Confirmation> confirm_link(const DirectedLink& link,
                                            const std::vector<uint64_t>& input_hashes) const {
     if (input_hashes.size() < test_.min_match_count) return std::nullopt;
-    double own_expected_count = 0;
     double probe_expected_count = 0;
     for (const Round& round : rounds_) {
       if (const LinkObservation* observation = round.result->find_link(link)) {
-        own_expected_count += observation->expected_false_matches;
         probe_expected_count =
             std::max(probe_expected_count, observation->window_expected_false_matches);
       }
     }
-    const double expected_count = std::max(own_expected_count, probe_expected_count);
+    const double expected_count =
+        std::max(sum_expected_false_matches(rounds_, link), probe_expected_count);
     const uint32_t match_count = count_matches(link, input_hashes);
     if (!test_.is_confirmed(match_count, expected_count)) return std::nullopt;
     return Confirmation{match_count, compute_false_match_bound(match_count, expected_count)};
@@ -120,25 +128,22 @@ double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link,
   return std::max(0.0, sent_pps - max_received_pps);
 }
 
-// A copy in transit can lack its inbound match. True if copies arrive at the link's member, and its
-// counts do not show that it sends more than it receives.
+// A copy in transit can lack its inbound match. True if the link's member receives enough packets
+// to explain the link's, and its counts do not show that it sends more than it receives.
 bool may_forward_copies(const std::deque<Round>& rounds, const DirectedLink& link) {
   constexpr double kMinOwnFraction = 0.25;
-  bool has_arrivals = false;
-  for (const Round& round : rounds) {
-    const LinkObservation* departure = round.result->find_link(link);
-    if (departure == nullptr) continue;
-    for (const LinkObservation* arrival : round.result->find_arrival_links(link.asn)) {
-      has_arrivals |= is_above_noise(arrival) &&
-                      std::ranges::any_of(arrival->matched_samples, [&](uint32_t sample) {
-                        return std::ranges::binary_search(departure->matched_samples, sample);
-                      });
-    }
+  const auto get_peak_pps = [](const LinkObservation* observation) {
+    return observation->rates.empty() ? 0 : observation->rates.front().peak_pps();
+  };
+  const RoundResult& latest = *rounds.back().result;
+  const LinkObservation* departure = latest.find_link(link);
+  if (departure == nullptr) return true;
+  double arrival_pps = 0;
+  for (const LinkObservation* arrival : latest.find_arrival_links(link.asn)) {
+    arrival_pps += get_peak_pps(arrival);
   }
-  const LinkObservation* departure = rounds.back().result->find_link(link);
-  return has_arrivals &&
-         (departure == nullptr ||
-          bound_own_pps(rounds, link, true) <= kMinOwnFraction * departure->get_offered_pps());
+  return arrival_pps > get_peak_pps(departure) / 2 &&
+         bound_own_pps(rounds, link, true) <= kMinOwnFraction * departure->get_offered_pps();
 }
 
 // Counts, by link and group, the matches whose packets came from further upstream.
@@ -410,7 +415,9 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     entry.reentry_fraction = static_cast<double>(candidate.reentry_count) /
                              static_cast<double>(candidate.input_hashes.size());
     entry.confirmation = *confirmation;
+    const double false_match_count = sum_expected_false_matches(rounds, key.link);
     for (size_t index = 0; index < groups.size(); ++index) {
+      entry.traffic[index].expected_false_matches = false_match_count;
       const std::vector<uint64_t>& hashes = candidate.group_input_hashes[index];
       entry.groups[index].is_confirmed = hashes.size() == candidate.input_hashes.size() ||
                                          confirmer.confirm_link(key.link, hashes).has_value();

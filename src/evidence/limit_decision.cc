@@ -178,9 +178,12 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
   const bool has_sent_syns = traffic.ceiling_pps.value_or(INFINITY) > kMaxIdleCeilingPps;
   const bool assumes_clients =
       knows_clients && client_pps == 0 && has_sent_syns && group.may_hide_clients;
-  // Among thousands of clients' samples, one may match any link by chance.
-  const uint32_t max_false_count =
-      has_sent_syns && (traffic.ceiling_pps || group.may_hide_clients) ? 0 : 1;
+  // Among thousands of clients' samples, a few may match any link by chance.
+  const double max_false_count =
+      has_sent_syns && (traffic.ceiling_pps || group.may_hide_clients)
+          ? 0
+          : 1 + traffic.expected_false_matches +
+                kSignificantDeviations * std::sqrt(traffic.expected_false_matches);
   const bool may_have_clients =
       !knows_clients || assumes_clients || traffic.vector_complete_count > max_false_count;
   double served_pps = 0;

@@ -23,6 +23,7 @@ struct LinkTraffic {
   uint32_t incomplete_count = 0;
   // How many known handshakes the link would have if its SYNs were answered like the others.
   double expected_handshake_count = 0;
+  double expected_false_matches = 0;  // Of all samples that were looked up on the link.
   // What the samples imply, which is after any limit. Both are 0 if their weights are relative.
   double delivered_pps = 0;
   double client_pps = 0;  // Of the SYNs whose handshakes complete.

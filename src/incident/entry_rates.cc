@@ -41,6 +41,20 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
   return counts;
 }
 
+// Returns the weight of the samples whose first entry is unknown, which have a share too.
+double count_untraced_packets(const EvidenceWindow::Round& round) {
+  std::vector<bool> is_traced(round.result->get_sample_count());
+  for (const auto& [key, attribution] : round.attributions) {
+    if (key.kind == EntryKind::kAdjacent) continue;
+    for (const uint32_t sample : attribution.samples) is_traced[sample] = true;
+  }
+  double count = 0;
+  for (size_t sample = 0; sample < is_traced.size(); ++sample) {
+    if (!is_traced[sample]) count += round.result->get_samples().details[sample].uniform_weight;
+  }
+  return count;
+}
+
 // Returns the sum of the counts of the first entries whose packets reenter on `link`.
 double sum_upstream_pps(const EvidenceWindow::Round& round, const DirectedLink& link) {
   const auto reentry = round.attributions.find({link, EntryKind::kReentry});
@@ -120,7 +134,8 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
   for (const SampleDetail& detail : samples.details) delivered_count += detail.uniform_weight;
   for (const LinkTally& counts : tally.links | std::views::values)
     tally.packet_count += counts.first_entry_count;
-  if (counted_pps.empty()) tally.packet_count = delivered_count;
+  tally.packet_count =
+      counted_pps.empty() ? delivered_count : tally.packet_count + count_untraced_packets(*round);
   for (const UnreachedMember& member : outcome.unreached) {
     if (!member.is_partial()) tally.silent_s[member.asn] = tally.duration_s;
     for (const LinkGap& gap : member.gaps) {

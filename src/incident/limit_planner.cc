@@ -371,6 +371,9 @@ class LimitPlanner {
         judgement.decision.verdict = detour.verdict;
         judgement.decision.reason = detour.reason;
       }
+      // Uploads do not show the clients that a rule must spare.
+      judgement.decision.is_provisional |=
+          stream.source == SampleSource::kOffered && group.uses_handshakes;
       // The samples of other groups confirm the link, but not that it carries this one.
       if (judgement.decision.is_flood() && !evidence.is_confirmed) {
         judgement.decision.verdict = wire::VERDICT_UNDECIDED;

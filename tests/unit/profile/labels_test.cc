@@ -131,6 +131,15 @@ TEST_F(LabelsTest, DownloadFromConnectedHostIsNoFloodAndHidesNone) {
   EXPECT_THAT(describe_groups(), ElementsAre("tcp_ack, window 512"));
 }
 
+TEST_F(LabelsTest, NewProtocolIsSignatureBelowTheCeilingOfAllTraffic) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_UDP, 2000);
+  (*normal_.ceilings_pps)[wire::VECTOR_ANY] = 4020;
+  add_flood(wire::VECTOR_ANY, 3000, [](PacketSpec& spec) { spec.protocol = 47; });
+  EXPECT_THAT(describe_groups(), ElementsAre("any, protocol 47"));
+  EXPECT_TRUE(get_groups().back().has_normal_packets);
+}
+
 TEST_F(LabelsTest, FloodOfManyProtocolsHasOneSignature) {
   filter_.vector = wire::VECTOR_ANY;
   add_clients(wire::VECTOR_UDP, 4000);
