@@ -72,8 +72,10 @@ class ThreadedApiServer final : public ApiServer {
 
   Result<> reload(const ApiConfig& config) override {
     std::packaged_task<Result<>()> task([&]() -> Result<> {
-      BIFROST_ASSIGN(tokens_, TokenSet::load(config.tokens));
-      return http_server_->reload_certificate();
+      BIFROST_ASSIGN(TokenSet tokens, TokenSet::load(config.tokens));
+      BIFROST_TRY(http_server_->reload_certificate());
+      tokens_ = std::move(tokens);
+      return {};
     });
     std::future<Result<>> result = task.get_future();
     http_loop_->post([task = std::make_shared<decltype(task)>(std::move(task))] { (*task)(); });

@@ -78,7 +78,8 @@ void FlowSpecDataPlane::set_rule(const Rule& rule, Callback on_done) {
   if (can_announce(filter)) {
     const auto previous = rules_.find(rule.match);
     are_routes_stale_ |= previous == rules_.end() || previous->second.rate != rule.rate ||
-                         previous->second.classes != rule.classes;
+                         previous->second.classes != rule.classes ||
+                         previous->second.mean_length != rule.mean_length;
     rules_[rule.match] = rule;
   } else {
     result = make_error(ErrorCode::kUnavailable, "no router accepts {} FlowSpec",

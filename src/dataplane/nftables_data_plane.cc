@@ -2,6 +2,7 @@
 
 #include <nftables/libnftables.h>
 
+#include <algorithm>
 #include <set>
 
 namespace bifrost {
@@ -67,6 +68,7 @@ void NftablesDataPlane::start_next_operations() {
 // Updates the names in config_, and returns the links whose rules no longer match their packets.
 std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
   std::set<LinkDirection> stale_links;
+  auto children = list_child_interfaces();
   for (const auto& [link, configured_name] : configured_interfaces_) {
     const Result<RoutedInterface> interface = find_routed_interface(configured_name);
     std::string& name = config_.interfaces.at(link);
@@ -78,6 +80,13 @@ std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
     if (!interface || is_renamed) stale_links.insert({link, wire::DIRECTION_IN});
     if (!interface || is_renamed || is_recreated) stale_links.insert({link, wire::DIRECTION_OUT});
     if (interface) name = interface->name;
+    if (interface && children) {
+      const std::set<std::string>& names = (*children)[interface->index];
+      const auto previous_names = std::exchange(config_.child_interfaces[link], names);
+      if (interfaces_.contains(link) && !std::ranges::includes(previous_names, names)) {
+        stale_links.insert({link, wire::DIRECTION_IN});
+      }
+    }
     interfaces_.insert_or_assign(link, interface);
   }
   return stale_links;

@@ -209,6 +209,10 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
   const Duration timeout = entry.rule.expiry - now;
   if (timeout < kMinTimeout) return make_error(ErrorCode::kTimeout, "the rule has expired");
   std::string elements = fmt::format("\"{}\"", interface->second);
+  if (config.child_interfaces.contains(interface->first)) {
+    for (const std::string& name : config.child_interfaces.at(interface->first))
+      elements += fmt::format(", \"{}\"", name);
+  }
   for (size_t index = 0; const std::string& field : format_fields(entry.rule)) {
     if (!is_nftables_literal(field, "._+-:/ ", kMaxAnnotationLength)) {
       return make_input_error("cannot store {} in a comment", quote_text(field));

@@ -28,6 +28,8 @@ struct NftablesConfig {
   std::string table = "bifrost";
   std::map<LinkId, std::string> interfaces;
   uint32_t max_tracked_syns = 1'000'000;  // For each rule with a retransmitted class.
+  // No setting: the macvlan and ipvlan interfaces on each link's, which a gate also holds.
+  std::map<LinkId, std::set<std::string>> child_interfaces;
 };
 
 struct NftablesRule {

@@ -1,5 +1,6 @@
 #include "dataplane/routed_interface.h"
 
+#include <libmnl/libmnl.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <sys/socket.h>
@@ -7,6 +8,7 @@
 #include <cstring>
 
 #include "common/files.h"
+#include "dataplane/netlink_dump.h"
 #include "dataplane/nftables_ruleset.h"
 
 namespace bifrost {
@@ -25,6 +27,11 @@ std::string_view find_attribute(std::string_view attributes, uint16_t type) {
     attributes.remove_prefix(std::min<size_t>(RTA_ALIGN(header.rta_len), attributes.size()));
   }
   return {};
+}
+
+std::string_view find_text_attribute(std::string_view attributes, uint16_t type) {
+  const std::string_view text = find_attribute(attributes, type);
+  return text.substr(0, text.find('\0'));
 }
 
 // Returns the kernel's reply to RTM_GETLINK.
@@ -54,9 +61,8 @@ Result<std::string_view> parse_master_kind(std::string_view reply) {
   if (header.nlmsg_type != RTM_NEWLINK) {
     return make_error(ErrorCode::kIo, "the kernel did not describe the interface");
   }
-  const std::string_view kind = find_attribute(
-      find_attribute(reply.substr(kAttributesOffset), IFLA_LINKINFO), IFLA_INFO_SLAVE_KIND);
-  return kind.substr(0, kind.find('\0'));
+  return find_text_attribute(find_attribute(reply.substr(kAttributesOffset), IFLA_LINKINFO),
+                             IFLA_INFO_SLAVE_KIND);
 }
 
 Result<RoutedInterface> find_routed_interface(const std::string& name) {
@@ -68,10 +74,38 @@ Result<RoutedInterface> find_routed_interface(const std::string& name) {
   }
   ifinfomsg link{};
   std::memcpy(&link, reply.data() + sizeof(nlmsghdr), sizeof(link));
-  const std::string_view text =
-      find_attribute(std::string_view(reply).substr(kAttributesOffset), IFLA_IFNAME);
-  BIFROST_ASSIGN(std::string primary_name, parse_interface_name(text.substr(0, text.find('\0'))));
+  BIFROST_ASSIGN(std::string primary_name,
+                 parse_interface_name(find_text_attribute(
+                     std::string_view(reply).substr(kAttributesOffset), IFLA_IFNAME)));
   return RoutedInterface{static_cast<uint32_t>(link.ifi_index), std::move(primary_name)};
+}
+
+Result<std::map<uint32_t, std::set<std::string>>> list_child_interfaces() {
+  std::map<uint32_t, std::set<std::string>> children;
+  BIFROST_TRY(dump_netlink_objects(
+      NETLINK_ROUTE,
+      [](nlmsghdr* request) {
+        request->nlmsg_type = RTM_GETLINK;
+        mnl_nlmsg_put_extra_header(request, sizeof(ifinfomsg));
+      },
+      [&](const nlmsghdr* message) {
+        const auto attributes =
+            std::string_view(reinterpret_cast<const char*>(message), message->nlmsg_len)
+                .substr(kAttributesOffset);
+        const std::string_view kind =
+            find_text_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_KIND);
+        const std::string_view parent = find_attribute(attributes, IFLA_LINK);
+        uint32_t parent_index = 0;
+        if ((kind != "macvlan" && kind != "ipvlan") || parent.size() != sizeof(parent_index) ||
+            !find_attribute(attributes, IFLA_LINK_NETNSID).empty()) {
+          return;
+        }
+        parent.copy(reinterpret_cast<char*>(&parent_index), sizeof(parent_index));
+        if (const auto name = parse_interface_name(find_text_attribute(attributes, IFLA_IFNAME))) {
+          children[parent_index].insert(*name);
+        }
+      }));
+  return children;
 }
 
 }  // namespace bifrost

@@ -2,6 +2,8 @@
 // a bond or bridge, whose name the IP hooks never see, would be confirmed but limit nothing.
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -20,5 +22,9 @@ struct RoutedInterface {
 
 // Fails unless the interface exists in this network namespace and has no master other than a VRF.
 Result<RoutedInterface> find_routed_interface(const std::string& name);
+
+// Returns the names of the macvlan and ipvlan interfaces on each interface index. The IP hooks see
+// their names for packets that a probe on the parent records.
+Result<std::map<uint32_t, std::set<std::string>>> list_child_interfaces();
 
 }  // namespace bifrost

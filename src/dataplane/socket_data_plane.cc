@@ -42,6 +42,7 @@ void SocketDataPlane::close_connection(const Error& cause) {
   const Result<> availability = tl::make_unexpected(cause);
   stream_.reset();
   pending_commands_.clear();
+  reply_timer_.cancel();
   clock_sample_.reset();
   reconnect_delay_ = std::clamp(2 * reconnect_delay_, kMinReconnectDelay, kMaxReconnectDelay);
   reconnect_timer_ = loop_.schedule(reconnect_delay_, [this] { connect_to_router(); });
@@ -86,12 +87,18 @@ void SocketDataPlane::send_change(SocketCommand command, Callback on_done) {
 
 void SocketDataPlane::send_command(SocketCommand command, ReplyHandler on_reply) {
   command.sequence = next_sequence_++;
-  Timer timeout = loop_.schedule(kReplyTimeout, [this] {
+  pending_commands_.push_back({command.sequence, std::move(on_reply)});
+  if (pending_commands_.size() == 1) restart_reply_timer();
+  stream_->write(format_socket_command(command, to_router_time(loop_.now())));
+}
+
+// The router executes commands in order, so each one's time starts with the previous reply.
+void SocketDataPlane::restart_reply_timer() {
+  if (pending_commands_.empty()) return reply_timer_.cancel();
+  reply_timer_ = loop_.schedule(kReplyTimeout, [this] {
     close_connection({ErrorCode::kTimeout, fmt::format("the router did not reply within {} s",
                                                        to_seconds(kReplyTimeout))});
   });
-  pending_commands_.push_back({command.sequence, std::move(on_reply), std::move(timeout)});
-  stream_->write(format_socket_command(command, to_router_time(loop_.now())));
 }
 
 size_t SocketDataPlane::handle_input(std::string_view input) {
@@ -117,6 +124,7 @@ Result<> SocketDataPlane::handle_reply(std::string_view line) {
   if (!clock_sample_ || reply.now > to_router_time(now)) clock_sample_ = {now, reply.now};
   const ReplyHandler on_reply = std::move(pending_commands_.front().on_reply);
   pending_commands_.pop_front();
+  restart_reply_timer();
   return on_reply(reply);
 }
 

@@ -31,7 +31,6 @@ class SocketDataPlane final : public DataPlane {
   struct PendingCommand {
     uint64_t sequence = 0;
     ReplyHandler on_reply;
-    Timer timeout;
   };
   // The router's clock showed at least `router_time` at `local_time`.
   struct ClockSample {
@@ -42,6 +41,7 @@ class SocketDataPlane final : public DataPlane {
   void connect_to_router();
   void close_connection(const Error& cause);
   void send_command(SocketCommand command, ReplyHandler on_reply);
+  void restart_reply_timer();
   void request_listing(std::function<void(const SocketReply& reply)> on_done);
   void send_change(SocketCommand command, Callback on_done);
   size_t handle_input(std::string_view input);
@@ -58,6 +58,7 @@ class SocketDataPlane final : public DataPlane {
   RuleFeatures features_ = 0;  // From the first listing of the latest connection.
   uint64_t next_sequence_ = 1;
   Duration reconnect_delay_{};
+  Timer reply_timer_;
   Timer reconnect_timer_;
 };
 

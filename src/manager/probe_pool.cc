@@ -52,6 +52,7 @@ ProbePool::ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster
     : loop_(loop),
       transport_(transport),
       roster_(roster),
+      configured_links_(links),
       links_(std::move(links)),
       // Random, so that a response to an earlier process of this manager matches nothing.
       next_call_id_(loop.generate_random() >> 16) {
@@ -73,8 +74,10 @@ ProbePool::ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster
   transport.add_connection_handler([this](const NodeId& peer, bool is_connected) {
     handle_connection_change(peer, is_connected);
   });
+  update_link_kinds();
   build_setup();
   roster.subscribe([this] {
+    update_link_kinds();
     build_setup();
     for (const Link& link : links_) send_setup(link);
   });
@@ -256,6 +259,19 @@ void ProbePool::handle_connection_change(const NodeId& peer, bool is_connected) 
   for (auto& [id, call] : calls_) {
     if (call.link != link) continue;
     call.timer = loop_.schedule(0s, [this, id = id] { fail_call(id, ErrorCode::kUnavailable); });
+  }
+}
+
+// A removal spreads without the operator, and makes the link to that network an edge.
+void ProbePool::update_link_kinds() {
+  const auto roster = roster_.get();
+  for (size_t index = 0; index < links_.size(); ++index) {
+    const Link& configured = configured_links_[index];
+    if (configured.is_edge()) continue;
+    const bool is_member = roster->find_member(configured.peer_asn) != nullptr ||
+                           std::ranges::count(roster->get_pending_asns(), configured.peer_asn) > 0;
+    links_[index].kind = is_member ? configured.kind : wire::LINK_KIND_EXTERNAL;
+    links_[index].peer_asn = is_member ? configured.peer_asn : Asn{};
   }
 }
 

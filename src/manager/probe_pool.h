@@ -26,6 +26,7 @@ class ProbePool final : public ProbeClient {
 
   ProbePool(EventLoop& loop, Transport& transport, RosterHolder& roster, std::vector<Link> links);
 
+  // A member link whose peer no roster lists counts as an external one. The elements stay in place.
   const std::vector<Link>& get_links() const override { return links_; }
   void request_lookup(const LinkId& link, wire::LookupRequest request, Duration timeout,
                       Callback<wire::LookupResponse> on_done) override;
@@ -94,12 +95,14 @@ class ProbePool final : public ProbeClient {
   void fail_call(uint64_t id, ErrorCode code);
   void handle_status(const NodeId& sender, const wire::ProbeStatus& status);
   void handle_connection_change(const NodeId& peer, bool is_connected);
+  void update_link_kinds();
   void build_setup();
   void send_setup(const Link& link);
 
   EventLoop& loop_;
   Transport& transport_;
   const RosterHolder& roster_;
+  const std::vector<Link> configured_links_;
   std::vector<Link> links_;
   std::map<LinkId, Probe> probes_;
   wire::Envelope setup_;

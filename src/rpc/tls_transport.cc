@@ -515,12 +515,18 @@ void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes) {
   };
   const NodeId& local_node = get_local_node();
   const Member* local_member = roster.find_member(local_node.asn);
-  if (local_member == nullptr ||
-      std::ranges::count(local_member->managers, local_node.name, &ManagerAddress::name) == 0) {
+  const auto is_listed = [&](const NodeId& manager) {
+    return std::ranges::count(local_member->managers, manager.name, &ManagerAddress::name) > 0;
+  };
+  if (local_member == nullptr || !is_listed(local_node)) {
     // Probes and enforcers have no roster, and would go on obeying and reporting to this manager.
     spdlog::error("the roster does not list {}, so it connects to no node", local_node);
     peers.clear();
   } else {
+    // `own_nodes` only replaces the address of a replica that the roster lists.
+    std::erase_if(peers, [&](const auto& peer) {
+      return peer.first.role == Role::kManager && !is_listed(peer.first);
+    });
     add_managers(*local_member);
     for (const Asn asn : local_member->neighbors) {
       const Member& neighbor = *roster.find_member(asn);

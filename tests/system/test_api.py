@@ -241,3 +241,11 @@ def test_tls_listener_is_verified_by_clients(manager, tmp_path):
     assert "verify failed" in run_status().stderr
     other_name = manager.api_url.replace("127.0.0.1", "localhost")
     assert "verify failed" in run_status("--ca-file", certificate, "--api", other_name).stderr
+
+    header = f"Authorization: Bearer {Path(manager.token_file).read_text().strip()}"
+    Path(manager.token_file).write_text("token-of-a-failed-reload-0123456789")
+    key.write_text("")
+    os.kill(manager.pid, signal.SIGHUP)
+    wait_until(lambda: "keeping the previous [api]" in manager.read_log())
+    url = f"{manager.api_url}/v1/status"
+    subprocess.run(["curl", "-sSf", "--cacert", certificate, "-H", header, url], check=True)

@@ -134,6 +134,18 @@ TEST_F(FlowSpecTest, AnnouncesEachRuleOncePerSession) {
   EXPECT_EQ(get_gauge("bgp_session_established", "", {{"router", "router:0"}}).Value(), 1);
 }
 
+TEST_F(FlowSpecTest, AnnouncesByteRateAgainWhenPacketLengthChanges) {
+  establish_session(routers_[0]);
+  Rule rule = make_rule("198.18.0.1", loop_.now() + 60s);
+  for (const uint16_t mean_length : {1400, 20}) {
+    rule.mean_length = mean_length;
+    set_rule(rule);
+    EXPECT_EQ(routers_[0].take_received_bytes(),
+              encode_flow_announcement(encode_flow_nlri(rule.match.filter),
+                                       FlowRate{225.0F * float(20 + mean_length)}, {}));
+  }
+}
+
 TEST_F(FlowSpecTest, ExemptionOutlastsItsLimit) {
   establish_session(routers_[0]);
   Rule rule = make_rule("198.18.0.1", loop_.now() + 60s);

@@ -377,6 +377,19 @@ TEST_P(NftablesKernelTest, LimitsInterfaceThatIsConfiguredByAlternativeName) {
   EXPECT_EQ(restart_data_plane().size(), 1);
 }
 
+TEST_P(NftablesKernelTest, GateHoldsMacvlanOfItsInterface) {
+  ASSERT_TRUE(KernelRouter::run_command("ip link add port type veth peer name port-peer"));
+  Rule rule = make_strict_rule();
+  config_.interfaces[rule.match.link] = "port";
+  restart_data_plane();
+  set_rule(rule);
+  ASSERT_TRUE(KernelRouter::run_command("ip link add vrrp.1 link port type macvlan"));
+  EXPECT_EQ(list_rules().size(), rule.match.direction == wire::DIRECTION_IN ? 0 : 1);
+  set_rule(rule);
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_TRUE(KernelRouter::run_command("nft list ruleset | grep -q '\"vrrp.1\"'"));
+}
+
 TEST_P(NftablesKernelTest, RuleOnRenamedInterfaceIsNotListed) {
   const Rule rule = make_strict_rule();
   set_rule(rule);

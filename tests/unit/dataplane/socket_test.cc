@@ -147,5 +147,17 @@ TEST_F(SocketDataPlaneTest, ReconnectsAfterTimeoutBadReplyOrClose) {
   EXPECT_TRUE(results_.empty());
 }
 
+TEST_F(SocketDataPlaneTest, KeepsConnectionWhileSlowRouterWorksThroughCommands) {
+  for (int index = 0; index < 30; ++index) set_rule();
+  for (uint64_t sequence = 2; sequence < 32; ++sequence) {
+    loop_.run_for(250ms);
+    ASSERT_TRUE(is_available_);
+    router_.send_bytes(format_socket_reply({sequence, get_router_time()}));
+  }
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_available_);
+  EXPECT_EQ(results_, std::vector(30, true));
+}
+
 }  // namespace
 }  // namespace bifrost

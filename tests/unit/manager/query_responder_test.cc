@@ -92,7 +92,8 @@ class QueryResponderTest : public testing::Test {
 
   SimulatedLoop loop_;
   SimulatedNetwork network_{loop_};
-  RosterHolder roster_{make_test_roster({make_test_member(kAsn, {"10.0.0.0/8"})})};
+  RosterHolder roster_{make_test_roster({make_test_member(kAsn, {"10.0.0.0/8"}),
+                                         make_test_member({2}, {}), make_test_member({3}, {})})};
   ProbePool probes_{loop_,
                     network_.get_transport(kManager),
                     roster_,
@@ -376,6 +377,20 @@ TEST_F(QueryResponderTest, IncidentSamplesToOneProbeStayWithinBudget) {
   EXPECT_EQ(count_served_lookups(), 2);
   request.clear_samples();
   EXPECT_EQ(count_served_lookups(), 10);  // Renewals depend on these.
+}
+
+TEST_F(QueryResponderTest, LinkToRemovedMemberBecomesEdge) {
+  causes_lookup();
+  EXPECT_FALSE(answers_.back().has_unprobed_edge_links());
+  const auto complete_roster = roster_.get();
+  roster_.set(
+      make_test_roster({complete_roster->get_members()[0], complete_roster->get_members()[1]}, 2));
+  causes_lookup();
+  EXPECT_TRUE(answers_.back().has_unprobed_edge_links());
+  EXPECT_THAT(answers_.back().unprobed_peer_asns(), testing::Each(2));
+  roster_.set(complete_roster);
+  causes_lookup();
+  EXPECT_FALSE(answers_.back().has_unprobed_edge_links());
 }
 
 }  // namespace

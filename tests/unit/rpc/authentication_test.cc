@@ -180,6 +180,13 @@ TEST_F(AuthenticationTest, RemovedManagerDisconnectsFromItsOwnNodes) {
   EXPECT_TRUE(manager.transport->list_peers().empty());
 }
 
+TEST_F(AuthenticationTest, ConfiguredAddressDoesNotAdmitReplicaThatRosterLacks) {
+  TestNode& manager = start_node(kManagerA);
+  manager.transport->apply_roster(Roster(1, {make_member(manager, {})}),
+                                  {{{kAsnA, Role::kManager, "1"}, manager.get_address()}});
+  EXPECT_TRUE(manager.transport->list_peers().empty());
+}
+
 TEST_F(AuthenticationTest, RemovingCaDropsItsConnections) {
   TestNode& dialer = start_node(kManagerA);
   TestNode& acceptor = start_node(kManagerB);
