@@ -47,13 +47,18 @@ std::optional<wire::StoredDecisions> DecisionFile::read_decisions() const {
   }
   auto decisions = parse_decision_file(*content);
   if (!decisions) report_failure(path_.native() + " is corrupt");
+  if (decisions && decisions->file_id() != 0 && get_file_id(path_) != decisions->file_id()) {
+    spdlog::warn("{} is a copy, so it may lack later decisions", path_.native());
+    decisions->set_is_incomplete(true);
+  }
+  if (decisions) decisions->clear_file_id();
   return decisions;
 }
 
 void DecisionFile::write_decisions(const wire::StoredDecisions& decisions,
                                    std::function<void(bool is_stored)> on_done) {
   const std::lock_guard lock(mutex_);
-  unwritten_content_ = format_decision_file(decisions);
+  unwritten_content_ = decisions;
   on_written_ = std::move(on_done);
   content_changed_.notify_one();
   if (!writer_.joinable()) writer_ = std::jthread(std::bind_front(&DecisionFile::run_writer, this));
@@ -63,10 +68,16 @@ void DecisionFile::run_writer(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (
       content_changed_.wait(lock, stop_token, [this] { return unwritten_content_.has_value(); })) {
-    const std::string content = *std::exchange(unwritten_content_, std::nullopt);
+    wire::StoredDecisions content = *std::exchange(unwritten_content_, std::nullopt);
     const auto on_done = std::exchange(on_written_, nullptr);
     lock.unlock();
-    const Result<> result = write_file_atomically(path_, content, 0600);
+    const Result<> result = write_file_atomically(
+        path_,
+        [&](uint64_t file_id) {
+          content.set_file_id(file_id);
+          return format_decision_file(content);
+        },
+        0600);
     if (!result) report_failure(result.error().message);
     if (on_done) on_done(result.has_value());
     lock.lock();

@@ -35,7 +35,7 @@ class DecisionFile {
   const std::filesystem::path path_;
   std::mutex mutex_;
   std::condition_variable_any content_changed_;
-  std::optional<std::string> unwritten_content_;
+  std::optional<wire::StoredDecisions> unwritten_content_;
   std::function<void(bool)> on_written_;
   std::jthread writer_;  // Started by the first write.
 };

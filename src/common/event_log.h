@@ -51,6 +51,8 @@ class EventLog {
   // False until this process has copied another replica's events, because its disk may be old or
   // empty. True for a member's only replica.
   virtual bool has_caught_up() const = 0;
+  // False while the disk started empty or from a backup and no process has caught up on it since.
+  virtual bool is_verified() const = 0;
   // True until the first catch-up has succeeded or timed out.
   bool is_starting() const { return !has_caught_up() && get_state() == HistoryState::kCatchingUp; }
 };

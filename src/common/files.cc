@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <bit>
 #include <cerrno>
 #include <system_error>
 
@@ -50,12 +51,29 @@ Result<> write_all(const FileDescriptor& file, std::string_view content, std::st
 
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view content,
                                mode_t mode) {
+  return write_file_atomically(
+      path, [&](uint64_t /*file_id*/) { return std::string(content); }, mode);
+}
+
+Result<uint64_t> get_file_id(const std::filesystem::path& path) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    return make_system_error("inspect", path.native());
+  }
+  const uint64_t birth_ns = status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+  return birth_ns ^ std::rotl<uint64_t>(status.stx_ino, 32);
+}
+
+Result<> write_file_atomically(const std::filesystem::path& path,
+                               const std::function<std::string(uint64_t file_id)>& build_content,
+                               mode_t mode) {
   const std::string temporary_path = path.native() + ".tmp";
   unlink(temporary_path.c_str());
   const FileDescriptor file(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) return make_system_error("create", temporary_path);
-  BIFROST_TRY(write_all(file, content, temporary_path));
+  BIFROST_ASSIGN(const uint64_t file_id, get_file_id(temporary_path));
+  BIFROST_TRY(write_all(file, build_content(file_id), temporary_path));
   if (fsync(file.get()) != 0) return make_system_error("sync", temporary_path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error("replace", path.native());

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -42,6 +43,13 @@ Result<> write_all(const FileDescriptor& file, std::string_view content, std::st
 // Replaces `path` so that a power loss leaves either the old or the new content.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view content,
                                mode_t mode = 0644);
+// `build_content` receives what get_file_id() will return for `path`.
+Result<> write_file_atomically(const std::filesystem::path& path,
+                               const std::function<std::string(uint64_t file_id)>& build_content,
+                               mode_t mode);
+
+// Derived from the inode and its creation time, so a rename keeps it and a copy has another.
+Result<uint64_t> get_file_id(const std::filesystem::path& path);
 
 Result<> sync_directory(const std::filesystem::path& directory);
 

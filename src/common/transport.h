@@ -31,6 +31,9 @@ Duration compute_overload_allowance(Duration scheduling_delay);
 Duration discount_burst(Duration allowance);
 
 // Measured on heartbeats. A peer counts as connected only after the first measurement.
+// Rises with each release whose managers understand more of a request than earlier ones.
+inline constexpr uint32_t kProtocolRevision = 1;
+
 struct PeerStatus {
   bool is_responsive = true;  // False while a heartbeat reply is overdue.
   Duration round_trip{};
@@ -43,6 +46,7 @@ struct PeerStatus {
   Duration reply_age{};  // Of the latest heartbeat reply.
   // Of the oldest ping since the peer's latest heartbeat or message; otherwise 0.
   Duration ping_age{};
+  uint32_t protocol_revision = kProtocolRevision;
 
   // True when the peer has sent nothing for `margin` after a ping's reply was due.
   bool is_silent(Duration margin) const {

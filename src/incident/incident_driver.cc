@@ -403,6 +403,8 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
   if (&stream == &own_stream_ && may_send_limit_request()) {
     request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
+    *request.limit_request->mutable_merged_incident_ids() =
+        leases_.list_other_ids(request.incident_id);
     if (const auto alert = leases_.encode_latest_alert()) {
       *request.limit_request->mutable_latest_alert() = *alert;
     }

@@ -18,6 +18,9 @@ constexpr Duration kOrderTimeout = 2s;
 constexpr Duration kMaxNonceAge = kNonceLifetime - kOrderTimeout;
 // Another replica of the member may learn of an order's result this much later.
 constexpr Duration kMaxReportLag = 1s;
+// A replica of release 0.3.0 reports no rule features and omits the leases that use them. Its
+// reports count only once the member's upgraded replicas have sent none for this long.
+constexpr Duration kRuleSupportHoldTime = 10s;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kDeclinedRetryDelay = 10s;
@@ -137,6 +140,15 @@ std::optional<wire::AgedFilter> LeaseController::encode_latest_alert() const {
   return alert;
 }
 
+google::protobuf::RepeatedPtrField<std::string> LeaseController::list_other_ids(
+    const std::string& incident_id) const {
+  google::protobuf::RepeatedPtrField<std::string> ids;
+  for (const std::string& id : merged_ids_) {
+    if (id != incident_id && ids.size() < kMaxMergedIncidentIdCount) *ids.Add() = id;
+  }
+  return ids;
+}
+
 TrackedLease& LeaseController::track_lease(const LeaseKey& key) {
   return leases_.try_emplace(key, TrackedLease{.state_time = loop_.now()}).first->second;
 }
@@ -219,6 +231,11 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   if (member.nonce_time > query_time) return;
   if (!report.nonce().empty()) member.nonce = report.nonce();
   member.nonce_time = query_time;
+  if (!report.rule_support().empty()) {
+    member.rule_support_time = query_time;
+  } else if (member.rule_support_time > query_time - kRuleSupportHoldTime) {
+    return;
+  }
   member.report = report;
   member.report.clear_leases();
   const bool may_be_outdated =
@@ -369,6 +386,7 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_incident_id(incident_id);
   order.set_target_asn(asn.value);
   order.set_nonce(members_[asn].nonce);
+  *order.mutable_merged_incident_ids() = list_other_ids(incident_id);
   if (const auto alert = encode_latest_alert()) *order.mutable_latest_alert() = *alert;
   for (const LeaseKey& key : plan.limits) {
     const DesiredLimit& limit = get_limit(key);

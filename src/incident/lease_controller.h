@@ -86,6 +86,9 @@ class LeaseController {
   }
   // With this, members reject new leases if an operator has closed a duplicate since the alert.
   std::optional<wire::AgedFilter> encode_latest_alert() const;
+  // With these, members apply their operators' decisions to a lease of `incident_id`.
+  google::protobuf::RepeatedPtrField<std::string> list_other_ids(
+      const std::string& incident_id) const;
 
   // Extends the timeout of later orders, for an alliance that answers slowly.
   void set_min_order_timeout(Duration timeout) { min_order_timeout_ = timeout; }
@@ -125,6 +128,7 @@ class LeaseController {
     std::string nonce;
     std::optional<TimePoint> nonce_time;  // No later than the nonce's issue.
     std::optional<TimePoint> last_answer_time;
+    std::optional<TimePoint> rule_support_time;  // Of the latest report that had it.
     TimePoint next_order_time = TimePoint::min();
     wire::EnforcementReport report;  // Without the leases.
     int timeout_count = 0;           // Of consecutive orders.

@@ -4,46 +4,12 @@
 #include <set>
 
 #include "common/protocol_limits.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
 
 constexpr size_t kMaxClosedIncidentCount = 16'384;
-
-bool contains_prefixes(const std::vector<Prefix>& outer, const std::vector<Prefix>& inner) {
-  return std::ranges::all_of(inner, [&](const Prefix& prefix) {
-    return std::ranges::any_of(outer, [&](const Prefix& other) { return other.contains(prefix); });
-  });
-}
-
-bool contains_range(const std::optional<FieldRange>& outer,
-                    const std::optional<FieldRange>& inner) {
-  return !outer || (inner && outer->contains(inner->min) && outer->contains(inner->max));
-}
-
-bool contains_pattern(const HeaderPattern& outer, const TrafficFilter& filter) {
-  HeaderPattern inner = filter.pattern;
-  if (!inner.protocol) {
-    inner.protocol =
-        get_vector_definition(filter.vector, filter.destination.address.is_ipv6).protocol;
-  }
-  if (const auto length = filter.upper_layer_length) inner.upper_layer_lengths = {*length, *length};
-  const auto contains = [&](auto field) { return !(outer.*field) || outer.*field == inner.*field; };
-  return (outer.sources.empty() ||
-          (!inner.sources.empty() && contains_prefixes(outer.sources, inner.sources))) &&
-         contains_prefixes(inner.excluded_sources, outer.excluded_sources) &&
-         contains(&HeaderPattern::protocol) && contains(&HeaderPattern::tcp_flags) &&
-         contains(&HeaderPattern::tcp_window) && contains_range(outer.ttls, inner.ttls) &&
-         contains_range(outer.upper_layer_lengths, inner.upper_layer_lengths);
-}
-
-bool contains_filter(const TrafficFilter& outer, const TrafficFilter& inner) {
-  const auto contains = [&](auto field) { return !(outer.*field) || outer.*field == inner.*field; };
-  return outer.destination.contains(inner.destination) &&
-         (outer.vector == wire::VECTOR_ANY || outer.vector == inner.vector) &&
-         contains(&TrafficFilter::source_port) && contains(&TrafficFilter::destination_port) &&
-         contains(&TrafficFilter::upper_layer_length) && contains_pattern(outer.pattern, inner);
-}
 
 bool has_incident_id(const Lease& lease, const std::string& incident_id) {
   return lease.incident_id == incident_id ||
@@ -55,7 +21,7 @@ bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subj
   const bool is_same_link = lease.match.link == subject.match.link;
   if (action == wire::LEASE_ACTION_APPROVED) {
     return is_same_incident && is_same_link && lease.match.direction == subject.match.direction &&
-           contains_filter(subject.match.filter, lease.match.filter);
+           includes_filter(subject.match.filter, lease.match.filter);
   }
   const bool overlaps = lease.match.filter.destination.overlaps(subject.match.filter.destination);
   return action == wire::LEASE_ACTION_REVOKED ? is_same_link && overlaps
@@ -184,7 +150,7 @@ bool DecisionTable::has_close_after(Asn requester, const TimedFilter& alert) con
   for (auto entry = closed_incidents_.lower_bound({requester, ""});
        entry != closed_incidents_.end() && entry->first.first == requester; ++entry) {
     const std::optional<TimedFilter>& close = entry->second;
-    if (close && close->time > alert.time && contains_filter(close->filter, alert.filter)) {
+    if (close && close->time > alert.time && includes_filter(close->filter, alert.filter)) {
       return true;
     }
   }

@@ -69,7 +69,6 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
       policy_(std::move(policy)),
       evidence_(std::make_unique<EvidenceChecker>(loop, probes)),
       audit_(std::make_unique<LeaseAudit>(loop, event_log)),
-      replay_timer_(loop.schedule(0s, [this] { is_replaying_ = false; })),
       audit_timer_(loop.schedule(kLostLeaseAuditInterval, [this] { audit_lost_leases(); })) {
   enforcers_ = std::make_unique<EnforcerPool>(
       loop, transport, links_,
@@ -87,7 +86,6 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
           .get_history = [this] { return get_history(); }});
   decisions_ = std::make_unique<DecisionService>(loop, event_log, *enforcers_, *audit_, policy_,
                                                  [this] { return get_replica_count(); });
-  event_log_.subscribe([this](const wire::Event&) { has_stored_events_ |= is_replaying_; });
   roster_.subscribe([this] { terminate_forbidden_leases(); });
 }
 
@@ -405,8 +403,7 @@ size_t OrderService::get_replica_count() const {
 
 wire::DecisionHistory OrderService::get_history() const {
   if (event_log_.get_state() == HistoryState::kCurrent) return wire::DECISION_HISTORY_COMPLETE;
-  return has_stored_events_ || event_log_.has_caught_up() ? wire::DECISION_HISTORY_STORED
-                                                          : wire::DECISION_HISTORY_EMPTY;
+  return event_log_.is_verified() ? wire::DECISION_HISTORY_STORED : wire::DECISION_HISTORY_EMPTY;
 }
 
 void OrderService::set_policy(Policy policy) {

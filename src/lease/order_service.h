@@ -93,9 +93,6 @@ class OrderService {
   std::unique_ptr<LeaseAudit> audit_;
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<DecisionService> decisions_;
-  bool is_replaying_ = true;  // The loop has not run yet.
-  bool has_stored_events_ = false;
-  Timer replay_timer_;
   Timer audit_timer_;
   // Final statuses that another replica should record, by lease id, until it has.
   std::map<std::string, wire::LeaseStatus> unaudited_ends_;

@@ -58,6 +58,7 @@ void PeerConnection::send_heartbeat(bool expects_reply) {
   if (is_queue_full()) return;
   wire::Heartbeat heartbeat = peer_clock_.make_heartbeat(loop_.now(), loop_.wall_now());
   heartbeat.set_expects_reply(expects_reply);
+  heartbeat.set_protocol_revision(kProtocolRevision);
   sent_scheduling_delay_ = loop_.get_scheduling_delay();
   heartbeat.set_scheduling_delay_ms(to_milliseconds(sent_scheduling_delay_));
   append_frame(FrameType::kHeartbeat, heartbeat, unsent_frames_);
@@ -144,6 +145,7 @@ Result<> PeerConnection::process_heartbeat(std::string_view payload) {
     return make_input_error("malformed heartbeat");
   }
   BIFROST_ASSIGN(const bool is_round_trip, peer_clock_.add_heartbeat(heartbeat, loop_.now()));
+  peer_protocol_revision_ = heartbeat.protocol_revision();
   if (heartbeat.has_scheduling_delay_ms()) {
     peer_scheduling_delay_ = std::chrono::milliseconds(heartbeat.scheduling_delay_ms());
   }

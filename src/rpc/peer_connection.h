@@ -65,6 +65,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   const PeerClock& get_peer_clock() const { return peer_clock_; }
   // From the latest heartbeat. Absent for a peer of version 0.2.0 or earlier.
   std::optional<Duration> get_peer_scheduling_delay() const { return peer_scheduling_delay_; }
+  uint32_t get_peer_protocol_revision() const { return peer_protocol_revision_; }
   Duration get_sent_scheduling_delay() const { return sent_scheduling_delay_; }
 
  private:
@@ -87,6 +88,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   X509Pointer pending_certificate_;
   PeerClock peer_clock_;
   std::optional<Duration> peer_scheduling_delay_;
+  uint32_t peer_protocol_revision_ = 0;
   Duration sent_scheduling_delay_{};
   std::optional<TimePoint> ping_time_;  // Reset by any input.
   std::string received_frames_;

@@ -104,6 +104,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
         peer->second.connection->get_peer_clock().get_estimate(now, loop_.wall_now());
     status.is_responsive = get_overdue_time(peer->second, now) <= Duration(0);
     status.reply_age = now - peer->second.last_reply_time.value_or(now);
+    status.protocol_revision = peer->second.connection->get_peer_protocol_revision();
     status.ping_age = peer->second.connection->get_ping_age();
     status.overload_allowance = get_overload_allowance(*peer->second.connection);
     return status;

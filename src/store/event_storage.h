@@ -36,6 +36,10 @@ class EventStorage {
   // Returns an empty checkpoint if there is none, or if it is corrupt.
   virtual Result<wire::LogCheckpoint> read_checkpoint() = 0;
   virtual Result<> write_checkpoint(const wire::LogCheckpoint& checkpoint) = 0;
+  // False for a storage that was created empty or restored from a copy, until mark_verified().
+  virtual bool is_verified() = 0;
+  // Records that the storage has caught up with the member's other replicas.
+  virtual Result<> mark_verified() = 0;
   // Of the event that has `later_count` events after it; 0 if there is none.
   virtual Result<uint64_t> find_logical_time(size_t later_count) = 0;
 

@@ -312,6 +312,14 @@ struct LocalLog::Search {
   std::vector<wire::Event> events;
 };
 
+// After a failure the next process catches up again.
+void LocalLog::mark_verified() {
+  run_read([this](std::vector<wire::Event>&) { return storage_.mark_verified(); },
+           [this](const Result<std::vector<wire::Event>>& result) {
+             if (!result) record_write_error(loop_, "the catch-up", result.error());
+           });
+}
+
 void LocalLog::read_backward(EventOrder end, size_t max_count, EventPredicate predicate,
                              ReadCallback on_done) {
   continue_search(

@@ -61,6 +61,10 @@ class LocalLog {
   void read_backward(EventOrder end, size_t max_count, EventPredicate predicate,
                      ReadCallback on_done);
 
+  // See EventStorage. is_verified() blocks; call it before the loop runs.
+  bool is_verified() { return storage_.is_verified(); }
+  void mark_verified();
+
   uint64_t get_writer_id() const { return writer_id_; }
   const LogPositions& get_positions() const { return positions_; }
   // Includes the events that only the subscribers have received.

@@ -56,6 +56,7 @@ void ReplicatedLog::set_replicas(const std::vector<NodeId>& managers) {
 
 Result<> ReplicatedLog::start() {
   BIFROST_TRY(local_log_.replay());
+  was_verified_ = local_log_.is_verified();
   last_activity_time_ = loop_.now();
   begin_catch_up();
   handle_tick();
@@ -154,7 +155,9 @@ void ReplicatedLog::update_state() {
   }
   if (is_catching_up_ && is_waiting && loop_.now() < catch_up_deadline_) return;
   const bool was_catching_up = std::exchange(is_catching_up_, false);
-  has_caught_up_ |= matched_count > 0 || replicas_.empty();
+  if ((matched_count > 0 || replicas_.empty()) && !std::exchange(has_caught_up_, true)) {
+    local_log_.mark_verified();
+  }
   if (was_catching_up && !has_caught_up_) {
     spdlog::warn("no other replica answered: the incident history is possibly stale");
     get_counter("store_catch_up_timeouts_total", "Catch-ups in which no other replica answered.")

@@ -37,6 +37,7 @@ class ReplicatedLog final : public EventLog {
   void subscribe(EventHandler handler) override { local_log_.subscribe(std::move(handler)); }
   HistoryState get_state() const override;
   bool has_caught_up() const override { return has_caught_up_; }
+  bool is_verified() const override { return was_verified_ || has_caught_up_; }
 
   // The audit log: up to `max_count` events before `end` (default: the newest), newest first.
   void read_backward(EventOrder end, size_t max_count, LocalLog::EventPredicate predicate,
@@ -94,6 +95,7 @@ class ReplicatedLog final : public EventLog {
   bool had_write_error_ = false;
   bool is_catching_up_ = true;
   bool has_caught_up_ = false;  // At least once since this process started.
+  bool was_verified_ = false;   // The storage, at the start.
   TimePoint catch_up_deadline_;
   TimePoint last_activity_time_;
   Timer tick_timer_;

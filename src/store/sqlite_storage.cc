@@ -46,8 +46,16 @@ constexpr const char* kSchema = R"(
     PRIMARY KEY (writer_id, sequence)
   ) STRICT;
   CREATE INDEX events_by_order ON events (logical_time, writer_id);
+  CREATE TABLE verified_file (file_id INTEGER NOT NULL) STRICT;
   PRAGMA user_version = 1;
   COMMIT;
+)";
+
+// Earlier releases ignore the table, and their databases lack it.
+constexpr const char* kVerifiedFileReset = R"(
+  BEGIN;
+  CREATE TABLE IF NOT EXISTS verified_file (file_id INTEGER NOT NULL) STRICT;
+  DELETE FROM verified_file;
 )";
 
 // Earlier releases ignore the table, and the trigger keeps it valid while they write.
@@ -188,10 +196,7 @@ class SqliteStorage final : public EventStorage {
 
   Result<wire::LogCheckpoint> read_checkpoint() override {
     wire::LogCheckpoint checkpoint;
-    if (sqlite3_table_column_metadata(database_.get(), nullptr, "checkpoint", nullptr, nullptr,
-                                      nullptr, nullptr, nullptr, nullptr) != SQLITE_OK) {
-      return checkpoint;
-    }
+    if (!has_table("checkpoint")) return checkpoint;
     BIFROST_ASSIGN(const Statement row, prepare("SELECT content, checksum FROM checkpoint", {}));
     if (sqlite3_step(row.get()) != SQLITE_ROW) return checkpoint;
     if (const auto bytes = get_verified_bytes(row); !bytes || !parse_message(*bytes, checkpoint)) {
@@ -203,6 +208,16 @@ class SqliteStorage final : public EventStorage {
 
   Result<> write_checkpoint(const wire::LogCheckpoint& checkpoint) override {
     return end_transaction(insert_checkpoint(checkpoint));
+  }
+
+  bool is_verified() override { return !has_table("verified_file") || has_own_file_id(); }
+
+  Result<> mark_verified() override {
+    if (has_own_file_id()) return {};
+    BIFROST_ASSIGN(const uint64_t file_id, get_file_id(path_));
+    return end_transaction(execute(kVerifiedFileReset).and_then([&](auto&&...) {
+      return execute("INSERT INTO verified_file VALUES (?)", {file_id});
+    }));
   }
 
   Result<uint64_t> find_logical_time(size_t later_count) override {
@@ -233,6 +248,16 @@ class SqliteStorage final : public EventStorage {
     const bool is_corrupt = status == SQLITE_CORRUPT || status == SQLITE_NOTADB;
     return make_error(is_corrupt ? ErrorCode::kCorrupt : ErrorCode::kIo, "{}: {}", path_.native(),
                       sqlite3_errmsg(database_.get()));
+  }
+
+  bool has_table(const char* name) {
+    return sqlite3_table_column_metadata(database_.get(), nullptr, name, nullptr, nullptr, nullptr,
+                                         nullptr, nullptr, nullptr) == SQLITE_OK;
+  }
+
+  bool has_own_file_id() {
+    const Result<uint64_t> stored_id = read_integer("SELECT file_id FROM verified_file");
+    return stored_id && get_file_id(path_) == *stored_id;
   }
 
   Result<> execute(const char* sql) {

@@ -113,16 +113,18 @@ std::optional<NodeId> NeighborMonitor::choose_replica(const Member& member, uint
                                                       const std::set<NodeId>& excluded,
                                                       Duration max_silence) const {
   std::optional<NodeId> best_replica;
-  std::array<bool, 3> best_defects{};
+  std::array<bool, 4> best_defects{};
   const size_t replica_count = member.managers.size();
   for (size_t offset = 0; offset < replica_count; ++offset) {
     NodeId replica{member.asn, Role::kManager,
                    member.managers[(seed + offset) % replica_count].name};
     if (excluded.contains(replica) || is_down(replica, max_silence)) continue;
-    const std::array defects = {!is_prompt(replica),
-                                !transport_.get_peer_status(replica)->is_responsive,
-                                is_newly_connected(replica)};
-    if (defects == std::array<bool, 3>{}) return replica;
+    const PeerStatus status = *transport_.get_peer_status(replica);
+    // During an upgrade, the member's answers must not alternate between two releases.
+    const std::array defects = {!is_prompt(replica), !status.is_responsive,
+                                is_newly_connected(replica),
+                                status.protocol_revision < kProtocolRevision};
+    if (defects == std::array<bool, 4>{}) return replica;
     if (best_replica && defects >= best_defects) continue;
     best_replica = std::move(replica);
     best_defects = defects;

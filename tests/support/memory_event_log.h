@@ -35,12 +35,14 @@ class MemoryEventLog final : public EventLog {
   }
   void subscribe(EventHandler handler) override { handlers_.push_back(std::move(handler)); }
   HistoryState get_state() const override { return state; }
+  bool is_verified() const override { return is_disk_verified || has_caught_up(); }
   bool has_caught_up() const override { return state == HistoryState::kCurrent; }
 
   std::vector<wire::Event> events;
   HistoryState state = HistoryState::kCurrent;
   int copy_count = 1;
   bool is_full = false;
+  bool is_disk_verified = true;
 
  private:
   void commit(const AppendCallback& on_done) {

@@ -26,6 +26,14 @@ class MemoryEventStorage final : public EventStorage {
     return {};
   }
 
+  bool is_verified() override { return is_verified_; }
+
+  Result<> mark_verified() override {
+    BIFROST_TRY(write({}));
+    is_verified_ = true;
+    return {};
+  }
+
   Result<uint64_t> find_logical_time(size_t later_count) override {
     if (later_count >= events_.size()) return 0;
     return std::next(events_.rbegin(), later_count)->first.logical_time;
@@ -60,6 +68,7 @@ class MemoryEventStorage final : public EventStorage {
 
   std::map<EventOrder, wire::Event> events_;
   wire::LogCheckpoint checkpoint_;
+  bool is_verified_ = false;
 };
 
 }  // namespace bifrost

@@ -87,6 +87,11 @@ void SimulatedNetwork::set_responsive(const NodeId& left, const NodeId& right, b
   get_node(left).connections.at(right)->is_responsive = is_responsive;
 }
 
+void SimulatedNetwork::set_protocol_revision(const NodeId& left, const NodeId& right,
+                                             uint32_t revision) {
+  get_node(left).connections.at(right)->protocol_revision = revision;
+}
+
 void SimulatedNetwork::set_overload_allowance(const NodeId& left, const NodeId& right,
                                               Duration allowance) {
   get_node(left).connections.at(right)->overload_allowance = allowance;

@@ -28,6 +28,8 @@ class SimulatedNetwork {
   void set_responsive(const NodeId& left, const NodeId& right, bool is_responsive);
   // Sets PeerStatus::overload_allowance at both ends of a connection.
   void set_overload_allowance(const NodeId& left, const NodeId& right, Duration allowance);
+  // Sets PeerStatus::protocol_revision at both ends of a connection.
+  void set_protocol_revision(const NodeId& left, const NodeId& right, uint32_t revision);
   // Discards a disconnected node and its handlers, as when its process ends.
   void remove_node(const NodeId& node);
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }

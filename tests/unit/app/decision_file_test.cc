@@ -32,6 +32,18 @@ TEST(DecisionFileTest, ReturnsTheLastWriteAndIgnoresAMissingOrCorruptFile) {
   EXPECT_EQ(errors.get_increase(), 1);
 }
 
+TEST(DecisionFileTest, RestoredCopyIsIncomplete) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "decisions";
+  const auto backup_path = directory.get_path() / "backup";
+  DecisionFile(path).write_decisions({});
+  std::filesystem::copy(path, backup_path);
+  DecisionFile(path).write_decisions({});
+  EXPECT_FALSE(DecisionFile(path).read_decisions().value().is_incomplete());
+  std::filesystem::rename(backup_path, path);
+  EXPECT_TRUE(DecisionFile(path).read_decisions().value().is_incomplete());
+}
+
 TEST(DecisionFileTest, RejectsEveryTruncationAndBitFlip) {
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "decisions";

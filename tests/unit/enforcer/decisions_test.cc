@@ -16,6 +16,7 @@ class DecisionsTest : public MemberFixture {
     if (!keeps_enforcer_disk) stored_decisions_.reset();
     MemoryEventLog& log = restarted_logs_.emplace_back(loop_);
     log.state = HistoryState::kPossiblyStale;
+    log.is_disk_verified = keeps_manager_disk;
     restart_manager(0, log,
                     keeps_manager_disk ? replicas_[0].log.events : std::vector<wire::Event>());
     loop_.run_for(10s);

@@ -318,5 +318,15 @@ TEST_F(ReplicatedLogTest, IsPossiblyStaleBehindLinkSlowerThanAcknowledgments) {
   EXPECT_EQ(second_.log.get_state(), HistoryState::kPossiblyStale);
 }
 
+TEST_F(ReplicatedLogTest, EmptyDiskStaysUnverifiedAcrossRestartsUntilItHasCaughtUp) {
+  first_.append("a");
+  loop_.run_for(3s);
+  const Replica before_catch_up(loop_, network_, 2, 4, first_.storage);
+  EXPECT_FALSE(before_catch_up.log.is_verified());
+  connect();
+  const Replica after_catch_up(loop_, network_, 3, 4, first_.storage);
+  EXPECT_TRUE(after_catch_up.log.is_verified());
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -134,5 +134,19 @@ TEST_F(SqliteStorageTest, DetectsCorruptKey) {
   EXPECT_EQ(result.error().code, ErrorCode::kCorrupt);
 }
 
+TEST_F(SqliteStorageTest, NewOrCopiedDatabaseIsUnverified) {
+  EXPECT_FALSE(open_sqlite_storage(path_).value()->is_verified());
+  ASSERT_TRUE(open_sqlite_storage(path_).value()->mark_verified());
+  EXPECT_TRUE(open_sqlite_storage(path_).value()->is_verified());
+  const auto copy_path = directory_.get_path() / "copy.sqlite";
+  std::filesystem::copy(path_, copy_path);
+  EXPECT_FALSE(open_sqlite_storage(copy_path).value()->is_verified());
+}
+
+TEST_F(SqliteStorageTest, DatabaseOfEarlierReleaseIsVerified) {
+  write_to_wal("DROP TABLE verified_file");
+  EXPECT_TRUE(open_sqlite_storage(path_).value()->is_verified());
+}
+
 }  // namespace
 }  // namespace bifrost
