@@ -468,6 +468,9 @@ components:
         id: {type: string}
         merged_ids: {type: array, items: {type: string}, description: Aliases of id.}
         state: {enum: [open, closed]}
+        closing:
+          type: boolean
+          description: A close is withdrawing the limits, but this replica has not stored it yet.
         asn: {type: integer, description: The victim's member.}
         destination: {type: string}
         vector: {$ref: "#/components/schemas/Vector"}
@@ -522,7 +525,7 @@ components:
         new: {type: boolean, description: "After a change, whether it opened the incident."}
         copy_count:
           type: integer
-          description: After a change, the replicas that hold it; 0 if nothing was new.
+          description: After a change, the replicas that hold it.
 
     Entries:
       type: array

@@ -109,10 +109,11 @@ Json list_mentioned_members(const Json& incident, const Roster& roster) {
 
 Json convert_incident_event(const wire::IncidentEvent& event) {
   switch (event.change_case()) {
-    case wire::IncidentEvent::kOpened: {
-      const auto& opened = event.opened();
+    case wire::IncidentEvent::kOpened:
+    case wire::IncidentEvent::kRepeatedAlert: {
+      const auto& opened = event.has_opened() ? event.opened() : event.repeated_alert().alert();
       Json json = convert_wire_filter(opened.filter());
-      json["action"] = "incident_opened";
+      json["action"] = event.has_opened() ? "incident_opened" : "alert_repeated";
       if (opened.has_observed_pps()) json["observed_pps"] = opened.observed_pps();
       if (opened.has_tolerated_pps()) json["tolerated_pps"] = opened.tolerated_pps();
       return json;
@@ -174,6 +175,7 @@ Json convert_incident_summary(const IncidentView& incident) {
   }
   json["merged_ids"] = incident.merged_ids;
   json["state"] = incident.is_open() ? "open" : "closed";
+  json["closing"] = incident.is_closing;
   json["vector_pending"] = incident.is_vector_pending;
   json["opened_unix_s"] = to_unix_seconds(incident.opened_at);
   json["opened_by"] = incident.opened_by;

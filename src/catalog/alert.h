@@ -9,6 +9,13 @@
 
 namespace bifrost {
 
+// The actor of the built-in detector's alerts is this and the probe's link.
+inline constexpr const char* kDetectorActorPrefix = "detector:";
+
+inline bool is_detector(const std::string& actor) {
+  return actor.starts_with(kDetectorActorPrefix);
+}
+
 struct Alert {
   TrafficFilter filter;
   bool infers_vector = false;  // The alert names no vector; `filter.vector` is VECTOR_ANY.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/event_log.h"
+
 namespace bifrost {
 namespace {
 
@@ -35,6 +37,10 @@ bool precedes_close(const IncidentRecord& record, const Closure& closure,
           (!record.is_local && clocks.has_restart_between(opening, closing)));
 }
 
+void add_position(const wire::Event& event, std::vector<EventPosition>& positions) {
+  if (event.sequence() != 0) positions.push_back({event.writer_id(), event.sequence()});
+}
+
 bool covers_record(const IncidentRecord* closed, const IncidentRecord& record) {
   return closed != nullptr && closed->covers(record);
 }
@@ -55,13 +61,16 @@ bool IncidentRecord::covers_filter(const TrafficFilter& other) const {
 void IncidentCatalog::apply_event(const wire::Event& event) {
   const wire::IncidentEvent& change = event.incident();
   if (!event.has_incident() || !validate_name(change.incident_id())) return;
-  const EventRank order{event.logical_time() == 0 ? UINT64_MAX : event.logical_time(),
-                        event.writer_id()};
+  const EventRank order = event.logical_time() == 0
+                              ? EventRank{UINT64_MAX, ++pending_event_count_}
+                              : EventRank{get_order_time_us(event), event.writer_id()};
   IncidentRecord& record = get_record(change.incident_id());
   if (change.has_opened()) {
     apply_opened(event, order, record);
   } else if (change.has_closed()) {
     apply_closed(event, order, record);
+  } else if (change.has_repeated_alert()) {
+    apply_repeated_alert(event, order, record);
   } else if (change.has_tolerated_pps()) {
     keep_latest(record.tolerated_rate, order, PacketRate{change.tolerated_pps()});
     groups_.reset();
@@ -91,13 +100,11 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
 void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
                                    IncidentRecord& record) {
   const wire::IncidentEvent::Opened& opened = event.incident().opened();
-  const auto filter = from_wire(opened.filter());
-  if (!filter) return;
-  Alert alert{.filter = *filter, .infers_vector = opened.infers_vector(), .actor = event.actor()};
-  if (opened.has_observed_pps()) alert.observed_rate = PacketRate{opened.observed_pps()};
-  if (opened.has_tolerated_pps()) alert.tolerated_rate = PacketRate{opened.tolerated_pps()};
+  std::optional<Alert> alert = decode_alert(opened, event.actor());
+  if (!alert) return;
   if (!opened.parent_id().empty()) record.duplicate_of_id = opened.parent_id();
-  keep_earliest(record.alert, order, std::move(alert));
+  keep_earliest(record.alert, order, std::move(*alert));
+  add_position(event, record.opening_positions);
   update_filter(record);
   record.opened_at = from_unix_ms(event.unix_ms());
   record.opener_clock = event.incident().writer_clock();
@@ -114,22 +121,27 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
 void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
                                    IncidentRecord& primary) {
   const auto close_record = [&](IncidentRecord& record) {
+    const EventRank previous = record.closure ? record.closure->order : order;
+    if (order < previous && (&record == &primary || previous.first == UINT64_MAX) &&
+        closings_.erase({previous, record.id}) > 0) {
+      final_states_.erase(previous);
+    }
     keep_earliest(record.closure, order,
                   Closure{from_unix_ms(event.unix_ms()), event.actor(), primary.id,
                           event.incident().writer_clock()});
+    supersede_alerts(event, record);
+    add_position(event, record.closing_positions);
     open_ids_.erase(record.id);
   };
-  if (primary.closure && order < primary.closure->order) {
-    closings_.erase({primary.closure->order, primary.id});
-  }
   close_record(primary);
   for (const std::string& id : event.incident().closed().merged_incident_ids()) {
     close_record(get_record(id));
     primary.closed_merged_ids.insert(id);
   }
   latest_close_time_ = std::max(latest_close_time_, from_unix_ms(event.unix_ms()));
-  closings_.emplace(order, primary.id);
-  final_states_[order] = event.incident().closed();
+  const bool is_earliest = primary.closure->order == order;
+  if (is_earliest || order.first != UINT64_MAX) closings_.emplace(order, primary.id);
+  if (is_earliest) final_states_[order] = event.incident().closed();
   if (final_states_.size() > kMaxListedClosedIncidents) {
     final_states_.erase(final_states_.begin());
   }
@@ -254,12 +266,15 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
     const IncidentRecord& record = records_.at(id);
     const auto follows_opening = [&](const IncidentRecord* closed) {
       return precedes_close(record, closed->closure->value, clocks) &&
-             covers_record(closed, record);
+             covers_record(closed, record) &&
+             record.get_latest_repeat_time_us() <= closed->superseded_alert_time_us;
     };
     if (std::ranges::any_of(closed_primaries, follows_opening)) return true;
     if (record.is_refused) return has_closed_duplicate(record);
     const auto original = records_.find(record.duplicate_of_id);
-    return original != records_.end() && original->second.closure.has_value();
+    return original != records_.end() && original->second.closure &&
+           original->second.closure->order > record.alert->order &&
+           record.get_latest_repeat_time_us() <= original->second.superseded_alert_time_us;
   };
   std::vector<const IncidentRecord*> duplicates = get_open_primaries();
   std::erase_if(duplicates, [&](const IncidentRecord* primary) {
@@ -270,9 +285,13 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
 }
 
 bool IncidentCatalog::has_closed_duplicate(const IncidentRecord& primary) const {
-  return std::any_of(
-      closings_.lower_bound({primary.alert->order, ""}), closings_.end(),
-      [&](const auto& closing) { return covers_record(find_record(closing.second), primary); });
+  // Either test alone fails if one of the two wall clocks is ahead.
+  return std::ranges::any_of(closings_, [&](const auto& closing) {
+    const IncidentRecord* closed = find_record(closing.second);
+    return covers_record(closed, primary) && closed->closure &&
+           (closing.first >= primary.alert->order ||
+            closed->closure->value.time > primary.latest_close_time.value_or(WallTime::max()));
+  });
 }
 
 std::set<Vector> IncidentCatalog::get_stored_vectors(const IncidentRecord& primary) const {

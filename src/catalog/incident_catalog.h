@@ -36,6 +36,9 @@ inline constexpr size_t kMaxMergedRecordCount = 2048;
 // another flood, which the prefix's ceilings and rules may miss.
 inline constexpr Duration kAggregatedBurstDuration = 10s;
 
+// Repeats of an alert within this time share one event, which bounds the log's growth.
+inline constexpr Duration kRepeatedAlertInterval = 1s;
+
 // The actor of the events that no operator or detector caused.
 inline constexpr const char* kSystemActor = "bifrost";
 
@@ -62,6 +65,21 @@ struct Closure {
   wire::WriterClock writer_clock;
 };
 
+struct RepeatedAlert {
+  Alert alert;
+  WallTime time;
+  std::string successor_id;
+};
+
+struct EventPosition {
+  uint64_t writer_id = 0;
+  uint64_t sequence = 0;
+};
+
+std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
+                                  const std::string& actor);
+wire::IncidentEvent::Opened encode_alert(const Alert& alert);
+
 struct IncidentRecord {
   std::string id;
   std::optional<Ordered<Alert>> alert;  // Absent until the opening event arrives.
@@ -84,13 +102,18 @@ struct IncidentRecord {
   std::map<std::tuple<uint32_t, std::string, Direction>, Ordered<LinkOverride>> link_overrides;
   std::optional<Ordered<Closure>> closure;
   std::set<std::string> closed_merged_ids;
+  std::map<TrafficFilter, Ordered<RepeatedAlert>> repeated_alerts;  // The latest of each filter.
+  uint64_t superseded_alert_time_us = 0;  // The alerts up to this order time precede a close.
+  bool has_original_close = false;  // Otherwise each close, if any, was learned from an enforcer.
+  // Of the events that came from the log, which may still lack them on the local disk.
+  std::vector<EventPosition> opening_positions;
+  std::vector<EventPosition> closing_positions;
   // Written before release 0.4.0, and only displayed.
   std::optional<Ordered<Vector>> legacy_vector;
   std::optional<Ordered<wire::IncidentEvent::Profile>> legacy_profile;
 
-  bool has_durable_widening() const {
-    return widening_order && widening_order->first != UINT64_MAX;
-  }
+  // The order time of the latest of `repeated_alerts`; 0 for none.
+  uint64_t get_latest_repeat_time_us() const;
   bool is_newer_than(Duration age, const Clock& clock) const {
     return std::chrono::abs(clock.wall_now() - opened_at) < age;
   }
@@ -119,6 +142,9 @@ class IncidentCatalog {
   const IncidentRecord* find_primary(const std::string& id) const;
   // Sorted by destination.
   const std::vector<const IncidentRecord*>& get_open_primaries() const;
+  const std::vector<const IncidentRecord*>& get_open_records() const {
+    return get_groups().records;
+  }
   // Of all open incidents, sorted by destination.
   const std::vector<const IncidentRecord*>& get_targets() const { return get_groups().targets; }
   std::vector<const IncidentRecord*> get_targets(const IncidentRecord& primary) const;
@@ -145,6 +171,9 @@ class IncidentCatalog {
   // Returns the open primaries that a close would have included, with all of their merged
   // incidents, if its writer had known them.
   std::vector<const IncidentRecord*> find_duplicates_of_closed(const ReplicaClocks& clocks) const;
+  // Returns, once each, the alerts that joined a closed record, beat its close and have no
+  // successor yet.
+  std::vector<RepeatedAlert> take_alerts_after_closes();
   WallTime get_latest_close_time() const { return latest_close_time_; }
 
   // The latest rate that was set for the destination of `record`, for its whole incident, or by an
@@ -188,6 +217,8 @@ class IncidentCatalog {
   // has replaced.
   std::vector<ScopedOverride> list_effective_overrides(const IncidentRecord& primary) const;
   void apply_opened(const wire::Event& event, EventRank order, IncidentRecord& record);
+  void apply_repeated_alert(const wire::Event& event, EventRank order, IncidentRecord& record);
+  void supersede_alerts(const wire::Event& event, IncidentRecord& record);
   void apply_closed(const wire::Event& event, EventRank order, IncidentRecord& primary);
   // True if an incident that covers `primary` was closed, and its opener did not know of that
   // close.
@@ -201,6 +232,8 @@ class IncidentCatalog {
   std::set<std::string> open_ids_;
   std::set<std::pair<EventRank, std::string>> closings_;
   std::map<EventRank, wire::IncidentEvent::Closed> final_states_;  // Of the most recent closings.
+  std::set<std::string> unchecked_closed_ids_;  // Input of take_alerts_after_closes().
+  uint64_t pending_event_count_ = 0;
   WallTime latest_close_time_;
   bool is_history_verified_ = false;
   mutable std::optional<Groups> groups_;  // Cache of the open records' grouping.

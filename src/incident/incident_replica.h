@@ -41,6 +41,10 @@ class IncidentReplica {
   // Records that `asn` has withdrawn the leases of `incident_id` after the incident was closed.
   void mark_limits_withdrawn(const std::string& incident_id, Asn asn);
   void record_alert() { alert_time_ = loop_.now(); }
+  // This process opened the incident while another replica may have held a duplicate, and has
+  // received all of its alerts since.
+  void set_unshared_opening(bool is_unshared) { has_unshared_opening_ = is_unshared; }
+  bool has_unshared_opening() const { return has_unshared_opening_; }
 
   const IncidentDriver* get_driver() const { return driver_.get(); }
   // The latest findings that were sent or received.
@@ -94,6 +98,7 @@ class IncidentReplica {
   std::string expected_driver_name_;  // Until the first report.
   wire::DriverReport report_;
   bool has_completed_round_ = false;
+  bool has_unshared_opening_ = false;
   TimePoint report_time_;
   TimePoint active_time_ = report_time_;  // The latest report of a driver that was not suspended.
   std::optional<TimePoint> next_report_time_;

@@ -17,16 +17,8 @@ constexpr size_t kMaxLinkOverrideCount = 1024;
 constexpr Duration kUpdateInterval = 200ms;
 constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
-// A close normally reaches the log before its order reaches the enforcers.
-constexpr Duration kCloseReplicationTimeout = 3s;
+constexpr Duration kMaxRemoteAlertAge = 5s;
 constexpr Duration kIdleTimeout = 15min;
-
-wire::Event make_event(wire::IncidentEvent change, const std::string& actor) {
-  wire::Event event;
-  event.set_actor(actor);
-  *event.mutable_incident() = std::move(change);
-  return event;
-}
 
 Result<> validate_rate(std::string_view name, std::optional<PacketRate> rate) {
   if (!rate || (std::isfinite(rate->pps) && rate->pps >= 0)) return {};
@@ -37,17 +29,15 @@ Result<> validate_rate(std::string_view name, std::optional<PacketRate> rate) {
 
 IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog& log,
                                  const RosterHolder& roster, Requester& requester,
-                                 ProbeClient& probes, ClosePredicate is_closed)
+                                 ProbeClient& probes, EnforcerCloses enforcer_closes)
     : loop_(loop),
       transport_(transport),
       log_(log),
       roster_(roster),
-      is_closed_(std::move(is_closed)),
       local_asn_(transport.get_local_node().asn),
-      supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_, [this] {
-        if (pending_alerts_.empty()) return;
-        reply_timer_ = loop_.schedule(0s, [this] { reply_to_alerts(); });
-      }) {
+      supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_,
+                  [this] { schedule_replies(); }),
+      close_learner_(loop, log, catalog_, supervisor_, std::move(enforcer_closes)) {
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
     if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
@@ -64,6 +54,15 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
   // While catching up, the covering incident may already be closed, so the alert needs a record.
   const IncidentRecord* covering =
       is_catching_up() ? nullptr : catalog_.find_covering_incident(alert);
+  if (covering == nullptr && is_detector(alert.actor)) {
+    if (const std::string* id = detector_holds_.extend_matching_hold(alert.filter)) {
+      return post_result(std::move(on_done),
+                         make_error(ErrorCode::kConflict,
+                                    "an operator closed incident {} during this flood of {}; only "
+                                    "another alert source opens a new one",
+                                    *id, alert.filter.destination));
+    }
+  }
   if (pending_alerts_.size() >= kMaxPendingAlerts ||
       (covering == nullptr && !reserve_incident_slot())) {
     static auto& counter = get_counter("incident_busy_alerts_total", "Alerts refused as busy.");
@@ -73,15 +72,24 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
     spdlog::warn("refused the alert for {}: {}", alert.filter, error.value().message);
     return post_result(std::move(on_done), error);
   }
-  const std::string id = covering != nullptr ? covering->id : open_incident(alert, nullptr);
-  supervisor_.get_replica(catalog_.find_target(id)->id).record_alert();
-  if (covering != nullptr) on_done = chain_alert_changes(alert, *covering, std::move(on_done));
-  store_opening(id);
-  if (on_done) {
-    pending_alerts_.push_back({id, covering == nullptr && catalog_.find_primary(id)->id == id,
-                               alert.infers_vector, covering == nullptr ? id : "", loop_.now(),
-                               std::move(on_done)});
+  PendingAlert pending{.id = covering != nullptr ? covering->id : generate_id(),
+                       .awaits_vector = alert.infers_vector,
+                       .arrival_time = loop_.now(),
+                       .on_done = std::move(on_done)};
+  auto on_stored = [this, copy_count = pending.copy_count](const Result<int>& result) {
+    *copy_count = result;
+    schedule_replies();
+  };
+  if (covering == nullptr) {
+    open_incident(pending.id, alert, nullptr, std::move(on_stored));
+    pending.own_id = pending.id;
+    pending.is_new = catalog_.find_primary(pending.id)->id == pending.id;
+  } else {
+    pending.on_done = chain_alert_changes(alert, *covering, std::move(pending.on_done));
+    pending.successor_id = store_repeated_alert(pending.id, alert, std::move(on_stored));
   }
+  supervisor_.get_replica(catalog_.find_target(pending.id)->id).record_alert();
+  if (pending.on_done) pending_alerts_.push_back(std::move(pending));
   schedule_update(0s);
 }
 
@@ -90,26 +98,85 @@ IncidentService::ChangeCallback IncidentService::chain_alert_changes(const Alert
                                                                      ChangeCallback on_done) {
   wire::IncidentEvent change;
   change.set_incident_id(covering.id);
-  const auto chain_change = [&] {
-    on_done = [this, change, actor = alert.actor, on_done](Result<IncidentChange> result) {
-      if (!result) return post_result(on_done, std::move(result));
-      record_decision(change, actor, on_done);
-    };
-  };
-  if (alert.tolerated_rate && alert.tolerated_rate != catalog_.get_tolerated_rate(covering)) {
-    change.set_tolerated_pps(alert.tolerated_rate->pps);
-    chain_change();
-  }
-  if (!covering.has_durable_widening() &&
-      (covering.widening_order || !covering.covers_filter(alert.filter))) {
+  if (!covering.covers_filter(alert.filter)) {
     change.set_covers_all_vectors(true);
-    catalog_.apply_event(make_event(change, alert.actor));  // Takes effect even if the disk fails.
-    chain_change();
+    record_system_change(change, alert.actor);
   }
-  return on_done;
+  // A history that is not current may lack another rate, which this one must replace.
+  if (!alert.tolerated_rate || (alert.tolerated_rate == catalog_.get_tolerated_rate(covering) &&
+                                log_.get_state() == HistoryState::kCurrent)) {
+    return on_done;
+  }
+  change.set_tolerated_pps(alert.tolerated_rate->pps);
+  return [this, change, actor = alert.actor, on_done](Result<IncidentChange> result) {
+    if (!result) return post_result(on_done, std::move(result));
+    record_decision(change, actor, on_done);
+  };
+}
+
+// The event orders the alert after a close that this replica lacks. The detector needs none,
+// because it repeats its alert for as long as the flood lasts.
+std::string IncidentService::store_repeated_alert(const std::string& id, const Alert& alert,
+                                                  EventLog::AppendCallback on_stored) {
+  if (is_detector(alert.actor)) {
+    log_.flush(std::move(on_stored));
+    return "";
+  }
+  auto& [time, successor_id] = recent_repeats_[{id, alert.filter}];
+  if (!successor_id.empty() && loop_.now() - time < kRepeatedAlertInterval) {
+    log_.flush(std::move(on_stored));
+    return successor_id;
+  }
+  time = loop_.now();
+  successor_id = generate_id();
+  wire::IncidentEvent change;
+  change.set_incident_id(id);
+  *change.mutable_repeated_alert()->mutable_alert() = encode_alert(alert);
+  change.mutable_repeated_alert()->set_successor_id(successor_id);
+  log_.append_with_retry(make_event(std::move(change), alert.actor), std::move(on_stored));
+  return successor_id;
+}
+
+// Every replica does this, with the same id.
+void IncidentService::reopen_for_later_alerts() {
+  for (const RepeatedAlert& repeat : catalog_.take_alerts_after_closes()) {
+    static FaultCounter counter("incident_reopenings_total",
+                                "Alerts that joined an incident after another replica's close.");
+    counter.record(loop_, "incident {}: opening it for an alert that joined a closed incident",
+                   repeat.successor_id);
+    reserve_incident_slot();
+    open_incident(repeat.successor_id, repeat.alert, nullptr, nullptr);
+    supervisor_.get_replica(catalog_.find_target(repeat.successor_id)->id).record_alert();
+  }
+}
+
+size_t IncidentService::get_replica_count() const {
+  const auto roster = roster_.get();
+  const Member* member = roster->find_member(local_asn_);
+  return member == nullptr ? 0 : member->managers.size();
+}
+
+// No other node accepts the events or orders of a replica that the roster has removed.
+Result<> IncidentService::check_membership() const {
+  const auto roster = roster_.get();
+  const Member* member = roster->find_member(local_asn_);
+  const std::string& name = transport_.get_local_node().name;
+  if (member != nullptr && std::ranges::count(member->managers, name, &ManagerAddress::name) > 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the roster does not list manager {} of {}; use another replica", name,
+                    local_asn_);
+}
+
+bool IncidentService::is_stored(const std::vector<EventPosition>& positions) const {
+  return std::ranges::any_of(positions, [&](const EventPosition& position) {
+    return log_.is_stored(position.writer_id, position.sequence);
+  });
 }
 
 Result<> IncidentService::validate_alert(const Alert& alert) const {
+  BIFROST_TRY(check_membership());
   BIFROST_TRY(validate_filter(alert.filter));
   BIFROST_TRY(validate_rate("tolerated_pps", alert.tolerated_rate));
   BIFROST_TRY(validate_rate("observed_pps", alert.observed_rate));
@@ -120,35 +187,45 @@ Result<> IncidentService::validate_alert(const Alert& alert) const {
   return {};
 }
 
-std::string IncidentService::open_incident(const Alert& alert, const Aggregate* aggregate) {
-  std::string id = fmt::format("{:016x}", loop_.generate_random());
+std::string IncidentService::generate_id() {
+  return fmt::format("{:016x}", loop_.generate_random());
+}
+
+void IncidentService::open_incident(const std::string& id, const Alert& alert,
+                                    const Aggregate* aggregate,
+                                    EventLog::AppendCallback on_stored) {
   wire::IncidentEvent change;
   change.set_incident_id(id);
-  wire::IncidentEvent::Opened& opened = *change.mutable_opened();
-  *opened.mutable_filter() = to_wire(alert.filter);
-  opened.set_infers_vector(alert.infers_vector);
+  wire::IncidentEvent::Opened& opened = *change.mutable_opened() = encode_alert(alert);
   opened.set_is_aggregate(aggregate != nullptr);
   if (aggregate && aggregate->sole_member)
     opened.set_sole_member_asn(aggregate->sole_member->value);
   opened.set_latest_close_unix_ms(to_unix_ms(catalog_.get_latest_close_time()));
-  if (alert.observed_rate) opened.set_observed_pps(alert.observed_rate->pps);
-  if (alert.tolerated_rate) opened.set_tolerated_pps(alert.tolerated_rate->pps);
   wire::Event event = make_event(std::move(change), alert.actor);
-  event.set_unix_ms(to_unix_ms(loop_.wall_now()));
   spdlog::info("incident {}: opened for {} by {}", id, alert.filter, quote_text(alert.actor));
 
   catalog_.apply_event(event);
-  unstored_openings_[id] = {std::move(event)};
-  store_opening(id);
+  unacknowledged_ids_.insert(id);
+  log_.append_with_retry(std::move(event), [=, this](const Result<int>& copy_count) {
+    unacknowledged_ids_.erase(id);
+    if (!copy_count) spdlog::error("incident {}: not stored: {}", id, copy_count.error().message);
+    const IncidentRecord* target = catalog_.find_target(id);
+    if (get_replica_count() > 1 && std::cmp_less(copy_count.value_or(1), get_replica_count()) &&
+        target != nullptr && target->id == id && !target->is_aggregate &&
+        catalog_.get_served_ids(*target).empty()) {
+      supervisor_.get_replica(id).set_unshared_opening(true);
+    }
+    if (on_stored) on_stored(copy_count);
+    schedule_replies();
+  });
   const IncidentRecord& incident = *catalog_.find_target(id);
-  if (incident.id != id) return id;
+  if (incident.id != id) return;
   if (const auto filter = aggregator_.find_dense_aggregate(incident)) {
     open_aggregate({*filter});
   } else {
     supervisor_.start_driving(incident);
     offer_samples(incident, recent_flow_samples_.get_samples());
   }
-  return id;
 }
 
 bool IncidentService::reserve_incident_slot() {
@@ -178,33 +255,20 @@ bool IncidentService::reserve_incident_slot() {
 void IncidentService::open_aggregate(const Aggregate& aggregate) {
   const TrafficFilter& filter = aggregate.filter;
   open_incident(
+      generate_id(),
       {.filter = filter, .infers_vector = filter.vector == wire::VECTOR_ANY, .actor = kSystemActor},
-      &aggregate);
+      &aggregate, nullptr);
 }
 
-void IncidentService::store_opening(const std::string& id) {
-  const auto opening = unstored_openings_.find(id);
-  if (opening == unstored_openings_.end() ||
-      std::exchange(opening->second.is_being_written, true)) {
-    return;
-  }
-  append_with_clock(opening->second.event, [this, id](const Result<int>& copy_count) {
-    if (copy_count) {
-      unstored_openings_.erase(id);
-    } else {
-      // The incident is still driven, and the next alert for it repeats the write.
-      unstored_openings_.at(id).is_being_written = false;
-      spdlog::error("incident {}: not stored: {}", id, copy_count.error().message);
-    }
-    for (PendingAlert& alert : pending_alerts_) {
-      if (alert.id == id) alert.copy_count = copy_count;
-    }
-    reply_to_alerts();
-  });
+void IncidentService::schedule_replies() {
+  if (pending_alerts_.empty()) return;
+  reply_timer_ = loop_.schedule(0s, [this] { reply_to_alerts(); });
 }
 
 void IncidentService::reply_to_alerts() {
+  if (!is_catching_up()) reopen_for_later_alerts();
   for (PendingAlert& alert : std::exchange(pending_alerts_, {})) {
+    if (catalog_.find_record(alert.successor_id) != nullptr) alert.id = alert.successor_id;
     const Result<const IncidentRecord*> record = find_incident(alert.id);
     if (!record) {
       alert.on_done(tl::unexpected(record.error()));
@@ -213,21 +277,20 @@ void IncidentService::reply_to_alerts() {
     const IncidentRecord& incident = **record;
     const Duration age = loop_.now() - alert.arrival_time;
     const bool is_isolated = supervisor_.is_isolated(alert.id);
-    if (!alert.copy_count) {
+    const std::optional<Result<int>>& copy_count = *alert.copy_count;
+    // The reply names the incident into which the alert's own one has been merged meanwhile.
+    const bool is_written = copy_count && !unacknowledged_ids_.contains(incident.id);
+    if (is_written && (!*copy_count || !is_stored(incident.opening_positions))) {
       alert.on_done(make_error(ErrorCode::kUnavailable,
                                "incident {} is being handled, but this replica could not store it "
                                "({}); send the alert to another replica",
-                               incident.id, alert.copy_count.error().message));
-    } else if (unstored_openings_.contains(alert.id) ||
+                               incident.id,
+                               *copy_count ? "its disk is failing" : copy_count->error().message));
+    } else if (!is_written ||
                ((incident.id != alert.id || age >= kIsolationTimeout) && is_catching_up()) ||
                (alert.awaits_vector && age < kInferenceTimeout && !incident.closure &&
                 build_view(incident, false).is_vector_pending) ||
                (is_isolated && age < kIsolationTimeout)) {
-      pending_alerts_.push_back(std::move(alert));
-    } else if (unstored_openings_.contains(incident.id)) {
-      // The reply names the incident into which the alert's own one has been merged meanwhile.
-      alert.id = incident.id;
-      store_opening(incident.id);
       pending_alerts_.push_back(std::move(alert));
     } else if (is_isolated) {
       if (!alert.own_id.empty()) record_refusal(alert.own_id);
@@ -240,7 +303,7 @@ void IncidentService::reply_to_alerts() {
         record_duplicate(alert.own_id, incident.id);
       }
       supervisor_.resume_incident(incident.id);
-      alert.on_done(IncidentChange{build_view(incident, false), alert.is_new, *alert.copy_count});
+      alert.on_done(IncidentChange{build_view(incident, false), alert.is_new, **copy_count});
     }
   }
 }
@@ -260,30 +323,22 @@ void IncidentService::record_duplicate(const std::string& id, const std::string&
   record_system_change(std::move(change));
 }
 
-// The enforcers' record stands in for a close that the log lacks. While the stored close may still
-// arrive, the record is applied in memory only. If no replica holds one, its writer's disk failed.
 void IncidentService::update_history() {
   if (log_.has_caught_up()) catalog_.mark_history_verified();
   if (is_catching_up()) return;
-  const bool is_current = log_.get_state() == HistoryState::kCurrent;
-  auto close_times = std::exchange(unstored_close_times_, {});
-  for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
-    if (!is_closed_(incident->id)) continue;
-    const auto close_time = close_times.try_emplace(incident->id, loop_.now()).first;
-    if (is_current && loop_.now() - close_time->second < kCloseReplicationTimeout) {
-      unstored_close_times_.insert(*close_time);
-      continue;
-    }
-    static FaultCounter counter("incident_closes_from_enforcers_total",
-                                "Closes that this replica learned from an enforcer's record.");
-    counter.record(loop_, "incident {}: another replica has closed it", incident->id);
-    wire::Event event = make_event(build_close(*incident), kSystemActor);
-    event.set_unix_ms(to_unix_ms(loop_.wall_now()));
-    // A merged incident may be newer than the close. The others have records of their own.
-    event.mutable_incident()->mutable_closed()->clear_merged_incident_ids();
-    catalog_.apply_event(event);
-    if (is_current) log_.append(std::move(event), nullptr);
+  for (const std::string& id : close_learner_.find_missing_closes()) {
+    const IncidentRecord& record = *catalog_.find_record(id);
+    wire::IncidentEvent change;
+    if (catalog_.find_primary(id) == &record) change = build_close(record);
+    change.set_incident_id(id);
+    wire::IncidentEvent::Closed& closed = *change.mutable_closed();
+    // A merged record may be newer than the close. The enforcers know the others too.
+    closed.clear_merged_incident_ids();
+    closed.set_is_learned(true);
+    closed.set_known_alert_time_us(close_learner_.find_superseded_alert_time_us(record));
+    record_system_change(std::move(change));
   }
+  reopen_for_later_alerts();
 }
 
 // A sender that gets no answer repeats its alert at another replica, where the incident may be
@@ -308,31 +363,51 @@ wire::IncidentEvent IncidentService::build_close(const IncidentRecord& incident)
   change.mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),
                                                                  merged_ids.end());
   store_final_state(view, *change.mutable_closed());
+  uint64_t alert_time_us = 0;
+  for (const IncidentRecord* record : catalog_.get_records(incident)) {
+    alert_time_us = std::max(alert_time_us, record->get_latest_repeat_time_us());
+  }
+  change.mutable_closed()->set_known_alert_time_us(alert_time_us);
   return change;
+}
+
+void IncidentService::add_held_floods(const IncidentRecord& incident,
+                                      wire::IncidentEvent::Closed& closed) const {
+  for (const IncidentRecord* target : catalog_.get_targets(incident)) {
+    const IncidentReplica* replica = supervisor_.find_replica(target->id);
+    if (replica == nullptr || !replica->get_reported_findings().is_flooded()) continue;
+    wire::TrafficFilter flood = to_wire(TrafficFilter{target->filter.destination});
+    for (const int vector : replica->get_reported_findings().vectors()) {
+      flood.set_vector(static_cast<Vector>(vector));
+      *closed.add_held_floods() = flood;
+    }
+  }
 }
 
 void IncidentService::close_incident(const std::string& id, const std::string& actor,
                                      ChangeCallback on_done) {
-  const auto incident = find_incident(id);
+  const auto incident = check_membership().and_then([&] { return find_incident(id); });
   if (!incident) return post_result(std::move(on_done), tl::unexpected(incident.error()));
-  if ((*incident)->closure) {
-    return post_result(std::move(on_done), IncidentChange{build_view(**incident, false)});
-  }
   const std::string closed_id = (*incident)->id;
-  if (actor != kSystemActor) pending_close_times_.emplace(closed_id, loop_.now());
-  const wire::IncidentEvent change = build_close(**incident);
-  record_decision(change, actor, [=, this](Result<IncidentChange> result) {
-    if (!result) {
-      wire::Event event = make_event(change, actor);
-      event.set_unix_ms(to_unix_ms(loop_.wall_now()));
-      handle_event(event);
-      result = make_error(ErrorCode::kUnavailable,
-                          "the limits of incident {} are being withdrawn, but this replica could "
-                          "not store the close: {}",
-                          closed_id, result.error().message);
-    }
+  auto reply = [closed_id, on_stored = make_reply(closed_id, std::move(on_done))](
+                   const Result<int>& copy_count) {
+    if (copy_count) return on_stored(copy_count);
+    on_stored(make_error(ErrorCode::kUnavailable,
+                         "the limits of incident {} are being withdrawn, but this replica could "
+                         "not store the close: {}",
+                         closed_id, copy_count.error().message));
+  };
+  if ((*incident)->closure) return log_.flush(std::move(reply));
+  wire::IncidentEvent change = build_close(**incident);
+  if (actor != kSystemActor) {
+    pending_close_times_.emplace(closed_id, loop_.now());
+    add_held_floods(**incident, *change.mutable_closed());
+  }
+  const wire::Event event = make_event(std::move(change), actor);
+  log_.append_with_retry(event, [=, this](const Result<int>& copy_count) {
+    if (!copy_count) handle_event(event);
     pending_close_times_.erase(closed_id);
-    if (on_done) on_done(std::move(result));
+    reply(copy_count);
   });
 }
 
@@ -421,6 +496,7 @@ Result<const IncidentRecord*> IncidentService::find_incident(const std::string& 
 }
 
 Result<const IncidentRecord*> IncidentService::find_open_incident(const std::string& id) const {
+  BIFROST_TRY(check_membership());
   BIFROST_ASSIGN(const IncidentRecord* incident, find_incident(id));
   if (incident->closure) return make_input_error("incident {} is closed", incident->id);
   return incident;
@@ -438,6 +514,10 @@ IncidentView IncidentService::build_view(const IncidentRecord& incident,
       replica->fill_view(aggregate_view, false);
     view.findings.mutable_limits()->MergeFrom(aggregate_view.findings.limits());
   }
+  if (incident.closure && !is_stored(incident.closing_positions)) {
+    view.is_closing = true;
+    view.closed_at.reset();
+  }
   set_displayed_vector(catalog_, incident, view);
   PrefixSettings prefix = resolve_prefix_settings(get_prefix_settings(), view.filter.destination);
   view.capacity = prefix.capacity;
@@ -448,29 +528,42 @@ IncidentView IncidentService::build_view(const IncidentRecord& incident,
   return view;
 }
 
-void IncidentService::append_with_clock(wire::Event event, EventLog::AppendCallback on_done) {
-  *event.mutable_incident()->mutable_writer_clock() =
-      make_writer_clock(transport_.get_local_node().name, loop_);
-  log_.append(std::move(event), std::move(on_done));
+wire::Event IncidentService::make_event(wire::IncidentEvent change,
+                                        const std::string& actor) const {
+  wire::Event event;
+  event.set_actor(actor);
+  event.set_unix_ms(to_unix_ms(loop_.wall_now()));
+  *change.mutable_writer_clock() = make_writer_clock(transport_.get_local_node().name, loop_);
+  *event.mutable_incident() = std::move(change);
+  return event;
 }
 
-void IncidentService::record_system_change(wire::IncidentEvent change) {
-  wire::Event event = make_event(std::move(change), kSystemActor);
+void IncidentService::record_system_change(wire::IncidentEvent change, const std::string& actor) {
+  wire::Event event = make_event(std::move(change), actor);
   handle_event(event);
-  log_.append(std::move(event), nullptr);
+  log_.append_with_retry(std::move(event), nullptr);
 }
 
 void IncidentService::record_decision(wire::IncidentEvent change, const std::string& actor,
                                       ChangeCallback on_done) {
-  auto on_stored = [this, id = change.incident_id(),
-                    on_done = std::move(on_done)](const Result<int>& result) {
+  EventLog::AppendCallback reply = make_reply(change.incident_id(), std::move(on_done));
+  log_.append(make_event(std::move(change), actor), std::move(reply));
+}
+
+EventLog::AppendCallback IncidentService::make_reply(const std::string& id,
+                                                     ChangeCallback on_done) {
+  return [this, id, on_done = std::move(on_done)](const Result<int>& copy_count) {
     if (!on_done) return;
-    if (!result) return on_done(tl::unexpected(result.error()));
-    on_done(find_incident(id).map([&](const IncidentRecord* incident) {
-      return IncidentChange{build_view(*incident, false), false, *result};
-    }));
+    if (!copy_count) return on_done(tl::unexpected(copy_count.error()));
+    on_done(
+        find_incident(id).and_then([&](const IncidentRecord* incident) -> Result<IncidentChange> {
+          IncidentChange change{build_view(*incident, false), false, *copy_count};
+          if (is_stored(incident->opening_positions) && !change.incident.is_closing) return change;
+          return make_error(ErrorCode::kUnavailable,
+                            "this replica has not stored all changes of incident {} yet",
+                            incident->id);
+        }));
   };
-  append_with_clock(make_event(std::move(change), actor), std::move(on_stored));
 }
 
 void IncidentService::post_result(ChangeCallback on_done, Result<IncidentChange> result) {
@@ -481,11 +574,28 @@ void IncidentService::post_result(ChangeCallback on_done, Result<IncidentChange>
 void IncidentService::handle_event(const wire::Event& event) {
   if (!event.has_incident()) return;
   catalog_.apply_event(event);
+  detector_holds_.apply_event(event);
+  const wire::IncidentEvent& change = event.incident();
+  if ((change.has_opened() || change.has_repeated_alert()) &&
+      change.writer_clock().replica_name() != transport_.get_local_node().name) {
+    remote_alert_times_[change.incident_id()] = from_unix_ms(event.unix_ms());
+  }
   if (event.incident().has_closed()) {
     const auto pending = pending_close_times_.extract(event.incident().incident_id());
     supervisor_.withdraw_limits(event, pending ? std::optional(pending.mapped()) : std::nullopt);
   }
   schedule_update(0s);
+}
+
+// An alert at another replica keeps the incident active too.
+void IncidentService::record_remote_alerts() {
+  for (const auto& [id, time] : std::exchange(remote_alert_times_, {})) {
+    const IncidentRecord* target = catalog_.find_target(id);
+    if (target == nullptr) continue;
+    IncidentReplica& replica = supervisor_.get_replica(target->id);
+    replica.set_unshared_opening(false);
+    if (loop_.wall_now() - time < kMaxRemoteAlertAge) replica.record_alert();
+  }
 }
 
 void IncidentService::schedule_update(Duration delay) {
@@ -500,6 +610,7 @@ void IncidentService::update_incidents() {
   update_time_.reset();
   update_history();
   close_duplicates();
+  record_remote_alerts();
   supervisor_.update_replicas();
   reply_to_alerts();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
@@ -512,9 +623,24 @@ void IncidentService::update_incidents() {
   for (const Aggregate& aggregate : aggregator_.find_capacity_aggregates()) {
     open_aggregate(aggregate);
   }
+  end_detector_holds();
+  std::erase_if(recent_repeats_, [&](const auto& element) {
+    return loop_.now() - element.second.first >= kRepeatedAlertInterval;
+  });
   open_gauge.Set(catalog_.get_open_primaries().size());
-  if (!catalog_.get_open_primaries().empty() || !pending_alerts_.empty()) {
+  if (!catalog_.get_open_primaries().empty() || !pending_alerts_.empty() ||
+      !detector_holds_.is_empty() || is_catching_up()) {
     schedule_update(kUpdateInterval);
+  }
+}
+
+void IncidentService::end_detector_holds() {
+  if (is_catching_up()) return;
+  for (const std::string& id : detector_holds_.remove_ended_holds()) {
+    wire::IncidentEvent change;
+    change.set_incident_id(id);
+    change.set_ends_detector_hold(true);
+    record_system_change(std::move(change));
   }
 }
 

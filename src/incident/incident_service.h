@@ -8,6 +8,8 @@
 #include "common/event_log.h"
 #include "common/event_loop.h"
 #include "common/transport.h"
+#include "incident/close_learner.h"
+#include "incident/detector_holds.h"
 #include "incident/incident_aggregator.h"
 #include "incident/incident_supervisor.h"
 #include "incident/incident_view.h"
@@ -22,15 +24,14 @@ class IncidentService {
   // Runs exactly once, never during the call, and after the change is durable.
   using ChangeCallback = std::function<void(Result<IncidentChange>)>;
 
-  // True if the member's enforcers have recorded the close of the incident with this id.
-  using ClosePredicate = std::function<bool(const std::string& id)>;
-
   // Subscribes to `log` and handles IncidentSync messages. Construct before the loop runs.
   IncidentService(EventLoop& loop, Transport& transport, EventLog& log, const RosterHolder& roster,
-                  Requester& requester, ProbeClient& probes, ClosePredicate is_closed);
+                  Requester& requester, ProbeClient& probes, EnforcerCloses enforcer_closes);
 
   // Idempotent. Errors: kInvalidArgument, kForbidden (a prefix that this member may not protect),
-  // kBusy (too many active incidents) and those of the log. `on_done` may be null.
+  // kBusy (too many active incidents), kConflict (the detector reports a flood that an operator
+  // has closed) and those of the log. `on_done` may be null. Every change fails with kUnavailable
+  // at a replica that the roster does not list.
   void submit_alert(const Alert& alert, ChangeCallback on_done);
 
   // Each of these fails with kNotFound for an unknown `id`.
@@ -69,20 +70,23 @@ class IncidentService {
     std::string own_id;  // Of the record that it opened; empty if an open incident covered it.
     TimePoint arrival_time;
     ChangeCallback on_done;
-    Result<int> copy_count = 0;
-  };
-
-  // The opening event of an incident that is already driven but not yet acknowledged by the log.
-  struct UnstoredOpening {
-    wire::Event event;
-    bool is_being_written = false;
+    std::string successor_id;  // See RepeatedAlert.
+    // Absent until the log has answered.
+    std::shared_ptr<std::optional<Result<int>>> copy_count =
+        std::make_shared<std::optional<Result<int>>>();
   };
 
   bool is_catching_up() const { return log_.get_state() == HistoryState::kCatchingUp; }
+  size_t get_replica_count() const;
+  Result<> check_membership() const;
   Result<> validate_alert(const Alert& alert) const;
+  bool is_stored(const std::vector<EventPosition>& positions) const;
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
   Result<const IncidentRecord*> find_open_incident(const std::string& id) const;
-  std::string open_incident(const Alert& alert, const Aggregate* aggregate);
+  std::string generate_id();
+  // The incident is driven at once, and `on_stored` reports the first attempt to store it.
+  void open_incident(const std::string& id, const Alert& alert, const Aggregate* aggregate,
+                     EventLog::AppendCallback on_stored);
   // Closes the oldest idle incident if the table is full. False if none is idle.
   bool reserve_incident_slot();
   void open_aggregate(const Aggregate& aggregate);
@@ -90,17 +94,23 @@ class IncidentService {
   // Returns a callback that stores the changes of `alert` to `covering` and then runs `on_done`.
   ChangeCallback chain_alert_changes(const Alert& alert, const IncidentRecord& covering,
                                      ChangeCallback on_done);
-  void store_opening(const std::string& id);
+  // Returns the alert's successor id.
+  std::string store_repeated_alert(const std::string& id, const Alert& alert,
+                                   EventLog::AppendCallback on_stored);
+  void reopen_for_later_alerts();
+  void schedule_replies();
   void reply_to_alerts();
   void record_refusal(const std::string& id);
   void record_duplicate(const std::string& id, const std::string& original_id);
   void update_history();
   void close_duplicates();
   wire::IncidentEvent build_close(const IncidentRecord& incident) const;
+  void add_held_floods(const IncidentRecord& incident, wire::IncidentEvent::Closed& closed) const;
 
-  void append_with_clock(wire::Event event, EventLog::AppendCallback on_done);
-  // Takes effect at once; the log receives it in the background.
-  void record_system_change(wire::IncidentEvent change);
+  wire::Event make_event(wire::IncidentEvent change, const std::string& actor) const;
+  // Takes effect at once; the log stores it in the background, before any later change.
+  void record_system_change(wire::IncidentEvent change, const std::string& actor = kSystemActor);
+  EventLog::AppendCallback make_reply(const std::string& id, ChangeCallback on_done);
   // Takes effect once it is durable.
   void record_decision(wire::IncidentEvent change, const std::string& actor,
                        ChangeCallback on_done);
@@ -109,6 +119,8 @@ class IncidentService {
   void handle_event(const wire::Event& event);
   void schedule_update(Duration delay);
   void update_incidents();
+  void record_remote_alerts();
+  void end_detector_holds();
   void close_if_idle(const IncidentRecord& incident);
   void offer_samples(const IncidentRecord& incident, const SampleSet& samples);
   IncidentView build_view(const IncidentRecord& incident, bool includes_history) const;
@@ -117,18 +129,21 @@ class IncidentService {
   Transport& transport_;
   EventLog& log_;
   const RosterHolder& roster_;
-  ClosePredicate is_closed_;
   Asn local_asn_;
   IncidentCatalog catalog_;
   IncidentSupervisor supervisor_;
   IncidentAggregator aggregator_{loop_, roster_, local_asn_, catalog_, supervisor_};
   const TimePoint start_time_ = loop_.now();
   std::set<NodeId> known_replicas_;
-  std::map<std::string, UnstoredOpening> unstored_openings_;
+  CloseLearner close_learner_;
+  DetectorHolds detector_holds_{loop_};
+  std::set<std::string> unacknowledged_ids_;  // Openings whose first write has not ended.
+  // The time and successor id of the latest repeat that this process stored, by id and filter.
+  std::map<std::pair<std::string, TrafficFilter>, std::pair<TimePoint, std::string>>
+      recent_repeats_;
+  std::map<std::string, WallTime> remote_alert_times_;  // Since the last update, by id.
   std::vector<PendingAlert> pending_alerts_;
   std::map<std::string, TimePoint> pending_close_times_;  // Operators' closes being stored, by id.
-  // Since when the enforcers have had a close that the current log lacks, by incident id.
-  std::map<std::string, TimePoint> unstored_close_times_;
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;

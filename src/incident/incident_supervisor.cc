@@ -166,10 +166,12 @@ void IncidentSupervisor::start_driving(const IncidentRecord& incident) {
 
 std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
     const IncidentRecord& incident) const {
+  const IncidentReplica* replica = find_replica(incident.id);
+  // The replica that closed a duplicate may respond again, but with an empty disk.
+  if (replica != nullptr && replica->has_unshared_opening()) return replica->get_alert_time();
   if (replica_set_.get_other_names().empty() || replica_set_.has_responsive_replica()) {
     return std::nullopt;
   }
-  const IncidentReplica* replica = find_replica(incident.id);
   return std::max(default_alert_time_, replica ? replica->get_alert_time() : TimePoint::min());
 }
 

@@ -29,6 +29,7 @@ struct IncidentView {
   std::string opened_by;
   std::optional<WallTime> closed_at;
   std::string closed_by;
+  bool is_closing = false;  // A close has taken effect, but this replica has not stored it yet.
   std::optional<PacketRate> observed_rate;  // From the alert.
   std::vector<LinkOverride> link_overrides;
   // From the manager's [[prefixes]] settings.
@@ -53,7 +54,7 @@ struct IncidentView {
 struct IncidentChange {
   IncidentView incident;
   bool is_new = false;  // An alert opened the incident instead of merging into an open one.
-  int copy_count = 0;   // Replicas that hold the change; 0 if there was nothing new to store.
+  int copy_count = 0;   // Replicas that hold the change and all earlier ones.
 };
 
 // Fills the stored fields only.

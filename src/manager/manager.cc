@@ -23,7 +23,14 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
       traces_(environment.loop, requester_, capture_clock_, environment.roster,
               environment.transport.get_local_node().asn),
       incidents_(environment.loop, environment.transport, log_, environment.roster, requester_,
-                 probes_, std::bind_front(&OrderService::is_closed, &orders_)) {
+                 probes_,
+                 {[this] {
+                    const std::vector<EnforcerView> enforcers = orders_.list_enforcers();
+                    return !enforcers.empty() &&
+                           std::ranges::all_of(enforcers, &EnforcerView::is_connected);
+                  },
+                  std::bind_front(&OrderService::is_closed, &orders_),
+                  std::bind_front(&OrderService::has_close_after, &orders_)}) {
   delegation_.set_handler(wire::Request::kQuery,
                           [this](const IncomingRequest& request, ReplyFunction reply) {
                             request.request->query().sampled_links().empty()
@@ -67,7 +74,7 @@ void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& mes
   if (!filter) return log_error(filter.error());
   incidents_.submit_alert({.filter = *filter,
                            .observed_rate = PacketRate{message.observed_pps()},
-                           .actor = "detector:" + link.value},
+                           .actor = kDetectorActorPrefix + link.value},
                           [log_error](const Result<IncidentChange>& change) {
                             if (!change) log_error(change.error());
                           });

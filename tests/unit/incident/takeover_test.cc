@@ -22,8 +22,8 @@ TEST_F(IncidentTest, MergeKeepsFindingsOfDuplicate) {
   start_alliance();
   add_flow(kFromC, 2000);
   connect_replicas(false);
-  // Earlier events make the working incident rank after the other replica's.
-  for (const char* host : {"198.18.1.1", "198.18.2.1"}) ASSERT_TRUE(submit_alert(make_alert(host)));
+  // The clock offset makes the working incident rank after the other replica's.
+  get_manager_loop('a', 1).set_wall_clock_offset(-60s);
   open_incident();
   run_for(30s);
   const uint64_t round_count = get_view().findings.round_count();

@@ -1,0 +1,272 @@
+// An acknowledged change is stored with all that it depends on, and the later of two changes wins.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class AcknowledgedChangeTest : public IncidentTest {
+ protected:
+  void start_limited_flood() {
+    start_alliance();
+    flood_ = &add_flow(kFromC, 2000);
+    open_incident();
+    run_for(3s);
+  }
+
+  static NodeId get_node(int index) {
+    return {get_asn('a'), Role::kManager, std::to_string(index)};
+  }
+  MemoryEventStorage& get_disk(int index) { return disks_[get_node(index)]; }
+
+  void restart_victim_managers() {
+    kill_managers('a');
+    start_managers('a');
+    run_for(1s);
+  }
+
+  // The member's enforcer learns of no close, like one that is restored from the same backup.
+  void hide_closes_from_victim_enforcer() {
+    network_.set_interceptor([](const NodeId&, const NodeId& receiver, wire::Envelope&) {
+      return receiver.asn != get_asn('a') || receiver.role != Role::kEnforcer;
+    });
+  }
+
+  void close_and_restore_backup() {
+    const auto backup = disks_;
+    hide_closes_from_victim_enforcer();
+    ASSERT_TRUE(close_incident());
+    run_for(3s);
+    kill_managers('a');
+    for (const int index : {0, 1}) get_disk(index) = backup.at(get_node(index));
+    start_managers('a');
+    run_for(500ms);
+  }
+
+  size_t count_open_incidents(int index = 0) {
+    return std::ranges::count_if(get_service(index).list_incidents(), &IncidentView::is_open);
+  }
+
+  Result<IncidentChange> submit_detector_alert() {
+    Alert alert = make_alert();
+    alert.actor = "detector:a-victim";
+    return submit_alert(alert);
+  }
+
+  Flow* flood_ = nullptr;
+};
+
+TEST_F(AcknowledgedChangeTest, RepeatedCloseFailsUntilItIsStored) {
+  start_limited_flood();
+  kill_manager('a', 1);
+  get_disk(0).is_full = true;
+  EXPECT_FALSE(close_incident());
+  EXPECT_FALSE(close_incident());
+  EXPECT_TRUE(get_view().is_open());
+  run_for(200ms);
+  expect_limits_throughout({}, 1s);
+  get_disk(0).is_full = false;
+  EXPECT_EQ(close_incident()->copy_count, 1);
+  restart_victim_managers();
+  EXPECT_EQ(get_view(1).closed_by, "test");
+}
+
+TEST_F(AcknowledgedChangeTest, CloseFromEnforcerIsStoredBeforeItIsAcknowledged) {
+  start_limited_flood();
+  kill_manager('a', 0);
+  ASSERT_TRUE(close_incident(1));
+  run_for(1s);
+  kill_manager('a', 1);
+  start_manager('a', 0);
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  kill_manager('a', 0);
+  hide_closes_from_victim_enforcer();
+  start_manager('a', 0);
+  EXPECT_FALSE(get_view().is_open());
+}
+
+TEST_F(AcknowledgedChangeTest, RateIsStoredWithOpeningThatFailed) {
+  start_alliance();
+  get_disk(0).is_full = true;
+  ASSERT_FALSE(submit_alert(make_alert()));
+  id_ = get_service().list_incidents().at(0).id;
+  get_disk(0).is_full = false;
+  set_tolerated_pps(70);
+  restart_victim_managers();
+  ASSERT_TRUE(get_service(1).get_incident(id_));
+  EXPECT_EQ(get_view(1).findings.tolerated_pps(), 70);
+}
+
+TEST_F(AcknowledgedChangeTest, ReplicaShowsCloseOnlyOnceItIsStored) {
+  start_limited_flood();
+  get_disk(1).is_full = true;
+  ASSERT_TRUE(close_incident());
+  EXPECT_TRUE(get_view(1).is_open());
+  get_disk(1).is_full = false;
+  run_for(500ms);
+  EXPECT_FALSE(get_view(1).is_open());
+}
+
+TEST_F(AcknowledgedChangeTest, LaterRateWinsAgainstReplicaWithMoreEvents) {
+  start_limited_flood();
+  connect_replicas(false);
+  for (const double pps : {10, 20, 30}) set_tolerated_pps(pps);
+  run_for(3s);
+  set_tolerated_pps(900, 1);
+  connect_replicas(true);
+  run_for(1s);
+  for (const int index : {0, 1}) EXPECT_EQ(get_view(index).findings.tolerated_pps(), 900);
+}
+
+TEST_F(AcknowledgedChangeTest, JoinedAlertBeatsEarlierCloseAcrossPartition) {
+  start_limited_flood();
+  connect_replicas(false);
+  hide_closes_from_victim_enforcer();
+  flood_->pps = 0;
+  run_for(80s);
+  ASSERT_TRUE(close_incident(1));
+  run_for(10s);
+  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
+  connect_replicas(true);
+  run_for(1s);
+  flood_->pps = 2000;
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  restart_victim_managers();
+  for (const int index : {0, 1}) EXPECT_EQ(count_open_incidents(index), 1);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseBeatsEarlierJoinedAlertAcrossPartition) {
+  start_limited_flood();
+  connect_replicas(false);
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(5s);
+  ASSERT_TRUE(close_incident(1));
+  run_for(500ms);
+  expect_limits_throughout({}, 5s);
+  connect_replicas(true);
+  expect_limits_throughout({}, 5s);
+  EXPECT_EQ(count_open_incidents(), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseRightAfterKnownAlertStaysClosed) {
+  start_limited_flood();
+  ASSERT_TRUE(submit_alert(make_alert()));
+  ASSERT_TRUE(close_incident(1));
+  restart_victim_managers();
+  expect_limits_throughout({}, 5s);
+  EXPECT_EQ(count_open_incidents(), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, DuplicateAfterCloseAcrossPartitionStaysOpenWithItsLaterAlert) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  open_incident();
+  const std::string duplicate_id = submit_alert(make_alert(), 1)->incident.id;
+  run_for(5s);
+  ASSERT_TRUE(close_incident());
+  run_for(5s);
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, duplicate_id);
+  run_for(1s);
+  connect_replicas(true);
+  expect_limits_throughout({"c-edge"}, 10s);
+}
+
+TEST_F(AcknowledgedChangeTest, RepeatedAlertsWriteOneEventPerSecond) {
+  start_alliance();
+  open_incident();
+  const TimePoint end_time = loop_.now() + 3s;
+  while (loop_.now() < end_time) ASSERT_EQ(submit_alert(make_alert())->copy_count, 2);
+  int event_count = 0;
+  ASSERT_TRUE(get_disk(1).scan_after(0, [&](const wire::Event&) { return ++event_count > 0; }));
+  EXPECT_THAT(event_count, testing::AllOf(testing::Ge(4), testing::Le(5)));
+}
+
+TEST_F(AcknowledgedChangeTest, WiderAlertThatRacesWithCloseGetsLimit) {
+  start_alliance();
+  add_flow(kFromC, 2000).spec.destination_port = 443;
+  Alert narrow = make_alert();
+  narrow.filter.destination_port = 443;
+  open_incident(narrow);
+  run_for(3s);
+  connect_replicas(false);
+  hide_closes_from_victim_enforcer();
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(1s);
+  ASSERT_TRUE(close_incident(1));
+  connect_replicas(true);
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(AcknowledgedChangeTest, RestoredIncidentLearnsItsCloseFromIngress) {
+  start_limited_flood();
+  close_and_restore_backup();
+  expect_limits_throughout({}, 10s);
+  for (const int index : {0, 1}) EXPECT_EQ(count_open_incidents(index), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, AlertThatJoinsRestoredIncidentGetsLimit) {
+  start_limited_flood();
+  close_and_restore_backup();
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  EXPECT_FALSE(get_view().is_open());
+}
+
+TEST_F(AcknowledgedChangeTest, CloseWithOneCopyAppliesToDuplicateAfterDiskLoss) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  open_incident();
+  run_for(5s);
+  ASSERT_TRUE(close_incident());
+  run_for(1s);
+  kill_manager('a', 0);
+  get_disk(0) = {};
+  start_manager('a', 0);
+  connect_replicas(true);
+  expect_limits_throughout({}, 15s);
+  EXPECT_EQ(count_open_incidents(), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseHoldsAgainstDetectorUntilFloodEnds) {
+  start_limited_flood();
+  ASSERT_TRUE(close_incident(1));
+  for (int repeat = 0; repeat < 20; ++repeat) {
+    if (repeat == 15) restart_victim_managers();
+    for (const int index : {0, 1}) {
+      Alert alert = make_alert();
+      alert.actor = "detector:a-victim";
+      ASSERT_FALSE(submit_alert(alert, index));
+    }
+    run_for(5s);
+  }
+  run_for(61s);
+  restart_victim_managers();
+  EXPECT_TRUE(submit_detector_alert());
+}
+
+TEST_F(AcknowledgedChangeTest, CloseAfterFloodDoesNotHoldAgainstDetector) {
+  start_limited_flood();
+  flood_->pps = 0;
+  run_for(20s);
+  ASSERT_TRUE(close_incident());
+  EXPECT_TRUE(submit_detector_alert());
+}
+
+TEST_F(AcknowledgedChangeTest, NewAlertEndsHoldAgainstDetector) {
+  start_limited_flood();
+  ASSERT_TRUE(close_incident());
+  flood_->pps = 0;
+  open_incident();
+  run_for(20s);
+  ASSERT_TRUE(close_incident());
+  EXPECT_TRUE(submit_detector_alert());
+}
+
+}  // namespace
+}  // namespace bifrost
