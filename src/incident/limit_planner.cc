@@ -4,6 +4,7 @@
 
 #include "common/protocol_limits.h"
 #include "lease/limit_request.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -28,6 +29,8 @@ constexpr double kMinEvasionFactor = 4;
 constexpr double kMaxRetransmissionFactor = 4;
 // This many handshakes show clients alone, if all of them complete.
 constexpr uint32_t kMinClientCount = 5;
+// A rule matches a host's flood if it matches this many of its samples for each one that it misses.
+constexpr size_t kMinMatchedSampleRatio = 32;
 // A rise in the clients' delay makes their handshakes look incomplete for less than this.
 constexpr Duration kMaxAckDelay = 4s;
 // A flood that has left this many signatures behind on a link will leave the next one too.
@@ -388,6 +391,7 @@ class LimitPlanner {
       judgement.newest_incomplete_time = evidence.newest_incomplete_time;
       if (decision.is_flood()) {
         judgement.flood_time = get_flood_time(judgement, evidence);
+        plan_.flood_time = std::max(plan_.flood_time, judgement.flood_time);
         plan_.vectors.insert(group.filter.vector);
       }
       judged.normal_count += traffic.complete_count;
@@ -445,6 +449,9 @@ class LimitPlanner {
   void apply_operator_rate(const DirectedLink& link, wire::Limit& limit) const {
     const LinkOverride* choice = find_override(link);
     if (choice == nullptr || !choice->has_rate_pps()) return;
+    if (choice->mode() == LinkOverride::MODE_AUTOMATIC) {
+      return limit.set_rate_pps(std::max(limit.rate_pps(), choice->rate_pps()));
+    }
     // Release 0.4.0 stored rates of 0, which no member accepts.
     limit.set_rate_pps(choice->rate_pps() > 0 ? choice->rate_pps() : 1);
     limit.clear_classes();  // Their packets would pass in addition.
@@ -722,14 +729,32 @@ class LimitPlanner {
     });
   }
 
-  // A host's rule stays until the rule of its aggregate is in force, or needs its capacity.
+  // True if the samples that pass the rule of `key` show that `wider` matches them too.
+  bool matches_limited_flood(const TrafficFilter& wider, const LimitKey& key,
+                             size_t min_sample_count) const {
+    size_t matched_count = 0;
+    size_t missed_count = 0;
+    for (auto element = judgements_.lower_bound({key.link});
+         element != judgements_.end() && element->first.link == key.link; ++element) {
+      const SampleSet* evidence = element->second.evidence;
+      if (evidence == nullptr) continue;
+      (element->first.rule == wider ? matched_count : missed_count) += std::ranges::count_if(
+          evidence->samples, [&](const Sample& sample) { return key.rule.matches(sample.input); });
+    }
+    return matched_count >= std::max(min_sample_count, kMinMatchedSampleRatio * missed_count);
+  }
+
+  // A host's rule stays until a rule of its aggregate that matches its flood is in force, or needs
+  // its capacity.
   bool is_replaced(const LimitKey& key) const {
     const Prefix& destination = input_.settings.filter.destination;
     if (key.rule.destination == destination) return false;
     return std::ranges::any_of(input_.leases.find_link_leases(key.link), [&](const auto& element) {
       const auto& [other, lease] = element;
-      return other.rule.destination == destination && other.rule.vector == key.rule.vector &&
-             (lease.is_in_force() || lease.is_refused_for(wire::REFUSAL_CAPACITY));
+      const bool lacks_capacity = lease.is_refused_for(wire::REFUSAL_CAPACITY);
+      return other.rule.destination == destination && (lease.is_in_force() || lacks_capacity) &&
+             (includes_filter(other.rule, key.rule) ||
+              matches_limited_flood(other.rule, key, lacks_capacity ? 1 : kMinMatchedSampleRatio));
     });
   }
 

@@ -27,7 +27,8 @@ struct JudgedEntry {
 struct LimitPlan {
   std::map<DirectedLink, JudgedEntry> entries;
   DesiredLimits limits;
-  std::set<Vector> vectors;  // Of the flood.
+  std::set<Vector> vectors;                 // Of the flood.
+  TimePoint flood_time = TimePoint::min();  // The latest sign of a flood, limited or not.
   // The victim's suspect traffic that is from no limited or legitimate entry.
   double unexplained_pps = 0;
 };

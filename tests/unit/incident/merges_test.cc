@@ -122,6 +122,23 @@ TEST_F(MergeTest, PrefixRuleForOtherFloodDoesNotReplaceHostRule) {
   EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
 }
 
+TEST_F(MergeTest, AggregateRuleForOtherFloodDoesNotReplaceHostRule) {
+  add_udp_flow(kFromD, 1000, "198.18.0.2");
+  add_udp_flow(kFromC, 20, kHost);
+  start_alliance();
+  run_for(12s);
+  Flow& flood = add_udp_flow(kFromC, 1500, kHost);
+  open_incident(make_udp_alert(kHost));
+  Flow& reflection = add_udp_flow(kFromC, 7000, format_host(2));
+  reflection.host_count = 14;
+  reflection.spec.source_port = 123;
+  run_for(5s);
+  alert_hosts(16, make_udp_alert(kHost));
+  expect_rule_throughout("c-edge 198.18.0.1/32", 80s);
+  EXPECT_EQ(list_rules(), (Names{"c-edge 198.18.0.0/28", "c-edge 198.18.0.1/32"}));
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+}
+
 TEST_F(MergeTest, HostAlertThatJoinsPrefixIsJudgedByHostCeiling) {
   add_udp_flow(kFromC, 4000, "198.18.0.2");
   add_udp_flow(kFromC, 20, kHost);
