@@ -13,5 +13,5 @@ its replacement is in force, or for 10 s if it keeps dropping packets.
 **Cost.** Newly exempt sources can be limited for those 10 s.
 
 **Test.** `UnusualFloodTest.PlainUdpLimitLastsBesideDnsResponses`,
-`OperatorSettingsTest.NewExemptionReplacesRuleWithoutGap`, `PinOutlastsNewExemptionAfterItsFlood` and the schedule file
+`NewExemptionReplacesPlainRuleWithoutGap`, `OperatorSettingsTest.PinOutlastsNewExemptionAfterItsFlood` and the schedule file
 `flood-below-threshold`.

@@ -13,6 +13,6 @@ the victim's total has risen by half as much; testing it always would limit rero
 
 **Cost.** `RateReport` has a new field. With a probe of release 0.4.0, the sampling error still counts as traffic.
 
-**Test.** `UnusualFloodTest.NewProtocolBelowTheCeilingOfAllTraffic`, `LabelsTest.FloodOfManyProtocolsHasOneSignature`,
+**Test.** `LabelsTest.NewProtocolIsSignatureBelowTheCeilingOfAllTraffic`, `LabelsTest.FloodOfManyProtocolsHasOneSignature`,
 `SamplingErrorOfCeilingsHidesNoNewVector`, and the schedule files `scaled-ceiling-margin`, `rate-test-disabled` and
 `samples-without-handshakes`.

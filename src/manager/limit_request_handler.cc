@@ -9,11 +9,19 @@ namespace bifrost {
 namespace {
 
 // Any incident of the requester may hold it, and a revoked one counts too.
+// The count behind a plain UDP limit includes what a lease for a narrower vector drops, which only
+// the requester can subtract.
 bool has_lease(const wire::EnforcementReport& report, const wire::Limit& limit) {
+  const TrafficFilter filter = *from_wire(limit.filter());
+  TrafficFilter plain_udp{filter.destination, wire::VECTOR_UDP};
+  plain_udp.pattern.excluded_sources = filter.pattern.excluded_sources;
+  const bool is_plain_udp = filter == plain_udp;
   return std::ranges::any_of(report.leases(), [&](const wire::LeaseStatus& status) {
-    return status.limit().link() == limit.link() &&
+    const auto leased = from_wire(status.limit().filter());
+    return leased && status.limit().link() == limit.link() &&
            status.limit().direction() == limit.direction() &&
-           from_wire(status.limit().filter()) == *from_wire(limit.filter());
+           (*leased == filter || (is_plain_udp && leased->destination == filter.destination &&
+                                  leased->vector != filter.vector && may_overlap(filter, *leased)));
   });
 }
 

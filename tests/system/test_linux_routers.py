@@ -6,9 +6,11 @@ client ---- d --+
 """
 
 import ipaddress
+import itertools
 import json
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -106,13 +108,13 @@ class Network:
         token_file = self.directory / name / "manager/operator.token"
         return Manager({"pid": None, "target": name, "api_url": API_URL, "token_file": token_file})
 
-    def start_flood(self):
-        """Replays SYNs whose sources are in the victim's own prefix."""
-        sources = [str(self.get_address(0, host).ip) for host in range(100, 200)]
-        segments = (build_tcp_header(sequence=number) for number in range(20 * FLOOD_PPS))
+    def start_flood(self, flags=0x02, source_count=100):
+        """Replays segments, by default SYNs, whose sources are in the victim's own prefix."""
+        sources = [str(self.get_address(0, 100 + host).ip) for host in range(source_count)]
+        segments = (build_tcp_header(flags, sequence=number) for number in range(20 * FLOOD_PPS))
         frames = (
-            build_routable_frame(sources[number % 100], str(self.victim_address), 6, segment)
-            for number, segment in enumerate(segments)
+            build_routable_frame(source, str(self.victim_address), 6, segment)
+            for source, segment in zip(itertools.cycle(sources), segments)
         )
         capture = self.directory / "flood.pcap"
         capture.write_bytes(build_pcap(frames))
@@ -137,6 +139,43 @@ class Network:
                     with server.accept()[0] as connection:
                         connection.sendall(b"response")
                     assert client.recv(100) == b"response"
+
+    def run_download(self, duration_s):
+        """Sends about 1,400 segments a second on a connection that the victim opens."""
+        address = (str(self.get_address(len(LINKS) - 1, 1).ip), 443)
+        with self.nodes["client"].enter():
+            server = socket.create_server(address)
+        with server, self.nodes["victim"].enter(), socket.create_connection(address, 5) as victim:
+            with ThreadPoolExecutor() as executor, server.accept()[0] as sender:
+                executor.submit(lambda: all(iter(lambda: victim.recv(1 << 20), b"")))
+                sender.settimeout(5)
+                deadline = time.monotonic() + duration_s
+                while time.monotonic() < deadline:
+                    sender.sendall(bytes(20_000))
+                    time.sleep(0.01)
+
+
+def test_download_is_spared_but_a_stream_without_replies_is_limited(create_namespace, tmp_path):
+    network = Network(create_namespace, tmp_path, is_ipv6=False)
+    network.create_links()
+    network.create_members(create_namespace())
+    network.start_daemons()
+    network.check_tcp_client()
+    time.sleep(8)  # The probes learn the traffic before the alert.
+    with network.nodes["a"].enter():
+        alert = {"destination": str(network.victim_address)}
+        response = network.get_manager("a").request("POST", "/v1/incidents", alert)
+
+    network.run_download(15)
+    network.start_flood(flags=0x10, source_count=1)
+    with network.nodes["c"].enter():
+        (lease,) = wait_for_leases(network.get_manager("c"), state="active")
+    assert (lease["link"], lease["vector"]) == ("attacker-c", "tcp_ack")
+    with network.nodes["d"].enter():
+        assert list_leases(network.get_manager("d")) == []
+    with network.nodes["a"].enter():
+        incident = network.get_manager("a").get(f"/v1/incidents/{response.body['id']}")
+    assert "client-d" not in [entry["link"] for entry in incident["ingress"]]
 
 
 @pytest.mark.parametrize("is_ipv6", [False, True], ids=["ipv4", "ipv6"])

@@ -25,12 +25,13 @@ class InnocentTrafficTest : public IncidentTest {
 };
 
 TEST_F(InnocentTrafficTest, TransferThatReconnectsBesidePlainLimit) {
-  add_udp_flow(kFromB, 100);
-  Flow& transfer = add_udp_flow(kFromD, 500);
+  add_udp_flow(kFromB, 200);
+  Flow& transfer = add_udp_flow(kFromD, 1000);
   transfer.spec.source_prefixes = {*parse_prefix("100.64.0.7")};
   transfer.spec.source_port = 50001;
   start_alliance();
-  add_udp_flow(kFromB, 6000);
+  run_for(8s);
+  add_udp_flow(kFromB, 15'000);
   open_incident_for(wire::VECTOR_UDP);
   run_for(15s);
   transfer.spec.source_port = 50002;
@@ -96,6 +97,19 @@ TEST_F(InnocentTrafficTest, ResetsOfHostsWhoseAddressesAFloodForges) {
   resets.pps = 10;  // Only the SYNs that pass the limit are answered.
   run_for(1s);
   expect_only_flooded("b-edge", 15s);
+}
+
+TEST_F(InnocentTrafficTest, UdpBesideFloodsThatOtherIncidentsLimit) {
+  const Flow& clients = add_udp_flow(kFromB, 100);
+  add_udp_flow(kFromD, 3000);
+  start_alliance();
+  add_flow(kFromB, 1000).spec.vector = wire::VECTOR_FRAGMENT;
+  open_incident_for(wire::VECTOR_FRAGMENT);
+  run_for(65s);
+  open_incident_for(wire::VECTOR_UDP);
+  run_for(15s);
+  EXPECT_EQ(get_rule("b-edge").match.filter.vector, wire::VECTOR_FRAGMENT);
+  EXPECT_EQ(clients.dropped_count, 0);
 }
 
 }  // namespace

@@ -56,14 +56,6 @@ TEST_F(OperatorSettingsTest, NewSignatureOnPinnedLinkHasThePinnedRateFromTheStar
   EXPECT_EQ(get_rules().size(), 2);
 }
 
-TEST_F(OperatorSettingsTest, NewExemptionReplacesRuleWithoutGap) {
-  run_for(65s);
-  set_exempt_sources();
-  EXPECT_LT(measure_delivered_pps(flood_, 9s), 20);
-  run_for(10s);
-  EXPECT_THAT(get_rule("c-edge").match.filter.pattern.excluded_sources, testing::SizeIs(1));
-}
-
 TEST_F(OperatorSettingsTest, PinOutlastsNewExemptionAfterItsFlood) {
   override_link("c-edge", LinkOverride::MODE_PINNED);
   flood_.pps = 0;

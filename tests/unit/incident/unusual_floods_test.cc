@@ -45,15 +45,29 @@ TEST_F(UnusualFloodTest, ChangingSourcePortGetsPlainRule) {
 
 TEST_F(UnusualFloodTest, PlainUdpLimitLastsBesideDnsResponses) {
   add_vector(kFromB, wire::VECTOR_UDP, 100);
-  add_vector(kFromB, wire::VECTOR_DNS_RESPONSE, 10);
-  add_vector(kFromD, wire::VECTOR_UDP, 300);
+  add_vector(kFromD, wire::VECTOR_DNS_RESPONSE, 10);
   start_alliance();
-  const Flow& flood = add_vector(kFromB, wire::VECTOR_UDP, 3000);
+  add_vector(kFromB, wire::VECTOR_UDP, 2000);
   open_incident(make_vectorless_alert());
   run_for(5s);
-  for (int second = 0; second < 90; ++second) {
-    ASSERT_LT(measure_delivered_pps(flood, 1s), 450) << "second " << second;
+  for (int step = 0; step < 10'000; ++step) {
+    run_for(10ms);
+    ASSERT_EQ(get_limited_links(), Names{"b-edge"}) << "step " << step;
   }
+}
+
+TEST_F(UnusualFloodTest, NewExemptionReplacesPlainRuleWithoutGap) {
+  add_vector(kFromB, wire::VECTOR_UDP, 200);
+  add_vector(kFromD, wire::VECTOR_UDP, 200);
+  start_alliance();
+  add_vector(kFromB, wire::VECTOR_UDP, 5000);
+  add_vector(kFromD, wire::VECTOR_UDP, 5000).spec.source_port = 123;
+  open_incident(make_vectorless_alert());
+  run_for(25s);
+  get_service().set_prefix_settings({{.prefix = make_alert().filter.destination,
+                                      .exempt_sources = {*parse_prefix("192.0.2.0/24")}}});
+  expect_limits_throughout({"b-edge", "d-edge"}, 20s);
+  EXPECT_THAT(get_rule("b-edge").match.filter.pattern.excluded_sources, testing::SizeIs(1));
 }
 
 TEST_F(UnusualFloodTest, FloodWithSignatureTakesNoCapacity) {
