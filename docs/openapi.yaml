@@ -618,7 +618,7 @@ components:
         link: {type: string}
         direction: {$ref: "#/components/schemas/Direction", default: in}
         mode: {enum: [ordered, pinned, lifted, automatic]}
-        rate_pps: {type: [number, "null"], description: For ordered and pinned; by default computed.}
+        rate_pps: {type: [number, "null"], description: Greater than 0. For ordered and pinned; by default computed.}
 
     SampleHeaders:
       type: array
