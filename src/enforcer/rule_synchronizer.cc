@@ -11,7 +11,6 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kListingInterval = 5s;
-constexpr Duration kIdleListingInterval = 30s;
 constexpr Duration kRetryInterval = 1s;
 // A listed expiry is a lower bound that includes the listing's latency and rounding.
 constexpr Duration kMaxExpiryShortfall = 1500ms;
@@ -82,9 +81,7 @@ void RuleSynchronizer::request_listing() {
 }
 
 void RuleSynchronizer::schedule_listing() {
-  listing_timer_ =
-      loop_.schedule(installed_rules_.empty() ? kIdleListingInterval : kListingInterval,
-                     [this] { request_listing(); });
+  listing_timer_ = loop_.schedule(kListingInterval, [this] { request_listing(); });
 }
 
 void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
@@ -181,12 +178,10 @@ void RuleSynchronizer::handle_result(const RuleMatch& match, const std::optional
 
   errors_.erase(match);
   mark_dirty(match);
-  const bool was_idle = installed_rules_.empty();
   const auto previous = installed_rules_.extract(match);
   if (rule) {
     Rule& installed = installed_rules_[match] = *rule;
     if (previous) installed.dropped_packet_count = previous.mapped().dropped_packet_count;
-    if (was_idle) schedule_listing();
   }
   on_event_();
 }

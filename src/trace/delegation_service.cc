@@ -92,6 +92,9 @@ void DelegationService::send_request(wire::Request request, RequestOptions optio
   const std::array random_words = {loop.generate_random(), loop.generate_random()};
   request.set_request_id(random_words.data(), sizeof(random_words));
   request.set_roster_version(context_.graph->get_roster().get_version());
+  if (clock_id_ == 0) clock_id_ = random_words[0];
+  request.set_clock_id(clock_id_);
+  request.set_send_time_ns(loop.now().time_since_epoch().count());
   wire::Signed message = signer_.sign(SignatureDomain::kRequest, request.SerializeAsString());
   VerifiedRequest verified =
       make_verified_request(std::move(request), message, options.reference,
@@ -149,6 +152,13 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
                       {.reason = wire::FAILURE_REASON_REFUSED, .detail = request.error().message});
     return;
   }
+  if (!request_ages_.check_age(*request, context_.loop.now())) {
+    reject_delegation(
+        sender, delegation,
+        {.reason = wire::FAILURE_REASON_TIMEOUT, .detail = "the request has expired"});
+    return;
+  }
+  request->sender = sender.asn;
 
   const auto charge = charge_relay_memory(*request, estimate_relayed_bytes(delegation));
   if (!charge) {

@@ -65,6 +65,8 @@ class DelegationService final : public Requester {
   std::array<RelayUsage, wire::Priority_ARRAYSIZE> relay_usages_;
   MatchForwarder forwarder_{context_};
   LocalResponder responder_;
+  uint64_t clock_id_ = 0;  // A part of the first request_id.
+  RequestAgeTracker request_ages_;
   uint64_t next_request_id_ = 0;
   RequestTable<OriginRequest> origin_requests_;
   RequestTable<RelayedRequest> relayed_requests_;

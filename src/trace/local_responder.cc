@@ -52,6 +52,11 @@ void LocalResponder::answer_request(const VerifiedRequest& request, Callback on_
     }
     return;
   }
+  if (!execution_counter_.add_execution(request, loop_.now())) {
+    static FaultCounter repeats("requests_repeated_total", "Requests refused as repetitions.");
+    repeats.record(loop_, "{} repeats a request of {}", request.sender, request.origin);
+    return on_done(tl::unexpected(MemberFailure{local_asn_, wire::FAILURE_REASON_REFUSED}));
+  }
   const ExecutionId id = next_id_++;
   latest_ids_[request.hash] = id;
   Execution& execution = executions_[id];
@@ -94,6 +99,7 @@ void LocalResponder::fail_execution(ExecutionId id, wire::FailureReason reason) 
     static FaultCounter busy_requests("requests_busy_total", "Requests answered with busy.");
     busy_requests.record(loop_, "busy: rejected a request from {}", execution.request.origin);
     failure.retry_after = kBusyRetryDelay;
+    execution_counter_.remove_execution(execution.request);
   }
   const auto callbacks = std::move(execution.callbacks);
   erase_execution(id);

@@ -9,6 +9,7 @@
 #include "trace/admission_queue.h"
 #include "trace/member_outcome.h"
 #include "trace/neighbor_monitor.h"
+#include "trace/replay_guard.h"
 #include "trace/validation.h"
 
 namespace bifrost {
@@ -57,6 +58,7 @@ class LocalResponder {
   const NeighborMonitor& neighbors_;
   Asn local_asn_;
   AdmissionQueue admission_;
+  ExecutionCounter execution_counter_;
   std::map<wire::Request::BodyCase, RequestHandler> handlers_;
   ExecutionId next_id_ = 0;
   std::map<ExecutionId, Execution> executions_;

@@ -20,6 +20,7 @@ inline constexpr size_t kMaxLinkSampleCount = 2048;
 struct VerifiedRequest : IncomingRequest {
   std::string hash;
   wire::Priority priority = wire::PRIORITY_TRACE;  // From get_effective_priority().
+  Asn sender;  // The neighbor that delivered it. Unset at the origin.
 };
 
 // Returns the watch's filter and then its further filters.

@@ -350,5 +350,18 @@ TEST_F(LifetimeTest, IdleEnforcerSendsNoMessages) {
   EXPECT_EQ(message_count, 3);
 }
 
+TEST_F(LifetimeTest, IdleEnforcerRemovesRestoredRuleAtNextListing) {
+  start_member();
+  place_order(make_order());
+  const Rule rule = get_only_rule();
+  send_order(make_close());
+  loop_.run_for(6s);
+  ASSERT_EQ(count_rules(), 0);
+  router_.set_rule(rule, [](const Result<>&) {});
+  ASSERT_EQ(count_rules(), 1);
+  loop_.run_for(5100ms);
+  EXPECT_EQ(count_rules(), 0);
+}
+
 }  // namespace
 }  // namespace bifrost

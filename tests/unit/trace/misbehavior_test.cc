@@ -242,5 +242,30 @@ TEST(InventedMembersTest, OneResponderAddsFewUnreachedMembers) {
   EXPECT_EQ(alliance.run_request().failures.size(), 16);
 }
 
+TEST(RepeatedRequestTest, NeighborCannotHaveRequestExecutedWithoutEnd) {
+  TestAlliance alliance({{1, 2}, {1, 3}, {2, 3}});
+  std::optional<wire::Envelope> copy;
+  alliance.interceptor = [&](const NodeId&, const NodeId& receiver, wire::Envelope& message) {
+    if (!copy && receiver.asn == Asn{3} && message.has_delegation()) copy = message;
+    return true;
+  };
+  const auto repeat_request = [&] {
+    const int previous_count = alliance.execution_counts[3];
+    for (int index = 0; index < 100; ++index) {
+      wire::Delegation& delegation = *copy->mutable_delegation();
+      *delegation.mutable_reference() = to_wire(TimeEstimate{alliance.loop.now()});
+      delegation.set_deadline_ns((alliance.loop.now() + 1s).time_since_epoch().count());
+      alliance.network.get_transport(make_manager_id(2)).send(make_manager_id(3), *copy);
+      alliance.loop.run_for(30ms);
+    }
+    return alliance.execution_counts[3] - previous_count;
+  };
+  EXPECT_THAT(alliance.run_request().answered, ElementsAre(1, 2, 3));
+  EXPECT_EQ(repeat_request(), 2);
+  alliance.loop.run_for(60s);
+  EXPECT_EQ(repeat_request(), 0);
+  EXPECT_THAT(alliance.run_request().answered, ElementsAre(1, 2, 3));
+}
+
 }  // namespace
 }  // namespace bifrost
