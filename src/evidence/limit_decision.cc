@@ -76,12 +76,6 @@ bool fails_handshakes(const LinkTraffic& traffic, const TrafficGroup& group) {
           exceeds_ceiling(traffic, group));
 }
 
-bool completes_handshakes(const LinkTraffic& traffic) {
-  const double count = traffic.get_handshake_count();
-  return count >= kMinHandshakeCount &&
-         traffic.incomplete_count <= kMaxNormalIncompleteFraction * count;
-}
-
 bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& group) {
   return get_lower_bound(traffic.sample_count) >
              group.normal_ratio * (traffic.vector_sample_count - traffic.sample_count) &&
@@ -223,6 +217,12 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
 }
 
 }  // namespace
+
+bool completes_handshakes(const LinkTraffic& traffic) {
+  const double count = traffic.get_handshake_count();
+  return count >= kMinHandshakeCount &&
+         traffic.incomplete_count <= kMaxNormalIncompleteFraction * count;
+}
 
 void LinkTraffic::add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps) {
   ++sample_count;

@@ -93,6 +93,9 @@ struct LimitDecision {
   bool operator==(const LimitDecision&) const = default;
 };
 
+// True if enough handshakes are known, and no more of them fail than congestion explains.
+bool completes_handshakes(const LinkTraffic& traffic);
+
 LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& labelled_group,
                            const FloodFigures& figures, const RuleLayers& layers);
 

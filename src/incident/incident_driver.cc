@@ -596,6 +596,7 @@ bool IncidentDriver::reconcile_limits() {
   for (SampleStream* stream : streams_) {
     if (stream->window.remove_rounds_before(now - kRetentionWindow)) stream->update_entries();
   }
+  offered_stream_.adopt_handshakes(own_stream_);
   const FloodFigures figures = get_figures();
   const LimitPlan plan = plan_limits({settings_, streams_, counts_, leases_, figures, now});
   // The samples' mean rates understate a young flood, so that some of its vectors look normal.

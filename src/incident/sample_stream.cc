@@ -1,12 +1,32 @@
 #include "incident/sample_stream.h"
 
 #include "common/protocol_limits.h"
+#include "evidence/limit_decision.h"
 
 namespace bifrost {
 namespace {
 
 // A link's SYNs must lack outcomes for this long before its answers count as hidden.
 constexpr Duration kMinHiddenAnswerDuration = 2s;
+
+// Returns the traffic of `entry` whose handshakes also describe the packets of `signature`.
+const LinkTraffic* find_client_traffic(const ConfirmedEntry& entry,
+                                       std::span<const TrafficGroup> groups,
+                                       const TrafficGroup& signature) {
+  const LinkTraffic* clients = nullptr;
+  size_t match_count = 0;
+  for (size_t index = 0; index < entry.traffic.size(); ++index) {
+    if (groups[index].plain_filter != signature.plain_filter) continue;
+    const LinkTraffic& traffic = entry.traffic[index];
+    if (!completes_handshakes(traffic)) continue;
+    clients = &traffic;
+    match_count += std::ranges::count_if(
+        entry.groups[index].samples.samples,
+        [&](const Sample& sample) { return signature.filter.matches(sample.input); });
+  }
+  // A doubtful signature rests on the link's rate, which the victim's handshakes overrule.
+  return signature.needs_link_evidence || match_count >= kMinGroupSampleCount ? clients : nullptr;
+}
 
 }  // namespace
 
@@ -47,6 +67,22 @@ void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete
       group.surplus_pps = own->surplus_pps;
     } else if (group.ceiling_pps && is_complete && !victim.groups.empty()) {
       group.is_outside_flood = true;
+    }
+  }
+}
+
+void SampleStream::adopt_handshakes(const SampleStream& victim) {
+  for (ConfirmedEntry& entry : found.entries) {
+    const auto own = std::ranges::find(victim.found.entries, entry.key, &ConfirmedEntry::key);
+    if (own == victim.found.entries.end()) continue;
+    for (size_t index = 0; index < entry.traffic.size(); ++index) {
+      LinkTraffic& traffic = entry.traffic[index];
+      if (!found_groups[index].is_signature || traffic.get_handshake_count() > 0) continue;
+      if (const auto* clients =
+              find_client_traffic(*own, victim.found_groups, found_groups[index])) {
+        // The counts describe this entry's samples, so they cannot exceed them.
+        traffic.complete_count = std::min(clients->complete_count, traffic.sample_count);
+      }
     }
   }
 }

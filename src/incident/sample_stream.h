@@ -37,6 +37,9 @@ struct SampleStream {
   // Samples without rates cannot show which vectors exceed the destination's ceilings, but those of
   // `victim` can. With `is_complete`, a vector that they lack does not reach the destination.
   void adopt_rate_tests(const SampleStream& victim, bool is_complete);
+  // Samples without handshakes cannot tell a crowd from a flood. Gives each signature of SYNs the
+  // handshakes of `victim` on the same link, if those show that its packets may be clients'.
+  void adopt_handshakes(const SampleStream& victim);
   void update_entries();
 };
 
