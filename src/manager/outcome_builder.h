@@ -24,6 +24,8 @@ class OutcomeBuilder {
     sample_groups_.push_back(0);
   }
 
+  uint32_t get_packet_index(size_t sample_index) const { return packet_indexes_[sample_index]; }
+
   // `answer` has passed validate_query_answer(). Fails, and adds nothing, if it claims more matches
   // than a member can plausibly have.
   Result<> add_answer(Asn responder, const wire::QueryAnswer& answer);

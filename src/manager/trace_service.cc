@@ -137,7 +137,7 @@ struct TraceService::Batch {
     request.mutable_query()->set_recursion(recursion);
     *request.mutable_query()->mutable_samples() =
         encode_sample_batch(samples, traces.back()->reference, window.before, window.after);
-    // Only add_gaps() reads the samples again, and only for a shared batch.
+    // Only a shared batch needs its samples again.
     if (traces.size() == 1) samples = std::vector<Sample>();
   }
 
@@ -275,6 +275,24 @@ void TraceService::enqueue_batches(BatchBuffer buffer, wire::Recursion recursion
   }
 }
 
+// Queues one batch for each upload of `shared_batch`.
+void TraceService::enqueue_separately(const Batch& shared_batch) {
+  BatchBuffer buffer;
+  for (size_t index = 0; index < shared_batch.traces.size(); ++index) {
+    const std::shared_ptr<Trace>& trace = shared_batch.traces[index];
+    Batch& batch =
+        *buffer.batches.emplace_back(std::make_shared<Batch>(Batch{shared_batch.window}));
+    const auto [begin, end] = shared_batch.ranges[index];
+    for (size_t sample_index = begin; sample_index < end; ++sample_index) {
+      const Sample& sample = shared_batch.samples[sample_index];
+      batch.add_sample(trace, shared_batch.outcomes.get_packet_index(sample_index), sample.input,
+                       trace->reference - sample.time);
+    }
+    trace->finish_batch();
+  }
+  enqueue_batches(std::move(buffer), wire::RECURSION_COMPLETE);
+}
+
 void TraceService::flush_shared_buffer_if_due() {
   if (shared_buffer_.sample_count == 0) return;
   const TimePoint now = loop_.now();
@@ -313,6 +331,12 @@ void TraceService::send_batch(const std::shared_ptr<Batch>& batch) {
                         send_time = loop_.now()](std::vector<MemberFailure> failures) {
     adjust_window(cost, send_time, failures);
     running_cost_ -= cost;
+    // A member refuses a whole query for one destination that its roster does not authorize.
+    if (batch->traces.size() > 1 &&
+        std::ranges::count(failures, wire::FAILURE_REASON_REFUSED, &MemberFailure::reason) > 0) {
+      enqueue_separately(*batch);
+      return send_batches();
+    }
     send_batches();
     std::ranges::move(batch->failures, std::back_inserter(failures));
     for (size_t index = 0; index < batch->traces.size(); ++index) {

@@ -71,6 +71,7 @@ class TraceService {
                          BatchBuffer& buffer);
   void enqueue_batches(BatchBuffer buffer, wire::Recursion recursion);
   void flush_shared_buffer_if_due();
+  void enqueue_separately(const Batch& shared_batch);
   void send_batches();
   void send_batch(const std::shared_ptr<Batch>& batch);
   void adjust_window(size_t cost, TimePoint send_time, const std::vector<MemberFailure>& failures);

@@ -182,6 +182,23 @@ TEST_F(TraceServiceTest, EmptyCaptureSucceedsAndMalformedOneFails) {
   EXPECT_THAT(errors_, testing::ElementsAre(ErrorCode::kInvalidArgument));
 }
 
+TEST_F(TraceServiceTest, RefusalOfOneUploadDoesNotAffectTheOthersOfItsBatch) {
+  start_coalescing_interval();
+  upload_packets(1, 5s);
+  upload_packets(2, 1s);
+  loop_.run_for(kTraceCoalescingInterval);
+  const MemberFailure refusal{{2}, wire::FAILURE_REASON_REFUSED};
+  requester_.calls.at(0).on_done({refusal});
+  ASSERT_EQ(requester_.calls.size(), 3);
+  EXPECT_THAT(requester_.calls[2].samples.ages_ms(), testing::ElementsAre(1000, 1000));
+  requester_.calls[1].on_done({refusal});
+  requester_.calls[2].on_done({});
+  EXPECT_EQ(requester_.calls.size(), 3);
+  EXPECT_EQ(results_.at(0)["complete"], false);
+  EXPECT_EQ(results_.at(1)["complete"], true);
+  EXPECT_EQ(results_.at(1)["packets"].size(), 2);
+}
+
 TEST_F(TraceServiceTest, UploadsWithinTheIntervalShareOneQuery) {
   upload_packets(1);
   ASSERT_EQ(requester_.calls.size(), 1);
