@@ -147,6 +147,11 @@ Result<ProbeConfig> read_probe_config(const TomlTable& root) {
         1ms * table.get_integer("max_mirror_delay_ms", 0, 5000, default_delay_ms);
     config.service.max_mirror_delay = std::max(config.service.max_mirror_delay, delay);
   }
+  for (InputConfig& input : config.inputs) {
+    if (auto* stream = std::get_if<PcapStreamConfig>(&input.source)) {
+      stream->max_mirror_delay = config.service.max_mirror_delay;
+    }
+  }
   if (config.inputs.empty()) root.reject_value("inputs", "a probe needs an [[inputs]] table");
   BIFROST_TRY(root.finish());
   return config;

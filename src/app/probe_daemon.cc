@@ -13,6 +13,7 @@ Result<> run_probe(const std::filesystem::path& config_path) {
 
   BIFROST_ASSIGN(config.store.boot_id, read_boot_id());
   BIFROST_ASSIGN(auto file_system, open_file_system(config.node.data_directory / "segments"));
+  const TimePoint start_time = loop.now();
   BIFROST_ASSIGN(const auto store, DigestStore::open(loop, file_system, config.store));
   BIFROST_ASSIGN(config.service.rate_file_system,
                  open_file_system(config.node.data_directory / "rates"));
@@ -22,6 +23,10 @@ Result<> run_probe(const std::filesystem::path& config_path) {
 
   ProbeInputs inputs(loop, service.get_recorders());
   for (const InputConfig& input : config.inputs) BIFROST_TRY(inputs.start_input(input));
+  // The store's own gap ends when it is open, and each input's begins when that is created.
+  for (const Direction direction : kDirections) {
+    store->add_gap(direction, {wire::GAP_REASON_NOT_RECORDING, start_time, loop.now()});
+  }
   runtime->run();
   return {};
 }

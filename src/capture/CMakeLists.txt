@@ -1,1 +1,1 @@
-bifrost_add_module(capture bifrost_digest)
+bifrost_add_module(capture bifrost_digest PkgConfig::mnl)

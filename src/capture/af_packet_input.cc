@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "capture/carrier_monitor.h"
 #include "capture/packet_ring.h"
 #include "capture/sockets.h"
 
@@ -26,8 +27,9 @@ class AfPacketInput final : public CaptureInput {
   // Joins the fanout group `group_id` if it is set.
   Result<> open_ring(std::optional<uint16_t> group_id) {
     const bool is_mirror_port = options_.frames.direction_rule != DirectionRule::kHost;
-    BIFROST_ASSIGN(auto ring,
-                   PacketRing::open(options_.interface_name, options_.ring_bytes, is_mirror_port));
+    BIFROST_ASSIGN(auto ring, PacketRing::open(options_.interface_name, options_.ring_bytes,
+                                               is_mirror_port, options_.frames.tunnel.has_value()));
+    BIFROST_ASSIGN(carrier_monitor_, CarrierMonitor::open(ring->get_interface_index()));
     if (group_id) BIFROST_TRY(ring->join_fanout_group(group_id));
     BIFROST_TRY(add_to_poll_set(poll_set_, ring->get_socket()));
     ring_ = std::move(ring);
@@ -66,12 +68,13 @@ class AfPacketInput final : public CaptureInput {
       // The gap accounts for the backlog of a reader that never catches up.
       drained_through_ = now;
     }
+    if (carrier_monitor_->take_carrier_loss()) report_carrier_loss(previous);
     if (!has_caught_up) return;
     if (const Result<> status = ring_->check_interface(); !status) {
       log_outage(status.error());
       ring_.reset();
-      drained_through_ = previous;
-      report_outage();
+      report_carrier_loss(previous);
+      drained_through_ = now;
     } else if (std::exchange(has_logged_outage_, false)) {
       spdlog::info("input {}: capture resumed", options_.interface_name);
     }
@@ -104,6 +107,12 @@ class AfPacketInput final : public CaptureInput {
     drained_through_ = now;
   }
 
+  // The interface still seemed to have a carrier at `check_time`.
+  void report_carrier_loss(TimePoint check_time) {
+    dispatcher_.report_gap({wire::GAP_REASON_INPUT_DISCONNECTED,
+                            check_time - CarrierMonitor::kMaxNotificationDelay, clock_.now()});
+  }
+
   void log_outage(const Error& error) {
     if (std::exchange(has_logged_outage_, true)) return;
     spdlog::error("input {}: {}", options_.interface_name, error.message);
@@ -114,7 +123,8 @@ class AfPacketInput final : public CaptureInput {
   const Clock& clock_;
   PacketSink& sink_;
   FrameDispatcher dispatcher_;
-  std::unique_ptr<PacketRing> ring_;  // Null while the interface is down.
+  std::unique_ptr<PacketRing> ring_;               // Null while the interface is down.
+  std::optional<CarrierMonitor> carrier_monitor_;  // Of the interface of `ring_`.
   std::optional<uint16_t> group_id_;
   TimePoint drained_through_;
   // Each unread packet that arrived before this time is in the ring's next block.
@@ -131,7 +141,9 @@ Result<std::vector<std::unique_ptr<CaptureInput>>> create_af_packet_inputs(
   std::vector<std::unique_ptr<CaptureInput>> inputs;
   std::optional<uint16_t> group_id;
   AfPacketOptions input_options = options;
-  input_options.frames.is_in_fanout_group = sinks.size() > 1;
+  if (sinks.size() > 1 && options.frames.tunnel) {
+    input_options.frames.sequence_merger = std::make_shared<SequenceMerger>();
+  }
   for (PacketSink* sink : sinks) {
     BIFROST_ASSIGN(FileDescriptor poll_set, create_poll_set());
     auto input = std::make_unique<AfPacketInput>(input_options, std::move(poll_set), clock, *sink);

@@ -79,6 +79,23 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   for (const MacAddress& address : options_.local_macs) {
     local_macs_.push_back(boost::endian::load_big_u48(address.data()));
   }
+  if (options_.sequence_merger) merger_reader_index_ = options_.sequence_merger->add_reader();
+}
+
+[[gnu::always_inline]] inline void FrameDispatcher::track_sequence(TunnelSequence sequence) {
+  if (!options_.sequence_merger) {
+    if (const auto loss = sequences_.add_packet(sequence, last_flush_start_)) {
+      add_upstream_loss(*loss);
+    }
+    return;
+  }
+  SequenceRun* const run = sequence_runs_.empty() ? nullptr : &sequence_runs_.back();
+  if (run != nullptr && run->first.session_key == sequence.session_key &&
+      run->first.number + run->count == sequence.number) {
+    ++run->count;
+  } else {
+    sequence_runs_.push_back({sequence});
+  }
 }
 
 [[gnu::always_inline]] inline size_t FrameDispatcher::find_direction(DirectionRule rule,
@@ -149,11 +166,7 @@ template <DirectionRule kRule, bool kHasTunnel>
         skip_frames(*reason, 1);
         continue;
       }
-      if (frame.has_sequence && !options_.is_in_fanout_group) {
-        if (const auto loss = sequences_.add_packet(frame.sequence, last_flush_start_)) {
-          add_upstream_loss(*loss);
-        }
-      }
+      if (frame.has_sequence) track_sequence(frame.sequence);
     }
     queue_frame(kRule, frame, flags);
   }
@@ -200,6 +213,10 @@ void FrameDispatcher::dispatch_frames(std::span<const FlaggedFrame> frames, Link
 }
 
 [[gnu::noinline]] void FrameDispatcher::add_upstream_loss(const UpstreamLoss& loss) {
+  if (loss.lost_count == 0) {
+    outage_start_ = std::min(outage_start_, loss.start);
+    return;
+  }
   if (upstream_drop_counter_.Value() == 0) {
     spdlog::warn("input {}: {} frames were lost before they reached the probe", input_name_,
                  loss.lost_count);
@@ -214,12 +231,22 @@ void FrameDispatcher::dispatch_frames(std::span<const FlaggedFrame> frames, Link
 
 void FrameDispatcher::flush(TimePoint start, TimePoint end) {
   last_flush_start_ = start;
+  if (options_.sequence_merger) {
+    const auto losses =
+        options_.sequence_merger->add_runs(merger_reader_index_, sequence_runs_, start, end);
+    sequence_runs_.clear();
+    for (const UpstreamLoss& loss : losses) add_upstream_loss(loss);
+  }
   if (undirected_count_ > 0)
     undirected_counter_.Increment(double(std::exchange(undirected_count_, 0)));
   const TimePoint loss_start = std::exchange(upstream_loss_start_, TimePoint::max());
   const auto extend_start = [&](TimePoint time) {
     return std::min(start, std::max(time, end - kBucketLifetime));
   };
+  if (outage_start_ != TimePoint::max()) {
+    report_gap({wire::GAP_REASON_CAPTURE_DROPS,
+                extend_start(std::exchange(outage_start_, TimePoint::max())), end});
+  }
   for (const Direction direction : kDirections) {
     if (!options_.has_direction(direction)) continue;
     deliver_batch(direction);

@@ -4,13 +4,14 @@
 
 #include <array>
 #include <bitset>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "capture/capture_input.h"
 #include "capture/offload_detector.h"
-#include "capture/sequence_tracker.h"
+#include "capture/sequence_merger.h"
 #include "capture/tunnel.h"
 #include "common/metrics.h"
 
@@ -38,8 +39,8 @@ struct FrameOptions {
   size_t mtu_bytes = 1500;
   // Recognizes shorter merged packets by their partial checksums.
   bool detects_offloads = true;
-  // Other dispatchers get some of a tunnel's packets, so a missing sequence number is no loss.
-  bool is_in_fanout_group = false;
+  // Shared by the dispatchers of a fanout group, and otherwise null.
+  std::shared_ptr<SequenceMerger> sequence_merger;
 
   bool has_direction(Direction direction) const;
 };
@@ -91,6 +92,7 @@ class FrameDispatcher {
   template <DirectionRule kRule, bool kHasTunnel>
   void sort_frames_by_rule(size_t frame_count, LinkType link_type, auto get_frame);
   void queue_frame(DirectionRule rule, const Frame& frame, FrameFlags flags);
+  void track_sequence(TunnelSequence sequence);
   void parse_queued_frames(Direction direction);
   // Returns a Direction, or kDirections.size() if the rule does not select the frame.
   size_t find_direction(DirectionRule rule, const Frame& frame, FrameFlags flags) const;
@@ -113,7 +115,10 @@ class FrameDispatcher {
   prometheus::Counter& undirected_counter_;
   prometheus::Counter& upstream_drop_counter_;
   SequenceTracker sequences_;
+  size_t merger_reader_index_ = 0;
+  std::vector<SequenceRun> sequence_runs_;  // For the merger, since the last flush().
   TimePoint last_flush_start_;
+  TimePoint outage_start_ = TimePoint::max();  // Of an upstream loss of unknown size.
   TimePoint upstream_loss_start_ = TimePoint::max();
 };
 

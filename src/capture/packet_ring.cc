@@ -19,8 +19,10 @@ namespace {
 constexpr size_t kBlockSize = 256 << 10;
 constexpr size_t kMinBlockCount = 4;
 constexpr unsigned kBlockTimeoutMs = 10;
-// Room for a tunnel, VLAN tags, MPLS labels and IPv6 extension headers.
+// For frames whose headers are known to be short, so that the ring holds more of them.
 constexpr uint32_t kSnapshotLength = 512;
+// IPv6 extension headers can fill a packet. The margin is for link headers and a tunnel.
+constexpr uint32_t kMaxSnapshotLength = kMaxJumboPacketSize + kSnapshotLength;
 
 // Their records stay in the L1 cache until they are parsed.
 constexpr size_t kFramesPerDispatch = 128;
@@ -62,7 +64,8 @@ Result<LinkType> to_link_type(int hardware_type, const std::string& interface_na
 // counts a drop but leaves a record in which tp_mac and tp_snaplen are the block's earlier content.
 bool has_valid_frame(const tpacket3_hdr& header, size_t remaining_bytes) {
   return header.tp_mac >= TPACKET3_HDRLEN + kVirtioHeaderSize &&
-         header.tp_snaplen == std::min(header.tp_len, kSnapshotLength) &&
+         (header.tp_snaplen == std::min(header.tp_len, kSnapshotLength) ||
+          header.tp_snaplen == std::min(header.tp_len, kMaxSnapshotLength)) &&
          size_t{header.tp_mac} + header.tp_snaplen <= remaining_bytes;
 }
 
@@ -81,7 +84,8 @@ FlaggedFrame read_frame(const tpacket3_hdr& header) {
 }  // namespace
 
 Result<std::unique_ptr<PacketRing>> PacketRing::open(const std::string& interface_name,
-                                                     size_t ring_bytes, bool is_promiscuous) {
+                                                     size_t ring_bytes, bool is_promiscuous,
+                                                     bool has_tunnel) {
   std::unique_ptr<PacketRing> ring(new PacketRing());
   ring->interface_name_ = interface_name;
   // Protocol 0 receives nothing until bind(), so no other interface's frames enter the ring.
@@ -93,6 +97,8 @@ Result<std::unique_ptr<PacketRing>> PacketRing::open(const std::string& interfac
   BIFROST_ASSIGN(const ifreq hardware,
                  query_interface(ring->socket_, interface_name, SIOCGIFHWADDR));
   BIFROST_ASSIGN(ring->link_type_, to_link_type(hardware.ifr_hwaddr.sa_family, interface_name));
+  ring->interface_index_ = index.ifr_ifindex;
+  BIFROST_TRY(ring->attach_snapshot_filter(has_tunnel));
   BIFROST_TRY(ring->map_ring(ring_bytes));
   if (is_promiscuous) {
     const packet_mreq membership{.mr_ifindex = index.ifr_ifindex, .mr_type = PACKET_MR_PROMISC};
@@ -112,10 +118,24 @@ PacketRing::~PacketRing() {
   if (ring_ != nullptr) munmap(ring_, block_count_ * kBlockSize);
 }
 
+// Only IPv4, and TCP or UDP directly after an IPv6 header, get the short snapshot.
+Result<> PacketRing::attach_snapshot_filter(bool has_tunnel) {
+  constexpr int kNextHeaderOffset = 6;
+  auto program = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, uint32_t(SKF_AD_OFF + SKF_AD_PROTOCOL)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IP, 4, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ETH_P_IPV6, 0, 4),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, uint32_t(SKF_NET_OFF + kNextHeaderOffset)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_UDP, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, has_tunnel ? kMaxSnapshotLength : kSnapshotLength),
+      BPF_STMT(BPF_RET | BPF_K, kMaxSnapshotLength),
+  });
+  return set_socket_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER, "SO_ATTACH_FILTER",
+                           sock_fprog{program.size(), program.data()});
+}
+
 Result<> PacketRing::map_ring(size_t ring_bytes) {
-  sock_filter truncation = BPF_STMT(BPF_RET | BPF_K, kSnapshotLength);
-  BIFROST_TRY(set_socket_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER, "SO_ATTACH_FILTER",
-                                sock_fprog{1, &truncation}));
   BIFROST_TRY(
       set_socket_option(socket_, SOL_PACKET, PACKET_VERSION, "PACKET_VERSION", int{TPACKET_V3}));
   BIFROST_TRY(set_socket_option(socket_, SOL_PACKET, PACKET_VNET_HDR, "PACKET_VNET_HDR", 1));

@@ -21,10 +21,12 @@ class PacketRing {
   };
 
   static Result<std::unique_ptr<PacketRing>> open(const std::string& interface_name,
-                                                  size_t ring_bytes, bool is_promiscuous);
+                                                  size_t ring_bytes, bool is_promiscuous,
+                                                  bool has_tunnel);
   ~PacketRing();
 
   const FileDescriptor& get_socket() const { return socket_; }
+  int get_interface_index() const { return interface_index_; }
 
   // Joins the group `group_id`, or a new group, and returns the group's identifier.
   Result<uint16_t> join_fanout_group(std::optional<uint16_t> group_id);
@@ -43,10 +45,12 @@ class PacketRing {
  private:
   PacketRing() = default;
 
+  Result<> attach_snapshot_filter(bool has_tunnel);
   Result<> map_ring(size_t ring_bytes);
   tpacket_block_desc& get_next_block() const;
 
   std::string interface_name_;
+  int interface_index_ = 0;
   LinkType link_type_ = LinkType::kEthernet;
   FileDescriptor socket_;
   uint8_t* ring_ = nullptr;

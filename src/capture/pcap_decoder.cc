@@ -169,9 +169,12 @@ Result<size_t> PcapDecoder::decode_pcap_records(ByteSpan& input, std::span<ByteS
     rest = rest.subspan(kRecordHeaderSize + captured_length);
   }
   if (frame_count > 0) {
-    capture_time_ =
-        WallTime(1s * load_integer<uint32_t>(last_record, 0) +
-                 (has_nanoseconds_ ? 1ns : 1000ns) * load_integer<uint32_t>(last_record, 4));
+    const auto load_time = [&](ByteSpan record) {
+      return WallTime(1s * load_integer<uint32_t>(record, 0) +
+                      (has_nanoseconds_ ? 1ns : 1000ns) * load_integer<uint32_t>(record, 4));
+    };
+    first_record_time_ = load_time(input);
+    capture_time_ = load_time(last_record);
   }
   input = rest;
   return frame_count;

@@ -37,6 +37,10 @@ class PcapDecoder {
   uint32_t get_link_type() const { return link_type_; }
   // The capture time of the last frame returned. A pcapng Simple Packet Block has none.
   std::optional<WallTime> get_capture_time() const { return capture_time_; }
+  // The same for the first frame of the last call.
+  std::optional<WallTime> get_first_capture_time() const {
+    return format_ == Format::kPcap ? first_record_time_ : capture_time_;
+  }
   // True if the last call returned one pcapng frame, whose flags say that an offload merged it.
   bool is_merged() const { return is_merged_; }
   // Returns the drops reported since the last call.
@@ -85,6 +89,7 @@ class PcapDecoder {
   size_t pending_skip_size_ = 0;  // The rest of a pcapng block that is not decoded.
   uint32_t link_type_ = 0;
   std::optional<WallTime> capture_time_;
+  WallTime first_record_time_;
   bool is_merged_ = false;
   ReportedDrops drops_;
 };

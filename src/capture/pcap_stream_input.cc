@@ -14,8 +14,11 @@
 #include <system_error>
 
 #include "capture/backlog_tracker.h"
+#include "capture/mirror_delay_tracker.h"
 #include "capture/pcap_decoder.h"
 #include "capture/sockets.h"
+#include "capture/stream_registry.h"
+#include "common/protocol_limits.h"
 #include "common/recent_warnings.h"
 
 namespace bifrost {
@@ -30,6 +33,8 @@ constexpr int kWakeupBacklogBytes = 24 << 10;
 constexpr size_t kMinBlockingReadSize = 48 << 10;
 // The kernel ends a connection whose sender has been unreachable for this long.
 constexpr std::chrono::seconds kKeepaliveTimeout = 6s;
+// A busy sender's scheduling delays some packets by this much, in addition to the mirror delay.
+constexpr Duration kMaxSenderJitter = 250ms;
 
 Result<> enable_keepalive(const FileDescriptor& socket) {
   constexpr int kProbeCount = 3;
@@ -107,21 +112,36 @@ class Listener {
     return {std::exchange(readers_[reader_index].new_sockets, {}), has_backlog};
   }
 
-  void add_feed(TimePoint now) {
+  StreamRegistry::Handle add_feed(TimePoint now) {
     const std::lock_guard lock(mutex_);
-    if (feed_count_++ == 0) connected_since_ = now;
+    return feeds_.add_stream(now);
   }
 
-  void remove_connection(size_t reader_index, bool is_feed) {
+  void remove_feed(StreamRegistry::Handle feed, bool is_broken, TimePoint last_data_time,
+                   TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    feeds_.remove_stream(feed, is_broken, last_data_time, now);
+  }
+
+  void remove_connection(size_t reader_index) {
     const std::lock_guard lock(mutex_);
     --readers_[reader_index].connection_count;
-    if (is_feed && --feed_count_ == 0) connected_since_ = TimePoint::max();
   }
 
-  // TimePoint::max() while there is no feed.
+  // TimePoint::max() while a feed is missing.
   TimePoint get_connected_since() const {
     const std::lock_guard lock(mutex_);
-    return connected_since_;
+    return feeds_.get_complete_since();
+  }
+
+  void warn_about_missing_feeds() const {
+    const std::lock_guard lock(mutex_);
+    if (feeds_.get_missing_count() == 0 || feeds_.get_stream_count() == 0) return;
+    record_warning(name_ + "missing",
+                   fmt::format("input {}: {} of {} streams have ended; reconnect them, or restart "
+                               "the probe if they were removed on purpose",
+                               name_, feeds_.get_missing_count(),
+                               feeds_.get_missing_count() + feeds_.get_stream_count()));
   }
 
  private:
@@ -170,8 +190,7 @@ class Listener {
   mutable std::mutex mutex_;
   std::vector<Reader> readers_;
   uint64_t unlisted_connection_count_ = 0;
-  size_t feed_count_ = 0;  // Connections that have sent a valid file header.
-  TimePoint connected_since_ = TimePoint::max();
+  StreamRegistry feeds_;  // Connections that have sent a valid file header.
 };
 
 class PcapStreamInput final : public CaptureInput {
@@ -182,6 +201,7 @@ class PcapStreamInput final : public CaptureInput {
         reader_index_(reader_index),
         poll_set_(std::move(poll_set)),
         sender_buffer_bytes_(options.sender_buffer_bytes),
+        max_delay_(options.max_mirror_delay + kMaxSenderJitter),
         clock_(clock),
         sink_(sink),
         dispatcher_(listener_->get_name(), options.frames, sink),
@@ -205,9 +225,11 @@ class PcapStreamInput final : public CaptureInput {
     enforce_connection_limit();
     const TimePoint now = clock_.now();
     dispatcher_.flush(drained_through_, now);
+    report_late_frames(now);
     if (const TimePoint since = listener_->get_connected_since(); since > drained_through_) {
       dispatcher_.report_gap(
           {wire::GAP_REASON_INPUT_DISCONNECTED, drained_through_, std::min(since, now)});
+      listener_->warn_about_missing_feeds();
     }
     drained_through_ = drained_through;
     sink_.mark_drained(drained_through);
@@ -222,6 +244,10 @@ class PcapStreamInput final : public CaptureInput {
     bool is_feed = false;
     bool may_carry_packets = false;   // It has sent something other than an HTTP health check.
     size_t receive_buffer_bytes = 0;  // As last observed; it only grows.
+    StreamRegistry::Handle feed;      // With `is_feed`.
+    TimePoint last_data_time;
+    bool is_broken = false;
+    MirrorDelayTracker delay;
   };
   enum class ReadStatus { kMore, kEmpty, kClosed };
 
@@ -238,7 +264,11 @@ class PcapStreamInput final : public CaptureInput {
   }
 
   std::vector<Connection>::iterator close_connection(std::vector<Connection>::iterator connection) {
-    listener_->remove_connection(reader_index_, connection->is_feed);
+    if (connection->is_feed) {
+      listener_->remove_feed(connection->feed, connection->is_broken, connection->last_data_time,
+                             clock_.now());
+    }
+    listener_->remove_connection(reader_index_);
     return connections_.erase(connection);
   }
 
@@ -275,6 +305,7 @@ class PcapStreamInput final : public CaptureInput {
       reads.queued_byte_count = get_queued_byte_count(connection.socket.descriptor);
     }
     if (const auto gap = connection.backlog.record_reads(reads)) dispatcher_.report_gap(*gap);
+    connection.is_broken = !status;
     if (!status) report_stream_error(connection, status.error());
     return status && *status != ReadStatus::kClosed;
   }
@@ -300,6 +331,7 @@ class PcapStreamInput final : public CaptureInput {
     }
     if (size == 0) return finish_stream(connection);
     reads.byte_count += size;
+    connection.last_data_time = clock_.now();
     reads.was_full |= was_buffer_full(connection, size);
     std::ranges::copy(partial_record, buffer_.get());
     ByteSpan input(buffer_.get(), partial_record.size() + size);
@@ -321,6 +353,7 @@ class PcapStreamInput final : public CaptureInput {
             {drops.drop_count, drops.frame_count, drained_through_ - drops.duration});
       }
       if (count == 0) return {};
+      check_delay(connection);
       const std::optional<LinkType> link_type = find_link_type(connection.decoder.get_link_type());
       if (link_type && connection.decoder.is_merged()) {
         const FlaggedFrame frame{frames_.front(), {.is_merged = true}};
@@ -331,9 +364,31 @@ class PcapStreamInput final : public CaptureInput {
     }
   }
 
+  // Extends `late_start_` if the frames that were just decoded are late.
+  void check_delay(Connection& connection) {
+    const std::optional<WallTime> capture_time = connection.decoder.get_capture_time();
+    if (!capture_time) return;
+    const TimePoint now = connection.last_data_time;
+    const std::optional<TimePoint> due_time =
+        connection.delay.add_frames({*connection.decoder.get_first_capture_time(), *capture_time,
+                                     connection.backlog.get_drained_through(), now},
+                                    max_delay_);
+    if (due_time) late_start_ = std::min(late_start_, std::max(*due_time, now - kBucketLifetime));
+  }
+
+  void report_late_frames(TimePoint now) {
+    const TimePoint start = std::exchange(late_start_, TimePoint::max());
+    if (start == TimePoint::max()) return;
+    dispatcher_.report_gap({wire::GAP_REASON_STALLED, start, now});
+    record_warning(listener_->get_name() + "late",
+                   fmt::format("input {}: packets arrived up to {} ms late; run tcpdump with "
+                               "--immediate-mode -U, or raise max_mirror_delay_ms",
+                               listener_->get_name(), to_milliseconds(now - start)));
+  }
+
   void start_feed(Connection& connection) {
     connection.is_feed = true;
-    listener_->add_feed(clock_.now());
+    connection.feed = listener_->add_feed(clock_.now());
     log_failure(configure_feed_buffer(connection.socket.descriptor));
     connection.receive_buffer_bytes =
         get_socket_memory(connection.socket.descriptor)[SK_MEMINFO_RCVBUF];
@@ -355,9 +410,12 @@ class PcapStreamInput final : public CaptureInput {
     get_counter("probe_stream_errors_total", "Malformed, truncated or broken pcap streams.")
         .Increment();
     if (!connection.may_carry_packets) return;
-    const Duration undetected = error.code == ErrorCode::kTimeout ? kKeepaliveTimeout : 0s;
-    dispatcher_.report_gap(
-        {wire::GAP_REASON_INPUT_DISCONNECTED, drained_through_ - undetected, clock_.now()});
+    TimePoint start = drained_through_ - kKeepaliveTimeout;
+    // A reset may answer a keepalive probe, if the sender's host has restarted since its last data.
+    if (error.code != ErrorCode::kTimeout) {
+      start = std::clamp(connection.last_data_time, start, drained_through_);
+    }
+    dispatcher_.report_gap({wire::GAP_REASON_INPUT_DISCONNECTED, start, clock_.now()});
   }
 
   void log_failure(const Result<>& result) const {
@@ -368,12 +426,14 @@ class PcapStreamInput final : public CaptureInput {
   const size_t reader_index_;
   const FileDescriptor poll_set_;
   const size_t sender_buffer_bytes_;
+  const Duration max_delay_;
   const Clock& clock_;
   PacketSink& sink_;
   FrameDispatcher dispatcher_;
   TimePoint drained_through_;
   std::vector<Connection> connections_;  // In order of arrival.
   bool is_refusing_ = false;
+  TimePoint late_start_ = TimePoint::max();  // When the late frames of this drain() were due.
   // Not initialized, so that only the pages in use are resident.
   const std::unique_ptr<uint8_t[]> buffer_ =
       std::make_unique_for_overwrite<uint8_t[]>(PcapDecoder::kMaxRecordSize + kReadSize);

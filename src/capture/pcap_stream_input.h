@@ -1,6 +1,6 @@
 // PCAP-over-IP: a TCP listener whose connections each carry a pcap or pcapng stream, as
-// `tcpdump -U -w -` writes it. Packets count at their arrival; their timestamps are ignored. Time
-// in which no connection has sent a valid file header is a gap.
+// `tcpdump -U -w -` writes it. Packets count at their arrival; their timestamps only reveal a
+// delay. Time in which a stream is late or missing, or none has sent a valid file header, is a gap.
 #pragma once
 
 #include <memory>
@@ -18,7 +18,8 @@ struct PcapStreamOptions {
   // The backlog that a sender can hold without dropping. tcpdump's default ring of 2 MiB holds
   // about 1 MiB of the stream of minimum-size frames.
   size_t sender_buffer_bytes = 1 << 20;
-  std::vector<Prefix> senders;  // If not empty, connections from other addresses are refused.
+  std::vector<Prefix> senders;       // If not empty, connections from other addresses are refused.
+  Duration max_mirror_delay = 50ms;  // What the probe's lookups allow for.
 };
 
 // Returns one input per sink. They may run on different threads, and divide the connections of

@@ -10,9 +10,12 @@ namespace bifrost {
   constexpr size_t kMaxCounterCount = 256;
   Counter* nearest = nullptr;
   uint32_t min_distance = INT32_MAX;  // Modulo 2^32. A larger distance is a step backward.
+  TimePoint session_time = TimePoint::min();
   for (Counter& counter : counters_) {
+    if (counter.last.session_key != sequence.session_key) continue;
+    session_time = std::max(session_time, counter.time);
     const uint32_t distance = sequence.number - counter.last.number;
-    if (counter.last.session_key != sequence.session_key || distance >= min_distance) continue;
+    if (distance >= min_distance) continue;
     nearest = &counter;
     min_distance = distance;
     if (distance <= 1) break;
@@ -26,7 +29,8 @@ namespace bifrost {
           1);
     }
     counters_.push_back({sequence, time});
-    return std::nullopt;
+    if (session_time >= time) return std::nullopt;
+    return UpstreamLoss{.start = session_time};
   }
   last_index_ = nearest - counters_.data();
   const Counter previous = std::exchange(*nearest, {sequence, time});

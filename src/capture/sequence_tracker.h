@@ -3,6 +3,8 @@
 //
 // A session may restart, or have several counters. Each packet therefore continues the nearest
 // counter below its number, or starts a new one. Reordering reads as loss, which is the safe error.
+// A new counter says nothing about the packets before it, so it reports a loss of unknown size
+// since the session's previous packet.
 #pragma once
 
 #include <optional>
@@ -15,9 +17,9 @@ namespace bifrost {
 
 // Frames that did not reach the input.
 struct UpstreamLoss {
-  uint64_t lost_count = 0;
+  uint64_t lost_count = 0;      // 0 if unknown.
   uint64_t received_count = 0;  // Frames of the same interval that did.
-  TimePoint start;
+  TimePoint start;              // TimePoint::min() for a session's first packet.
 };
 
 class SequenceTracker {

@@ -32,7 +32,9 @@ constexpr auto kEtherTypesWithoutIp = std::to_array<uint16_t>({
     0x8809,  // LACP, link OAM, synchronous Ethernet
     0x8863,  // PPPoE discovery
     0x888e,  // 802.1X
+    0x88a7,  // Huawei and H3C neighbor and topology discovery
     0x88cc,  // LLDP
+    0x88e3,  // Media redundancy protocol
     0x88ee,  // E-LMI
     0x88f5,  // MVRP
     0x88f6,  // MMRP

@@ -163,6 +163,38 @@ TEST_F(AfPacketInputTest, ReportsAGapWhileTheInterfaceIsAbsentAndThenResumes) {
   EXPECT_THAT(sink_.packets[kIn], ElementsAre(build_digest_input(make_syn(1))));
 }
 
+TEST_F(AfPacketInputTest, ReportsACarrierLossBetweenTwoDrains) {
+  open_inputs({});
+  run_command("ip link set dev probe mtu 1400");
+  drain_inputs();
+  EXPECT_THAT(sink_.gaps[kIn], IsEmpty());
+  const TimePoint loss_time = clock_.now();
+  run_command("ip link set dev peer down && ip link set dev peer up");
+  run_command("timeout 30 sh -c 'until ip link show dev probe | grep -q \"state UP\"; do :; done'");
+  while (sink_.gaps[kIn].empty() && clock_.now() < loss_time + 30s) drain_inputs();
+  ASSERT_FALSE(sink_.gaps[kIn].empty());
+  EXPECT_LT(sink_.gaps[kIn][0].start, loss_time);
+  wait_for_coverage();
+}
+
+TEST_F(AfPacketInputTest, RecordsAPacketThatExtensionHeadersFill) {
+  open_inputs({});
+  const PacketSpec spec = make_syn(1, "2001:db8::1");
+  constexpr size_t kOptionsSize = 1400;
+  std::string frame = build_frame(spec);
+  frame.replace(18, 4, encode_words({(kOptionsSize + 20) << 16 | 60 << 8 | 64}));
+  frame.insert(54, encode_words({6 << 24 | (kOptionsSize / 8 - 1) << 16}) +
+                       std::string(kOptionsSize - 4, '\0'));
+  const FileDescriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_ifindex = int(if_nametoindex("peer"))};
+  ASSERT_EQ(sendto(sender.get(), frame.data(), frame.size(), 0,
+                   reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+            frame.size());
+  drain_inputs();
+  EXPECT_THAT(sink_.packets[kIn], ElementsAre(build_digest_input(spec)));
+  EXPECT_THAT(sink_.gaps[kIn], IsEmpty());
+}
+
 TEST_F(AfPacketInputTest, NamesAMissingInterface) {
   const std::array<PacketSink*, 1> sinks = {&sink_};
   EXPECT_EQ(create_af_packet_inputs({{}, "eth9"}, clock_, sinks).error().message,

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
+#include "common/protocol_limits.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/capture/capture_builders.h"
 
@@ -231,8 +232,10 @@ std::vector<std::string> build_erspan_frames(const std::vector<uint32_t>& sequen
 TEST(FrameDispatcher, ReportsMissingTunnelSequenceNumbersAsAGap) {
   const CounterWatcher upstream_drops("probe_upstream_drops_total");
   IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}}, LinkType::kEthernet);
-  dispatcher.dispatch_interval({}, 10s);
-  dispatcher.dispatch_interval({});
+  dispatcher.dispatch_interval(build_erspan_frames({UINT32_MAX - 1}), 10s);
+  EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({2}, kTunnelId + 1)),
+              ElementsAre(CoverageGap{wire::GAP_REASON_CAPTURE_DROPS,
+                                      TimePoint(11s) - kBucketLifetime, TimePoint(11s), 1}));
   EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({UINT32_MAX, 0, 0, 1})), IsEmpty());
   EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({3, 4}, kTunnelId + 1)), IsEmpty());
   EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({5})),
@@ -243,14 +246,37 @@ TEST(FrameDispatcher, ReportsMissingTunnelSequenceNumbersAsAGap) {
 
 TEST(FrameDispatcher, FollowsRestartedAndInterleavedSequenceCounters) {
   IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}}, LinkType::kEthernet);
+  dispatcher.dispatch_interval(build_erspan_frames({8999}));
   EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({9000, 0, 9001, 1})), IsEmpty());
   EXPECT_EQ(dispatcher.dispatch_interval(build_erspan_frames({3})).at(0).lost_fraction, 0.5);
 }
 
-TEST(FrameDispatcher, IgnoresSequenceNumbersInAFanoutGroup) {
-  IntervalDispatcher dispatcher({.tunnel = TunnelOptions{}, .is_in_fanout_group = true},
-                                LinkType::kEthernet);
-  EXPECT_THAT(dispatcher.dispatch_interval(build_erspan_frames({1, 3, 5})), IsEmpty());
+TEST(FrameDispatcher, ReportsOnlyTheSequenceNumbersThatAWholeFanoutGroupMisses) {
+  const CounterWatcher upstream_drops("probe_upstream_drops_total");
+  const FrameOptions options{.tunnel = TunnelOptions{},
+                             .sequence_merger = std::make_shared<SequenceMerger>()};
+  IntervalDispatcher first(options, LinkType::kEthernet);
+  IntervalDispatcher second(options, LinkType::kEthernet);
+  const auto count_later_gaps = [&] {
+    size_t count = 0;
+    for (int interval = 0; interval < 3; ++interval) {
+      count += first.dispatch_interval({}).size() + second.dispatch_interval({}).size();
+    }
+    return count;
+  };
+  first.dispatch_interval(build_erspan_frames({UINT32_MAX - 2}));
+  ASSERT_EQ(count_later_gaps(), 1);
+
+  EXPECT_THAT(first.dispatch_interval(build_erspan_frames({UINT32_MAX - 1, 1, 2, 4})), IsEmpty());
+  EXPECT_THAT(first.dispatch_interval({}, 10s), IsEmpty());
+  EXPECT_THAT(first.dispatch_interval({}), IsEmpty());
+  EXPECT_THAT(second.dispatch_interval(build_erspan_frames({UINT32_MAX, 0, 3}), 13s), IsEmpty());
+  EXPECT_EQ(count_later_gaps(), 0);
+
+  first.dispatch_interval(build_erspan_frames({5, 9}));
+  second.dispatch_interval(build_erspan_frames({6}));
+  EXPECT_EQ(count_later_gaps(), 1);
+  EXPECT_EQ(upstream_drops.get_increase(), 2);
 }
 
 TEST(MacAddress, ParsesEachNotationAndRejectsEveryTruncation) {

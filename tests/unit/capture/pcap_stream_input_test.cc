@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "capture/backlog_tracker.h"
+#include "capture/mirror_delay_tracker.h"
 #include "capture/sockets.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_loop.h"
@@ -150,6 +151,79 @@ TEST_F(PcapStreamInputTest, CorruptStreamKeepsItsEarlierPacketsAndCausesAShortGa
   EXPECT_TRUE(is_covered());
 }
 
+TEST_F(PcapStreamInputTest, EndOfOneLastingStreamIsAGapUntilItIsReplaced) {
+  const FileDescriptor feed = open_stream(build_pcap_file(1));
+  FileDescriptor second_feed = open_stream(build_pcap_file(1));
+  drain_packets(2);
+  clock_.run_for(1min);
+  for (const std::string& remainder : {std::string(), std::string(5, '\xff')}) {
+    ASSERT_TRUE(is_covered());
+    send_bytes(second_feed, remainder);
+    close_stream(second_feed);
+    clock_.run_for(1min);
+    EXPECT_FALSE(is_covered());
+    second_feed = open_stream(build_pcap_file(1));
+    drain_packets(packets_.size() + 1);
+  }
+  EXPECT_TRUE(is_covered());
+}
+
+TEST_F(PcapStreamInputTest, StreamThatIsReplacedBeforeItEndsCausesNoGap) {
+  const FileDescriptor feed = open_stream(build_pcap_file(1));
+  drain_packets(1);
+  clock_.run_for(1min);
+  const FileDescriptor successor = open_stream(build_pcap_file(1));
+  drain_packets(2);
+  close_stream(feed);
+  EXPECT_TRUE(is_covered());
+}
+
+TEST_F(PcapStreamInputTest, LatePacketsAreAGapFromWhenTheyWereDue) {
+  const FileDescriptor feed = open_stream(build_pcap_file(0));
+  const auto send_packets = [&](const std::vector<TimePoint>& capture_times) {
+    std::string records;
+    for (const TimePoint time : capture_times) {
+      append_pcap_record(records, to_byte_span(build_frame(make_syn(1))),
+                         WallTime(time.time_since_epoch() + 1000h));
+    }
+    send_bytes(feed, records);
+    drain_packets(packets_.size() + capture_times.size());
+  };
+  send_packets({clock_.now()});
+  ASSERT_TRUE(is_covered());
+
+  const TimePoint unread_time = clock_.now();
+  clock_.run_for(8s);  // Only the reader is late.
+  send_packets({unread_time});
+  EXPECT_THAT(gaps_, IsEmpty());
+
+  const TimePoint held_time = clock_.now();
+  clock_.run_for(8s);
+  ASSERT_TRUE(is_covered());
+  send_packets({held_time, clock_.now()});
+  ASSERT_EQ(gaps_.size(), 1);
+  EXPECT_LT(std::chrono::abs(gaps_[0].start - held_time), 50ms);
+  EXPECT_EQ(gaps_[0].end, clock_.now());
+  gaps_.clear();
+  send_packets({clock_.now()});
+  EXPECT_THAT(gaps_, IsEmpty());
+}
+
+TEST(MirrorDelayTracker, ClockDriftAndReplaysAreNoDelay) {
+  // Each maps the arrival time to a capture time.
+  const std::vector<std::function<Duration(Duration)>> clocks = {
+      [](Duration time) { return time - time / 2000; }, [](Duration time) { return 3 * time; },
+      [](Duration) { return 0s; }, [](Duration time) { return time % 5s; }};
+  for (const auto& get_capture_time : clocks) {
+    MirrorDelayTracker tracker;
+    for (Duration time{}; time < 1h; time += 1s) {
+      const WallTime capture_time(get_capture_time(time));
+      ASSERT_FALSE(
+          tracker.add_frames({capture_time, capture_time, TimePoint(time), TimePoint(time)}, 50ms));
+    }
+  }
+}
+
 TEST_F(PcapStreamInputTest, StreamInAnUnreadableFormatCausesAGap) {
   const FileDescriptor feed = open_stream(build_pcap_file(1));
   drain_packets(1);
@@ -185,6 +259,8 @@ TEST_F(PcapStreamInputTest, RefusedStreamIsAGapUntilASlotIsFree) {
   clock_.run_for(1min);
   EXPECT_FALSE(is_covered());
   close_stream(feeds.front());
+  feeds.front() = open_stream(build_pcap_file(1));
+  drain_packets(packets_.size() + 1);
   EXPECT_TRUE(is_covered());
 }
 

@@ -11,7 +11,7 @@ TEST(SequenceTracker, ReportsExactlyTheMissingNumbersOfEachSession) {
       rc::check([](std::array<uint32_t, 4> numbers, const std::vector<uint8_t>& lost_counts) {
         SequenceTracker tracker;
         for (uint32_t session = 0; session < numbers.size(); ++session) {
-          RC_ASSERT(!tracker.add_packet({session, numbers[session]}, {}));
+          RC_ASSERT(tracker.add_packet({session, numbers[session]}, {}).value().lost_count == 0U);
         }
         for (const uint8_t lost_count : lost_counts) {
           const uint32_t session = *rc::gen::inRange<uint32_t>(0, numbers.size());
@@ -20,6 +20,14 @@ TEST(SequenceTracker, ReportsExactlyTheMissingNumbersOfEachSession) {
           RC_ASSERT(loss.value_or(UpstreamLoss{}).lost_count == lost_count);
         }
       }));
+}
+
+TEST(SequenceTracker, ReportsTheTimeBeforeTheFirstPacketAndBeforeAReset) {
+  SequenceTracker tracker;
+  EXPECT_EQ(tracker.add_packet({1, 5000}, TimePoint(1s)).value().start, TimePoint::min());
+  EXPECT_FALSE(tracker.add_packet({1, 5001}, TimePoint(2s)));
+  EXPECT_EQ(tracker.add_packet({1, 0}, TimePoint(14s)).value().start, TimePoint(2s));
+  EXPECT_FALSE(tracker.add_packet({1, 1}, TimePoint(30s)));
 }
 
 TEST(SequenceTracker, KeepsTheActiveCounterWhenLatePacketsFillTheTable) {

@@ -230,9 +230,9 @@ TEST(PacketParserTest, UnreadableFrameIsACoverageLoss) {
 }
 
 TEST(PacketParserTest, ControlProtocolsAreNoCoverageLoss) {
-  for (const char* headers :
-       {"88cc", "8809", "8100 0001 0806", "0026 4242 03", "05dc fefe03 83", "8870 fefe03 83",
-        "0040 aaaa03 00000c 2000", "8864 1100 0001 000a c021", "8847 0000d101 10000022"}) {
+  for (const char* headers : {"88cc", "88a7", "88e3", "8809", "8100 0001 0806", "0026 4242 03",
+                              "05dc fefe03 83", "8870 fefe03 83", "0040 aaaa03 00000c 2000",
+                              "8864 1100 0001 000a c021", "8847 0000d101 10000022"}) {
     EXPECT_EQ(parse_hex(kMacAddresses + headers + std::string(80, '0'), LinkType::kEthernet),
               "not_ip")
         << headers;

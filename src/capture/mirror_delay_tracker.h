@@ -1,0 +1,32 @@
+// Packets count at their arrival, so a lookup misses those that a stream delivers late. The
+// sender's clock may have any offset, so a packet's delay is measured against the fastest recent
+// packet.
+#pragma once
+
+#include <optional>
+
+#include "common/clock.h"
+
+namespace bifrost {
+
+// Consecutive frames of one stream.
+struct FrameTimes {
+  WallTime first_capture_time;
+  WallTime last_capture_time;
+  TimePoint min_arrival_time;
+  TimePoint max_arrival_time;
+};
+
+class MirrorDelayTracker {
+ public:
+  // If the first frame arrived more than `max_delay` late, returns when it was due.
+  std::optional<TimePoint> add_frames(const FrameTimes& times, Duration max_delay);
+
+ private:
+  std::optional<WallTime> newest_capture_time_;
+  // A frame with the capture time `newest_capture_time_` was due then.
+  TimePoint due_time_;
+  TimePoint punctual_time_;  // The last arrival within `max_delay`.
+};
+
+}  // namespace bifrost
