@@ -1,0 +1,14 @@
+# The abuse report lost its drop count
+
+**How it showed.** Found by an independent tester (a model). The count was unknown after a lease expired while its
+enforcer was stopped, and lacked up to 5 s of drops after a revocation.
+
+**Cause.** A lost lease's final status was built without its count, and counts came only from periodic listings.
+
+**Fix.** The final record has the last count. The enforcer lists the rules just before a removal, and a count above
+that of the decision's record gets a `lease_ended` record. A count is still lost if all managers and the enforcer stop
+before the lease ends.
+
+**Cost.** At most two more listings a second, and none if a listing takes over 100 ms.
+
+**Test.** `RevocationTest.LostLeaseKeepsItsDropCount`, `RevocationTest.RecordHasTheDropsUpToTheRemoval`.

@@ -1,0 +1,13 @@
+# A downgrade widened a rule
+
+**How it showed.** Found by an independent tester (a model). After a downgrade to 0.3.0, a signature's rule became one
+for all SYNs at 11 pps.
+
+**Cause.** The annotation had version 1, so 0.3.0 restored the lease without the match fields that it does not know.
+
+**Fix.** A release must refuse what it cannot represent. A rule with a pattern has a version 2 annotation, which 0.4.0
+reads and 0.3.0 rejects.
+
+**Cost.** 11 more characters per annotation.
+
+**Test.** `LeaseAnnotationTest.PatternNeedsVersionTwo`.
