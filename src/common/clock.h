@@ -38,6 +38,8 @@ class Clock {
   virtual ~Clock() = default;
   virtual TimePoint now() const = 0;
   virtual WallTime wall_now() const = 0;
+  // How long the host has been suspended since its boot. now() does not advance meanwhile.
+  virtual Duration get_suspended_duration() const { return {}; }
 };
 
 // Thread-safe.

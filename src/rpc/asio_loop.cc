@@ -150,6 +150,13 @@ TimePoint AsioLoop::now() const {
   return SystemClock().now();
 }
 
+// Reads the monotonic clock last, so that a delay between the two calls only lowers the result.
+Duration AsioLoop::get_suspended_duration() const {
+  timespec boot_time{};
+  clock_gettime(CLOCK_BOOTTIME, &boot_time);
+  return 1s * boot_time.tv_sec + 1ns * boot_time.tv_nsec - now().time_since_epoch();
+}
+
 WallTime AsioLoop::wall_now() const {
   return SystemClock().wall_now();
 }

@@ -20,6 +20,7 @@ class AsioLoop final : public EventLoop {
 
   TimePoint now() const override;
   WallTime wall_now() const override;
+  Duration get_suspended_duration() const override;
   Timer schedule(Duration delay, std::function<void()> callback) override;
   Timer schedule_coalesced(Duration period, std::function<void()> callback) override;
   void post(std::function<void()> callback) override;

@@ -26,6 +26,8 @@ class SimulatedLoop final : public EventLoop {
   void post_after(Duration delay, std::function<void()> callback);
   // Runs every callback that becomes due within `duration`.
   void run_for(Duration duration);
+  Duration get_suspended_duration() const override { return suspended_duration_; }
+  void add_suspension(Duration duration) { suspended_duration_ += duration; }
   void step_wall_clock(Duration step) { wall_offset_ += step; }
   // Timers still run on time.
   void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
@@ -36,6 +38,7 @@ class SimulatedLoop final : public EventLoop {
   Key enqueue(Duration delay, std::function<void()> callback);
 
   TimePoint now_{1h};
+  Duration suspended_duration_{};
   Duration wall_offset_ = 1'800'000'000s;
   Duration blocking_duration_ = 1ms;
   Duration scheduling_delay_{};
