@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const auto stored = parse_decision_file(format_decision_file(payload));
   if (!stored) std::abort();
 
-  const SimulatedLoop loop;
+  SimulatedLoop loop;
   LeaseTable table({});
   DecisionKeeper keeper(loop, Asn{1}, table);
   keeper.attach_storage(stored, nullptr);
