@@ -76,8 +76,14 @@ void NotificationTracker::check_lease(const wire::LeaseStatus& lease, TimePoint 
     return;
   }
   const std::string event = needs_approval ? "approval_needed" : "limit_placed";
-  const std::string id = event + "/" + lease.lease_id();
+  std::string id = event + "/" + lease.lease_id();
+  // Receivers discard a repeated `id`, and each revocation calls for an approval of its own.
+  if (needs_approval && lease.revocation_id() != 0) id += fmt::format("/{}", lease.revocation_id());
   if (!observe_condition(id, lease.lease_id(), 0s, now)) return;
+  // The lease's previous condition has ended, so it is new if it returns.
+  std::erase_if(conditions_, [&](const auto& item) {
+    return item.second.subject_id == lease.lease_id() && item.first != id;
+  });
   Json json = convert_lease(lease);
   const std::string text =
       fmt::format("Lease {} of AS{} {} on link {}: {}, limited to {}.", lease.lease_id(),

@@ -37,7 +37,8 @@ prometheus::Counter& get_outcome_counter(const char* outcome) {
                      {{"outcome", outcome}});
 }
 
-bool is_retryable(const Result<HttpResponse>& response) {
+// Other statuses may be caused by the notification itself.
+bool is_receiver_unavailable(const Result<HttpResponse>& response) {
   return !response || response->status >= 500 || response->status == 408 || response->status == 429;
 }
 
@@ -82,7 +83,8 @@ void WebhookSender::enqueue(std::string body) {
     }
     return get_outcome_counter("dropped").Increment();
   }
-  queue_.push_back(std::move(body));
+  queue_.emplace(std::chrono::steady_clock::now(),
+                 Notification{.body = std::move(body), .retry_delay = config_.first_retry_delay});
   queue_changed_.notify_one();
 }
 
@@ -90,19 +92,24 @@ void WebhookSender::send_queued_bodies(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (queue_changed_.wait(lock, stop, [this] { return !queue_.empty(); }) &&
          !stop.stop_requested()) {
-    std::string body = std::move(queue_.front());
-    queue_.pop_front();
+    const TimePoint due_time = queue_.begin()->first;
+    if (due_time > std::chrono::steady_clock::now()) {
+      queue_changed_.wait_until(lock, stop, due_time,
+                                [&] { return queue_.begin()->first < due_time; });
+      continue;
+    }
+    Notification notification = std::move(queue_.extract(queue_.begin()).mapped());
     lock.unlock();
-    deliver_body(std::move(body), stop);
+    deliver_notification(std::move(notification), stop);
     lock.lock();
   }
 }
 
-void WebhookSender::deliver_body(std::string body, const std::stop_token& stop) {
+void WebhookSender::deliver_notification(Notification notification, const std::stop_token& stop) {
   const HttpRequest request{
-      "POST", config_.target, std::move(body), {{"Content-Type", "application/json"}}};
-  Duration delay = config_.first_retry_delay;
-  for (int attempt = 1; !stop.stop_requested(); ++attempt) {
+      "POST", config_.target, notification.body, {{"Content-Type", "application/json"}}};
+  while (!stop.stop_requested()) {
+    const int attempt = ++notification.attempt_count;
     const Result<HttpResponse> response = client_->send(request);
     if (response && response->status / 100 == 2) {
       return get_outcome_counter("delivered").Increment();
@@ -110,15 +117,21 @@ void WebhookSender::deliver_body(std::string body, const std::stop_token& stop) 
     const std::string cause =
         response ? fmt::format("{} answered {}", config_.server_url, response->status)
                  : response.error().message;
-    if (!is_retryable(response) || attempt == config_.max_attempt_count) {
+    if (attempt == config_.max_attempt_count) {
       spdlog::error("dropping a webhook notification after {} attempt(s): {}", attempt, cause);
       return get_outcome_counter("dropped").Increment();
     }
+    const Duration delay = notification.retry_delay;
+    notification.retry_delay = std::min(2 * delay, kMaxWebhookRetryDelay);
     spdlog::warn("retrying a webhook notification in {} s: {}", to_seconds(delay), cause);
     get_outcome_counter("retried").Increment();
     std::unique_lock lock(mutex_);
+    if (!is_receiver_unavailable(response)) {
+      // Later notifications need not wait for this one.
+      queue_.emplace(std::chrono::steady_clock::now() + delay, std::move(notification));
+      return;
+    }
     queue_changed_.wait_for(lock, stop, delay, [] { return false; });
-    delay = std::min(2 * delay, kMaxWebhookRetryDelay);
   }
 }
 

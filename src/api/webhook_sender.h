@@ -3,7 +3,7 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -36,14 +36,20 @@ class WebhookSender {
   void enqueue(std::string body);
 
  private:
+  struct Notification {
+    std::string body;
+    Duration retry_delay;
+    int attempt_count = 0;
+  };
+
   void send_queued_bodies(const std::stop_token& stop);
-  void deliver_body(std::string body, const std::stop_token& stop);
+  void deliver_notification(Notification notification, const std::stop_token& stop);
 
   const WebhookConfig config_;
   const std::unique_ptr<HttpClient> client_;
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
-  std::deque<std::string> queue_;
+  std::multimap<TimePoint, Notification> queue_;  // By the time of the next attempt.
   bool is_overflowing_ = false;
   // Destruction discards the queue, and waits for at most one request's timeout.
   std::jthread thread_;

@@ -64,10 +64,7 @@ Result<> check_manager_files(const ManagerConfig& config) {
   BIFROST_TRY(TokenSet::load(config.api.tokens));
   for (const TokenConfig& token : config.api.tokens) warn_if_world_readable(token.file);
   if (config.webhook) BIFROST_TRY(WebhookSender::create(*config.webhook));
-  if (config.api.tls) {
-    BIFROST_TRY(read_certificates(config.api.tls->certificate_file));
-    BIFROST_TRY(read_file(config.api.tls->key_file));
-  }
+  if (config.api.tls) BIFROST_TRY(check_tls_files(*config.api.tls));
   BIFROST_ASSIGN(const Membership membership, read_membership(config.roster, config.node.id.asn));
   warn_if_world_readable(config.roster.signing_key_file);
   BIFROST_TRY(

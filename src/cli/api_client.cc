@@ -4,6 +4,7 @@
 
 #include "api/api_config.h"
 #include "api/document.h"
+#include "roster/certificates.h"
 
 namespace bifrost {
 namespace {
@@ -42,6 +43,12 @@ std::string get_local_url(const ApiConfig& config) {
   return fmt::format("{}://{}", config.tls ? "https" : "http", endpoint);
 }
 
+// A certificate seldom names the address on which the manager listens.
+Result<std::string> read_server_name(const HttpTlsFiles& files) {
+  BIFROST_ASSIGN(const auto certificates, read_certificates(files.certificate_file));
+  return get_server_name(certificates.at(0));
+}
+
 // File permissions decide which role the user gets.
 Result<std::string> read_most_privileged_token(std::vector<TokenConfig> tokens) {
   std::ranges::stable_sort(tokens, std::greater(), &TokenConfig::role);
@@ -75,7 +82,10 @@ Result<HttpClientOptions> resolve_options(ConnectionFlags flags) {
     }
   }
   BIFROST_ASSIGN(const ApiConfig config, read_manager_api_config(flags.config_file));
-  if (options.url.empty()) options.url = get_local_url(config);
+  if (options.url.empty()) {
+    options.url = get_local_url(config);
+    if (config.tls) options.server_name = read_server_name(*config.tls).value_or("");
+  }
   if (options.bearer_token.empty()) {
     BIFROST_ASSIGN(options.bearer_token, read_most_privileged_token(config.tokens));
   }

@@ -67,18 +67,36 @@ Result<uint64_t> get_file_id(const std::filesystem::path& path) {
 Result<> write_file_atomically(const std::filesystem::path& path,
                                const std::function<std::string(uint64_t file_id)>& build_content,
                                mode_t mode) {
-  const std::string temporary_path = path.native() + ".tmp";
-  unlink(temporary_path.c_str());
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-  if (!file) return make_system_error("create", temporary_path);
-  BIFROST_ASSIGN(const uint64_t file_id, get_file_id(temporary_path));
-  BIFROST_TRY(write_all(file, build_content(file_id), temporary_path));
-  if (fsync(file.get()) != 0) return make_system_error("sync", temporary_path);
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error("replace", path.native());
+  StagedFile file(path);
+  BIFROST_TRY(file.write_content(build_content, mode));
+  return file.replace_target();
+}
+
+StagedFile::StagedFile(std::filesystem::path target)
+    : target_(std::move(target)), path_(target_.native() + ".tmp") {
+  unlink(path_.c_str());
+}
+
+StagedFile::~StagedFile() {
+  if (!path_.empty()) unlink(path_.c_str());
+}
+
+Result<> StagedFile::write_content(
+    const std::function<std::string(uint64_t file_id)>& build_content, mode_t mode) const {
+  const FileDescriptor file(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file) return make_system_error("create", path_);
+  BIFROST_ASSIGN(const uint64_t file_id, get_file_id(path_));
+  BIFROST_TRY(write_all(file, build_content(file_id), path_));
+  if (fsync(file.get()) != 0) return make_system_error("sync", path_);
+  return {};
+}
+
+Result<> StagedFile::replace_target() {
+  if (rename(path_.c_str(), target_.c_str()) != 0) {
+    return make_system_error("replace", target_.native());
   }
-  return sync_directory(path.has_parent_path() ? path.parent_path() : ".");
+  path_.clear();
+  return sync_directory(target_.has_parent_path() ? target_.parent_path() : ".");
 }
 
 Result<> sync_directory(const std::filesystem::path& directory) {

@@ -48,6 +48,23 @@ Result<> write_file_atomically(const std::filesystem::path& path,
                                const std::function<std::string(uint64_t file_id)>& build_content,
                                mode_t mode);
 
+// The two steps of write_file_atomically(). Destruction removes content that was not installed.
+class StagedFile {
+ public:
+  explicit StagedFile(std::filesystem::path target);
+  StagedFile(StagedFile&&) = delete;
+  ~StagedFile();
+
+  Result<> write_content(const std::function<std::string(uint64_t file_id)>& build_content,
+                         mode_t mode) const;
+  Result<> replace_target();
+  const std::string& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path target_;
+  std::string path_;  // Empty once it has replaced `target_`.
+};
+
 // Derived from the inode and its creation time, so a rename keeps it and a copy has another.
 Result<uint64_t> get_file_id(const std::filesystem::path& path);
 

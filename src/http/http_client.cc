@@ -122,10 +122,9 @@ class BeastClient final : public HttpClient {
     std::ignore = stream_->socket.set_option(tcp::no_delay(true), error);
     if (!stream_->tls) co_return error;
 
-    if (!parse_address(endpoint_.host)) {
-      SSL_set_tlsext_host_name(stream_->tls->native_handle(), endpoint_.host.c_str());
-    }
-    stream_->tls->set_verify_callback(asio::ssl::host_name_verification(endpoint_.host));
+    const std::string& name = options_.server_name.empty() ? endpoint_.host : options_.server_name;
+    if (!parse_address(name)) SSL_set_tlsext_host_name(stream_->tls->native_handle(), name.c_str());
+    stream_->tls->set_verify_callback(asio::ssl::host_name_verification(name));
     std::tie(error) =
         co_await stream_->tls->async_handshake(asio::ssl::stream_base::client, kAwaitTuple);
     co_return error;

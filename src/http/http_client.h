@@ -18,6 +18,7 @@ struct HttpClientOptions {
   Duration timeout = 30s;         // For one whole request, including the connection setup.
   std::filesystem::path ca_file;  // Trusted for https. Empty: the system's certificates.
   bool ignores_body = false;      // Returns a response as soon as its headers have arrived.
+  std::string server_name;        // What the certificate must name. Empty: the host of `url`.
 };
 
 class HttpClient {

@@ -462,6 +462,24 @@ awaitable<void> accept_connections(std::shared_ptr<ServerState> server) {
   }
 }
 
+Result<std::shared_ptr<asio::ssl::context>> load_server_context(const HttpTlsFiles& files) try {
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  context->use_certificate_chain_file(files.certificate_file);
+  context->use_private_key_file(files.key_file, asio::ssl::context::pem);
+  // The call above compares the key only with a certificate of the same algorithm.
+  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    ERR_clear_error();
+    return make_input_error("key {} does not match certificate {}", files.key_file.string(),
+                            files.certificate_file.string());
+  }
+  return context;
+} catch (const boost::system::system_error& error) {
+  return make_input_error("cannot load certificate {} with key {}: {}",
+                          files.certificate_file.string(), files.key_file.string(),
+                          error.code().message());
+}
+
 class BeastServer final : public HttpServer {
  public:
   explicit BeastServer(std::shared_ptr<ServerState> state) : state_(std::move(state)) {}
@@ -492,24 +510,8 @@ class BeastServer final : public HttpServer {
   Result<> reload_certificate() override {
     const std::optional<HttpTlsFiles>& files = state_->options.tls;
     if (!files) return {};
-    try {
-      auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
-      SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-      context->use_certificate_chain_file(files->certificate_file);
-      context->use_private_key_file(files->key_file, asio::ssl::context::pem);
-      // The call above compares the key only with a certificate of the same algorithm.
-      if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
-        ERR_clear_error();
-        return make_input_error("key {} does not match certificate {}", files->key_file.string(),
-                                files->certificate_file.string());
-      }
-      state_->tls_context = std::move(context);
-      return {};
-    } catch (const boost::system::system_error& error) {
-      return make_input_error("cannot load certificate {} with key {}: {}",
-                              files->certificate_file.string(), files->key_file.string(),
-                              error.code().message());
-    }
+    BIFROST_ASSIGN(state_->tls_context, load_server_context(*files));
+    return {};
   }
 
  private:
@@ -517,6 +519,11 @@ class BeastServer final : public HttpServer {
 };
 
 }  // namespace
+
+Result<> check_tls_files(const HttpTlsFiles& files) {
+  BIFROST_TRY(load_server_context(files));
+  return {};
+}
 
 Result<std::unique_ptr<HttpServer>> HttpServer::listen(asio::io_context& context,
                                                        const HttpServerOptions& options,

@@ -22,6 +22,9 @@ struct HttpTlsFiles {
   std::filesystem::path key_file;
 };
 
+// Fails if a server could not start with `files`.
+Result<> check_tls_files(const HttpTlsFiles& files);
+
 struct HttpServerOptions {
   Endpoint listen;  // Port 0 selects a free port.
   std::optional<HttpTlsFiles> tls;

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <deque>
+
 #include "common/files.h"
 #include "common/toml_reader.h"
 
@@ -25,13 +27,18 @@ Result<FileChange> append_toml(const std::filesystem::path& path, std::string_vi
 }
 
 Result<> write_changes(const FileChanges& changes) {
-  for (const auto& [path, content, file_mode] : changes) {
-    const auto mode = static_cast<mode_t>(file_mode);
-    BIFROST_TRY(create_private_directories(path.parent_path()));
-    BIFROST_TRY(write_file_atomically(path, content, mode));
+  std::deque<StagedFile> files;
+  for (const FileChange& change : changes) {
+    const auto mode = static_cast<mode_t>(change.mode);
+    BIFROST_TRY(create_private_directories(change.path.parent_path()));
+    const StagedFile& file = files.emplace_back(change.path);
+    BIFROST_TRY(file.write_content([&](uint64_t /*file_id*/) { return change.content; }, mode));
     // A strict umask would otherwise hide the file from the daemons.
-    if (chmod(path.c_str(), mode) != 0) return make_system_error("chmod", path.native());
+    if (chmod(file.get_path().c_str(), mode) != 0) {
+      return make_system_error("chmod", file.get_path());
+    }
   }
+  for (StagedFile& file : files) BIFROST_TRY(file.replace_target());
   return {};
 }
 

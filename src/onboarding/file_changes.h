@@ -29,7 +29,8 @@ Result<> require_absent(const std::filesystem::path& path);
 // Appends `tables` to a TOML file and keeps its text, comments included.
 Result<FileChange> append_toml(const std::filesystem::path& path, std::string_view tables);
 
-// Replaces each file atomically, in order. A missing directory is created for its owner only.
+// Stages every file before it replaces any, so that a full disk changes none. The paths must be
+// distinct. A missing directory is created for its owner only.
 Result<> write_changes(const FileChanges& changes);
 
 }  // namespace bifrost

@@ -79,9 +79,11 @@ Result<std::string> add_link_to_enforcer(const path& directory, const LinkSetup&
   const Result<TomlTable> root = read_toml_file(config_file);
   if (!root && root.error().code == ErrorCode::kNotFound) return "";
   BIFROST_TRY(root);
-  if (root->get_table("dataplane").get_choice("type", {"nftables"}) == "nftables") {
+  const auto type =
+      root->get_table("dataplane").get_choice("type", {"nftables", "xdp", "flowspec", "socket"});
+  if (type == "nftables" || type == "xdp") {
     if (setup.interface.empty()) return "";
-    BIFROST_ASSIGN(changes.emplace_back(), append_toml(config_file, format_nftables_link(setup)));
+    BIFROST_ASSIGN(changes.emplace_back(), append_toml(config_file, format_enforcer_link(setup)));
   }
   return root->get_name("name");
 }

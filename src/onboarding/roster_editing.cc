@@ -18,6 +18,20 @@ Result<FileChange> copy_content(const path& source, const path& target) {
   return FileChange{target, std::move(content)};
 }
 
+// Returns the members with the neighbors that their entries in `roster_file` list. A Roster omits
+// those that are not members, but they become neighbors when they are added.
+Result<std::vector<Member>> read_declared_members(const path& roster_file, const Roster& roster) {
+  std::vector<Member> members = roster.get_members();
+  if (members.empty()) return members;
+  BIFROST_ASSIGN(const TomlTable root, read_toml_file(roster_file));
+  for (const TomlTable& table : root.get_tables("members")) {
+    if (const auto index = roster.find_index(table.get("asn", parse_asn))) {
+      members[*index].neighbors = table.get_list("neighbors", parse_asn);
+    }
+  }
+  return members;
+}
+
 Result<FileChanges> format_next_version(const path& roster_file, const Roster& current,
                                         std::vector<Member> members) {
   FileChanges changes;
@@ -25,8 +39,8 @@ Result<FileChanges> format_next_version(const path& roster_file, const Roster& c
     BIFROST_ASSIGN(changes.emplace_back(),
                    copy_content(roster_file, roster_file.native() + ".previous"));
   }
-  changes.push_back(
-      {roster_file, format_roster({Roster(current.get_version() + 1, std::move(members))})});
+  std::ranges::sort(members, {}, &Member::asn);
+  changes.push_back({roster_file, format_unsigned_roster(current.get_version() + 1, members)});
   return changes;
 }
 
@@ -109,7 +123,7 @@ Result<FileChanges> merge_members(const path& roster_file, const std::vector<pat
   Result<SignedRoster> current = read_roster_file(roster_file);
   if (!current && current.error().code == ErrorCode::kNotFound) current = SignedRoster();
   BIFROST_TRY(current);
-  std::vector<Member> members = current->roster.get_members();
+  BIFROST_ASSIGN(auto members, read_declared_members(roster_file, current->roster));
   for (const path& file : member_files) {
     BIFROST_ASSIGN(Member member, read_member_file(file));
     BIFROST_TRY(validate_certificates(member, file));
@@ -127,7 +141,7 @@ Result<FileChanges> merge_members(const path& roster_file, const std::vector<pat
 
 Result<FileChanges> remove_member(const path& roster_file, Asn asn) {
   BIFROST_ASSIGN(const SignedRoster current, read_roster_file(roster_file));
-  std::vector<Member> members = current.roster.get_members();
+  BIFROST_ASSIGN(auto members, read_declared_members(roster_file, current.roster));
   if (std::erase_if(members, [&](const Member& member) { return member.asn == asn; }) == 0) {
     return make_error(ErrorCode::kNotFound, "{} is not in {}", asn, roster_file.native());
   }

@@ -122,7 +122,7 @@ std::string format_manager_link(const Link& link) {
   return text + fmt::format("enforcer = {}\n", quote_toml(link.enforcer_name));
 }
 
-std::string format_nftables_link(const LinkSetup& setup) {
+std::string format_enforcer_link(const LinkSetup& setup) {
   return fmt::format("[[dataplane.links]]\nid = \"{}\"\ninterface = {}\n", setup.link.id,
                      quote_toml(setup.interface));
 }

@@ -1,5 +1,6 @@
 #include "roster/certificates.h"
 
+#include <arpa/inet.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 #include <sodium.h>
@@ -134,6 +135,27 @@ Result<WallTime> get_expiry_time(const Certificate& certificate) {
 Result<PublicKey> get_public_key(const Certificate& certificate) {
   BIFROST_ASSIGN(const X509Pointer parsed, to_openssl(certificate));
   return extract_public_key(*parsed);
+}
+
+Result<std::string> get_server_name(const Certificate& certificate) {
+  BIFROST_ASSIGN(const X509Pointer parsed, to_openssl(certificate));
+  const OpensslPointer<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(parsed.get(), NID_subject_alt_name, nullptr, nullptr)));
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const auto* value = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type));
+    if (type != GEN_DNS && type != GEN_IPADD) continue;
+    const std::string bytes(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+                            ASN1_STRING_length(value));
+    if (type == GEN_DNS) return bytes;
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    if ((bytes.size() == 4 || bytes.size() == 16) &&
+        inet_ntop(bytes.size() == 4 ? AF_INET : AF_INET6, bytes.data(), text.data(), text.size())) {
+      return std::string(text.data());
+    }
+  }
+  return make_input_error("the certificate has no host name or address in subjectAltName");
 }
 
 Result<NodeId> verify_credentials(const TlsCredentials& credentials, WallTime now) {

@@ -46,6 +46,8 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& ca, const NodeId& nod
 Result<NodeId> get_claimed_node(const Certificate& certificate);
 Result<WallTime> get_expiry_time(const Certificate& certificate);
 Result<PublicKey> get_public_key(const Certificate& certificate);
+// Returns the first host name or address among the subject's alternative names.
+Result<std::string> get_server_name(const Certificate& certificate);
 
 // Checks that the key fits the certificate and that the certificate is valid under one of the CAs.
 Result<NodeId> verify_credentials(const TlsCredentials& credentials, WallTime now);

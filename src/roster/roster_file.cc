@@ -186,11 +186,15 @@ std::string format_signature(const RosterSignature& signature) {
                      encode_base64(signature.signature));
 }
 
+std::string format_unsigned_roster(uint64_t version, const std::vector<Member>& members) {
+  std::string text = fmt::format("version = {}\n", version);
+  for (const Member& member : members) text += "\n" + format_member(member);
+  return text;
+}
+
 std::string format_roster(const SignedRoster& signed_roster) {
-  std::string text = fmt::format("version = {}\n", signed_roster.roster.get_version());
-  for (const Member& member : signed_roster.roster.get_members()) {
-    text += "\n" + format_member(member);
-  }
+  const Roster& roster = signed_roster.roster;
+  std::string text = format_unsigned_roster(roster.get_version(), roster.get_members());
   for (const RosterSignature& signature : signed_roster.signatures) {
     text += "\n" + format_signature(signature);
   }

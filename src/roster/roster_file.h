@@ -42,6 +42,7 @@ Result<std::string> parse_display_text(std::string_view text);
 
 // These return TOML text.
 std::string format_signature(const RosterSignature& signature);
+std::string format_unsigned_roster(uint64_t version, const std::vector<Member>& members);
 std::string format_roster(const SignedRoster& signed_roster);
 std::string format_trust(const AllianceTrust& trust);
 // A member file is the one [[members]] entry that a member submits to the roster's maintainer.

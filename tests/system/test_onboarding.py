@@ -1,5 +1,9 @@
 """The commands that create members and maintain the roster."""
 
+import resource
+import signal
+import subprocess
+
 import pytest
 
 from support.lab import run_program
@@ -144,3 +148,40 @@ def test_config_check_names_the_cause(workspace):
         workspace.replace_text(name, new, old)
     workspace.run("certificate issue enforcer 0 -d a --lifetime-days 2")
     assert "a/enforcer/0.pem expires in 47 hours" in workspace.run("config check a")
+
+
+def test_failed_write_changes_no_file(workspace):
+    def limit_file_size():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (512, 512))
+
+    workspace.run("alliance create x.pub --trust new.toml")
+    initial_files = read_files(workspace.directory)
+    arguments = "roster install -d a --trust new.toml".split()
+    result = run_program("bifrost", *arguments, cwd=workspace.directory, preexec_fn=limit_file_size)
+    assert "cannot write a/roster.toml" in result.stderr
+    assert read_files(workspace.directory) == initial_files
+
+
+def test_neighbor_that_is_added_later_is_kept(workspace):
+    (workspace.directory / "roster.toml").unlink()
+    for name in "ab":
+        workspace.run(f"roster add {name}/member.toml")
+    assert "no path of neighbors" not in workspace.run("roster show")
+
+
+def test_link_is_added_to_xdp_enforcer(workspace):
+    workspace.replace_text("a/enforcer.toml", 'type = "nftables"', 'type = "xdp"')
+    workspace.run("member add-link edge -d a --kind external --interface eth7")
+    assert 'interface = "eth7"' in (workspace.directory / "a/enforcer.toml").read_text()
+
+
+def test_config_check_compares_api_key_with_certificate(workspace):
+    for name in ("old", "new"):
+        options = f"req -x509 -newkey ed25519 -nodes -subj /CN=api -out api.crt -keyout {name}.key"
+        subprocess.run(["openssl", *options.split()], cwd=workspace.directory / "a", check=True)
+    settings = '[api]\ncertificate_file = "api.crt"\nkey_file = "new.key"\n'
+    workspace.replace_text("a/manager.toml", "[api]\n", settings)
+    workspace.run("config check a")
+    workspace.replace_text("a/manager.toml", "new.key", "old.key")
+    workspace.assert_refused("config check a", "old.key")

@@ -67,6 +67,12 @@ TEST_F(NotificationTrackerTest, ReportsApprovalAndPlacementOncePerLiveLease) {
   EXPECT_THAT(poll_state(wire::LEASE_STATE_ACTIVE), testing::ElementsAre("limit_placed/l"));
   EXPECT_THAT(poll_state(wire::LEASE_STATE_PENDING), testing::IsEmpty());
   EXPECT_THAT(poll_state(wire::LEASE_STATE_ACTIVE), testing::IsEmpty());
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_AWAITING_APPROVAL),
+              testing::ElementsAre("approval_needed/l"));
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_ACTIVE), testing::ElementsAre("limit_placed/l"));
+  leases_[0].set_revocation_id(7);
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_AWAITING_APPROVAL),
+              testing::ElementsAre("approval_needed/l/7"));
   leases_.clear();
   poll_ids();
   EXPECT_THAT(poll_state(wire::LEASE_STATE_ANNOUNCED), testing::ElementsAre("limit_placed/l"));

@@ -49,7 +49,7 @@ TEST(WebhookConfigTest, RejectsInvalidUrlWithoutQuotingSecrets) {
   }
 }
 
-TEST(WebhookSenderTest, RetriesOnlyTransientFailuresAndKeepsOrder) {
+TEST(WebhookSenderTest, KeepsOrderWhileReceiverIsUnavailable) {
   const double initial_drop_count = get_dropped_notification_count();
   std::vector<std::string> bodies;
   std::latch is_done(1);
@@ -61,11 +61,29 @@ TEST(WebhookSenderTest, RetriesOnlyTransientFailuresAndKeepsOrder) {
   };
   WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
                        std::make_unique<FakeWebhookClient>(handle));
-  for (const char* status : {"200", "404", "429", "503", "204"}) sender.enqueue(status);
+  for (const char* status : {"200", "429", "503", "204"}) sender.enqueue(status);
   is_done.wait();
-  EXPECT_THAT(bodies, testing::ElementsAre("200", "200", "404", "429", "429", "429", "503", "503",
-                                           "503", "204"));
-  EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 3);
+  EXPECT_THAT(bodies,
+              testing::ElementsAre("200", "200", "429", "429", "429", "503", "503", "503", "204"));
+  EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 2);
+}
+
+TEST(WebhookSenderTest, RetriesRejectedNotificationAfterLaterOnes) {
+  std::vector<std::string> bodies;
+  std::latch is_queued(1);
+  std::latch is_done(4);
+  const auto handle = [&](const std::string& body) -> Result<HttpResponse> {
+    is_queued.wait();
+    bodies.push_back(body);
+    is_done.count_down();
+    return HttpResponse{std::stoi(body)};
+  };
+  WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
+                       std::make_unique<FakeWebhookClient>(handle));
+  for (const char* status : {"404", "204"}) sender.enqueue(status);
+  is_queued.count_down();
+  is_done.wait();
+  EXPECT_THAT(bodies, testing::ElementsAre("404", "204", "404", "404"));
 }
 
 TEST(WebhookSenderTest, BoundsQueueAndStopsDuringRetryDelay) {
