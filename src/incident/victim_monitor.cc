@@ -27,6 +27,8 @@ constexpr Duration kMinLaterHandshakeAge = 1s;
 constexpr size_t kPolledSampleCount = 256;
 constexpr size_t kMaxProfileCount = 2048;
 constexpr Duration kInboundCheckInterval = 1s;
+// A probe's count lacks its newest time slice.
+constexpr Duration kMaxUncountedDuration = 1s;
 
 bool has_surplus(double inbound_pps, double outbound_pps) {
   return inbound_pps > kMinInboundRateRatio * outbound_pps + kMinMissedPps;
@@ -80,8 +82,8 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
             probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
         if (outbound.failure_count > 0) failure_time_ = loop_.now();
         if (!has_unprobed_edge && !has_inbound_surplus_ &&
-            failure_time_ < (request_.end_time ? start_time_ : end_time_) &&
-            (request_.end_time || outbound.offered_pps > 0)) {
+            (request_.end_time ? covers_history(outbound)
+                               : failure_time_ < end_time_ && outbound.offered_pps > 0)) {
           return finish_outbound_measurement(outbound);
         }
         const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,
@@ -98,14 +100,29 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
       });
 }
 
+// A probe may have restarted while no manager asked it, and a filtered flood may have ended.
+bool VictimMonitor::covers_history(const Survey& outbound) const {
+  const Duration age = loop_.now() - start_time_;
+  return failure_time_ < start_time_ && !had_inbound_surplus_ &&
+         std::ranges::all_of(
+             outbound.responses | std::views::values,
+             [&](const auto& response) {
+               return 1ms * response.rates().counted_ms() + kMaxUncountedDuration >= age;
+             });
+}
+
 // A SYN proxy or a filter inside the member hides a flood from the outbound probes. The check
 // delays no measurement, because any of the member's probes may be frozen.
 void VictimMonitor::finish_outbound_measurement(const Survey& outbound) {
   if (!has_inbound_surplus_ && outbound.failure_count == 0 &&
       loop_.now() >= next_inbound_check_time_) {
     next_inbound_check_time_ = loop_.now() + kInboundCheckInterval;
+    // A probe's rate may be a time slice old, so a falling rate must not count as a surplus.
+    const double outbound_pps =
+        std::max(outbound.offered_pps, std::exchange(checked_outbound_pps_, outbound.offered_pps));
     survey_points(get_points(wire::DIRECTION_IN), 0,
-                  [this, outbound_pps = outbound.offered_pps](const Survey& inbound) {
+                  [this, outbound_pps, peak_pps = outbound.peak_pps](const Survey& inbound) {
+                    had_inbound_surplus_ = has_surplus(inbound.peak_pps, peak_pps);
                     if (!has_surplus(inbound.offered_pps, outbound_pps)) return;
                     has_inbound_surplus_ = true;
                     active_points_.clear();
@@ -124,7 +141,7 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
   }
   const double missed_count = inbound.packet_count - outbound.packet_count;
   const double min_count = kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count;
-  if (has_surplus(inbound.offered_pps, outbound.offered_pps) ||
+  if ((!request_.end_time && has_surplus(inbound.offered_pps, outbound.offered_pps)) ||
       missed_count > std::max(min_count, outbound.packet_count)) {
     return true;
   }
@@ -137,7 +154,8 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
 }
 
 TimePoint VictimMonitor::get_handshake_start() const {
-  return std::max(handshakes_through_, end_time_ - kMaxSampledDuration - kMinLaterHandshakeAge);
+  const Duration min_age = std::max(kMinLaterHandshakeAge, ack_timeout_);
+  return std::max(handshakes_through_, end_time_ - kMaxSampledDuration - min_age);
 }
 
 wire::SampleRequest VictimMonitor::build_request(size_t max_sample_count) const {
@@ -265,6 +283,11 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
         std::ranges::all_of(responses, is_unanswered)) {
       samples.unanswered_duration = duration;
       samples.unanswered_end = end_time_ - kMinLaterHandshakeAge;
+    }
+    ack_timeout_ = {};
+    for (const wire::SampleResponse* response : responses) {
+      ack_timeout_ =
+          std::max<Duration>(ack_timeout_, 1ms * response->handshakes().ack_timeout_ms());
     }
     // A silence stays in the next interval, because a backlog may follow it.
     if (!samples.samples.empty()) sampled_through_ = end_time_;

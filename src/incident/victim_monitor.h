@@ -55,6 +55,7 @@ class VictimMonitor {
   void survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
                      SurveyCallback on_done);
   void finish_outbound_measurement(const Survey& outbound);
+  bool covers_history(const Survey& outbound) const;
   bool prefers_inbound(const Survey& inbound, const Survey& outbound) const;
   bool has_active_customer(const Survey& survey) const;
   bool is_complete(const Survey& survey) const;
@@ -69,11 +70,14 @@ class VictimMonitor {
   TimePoint sampled_through_ = TimePoint::min();
   // Outcomes are known only after a delay, so handshakes lag behind the other samples.
   TimePoint handshakes_through_ = TimePoint::min();
-  bool is_complete_ = false;                   // Of the latest measurement.
+  Duration ack_timeout_{};    // That delay, at the slowest probe of the latest samples.
+  bool is_complete_ = false;  // Of the latest measurement.
   TimePoint failure_time_ = TimePoint::min();  // An outbound probe may lack the earlier samples.
   bool has_measured_ = false;
   bool is_inbound_turn_ = true;
   bool has_inbound_surplus_ = false;  // Far more traffic enters the member than leaves it.
+  bool had_inbound_surplus_ = false;  // The same, of the peaks in the retention window.
+  double checked_outbound_pps_ = 0;
   TimePoint next_inbound_check_time_ = TimePoint::min();
   std::vector<SamplingPoint> active_points_;
   CallbackGuard guard_;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxCeilingAge = 1h;
 constexpr Duration kMaxCeilingWriteInterval = kMaxCeilingAge / 2;
 constexpr Duration kWriteRetryDelay = 10s;
+constexpr Duration kMaxTimerDelay = 30ms;
 
 }  // namespace
 
@@ -19,7 +20,8 @@ CeilingKeeper::CeilingKeeper(EventLoop& loop, const std::shared_ptr<FileSystem>&
       file_(loop, file_system, kCeilingFormat),
       random_(loop.generate_random()),
       learned_through_{loop.now(), loop.now()},
-      write_time_(loop.now()) {
+      write_time_(loop.now()),
+      start_time_(loop.now()) {
   wire::StoredCeilings message;
   file_.read_latest(message, [&] { return restore_tables(message); });
   if (file_system) legacy_rates_ = read_legacy_rates(*file_system, random_);
@@ -88,13 +90,13 @@ std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
   std::vector<RecordedSecond> seconds;
   TimePoint& start = learned_through_[direction];
   for (const RateSlice& last : rates.get_slices_since(start)) {
+    if (const auto end = get_learning_end(direction); end && last.end >= *end) {
+      learn_last_second(direction, rates,
+                        last.end <= *end + kMaxTimerDelay ? last.end : last.start);
+    }
     if (!last.is_complete) start = last.end;
     if (last.end - start < kMinSecondDuration) continue;
-    RateSample sample;
-    for (const RateSlice& slice : rates.get_slices_since(start)) {
-      if (slice.end <= last.end) sample.merge(slice.sample);
-    }
-    sample.compact(SIZE_MAX, nullptr, random_);
+    const RateSample sample = merge_slices({rates.get_slices_since(start).data(), &last + 1});
     if (!is_dominated_by_incidents(sample)) {
       seconds.push_back(
           {start, last.end, tables_[direction].add_second(sample, last.end - start, last.end)});
@@ -104,6 +106,30 @@ std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
   }
   tables_[direction].apply_due_raises(loop_.now());
   return seconds;
+}
+
+std::optional<TimePoint> CeilingKeeper::get_learning_end(Direction direction) const {
+  const std::optional<TimePoint> end = tables_[direction].get_full_learning_end();
+  // The first slice is usually incomplete, but counts toward the probe's first 5 s.
+  const TimePoint first_end = start_time_ + CeilingTable::kFullLearningTime;
+  return end && *end < first_end + 1s ? first_end : end;
+}
+
+RateSample CeilingKeeper::merge_slices(std::span<const RateSlice> slices) {
+  RateSample sample;
+  for (const RateSlice& slice : slices) sample.merge(slice.sample);
+  sample.compact(SIZE_MAX, nullptr, random_);
+  return sample;
+}
+
+void CeilingKeeper::learn_last_second(Direction direction, const RateTable& rates, TimePoint end) {
+  std::span<const RateSlice> slices = rates.get_slices_since(end - 1s);
+  slices = slices.first(slices.size() - rates.get_slices_since(end).size());
+  // A slice that lies mostly before the second would dilute it.
+  if (slices.size() > 1 && slices.front().start < end - 1500ms) slices = slices.subspan(1);
+  if (!std::ranges::all_of(slices, &RateSlice::is_complete)) slices = {};
+  const Duration duration = slices.empty() ? 1s : std::max<Duration>(end - slices[0].start, 1s);
+  tables_[direction].add_last_learning_second(merge_slices(slices), duration, end);
 }
 
 // A flood makes the sample coarse, and that sampling error would raise every ceiling of the link.

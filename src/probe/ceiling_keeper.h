@@ -33,6 +33,8 @@ class CeilingKeeper {
   // the protected prefixes are known, the seconds wait in `rates`.
   std::vector<RecordedSecond> learn_seconds(Direction direction, const RateTable& rates);
   void write_if_due();
+  // Present while the last second of a learning period is still to come.
+  std::optional<TimePoint> get_learning_end(Direction direction) const;
 
   const CeilingTable& get_table(Direction direction) const { return tables_[direction]; }
 
@@ -40,6 +42,8 @@ class CeilingKeeper {
   Result<> restore_tables(const wire::StoredCeilings& message);
   void learn_legacy_rates();
   void restart_learning_if_old(int64_t write_time_ms, int64_t write_unix_ms);
+  RateSample merge_slices(std::span<const RateSlice> slices);
+  void learn_last_second(Direction direction, const RateTable& rates, TimePoint end);
   bool is_dominated_by_incidents(const RateSample& sample) const;
 
   EventLoop& loop_;
@@ -52,6 +56,7 @@ class CeilingKeeper {
   std::array<TimePoint, 2> learned_through_;
   uint64_t written_version_ = 0;
   TimePoint write_time_;
+  TimePoint start_time_;
 };
 
 }  // namespace bifrost

@@ -22,6 +22,13 @@ constexpr double kMaxUnseenSampleCount = 3;
 // The margin covers such a rate, so the long tail of a link's destinations needs no entries.
 constexpr float kMaxNegligiblePps = 2;
 
+constexpr AddressKey kNetworkHostMask = UINT64_MAX;
+
+// Returns the /64 of an IPv6 address. Its hosts are too many to bound its rate by theirs.
+AddressRange get_network_range(AddressKey address) {
+  return {address & ~kNetworkHostMask, address | kNetworkHostMask};
+}
+
 struct RangeCount {
   AddressRange range;
   VectorRates packet_counts{};
@@ -52,6 +59,7 @@ bool are_rates_within(const VectorRates& rates, const VectorRates& maximums) {
 // Returns the counts of each host, subnet and protected prefix that has traffic.
 std::vector<RangeCount> count_by_range(const RateSample& sample, const PrefixIndex& prefixes) {
   std::vector<RangeCount> hosts;
+  std::vector<RangeCount> networks;
   std::vector<RangeCount> subnets;
   std::map<AddressRange, RangeCount> protected_counts;
   for (const RateEntry& entry : sample.get_entries()) {
@@ -68,12 +76,19 @@ std::vector<RangeCount> count_by_range(const RateSample& sample, const PrefixInd
                                                            : hosts.emplace_back(RangeCount{host}));
     if (subnets.empty() || subnets.back().range != subnet) subnets.push_back({subnet});
     add_entry(subnets.back());
+    const AddressRange network =
+        is_ipv6_key(entry.destination) ? get_network_range(entry.destination) : host;
+    if (network != host) {
+      if (networks.empty() || networks.back().range != network) networks.push_back({network});
+      add_entry(networks.back());
+    }
     for (const uint32_t index : indexes) {
       const AddressRange& range = prefixes.get_ranges()[index];
-      if (range == host || range == subnet) continue;
+      if (range == host || range == network || range == subnet) continue;
       add_entry(protected_counts.try_emplace(range, RangeCount{range}).first->second);
     }
   }
+  hosts.insert(hosts.end(), networks.begin(), networks.end());
   hosts.insert(hosts.end(), subnets.begin(), subnets.end());
   for (const auto& [range, count] : protected_counts) hosts.push_back(count);
   return hosts;
@@ -105,15 +120,24 @@ Result<> decode_entry(const wire::StoredCeilings::Entry& message, auto& entry) {
 }  // namespace
 
 void CeilingTable::set_protected_prefixes(std::shared_ptr<const PrefixIndex> prefixes) {
+  RangeSet old_ranges;
+  if (prefixes_)
+    old_ranges = RangeSet({prefixes_->get_ranges().begin(), prefixes_->get_ranges().end()});
   std::vector<AddressRange> added_ranges;
   for (const AddressRange& range : prefixes->get_ranges()) {
-    if (!prefixes_ || !std::ranges::binary_search(prefixes_->get_ranges(), range)) {
-      added_ranges.push_back(range);
+    if (prefixes_ && std::ranges::binary_search(prefixes_->get_ranges(), range)) continue;
+    added_ranges.push_back(range);
+    // A prefix that overlaps an earlier one starts from the ceilings of its parts.
+    if (old_ranges.overlaps(range) && get_level(range) == kProtectedPrefix) {
+      const VectorRates ceilings = find_range_ceilings(range).value_or(sum_ceilings(range));
+      entries_[range].bases = ceilings;
     }
   }
   prefixes_ = std::move(prefixes);
-  if (added_ranges.empty()) return;
-  unlearned_.insert(RangeSet(std::move(added_ranges)));
+  if (entries_.size() > kMaxEntryCount) evict_entries();
+  const RangeSet new_ranges = RangeSet(std::move(added_ranges)).subtract(old_ranges);
+  if (new_ranges.empty()) return;
+  unlearned_.insert(new_ranges);
   learning_time_ = {};
 }
 
@@ -168,30 +192,52 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
                      compute_min_count(count, count * (resolution - 1)) > base * duration_s;
     }
     if (is_exceeded) exceeded_ranges.push_back(range);
-    add_raise(range, entry, peaks, end, is_exceeded);
+    if (add_raise(range, entry, peaks, end, false) && is_exceeded) ++version_;
   }
   if (entries_.size() > kMaxEntryCount) evict_entries();
 
   if (is_learning_second) learning_time_ += duration;
   minute_time_ += duration;
-  if (learning_time_ >= kLearningTime) finish_learning_period();
+  if (learning_time_ >= kLearningTime) finish_learning_period(end);
   if (minute_time_ >= 1min) finish_minute();
   return RangeSet(std::move(exceeded_ranges));
 }
 
-void CeilingTable::add_raise(const AddressRange& range, const Entry& entry,
-                             const VectorRates& peaks, TimePoint time, bool is_exceeded) {
+void CeilingTable::add_last_learning_second(const RateSample& sample, Duration duration,
+                                            TimePoint end) {
+  full_learning_end_.reset();
+  const double resolution = sample.get_resolution();
+  for (const auto& [range, packet_counts] : count_by_range(sample, *prefixes_)) {
+    if (!last_learned_.overlaps(range) || watched_.overlaps(range)) continue;
+    const Entry& entry = get_entry(range);
+    VectorRates peaks{};
+    for (size_t vector = 0; vector < peaks.size(); ++vector) {
+      const double count = packet_counts[vector];
+      // At a constant rate, the counts of overlapping seconds differ by one packet.
+      if (count <= kMaxUnseenSampleCount * resolution ||
+          compute_ceiling((count - 1) / to_seconds(duration)) <= entry.bases[vector]) {
+        continue;
+      }
+      peaks[vector] = float(compute_max_count(count, resolution) / to_seconds(duration));
+    }
+    add_raise(range, entry, peaks, end, true);
+  }
+}
+
+// Returns false if `peaks` raise nothing.
+bool CeilingTable::add_raise(const AddressRange& range, const Entry& entry,
+                             const VectorRates& peaks, TimePoint time, bool raises_bases) {
   const auto pending = pending_raises_.find(range);
   const VectorRates current =
       pending != pending_raises_.end() ? pending->second.back().ceilings : entry.get_ceilings();
   VectorRates raised = current;
   for (size_t vector = 0; vector < raised.size(); ++vector) {
-    raised[vector] = std::max(raised[vector], std::min(compute_ceiling(peaks[vector]),
-                                                       compute_max_raised(entry.bases[vector])));
+    const float max_pps = raises_bases ? INFINITY : compute_max_raised(entry.bases[vector]);
+    raised[vector] = std::max(raised[vector], std::min(compute_ceiling(peaks[vector]), max_pps));
   }
-  if (raised == current) return;
-  pending_raises_[range].push_back({time, raised});
-  if (is_exceeded) ++version_;
+  if (raised == current) return false;
+  pending_raises_[range].push_back({time, raised, raises_bases});
+  return true;
 }
 
 void CeilingTable::apply_due_raises(TimePoint now) {
@@ -200,6 +246,9 @@ void CeilingTable::apply_due_raises(TimePoint now) {
     if (due_end == raises.begin()) continue;
     Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
     raise_rates(entry.raised, std::prev(due_end)->ceilings);
+    for (const Raise& raise : std::span(raises.begin(), due_end)) {
+      if (raise.raises_bases) raise_rates(entry.bases, raise.ceilings);
+    }
     raises.erase(raises.begin(), due_end);
   }
   std::erase_if(pending_raises_, [](const auto& item) { return item.second.empty(); });
@@ -212,7 +261,7 @@ VectorRates CeilingTable::Entry::get_ceilings() const {
   return ceilings;
 }
 
-void CeilingTable::finish_learning_period() {
+void CeilingTable::finish_learning_period(TimePoint end) {
   std::vector<AddressRange> remaining_ranges;
   const RangeSet interrupted = unlearned_.intersect(interrupted_);
   std::ranges::copy(interrupted.get_ranges(), std::back_inserter(remaining_ranges));
@@ -225,6 +274,8 @@ void CeilingTable::finish_learning_period() {
       }
     }
   }
+  full_learning_end_ = end + kFullLearningTime - learning_time_;
+  last_learned_ = unlearned_;
   unlearned_ = RangeSet(std::move(remaining_ranges));
   // These may hold the seconds that led up to the watch.
   std::erase_if(entries_, [&](const auto& entry) { return interrupted.overlaps(entry.first); });
@@ -297,7 +348,9 @@ void CeilingTable::evict_entries() {
 
 CeilingTable::Level CeilingTable::get_level(const AddressRange& range) {
   if (range.first == range.last) return kHost;
-  return range == get_subnet_range(range.first) ? kSubnet : kProtectedPrefix;
+  const bool is_subnet =
+      range == get_subnet_range(range.first) || range == get_network_range(range.first);
+  return is_subnet ? kSubnet : kProtectedPrefix;
 }
 
 const CeilingTable::Entry& CeilingTable::get_entry(const AddressRange& range) const {
@@ -314,15 +367,23 @@ std::optional<AddressRange> CeilingTable::find_enclosing_range(const AddressRang
   }
   if (!smallest) return std::nullopt;
   if (range.first == range.last) return range;
-  const AddressRange subnet = get_subnet_range(range.first);
-  return subnet.contains(range) && smallest->contains(subnet) ? subnet : smallest;
+  const auto narrow_to = [&](const AddressRange& part) {
+    if (part.contains(range) && smallest->contains(part)) smallest = part;
+  };
+  narrow_to(get_subnet_range(range.first));
+  if (is_ipv6_key(range.first)) narrow_to(get_network_range(range.first));
+  return smallest;
 }
 
 // The peak of a prefix is at most the sum of its parts' peaks.
 VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   const AddressRange subnet = get_subnet_range(range.first);
-  const Level level = subnet.contains(range) ? kHost : kSubnet;
-  const AddressKey part_size = level == kHost ? 1 : subnet.last - subnet.first + 1;
+  const AddressRange network = get_network_range(range.first);
+  const AddressRange part = !subnet.contains(range)    ? subnet
+                            : !network.contains(range) ? network
+                                                       : AddressRange{range.first, range.first};
+  const Level level = get_level(part);
+  const AddressKey part_size = part.last - part.first + 1;
   const AddressKey last_part = (range.last - range.first) / part_size;
   double default_count = double(last_part) + 1;
   VectorRates sums = Entry().bases;
@@ -335,7 +396,7 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
   };
   for (auto item = entries_.lower_bound({range.first, range.first});
        item != entries_.end() && item->first.first <= range.last; ++item) {
-    if (get_level(item->first) != level) continue;
+    if (item->first.last - item->first.first + 1 != part_size) continue;
     add_parts(item->second, 1);
     --default_count;
   }
@@ -344,7 +405,10 @@ VectorRates CeilingTable::sum_ceilings(const AddressRange& range) const {
 }
 
 std::optional<VectorRates> CeilingTable::find_ceilings(const Prefix& destination) const {
-  const AddressRange range = to_address_range(destination);
+  return find_range_ceilings(to_address_range(destination));
+}
+
+std::optional<VectorRates> CeilingTable::find_range_ceilings(const AddressRange& range) const {
   if (!prefixes_ || unlearned_.overlaps(range)) return std::nullopt;
   const std::optional<AddressRange> enclosing = find_enclosing_range(range);
   if (!enclosing) return std::nullopt;
@@ -357,8 +421,20 @@ std::optional<VectorRates> CeilingTable::find_ceilings(const Prefix& destination
   return ceilings;
 }
 
+// Migrates a table of 0.4.0 or earlier, in which a /64 had the ceiling of its /48.
+void CeilingTable::add_network_entries() {
+  std::map<AddressRange, Entry> networks;
+  for (const auto& [range, entry] : entries_) {
+    if (!is_ipv6_key(range.first) || get_level(range) != kHost) continue;
+    networks.try_emplace(get_network_range(range.first), get_entry(get_subnet_range(range.first)));
+  }
+  entries_.merge(networks);
+  if (entries_.size() > kMaxEntryCount) evict_entries();
+}
+
 wire::StoredCeilings::Table CeilingTable::encode() const {
   wire::StoredCeilings::Table message;
+  message.set_has_network_entries(true);
   for (const auto& [range, entry] : entries_) {
     // The next process cannot tell whether an incident followed, so it applies pending raises.
     VectorRates raised = entry.raised;
@@ -395,6 +471,7 @@ Result<CeilingTable> CeilingTable::decode(const wire::StoredCeilings::Table& mes
     BIFROST_ASSIGN(const AddressRange range, decode_address_range(stored.range()));
     BIFROST_TRY(decode_entry(stored, table.entries_[range]));
   }
+  if (!message.has_network_entries()) table.add_network_entries();
   std::vector<AddressRange> unlearned_ranges;
   for (const std::string& bytes : message.unlearned_ranges()) {
     BIFROST_ASSIGN(unlearned_ranges.emplace_back(), decode_address_range(bytes));

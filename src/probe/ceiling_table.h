@@ -3,9 +3,9 @@
 // most, so that a flood cannot raise it much, and halves in 2 hours at most. A single second may
 // raise it to a little over twice that base, which covers a sudden rise to 4 times the peak.
 //
-// Each host, each /24 or /48 and each protected prefix has its own ceiling. Those without an entry
-// share a default, which covers whatever sampling missed or eviction removed, so that both can only
-// raise a ceiling.
+// Each host, each /24, /64 or /48 and each protected prefix has its own ceiling. Those without an
+// entry share a default, which covers whatever sampling missed or eviction removed, so that both
+// can only raise a ceiling.
 #pragma once
 
 #include <array>
@@ -28,6 +28,7 @@ class CeilingTable {
   static constexpr size_t kMaxEntryCount = 16384;
   // Learning ends with the second that reaches this, so it uses at most the first 5 s.
   static constexpr Duration kLearningTime = 3900ms;
+  static constexpr Duration kFullLearningTime = 5s;
   // A second that precedes an incident by less than this raises nothing.
   static constexpr Duration kRaiseDelay = 8s;
 
@@ -44,6 +45,11 @@ class CeilingTable {
   // destinations that exceeded a base. Requires protected prefixes.
   RangeSet add_second(const RateSample& sample, Duration duration, TimePoint end);
   void apply_due_raises(TimePoint now);
+  // After a learning period: when it would have reached kFullLearningTime.
+  std::optional<TimePoint> get_full_learning_end() const { return full_learning_end_; }
+  // Also learns about one second before that time, which overlaps earlier ones, after
+  // kRaiseDelay.
+  void add_last_learning_second(const RateSample& sample, Duration duration, TimePoint end);
 
   // Returns nullopt unless `destination` is protected and learned.
   std::optional<VectorRates> find_ceilings(const Prefix& destination) const;
@@ -74,15 +80,18 @@ class CeilingTable {
   struct Raise {
     TimePoint time;
     VectorRates ceilings;
+    bool raises_bases = false;
   };
 
   static Level get_level(const AddressRange& range);
   const Entry& get_entry(const AddressRange& range) const;
   std::optional<AddressRange> find_enclosing_range(const AddressRange& range) const;
+  std::optional<VectorRates> find_range_ceilings(const AddressRange& range) const;
   VectorRates sum_ceilings(const AddressRange& range) const;
-  void add_raise(const AddressRange& range, const Entry& entry, const VectorRates& peaks,
-                 TimePoint time, bool is_exceeded);
-  void finish_learning_period();
+  bool add_raise(const AddressRange& range, const Entry& entry, const VectorRates& peaks,
+                 TimePoint time, bool raises_bases);
+  void add_network_entries();
+  void finish_learning_period(TimePoint end);
   void finish_minute();
   void evict_entries();
 
@@ -102,6 +111,8 @@ class CeilingTable {
   RangeSet unlearned_;
   RangeSet interrupted_;  // Not recorded for the whole of the current learning period.
   Duration learning_time_{};
+  RangeSet last_learned_;  // In the last learning period.
+  std::optional<TimePoint> full_learning_end_;
   uint64_t version_ = 0;
 };
 

@@ -25,7 +25,7 @@ struct SliceSum {
 
   void add_earlier_slice(const CountedSlice& slice) {
     count += slice.count;
-    variance += slice.count.packet_count * (slice.resolution - 1);
+    variance += slice.count.packet_count * (slice.resolution - 1) + slice.count.field_variance;
     duration += slice.end - slice.start;
     backlog = slice.backlog;
     is_exact &= slice.is_exact;
@@ -63,7 +63,9 @@ void FilterRate::discount_backlog(CountedSlice& slice) {
                std::max(max_backlog_count_, std::min(surplus_count, max_surplus_count_)));
   max_backlog_count_ = std::max(0.0, max_backlog_count_ - late_count);
   max_surplus_count_ -= late_count;
-  count.ttl_sum *= 1 - late_count / count.packet_count;
+  const double kept_fraction = 1 - late_count / count.packet_count;
+  count.ttl_sum *= kept_fraction;
+  count.field_variance *= kept_fraction * kept_fraction;
   count.packet_count -= late_count;
 }
 

@@ -65,14 +65,14 @@ void HandshakeMonitor::update_trackers() {
   }
 }
 
-HandshakeRates HandshakeMonitor::measure_rates(const Prefix& destination, Direction direction,
+HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Direction direction,
                                                TimePoint start, TimePoint end) const {
   struct SecondCount {
     double count = 0;
     double variance = 0;
   };
   const HandshakeTracker& tracker = trackers_[direction];
-  const AddressRange range = to_address_range(destination);
+  const AddressRange range = to_address_range(filter.destination);
   const TimePoint known_through = tracker.get_known_through();
   std::array<SecondCount, kRetentionWindow / 1s> seconds{};
   HandshakeRates rates;
@@ -89,7 +89,7 @@ HandshakeRates HandshakeMonitor::measure_rates(const Prefix& destination, Direct
           seconds[size_t(age_s)].variance += weight * (weight - 1);
         }
         if (syn.sample.time <= start || syn.sample.time > end) return;
-        rates.answered_pps += weight;
+        if (syn.matches(filter)) rates.answered_pps += weight;
         if (syn.is_completed) rates.completed_pps += weight;
       });
   rates.known_time = tracker.get_known_time(start, end);

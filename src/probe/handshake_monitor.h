@@ -29,8 +29,9 @@ class HandshakeMonitor {
   // `direction` is that of the SYNs.
   HandshakeTracker& get_tracker(Direction direction) { return trackers_[direction]; }
   const HandshakeTracker& get_tracker(Direction direction) const { return trackers_[direction]; }
-  // The means cover (start, end], and the peak the retention window.
-  HandshakeRates measure_rates(const Prefix& destination, Direction direction, TimePoint start,
+  // The means cover (start, end], and the peak the retention window. `answered_pps` is of the
+  // filter's SYNs, and the others are of its whole destination.
+  HandshakeRates measure_rates(const TrafficFilter& filter, Direction direction, TimePoint start,
                                TimePoint end) const;
 
  private:

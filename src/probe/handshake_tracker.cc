@@ -22,6 +22,10 @@ constexpr Duration kMinArchivedDuration = 200ms;
 constexpr uint32_t kMaxInitialWindowSize = 1 << 18;
 // Beyond this many in one batch, a sample of the unanswered SYNs waits for late answers.
 constexpr size_t kMaxUnansweredBatchCount = 2048;
+// With this many and this part of the ACKs following a SYN on another link, as many miss this one.
+constexpr uint32_t kMinSplitCompletionCount = 8;
+constexpr double kMinSplitFraction = 0.1;
+constexpr uint32_t kMaxPathSampleCount = 512;
 
 }  // namespace
 
@@ -92,7 +96,7 @@ void HandshakeTracker::add_gaps(const HandshakeInput& input) {
         return !segments.syns.empty() || !segments.acks.empty();
       })) {
     segment_time_ = input.now;
-  } else if (segment_time_ <= input.now - kMinAckTimeout &&
+  } else if (segment_time_ <= input.now - std::max(kMinAckTimeout, max_mirror_delay_) &&
              std::exchange(busy_completion_count_, 0) >= kMinBusyCompletionCount &&
              !awaited_acks_.empty()) {
     gaps_.add_gap({wire::GAP_REASON_STALLED, segment_time_, input.now});
@@ -159,7 +163,11 @@ void HandshakeTracker::complete_connection(Connection& connection, TimePoint mis
   if (std::exchange(connection.is_completed, true)) return;
   clients_.push_back(connection.client);
   ++busy_completion_count_;
-  record_ack_delay(missing_time - connection.answer_time);
+  const Duration delay = missing_time - connection.answer_time;
+  // A long stall of the mirror would make clients look slow long after it.
+  if (delay < kLifetime || gaps_.get_gaps(connection.answer_time, missing_time).empty()) {
+    record_ack_delay(delay);
+  }
 }
 
 void HandshakeTracker::record_ack_delay(Duration delay) {
@@ -184,8 +192,12 @@ void HandshakeTracker::join_syns(Batch& batch, uint32_t max_rank) {
     RetainedSample& syn = syns[batch.joined_count];
     if (syn.sample.time > end) return;
     syn.probability = 1.0F / float(batch.segments.syn_stride);
+    if (syn.probability < 1) syn_thinning_time_ = settled_through_;
     if (join_syn(syn, max_rank, TimePoint::max())) continue;
-    if (kept_fraction < 1 && random_.generate_fraction() > kept_fraction) continue;
+    if (kept_fraction < 1 && random_.generate_fraction() > kept_fraction) {
+      syn_thinning_time_ = settled_through_;
+      continue;
+    }
     unanswered_.emplace_back(syn).probability *= float(kept_fraction);
   }
 }
@@ -208,6 +220,7 @@ bool HandshakeTracker::join_syn(const RetainedSample& syn, uint32_t max_rank,
   if (data_size > 0) entry = connections_.find(hash_.get_syn_key(syn.sample.input, data_size));
   if (entry == connections_.end()) return false;
   auto& [syn_key, connection] = *entry;
+  connection.has_syn = true;
   if (connection.unclaimed_answer_count == 0 || connection.answer_time > max_answer_time) {
     return false;
   }
@@ -224,8 +237,9 @@ bool HandshakeTracker::join_syn(const RetainedSample& syn, uint32_t max_rank,
 }
 
 void HandshakeTracker::archive_handshakes() {
-  const TimePoint end = settled_through_ - kLifetime - max_mirror_delay_;
+  const TimePoint end = settled_through_ - std::max(kLifetime + max_mirror_delay_, timeout_ + 1s);
   if (end - archived_through_ < kMinArchivedDuration) return;
+  count_completion_paths(settled_through_ - 2 * (kMinAckTimeout + max_mirror_delay_) - 1s);
   std::vector<RetainedSample> samples;
   std::erase_if(recent_, [&](const JoinedSyn& handshake) {
     if (handshake.syn.sample.time > end) return false;
@@ -234,10 +248,11 @@ void HandshakeTracker::archive_handshakes() {
   });
   history_.add_slice(std::move(samples), end - std::exchange(archived_through_, end));
 
+  const TimePoint answer_end = std::min(end, settled_through_ - kMaxAckDelay);
   std::erase_if(expiries_, [&](const Expiry& expiry) {
-    if (expiry.answer_time > end) return false;
+    if (expiry.answer_time > answer_end) return false;
     const auto entry = connections_.find(expiry.syn_key);
-    const bool is_latest = entry == connections_.end() || entry->second.answer_time <= end;
+    const bool is_latest = entry == connections_.end() || entry->second.answer_time <= answer_end;
     if (is_latest) connections_.erase(expiry.syn_key);
     awaited_acks_.erase(expiry.ack_key);
     return true;
@@ -251,9 +266,32 @@ void HandshakeTracker::archive_handshakes() {
   unanswered_.shrink_to_fit();
 }
 
+// Counts the connections that were answered up to `end`, whose SYNs have been joined if they were
+// kept.
+void HandshakeTracker::count_completion_paths(TimePoint end) {
+  const TimePoint start = std::exchange(paths_counted_through_, end);
+  if (syn_thinning_time_ > start - kLifetime || !recent_gaps_.empty()) return;
+  for (const Expiry& answer : expiries_) {
+    if (answer.answer_time <= start || answer.answer_time > end) continue;
+    const auto entry = connections_.find(answer.syn_key);
+    if (entry == connections_.end() || !entry->second.is_completed) continue;
+    if (!entry->second.has_syn) ++split_completion_count_;
+    if (++completion_count_ < kMaxPathSampleCount) continue;
+    completion_count_ /= 2;
+    split_completion_count_ /= 2;
+  }
+}
+
+// True with per-packet load balancing over several links, where a missing ACK is no evidence.
+bool HandshakeTracker::are_paths_split() const {
+  return split_completion_count_ >= kMinSplitCompletionCount &&
+         split_completion_count_ >= kMinSplitFraction * completion_count_;
+}
+
 bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {
   const TimePoint start = handshake.syn.sample.time - max_mirror_delay_;
   return handshake.answer_time <= get_known_through() &&
+         (handshake.syn.is_completed || !are_paths_split()) &&
          std::ranges::none_of(recent_gaps_, [&](const CoverageGap& gap) {
            return gap.end >= start && gap.start <= handshake.answer_time + timeout_;
          });

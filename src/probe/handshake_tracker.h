@@ -28,8 +28,11 @@ struct HandshakeInput {
 
 class HandshakeTracker {
  public:
-  // An answer or an ACK counts for this long after the SYN, which covers two retransmissions.
+  // An answer or an ACK counts for this long after the SYN, which covers two retransmissions, or
+  // longer while clients are slower.
   static constexpr Duration kLifetime = 4s;
+  // A later ACK is ignored. Its SYN would have left the evidence window before it had an outcome.
+  static constexpr Duration kMaxAckDelay = 9s;
   // An outcome is known after the mirror delay and this much, or longer while clients are slower.
   static constexpr Duration kMinAckTimeout = 200ms;
 
@@ -59,6 +62,7 @@ class HandshakeTracker {
   }
   // The outcomes of later SYNs are not known yet.
   TimePoint get_known_through() const { return settled_through_ - timeout_; }
+  Duration get_ack_timeout() const { return timeout_; }
   // Returns the part of [start, end] whose outcomes are known and retained.
   Duration get_known_time(TimePoint start, TimePoint end) const;
 
@@ -71,6 +75,7 @@ class HandshakeTracker {
     uint32_t answer_data_size = 0;
     uint32_t unclaimed_answer_count = 0;
     bool is_completed = false;
+    bool has_syn = false;
   };
   struct Expiry {
     TimePoint answer_time;
@@ -104,6 +109,8 @@ class HandshakeTracker {
   void join_unanswered_syns(uint32_t max_rank);
   bool join_syn(const RetainedSample& syn, uint32_t max_rank, TimePoint max_answer_time);
   void archive_handshakes();
+  void count_completion_paths(TimePoint end);
+  bool are_paths_split() const;
   bool is_known(const JoinedSyn& handshake) const;
 
   static constexpr Duration kDelayBinWidth = 50ms;
@@ -132,8 +139,13 @@ class HandshakeTracker {
   std::vector<JoinedSyn> recent_;           // An ACK may still complete these.
   SampleHistory history_;
   std::vector<VerifiedClient> clients_;
+  // Recent completions, and those of them whose SYN took another link.
+  uint32_t completion_count_ = 0;
+  uint32_t split_completion_count_ = 0;
+  TimePoint paths_counted_through_;
+  TimePoint syn_thinning_time_ = TimePoint::min();  // Until then, some SYNs were not kept.
   // Recent completions by their delay.
-  std::array<uint32_t, kLifetime / kDelayBinWidth> delay_counts_{};
+  std::array<uint32_t, kMaxAckDelay / kDelayBinWidth> delay_counts_{};
 };
 
 }  // namespace bifrost

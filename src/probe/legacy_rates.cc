@@ -8,6 +8,8 @@ namespace {
 
 // A shorter slice is the remainder of one that had a gap.
 constexpr Duration kMinLegacySliceDuration = 500ms;
+// A slice with this many entries is a priority sample, whose smallest count is its resolution.
+constexpr size_t kMaxLegacyEntryCount = 256;
 
 RateSample decode_sample(const wire::StoredRates::Slice& slice, SamplingRandom& random) {
   std::vector<RateEntry> entries;
@@ -18,7 +20,11 @@ RateSample decode_sample(const wire::StoredRates::Slice& slice, SamplingRandom& 
          .packet_count = entry.packet_count(),
          .vector_mask = uint16_t(entry.vector_mask() % (1U << wire::Vector_ARRAYSIZE))});
   }
-  RateSample sample(std::move(entries), 1);
+  const double resolution =
+      entries.size() < kMaxLegacyEntryCount
+          ? 1
+          : std::ranges::min(entries, {}, &RateEntry::packet_count).packet_count;
+  RateSample sample(std::move(entries), std::max(resolution, 1.0));
   sample.compact(SIZE_MAX, nullptr, random);
   return sample;
 }

@@ -30,6 +30,7 @@ PacketSampler::PacketSampler(EventLoop& loop, const DigestStore& store, Recorder
 
 void PacketSampler::set_own_prefixes(std::vector<Prefix> prefixes) {
   own_prefixes_ = std::move(prefixes);
+  knows_own_prefixes_ = true;
   update_destinations();
 }
 
@@ -75,6 +76,10 @@ void PacketSampler::update_destinations() {
       if (is_own && samples_own_prefixes_) continue;
       prefixes.push_back(prefix);
       if (is_own) servers.push_back(prefix);
+    }
+    // Any destination may turn out to be an own one, and a flood's samples cannot be taken later.
+    if (samples_own_prefixes_ && !knows_own_prefixes_) {
+      prefixes = {Prefix{}, Prefix{.address = {.is_ipv6 = true}}};
     }
     const auto destinations =
         prefixes == permanent ? permanent_index : make_index_or_null(prefixes);

@@ -91,6 +91,7 @@ class PacketSampler {
   HandshakeMonitor handshakes_;
   TimePoint slice_start_;
   std::vector<Prefix> own_prefixes_;
+  bool knows_own_prefixes_ = false;
   std::array<SampleHistory, 2> histories_;  // These arrays are indexed by Direction.
   std::array<std::map<Prefix, RequestedPrefix>, 2> requested_prefixes_;
   std::list<PendingQuery> pending_queries_;

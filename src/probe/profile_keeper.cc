@@ -60,7 +60,8 @@ void ProfileKeeper::learn_seconds(Direction direction, std::vector<RecordedSecon
   if (ceilings_.get_table(direction).is_learning() && table.get_learned_time() == 0s) return;
   while (!pending.empty()) {
     const bool is_initial = table.get_learned_time() + 500ms < kInitialLearningTime;
-    if (pending.front().end > (is_initial ? known_through : now - kLearningDelay)) break;
+    if (pending.front().end > std::min(known_through, is_initial ? now : now - kLearningDelay))
+      break;
     learn_second(direction, pending);
     pending.erase(pending.begin());
   }
@@ -85,8 +86,10 @@ void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSe
       second.packets.push_back(packet);
     }
   });
-  handshakes_.get_tracker(direction).visit_handshakes(
-      start, end, [&](const RetainedSample& syn) { second.handshakes.push_back(syn); });
+  const HandshakeTracker& tracker = handshakes_.get_tracker(direction);
+  second.are_answers_known = tracker.get_known_time(start, end) == second.duration;
+  tracker.visit_handshakes(start, end,
+                           [&](const RetainedSample& syn) { second.handshakes.push_back(syn); });
   last_packet_counts_[direction] = second.packets.size();
   tables_[direction].add_second(second);
 }

@@ -130,7 +130,13 @@ void ProfileTable::add_second(const ProfileSecond& second) {
     }
     return &find_or_add_host(destination);
   };
+  const auto get_service = [](const RetainedSample& syn) {
+    return std::pair(get_destination_key(syn.sample.input),
+                     syn.sample.input.get_destination_port());
+  };
+  std::set<std::pair<AddressKey, std::optional<uint16_t>>> answering_services;
   for (RetainedSample handshake : second.handshakes) {
+    answering_services.insert(get_service(handshake));
     mark_answering(get_destination_key(handshake.sample.input));
     Host* host = find_learning_host(handshake);
     if (host == nullptr || !handshake.is_completed) continue;
@@ -142,7 +148,13 @@ void ProfileTable::add_second(const ProfileSecond& second) {
     if (host == nullptr) continue;
     if (!host->answers_syns || !matches_vector(packet.sample.input, wire::VECTOR_TCP_SYN)) {
       add_packet(*host, packet);
-    } else if (syn_destinations.insert(get_destination_key(packet.sample.input)).second) {
+      continue;
+    }
+    // Handshakes cannot tell normal attempts to reach a closed port from a flood; the ceiling does.
+    if (second.are_answers_known && !answering_services.contains(get_service(packet))) {
+      add_packet(*host, packet);
+    }
+    if (syn_destinations.insert(get_destination_key(packet.sample.input)).second) {
       host->answers_syns = ++host->unanswered_second_count < kMaxUnansweredSecondCount;
     }
   }

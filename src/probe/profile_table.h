@@ -29,7 +29,8 @@ struct ProfileSecond {
   Duration duration{};
   std::vector<RetainedSample> packets;
   std::vector<RetainedSample> handshakes;
-  RangeSet excluded_ranges;  // Their profiles do not change, and do not count this time.
+  bool are_answers_known = false;  // `handshakes` would show any port that answers.
+  RangeSet excluded_ranges;        // Their profiles do not change, and do not count this time.
 };
 
 class ProfileTable {

@@ -33,6 +33,17 @@ RangeSet RangeSet::intersect(const RangeSet& other) const {
   return result;
 }
 
+RangeSet RangeSet::subtract(const RangeSet& other) const {
+  RangeSet complement;
+  AddressKey first = 0;
+  for (const AddressRange& range : other.ranges_) {
+    if (first < range.first) complement.ranges_.push_back({first, range.first - 1});
+    first = range.last + 1;
+  }
+  if (other.empty() || first != 0) complement.ranges_.push_back({first, ~AddressKey{0}});
+  return intersect(complement);
+}
+
 bool RangeSet::overlaps(const AddressRange& range) const {
   const auto next = std::ranges::lower_bound(ranges_, range.first, {}, &AddressRange::last);
   return next != ranges_.end() && next->first <= range.last;

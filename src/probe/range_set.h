@@ -16,6 +16,7 @@ class RangeSet {
 
   void insert(const RangeSet& other);
   RangeSet intersect(const RangeSet& other) const;
+  RangeSet subtract(const RangeSet& other) const;
 
   bool overlaps(const AddressRange& range) const;
   bool contains(AddressKey address) const { return overlaps({address, address}); }

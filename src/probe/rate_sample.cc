@@ -2,12 +2,54 @@
 
 #include <algorithm>
 
+#include "probe/sample_history.h"
+
 namespace bifrost {
 namespace {
 
 constexpr size_t kMaxSampledCount = 4096;
 constexpr double kTargetSampledCount = 3072;
 constexpr double kStandardErrorCount = 4;
+// Entries of one destination and vector set. They give each port's and length's part of its count.
+constexpr size_t kMaxGroupEntryCount = 32;
+
+std::pair<AddressKey, uint16_t> get_group_key(const RateEntry& entry) {
+  return {entry.destination, entry.vector_mask};
+}
+
+// Calls visit(std::span<const RateEntry>) for each run of entries with one group key.
+void visit_groups(std::span<const RateEntry> entries, const auto& visit) {
+  while (!entries.empty()) {
+    const auto end = std::ranges::find_if(entries, [&](const RateEntry& entry) {
+      return get_group_key(entry) != get_group_key(entries.front());
+    });
+    visit(std::span(entries.begin(), end));
+    entries = {end, entries.end()};
+  }
+}
+
+// Appends `count` entries of equal weight, one drawn from each part of `group`.
+void draw_entries(std::span<const RateEntry> group, size_t count, SamplingRandom& random,
+                  std::vector<RateEntry>& output) {
+  double packet_count = 0;
+  size_t observed_count = 0;
+  for (const RateEntry& entry : group) {
+    packet_count += entry.packet_count;
+    observed_count += entry.observed_count;
+  }
+  const double weight = packet_count / double(count);
+  size_t drawn_index = 0;
+  double end_position = group[0].packet_count;
+  for (size_t index = 0; index < count; ++index) {
+    const double position = (double(index) + random.generate_fraction()) * weight;
+    while (end_position < position && drawn_index + 1 < group.size()) {
+      end_position += group[++drawn_index].packet_count;
+    }
+    RateEntry& entry = output.emplace_back(group[drawn_index]);
+    entry.packet_count = float(weight);
+    entry.observed_count = std::min<size_t>((observed_count + index) / count, UINT16_MAX);
+  }
+}
 
 RateEntry make_entry(const DigestInput& input, uint8_t ttl, double weight) {
   RateEntry entry{.destination = get_destination_key(input),
@@ -68,30 +110,23 @@ void RateSample::compact(size_t max_entry_count, const PrefixIndex* destinations
       return !destinations->contains(entry.destination);
     });
   }
-  combine_entries(random);
+  combine_entries(max_entry_count, random);
   if (entries_.size() > max_entry_count) reduce_entries(max_entry_count, random);
   entries_.shrink_to_fit();
 }
 
-void RateSample::combine_entries(SamplingRandom& random) {
-  const auto get_key = [](const RateEntry& entry) {
-    return std::pair(entry.destination, entry.vector_mask);
-  };
-  std::ranges::sort(entries_, {}, get_key);
-  size_t combined_count = 0;
-  for (const RateEntry& entry : entries_) {
-    if (combined_count == 0 || get_key(entry) != get_key(entries_[combined_count - 1])) {
-      entries_[combined_count++] = entry;
-      continue;
-    }
-    RateEntry& combined = entries_[combined_count - 1];
-    const float packet_count = combined.packet_count + entry.packet_count;
-    const int observed_count = std::min(combined.observed_count + entry.observed_count, UINT16_MAX);
-    if (random.generate_fraction() * packet_count < entry.packet_count) combined = entry;
-    combined.packet_count = packet_count;
-    combined.observed_count = observed_count;
-  }
-  entries_.resize(combined_count);
+void RateSample::combine_entries(size_t max_entry_count, SamplingRandom& random) {
+  std::ranges::stable_sort(entries_, {}, get_group_key);
+  std::vector<size_t> counts;
+  visit_groups(entries_, [&](std::span<const RateEntry> group) { counts.push_back(group.size()); });
+  const size_t share =
+      std::clamp<size_t>(find_fair_share(counts, max_entry_count), 1, kMaxGroupEntryCount);
+  std::vector<RateEntry> combined;
+  visit_groups(entries_, [&](std::span<const RateEntry> group) {
+    if (group.size() > share) return draw_entries(group, share, random, combined);
+    combined.insert(combined.end(), group.begin(), group.end());
+  });
+  entries_ = std::move(combined);
 }
 
 // Priority sampling (Duffield, Lund and Thorup): keep the entries with the largest count / uniform,
@@ -123,10 +158,23 @@ std::span<const RateEntry> RateSample::find_entries(const Prefix& destination) c
 
 TrafficCount RateSample::count_packets(const TrafficFilter& filter) const {
   TrafficCount count;
-  for (const RateEntry& entry : find_entries(filter.destination)) {
-    if (!matches_entry(filter, entry)) continue;
-    count += {entry.packet_count, entry.observed_count, double(entry.packet_count) * entry.ttl};
-  }
+  const bool has_fields =
+      filter.source_port || filter.destination_port || filter.upper_layer_length;
+  visit_groups(find_entries(filter.destination), [&](std::span<const RateEntry> group) {
+    double matched_count = 0;
+    double square_sum = 0;
+    for (const RateEntry& entry : group) {
+      if (!matches_entry(filter, entry)) continue;
+      const double weight = entry.packet_count;
+      count += {weight, entry.observed_count, weight * entry.ttl};
+      ++matched_count;
+      square_sum += weight * weight * (1 - 1.0 / std::max<int>(entry.observed_count, 1));
+    }
+    // The binomial variance. Even if all entries match, some of their packets may not.
+    if (has_fields) {
+      count.field_variance += square_sum * (1 - matched_count / (double(group.size()) + 0.25));
+    }
+  });
   return count;
 }
 

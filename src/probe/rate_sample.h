@@ -18,11 +18,13 @@ struct TrafficCount {
   double packet_count = 0;
   uint64_t observed_count = 0;  // Packets from which packet_count was estimated.
   double ttl_sum = 0;
+  double field_variance = 0;  // Of packet_count, because entries keep only one packet's fields.
 
   TrafficCount& operator+=(const TrafficCount& other) {
     packet_count += other.packet_count;
     observed_count += other.observed_count;
     ttl_sum += other.ttl_sum;
+    field_variance += other.field_variance;
     return *this;
   }
 };
@@ -67,9 +69,9 @@ class RateSample {
   // Returns upper bounds. Requires a sample that is not compacted.
   RequestCounts compute_max_request_counts() const;
 
-  // Combines the entries of each destination and vector set, drops those outside `destinations`
-  // unless it is null, and keeps at most `max_entry_count` by priority sampling, which leaves the
-  // large ones unchanged.
+  // Combines the entries of each destination and vector set into a few, drops those outside
+  // `destinations` unless it is null, and keeps at most `max_entry_count` by priority sampling,
+  // which leaves the large ones unchanged.
   void compact(size_t max_entry_count, const PrefixIndex* destinations, SamplingRandom& random);
 
   // These two require a compacted sample. Entries are ordered by destination.
@@ -84,7 +86,7 @@ class RateSample {
   double get_link_packet_count() const { return link_packet_count_; }
 
  private:
-  void combine_entries(SamplingRandom& random);
+  void combine_entries(size_t max_entry_count, SamplingRandom& random);
   void reduce_entries(size_t max_entry_count, SamplingRandom& random);
 
   std::vector<RateEntry> entries_;

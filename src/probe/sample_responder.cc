@@ -82,8 +82,9 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
   *report.mutable_completed() = encode_index_set(completed_indexes);
 
   const Prefix& destination = filter.destination;
-  const HandshakeRates rates = handshakes.measure_rates(destination, direction, start, end);
+  const HandshakeRates rates = handshakes.measure_rates(filter, direction, start, end);
   report.set_known_ms(to_milliseconds(rates.known_time));
+  report.set_ack_timeout_ms(to_milliseconds(handshakes.get_tracker(direction).get_ack_timeout()));
   report.set_answered_pps(rates.answered_pps);
   report.set_completed_pps(rates.completed_pps);
   report.set_peak_answered_pps(rates.peak_answered_pps);

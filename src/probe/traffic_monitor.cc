@@ -92,6 +92,12 @@ void TrafficMonitor::add_table_slice(Direction direction, TimePoint now) {
   link.table.add_slice(std::move(slice), protected_prefixes_.get());
   std::ranges::move(ceilings_.learn_seconds(direction, link.table),
                     std::back_inserter(link.new_seconds));
+  if (const auto end = ceilings_.get_learning_end(direction)) {
+    link.learning_timer = loop_.schedule(std::max<Duration>(*end - now, 0s), [this] {
+      recorders_.synchronize_inputs();
+      close_slice();
+    });
+  }
   link.packet_counter.Increment(double(packet_count));
   link.rate.pps =
       std::lerp(link.rate.pps, double(packet_count) / duration_s, std::min(2 * duration_s, 1.0));

@@ -54,6 +54,7 @@ class TrafficMonitor {
     PacketRate rate;
     Duration input_lag{};  // At the end of the last slice.
     std::vector<RecordedSecond> new_seconds;
+    Timer learning_timer;  // Ends a slice together with a learning period.
   };
   struct WatchedTraffic {
     TrafficCount open_count;

@@ -372,6 +372,10 @@ class VectorLabeller {
     return signature->pattern.sources.empty() ? std::nullopt : signature;
   }
 
+  double count_normal_matches(const TrafficFilter& signature) const {
+    return NormalScale(normal_).count_packets(select_packets(normal_, signature));
+  }
+
   bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched,
                           bool may_be_new_clients) const {
     if (matched.size() < kMinGroupSampleCount) return false;
@@ -393,7 +397,7 @@ class VectorLabeller {
     if (!is_forged && input_.has_rates &&
         vector_pps_ < kMinProfileRateFraction * sum_weights(profile_))
       return false;
-    const auto normal_count = static_cast<double>(select_packets(normal_, signature).size());
+    const double normal_count = count_normal_matches(signature);
     const double log_odds =
         static_cast<double>(matched.size()) *
         std::log1p(static_cast<double>(normal_.size()) / static_cast<double>(rest_.size()));
@@ -419,9 +423,9 @@ class VectorLabeller {
     const bool may_match_clients = may_match_hidden_clients || group.normal_pps > 0;
     group.needs_link_evidence = may_match_clients || input_.normal.is_partial;
     group.accepts_rise = !may_match_clients;
-    const size_t matched_count = select_packets(normal_, signature).size();
-    group.normal_ratio = (static_cast<double>(matched_count) + kCountMargin) /
-                         (static_cast<double>(normal_.size() - matched_count) + kCountMargin);
+    const double matched_count = count_normal_matches(signature);
+    group.normal_ratio = (matched_count + kCountMargin) /
+                         (static_cast<double>(normal_.size()) - matched_count + kCountMargin);
     // A leased filter may match the clients, whose normal rate only a profile would give.
     if (profile_.empty() && group.normal_ratio > 1) group.has_normal_packets = false;
     std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(signature); });

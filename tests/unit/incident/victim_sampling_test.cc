@@ -21,18 +21,24 @@ class VictimSamplingTest : public testing::Test, private ProbeClient {
     return response;
   }
 
-  Measurement measure_traffic(size_t max_sample_count) {
+  Measurement measure_traffic(size_t max_sample_count, std::optional<Duration> age = {}) {
     std::optional<Measurement> result;
-    monitor_.measure_traffic({.max_sample_count = max_sample_count},
+    monitor_.measure_traffic({.max_sample_count = max_sample_count,
+                              .end_time = age ? std::optional(loop_.now() - *age) : std::nullopt},
                              [&](Measurement measurement) { result = std::move(measurement); });
     loop_.run_for(1s);
     return result.value();
   }
 
+  Duration handshake_age_{};  // Of the start of the last requested interval.
+
  private:
   const std::vector<Link>& get_links() const override { return links_; }
   void request_samples(const LinkId& link, wire::SampleRequest request, Duration /*timeout*/,
                        Callback<wire::SampleResponse> on_done) override {
+    if (request.has_handshakes_after_ns()) {
+      handshake_age_ = loop_.now() - TimePoint(Duration(request.handshakes_after_ns()));
+    }
     loop_.post([response = responses_[{link.value, request.direction()}],
                 on_done = std::move(on_done)] { on_done(response); });
   }
@@ -66,6 +72,21 @@ TEST_F(VictimSamplingTest, FindsAFloodThatTheMemberFiltersBeforeTheCustomerLink)
     set_rate("upstream", wire::DIRECTION_IN, 10);
     measure_traffic(100);
   }
+}
+
+TEST_F(VictimSamplingTest, HistoryComesFromInboundProbesIfAnOutboundOneHasRestarted) {
+  set_rate("upstream", wire::DIRECTION_IN, 500);
+  set_rate("standby", wire::DIRECTION_OUT, 0).mutable_rates()->set_counted_ms(60'000);
+  set_rate("primary", wire::DIRECTION_OUT, 10).mutable_rates()->set_counted_ms(10'000);
+  EXPECT_EQ(measure_traffic(100, 30s).peak_pps, 500);
+  EXPECT_EQ(measure_traffic(100, 3s).peak_pps, 10);
+}
+
+TEST_F(VictimSamplingTest, RequestsOlderHandshakesWhileClientsAreSlow) {
+  set_rate("primary", wire::DIRECTION_OUT, 10).mutable_handshakes()->set_ack_timeout_ms(6000);
+  measure_traffic(100);
+  measure_traffic(100);
+  EXPECT_GE(handshake_age_, 6s + kMaxSampledDuration);
 }
 
 TEST_F(VictimSamplingTest, ProfileOfAnIdleLinkStillApplies) {

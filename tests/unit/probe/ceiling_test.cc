@@ -2,6 +2,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "common/files.h"
+#include "proto/rate_archive.pb.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/probe/probe_fixture.h"
 
@@ -41,6 +42,34 @@ TEST_F(CeilingTest, IsKnownAfterFiveSecondsPerVectorAndPrefix) {
   EXPECT_NEAR(query_ceiling("2001:db8:7::/48", wire::VECTOR_UDP), 620, 4);
   EXPECT_NEAR(query_ceiling("2001:db8:7::/64", wire::VECTOR_ANY), 620, 4);
   EXPECT_EQ(query_ceiling("198.19.0.1"), -1);
+}
+
+TEST_F(CeilingTest, CoversARiseInTheFifthSecondInEveryTickPhase) {
+  for (int run = 0; run < 10; ++run) {
+    rate_disk_->files.clear();
+    Flow& flow = add_initial_flow({make_spec("198.18.0.9"), 5, kIn});
+    start_probe();
+    loop_.run_for(2190ms);
+    drain_flows();
+    flow.pps = 200;
+    loop_.run_for(15s);
+    flow.pps = 0;
+    const auto request = make_sample_request(make_filter("198.18.0.9"), 0s, kIn);
+    EXPECT_GT(call_sampler(request).rates().ceiling_pps(), 200);
+  }
+}
+
+TEST_F(CeilingTest, Ipv6NetworkHasItsOwnWithinABusySite) {
+  add_initial_flow({make_spec("2001:db8:7:1::"), 3000, kOut, 1 << 20});
+  learn_flow({make_spec("2001:db8:7:102::"), 100, kOut, 1 << 20});
+  for (int run = 0; run < 2; ++run) {
+    EXPECT_NEAR(query_ceiling("2001:db8:7:102::/64"), 220, 4);
+    EXPECT_NEAR(query_ceiling("2001:db8:7:102::/80"), 220, 4);
+    EXPECT_NEAR(query_ceiling("2001:db8:7:100::/60"), 280, 4);
+    EXPECT_EQ(query_ceiling("2001:db8:7:3::/64"), 20);
+    EXPECT_NEAR(query_ceiling("2001:db8:7::/48"), 6220, 20);
+    start_probe();
+  }
 }
 
 TEST_F(CeilingTest, FloodOfTenTimesThePeakExceedsItForTenMinutes) {
@@ -163,6 +192,26 @@ TEST_F(CeilingTest, IsConvertedFromTheRatesOfRelease020) {
   }
 }
 
+TEST_F(CeilingTest, ConvertedCeilingCoversAHostThatTheStoredSampleOmitted) {
+  wire::StoredRates rates;
+  rates.set_write_unix_ms(to_unix_ms(loop_.wall_now()));
+  wire::StoredRates::Slice& slice = *rates.add_slices();
+  slice.set_duration_ms(10'000);
+  const AddressKey first_host = to_address_range(*parse_prefix("198.18.1.0")).first;
+  for (uint64_t host = 0; host < 256; ++host) {
+    wire::StoredRates::Entry& entry = *slice.add_entries();
+    entry.set_destination_low(uint64_t(first_host) + host);
+    entry.set_packet_count(8000);
+    entry.set_vector_mask(1 << wire::VECTOR_ANY | 1 << wire::VECTOR_UDP);
+  }
+  SnapshotFile file(loop_, rate_disk_, kLegacyRateFormat);
+  file.start_write(rates);
+  loop_.run_for(1s);
+  start_probe();
+  const auto request = make_sample_request(make_filter(kVictim, wire::VECTOR_UDP), 0s, kIn);
+  EXPECT_GT(call_sampler(request).rates().ceiling_pps(), 2 * 800);
+}
+
 TEST_F(CeilingTest, IdleProbeRarelyWrites) {
   start_probe();
   loop_.run_for(25min);
@@ -228,6 +277,21 @@ TEST_F(CeilingTableTest, NegligibleHostsHaveNoEntryButCountTowardTheirPrefixes) 
   EXPECT_EQ(get_ceiling(0, 24), 532);
 }
 
+TEST_F(CeilingTableTest, StoredTableWithoutNetworkEntriesKeepsTheCeilingOfTheSite) {
+  wire::StoredCeilings::Table message = table_.encode();
+  message.clear_has_network_entries();
+  message.clear_unlearned_ranges();
+  for (const auto& [text, pps] : {std::pair("2001:db8:7::/48", 900.0F), {"2001:db8:7:1::1", 300}}) {
+    wire::StoredCeilings::Entry& entry = *message.add_entries();
+    entry.set_range(encode_address_range(to_address_range(*parse_prefix(text))));
+    entry.mutable_ceilings_pps()->Resize(wire::Vector_ARRAYSIZE, pps);
+  }
+  const auto prefixes = make_prefix_set({to_address_range(*parse_prefix("2001:db8::/32"))});
+  table_ = CeilingTable::decode(message, prefixes).value();
+  EXPECT_EQ(table_.find_ceilings(*parse_prefix("2001:db8:7:1::/64")).value().front(), 900);
+  EXPECT_EQ(table_.find_ceilings(*parse_prefix("2001:db8:7:1::1")).value().front(), 300);
+}
+
 TEST_F(CeilingTableTest, LearnsAPrefixThatJoinsLater) {
   add_seconds({{1, 90}}, 10);
   set_prefixes({"10.0.0.0/8", "11.0.0.0/24"});
@@ -235,6 +299,19 @@ TEST_F(CeilingTableTest, LearnsAPrefixThatJoinsLater) {
   add_seconds({{1, 9000}, {1 << 24, 500}}, 4);
   EXPECT_EQ(get_ceiling(1 << 24), 1020);
   EXPECT_EQ(get_ceiling(1), 200);
+}
+
+TEST_F(CeilingTableTest, OverlappingPrefixKeepsTheLearnedCeilings) {
+  add_seconds({{1, 90}, {257, 50}}, 10);
+  set_prefixes({"10.0.0.0/8", "10.0.0.0/24", "10.0.0.0/23"});
+  EXPECT_EQ(get_ceiling(1), 200);
+  EXPECT_EQ(get_ceiling(0, 23), 300);
+  set_prefixes({"10.0.0.0/7"});
+  EXPECT_EQ(get_ceiling(1), 200);
+  EXPECT_EQ(get_ceiling(1 << 24), -1);
+  add_seconds({{1, 5000}, {1 << 24, 500}}, 4);
+  EXPECT_EQ(get_ceiling(1), 200);
+  EXPECT_EQ(get_ceiling(1 << 24), 1020);
 }
 
 TEST_F(CeilingTableTest, FloodOnManyHostsEvictsNoLearnedCeiling) {

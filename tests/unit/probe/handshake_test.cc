@@ -243,6 +243,61 @@ TEST_F(HandshakeTest, AckTimeoutCoversDelaysOfSeveralSeconds) {
   EXPECT_GE(outcomes.completed_count, outcomes.answered_count * 0.99);
 }
 
+TEST_F(HandshakeTest, AckTimeoutCoversDelaysBeyondTwoRetransmissions) {
+  add_flow({.spec = syn_, .pps = 200, .answered_share = 1, .completed_share = 1, .ack_delay = 7s});
+  for (int step = 0; step < 2000; ++step) {
+    loop_.run_for(10ms);
+    drain_flows();
+  }
+  const Outcomes outcomes = count_outcomes(request_report(12s));
+  EXPECT_GT(outcomes.answered_count, 800);
+  EXPECT_GE(outcomes.completed_count, outcomes.answered_count * 0.99);
+}
+
+TEST_F(HandshakeTest, MissingAckIsNoOutcomeIfAcksAndSynsTakeDifferentLinks) {
+  for (const bool is_per_packet : {false, true}) {
+    for (int index = 0; index < 1000; ++index) {
+      ++syn_.source_port;
+      const bool has_syn = index % 2 == 0;
+      const bool has_ack = is_per_packet ? index % 4 < 2 : index % 4 == 0;
+      const PacketSpec answer = make_answer(build_digest_input(syn_), index);
+      if (has_syn) record_spec(syn_);
+      record_spec(answer, kIn);
+      if (has_ack) record_spec(make_ack(answer));
+      loop_.run_for(10ms);
+    }
+    const Outcomes outcomes = count_outcomes(request_report(3s));
+    EXPECT_GT(outcomes.completed_count, 60);
+    EXPECT_NEAR(outcomes.answered_count, outcomes.completed_count * (is_per_packet ? 1 : 2), 1);
+  }
+}
+
+TEST_F(HandshakeTest, MirrorMayDeliverInBatchesWithinItsMaxDelay) {
+  options_.max_mirror_delay = 1200ms;
+  start_probe();
+  for (int batch = 0; batch < 10; ++batch) {
+    for (int index = 0; index < 100; ++index) {
+      ++syn_.source_port;
+      const PacketSpec answer = record_answered_syn();
+      if (index % 2 == 0) record_spec(make_ack(answer));
+    }
+    for (int poll = 0; poll < 10; ++poll) request_outcomes(50ms);
+  }
+  EXPECT_GE(request_outcomes(0s).answered_count, 600);
+}
+
+TEST_F(HandshakeTest, AnswerRateIsThatOfTheFilter) {
+  add_flow({.spec = syn_, .pps = 100, .answered_share = 1});
+  syn_.destination_port = 443;
+  add_flow({.spec = syn_, .pps = 4000, .answered_share = 1, .completed_share = 1});
+  loop_.run_for(10s);
+  TrafficFilter filter = make_filter(kVictim);
+  filter.destination_port = 80;
+  const wire::HandshakeReport report = call_sampler(make_sample_request(filter, 3s)).handshakes();
+  EXPECT_NEAR(report.answered_pps(), 100, 15);
+  EXPECT_NEAR(report.peak_answered_pps(), 4100, 600);
+}
+
 TEST_F(HandshakeTest, ReportsRatesAndAnUnbiasedSampleInEitherDirection) {
   for (const Direction direction : kDirections) {
     Flow& flood =

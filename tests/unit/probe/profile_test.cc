@@ -131,6 +131,20 @@ TEST_F(ProfileTest, LearnsOnlyCompletedSynsOfAFloodThatPredatesTheProbe) {
   EXPECT_NEAR(sum_rates(profile, make_filter(kVictim)), 100, 5);
 }
 
+TEST_F(ProfileTest, LearnsConstantAttemptsToReachAClosedPort) {
+  add_initial_flow(make_clients(50));
+  Flow attempts{make_spec(kVictim), 10};
+  attempts.spec.destination_port = 8080;
+  add_initial_flow(attempts);
+  start_probe();
+  loop_.run_for(20s);
+  TrafficFilter filter = make_filter(kVictim);
+  const wire::NormalProfile profile = request_profile().profile();
+  EXPECT_NEAR(sum_rates(profile, filter), 60, 5);
+  filter.destination_port = 8080;
+  EXPECT_NEAR(sum_rates(profile, filter), 10, 2);
+}
+
 TEST_F(ProfileTest, SurvivesARestartAndVerifiesSourcesDuringAnIncident) {
   Flow& clients = add_initial_flow(make_clients(100));
   start_probe();

@@ -45,6 +45,22 @@ TEST_F(RatesTest, EstimatesAFilterWithAPort) {
   EXPECT_NEAR(report.offered_pps(), 30'000, 12'000);
 }
 
+TEST_F(RatesTest, PeakOfAPortExcludesTheVectorsOtherPorts) {
+  PacketSpec spec = make_spec(kVictim, wire::VECTOR_UDP);
+  for (const auto& [port, pps] : {std::pair(443, 3600), {123, 300}}) {
+    spec.source_port = port;
+    add_flow({spec, double(pps)});
+  }
+  loop_.run_for(60s);
+  TrafficFilter filter = make_filter(kVictim, wire::VECTOR_UDP);
+  filter.source_port = 123;
+  const wire::RateReport report = watch_rates(filter);
+  EXPECT_LE(report.peak_pps(), 330);
+  EXPECT_NEAR(report.offered_pps(), 300, 150);
+  filter.source_port = 443;
+  EXPECT_NEAR(watch_rates(filter).peak_pps(), 3300, 400);
+}
+
 TEST_F(RatesTest, ReportsThePeakOfAFloodThatEnded) {
   Flow& flow = add_flow({make_spec(kVictim), 2000});
   loop_.run_for(5s);

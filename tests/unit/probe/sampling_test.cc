@@ -47,6 +47,17 @@ TEST_F(SamplingTest, RestartedProbeSamplesOwnPrefixesBeforeManagerConnects) {
   EXPECT_NEAR(request_samples(kVictim, loop_.now() - 10s).offered_count(), 1000, 50);
 }
 
+TEST_F(SamplingTest, ProbeWithAnEmptyDiskSamplesEverythingUntilManagerConnects) {
+  add_flow({make_spec(kVictim), 100});
+  add_flow({make_spec("2001:db8::1"), 100});
+  add_flow({make_spec("198.19.0.1"), 100});
+  rate_disk_->files.clear();
+  start_probe(0s, 10s);
+  EXPECT_NEAR(request_samples(kVictim, loop_.now() - 10s).offered_count(), 1000, 50);
+  EXPECT_NEAR(request_samples("2001:db8::1", loop_.now() - 10s).offered_count(), 1000, 50);
+  EXPECT_EQ(request_samples("198.19.0.1", loop_.now() - 1s).offered_count(), 0);
+}
+
 TEST_F(SamplingTest, SampleOfAPrefixIsUniformOverUnevenHosts) {
   add_flow({make_spec(kVictim), 36'000});
   add_flow({make_spec("198.18.1.0"), 4000, kOut, 512});
