@@ -265,12 +265,12 @@ paths:
       operationId: listAuditRecords
       summary: Read the audit log, newest first
       parameters:
-        - {name: incident, in: query, schema: {type: string}}
+        - {name: incident, in: query, description: Includes its merged identifiers., schema: {type: string}}
         - {name: action, in: query, schema: {type: string}}
         - {name: actor, in: query, schema: {type: string}}
         - name: destination
           in: query
-          description: Selects incident openings and lease records with an overlapping prefix.
+          description: Selects the records of incidents and leases with an overlapping prefix, and revocations of all leases.
           schema: {type: string}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: before, in: query, description: An earlier response's "next"., schema: {type: string}}

@@ -38,18 +38,30 @@ Result<size_t> read_page_size(const QueryParameters& query) {
   return size;
 }
 
-bool concerns_incident(const wire::Event& event, const std::string& id) {
-  return event.incident().incident_id() == id ||
-         std::ranges::count(event.incident().closed().merged_incident_ids(), id) > 0 ||
-         std::ranges::count(event.lease().leases(), id, &wire::LeaseStatus::incident_id) > 0;
+bool concerns_incident(const wire::Event& event, const std::set<std::string>& ids) {
+  const auto is_selected = [&](const std::string& id) { return ids.contains(id); };
+  return is_selected(event.incident().incident_id()) ||
+         std::ranges::any_of(event.incident().closed().merged_incident_ids(), is_selected) ||
+         std::ranges::any_of(event.lease().leases(), is_selected, &wire::LeaseStatus::incident_id);
+}
+
+// A change is stored under the primary id, whichever id its request named.
+std::set<std::string> list_incident_ids(const IncidentService& incidents, const std::string& id) {
+  if (id.empty()) return {};
+  std::set<std::string> ids{id};
+  if (const Result<IncidentView> incident = incidents.get_incident(id)) {
+    ids.insert(incident->id);
+    ids.insert(incident->merged_ids.begin(), incident->merged_ids.end());
+  }
+  return ids;
 }
 
 // The query parameters that select records. An empty value selects every record.
 class AuditFilter {
  public:
-  static Result<AuditFilter> create(QueryParameters query) {
+  static Result<AuditFilter> create(QueryParameters query, const IncidentService& incidents) {
     AuditFilter filter;
-    filter.incident_id_ = query["incident"];
+    filter.incident_ids_ = list_incident_ids(incidents, query["incident"]);
     filter.actor_ = normalize_text(query["actor"]);
     filter.action_ = normalize_text(query["action"]);
     if (!filter.action_.empty() && std::ranges::count(kAuditActions, filter.action_) == 0) {
@@ -62,27 +74,40 @@ class AuditFilter {
     return filter;
   }
 
+  // True if collect_incident_ids() must see every event first.
+  bool needs_incident_ids() const { return destination_.has_value(); }
+
+  // Only the opening of an incident names its destination, and the log is read newest first.
+  void collect_incident_ids(const wire::Event& event) {
+    if (event.incident().has_opened() && overlaps_destination(event.incident().opened().filter())) {
+      destination_incident_ids_.insert(event.incident().incident_id());
+    }
+  }
+
   bool operator()(const wire::Event& event) const {
     return !event.has_lease_samples() &&
-           (incident_id_.empty() || concerns_incident(event, incident_id_)) &&
+           (incident_ids_.empty() || concerns_incident(event, incident_ids_)) &&
            (actor_.empty() || normalize_text(event.actor()) == actor_) &&
            (!destination_ || concerns_destination(event)) &&
            (action_.empty() || convert_audit_record(event).at("action") == action_);
   }
 
  private:
+  bool overlaps_destination(const wire::TrafficFilter& message) const {
+    const Result<TrafficFilter> filter = from_wire(message);
+    return filter && filter->destination.overlaps(*destination_);
+  }
+
   bool concerns_destination(const wire::Event& event) const {
-    const auto overlaps = [&](const wire::TrafficFilter& message) {
-      const Result<TrafficFilter> filter = from_wire(message);
-      return filter && filter->destination.overlaps(*destination_);
-    };
-    return overlaps(event.incident().opened().filter()) ||
+    return destination_incident_ids_.contains(event.incident().incident_id()) ||
+           event.lease().action() == wire::LEASE_ACTION_REVOKED_ALL ||
            std::ranges::any_of(event.lease().leases(), [&](const wire::LeaseStatus& lease) {
-             return overlaps(lease.limit().filter());
+             return overlaps_destination(lease.limit().filter());
            });
   }
 
-  std::string incident_id_;
+  std::set<std::string> incident_ids_;
+  std::set<std::string> destination_incident_ids_;
   std::string actor_;
   std::string action_;
   std::optional<Prefix> destination_;
@@ -91,7 +116,8 @@ class AuditFilter {
 Result<> list_audit_records(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const EventOrder end, read_cursor(call.query));
   BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query));
-  BIFROST_ASSIGN(const AuditFilter is_selected, AuditFilter::create(call.query));
+  BIFROST_ASSIGN(const AuditFilter is_selected,
+                 AuditFilter::create(call.query, manager.get_incidents()));
   const auto send_page = [reply = call.reply, page_size, history = manager.get_log().get_state()](
                              Result<std::vector<wire::Event>> result) {
     if (!result) return reply.send_error(result.error());
@@ -102,7 +128,20 @@ Result<> list_audit_records(Manager& manager, const ApiCall& call) {
            {"history", to_string(history)}});
     });
   };
-  manager.get_log().read_backward(end, page_size, is_selected, send_page);
+  auto& log = manager.get_log();
+  if (!is_selected.needs_incident_ids()) {
+    log.read_backward(end, page_size, is_selected, send_page);
+    return {};
+  }
+  const auto filter = std::make_shared<AuditFilter>(is_selected);
+  const auto collect_ids = [filter](const wire::Event& event) {
+    filter->collect_incident_ids(event);
+    return false;
+  };
+  log.read_backward(end, 1, collect_ids, [=, &log](Result<std::vector<wire::Event>> result) {
+    if (!result) return send_page(std::move(result));
+    log.read_backward(end, page_size, std::move(*filter), send_page);
+  });
   return {};
 }
 

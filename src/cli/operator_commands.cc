@@ -97,7 +97,7 @@ CLI::Validator make_choice_validator(std::vector<std::string> choices) {
   });
 }
 
-// Replaces "{id}" in `path` and appends the query. Names and prefixes need no percent-encoding.
+// Replaces "{id}" in `path` and appends the query.
 Result<std::string> make_target(std::string path, const OperatorArguments& arguments) {
   if (const size_t offset = path.find("{id}"); offset != std::string::npos) {
     BIFROST_TRY(validate_name(arguments.id));
@@ -105,14 +105,9 @@ Result<std::string> make_target(std::string path, const OperatorArguments& argum
   }
   char separator = '?';
   for (const auto& [name, value] : arguments.query) {
-    std::string text = value;
-    if (name == "destination") {
-      BIFROST_ASSIGN(const Prefix prefix, parse_prefix(value));
-      text = to_string(prefix);
-    } else {
-      BIFROST_TRY(validate_name(value));
-    }
-    path += fmt::format("{}{}={}", std::exchange(separator, '&'), name, text);
+    if (name == "destination") BIFROST_TRY(parse_prefix(value));
+    path +=
+        fmt::format("{}{}={}", std::exchange(separator, '&'), name, encode_query_component(value));
   }
   return path;
 }

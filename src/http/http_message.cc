@@ -38,6 +38,14 @@ std::string_view get_header(const HttpHeaders& headers, std::string_view name) {
   return header == headers.end() ? std::string_view() : header->second;
 }
 
+std::string encode_query_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) {
+    encoded += std::isalnum(byte) != 0 ? std::string(1, byte) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
+
 Result<QueryParameters> parse_query(std::string_view target) {
   QueryParameters parameters;
   for (size_t separator = target.find('?'); separator != std::string_view::npos;) {

@@ -42,6 +42,8 @@ struct HttpResponse {
 // Returns "" when `name`, in lower case, is absent.
 std::string_view get_header(const HttpHeaders& headers, std::string_view name);
 
+// Percent-encodes every byte but ASCII letters and digits.
+std::string encode_query_component(std::string_view text);
 // Decodes the query string of `target`. A repeated parameter is an error.
 Result<QueryParameters> parse_query(std::string_view target);
 

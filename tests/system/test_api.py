@@ -185,6 +185,27 @@ def test_plain_curl_works(manager, tmp_path):
         assert "time=any" in trace["hint"]
 
 
+def test_audit_filter_covers_merged_identifiers(manager):
+    host, subnet = (
+        manager.request("POST", "/v1/incidents", {**ALERT, "destination": destination}).body["id"]
+        for destination in ("198.18.0.1", "198.18.0.0/24"))
+    manager.request("PATCH", f"/v1/incidents/{host}", {"tolerated_pps": 500})
+    records = manager.get(f"/v1/audit?incident={host}")["records"]
+    assert "tolerated_rate_set" in [record["action"] for record in records]
+    assert manager.get(f"/v1/audit?incident={subnet}")["records"] == records
+
+
+def test_audit_filter_by_destination_includes_changes_and_closes(manager):
+    for destination in ("198.18.0.1", "198.18.0.2"):
+        alert = {**ALERT, "destination": destination}
+        path = "/v1/incidents/" + manager.request("POST", "/v1/incidents", alert).body["id"]
+        manager.request("PATCH", path, {"tolerated_pps": 500})
+        manager.request("DELETE", path)
+    records = manager.get("/v1/audit?destination=198.18.0.1")["records"]
+    assert [record["action"] for record in records] == [
+        "incident_closed", "tolerated_rate_set", "incident_opened"]
+
+
 def test_audit_pages_cover_every_record_once(manager):
     for host in range(3):
         alert = {**ALERT, "destination": f"198.18.{host}.1"}

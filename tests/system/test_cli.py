@@ -70,6 +70,7 @@ def test_incident_from_alert_to_closure(start_lab):
     assert "is closed" in run_cli(victim, "incident", "close", incident_id)
     lab.wait_for_event("rule", action="remove", link="b-edge")
     assert "incident_closed" in run_cli(victim, "audit")
+    assert "incident_closed" not in run_cli(victim, "audit", "--actor", "detector:a-victim&x=1")
 
 
 def test_signature_and_its_effect_are_shown_once(start_lab):
