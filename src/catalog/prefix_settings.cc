@@ -12,9 +12,19 @@ std::vector<Prefix> unite_prefixes(std::vector<Prefix> left, const std::vector<P
   return normalize_prefixes(std::move(left));
 }
 
-}  // namespace
+// `prefixes` is sorted and disjoint, so the closest pair is adjacent.
+void widen_prefixes(std::vector<Prefix>& prefixes, size_t max_count) {
+  while (prefixes.size() > max_count) {
+    Prefix closest = find_common_prefix(prefixes[0], prefixes[1]);
+    for (size_t index = 2; index < prefixes.size(); ++index) {
+      const Prefix common = find_common_prefix(prefixes[index - 1], prefixes[index]);
+      if (common.length > closest.length) closest = common;
+    }
+    prefixes = unite_prefixes(std::move(prefixes), {closest});
+  }
+}
 
-PrefixSettings resolve_prefix_settings(std::span<const PrefixSettings> entries,
+PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
                                        const Prefix& destination) {
   PrefixSettings result{destination};
   int capacity_length = -1;
@@ -32,18 +42,23 @@ PrefixSettings resolve_prefix_settings(std::span<const PrefixSettings> entries,
   }
   for (const PrefixSettings& entry : entries) {
     if (!destination.contains(entry.prefix)) continue;
-    std::vector<Prefix> sources = unite_prefixes(result.exempt_sources, entry.exempt_sources);
-    if (sources.size() <= HeaderPattern::kMaxSourceCount) result.exempt_sources = sources;
+    result.exempt_sources = unite_prefixes(std::move(result.exempt_sources), entry.exempt_sources);
   }
   return result;
 }
 
+}  // namespace
+
+PrefixSettings resolve_prefix_settings(std::span<const PrefixSettings> entries,
+                                       const Prefix& destination) {
+  PrefixSettings result = collect_prefix_settings(entries, destination);
+  widen_prefixes(result.exempt_sources, HeaderPattern::kMaxSourceCount);
+  return result;
+}
+
 bool keeps_exempt_sources(std::span<const PrefixSettings> entries, const Prefix& destination) {
-  const std::vector<Prefix> sources = resolve_prefix_settings(entries, destination).exempt_sources;
-  return std::ranges::all_of(entries, [&](const PrefixSettings& entry) {
-    return !destination.contains(entry.prefix) ||
-           unite_prefixes(sources, entry.exempt_sources) == sources;
-  });
+  return collect_prefix_settings(entries, destination).exempt_sources.size() <=
+         HeaderPattern::kMaxSourceCount;
 }
 
 }  // namespace bifrost

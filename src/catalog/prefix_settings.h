@@ -17,12 +17,12 @@ struct PrefixSettings {
 };
 
 // Takes each setting from the longest entry that contains `destination` and sets it. A rule for
-// `destination` also matches the entries inside it, so their exempt sources are added, entry by
-// entry, while the total is at most HeaderPattern::kMaxSourceCount.
+// `destination` also matches the entries inside it, so their exempt sources are added. Beyond
+// HeaderPattern::kMaxSourceCount, the closest ones are replaced by their common prefix.
 PrefixSettings resolve_prefix_settings(std::span<const PrefixSettings> entries,
                                        const Prefix& destination);
 
-// False if resolve_prefix_settings() omits an exempt source of an entry inside `destination`.
+// False if resolve_prefix_settings() must widen the exempt sources for `destination`.
 bool keeps_exempt_sources(std::span<const PrefixSettings> entries, const Prefix& destination);
 
 }  // namespace bifrost

@@ -19,7 +19,7 @@ TEST(PrefixSettingsTest, TakesEachSettingFromLongestEntryThatSetsIt) {
   EXPECT_EQ(resolve_prefix_settings(entries, to_prefix("10.0.1.1")).capacity, std::nullopt);
 }
 
-TEST(PrefixSettingsTest, AddsExemptSourcesOfEnclosedEntriesWhileTheyFit) {
+TEST(PrefixSettingsTest, AddsExemptSourcesOfEnclosedEntriesAndWidensThemToFit) {
   std::vector<PrefixSettings> entries(17);
   for (int host = 0; PrefixSettings & entry : entries) {
     entry = {to_prefix(fmt::format("10.0.0.{}", host)),
@@ -27,7 +27,9 @@ TEST(PrefixSettingsTest, AddsExemptSourcesOfEnclosedEntriesWhileTheyFit) {
              {to_prefix(fmt::format("192.0.2.{}", host))}};
     ++host;
   }
-  EXPECT_EQ(resolve_prefix_settings(entries, to_prefix("10.0.0.0/27")).exempt_sources.size(), 16);
+  std::vector<Prefix> expected{to_prefix("192.0.2.0/31")};
+  for (int host = 2; host < 17; ++host) expected.push_back(entries[host].exempt_sources.at(0));
+  EXPECT_EQ(resolve_prefix_settings(entries, to_prefix("10.0.0.0/27")).exempt_sources, expected);
   EXPECT_TRUE(keeps_exempt_sources(entries, to_prefix("10.0.0.0/28")));
   EXPECT_FALSE(keeps_exempt_sources(entries, to_prefix("10.0.0.0/27")));
 }
