@@ -145,6 +145,8 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
   std::vector<std::string>& merged_ids = validated.lease.merged_incident_ids;
   merged_ids.assign(grant.merged_incident_ids().begin(), grant.merged_incident_ids().end());
   std::ranges::sort(merged_ids);
+  validated.replaceable_lease_ids.assign(grant.replaceable_lease_ids().begin(),
+                                         grant.replaceable_lease_ids().end());
   if (grant.requested_pps() >= kMinRuleRate.pps) {
     validated.requested_rate = std::min(lease->rate, PacketRate{grant.requested_pps()});
   }

@@ -98,7 +98,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   if (profile_.usual_completed_pps) {
     findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);
   }
-  findings.set_is_flooded(flood_time_ > now - kEvidenceWindow);
+  findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
   findings.set_round_count(rounds_.get_round_count());
   findings.set_used_sample_count(rounds_.get_sample_count());
   findings.set_unused_sample_count(offered_samples_.get_unused_count());
@@ -606,8 +606,8 @@ bool IncidentDriver::reconcile_limits() {
       std::max(plan.unexplained_pps, victim_.offered_pps - 2 * sampled_pps) > get_sought_pps();
   for (const DesiredLimit& limit : plan.limits | std::views::values) {
     flood_time_ = std::max(flood_time_, limit.flood_time);
-    last_activity_time_ = now;
   }
+  verdict_time_ = std::max(verdict_time_, plan.flood_time);
   const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);
   if (!callbacks_.is_suspended()) leases_.send_orders(plan.limits, !callbacks_.may_lack_close());
   return has_new_name;

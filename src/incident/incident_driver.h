@@ -56,8 +56,6 @@ class IncidentDriver {
   bool has_contact() const {
     return !has_probes_ || has_reachable_probe_ || rounds_.has_remote_answer();
   }
-  // The last time at which there was a flood or a lease.
-  TimePoint get_last_activity_time() const { return last_activity_time_; }
 
  private:
   void schedule_step(TimePoint time);
@@ -147,7 +145,7 @@ class IncidentDriver {
   bool has_reachable_probe_ = false;
   bool has_requested_profile_ = false;  // A probe has answered a measurement that asks for it.
   std::optional<bool> is_impaired_;
-  TimePoint last_activity_time_ = start_time_;
+  TimePoint verdict_time_ = TimePoint::min();  // Like `flood_time_`, but also without a limit.
   TimePoint flood_time_ = TimePoint::min();
   CallbackGuard guard_;
 };

@@ -9,7 +9,9 @@
 #include "common/protocol_limits.h"
 #include "common/text.h"
 #include "evidence/limit_decision.h"
+#include "incident/reported_status.h"
 #include "lease/lease.h"
+#include "lease/lease_table.h"
 
 namespace bifrost {
 namespace {
@@ -208,7 +210,7 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   }
   const bool is_lowered =
       was_in_force && kMinRateChangeFactor * rate_pps < lease.status->limit().rate_pps();
-  lease.status = status;
+  lease.status = bound_lease_status(status, key.rule);
   if (lease.is_in_force() != was_in_force || is_lowered) lease.state_time = loop_.now();
   const TimePoint assumed_expiry_time = lease.expiry_time;
   lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
@@ -218,7 +220,7 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
       lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
   if (!was_held) {
     lease.next_order_time = renewal_time;
-    if (lease.last_order_time < time) lease.requested = status.limit();
+    if (lease.last_order_time < time) lease.requested = lease.status->limit();
   } else if (lease.expiry_time < assumed_expiry_time - kOrderTimeout) {
     // An inherited expiry is too late by the time that the report waited at a paused replica.
     lease.next_order_time = std::min(lease.next_order_time, renewal_time);
@@ -229,15 +231,14 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
                                     TimePoint query_time) {
   MemberState& member = members_[asn];
   if (member.nonce_time > query_time) return;
-  if (!report.nonce().empty()) member.nonce = report.nonce();
+  if (is_valid_nonce(report.nonce())) member.nonce = report.nonce();
   member.nonce_time = query_time;
   if (!report.rule_support().empty()) {
     member.rule_support_time = query_time;
   } else if (member.rule_support_time > query_time - kRuleSupportHoldTime) {
     return;
   }
-  member.report = report;
-  member.report.clear_leases();
+  member.report = bound_enforcement_report(report);
   const bool may_be_outdated =
       member.has_order_in_flight || member.last_answer_time > query_time - kMaxReportLag;
 
@@ -427,6 +428,10 @@ wire::LimitOrder LeaseController::build_limit_order(const LeaseKey& key, const D
                                                                   : kMaxEvidenceCount)};
     evidence.widen_errors(*limit.evidence);
     *order.mutable_evidence() = evidence.encode_batch(now);
+    for (const std::string& id :
+         limit.replaceable_lease_ids | std::views::take(kMaxReplaceableLeaseCount)) {
+      order.add_replaceable_lease_ids(id);
+    }
   }
   // The order counts as failed until its answer says otherwise.
   lease.last_order_time = now;
@@ -440,7 +445,7 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
   MemberState& member = members_[asn];
   member.last_answer_time = loop_.now();
   if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
-  if (!answer.nonce().empty()) member.nonce = answer.nonce();
+  if (is_valid_nonce(answer.nonce())) member.nonce = answer.nonce();
   if (std::cmp_not_equal(answer.leases_size(), plan.limits.size() + plan.withdrawals.size())) {
     return;
   }

@@ -30,6 +30,8 @@ struct DesiredLimit {
   std::optional<LinkCount> count;           // Of the rule's match.
   std::optional<double> legitimate_loss;
   bool is_manual = false;  // An operator has ordered a limit on the link.
+  // A member without capacity may end these to make room, because this rule matches their floods.
+  std::vector<std::string> replaceable_lease_ids;
 
   double get_peak_pps() const { return count ? count->peak_pps : 0; }
 };
@@ -115,6 +117,7 @@ class LeaseController {
   bool enforces_all_limits(Asn asn) const;
   bool allows_fallback(Asn asn) const { return get_report(asn).allows_fallback(); }
   bool shares_samples(Asn asn) const { return get_report(asn).shares_samples(); }
+  bool replaces_leases(Asn asn) const { return get_report(asn).replaces_leases(); }
   const wire::RuleSupport& get_rule_support(const DirectedLink& link) const;
   // These sum over the links, of which each counts with its largest match.
   double sum_peak_pps() const;

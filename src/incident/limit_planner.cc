@@ -149,6 +149,7 @@ class LimitPlanner {
       return get_mode(element.first.link) == LinkOverride::MODE_LIFTED ||
              is_replaced(element.first) || blocks_signature(element.first);
     });
+    for (auto& [key, desired] : plan_.limits) list_replaceable_leases(key, desired);
     measure_unexplained_traffic();
     return std::move(plan_);
   }
@@ -744,18 +745,36 @@ class LimitPlanner {
     return matched_count >= std::max(min_sample_count, kMinMatchedSampleRatio * missed_count);
   }
 
-  // A host's rule stays until a rule of its aggregate that matches its flood is in force, or needs
-  // its capacity.
+  // A host's rule stays until a rule of its aggregate that matches its flood is in force. A member
+  // of release 0.4.0 cannot exchange the two, so there it also ends if that rule needs its
+  // capacity.
   bool is_replaced(const LimitKey& key) const {
     const Prefix& destination = input_.settings.filter.destination;
     if (key.rule.destination == destination) return false;
     return std::ranges::any_of(input_.leases.find_link_leases(key.link), [&](const auto& element) {
       const auto& [other, lease] = element;
-      const bool lacks_capacity = lease.is_refused_for(wire::REFUSAL_CAPACITY);
+      const bool lacks_capacity = lease.is_refused_for(wire::REFUSAL_CAPACITY) &&
+                                  !input_.leases.replaces_leases(key.link.asn);
       return other.rule.destination == destination && (lease.is_in_force() || lacks_capacity) &&
              (includes_filter(other.rule, key.rule) ||
               matches_limited_flood(other.rule, key, lacks_capacity ? 1 : kMinMatchedSampleRatio));
     });
+  }
+
+  // The rules that `key` includes come first.
+  void list_replaceable_leases(const LimitKey& key, DesiredLimit& desired) const {
+    const Prefix& destination = input_.settings.filter.destination;
+    if (key.rule.destination != destination || input_.leases.find_enforced_lease(key) != nullptr)
+      return;
+    std::vector<std::string>& ids = desired.replaceable_lease_ids;
+    for (const auto& [host, lease] : input_.leases.find_link_leases(key.link)) {
+      if (host.rule.destination == destination || !lease.is_held()) continue;
+      if (includes_filter(key.rule, host.rule)) {
+        ids.insert(ids.begin(), lease.status->lease_id());
+      } else if (matches_limited_flood(key.rule, {host.link, host.rule}, 1)) {
+        ids.push_back(lease.status->lease_id());
+      }
+    }
   }
 
   static double get_suspect_pps(const LinkTraffic& traffic, const TrafficGroup& group) {

@@ -53,6 +53,30 @@ std::vector<Prefix> merge_source_lists(const std::vector<const std::vector<Prefi
 }  // namespace
 
 std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant, TimePoint now) {
+  std::optional<wire::LeaseStatus> rejection = apply_grant(grant, now);
+  const Asn requester = grant.lease.requester;
+  const bool may_get_rule =
+      has_rule(select_state(grant.mode, decisions_.get_verdict(grant.lease, now)));
+  std::vector<Entry> replaced;
+  for (const std::string& lease_id : grant.replaceable_lease_ids) {
+    if (!may_get_rule || !rejection || rejection->refusal() != wire::REFUSAL_CAPACITY) break;
+    const auto entry = entries_.find(lease_id);
+    if (entry == entries_.end() || entry->second.lease.requester != requester ||
+        grant.nonce_time < entry->second.first_nonce_time) {
+      continue;
+    }
+    replaced.push_back(entry->second);
+    erase_entry(lease_id);
+    rejection = apply_grant(grant, now);
+  }
+  for (const Entry& entry : replaced) {
+    insert_entry(entry);
+    if (!rejection) withdraw_lease(entry.lease.id, requester, grant.nonce_time, now);
+  }
+  return rejection;
+}
+
+std::optional<wire::LeaseStatus> LeaseTable::apply_grant(const LeaseGrant& grant, TimePoint now) {
   const Lease& lease = grant.lease;
   if (grant.lifetime <= 0s) {
     return make_refusal(lease, wire::REFUSAL_INVALID, "lifetime_ms must be positive");

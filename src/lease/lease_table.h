@@ -19,6 +19,8 @@
 
 namespace bifrost {
 
+inline constexpr int kMaxReplaceableLeaseCount = 32;
+
 struct LeaseTableOptions {
   size_t max_rules = 0;
   bool is_router_wide = false;  // Rules cannot match a link.
@@ -36,7 +38,8 @@ struct LeaseGrant {
   size_t max_requester_rules = SIZE_MAX;
   std::optional<TimedFilter> latest_alert;  // Present if the requester may lack a close.
   std::optional<std::vector<Prefix>> verified_sources;  // Absent: the lease keeps its list.
-  std::optional<PacketRate> requested_rate;  // Present if the policy raised `lease.rate`.
+  std::optional<PacketRate> requested_rate;        // Present if the policy raised `lease.rate`.
+  std::vector<std::string> replaceable_lease_ids;  // See wire::LimitOrder.
 };
 
 struct LeaseChange {
@@ -102,6 +105,7 @@ class LeaseTable {
   using RateGroup = std::tuple<Asn, std::string, LinkId, Direction, Prefix>;
   using TombstoneKey = std::pair<Asn, std::string>;
 
+  std::optional<wire::LeaseStatus> apply_grant(const LeaseGrant& grant, TimePoint now);
   std::optional<wire::LeaseStatus> check_new_lease(const LeaseGrant& grant) const;
   // Preempts other requesters' leases if that makes room for `entry`, or else returns its refusal.
   std::optional<wire::LeaseStatus> reserve_capacity(const Entry& entry);

@@ -48,6 +48,15 @@ Result<> validate_order(const wire::Order& order, Asn local_asn) {
   for (const std::string& lease_id : order.withdrawn_lease_ids()) {
     BIFROST_TRY(validate_name(lease_id));
   }
+  for (const wire::LimitOrder& limit : order.limits()) {
+    if (limit.replaceable_lease_ids_size() > kMaxReplaceableLeaseCount) {
+      return make_input_error("replaceable_lease_ids has over {} entries",
+                              kMaxReplaceableLeaseCount);
+    }
+    for (const std::string& lease_id : limit.replaceable_lease_ids()) {
+      BIFROST_TRY(validate_name(lease_id));
+    }
+  }
   return {};
 }
 
@@ -168,6 +177,7 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   wire::LeaseCommand command;
   command.mutable_grant()->set_nonce(order.nonce());
   command.mutable_grant()->set_lifetime_ms(limit.lifetime_ms());
+  *command.mutable_grant()->mutable_replaceable_lease_ids() = limit.replaceable_lease_ids();
   if (order.has_verified_sources() && lease->classes) {
     *command.mutable_grant()->mutable_verified_sources() = order.verified_sources();
   }
@@ -179,7 +189,8 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
     return grant_lease(*lease, std::move(command), on_done);
   }
   // A burst of orders that cannot succeed must not use up the evaluations.
-  if (order.withdrawn_lease_ids().empty() && lacks_rule_capacity(*lease)) {
+  if (order.withdrawn_lease_ids().empty() && limit.replaceable_lease_ids().empty() &&
+      lacks_rule_capacity(*lease)) {
     return on_done(make_refusal(*lease, wire::REFUSAL_CAPACITY, "all rules are in use"));
   }
   command.mutable_grant()->set_has_evidence(true);
@@ -333,6 +344,7 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   const RequesterPolicy& policy = policy_.get_requester_policy(origin);
   wire::EnforcementReport report;
   report.set_nonce(enforcers_->create_nonce(origin));
+  report.set_replaces_leases(true);
   report.set_allows_fallback(policy.allow_fallback);
   report.set_shares_samples(policy.share_samples);
   enforcers_->add_rule_support(report);

@@ -47,5 +47,22 @@ TEST_F(InventedLeaseTest, IdsAreNotStoredAndDelayNoClose) {
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
+TEST_F(InventedLeaseTest, LongDetailErasesNoFindings) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  reuses_id_ = true;
+  invent_leases(make_alert().filter, 1, std::string(300 << 10, 'x'));
+  run_for(20s);
+  ASSERT_EQ(get_view().findings.limits_size(), 2);
+  EXPECT_LT(get_view().findings.ByteSizeLong(), 4096);
+  ASSERT_TRUE(close_incident());
+  kill_managers('a');
+  start_managers('a');
+  run_for(1s);
+  EXPECT_EQ(get_view().findings.limits_size(), 2);
+  EXPECT_GT(get_view().findings.path_size(), 0);
+}
+
 }  // namespace
 }  // namespace bifrost

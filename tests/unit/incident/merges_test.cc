@@ -262,6 +262,27 @@ TEST_F(MergeTest, AggregateKeepsPortOfItsAlerts) {
   EXPECT_EQ(get_rule("c-edge").match.filter.destination_port, 5060);
 }
 
+TEST_F(MergeTest, AggregateReplacesHostRulesInFullTableWithoutGap) {
+  max_rules_ = 2;
+  start_alliance();
+  for (const char* host : {"198.18.0.1", "198.18.0.2", "198.18.0.3"}) {
+    add_flow(kFromC, 1000, host);
+    open_incident(make_alert(host));
+  }
+  for (int step = 0; step < 8000; ++step) {
+    for (const char* host : {"198.18.0.1", "198.18.0.2"}) {
+      ASSERT_TRUE(std::ranges::any_of(get_rules(),
+                                      [&](const Rule& rule) {
+                                        return rule.match.filter.destination.contains(
+                                            parse_prefix(host).value());
+                                      }))
+          << host << " after " << step << " ms";
+    }
+    run_for(1ms);
+  }
+  EXPECT_EQ(list_rules(), (Names{"c-edge 198.18.0.1/32", "c-edge 198.18.0.2/31"}));
+}
+
 TEST_F(MergeTest, HostsOutliveTheirAggregate) {
   start_alliance();
   Flow& flood = add_flow(kFromC, 8000, format_host(0));
@@ -291,6 +312,31 @@ TEST_F(MergeTest, HostsOfAggregateThatPolicyRefusesAreLimited) {
   EXPECT_EQ(get_rules().size(), 15);
   EXPECT_THAT(list_rules(), Contains("c-edge 198.18.0.0/28"));
   EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+}
+
+TEST_F(MergeTest, LiftedFloodKeepsIncidentOpen) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 200);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(17min);
+  ASSERT_TRUE(get_view().is_open());
+  flood.pps = 0;
+  run_for(14min);
+  EXPECT_TRUE(get_view().is_open());
+  run_for(2min);
+  EXPECT_FALSE(get_view().is_open());
+}
+
+TEST_F(MergeTest, FloodAtBoundaryKeepsIncidentOpen) {
+  start_alliance();
+  kill_managers('c');
+  add_flow(kFromC, 200);
+  open_incident();
+  run_for(16min);
+  start_managers('c');
+  run_for(30s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 }  // namespace
