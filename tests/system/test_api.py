@@ -217,7 +217,8 @@ def test_audit_pages_cover_every_record_once(manager):
     assert first_page["records"] + last_page["records"] == manager.get("/v1/audit")["records"]
     records = manager.get(f"/v1/audit?incident={response.body['id']}")["records"]
     assert [record["action"] for record in records] == ["incident_closed", "incident_opened"]
-    (record,) = manager.get("/v1/audit?destination=198.18.1.0/24&actor=LAB")["records"]
+    close, record = manager.get("/v1/audit?destination=198.18.1.0/24&actor=LAB")["records"]
+    assert (close["action"], close["incident_id"]) == ("incident_closed", record["incident_id"])
     assert record["destination"] == "198.18.1.1/32"
     assert len(manager.get("/v1/audit?action=incident_closed")["records"]) == 3
     assert_error(manager.request("GET", "/v1/audit?action=close"), 400, "invalid_request", "one of")
