@@ -27,6 +27,7 @@ template <typename T = void>
 using Admission = tl::expected<T, HttpResponse>;
 
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
+constexpr size_t kMinReadSizeBytes = 4 << 10;
 constexpr uint64_t kUnlimitedBytes = std::numeric_limits<uint64_t>::max();
 constexpr Duration kMinIdleTimeForEviction = 1s;
 constexpr Duration kRetryInterval = 20ms;
@@ -43,6 +44,8 @@ struct ServerState {
   size_t closing_count = 0;                // Connections that only deliver a last response.
   std::array<size_t, 2> buffered_bytes{};  // Indexed by HttpBodyLimit::is_upload.
   LogThrottle log_throttle{1min};
+  // Never read, so all connections share it.
+  std::vector<char> discarded_input = std::vector<char>(kHttpReadSizeBytes);
 };
 
 void rethrow_if_set(const std::exception_ptr& exception) {
@@ -170,6 +173,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
     Admission<HttpRequest> request = co_await read_request(parser, error);
     transfer_progress_time_ = TimePoint::max();
+    buffer_.shrink_to_fit();
     HttpResponse response;
     if (request) {
       response = co_await run_handler(std::move(*request));
@@ -241,9 +245,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
       static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
       co_await asio::async_write(stream_, asio::buffer(kContinue), kAwaitTuple);
     }
-    buffer_.reserve(kHttpReadSizeBytes);
     parser.eager(true);
     while (result && !parser.is_done()) {
+      // The read buffers of all connections stay a small part of the bodies' memory limit.
+      buffer_.reserve(std::clamp(buffered_bytes_ / 8, kMinReadSizeBytes, kHttpReadSizeBytes));
       const auto [error, size] =
           co_await http::async_read_some(stream_, buffer_, parser, kAwaitTuple);
       if (error || is_closing_) co_return make_read_refusal(error);
@@ -327,6 +332,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   awaitable<bool> write_response(HttpResponse response, bool keep_alive, bool omit_body) {
     const HttpBodyStream body_stream = response.body_stream.value_or(HttpBodyStream());
+    response.body.shrink_to_fit();
     const size_t retained_bytes = response.body.size() + body_stream.retained_bytes;
     reclaim_memory(retained_bytes);
     set_buffered_bytes(retained_bytes);
@@ -350,6 +356,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       std::tie(error, std::ignore) =
           co_await http::async_write_some(stream_, serializer, kAwaitTuple);
     }
+    // Each further chunk takes the place of the first in `retained_bytes`.
+    std::string().swap(message.body());
     while (!error && !omit_body && body_stream.read_chunk) {
       const std::string chunk = body_stream.read_chunk();
       if (chunk.empty()) break;
@@ -364,15 +372,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns false when the input ends or times out first.
   awaitable<bool> discard_input(uint64_t byte_count) {
     set_timeout(server_->options.header_timeout);
-    while (buffer_.size() < byte_count) {
+    const size_t buffered_count = std::min<uint64_t>(buffer_.size(), byte_count);
+    buffer_.consume(buffered_count);
+    for (byte_count -= buffered_count; byte_count > 0;) {
       record_progress();
-      byte_count -= buffer_.size();
-      buffer_.clear();
-      const auto [error, size] = co_await read_some(buffer_.prepare(kHttpReadSizeBytes));
+      const auto [error, size] =
+          co_await read_some(asio::buffer(server_->discarded_input, byte_count));
       if (error) co_return false;
-      buffer_.commit(size);
+      byte_count -= size;
     }
-    buffer_.consume(byte_count);
     co_return true;
   }
 

@@ -156,10 +156,13 @@ std::optional<MemberFailure> OriginRequest::check_body(Asn responder,
   }
   const wire::Request& request = *request_.request;
   if (request.has_order() && answer.has_order()) return std::nullopt;
-  const Result<> validity =
-      request.has_query() && answer.has_query()
-          ? validate_query_answer(answer.query(), request.query().samples().ages_ms_size())
-          : make_input_error("the answer's type differs from the request's");
+  const size_t sample_count = request.query().samples().ages_ms_size();
+  Result<> validity = request.has_query() && answer.has_query()
+                          ? validate_query_answer(answer.query(), sample_count)
+                          : make_input_error("the answer's type differs from the request's");
+  if (validity && request.query().has_watch()) {
+    validity = check_link_sample_pairs(answer.query(), sample_count);
+  }
   if (validity) return std::nullopt;
   record_invalid_answer(context_.loop, responder, validity.error());
   return MemberFailure{

@@ -1,6 +1,7 @@
 #include "trace/validation.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <set>
 
@@ -98,6 +99,12 @@ Result<> validate_direction_result(const wire::DirectionResult& result, size_t s
   return {};
 }
 
+size_t count_indexes(const wire::IndexSet& indexes) {
+  size_t count = indexes.deltas_size();
+  for (const char byte : indexes.bitmap()) count += std::popcount(static_cast<uint8_t>(byte));
+  return count;
+}
+
 Result<> validate_link_result(const wire::LinkResult& link, size_t sample_count) {
   BIFROST_TRY(validate_name(link.link()));
   if (!wire::LinkKind_IsValid(link.kind())) {
@@ -185,6 +192,20 @@ Result<> validate_query_answer(const wire::QueryAnswer& answer, size_t sample_co
     }
   }
   return {};
+}
+
+Result<> check_link_sample_pairs(const wire::QueryAnswer& answer, size_t sample_count) {
+  size_t pair_count = 0;
+  for (const wire::LinkResult& link : answer.links()) {
+    for (const wire::DirectionResult& result : link.results()) {
+      size_t match_count = 0;
+      for (const auto& bucket : result.matches()) match_count += count_indexes(bucket.samples());
+      pair_count += std::min(match_count, sample_count) + count_indexes(result.unknown());
+    }
+  }
+  if (pair_count <= kMaxLinkSamplePairCount) return {};
+  return make_input_error("{} matched or unknown samples on all links exceed the limit of {}",
+                          pair_count, kMaxLinkSamplePairCount);
 }
 
 }  // namespace bifrost

@@ -4,8 +4,11 @@ The long round trip makes the origin's admission window the bottleneck, so the c
 depend on the test machine. `bifrost-bench trace` measures a storm in which CPU is the bottleneck.
 """
 
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from urllib.parse import urlsplit
 
 from support.packets import build_pcap, build_syn_frame
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
@@ -76,3 +79,16 @@ def test_storm_gets_explicit_answers_and_spares_another_members_incident(start_l
     rule = lab.wait_for_event("rule", action="install")
     assert (rule["asn"], rule["link"]) == (STORM_ASN, "c-edge")
     assert rule["unix_s"] - alert_unix_s < 10
+
+
+def test_refused_uploads_keep_no_read_buffer(start_lab):
+    manager = start_lab(make_chain(2)).get_manager(VICTIM_ASN)
+    url = urlsplit(manager.api_url)
+    initial_mib = manager.get_peak_memory_mib()
+    upload = b"POST /v1/traces HTTP/1.1\r\nContent-Length: 200000\r\n\r\n" + bytes(200_000)
+    with ExitStack() as stack:
+        for _ in range(800):
+            connection = stack.enter_context(socket.create_connection((url.hostname, url.port)))
+            connection.sendall(upload)
+            assert connection.recv(4096).startswith(b"HTTP/1.1 401")
+        assert manager.get_peak_memory_mib() - initial_mib < 20

@@ -2,10 +2,10 @@
 
 import os
 import shutil
+import socket
 from pathlib import Path
 
 from selenium import webdriver
-from selenium.common.exceptions import WebDriverException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
@@ -26,14 +26,13 @@ CHROMIUM_FLAGS = [
 ]
 
 
-def start_driver(options, attempt_count=3):
-    """Retries, because another process can take the chosen port before chromedriver binds it."""
-    try:
-        return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
-    except WebDriverException as error:
-        if attempt_count == 1 or "unexpectedly exited" not in str(error):
-            raise
-        return start_driver(options, attempt_count - 1)
+def start_driver(options):
+    # The kernel assigns a bound port to no other process, and chromedriver may bind it as well.
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        service = Service(shutil.which("chromedriver"), port=reservation.getsockname()[1])
+        return webdriver.Chrome(service=service, options=options)
 
 
 class Console:

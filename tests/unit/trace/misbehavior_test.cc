@@ -1,5 +1,6 @@
 // Members that break the protocol, as mocks on the simulated network.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -265,6 +266,39 @@ TEST(RepeatedRequestTest, NeighborCannotHaveRequestExecutedWithoutEnd) {
   alliance.loop.run_for(60s);
   EXPECT_EQ(repeat_request(), 0);
   EXPECT_THAT(alliance.run_request().answered, ElementsAre(1, 2, 3));
+}
+
+TEST(MisbehaviorTest, IncidentRefusesAnswerInWhichAllLinksMatchAllSamples) {
+  wire::Request request = make_query();
+  wire::Query& query = *request.mutable_query();
+  *query.mutable_watch()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("10.1.0.1")});
+  const Sample sample = SampleBatchView::create(query.samples())->get_sample(0, {});
+  *query.mutable_samples() = encode_sample_batch(std::vector(4096, sample), {}, 1s, 1s);
+  for (const int link_count : {256, 257}) {
+    TestAlliance alliance({{1, 2}});
+    alliance.handlers[2] = [&](const IncomingRequest&, const ReplyFunction& reply) {
+      wire::Answer answer;
+      for (int index = 0; index < link_count; ++index) {
+        wire::LinkResult& link = *answer.mutable_query()->add_links();
+        link.set_link(fmt::format("link{}", index));
+        link.add_results()->add_matches()->mutable_samples()->set_bitmap(std::string(512, '\xff'));
+      }
+      reply(answer);
+    };
+    EXPECT_EQ(alliance.run_request(request).answered.contains(2), link_count == 256);
+  }
+}
+
+// The origin cannot tell the shift from a path that is slower in one direction.
+TEST(MisbehaviorTest, KnownIssueRelayShiftsReferenceWithinItsDelay) {
+  TestAlliance alliance({{1, 2}, {2, 4}}, 1, {},
+                        [](uint32_t, uint32_t) -> Duration { return 400ms; });
+  alliance.interceptor = [](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (sender.asn.value == 2) shift_reference(-200ms)(message);
+    return true;
+  };
+  const RequestResult result = alliance.run_request();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.answered.contains(4)), "contains(4)");
 }
 
 }  // namespace
