@@ -85,7 +85,7 @@ class AuditFilter {
   }
 
   bool operator()(const wire::Event& event) const {
-    return !event.has_lease_samples() &&
+    return !event.has_lease_samples() && !event.incident().has_snapshot() &&
            (incident_ids_.empty() || concerns_incident(event, incident_ids_)) &&
            (actor_.empty() || normalize_text(event.actor()) == actor_) &&
            (!destination_ || concerns_destination(event)) &&

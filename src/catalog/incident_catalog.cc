@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "common/event_log.h"
-
 namespace bifrost {
 namespace {
 
@@ -41,6 +39,18 @@ void add_position(const wire::Event& event, std::vector<EventPosition>& position
   if (event.sequence() != 0) positions.push_back({event.writer_id(), event.sequence()});
 }
 
+// A snapshot includes its writer's earlier ones.
+void add_snapshot(const FindingsSnapshot& snapshot, EventRank order, IncidentRecord& record) {
+  const auto previous = std::ranges::find(record.snapshots, order.second,
+                                          [](const auto& element) { return element.first.second; });
+  if (previous != record.snapshots.end()) {
+    if (previous->first > order) return;
+    record.snapshots.erase(previous);
+  }
+  record.snapshots[order] = snapshot;
+  ++record.snapshot_version;
+}
+
 bool covers_record(const IncidentRecord* closed, const IncidentRecord& record) {
   return closed != nullptr && closed->covers(record);
 }
@@ -69,6 +79,10 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     apply_opened(event, order, record);
   } else if (change.has_closed()) {
     apply_closed(event, order, record);
+  } else if (change.has_snapshot()) {
+    if (!record.closure || final_states_.contains(record.closure->order)) {
+      add_snapshot(change.snapshot(), order, record);
+    }
   } else if (change.has_repeated_alert()) {
     apply_repeated_alert(event, order, record);
   } else if (change.has_tolerated_pps()) {
@@ -120,11 +134,17 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
 
 void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
                                    IncidentRecord& primary) {
+  const auto keep_findings = [&](const FindingsSnapshot& close, EventRank close_order) {
+    if (!close.findings().empty()) add_snapshot(close, close_order, primary);
+  };
   const auto close_record = [&](IncidentRecord& record) {
     const EventRank previous = record.closure ? record.closure->order : order;
     if (order < previous && (&record == &primary || previous.first == UINT64_MAX) &&
         closings_.erase({previous, record.id}) > 0) {
-      final_states_.erase(previous);
+      const auto later_close = final_states_.extract(previous);
+      if (later_close && previous.first != UINT64_MAX) {
+        keep_findings(later_close.mapped().closed(), previous);
+      }
     }
     keep_earliest(record.closure, order,
                   Closure{from_unix_ms(event.unix_ms()), event.actor(), primary.id,
@@ -141,12 +161,25 @@ void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
   latest_close_time_ = std::max(latest_close_time_, from_unix_ms(event.unix_ms()));
   const bool is_earliest = primary.closure->order == order;
   if (is_earliest || order.first != UINT64_MAX) closings_.emplace(order, primary.id);
-  if (is_earliest) final_states_[order] = event.incident().closed();
-  if (final_states_.size() > kMaxListedClosedIncidents) {
-    final_states_.erase(final_states_.begin());
+  if (is_earliest) {
+    final_states_[order] = event.incident();
+  } else if (order.first != UINT64_MAX && final_states_.contains(primary.closure->order)) {
+    keep_findings(event.incident().closed(), order);
   }
+  remove_old_findings();
   remove_old_records();
   groups_.reset();
+}
+
+void IncidentCatalog::remove_old_findings() {
+  if (final_states_.size() <= kMaxListedClosedIncidents) return;
+  const wire::IncidentEvent close =
+      std::move(final_states_.extract(final_states_.begin()).mapped());
+  const auto clear_snapshots = [&](const std::string& id) {
+    if (records_.contains(id)) records_.at(id).snapshots.clear();
+  };
+  clear_snapshots(close.incident_id());
+  std::ranges::for_each(close.closed().merged_incident_ids(), clear_snapshots);
 }
 
 void IncidentCatalog::remove_old_records() {
@@ -306,7 +339,7 @@ std::set<Vector> IncidentCatalog::get_stored_vectors(const IncidentRecord& prima
 const wire::IncidentEvent::Closed* IncidentCatalog::find_final_state(
     const IncidentRecord& primary) const {
   const auto state = final_states_.find(primary.closure->order);
-  return state == final_states_.end() ? nullptr : &state->second;
+  return state == final_states_.end() ? nullptr : &state->second.closed();
 }
 
 }  // namespace bifrost

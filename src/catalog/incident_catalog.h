@@ -19,15 +19,9 @@
 
 #include "catalog/alert.h"
 #include "catalog/replica_clocks.h"
-#include "proto/event.pb.h"
+#include "common/event_log.h"
 
 namespace bifrost {
-
-// The number of closed incidents that are listed, and whose findings are kept in memory.
-inline constexpr size_t kMaxListedClosedIncidents = 200;
-
-// Earlier closed incidents, merged ones included, remain only in the audit log.
-inline constexpr size_t kMaxClosedRecordCount = 10'000;
 
 // A further alert joins the incident without a record of its own.
 inline constexpr size_t kMaxMergedRecordCount = 2048;
@@ -46,6 +40,7 @@ inline constexpr const char* kSystemActor = "bifrost";
 using EventRank = std::pair<uint64_t, uint64_t>;
 
 using LinkOverride = wire::IncidentEvent::LinkOverride;
+using FindingsSnapshot = wire::IncidentEvent::Closed;
 
 template <typename T>
 struct Ordered {
@@ -108,6 +103,10 @@ struct IncidentRecord {
   // Of the events that came from the log, which may still lack them on the local disk.
   std::vector<EventPosition> opening_positions;
   std::vector<EventPosition> closing_positions;
+  // The latest of each writer, and those of the closes after the first one. Empty once the incident
+  // is no longer among the last kMaxListedClosedIncidents.
+  std::map<EventRank, FindingsSnapshot> snapshots;
+  uint64_t snapshot_version = 0;  // Rises with each change to `snapshots`.
   // Written before release 0.4.0, and only displayed.
   std::optional<Ordered<Vector>> legacy_vector;
   std::optional<Ordered<wire::IncidentEvent::Profile>> legacy_profile;
@@ -223,6 +222,7 @@ class IncidentCatalog {
   // True if an incident that covers `primary` was closed, and its opener did not know of that
   // close.
   bool has_closed_duplicate(const IncidentRecord& primary) const;
+  void remove_old_findings();
   // Invalidates the pointers to the removed records.
   void remove_old_records();
   IncidentRecord& get_record(const std::string& id);
@@ -231,8 +231,8 @@ class IncidentCatalog {
   std::map<std::string, IncidentRecord> records_;
   std::set<std::string> open_ids_;
   std::set<std::pair<EventRank, std::string>> closings_;
-  std::map<EventRank, wire::IncidentEvent::Closed> final_states_;  // Of the most recent closings.
-  std::set<std::string> unchecked_closed_ids_;  // Input of take_alerts_after_closes().
+  std::map<EventRank, wire::IncidentEvent> final_states_;  // The most recent closes.
+  std::set<std::string> unchecked_closed_ids_;             // Input of take_alerts_after_closes().
   uint64_t pending_event_count_ = 0;
   WallTime latest_close_time_;
   bool is_history_verified_ = false;

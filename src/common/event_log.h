@@ -10,6 +10,12 @@
 
 namespace bifrost {
 
+// The number of closed incidents that are listed, and whose findings are kept in memory.
+inline constexpr size_t kMaxListedClosedIncidents = 200;
+
+// Earlier closed incidents, merged ones included, remain only in the audit log.
+inline constexpr size_t kMaxClosedRecordCount = 10'000;
+
 enum class HistoryState {
   kCatchingUp,  // After a start, a pause or a reconnection. Stored incidents must not be served.
   // Another replica is unreachable or holds events that this one could not store, so it may have

@@ -74,7 +74,8 @@ bool CloseLearner::is_closed_at_members(const IncidentRecord& record) const {
   const bool is_current = log_.get_state() == HistoryState::kCurrent;
   const bool may_lack_close = !is_current || record.opened_at <= stale_time_;
   // Until the history is current, the duplicate's close or a later alert may still arrive.
-  const bool may_lack_duplicate = is_current && replica->has_unshared_opening();
+  const bool may_lack_duplicate =
+      is_current && (replica->has_unshared_opening() || record.is_refused);
   bool is_closed = false;
   for (const wire::IncidentFindings::Lease& limit : replica->get_reported_findings().limits()) {
     const wire::LeaseStatus& status = limit.status();

@@ -1,10 +1,9 @@
 #include "incident/driver_report.h"
 
 namespace bifrost {
-namespace {
 
-void add_unreached(const UnreachedMember& member, wire::DriverReport& report) {
-  wire::DriverReport::Unreached& message = *report.add_unreached();
+wire::DriverReport::Unreached encode_unreached(const UnreachedMember& member) {
+  wire::DriverReport::Unreached message;
   message.set_asn(member.asn.value);
   if (member.failure) {
     message.mutable_failure()->set_reason(member.failure->reason);
@@ -20,22 +19,24 @@ void add_unreached(const UnreachedMember& member, wire::DriverReport& report) {
     gap_message.set_end_unix_ms(to_unix_ms(gap.end));
     gap_message.set_lost_fraction(gap.lost_fraction);
   }
+  return message;
 }
-
-}  // namespace
 
 wire::DriverReport build_driver_report(const IncidentDriver& driver, bool was_impaired) {
   wire::DriverReport report;
   *report.mutable_findings() = driver.get_findings();
-  for (const UnreachedMember& member : driver.get_unreached()) add_unreached(member, report);
+  for (const UnreachedMember& member : driver.get_unreached()) {
+    *report.add_unreached() = encode_unreached(member);
+  }
   report.set_is_impaired(driver.is_impaired().value_or(was_impaired));
   report.set_has_completed_round(driver.is_impaired().has_value());
   return report;
 }
 
-std::vector<UnreachedMember> get_unreached_members(const wire::DriverReport& report) {
+std::vector<UnreachedMember> decode_unreached(
+    const google::protobuf::RepeatedPtrField<wire::DriverReport::Unreached>& messages) {
   std::vector<UnreachedMember> members;
-  for (const wire::DriverReport::Unreached& message : report.unreached()) {
+  for (const wire::DriverReport::Unreached& message : messages) {
     UnreachedMember& member = members.emplace_back(Asn{message.asn()});
     if (message.has_failure()) {
       member.failure = {member.asn, message.failure().reason(),

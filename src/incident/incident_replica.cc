@@ -22,7 +22,8 @@ constexpr Duration kDriverPingInterval = 20ms;
 // A driver's loop is busy for about 10 ms per alert.
 constexpr Duration kDriverPingMargin = 70ms;
 constexpr size_t kMaxForwardedSampleCount = 8192;
-constexpr size_t kMaxRatePointCount = 900;
+// Earlier points are thinned.
+constexpr size_t kRecentRatePointCount = 900;
 // A process whose timers are this late needs seconds for one round.
 constexpr Duration kMinSlowSchedulingDelay = 200ms;
 // Replicas that share an overloaded machine differ by less, and a takeover would only add load.
@@ -124,6 +125,18 @@ bool IncidentReplica::has_healthy_remote_driver() const {
          is_driver_responsive();
 }
 
+// Verdicts and overrides came with the same release.
+bool IncidentReplica::has_driver_without_overrides() const {
+  const wire::IncidentFindings& findings = report_.findings();
+  const auto lacks_verdict = [](const auto* entries) {
+    return !entries->empty() && entries->Get(0).verdict() == wire::VERDICT_UNSPECIFIED;
+  };
+  return has_legacy_driver() &&
+         std::ranges::any_of(std::array{&findings.ingress(), &findings.reentries(),
+                                        &findings.boundaries(), &findings.minor_entries()},
+                             lacks_verdict);
+}
+
 bool IncidentReplica::is_takeover_due() {
   if (has_healthy_remote_driver() || loop_.now() < earliest_takeover_time_) {
     driverless_since_.reset();
@@ -173,7 +186,8 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
   ping_timer_.cancel();
   driver_ = std::make_unique<IncidentDriver>(environment_, std::move(settings), offered_samples_,
                                              callbacks_);
-  driver_->inherit_findings(report_.findings(), get_unreached_members(report_), report_time_);
+  driver_->inherit_findings(report_.findings(), decode_unreached(report_.unreached()),
+                            report_time_);
   send_report();
 }
 
@@ -248,9 +262,16 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   activity_time_ = has_pending_or_held_limit(report_.findings())
                        ? report_time_
                        : std::max(activity_time_, flood_time_);
-  if (report_time_ < next_rate_point_time_ || !report_.has_completed_round()) return;
+  if (!report_.has_completed_round()) return;
+  limit_history_.record_limits(report_.findings(), report_time_);
+  if (report_time_ < next_rate_point_time_) return;
   next_rate_point_time_ = report_time_ + kReportInterval * 9 / 10;
-  if (rate_history_.size() == kMaxRatePointCount) rate_history_.pop_front();
+  if (rate_history_.size() == kRecentRatePointCount + 2 * kThinnedRatePointCount) {
+    const auto recent = rate_history_.end() - kRecentRatePointCount;
+    std::vector<RatePoint> points = thin_rate_history({rate_history_.begin(), recent});
+    points.insert(points.end(), recent, rate_history_.end());
+    rate_history_ = std::move(points);
+  }
   rate_history_.push_back({loop_.wall_now(), PacketRate{report_.findings().offered_pps()},
                            PacketRate{report_.findings().delivered_pps()}});
 }
@@ -295,13 +316,30 @@ void IncidentReplica::fill_view(IncidentView& view, bool includes_history) const
   } else if (report_.has_findings()) {
     view.findings = report_.findings();
     age_findings(view.findings, loop_.now() - report_time_);
-    view.unreached = get_unreached_members(report_);
+    view.unreached = decode_unreached(report_.unreached());
   }
   if (view.findings.vectors().empty()) *view.findings.mutable_vectors() = vectors_;
   const double peak_pps = std::max(peak_pps_, view.findings.offered_pps());
   if (peak_pps > view.peak_rate.value_or(PacketRate{}).pps) view.peak_rate = PacketRate{peak_pps};
-  if (includes_history && !rate_history_.empty()) {
-    view.rate_history.assign(rate_history_.begin(), rate_history_.end());
+  if (!includes_history) return;
+  view.rate_history = rate_history_;
+  limit_history_.write_history(view.findings);
+}
+
+void IncidentReplica::show_unconfirmed_limits(wire::IncidentFindings& findings) const {
+  if (!has_pending_or_held_limit(report_.findings())) return;
+  wire::IncidentFindings reported = report_.findings();
+  age_findings(reported, loop_.now() - report_time_);
+  std::map<std::pair<uint32_t, std::string>, const wire::LeaseStatus*> statuses;
+  for (const wire::IncidentFindings::Lease& limit : reported.limits()) {
+    if (limit.status().expires_in_ms() == 0) continue;
+    statuses[{limit.asn(), limit.status().lease_id()}] = &limit.status();
+  }
+  for (wire::IncidentFindings::Lease& limit : *findings.mutable_limits()) {
+    const auto held = statuses.find({limit.asn(), limit.status().lease_id()});
+    if (held == statuses.end()) continue;
+    limit.mutable_status()->set_state(held->second->state());
+    limit.mutable_status()->set_expires_in_ms(held->second->expires_in_ms());
   }
 }
 

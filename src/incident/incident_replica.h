@@ -7,11 +7,11 @@
 // ping the driver and replace a frozen one in about 0.1 s.
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "incident/incident_driver.h"
 #include "incident/incident_view.h"
+#include "incident/limit_history.h"
 #include "incident/replica_set.h"
 
 namespace bifrost {
@@ -58,6 +58,8 @@ class IncidentReplica {
   bool has_legacy_driver() const {
     return has_healthy_remote_driver() && !report_.supports_targets();
   }
+  // True if a healthy replica of a release before 0.4.0 drives it.
+  bool has_driver_without_overrides() const;
   bool has_known_driver() const { return !driver_name_.empty(); }
   // True if a healthy replica reports that it drives this incident with `filter`.
   bool is_driven_remotely(const TrafficFilter& filter) const;
@@ -69,7 +71,10 @@ class IncidentReplica {
   TimePoint get_flood_time() const { return flood_time_; }
   // Of the latest alert, flood or limit, and no earlier than this object's creation.
   TimePoint get_activity_time() const { return std::max(activity_time_, alert_time_); }
+  LimitHistory& get_limit_history() { return limit_history_; }
   void fill_view(IncidentView& view, bool includes_history) const;
+  // Restores the state of those `findings.limits` whose member has not confirmed the close yet.
+  void show_unconfirmed_limits(wire::IncidentFindings& findings) const;
 
  private:
   bool has_recent_report() const;
@@ -115,7 +120,8 @@ class IncidentReplica {
   TimePoint activity_time_ = report_time_;
   google::protobuf::RepeatedField<int> vectors_;  // Of the latest report that named any.
   double peak_pps_ = 0;
-  std::deque<RatePoint> rate_history_;
+  LimitHistory limit_history_;
+  std::vector<RatePoint> rate_history_;
   TimePoint next_rate_point_time_;
 };
 

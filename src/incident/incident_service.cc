@@ -7,6 +7,7 @@
 #include "common/fault_counter.h"
 #include "common/metrics.h"
 #include "common/text.h"
+#include "incident/stored_findings.h"
 
 namespace bifrost {
 namespace {
@@ -362,7 +363,7 @@ wire::IncidentEvent IncidentService::build_close(const IncidentRecord& incident)
   change.set_incident_id(incident.id);
   change.mutable_closed()->mutable_merged_incident_ids()->Assign(merged_ids.begin(),
                                                                  merged_ids.end());
-  store_final_state(view, *change.mutable_closed());
+  store_snapshot(view, *change.mutable_closed());
   uint64_t alert_time_us = 0;
   for (const IncidentRecord* record : catalog_.get_records(incident)) {
     alert_time_us = std::max(alert_time_us, record->get_latest_repeat_time_us());
@@ -442,6 +443,14 @@ Result<> IncidentService::validate_override(const IncidentRecord& incident,
   if (roster_.get()->find_member(Asn{choice.asn()}) == nullptr) {
     return make_input_error("{} is not a member of the alliance", Asn{choice.asn()});
   }
+  for (const IncidentRecord* target : catalog_.get_targets(incident)) {
+    const IncidentReplica* replica = supervisor_.find_replica(target->id);
+    if (replica == nullptr || !replica->has_driver_without_overrides()) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "the driver of incident {} runs a release before 0.4.0, which ignores "
+                      "overrides; upgrade or stop that replica",
+                      incident.id);
+  }
   if (catalog_.get_link_overrides(incident).size() >= kMaxLinkOverrideCount) {
     return make_input_error("incident {} already has {} link overrides", incident.id,
                             kMaxLinkOverrideCount);
@@ -505,8 +514,8 @@ Result<const IncidentRecord*> IncidentService::find_open_incident(const std::str
 IncidentView IncidentService::build_view(const IncidentRecord& incident,
                                          bool includes_history) const {
   IncidentView view = build_stored_view(catalog_, incident);
-  if (!includes_history) view.rate_history.clear();
   supervisor_.fill_view(incident, view, includes_history);
+  if (!includes_history) view.rate_history = {};
   for (const IncidentRecord* aggregate : catalog_.find_member_aggregates(incident)) {
     if (catalog_.find_primary(aggregate->id) == &incident) continue;
     IncidentView aggregate_view;
@@ -611,6 +620,9 @@ void IncidentService::update_incidents() {
   update_history();
   close_duplicates();
   record_remote_alerts();
+  for (wire::IncidentEvent& snapshot : supervisor_.collect_snapshots()) {
+    log_.append(make_event(std::move(snapshot), kSystemActor), nullptr);
+  }
   supervisor_.update_replicas();
   reply_to_alerts();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {

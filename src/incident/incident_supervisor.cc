@@ -169,6 +169,15 @@ std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
   const IncidentReplica* replica = find_replica(incident.id);
   // The replica that closed a duplicate may respond again, but with an empty disk.
   if (replica != nullptr && replica->has_unshared_opening()) return replica->get_alert_time();
+  // The stored refusal shows the same after a restart.
+  if (incident.is_refused && catalog_.get_served_ids(incident).empty()) {
+    WallTime time = incident.opened_at;
+    for (const auto& repeat : incident.repeated_alerts | std::views::values) {
+      time = std::max(time, repeat.value.time);
+    }
+    const Duration age = std::max<Duration>(loop_.wall_now() - time - kMaxClockSkew, 0s);
+    return std::max(loop_.now() - age, replica ? replica->get_alert_time() : TimePoint::min());
+  }
   if (replica_set_.get_other_names().empty() || replica_set_.has_responsive_replica()) {
     return std::nullopt;
   }
@@ -258,20 +267,24 @@ void IncidentSupervisor::fill_view(const IncidentRecord& primary, IncidentView& 
                                    bool includes_history) const {
   const std::vector<const IncidentRecord*> records = catalog_.get_records(primary);
   const IncidentReplica* own = find_replica(primary.id);
-  // The close has stored the findings of all destinations.
-  const bool is_stored = primary.closure && std::ranges::any_of(records, [&](const auto* record) {
-                           return record->filter.destination != primary.filter.destination;
-                         });
-  if (is_stored) return;
+  if (primary.closure) {
+    if (own != nullptr) own->show_unconfirmed_limits(view.findings);
+    return;
+  }
   if (own != nullptr) own->fill_view(view, includes_history);
-  if (primary.closure) return;
+  add_stored_findings(primary, view);
   const bool is_target = catalog_.find_target(primary.id) == &primary;
   std::vector<TargetView> parts;
   for (const IncidentRecord* record : records | std::views::drop(1)) {
     const IncidentReplica* replica = find_replica(record->id);
-    if (replica == nullptr) continue;
+    if (replica == nullptr &&
+        (record->snapshots.empty() || record->filter.destination == primary.filter.destination)) {
+      add_stored_findings(*record, view);
+      continue;
+    }
     TargetView& part = parts.emplace_back();
-    replica->fill_view(part.view, includes_history);
+    if (replica != nullptr) replica->fill_view(part.view, includes_history);
+    add_stored_findings(*record, part.view);
     part.is_current =
         catalog_.find_target(record->id) == record && !is_served_by_legacy_driver(*record);
   }

@@ -8,6 +8,7 @@
 #include "catalog/incident_catalog.h"
 #include "catalog/prefix_settings.h"
 #include "common/event_log.h"
+#include "incident/findings_recorder.h"
 #include "incident/incident_closer.h"
 #include "incident/incident_replica.h"
 
@@ -27,6 +28,10 @@ class IncidentSupervisor {
 
   // Call periodically, and after the catalog or a connection to a replica changed.
   void update_replicas();
+  // Returns the findings that are to be stored. Call before each update_replicas().
+  std::vector<wire::IncidentEvent> collect_snapshots() {
+    return findings_recorder_.collect_snapshots(replicas_);
+  }
   // Starts to drive a target that this replica has just opened.
   void start_driving(const IncidentRecord& incident);
   // `operator_close_time` is present if this process accepted the close from an operator.
@@ -73,6 +78,7 @@ class IncidentSupervisor {
   std::vector<PrefixSettings> prefix_settings_;
   ReplicaSet replica_set_;
   IncidentCloser closer_;
+  FindingsRecorder findings_recorder_{loop_, catalog_};
   std::set<std::string> suspended_ids_;
   std::map<std::string, TimePoint>
       retirement_times_;  // Of the retired records with a local driver.

@@ -2,39 +2,10 @@
 
 #include <algorithm>
 
+#include "incident/stored_findings.h"
+
 namespace bifrost {
 namespace {
-
-constexpr size_t kMaxStoredFindingsBytes = 256 << 10;
-constexpr size_t kMaxStoredRatePointCount = 120;
-
-std::string serialize_final_findings(wire::IncidentFindings findings) {
-  for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
-    mark_withdrawn(*lease.mutable_status());
-  }
-  const auto truncate_list = [&](auto* list) {
-    while (!list->empty() && findings.ByteSizeLong() > kMaxStoredFindingsBytes) {
-      list->erase(list->begin() + list->size() / 2, list->end());
-    }
-  };
-  truncate_list(findings.mutable_minor_entries());
-  truncate_list(findings.mutable_path());
-  truncate_list(findings.mutable_undecided_entries());
-  truncate_list(findings.mutable_reentries());
-  truncate_list(findings.mutable_boundaries());
-  truncate_list(findings.mutable_limits());
-  truncate_list(findings.mutable_ingress());
-  return findings.SerializeAsString();
-}
-
-void load_final_state(const wire::IncidentEvent::Closed& closed, IncidentView& view) {
-  view.findings.ParseFromString(closed.findings());
-  if (closed.has_peak_pps()) view.peak_rate = PacketRate{closed.peak_pps()};
-  for (const auto& point : closed.rate_history()) {
-    view.rate_history.push_back({from_unix_ms(point.unix_ms()), PacketRate{point.offered_pps()},
-                                 PacketRate{point.delivered_pps()}});
-  }
-}
 
 // Release 0.3.0 stored each further vector's peak in a sibling, which is now a merged record.
 PacketRate sum_legacy_peaks(const IncidentCatalog& catalog, const IncidentRecord& primary) {
@@ -71,7 +42,7 @@ IncidentView build_stored_view(const IncidentCatalog& catalog, const IncidentRec
   if (primary.closure) {
     view.closed_at = primary.closure->value.time;
     view.closed_by = primary.closure->value.actor;
-    if (const auto* closed = catalog.find_final_state(primary)) load_final_state(*closed, view);
+    load_final_findings(catalog, primary, view);
   }
   return view;
 }
@@ -97,21 +68,25 @@ void mark_withdrawn(wire::LeaseStatus& status) {
   status.set_expires_in_ms(0);
 }
 
-void store_final_state(const IncidentView& view, wire::IncidentEvent::Closed& closed) {
-  closed.set_findings(serialize_final_findings(view.findings));
-  if (view.peak_rate) closed.set_peak_pps(view.peak_rate->pps);
-  // The highest point of each interval stands for it, so that pulses stay visible.
-  const std::span<const RatePoint> points = view.rate_history;
-  const size_t stride = (points.size() + kMaxStoredRatePointCount - 1) / kMaxStoredRatePointCount;
-  for (size_t index = 0; index < points.size(); index += stride) {
-    const RatePoint point =
-        std::ranges::max(points.subspan(index, std::min(stride, points.size() - index)), {},
-                         [](const RatePoint& each) { return each.offered.pps; });
-    auto& message = *closed.add_rate_history();
-    message.set_unix_ms(to_unix_ms(point.time));
-    message.set_offered_pps(static_cast<float>(point.offered.pps));
-    message.set_delivered_pps(static_cast<float>(point.delivered.pps));
+std::vector<RatePoint> thin_rate_history(std::span<const RatePoint> points) {
+  if (points.size() <= kThinnedRatePointCount) return {points.begin(), points.end()};
+  // The wall clock may have stepped back.
+  std::vector<Duration> offsets(points.size());
+  for (size_t index = 1; index < points.size(); ++index) {
+    offsets[index] =
+        offsets[index - 1] + std::max<Duration>(points[index].time - points[index - 1].time, 1ms);
   }
+  const Duration interval = offsets.back() / int64_t{kThinnedRatePointCount - 1} + 1ns;
+  std::vector<RatePoint> thinned{points.front()};
+  for (size_t index = 1; index + 1 < points.size(); ++index) {
+    if (offsets[index] / interval != offsets[index - 1] / interval) {
+      thinned.push_back(points[index]);
+    } else if (points[index].offered.pps > thinned.back().offered.pps) {
+      thinned.back() = points[index];
+    }
+  }
+  thinned.push_back(points.back());
+  return thinned;
 }
 
 }  // namespace bifrost

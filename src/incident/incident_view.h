@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -40,7 +41,7 @@ struct IncidentView {
   std::optional<WallTime> onset;
   std::optional<PacketRate> baseline_rate;
 
-  // The remaining fields are stored only when the incident is closed.
+  // From the drivers' reports and the stored snapshots.
   std::optional<PacketRate> peak_rate;  // The highest offered rate.
   std::string driver_name;              // The replica that drives the incident, if any.
   wire::IncidentFindings findings;
@@ -68,7 +69,10 @@ void set_displayed_vector(const IncidentCatalog& catalog, const IncidentRecord& 
 // For a lease of a closed incident. A refused or revoked one keeps its state.
 void mark_withdrawn(wire::LeaseStatus& status);
 
-// Stores at most 256 KiB of findings, with the limits as withdrawn, and a thinned rate history.
-void store_final_state(const IncidentView& view, wire::IncidentEvent::Closed& closed);
+inline constexpr size_t kThinnedRatePointCount = 120;
+
+// Returns at most kThinnedRatePointCount points: the highest of each interval, so that pulses stay
+// visible, and the last one.
+std::vector<RatePoint> thin_rate_history(std::span<const RatePoint> points);
 
 }  // namespace bifrost

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "evidence/round_result.h"
+#include "incident/limit_history.h"
 
 namespace bifrost {
 namespace {
@@ -87,6 +88,12 @@ void append_missing(const auto& source, auto& destination, auto get_key) {
   }
 }
 
+void add_missing_details(const Findings& other, Findings& findings) {
+  append_missing(other.path(), *findings.mutable_path(), get_directed_link<Findings::PathLink>);
+  append_missing(other.vectors(), *findings.mutable_vectors(), [](int vector) { return vector; });
+  if (findings.sample_inputs().empty()) *findings.mutable_sample_inputs() = other.sample_inputs();
+}
+
 // The chart before a record's first point is that of the records which had a driver then.
 void extend_rate_history(const std::vector<RatePoint>& other, std::vector<RatePoint>& history) {
   if (history.empty()) {
@@ -107,6 +114,27 @@ void extend_rate_history(const std::vector<RatePoint>& other, std::vector<RatePo
   history.insert(history.begin(), other.begin(), begin);
 }
 
+void add_missing_names(const Findings& earlier, Findings& findings) {
+  std::set<DirectedLink> named_links;
+  for (const auto* list : {&findings.ingress(), &findings.reentries()}) {
+    for (const Findings::Entry& entry : *list) named_links.insert(get_directed_link(entry));
+  }
+  Findings missing;
+  for (const auto& [source, destination] :
+       {std::pair(&earlier.ingress(), missing.mutable_ingress()),
+        {&earlier.reentries(), missing.mutable_reentries()}}) {
+    for (const Findings::Entry& entry : *source) {
+      if (named_links.contains(get_directed_link(entry))) continue;
+      (*destination->Add() = entry).clear_offered_pps();
+    }
+  }
+  if (!has_named_entry(missing)) return;
+  std::map<DirectedLink, UnitedEntry> entries;
+  take_entries(findings, &UnitedEntry::primary_pps, entries);
+  take_entries(missing, &UnitedEntry::part_pps, entries);
+  list_entries(std::move(entries), findings);
+}
+
 }  // namespace
 
 bool has_named_entry(const wire::IncidentFindings& findings) {
@@ -119,6 +147,26 @@ bool has_pending_or_held_limit(const wire::IncidentFindings& findings) {
   });
 }
 
+void add_earlier_findings(const IncidentView& earlier, IncidentView& view) {
+  Findings& findings = view.findings;
+  add_missing_names(earlier.findings, findings);
+  add_missing_details(earlier.findings, findings);
+  LimitHistory history;
+  history.merge_history(earlier.findings);
+  history.merge_history(findings);
+  history.write_history(findings);
+  view.peak_rate = std::max(view.peak_rate, earlier.peak_rate);
+  std::vector<RatePoint> points = earlier.rate_history;
+  if (!view.rate_history.empty()) {
+    // Stored times are rounded.
+    std::erase_if(points, [&](const RatePoint& point) {
+      return point.time > view.rate_history.front().time - 1ms &&
+             point.time < view.rate_history.back().time + 1ms;
+    });
+  }
+  extend_rate_history(points, view.rate_history);
+}
+
 void merge_target_views(std::span<TargetView> parts, bool is_primary_current, IncidentView& view) {
   if (parts.empty()) return;
   if (!is_primary_current) remove_outdated_findings(view);
@@ -129,10 +177,9 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     if (!is_current) remove_outdated_findings(part_view);
     Findings& part = part_view.findings;
     take_entries(part, &UnitedEntry::part_pps, entries);
-    append_missing(part.path(), *findings.mutable_path(), get_directed_link<Findings::PathLink>);
-    append_missing(part.vectors(), *findings.mutable_vectors(), [](int vector) { return vector; });
+    add_missing_details(part, findings);
     findings.mutable_limits()->MergeFrom(part.limits());
-    if (findings.sample_inputs().empty()) *findings.mutable_sample_inputs() = part.sample_inputs();
+    findings.mutable_limit_history()->MergeFrom(part.limit_history());
     findings.set_is_flooded(findings.is_flooded() || part.is_flooded());
     findings.set_round_count(findings.round_count() + part.round_count());
     findings.set_used_sample_count(findings.used_sample_count() + part.used_sample_count());

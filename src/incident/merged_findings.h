@@ -17,6 +17,10 @@ bool has_named_entry(const wire::IncidentFindings& findings);
 // False if every limit has been withdrawn or has expired.
 bool has_pending_or_held_limit(const wire::IncidentFindings& findings);
 
+// Adds the named entries, paths, limit history and chart of `earlier` as far as `view` lacks them.
+// Both describe the same traffic, so no rates are added up.
+void add_earlier_findings(const IncidentView& earlier, IncidentView& view);
+
 // Adds the merged records' `parts` to `view`, which has the findings of the primary record.
 // `is_primary_current` means that these cover the present traffic of all parts.
 void merge_target_views(std::span<TargetView> parts, bool is_primary_current, IncidentView& view);

@@ -1,11 +1,36 @@
 #include "store/checkpoint_builder.h"
 
-#include <algorithm>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
+#include "common/event_log.h"
 #include "common/protocol_limits.h"
 #include "store/event_storage.h"
 
 namespace bifrost {
+namespace {
+
+std::string get_change_key(const wire::Event& event) {
+  const wire::IncidentEvent& change = event.incident();
+  switch (change.change_case()) {
+    case wire::IncidentEvent::kToleratedPps:
+      return "rate";
+    case wire::IncidentEvent::kLinkOverride:
+      return fmt::format("override {} {} {}", change.link_override().asn(),
+                         static_cast<int>(change.link_override().direction()),
+                         change.link_override().link());
+    case wire::IncidentEvent::kRepeatedAlert:
+      return "alert " + change.repeated_alert().alert().filter().SerializeAsString();
+    case wire::IncidentEvent::kSnapshot:
+      return fmt::format("snapshot {}", event.writer_id());
+    default:
+      return fmt::format("{} {}", event.writer_id(), event.sequence());
+  }
+}
+
+}  // namespace
 
 CheckpointBuilder::CheckpointBuilder(const wire::LogCheckpoint& previous) {
   for (const auto& writer : previous.writers()) writers_[writer.writer_id()] = writer;
@@ -26,36 +51,74 @@ void CheckpointBuilder::fold_event(const wire::Event& event) {
       action == wire::LEASE_ACTION_REVOKED_ALL) {
     decisions_.push_back(event);
     if (decisions_.size() > kMaxOperatorDecisionCount) decisions_.pop_front();
-  } else if (const wire::IncidentEvent& change = event.incident(); change.has_closed()) {
-    close_incident(change.incident_id(), event);
-    for (const std::string& id : change.closed().merged_incident_ids()) close_incident(id, event);
   } else if (event.has_incident()) {
-    Incident& incident = incidents_[change.incident_id()];
-    incident.is_opened |= change.has_opened();
-    if (!incident.is_closed) incident.events.push_back(event);
+    add_change(event);
+    if (event.incident().has_closed()) close_incident(event.incident());
   }
 }
 
-// A close may name a duplicate whose opening sorts later, so a stub of it waits for that opening.
-void CheckpointBuilder::close_incident(const std::string& id, const wire::Event& event) {
-  Incident& incident = incidents_[id];
-  incident.is_closed = true;
-  incident.events = {};
-  if (incident.is_opened) return;
-  wire::IncidentEvent& stub = *incident.events.emplace_back(event).mutable_incident();
-  stub.set_incident_id(id);
-  stub.mutable_closed()->Clear();
+void CheckpointBuilder::add_change(const wire::Event& event) {
+  const auto get_rank = [](const wire::Event& each) {
+    return std::pair(get_order_time_us(each), each.writer_id());
+  };
+  Incident& incident = incidents_[event.incident().incident_id()];
+  incident.is_opened |= event.incident().has_opened();
+  wire::Event& latest = incident.events[get_change_key(event)];
+  if (get_rank(event) >= get_rank(latest)) latest = event;
+  if (!incident.has_findings) remove_findings(incident);
+}
+
+void CheckpointBuilder::remove_findings(Incident& incident) {
+  incident.has_findings = false;
+  std::erase_if(incident.events,
+                [](const auto& element) { return element.second.incident().has_snapshot(); });
+  for (wire::Event& event : incident.events | std::views::values) {
+    if (!event.incident().has_closed()) continue;
+    wire::IncidentEvent::Closed& close = *event.mutable_incident()->mutable_closed();
+    close.clear_findings();
+    close.clear_rate_history();
+    close.clear_unreached();
+    event = wire::Event(event);  // A cleared field keeps its memory.
+  }
+}
+
+// A merged record is closed only by its primary's event, so the two are removed together.
+void CheckpointBuilder::close_incident(const wire::IncidentEvent& close) {
+  const bool is_repeated = incidents_[close.incident_id()].is_closed;
+  std::vector<std::string>& ids =
+      !is_repeated ? closed_ids_.emplace_back()
+                   : *std::find_if(closed_ids_.rbegin(), closed_ids_.rend(), [&](const auto& each) {
+                       return std::ranges::count(each, close.incident_id()) > 0;
+                     });
+  const auto close_record = [&](const std::string& id) {
+    if (std::exchange(incidents_[id].is_closed, true)) return;
+    ids.push_back(id);
+    ++closed_id_count_;
+  };
+  close_record(close.incident_id());
+  std::ranges::for_each(close.closed().merged_incident_ids(), close_record);
+  if (closed_ids_.size() > kMaxListedClosedIncidents) {
+    for (const std::string& id : closed_ids_.rbegin()[kMaxListedClosedIncidents]) {
+      remove_findings(incidents_[id]);
+    }
+  }
+  for (; closed_id_count_ > kMaxClosedRecordCount && closed_ids_.size() > 1;
+       closed_ids_.pop_front()) {
+    for (const std::string& id : closed_ids_.front()) incidents_.erase(id);
+    closed_id_count_ -= closed_ids_.front().size();
+  }
 }
 
 wire::LogCheckpoint CheckpointBuilder::build_checkpoint(uint64_t logical_time) const {
   std::vector<wire::Event> events(decisions_.begin(), decisions_.end());
   for (const auto& [id, incident] : incidents_) {
-    if (incident.is_opened == incident.is_closed) continue;
-    events.insert(events.end(), incident.events.begin(), incident.events.end());
+    if (!incident.is_opened && !incident.is_closed) continue;
+    std::ranges::copy(incident.events | std::views::values, std::back_inserter(events));
   }
   std::ranges::sort(events, {}, get_event_order);
   wire::LogCheckpoint checkpoint;
   checkpoint.set_logical_time(logical_time);
+  checkpoint.set_has_closed_incidents(true);
   checkpoint.mutable_events()->Assign(events.begin(), events.end());
   for (const auto& [id, writer] : writers_) *checkpoint.add_writers() = writer;
   return checkpoint;

@@ -1,6 +1,7 @@
 // The event log is also the audit log, so no event is deleted. A checkpoint lets a start skip the
-// old events that no longer affect any state: those of closed incidents, and lease audit records.
-// It holds copies of the others, so subscribers need no stored format of their own.
+// old events that no longer affect any state: replaced changes, those of incidents that the catalog
+// has removed, and lease audit records. It holds copies of the others, so subscribers need no
+// stored format of their own.
 #pragma once
 
 #include <deque>
@@ -25,14 +26,19 @@ class CheckpointBuilder {
   struct Incident {
     bool is_opened = false;
     bool is_closed = false;
-    std::vector<wire::Event> events;
+    bool has_findings = true;
+    std::map<std::string, wire::Event> events;  // An event replaces an earlier one with its key.
   };
 
   void fold_event(const wire::Event& event);
-  void close_incident(const std::string& id, const wire::Event& event);
+  void add_change(const wire::Event& event);
+  void close_incident(const wire::IncidentEvent& close);
+  static void remove_findings(Incident& incident);
 
   std::map<uint64_t, wire::LogCheckpoint::Writer> writers_;
   std::map<std::string, Incident> incidents_;
+  std::deque<std::vector<std::string>> closed_ids_;  // Of each close, oldest first.
+  size_t closed_id_count_ = 0;
   std::deque<wire::Event> decisions_;
 };
 

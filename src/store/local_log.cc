@@ -98,6 +98,17 @@ LocalLog::LocalLog(EventLoop& loop, EventStorage& storage)
 Result<wire::LogCheckpoint> LocalLog::advance_checkpoint(size_t recent_count) {
   BIFROST_ASSIGN(wire::LogCheckpoint checkpoint, storage_.read_checkpoint());
   BIFROST_ASSIGN(const uint64_t end_time, storage_.find_logical_time(recent_count));
+  if (checkpoint.logical_time() > 0 && !checkpoint.has_closed_incidents()) {
+    Result<wire::LogCheckpoint> rebuilt = extend_checkpoint({}, end_time);
+    if (rebuilt) return rebuilt;
+    record_warning("event_log_read",
+                   "cannot restore the earlier closed incidents: " + rebuilt.error().message);
+  }
+  return extend_checkpoint(std::move(checkpoint), end_time);
+}
+
+Result<wire::LogCheckpoint> LocalLog::extend_checkpoint(wire::LogCheckpoint checkpoint,
+                                                        uint64_t end_time) {
   if (end_time <= checkpoint.logical_time()) return checkpoint;
   CheckpointBuilder builder(checkpoint);
   BIFROST_TRY(storage_.scan_after(checkpoint.logical_time(), [&](const wire::Event& event) {

@@ -89,6 +89,7 @@ class LocalLog {
   struct Search;
 
   Result<wire::LogCheckpoint> advance_checkpoint(size_t recent_count);
+  Result<wire::LogCheckpoint> extend_checkpoint(wire::LogCheckpoint checkpoint, uint64_t end_time);
   void submit(Submission submission);
   void start_commit();
   void handle_stall(const Commit& commit);

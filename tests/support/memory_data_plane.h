@@ -29,11 +29,15 @@ class MemoryDataPlane final : public DataPlane {
   }
   void remove_rule(const RuleMatch& match, Callback on_done) override {
     rules_.erase(match);
+    drop_counts.erase(match);
     send_reply([=] { on_done({}); });
   }
   void list_rules(ListCallback on_done) override {
     std::vector<Rule> rules;
-    for (const auto& [match, rule] : get_rules()) rules.push_back(rule);
+    for (const auto& [match, rule] : get_rules()) {
+      rules.push_back(rule);
+      if (drop_counts.contains(match)) rules.back().dropped_packet_count = drop_counts.at(match);
+    }
     send_reply([=] { on_done(rules); });
   }
 
@@ -59,6 +63,7 @@ class MemoryDataPlane final : public DataPlane {
   Duration reply_delay = 1ms;
   size_t capacity = SIZE_MAX;
   size_t set_count = 0;
+  std::map<RuleMatch, std::optional<uint64_t>> drop_counts;  // For the listings.
 
  private:
   void send_reply(std::function<void()> callback) {

@@ -233,6 +233,50 @@ TEST_F(AcknowledgedChangeTest, CloseWithOneCopyAppliesToDuplicateAfterDiskLoss) 
   EXPECT_EQ(count_open_incidents(), 0);
 }
 
+TEST_F(AcknowledgedChangeTest, CloseWithOneCopyAppliesToRefusedDuplicateAfterRestart) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  network_.set_interceptor([](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
+    return sender != get_node(1) && receiver != get_node(1);
+  });
+  connect_replicas(false);
+  ASSERT_FALSE(submit_alert(make_alert(), 1));
+  open_incident();
+  run_for(5s);
+  ASSERT_TRUE(close_incident());
+  run_for(1s);
+  kill_managers('a');
+  get_disk(0) = {};
+  network_.set_interceptor(nullptr);
+  start_managers('a');
+  expect_limits_throughout({}, 15s);
+  EXPECT_EQ(count_open_incidents(), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, OverrideFailsWhileDriverOfRelease030WouldIgnoreIt) {
+  start_limited_flood();
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (!message.incident_sync().has_report()) return true;
+    wire::DriverReport& report = *message.mutable_incident_sync()->mutable_report();
+    report.clear_supports_targets();
+    report.mutable_findings()->mutable_ingress(0)->clear_verdict();
+    return true;
+  });
+  run_for(2s);
+  LinkOverride choice;
+  choice.set_asn(get_asn('c').value);
+  choice.set_link("c-edge");
+  choice.set_mode(LinkOverride::MODE_LIFTED);
+  const auto lift_link = [&](auto on_done) {
+    get_service(1).set_link_override(id_, choice, "test", on_done);
+  };
+  EXPECT_FALSE(wait_for_change(lift_link));
+  kill_manager('a', 0);
+  EXPECT_TRUE(wait_for_change(lift_link));
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(AcknowledgedChangeTest, CloseHoldsAgainstDetectorUntilFloodEnds) {
   start_limited_flood();
   ASSERT_TRUE(close_incident(1));

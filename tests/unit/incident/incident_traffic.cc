@@ -39,6 +39,13 @@ void IncidentTraffic::Router::copy_rules(TimePoint now) {
   }
 }
 
+void IncidentTraffic::Router::copy_drop_counts(TimePoint now) {
+  for (const Rule& listed :
+       table.execute_command({.operation = SocketOperation::kList}, now).rules) {
+    data_plane.drop_counts[listed.match] = listed.dropped_packet_count;
+  }
+}
+
 void IncidentTraffic::add_router(char member, MemoryDataPlane& data_plane) {
   const lab::RuleTable table({.max_rules = INT_MAX}, [](const lab::Json& /*fields*/) {});
   routers_.emplace(member, Router{data_plane, table});
@@ -62,6 +69,7 @@ void IncidentTraffic::run_tick() {
   for (Router& router : routers_ | std::views::values) {
     router.copy_rules(loop_.now());
     router.table.advance_time(loop_.now());
+    if (counts_drops) router.copy_drop_counts(loop_.now());
   }
   std::vector<std::pair<Sender*, lab::Packet>> packets;
   for (Sender& sender : senders_) generate_packets(sender, packets);

@@ -51,6 +51,7 @@ class IncidentTraffic {
   bool are_answers_visible = false;  // Otherwise SYN-ACKs bypass all probes and rules.
   double victim_answer_pps = 1e6;
   std::mt19937_64 random{1};
+  bool counts_drops = false;         // The data planes list their rules with drop counts.
   std::optional<SampleSet> capture;  // If present, receives the flows' delivered packets.
 
  private:
@@ -63,6 +64,7 @@ class IncidentTraffic {
   };
   struct Router {
     void copy_rules(TimePoint now);
+    void copy_drop_counts(TimePoint now);
 
     MemoryDataPlane& data_plane;
     lab::RuleTable table;

@@ -49,7 +49,7 @@ class CheckpointTest : public testing::Test {
   LogPositions positions_;
 };
 
-TEST_F(CheckpointTest, ReplaysOpenIncidentsAndDecisionsAndKeepsAuditRecords) {
+TEST_F(CheckpointTest, ReplaysIncidentsAndDecisionsAndKeepsAuditRecords) {
   add_change("a", "open").mutable_opened();
   add_change("b", "open").mutable_opened();
   add_change("a", "tolerate").set_tolerated_pps(1);
@@ -58,24 +58,70 @@ TEST_F(CheckpointTest, ReplaysOpenIncidentsAndDecisionsAndKeepsAuditRecords) {
   add_event("revoke").mutable_lease()->set_action(wire::LEASE_ACTION_REVOKED);
   add_event("recent");
   for (int start = 0; start < 2; ++start) {
-    EXPECT_THAT(restart_log(), ElementsAre("open a", "tolerate a", "revoke", "recent"));
+    EXPECT_THAT(restart_log(),
+                ElementsAre("open a", "open b", "tolerate a", "close b", "revoke", "recent"));
   }
 
   add_change("a", "close").mutable_closed();
   add_event("latest");
-  EXPECT_THAT(restart_log(), ElementsAre("revoke", "latest"));
+  EXPECT_THAT(restart_log(), ElementsAre("open a", "open b", "tolerate a", "close b", "revoke",
+                                         "close a", "latest"));
   uint64_t stored_count = 0;
   ASSERT_TRUE(storage_->scan_backward({}, [&](const auto&) { return ++stored_count > 0; }));
   EXPECT_EQ(stored_count, event_count_);
 }
 
-TEST_F(CheckpointTest, KeepsCloseOfDuplicateUntilItsOpening) {
+TEST_F(CheckpointTest, KeepsCloseOfDuplicateThatPrecedesItsOpening) {
   add_change("a", "open").mutable_opened();
   add_change("a", "close").mutable_closed()->add_merged_incident_ids("b");
   add_change("b", "open").mutable_opened();
-  EXPECT_THAT(restart_log(), ElementsAre("close a", "open b"));
+  EXPECT_THAT(restart_log(), ElementsAre("open a", "close a", "open b"));
   add_event("latest");
-  EXPECT_THAT(restart_log(), ElementsAre("latest"));
+  EXPECT_THAT(restart_log(), ElementsAre("open a", "close a", "open b", "latest"));
+}
+
+TEST_F(CheckpointTest, KeepsOnlyLatestOfChangesThatReplaceEachOther) {
+  add_change("a", "open").mutable_opened();
+  add_change("a", "lift").mutable_link_override()->set_link("other");
+  for (const std::string version : {"1", "2"}) {
+    add_change("a", "rate" + version).set_tolerated_pps(1);
+    add_change("a", "pin" + version).mutable_link_override()->set_link("edge");
+    add_change("a", "alert" + version).mutable_repeated_alert();
+    add_change("a", "findings" + version).mutable_snapshot();
+  }
+  add_event("recent");
+  EXPECT_THAT(restart_log(), ElementsAre("open a", "lift a", "rate2 a", "pin2 a", "alert2 a",
+                                         "findings2 a", "recent"));
+}
+
+TEST_F(CheckpointTest, KeepsAsManyClosedIncidentsAndFindingsAsTheCatalog) {
+  for (size_t index = 0; index < kMaxClosedRecordCount + 50; ++index) {
+    const std::string id = std::to_string(index);
+    add_change(id, "open").mutable_opened();
+    add_change(id, "findings").mutable_snapshot();
+    add_change(id, "close").mutable_closed()->set_findings("findings");
+  }
+  add_event("recent");
+  const std::vector<std::string> actors = restart_log();
+  EXPECT_EQ(actors.size(), 2 * kMaxClosedRecordCount + kMaxListedClosedIncidents + 1);
+  EXPECT_EQ(actors.front(), "open 50");
+  const wire::LogCheckpoint checkpoint = storage_->read_checkpoint().value();
+  EXPECT_EQ(
+      std::ranges::count(checkpoint.events(), "findings",
+                         [](const auto& event) { return event.incident().closed().findings(); }),
+      kMaxListedClosedIncidents);
+}
+
+TEST_F(CheckpointTest, RestoresClosedIncidentsThatRelease040Omitted) {
+  add_change("a", "open").mutable_opened();
+  add_change("a", "close").mutable_closed();
+  add_event("recent");
+  restart_log();
+  wire::LogCheckpoint checkpoint = storage_->read_checkpoint().value();
+  checkpoint.clear_events();
+  checkpoint.clear_has_closed_incidents();
+  ASSERT_TRUE(storage_->write_checkpoint(checkpoint));
+  EXPECT_THAT(restart_log(), ElementsAre("open a", "close a", "recent"));
 }
 
 TEST_F(CheckpointTest, LateEventOfAnotherWriterIsNotSkipped) {
