@@ -21,7 +21,7 @@ Result<> run_probe(const std::filesystem::path& config_path) {
   ProbeService service(loop, runtime->get_transport(), *store, config.service);
   runtime->add_health_check([&service] { return service.check_inputs(); });
 
-  ProbeInputs inputs(loop, service.get_recorders());
+  ProbeInputs inputs(loop, service.get_recorders(), config.node.data_directory);
   for (const InputConfig& input : config.inputs) BIFROST_TRY(inputs.start_input(input));
   // The store's own gap ends when it is open, and each input's begins when that is created.
   for (const Direction direction : kDirections) {

@@ -14,11 +14,13 @@ namespace {
 constexpr int kDrainIntervalMs = 4;
 
 Result<std::vector<std::unique_ptr<CaptureInput>>> create_inputs(
-    const InputConfig& config, const Clock& clock, std::span<PacketSink* const> sinks) {
+    const InputConfig& config, const std::filesystem::path& data_directory, const Clock& clock,
+    std::span<PacketSink* const> sinks) {
   if (const auto* options = std::get_if<AfPacketOptions>(&config.source)) {
     return create_af_packet_inputs(*options, clock, sinks);
   }
-  const auto& stream = std::get<PcapStreamConfig>(config.source);
+  auto stream = std::get<PcapStreamConfig>(config.source);
+  stream.stream_count_path = data_directory / (to_string(stream.listen) + ".streams");
   BIFROST_ASSIGN(FileDescriptor socket, bind_socket(stream.listen, SOCK_STREAM));
   return create_pcap_stream_inputs(std::move(socket), stream, clock, sinks);
 }
@@ -59,7 +61,7 @@ Result<> ProbeInputs::start_input(const InputConfig& config) {
   std::vector<PacketSink*> sinks(std::max<size_t>(config.thread_count, 1));
   for (PacketSink*& sink : sinks) sink = &recorders_.add_recorder(directions);
 
-  BIFROST_ASSIGN(auto inputs, create_inputs(config, loop_, sinks));
+  BIFROST_ASSIGN(auto inputs, create_inputs(config, data_directory_, loop_, sinks));
   for (std::unique_ptr<CaptureInput>& created : inputs) {
     CaptureInput* input = inputs_.emplace_back(std::move(created)).get();
     if (config.thread_count > 0) {

@@ -16,7 +16,8 @@ void add_input_problems(const std::vector<InputConfig>& inputs, wire::ProbeStatu
 
 class ProbeInputs {
  public:
-  ProbeInputs(AsioLoop& loop, RecorderGroup& recorders) : loop_(loop), recorders_(recorders) {}
+  ProbeInputs(AsioLoop& loop, RecorderGroup& recorders, std::filesystem::path data_directory)
+      : loop_(loop), recorders_(recorders), data_directory_(std::move(data_directory)) {}
 
   // Call before the loop runs.
   Result<> start_input(const InputConfig& config);
@@ -24,6 +25,7 @@ class ProbeInputs {
  private:
   AsioLoop& loop_;
   RecorderGroup& recorders_;
+  const std::filesystem::path data_directory_;
   std::vector<std::unique_ptr<CaptureInput>> inputs_;
   std::vector<Timer> descriptor_watches_;
   std::vector<std::jthread> threads_;

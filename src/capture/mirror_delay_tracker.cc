@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
-#include "common/protocol_limits.h"
-
 namespace bifrost {
 namespace {
 
-// A capture from several queues is slightly out of order. A larger step backward is a change of the
-// sender's clock, or a replay that starts again.
-constexpr Duration kMaxCaptureReordering = 1s;
 // The sender's clock may be slower by one part in this many, which is twice NTP's limit.
 constexpr int kClockDriftDivisor = 1000;
 constexpr Duration kMaxCaptureTimeStep = 24h;
@@ -19,13 +14,15 @@ constexpr Duration kMaxCaptureTimeStep = 24h;
 std::optional<TimePoint> MirrorDelayTracker::add_frames(const FrameTimes& times,
                                                         Duration max_delay) {
   const auto [first, last, min_arrival_time, max_arrival_time] = times;
+  // A capture from several queues is slightly out of order. A larger step backward is a change of
+  // the sender's clock, or a replay that starts again.
   const auto is_continuous = [&](WallTime time) {
-    return time >= *newest_capture_time_ - kMaxCaptureReordering &&
+    return time >= *newest_capture_time_ - max_delay / 2 &&
            time <= *newest_capture_time_ + kMaxCaptureTimeStep;
   };
   if (!newest_capture_time_ || !is_continuous(first) || !is_continuous(last)) {
     newest_capture_time_ = last;
-    due_time_ = punctual_time_ = max_arrival_time;
+    due_time_ = max_arrival_time;
     return std::nullopt;
   }
   // A generator's constant timestamps say nothing.
@@ -38,9 +35,6 @@ std::optional<TimePoint> MirrorDelayTracker::add_frames(const FrameTimes& times,
   const bool is_late = min_arrival_time - first_due_time > max_delay;
   due_time_ = std::min(get_due_time(last), max_arrival_time);
   newest_capture_time_ = last;
-  // A delay that never ends cannot be told from a step of the sender's clock.
-  if (max_arrival_time - punctual_time_ > kBucketLifetime) due_time_ = max_arrival_time;
-  if (min_arrival_time - due_time_ <= max_delay) punctual_time_ = max_arrival_time;
   return is_late ? std::optional(first_due_time) : std::nullopt;
 }
 

@@ -26,7 +26,6 @@ class MirrorDelayTracker {
   std::optional<WallTime> newest_capture_time_;
   // A frame with the capture time `newest_capture_time_` was due then.
   TimePoint due_time_;
-  TimePoint punctual_time_;  // The last arrival within `max_delay`.
 };
 
 }  // namespace bifrost

@@ -80,6 +80,10 @@ bool is_http_request(ByteSpan bytes) {
   return text.starts_with("GET ") || text.starts_with("HEAD ") || text.starts_with("OPTIONS ");
 }
 
+size_t read_stream_count(const std::filesystem::path& path) {
+  return parse_unsigned(read_file(path).value_or(""), UINT16_MAX).value_or(1);
+}
+
 struct AcceptedSocket {
   FileDescriptor descriptor;
   Endpoint sender;
@@ -88,11 +92,21 @@ struct AcceptedSocket {
 // The state that the readers of one listening socket share. Thread-safe.
 class Listener {
  public:
-  Listener(FileDescriptor socket, std::vector<Prefix> senders, size_t reader_count)
+  Listener(FileDescriptor socket, const PcapStreamOptions& options, size_t reader_count)
       : socket_(std::move(socket)),
-        senders_(std::move(senders)),
+        senders_(options.senders),
         name_(to_string(get_local_endpoint(socket_))),
-        readers_(reader_count) {}
+        count_path_(options.stream_count_path),
+        readers_(reader_count),
+        stored_count_(read_stream_count(count_path_)),
+        feeds_(stored_count_) {}
+
+  // An operator restarts the probe to confirm that some of the streams were removed.
+  ~Listener() {
+    if (feeds_.get_missing_count() > 0 && feeds_.get_stream_count() > 0) {
+      store_feed_count(feeds_.get_stream_count());
+    }
+  }
 
   const FileDescriptor& get_socket() const { return socket_; }
   const std::string& get_name() const { return name_; }
@@ -128,6 +142,11 @@ class Listener {
     --readers_[reader_index].connection_count;
   }
 
+  void update_feed_count(TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    store_feed_count(feeds_.count_expected_streams(now));
+  }
+
   // TimePoint::max() while a feed is missing.
   TimePoint get_connected_since() const {
     const std::lock_guard lock(mutex_);
@@ -149,6 +168,14 @@ class Listener {
     size_t connection_count = 0;
     std::vector<AcceptedSocket> new_sockets;
   };
+
+  void store_feed_count(size_t count) {
+    if (count_path_.empty() || std::exchange(stored_count_, count) == count) return;
+    if (const Result<> result = write_file_atomically(count_path_, std::to_string(count));
+        !result) {
+      spdlog::warn("input {}: {}", name_, result.error().message);
+    }
+  }
 
   bool is_allowed_sender(const Endpoint& sender) const {
     const Result<IpAddress> address = parse_peer_address(sender.host);
@@ -187,9 +214,11 @@ class Listener {
   const FileDescriptor socket_;
   const std::vector<Prefix> senders_;
   const std::string name_;
+  const std::filesystem::path count_path_;
   mutable std::mutex mutex_;
   std::vector<Reader> readers_;
   uint64_t unlisted_connection_count_ = 0;
+  size_t stored_count_;
   StreamRegistry feeds_;  // Connections that have sent a valid file header.
 };
 
@@ -226,6 +255,7 @@ class PcapStreamInput final : public CaptureInput {
     const TimePoint now = clock_.now();
     dispatcher_.flush(drained_through_, now);
     report_late_frames(now);
+    listener_->update_feed_count(now);
     if (const TimePoint since = listener_->get_connected_since(); since > drained_through_) {
       dispatcher_.report_gap(
           {wire::GAP_REASON_INPUT_DISCONNECTED, drained_through_, std::min(since, now)});
@@ -380,10 +410,12 @@ class PcapStreamInput final : public CaptureInput {
     const TimePoint start = std::exchange(late_start_, TimePoint::max());
     if (start == TimePoint::max()) return;
     dispatcher_.report_gap({wire::GAP_REASON_STALLED, start, now});
-    record_warning(listener_->get_name() + "late",
-                   fmt::format("input {}: packets arrived up to {} ms late; run tcpdump with "
-                               "--immediate-mode -U, or raise max_mirror_delay_ms",
-                               listener_->get_name(), to_milliseconds(now - start)));
+    record_warning(
+        listener_->get_name() + "late",
+        fmt::format("input {}: packets arrived up to {} ms late; run tcpdump with "
+                    "--immediate-mode -U, raise max_mirror_delay_ms, or reconnect a sender "
+                    "whose clock was set back",
+                    listener_->get_name(), to_milliseconds(now - start)));
   }
 
   void start_feed(Connection& connection) {
@@ -447,7 +479,7 @@ Result<std::vector<std::unique_ptr<CaptureInput>>> create_pcap_stream_inputs(
     std::span<PacketSink* const> sinks) {
   BIFROST_TRY(enable_keepalive(listening_socket));  // Accepted sockets inherit it.
   const auto listener =
-      std::make_shared<Listener>(std::move(listening_socket), options.senders, sinks.size());
+      std::make_shared<Listener>(std::move(listening_socket), options, sinks.size());
   std::vector<std::unique_ptr<CaptureInput>> inputs;
   for (PacketSink* sink : sinks) {
     BIFROST_ASSIGN(FileDescriptor poll_set, create_poll_set());

@@ -20,6 +20,8 @@ struct PcapStreamOptions {
   size_t sender_buffer_bytes = 1 << 20;
   std::vector<Prefix> senders;       // If not empty, connections from other addresses are refused.
   Duration max_mirror_delay = 50ms;  // What the probe's lookups allow for.
+  // Keeps the number of streams over a restart, unless it is empty.
+  std::filesystem::path stream_count_path;
 };
 
 // Returns one input per sink. They may run on different threads, and divide the connections of

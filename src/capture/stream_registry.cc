@@ -20,6 +20,13 @@ StreamRegistry::Handle StreamRegistry::add_stream(TimePoint now) {
   return streams_.insert(streams_.end(), {now, is_replacement});
 }
 
+size_t StreamRegistry::count_expected_streams(TimePoint now) const {
+  const size_t lasting_count = std::ranges::count_if(streams_, [&](const Stream& stream) {
+    return stream.is_replacement || now - stream.start >= kMinClosedStreamDuration;
+  });
+  return std::max<size_t>(lasting_count + missing_count_, 1);
+}
+
 void StreamRegistry::remove_stream(Handle stream, bool is_broken, TimePoint last_data_time,
                                    TimePoint now) {
   const Stream removed = *stream;

@@ -8,6 +8,7 @@
 #include "capture/sockets.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_loop.h"
+#include "tests/support/temporary_directory.h"
 #include "tests/unit/capture/capture_builders.h"
 
 namespace bifrost {
@@ -168,6 +169,24 @@ TEST_F(PcapStreamInputTest, EndOfOneLastingStreamIsAGapUntilItIsReplaced) {
   EXPECT_TRUE(is_covered());
 }
 
+TEST_F(PcapStreamInputTest, RestartedInputExpectsItsEarlierStreams) {
+  const TemporaryDirectory directory;
+  const PcapStreamOptions options{.stream_count_path = directory.get_path() / "streams"};
+  const auto restart_with_streams = [&](size_t count) {
+    inputs_.clear();
+    open_inputs(options);
+    std::vector<FileDescriptor> feeds(count);
+    for (FileDescriptor& feed : feeds) feed = open_stream(build_pcap_file(1));
+    drain_packets(packets_.size() + count);
+    clock_.run_for(1min);
+    return is_covered();
+  };
+  EXPECT_TRUE(restart_with_streams(2));
+  EXPECT_TRUE(restart_with_streams(2));
+  EXPECT_FALSE(restart_with_streams(1));
+  EXPECT_TRUE(restart_with_streams(1));
+}
+
 TEST_F(PcapStreamInputTest, StreamThatIsReplacedBeforeItEndsCausesNoGap) {
   const FileDescriptor feed = open_stream(build_pcap_file(1));
   drain_packets(1);
@@ -207,6 +226,15 @@ TEST_F(PcapStreamInputTest, LatePacketsAreAGapFromWhenTheyWereDue) {
   gaps_.clear();
   send_packets({clock_.now()});
   EXPECT_THAT(gaps_, IsEmpty());
+}
+
+TEST(MirrorDelayTracker, DelayIsReportedForAsLongAsItLasts) {
+  MirrorDelayTracker tracker;
+  for (Duration time{}; time < 10min; time += 1s) {
+    const TimePoint arrival_time(time + (time < 1min ? 0s : 8s));
+    const FrameTimes times{WallTime(time), WallTime(time), arrival_time, arrival_time};
+    ASSERT_EQ(tracker.add_frames(times, 300ms).has_value(), time >= 1min);
+  }
 }
 
 TEST(MirrorDelayTracker, ClockDriftAndReplaysAreNoDelay) {
