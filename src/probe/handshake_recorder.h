@@ -67,6 +67,7 @@ struct HandshakeSegments {
   std::vector<SegmentKey> acks;
   uint32_t max_answer_rank = UINT32_MAX;  // Flows with a higher rank are omitted.
   uint32_t max_ack_rank = UINT32_MAX;
+  TimePoint first_ack_time;  // When the first of `acks` was read.
 };
 
 class HandshakeRecorder {

@@ -52,7 +52,7 @@ void HandshakeTracker::add_input(HandshakeInput input) {
   // An ACK may have been read before its SYN-ACK, so those of earlier batches are tried again.
   for (size_t index = 0; index < batches_.size(); ++index) {
     const size_t first_answer = index < old_batch_count ? old_answer_count : 0;
-    match_acks(batches_[index].segments.acks, std::span(expiries_).subspan(first_answer));
+    match_acks(batches_[index].segments, std::span(expiries_).subspan(first_answer));
   }
   settled_through_ =
       std::max({settled_through_, input.drained_through, input.now - kMaxHandshakeInputLag});
@@ -116,8 +116,9 @@ void HandshakeTracker::add_answer(const AnswerRecord& answer) {
   expiries_.push_back({answer.time, answer.syn_key, answer.ack_key});
 }
 
-void HandshakeTracker::match_acks(std::span<const SegmentKey> acks,
+void HandshakeTracker::match_acks(const HandshakeSegments& segments,
                                   std::span<const Expiry> answers) {
+  const std::span<const SegmentKey> acks = segments.acks;
   if (awaited_acks_.empty() || answers.empty() || acks.empty()) return;
   // Nearly all ACKs belong to established connections, and one bit rejects those.
   const bool uses_bitmap = acks.size() > answers.size() + kMinBitmapAckCount;
@@ -134,7 +135,8 @@ void HandshakeTracker::match_acks(std::span<const SegmentKey> acks,
     if (awaited == awaited_acks_.end()) continue;
     const auto entry = connections_.find(awaited->second);
     awaited_acks_.erase(awaited);
-    if (entry != connections_.end()) complete_connection(entry->second, settled_through_);
+    if (entry != connections_.end())
+      complete_connection(entry->second, settled_through_, segments.first_ack_time);
   }
 }
 
@@ -152,18 +154,22 @@ void HandshakeTracker::match_fast_open_acks() {
       for (const auto& [rank, syn_key] : std::ranges::subrange(first, last)) {
         Connection& connection = connections_.at(syn_key);
         const auto data_size = uint32_t(key - connection.ack_key + connection.answer_data_size);
-        if (data_size <= kMaxInitialWindowSize) complete_connection(connection, batch.start);
+        if (data_size <= kMaxInitialWindowSize)
+          complete_connection(connection, batch.start, batch.segments.first_ack_time);
       }
     }
   }
 }
 
 // `missing_time` is when the ACK was last known to be missing.
-void HandshakeTracker::complete_connection(Connection& connection, TimePoint missing_time) {
+void HandshakeTracker::complete_connection(Connection& connection, TimePoint missing_time,
+                                           TimePoint read_time) {
   if (std::exchange(connection.is_completed, true)) return;
   clients_.push_back(connection.client);
   ++busy_completion_count_;
-  const Duration delay = missing_time - connection.answer_time;
+  Duration delay = missing_time - connection.answer_time;
+  // A quiet input is read rarely, so `read_time` alone does not show that a client is slow.
+  if (delay >= kMinAckTimeout) delay = std::max(delay, read_time - connection.answer_time);
   // A long stall of the mirror would make clients look slow long after it.
   if (delay < kLifetime || gaps_.get_gaps(connection.answer_time, missing_time).empty()) {
     record_ack_delay(delay);

@@ -100,9 +100,9 @@ class HandshakeTracker {
 
   void add_gaps(const HandshakeInput& input);
   void add_answer(const AnswerRecord& answer);
-  void match_acks(std::span<const SegmentKey> acks, std::span<const Expiry> answers);
+  void match_acks(const HandshakeSegments& segments, std::span<const Expiry> answers);
   void match_fast_open_acks();
-  void complete_connection(Connection& connection, TimePoint missing_time);
+  void complete_connection(Connection& connection, TimePoint missing_time, TimePoint read_time);
   void record_ack_delay(Duration delay);
   void update_timeout();
   void join_syns(Batch& batch, uint32_t max_rank);

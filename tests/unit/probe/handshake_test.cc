@@ -233,12 +233,7 @@ TEST_F(HandshakeTest, WaitsLongerWhileClientsAreSlow) {
 
 TEST_F(HandshakeTest, AckTimeoutCoversDelaysOfSeveralSeconds) {
   add_flow({.spec = syn_, .pps = 1000, .answered_share = 1, .completed_share = 1, .ack_delay = 3s});
-  // Otherwise the fixture would stamp each tick's packets with one time.
-  for (int step = 0; step < 800; ++step) {
-    loop_.run_for(10ms);
-    drain_flows();
-  }
-  const Outcomes outcomes = request_outcomes(0s);
+  const Outcomes outcomes = request_outcomes(8s);
   EXPECT_GT(outcomes.answered_count, 1000);
   EXPECT_GE(outcomes.completed_count, outcomes.answered_count * 0.99);
 }
