@@ -149,6 +149,10 @@ void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
                               .ttl = get_ttl(message.ttls(), index),
                               .weight_pps = message.weights_pps(static_cast<int>(index))});
   }
+  const auto provisional_indexes = *decode_index_set(message.provisional(), batch.size());
+  for (const uint32_t index : provisional_indexes) {
+    std::span(normal.packets).last(batch.size())[index].is_provisional = true;
+  }
   normal.is_silent &= message.learned_ms() > 0 && batch.empty();
   normal.is_recent |= 1ms * message.learned_ms() < kMinLearnedDuration;
   if (message.ceilings_pps_size() < wire::Vector_ARRAYSIZE) normal.ceilings_pps.reset();
@@ -207,6 +211,7 @@ bool is_valid_response(const wire::SampleResponse& response) {
          SampleBatchView::create(handshakes.samples()) &&
          SampleBatchView::create(profile.samples()) &&
          decode_index_set(handshakes.completed(), handshakes.samples().ages_ms_size()) &&
+         decode_index_set(profile.provisional(), profile.samples().ages_ms_size()) &&
          decode_source_networks(response.verified_sources()) &&
          profile.weights_pps_size() == profile.samples().ages_ms_size() &&
          std::ranges::all_of(profile.weights_pps(), is_rate) &&

@@ -23,6 +23,7 @@ constexpr size_t kMaxWaiterCount = 4096;
 void LookupPruner::check_query(std::shared_ptr<const QueryScope> scope, Duration summary_interval,
                                Callback on_done) {
   clear_outdated_index();
+  set_coverage_version(probes_.get_coverage_version(link_));
   const TimePoint now = loop_.now();
   // The reference time comes from other members, and must not hold up a shared request.
   const bool is_in_range =
@@ -53,6 +54,10 @@ void LookupPruner::clear_outdated_index() {
   }
 }
 
+void LookupPruner::set_coverage_version(uint64_t version) {
+  if (version != 0 && std::exchange(coverage_version_, version) != version) index_ = {};
+}
+
 void LookupPruner::schedule_request(RequestQueue& queue) {
   if (queue.is_request_in_flight || queue.waiters.empty()) return;
   queue.request_timer = loop_.schedule(queue.next_request_time - loop_.now(),
@@ -80,8 +85,10 @@ void LookupPruner::request_summary(RequestQueue& queue) {
       [this, &queue, start, reference, space_id = protected_space_id_,
        waiters = std::exchange(queue.waiters, {})](const Result<wire::SummaryResponse>& summary) {
         queue.is_request_in_flight = false;
-        if (summary && space_id == protected_space_id_)
+        if (summary && space_id == protected_space_id_) {
+          set_coverage_version(summary->coverage_version());
           index_.add_summary(*summary, start, reference);
+        }
         for (const Waiter& waiter : waiters) {
           waiter.on_done(index_.check_scope(*waiter.scope) != Verdict::kAbsent);
         }

@@ -39,6 +39,7 @@ class LookupPruner {
   };
 
   void clear_outdated_index();
+  void set_coverage_version(uint64_t version);
   void schedule_request(RequestQueue& queue);
   void request_summary(RequestQueue& queue);
   void release_decided_waiters(RequestQueue& queue);
@@ -47,7 +48,8 @@ class LookupPruner {
   ProbePool& probes_;
   LinkId link_;
   DestinationIndex index_;
-  uint64_t protected_space_id_ = 0;  // Of the summaries in `index_`.
+  uint64_t protected_space_id_ = 0;  // These two are of the summaries in `index_`.
+  uint64_t coverage_version_ = 0;
   TimePoint last_request_time_ = TimePoint::min();
   // A summary that ends at the present waits at the probe for the mirror delay. A first round needs
   // only an older one, and must not wait behind it.

@@ -40,6 +40,11 @@ class ProbePool final : public ProbeClient {
   // Changes with the protected prefixes. A summary may omit the destinations outside them.
   uint64_t get_protected_space_id() const { return setup_.probe_setup().protected_space_id(); }
 
+  // Summaries of another version may lack a gap. Returns 0 if the probe has reported none.
+  uint64_t get_coverage_version(const LinkId& link) const {
+    return probes_.at(link).status.coverage_version();
+  }
+
   // False when a call would fail at once with kUnavailable.
   bool is_available(const LinkId& link) const;
   // Pings a probe that has been slow to respond. Returns true once the reply to that is overdue by

@@ -240,6 +240,9 @@ Result<> ProbeService::handle_summary_request(const NodeId& manager,
         Envelope message;
         *message.mutable_summary_response() = encode_summary(search, store_, space_id);
         message.mutable_summary_response()->set_request_id(request_id);
+        message.mutable_summary_response()->set_coverage_version(recorders_.get_coverage_version());
+        recorders_.mark_summarized(search.reference.time);
+        send_status_if_coverage_changed();
         transport_.send(manager, message);
       });
 }
@@ -290,6 +293,7 @@ void ProbeService::run_tick() {
   }
   profiles_.write_if_due();
   run_detectors();
+  send_status_if_coverage_changed();
   const TimePoint now = loop_.now();
   // One tick after a rotation, its sync has usually finished.
   if (std::exchange(has_new_rotation_, false)) send_status_if_due();
@@ -404,6 +408,7 @@ Envelope ProbeService::build_status() {
   status.set_is_recording(check_inputs().has_value());
   if (add_input_problems_) add_input_problems_(status);
   status.set_coverage_fraction(coverage);
+  status.set_coverage_version(recorders_.get_coverage_version());
   status.set_inbound_pps(monitor_.get_link_rate(wire::DIRECTION_IN).pps);
   status.set_outbound_pps(monitor_.get_link_rate(wire::DIRECTION_OUT).pps);
   return message;
@@ -420,6 +425,13 @@ void ProbeService::send_status_if_due() {
   unreported_rotation_count_ = 0;
   reported_status_ = status;
   send_to_managers(message);
+}
+
+void ProbeService::send_status_if_coverage_changed() {
+  const uint64_t version = recorders_.get_coverage_version();
+  if (std::exchange(reported_coverage_version_, version) != version) {
+    send_to_managers(build_status());
+  }
 }
 
 void ProbeService::send_to_managers(const Envelope& message) {

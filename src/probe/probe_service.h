@@ -66,6 +66,7 @@ class ProbeService {
   void send_flood_alerts(Direction direction);
   wire::Envelope build_status();
   void send_status_if_due();
+  void send_status_if_coverage_changed();
   void send_to_managers(const wire::Envelope& message);
 
   EventLoop& loop_;
@@ -93,6 +94,7 @@ class ProbeService {
   bool has_new_rotation_ = false;
   int unreported_rotation_count_ = 0;
   wire::ProbeStatus reported_status_;
+  uint64_t reported_coverage_version_ = recorders_.get_coverage_version();
   Timer tick_timer_;
   Timer detector_timer_;
   TimePoint surge_end_ = TimePoint::min();

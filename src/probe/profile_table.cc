@@ -15,6 +15,10 @@ namespace bifrost {
 namespace {
 
 constexpr double kMaxLearnedSeconds = 4 * 3600;
+// An alert may follow the start of its flood by 10 minutes. The first minute is a partial one.
+constexpr uint8_t kProvisionalMinutes = 11;
+// A profile takes its first seconds for normal, because it has nothing to compare them with.
+constexpr double kInitialSeconds = 7;
 // After this many normal seconds with SYNs and no answer, the answers take another link.
 constexpr uint32_t kMaxUnansweredSecondCount = 600;
 constexpr size_t kNetworkOffset = DigestInput::kIpv4SourceOffset;
@@ -159,6 +163,7 @@ void ProfileTable::add_second(const ProfileSecond& second) {
     }
   }
   learned_s_ += to_seconds(second.duration);
+  if (std::fmod(learned_s_, 60) < to_seconds(second.duration)) age_samples(second.excluded_ranges);
   skip_hosts(second);
   if (learned_s_ > kMaxLearnedSeconds) halve_counts();
   limit_hosts();
@@ -168,11 +173,23 @@ void ProfileTable::add_second(const ProfileSecond& second) {
 void ProfileTable::add_packet(Host& host, const RetainedSample& retained) {
   std::vector<ProfileSample>& stratum = host.strata[get_vector_mask(retained.sample.input)];
   stratum.push_back(make_profile_sample(retained));
+  if (!retained.is_completed && learned_s_ > kInitialSeconds) {
+    stratum.back().provisional_minutes = kProvisionalMinutes;
+  }
   ++sample_count_;
   if (stratum.size() < 2 * kMaxStratumSampleCount) return;
   sample_count_ -= stratum.size();
   resample(stratum, kMaxStratumSampleCount, random_);
   sample_count_ += stratum.size();
+}
+
+void ProfileTable::age_samples(const RangeSet& excluded_ranges) {
+  for (auto& [address, host] : hosts_) {
+    if (excluded_ranges.contains(address)) continue;
+    for (ProfileSample& sample : host.strata | std::views::values | std::views::join) {
+      if (sample.provisional_minutes > 0) --sample.provisional_minutes;
+    }
+  }
 }
 
 void ProfileTable::skip_hosts(const ProfileSecond& second) {
@@ -312,8 +329,7 @@ std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination
     const auto duration_s = float(std::max(get_learned_seconds(host), 0.5));
     for (const auto& [mask, stratum] : host.strata) {
       for (const ProfileSample& sample : stratum) {
-        strata[mask].push_back(
-            {{sample.header, sample.packet_count / duration_s, sample.ttl}, address});
+        strata[mask].emplace_back(AddressedSample{sample, address}).packet_count /= duration_s;
       }
     }
   }
@@ -328,7 +344,8 @@ std::vector<ObservedPacket> ProfileTable::draw_packets(const Prefix& destination
     for (const AddressedSample& sample : stratum) {
       packets.push_back({.input = restore_input(sample, sample.destination),
                          .ttl = sample.ttl,
-                         .weight_pps = sample.packet_count});
+                         .weight_pps = sample.packet_count,
+                         .is_provisional = sample.provisional_minutes > 0});
     }
   }
   packets.resize(std::min(packets.size(), max_count));
@@ -382,6 +399,7 @@ wire::StoredProfiles::Table ProfileTable::encode() const {
         stored.mutable_headers()->append(to_string_view(sample.header));
         stored.mutable_ttls()->push_back(char(sample.ttl));
         stored.add_packet_counts(sample.packet_count);
+        stored.mutable_provisional_minutes()->push_back(char(sample.provisional_minutes));
       }
     }
     for (const auto& [network, count] : rank_sources(host.source_counts, SIZE_MAX)) {
@@ -419,6 +437,9 @@ Result<ProfileTable> ProfileTable::decode(const wire::StoredProfiles::Table& mes
     for (size_t index = 0; index < count; ++index) {
       ProfileSample sample{.packet_count = stored.packet_counts(int(index)),
                            .ttl = uint8_t(stored.ttls()[index])};
+      if (index < stored.provisional_minutes().size()) {
+        sample.provisional_minutes = uint8_t(stored.provisional_minutes()[index]);
+      }
       std::memcpy(sample.header.data(), &stored.headers()[index * kHeaderSize], kHeaderSize);
       host.strata[get_vector_mask(restore_input(sample, address))].push_back(sample);
     }

@@ -22,6 +22,7 @@ struct ProfileSample {
   std::array<uint8_t, DigestInput::kIpv4Size> header{};
   float packet_count = 0;  // That the sample stands for.
   uint8_t ttl = 0;
+  uint8_t provisional_minutes = 0;  // Left until it can no longer be the start of a flood.
 };
 
 // One second's samples of the traffic toward the own prefixes.
@@ -90,6 +91,7 @@ class ProfileTable {
   }
   double get_learned_seconds(const Host& host) const;
   void add_packet(Host& host, const RetainedSample& retained);
+  void age_samples(const RangeSet& excluded_ranges);
   void skip_hosts(const ProfileSecond& second);
   void halve_counts();
   void limit_hosts();

@@ -40,6 +40,10 @@ void RecorderGroup::synchronize_inputs() {
 
 void RecorderGroup::add_gap(Direction direction, const CoverageGap& gap) {
   store_.add_gap(direction, gap);
+  if (gap.start < summarized_through_) {
+    summarized_through_ = TimePoint::min();
+    ++coverage_version_;
+  }
   const auto [last_end, is_first] = last_gap_ends_.try_emplace({direction, gap.reason}, gap.end);
   if (is_first || gap.start - last_end->second >= kMinGapSeparation) {
     spdlog::warn("coverage gap in direction {}: {}", to_string(direction), to_string(gap.reason));

@@ -34,6 +34,11 @@ class RecorderGroup {
   // The store has every packet that arrived before this time, or a gap for it.
   TimePoint get_drained_through(Direction direction) const { return drained_through_[direction]; }
 
+  // Notes that a manager may cache the coverage up to `end`.
+  void mark_summarized(TimePoint end) { summarized_through_ = std::max(summarized_through_, end); }
+  // Changes when an input reports a gap in such a time, and with every process.
+  uint64_t get_coverage_version() const { return coverage_version_; }
+
   // Calls `visit(Recording&)` for each input of `direction`, which waits meanwhile.
   template <typename Visitor>
   void visit_recordings(Direction direction, Visitor&& visit) {
@@ -49,6 +54,8 @@ class RecorderGroup {
   std::vector<std::function<void()>> drain_handlers_;
   std::array<TimePoint, 2> drained_through_{loop_.now(), loop_.now()};
   std::map<std::pair<Direction, wire::GapReason>, TimePoint> last_gap_ends_;
+  TimePoint summarized_through_ = TimePoint::min();  // Under the current version.
+  uint64_t coverage_version_ = loop_.wall_now().time_since_epoch().count();
   std::function<void()> surge_handler_;
   CallbackGuard guard_;
 };

@@ -25,19 +25,29 @@ enum class Field : uint8_t {
   kSourcePort,
   kProtocol,
   kLength,
+  kShortSynLength,
   kDestinationPort,
   kFlags,
   kMinLength,
   kWindow,
   kTtlBand,
 };
-constexpr std::array kFields = {Field::kSourcePort,      Field::kProtocol, Field::kLength,
-                                Field::kDestinationPort, Field::kFlags,    Field::kMinLength,
-                                Field::kWindow,          Field::kTtlBand};
+constexpr std::array kFields = {Field::kSourcePort,     Field::kProtocol,        Field::kLength,
+                                Field::kShortSynLength, Field::kDestinationPort, Field::kFlags,
+                                Field::kMinLength,      Field::kWindow,          Field::kTtlBand};
 // The victim sees a lower TTL than the entry does, so only the initial value is usable. A forger
 // may start just above a band, so a rule extends it by the hops from an entry to the victim.
 constexpr std::array<FieldRange, 3> kTtlBands = {{{0, 64}, {65, 128}, {129, 255}}};
 constexpr int kMaxEntryHopCount = 31;
+
+// A router that clamps the MSS inserts the option if a SYN has none, so the victim may see the
+// second length where the entry sees the first.
+constexpr FieldRange kShortSynLengths{20, 24};
+
+bool is_short_syn(const DigestInput& input) {
+  return (input.get_tcp_flags().value_or(0) & kTcpFlagSyn) != 0 &&
+         kShortSynLengths.contains(input.get_upper_layer_length());
+}
 
 FieldRange get_entry_ttls(size_t band_index) {
   const FieldRange band = kTtlBands.at(band_index);
@@ -62,6 +72,7 @@ bool can_add_field(const TrafficFilter& filter, Field field) {
     case Field::kProtocol:
       return !vector.protocol && !pattern.protocol;
     case Field::kLength:
+    case Field::kShortSynLength:
     case Field::kMinLength:
       return !filter.upper_layer_length && !pattern.upper_layer_lengths;
     case Field::kFlags:
@@ -82,7 +93,14 @@ std::optional<uint16_t> get_field(const ObservedPacket& packet, Field field) {
       return packet.input.get_destination_port();
     case Field::kProtocol:
       return packet.input.get_protocol();
+    case Field::kShortSynLength:
+      return is_short_syn(packet.input) ? std::optional(kShortSynLengths.min) : std::nullopt;
     case Field::kLength:
+      if (is_short_syn(packet.input) &&
+          packet.input.get_upper_layer_length() == kShortSynLengths.max) {
+        return std::nullopt;
+      }
+      [[fallthrough]];
     case Field::kMinLength:
       return packet.input.get_upper_layer_length();
     case Field::kFlags:
@@ -110,6 +128,9 @@ TrafficFilter add_condition(TrafficFilter filter, const Condition& condition) {
       break;
     case Field::kLength:
       filter.upper_layer_length = value;
+      break;
+    case Field::kShortSynLength:
+      filter.pattern.upper_layer_lengths = kShortSynLengths;
       break;
     case Field::kMinLength:
       filter.pattern.upper_layer_lengths = {value, UINT16_MAX};

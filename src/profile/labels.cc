@@ -84,6 +84,11 @@ PacketPointers thin_packets(const PacketPointers& packets) {
   return thinned;
 }
 
+PacketPointers select_established_packets(PacketPointers packets) {
+  std::erase_if(packets, [](const ObservedPacket* packet) { return packet->is_provisional; });
+  return packets;
+}
+
 // Returns the filter of the packet's vector, or of its protocol if it has no vector.
 TrafficFilter get_plain_filter(TrafficFilter filter, const DigestInput& input) {
   if (filter.vector != wire::VECTOR_ANY) return filter;
@@ -183,7 +188,8 @@ class VectorLabeller {
     if (is_plain && !source_filter_) {
       source_filter_ = limited.filter;
       dropped_pps_ += limited.dropped_pps;
-    } else if (limited.filter != plain_.filter || (normal_.empty() && can_lack_vector())) {
+    } else if (limited.filter != plain_.filter ||
+               (select_established_packets(normal_).empty() && can_lack_vector())) {
       add_signature(limited.filter);
     } else {
       dropped_pps_ += limited.dropped_pps;
@@ -213,6 +219,10 @@ class VectorLabeller {
         find_internal_signature(plain_.filter, traffic, normal_, input_.normal.internal_prefixes),
         false);
     consider(find_flood_sources(traffic), true);
+    if (best_weight < sum_weights(rest_) / 2) {
+      for (const TrafficFilter& candidate : find_learned_floods(traffic))
+        consider(candidate, false);
+    }
     if (!plain_.uses_handshakes && best_weight < sum_weights(rest_) / 2) {
       best_weight *= 2;
       consider(find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction),
@@ -372,8 +382,39 @@ class VectorLabeller {
     return signature->pattern.sources.empty() ? std::nullopt : signature;
   }
 
-  double count_normal_matches(const TrafficFilter& signature) const {
-    return NormalScale(normal_).count_packets(select_packets(normal_, signature));
+  // Returns signatures of traffic that the profile has learned only recently, and that has since
+  // risen above the destination's earlier peak.
+  std::vector<TrafficFilter> find_learned_floods(const PacketPointers& traffic) const {
+    const PacketPointers established = select_established_packets(normal_);
+    if (established.size() == normal_.size() || (established.empty() && !can_lack_vector())) {
+      return {};
+    }
+    std::vector<TrafficFilter> signatures;
+    for (const auto& signature :
+         {find_header_signature(plain_.filter, traffic, thin_packets(established),
+                                kMaxNormalFraction),
+          find_internal_signature(plain_.filter, traffic, established,
+                                  input_.normal.internal_prefixes)}) {
+      if (signature && exceeds_ceiling(rest_, kMinRiseCeilingFactor, dropped_pps_) &&
+          sum_weights(select_packets(rest_, *signature)) + dropped_pps_ >
+              (get_rest_pps() - estimate_normal_peak_pps()) / 2) {
+        signatures.push_back(*signature);
+      }
+    }
+    return signatures;
+  }
+
+  // Returns the normal packets with which to compare `signature`. If only provisional ones match
+  // it, they may be the start of its flood.
+  PacketPointers select_baseline(const TrafficFilter& signature) const {
+    PacketPointers established = select_established_packets(normal_);
+    const bool is_new = select_packets(established, signature).empty() &&
+                        !select_packets(normal_, signature).empty();
+    return is_new ? established : normal_;
+  }
+
+  static double count_matches(const PacketPointers& normal, const TrafficFilter& signature) {
+    return NormalScale(normal).count_packets(select_packets(normal, signature));
   }
 
   bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched,
@@ -397,10 +438,18 @@ class VectorLabeller {
     if (!is_forged && input_.has_rates &&
         vector_pps_ < kMinProfileRateFraction * sum_weights(profile_))
       return false;
-    const double normal_count = count_normal_matches(signature);
+    return is_absent_from(normal_, signature, matched) ||
+           is_absent_from(select_baseline(signature), signature, matched);
+  }
+
+  // True if `normal` has too few matches of `signature` for chance to explain `matched`.
+  bool is_absent_from(const PacketPointers& normal, const TrafficFilter& signature,
+                      const PacketPointers& matched) const {
+    const double fraction = sum_weights(matched) / sum_weights(rest_);
+    const double normal_count = count_matches(normal, signature);
     const double log_odds =
         static_cast<double>(matched.size()) *
-        std::log1p(static_cast<double>(normal_.size()) / static_cast<double>(rest_.size()));
+        std::log1p(static_cast<double>(normal.size()) / static_cast<double>(rest_.size()));
     if (log_odds >= kMinSignatureLogOdds + kNormalCountFactor * normal_count) return true;
     // A rare vector has too few packets in the profile for that test, but also a low ceiling.
     return normal_count == 0 && fraction >= 0.5 && can_lack_vector() && exceeds_ceiling(matched, 1);
@@ -418,14 +467,16 @@ class VectorLabeller {
           return std::ranges::any_of(input_.normal.internal_prefixes,
                                      [&](const Prefix& own) { return own.overlaps(source); });
         });
-    group.normal_pps = sum_weights(select_packets(profile_, signature));
+    const PacketPointers baseline = select_baseline(signature);
+    const double matched_count = count_matches(baseline, signature);
+    const double learned_pps = sum_weights(select_packets(profile_, signature));
+    group.normal_pps = matched_count > 0 ? learned_pps : 0;
     // The profile gives a mean, which periodic traffic exceeds. A partial one lacks some services.
-    const bool may_match_clients = may_match_hidden_clients || group.normal_pps > 0;
-    group.needs_link_evidence = may_match_clients || input_.normal.is_partial;
-    group.accepts_rise = !may_match_clients;
-    const double matched_count = count_normal_matches(signature);
+    group.needs_link_evidence =
+        may_match_hidden_clients || learned_pps > 0 || input_.normal.is_partial;
+    group.accepts_rise = !may_match_hidden_clients;
     group.normal_ratio = (matched_count + kCountMargin) /
-                         (static_cast<double>(normal_.size()) - matched_count + kCountMargin);
+                         (static_cast<double>(baseline.size()) - matched_count + kCountMargin);
     // A leased filter may match the clients, whose normal rate only a profile would give.
     if (profile_.empty() && group.normal_ratio > 1) group.has_normal_packets = false;
     std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(signature); });

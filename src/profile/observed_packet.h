@@ -14,7 +14,8 @@ struct ObservedPacket {
   DigestInput input;
   std::optional<uint8_t> ttl;  // Absent in an uploaded sample.
   Handshake handshake = Handshake::kUnknown;
-  double weight_pps = 0;  // The part of the traffic's rate that it stands for.
+  double weight_pps = 0;        // The part of the traffic's rate that it stands for.
+  bool is_provisional = false;  // In a profile: so recent that it may be the start of the flood.
 
   bool fits(const TrafficFilter& filter) const {
     return ttl ? filter.matches_with_ttl(input, *ttl)

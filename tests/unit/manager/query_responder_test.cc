@@ -214,6 +214,22 @@ TEST_F(QueryResponderTest, NewProtectedPrefixInvalidatesCachedSummaries) {
   EXPECT_TRUE(causes_lookup(1600ms));
 }
 
+TEST_F(QueryResponderTest, NewCoverageVersionInvalidatesCachedSummaries) {
+  summary_.set_coverage_version(1);
+  start_query(5s);
+  loop_.run_for(1s);
+  ASSERT_EQ(lookup_count_, 0);
+  summary_.set_coverage_version(2);
+  summary_.add_gaps()->set_start_age_ms(10'000);
+  wire::Envelope message;
+  message.mutable_probe_status()->set_coverage_version(2);
+  network_.get_transport(kProbe).send(kManager, message);
+  loop_.run_for(1s);
+  start_query(5s);
+  loop_.run_for(1s);
+  EXPECT_EQ(lookup_count_, 1);
+}
+
 TEST_F(QueryResponderTest, SlowProbeIsAwaitedWhileItMakesProgress) {
   network_.disconnect(kManager, kProbe);
   network_.connect(kManager, kProbe, 900ms);

@@ -145,8 +145,24 @@ TEST_F(LookupTest, PacketKeepsItsIdentityWhenRouterInsertsMssOption) {
   }
 }
 
+TEST_F(LookupTest, GapInASummarizedIntervalChangesTheCoverageVersion) {
+  loop_.run_for(5s);
+  wire::Envelope message;
+  *message.mutable_summary_request()->mutable_reference() = to_wire(TimeEstimate{loop_.now()});
+  const uint64_t version =
+      call_probe(message, wire::Envelope::kSummaryResponse).summary_response().coverage_version();
+  for (const Duration age : {1s, 6s}) {
+    loop_.run_for(2s);
+    sink_->report_gap(kOut, {wire::GAP_REASON_CAPTURE_DROPS, loop_.now() - age, loop_.now()});
+    loop_.run_for(1100ms);
+    const wire::ProbeStatus& status = received_[wire::Envelope::kProbeStatus].back().probe_status();
+    EXPECT_EQ(status.coverage_version() == version, age == 1s);
+  }
+}
+
 TEST_F(LookupTest, SummaryOfManyFullBucketsFitsInFrame) {
   std::vector<Sample> samples;
+  samples.reserve(12'000);
   for (int index = 0; index < 12'000; ++index) {
     samples.push_back(
         {build_digest_input(make_spec(fmt::format("198.18.{}.{}", index / 256, index % 256)))});

@@ -131,6 +131,24 @@ TEST_F(ProfileTest, LearnsOnlyCompletedSynsOfAFloodThatPredatesTheProbe) {
   EXPECT_NEAR(sum_rates(profile, make_filter(kVictim)), 100, 5);
 }
 
+TEST_F(ProfileTest, NewTrafficIsProvisionalForTenMinutesEvenAcrossARestart) {
+  start_probe();
+  loop_.run_for(20s);
+  add_flow({make_spec(kVictim), 1});
+  add_flow({make_spec("198.18.0.2"), 1});
+  const auto count_established_samples = [&](std::string_view destination) {
+    const wire::NormalProfile profile = request_profile(destination).profile();
+    const size_t count = profile.weights_pps_size();
+    EXPECT_GT(count, 50);
+    return count - decode_index_set(profile.provisional(), count).value().size();
+  };
+  loop_.run_for(590s);
+  start_probe();
+  EXPECT_EQ(count_established_samples(kVictim), 0);
+  loop_.run_for(8min);
+  EXPECT_GT(count_established_samples("198.18.0.2"), 0);
+}
+
 TEST_F(ProfileTest, LearnsConstantAttemptsToReachAClosedPort) {
   add_initial_flow(make_clients(50));
   Flow attempts{make_spec(kVictim), 10};

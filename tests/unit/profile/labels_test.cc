@@ -89,6 +89,43 @@ class LabelsTest : public testing::Test {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+TEST_F(LabelsTest, LengthSignatureMatchesBeforeARouterInsertsTheMssOption) {
+  add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 100, 256,
+              [](PacketSpec& spec) { spec.payload_size = 16; });
+  add_flood(wire::VECTOR_TCP_SYN, 2000);
+  const TrafficGroup group = get_groups().front();
+  ASSERT_TRUE(group.is_signature);
+  PacketSpec spec = draw_client(wire::VECTOR_TCP_SYN);
+  spec.tcp_mss = 0;
+  EXPECT_TRUE(group.filter.matches(build_digest_input(spec)));
+  EXPECT_FALSE(normal_.packets.front().fits(group.filter));
+}
+
+TEST_F(LabelsTest, ProvisionalPacketsDoNotHideAFloodThatHasRisen) {
+  const auto set_window = [](PacketSpec& spec) { spec.tcp_window = 512; };
+  add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 100, 256, set_window);
+  for (ObservedPacket& packet : normal_.packets) packet.is_provisional = true;
+  (*normal_.ceilings_pps)[wire::VECTOR_TCP_SYN] += 200;
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_flood(wire::VECTOR_TCP_SYN, 100, set_window);
+  EXPECT_FALSE(get_groups().front().is_signature);
+  add_flood(wire::VECTOR_TCP_SYN, 900, set_window);
+  const TrafficGroup group = get_groups().front();
+  EXPECT_EQ(group.filter.pattern.tcp_window, 512);
+  EXPECT_EQ(group.normal_pps, 0);
+  EXPECT_TRUE(group.needs_link_evidence);
+}
+
+TEST_F(LabelsTest, SignatureWithNormalMatchesCountsOnALinkThatHasRisen) {
+  const auto set_window = [](PacketSpec& spec) { spec.tcp_window = 512; };
+  add_clients(wire::VECTOR_TCP_SYN, 1000);
+  add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 30, 8, set_window);
+  add_flood(wire::VECTOR_TCP_SYN, 3000, set_window);
+  const TrafficGroup group = get_groups().front();
+  EXPECT_EQ(group.normal_pps, 30);
+  EXPECT_TRUE(group.needs_link_evidence && group.accepts_rise);
+}
+
 TEST_F(LabelsTest, OwnSourcesHaveARateTestOfTheirOwnWithoutAProfile) {
   filter_.vector = wire::VECTOR_UDP;
   normal_ = {.internal_prefixes = {*parse_prefix("198.18.0.0/16")}};

@@ -1,0 +1,13 @@
+# A length signature missed SYNs before MSS insertion
+
+Found by a developer (a model) by reading. SYNs without options reach the victim with 24 bytes if a router inserts the
+MSS, and a rule for that length matches nothing at the entry.
+
+**Cause.** The signature took the victim's length for the entry's.
+
+**Fix.** A SYN of 24 bytes gives the range 20 to 24.
+
+**Cost.** A socket router without length ranges cannot use that signature. A SYN with data or other options but no MSS
+still gets the victim's length: samples hold no options, and a range for every length would cover the clients.
+
+**Test.** `LabelsTest.LengthSignatureMatchesBeforeARouterInsertsTheMssOption`.
