@@ -158,6 +158,13 @@ bool has_reference(const NftablesTables& tables, const NftablesObject& chain,
 bool is_in_force(const NftablesConfig& config, const NftablesTables& tables,
                  const NftablesRule& entry) {
   const NftablesObject base = get_base_chain(config, entry.rule.match);
+  // Some kernels keep the egress chain of a deleted interface, without its hook.
+  if (const auto device = tables.devices.find(base);
+      entry.rule.match.direction == wire::DIRECTION_OUT &&
+      (device == tables.devices.end() ||
+       device->second != config.interfaces.at(entry.rule.match.link))) {
+    return false;
+  }
   const std::string chain = entry.get_object_name("rule");
   const NftablesObject limit{"chain", base.table, entry.get_object_name("limit")};
   NftablesObjects required = list_rule_objects(config, entry);

@@ -21,8 +21,8 @@ std::string format_nftables_range(FieldRange range, int offset = 0) {
   return min == max ? std::to_string(min) : fmt::format("{}-{}", min, max);
 }
 
-// nftables cannot subtract the size of IPv4 options or of other IPv6 extension headers. A packet
-// that has them is never exempt, so that adding them does not evade the limit.
+// nftables cannot subtract the size of IPv6 extension headers other than a fragment header. A
+// packet that has them is never exempt, so that adding them does not evade the limit.
 void add_length_exemptions(const TrafficFilter& filter, FieldRange lengths,
                            std::vector<std::string>& exemptions) {
   const auto add_exemption = [&](std::string_view headers, int header_size) {
@@ -33,7 +33,9 @@ void add_length_exemptions(const TrafficFilter& filter, FieldRange lengths,
     add_exemption(fmt::format("ip6 nexthdr != {}", kIpv6ExtensionHeaders), 0);
     add_exemption(fmt::format("ip6 nexthdr 44 frag nexthdr != {}", kIpv6ExtensionHeaders), 8);
   } else {
-    add_exemption("ip hdrlength 5", 20);
+    for (int word_count = 5; word_count <= 15; ++word_count) {
+      add_exemption(fmt::format("ip hdrlength {}", word_count), 4 * word_count);
+    }
   }
 }
 

@@ -64,7 +64,12 @@ class TableReader {
       return make_error(ErrorCode::kNotFound, "table {} is missing or dormant", table_);
     BIFROST_TRY(dump_objects(NFT_MSG_GETCHAIN, nftnl_chain_alloc, nftnl_chain_free,
                              nftnl_chain_nlmsg_parse, [&](nftnl_chain* chain) {
-                               add_object("chain", nftnl_chain_get_str(chain, NFTNL_CHAIN_NAME));
+                               const char* name = nftnl_chain_get_str(chain, NFTNL_CHAIN_NAME);
+                               add_object("chain", name);
+                               if (const char* device =
+                                       nftnl_chain_get_str(chain, NFTNL_CHAIN_DEV)) {
+                                 tables_.devices[{"chain", table_, name}] = device;
+                               }
                              }));
     BIFROST_TRY(dump_objects(
         NFT_MSG_GETSET, nftnl_set_alloc, nftnl_set_free, nftnl_set_nlmsg_parse,

@@ -49,7 +49,7 @@ def list_packets(lease):
         ({"icmp"}, 58 if is_ipv6 else 1, bytes(4)),
     ]
     variants = [(None, length, b""), (None, length, b"\1" * 4), (None, length + 8, b"")]
-    variants += [(0, length, b""), (1, length, b"")]
+    variants += [(None, length + 8, b"\1" * 4), (0, length, b""), (1, length, b"")]
     for (vectors, protocol, header), (offset, size, options) in itertools.product(kinds, variants):
         fields = {"upper_layer_length": size}
         if offset:
@@ -108,6 +108,22 @@ def test_each_vector_limits_exactly_its_packets(namespace, start_lab):
         == count_drops(namespace),
         description="drop counts equal to the kernel's",
     )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nftables cannot subtract")
+def test_length_condition_spares_other_packets_with_extension_headers(namespace, start_lab):
+    destination = "2001:db8::1"
+    flood = make_flood(destination=destination, vector="udp")
+    alert = {"destination": destination, "vector": "udp", "upper_layer_length": 64}
+    lab = start_lab(make_chain(flows=[flood]))
+    replace_data_plane(lab.get_enforcer(INGRESS_ASN), SETTINGS)
+    lab.sleep_until(3)
+    assert lab.get_manager(VICTIM_ASN).request("POST", "/v1/incidents", alert).status == 201
+    wait_for_leases(lab.get_manager(INGRESS_ASN), state="active", upper_layer_length=64)
+    payload = bytes([17, 0, 1, 4, 0, 0, 0, 0]) + bytes([9, 9, 0, 80]).ljust(200, b"\0")
+    frame = build_routable_frame("2001:db8:ffff::1", destination, 60, payload)
+    if is_limited(namespace, "edge-peer", frame):
+        pytest.fail("a packet of another length is limited")
 
 
 def test_restart_and_flush_keep_the_rules_and_closing_deletes_them(namespace, start_lab):

@@ -14,7 +14,8 @@
 
 enum {
   kMaxLinkHeaderCount = 32,
-  kMaxExtensionHeaderCount = 1152,  // Fills a jumbo frame of 9,216 bytes.
+  kMaxExtensionHeaderCount = 1024,  // Of one step, which the verifier bounds.
+  kExtensionHeaderStepCount = 8,    // Covers the largest IPv6 payload.
   kMaxDirectOffset = 0x3fff,
   kUpperLayerSize = 16,
   kVlanIdMask = 0x0fff,
@@ -177,7 +178,8 @@ static __always_inline bool parse_ipv6(const struct Frame* frame, struct Packet*
     packet->destination[index] = ((const __u64*)header)[3 + index];
   }
   packet->offset += sizeof(buffer);
-  if (is_extension_header(packet->protocol)) {
+  for (int step = 0; step < kExtensionHeaderStepCount; ++step) {
+    if (packet->is_later_fragment || !is_extension_header(packet->protocol)) break;
     CALL_GLOBAL_STEP(skip_extension_headers, frame, packet);
   }
   return true;

@@ -1,6 +1,8 @@
 // The nftables back end against the kernel. The enforcer's clock is simulated, so between two calls
 // it is as frozen as a stopped process; the kernel's timeouts need real sleeps.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <netpacket/packet.h>
 
 #include <atomic>
 #include <thread>
@@ -50,6 +52,21 @@ class NftablesKernelTest : public testing::TestWithParam<std::tuple<std::string,
   void remove_rule(const Rule& rule) {
     data_plane_->remove_rule(rule.match, [](const Result<>& result) { EXPECT_TRUE(result); });
     loop_.run_for(10ms);
+  }
+
+  // In the layout of release 0.3.0.
+  void install_legacy_rule(const Rule& rule) {
+    ASSERT_TRUE(run_script_(fmt::format(R"(table inet bifrost {{
+      counter rule_000000000000000a {{ }}
+      set gate_b {{ type ifname; timeout 60s; elements = {{ "{0}", "/0" comment "{0}",
+          "/1" comment "{1}", "/2" comment "{2}", "/3" comment "tcp_syn", "/4" comment "any",
+          "/5" comment "any", "/6" comment "any", "/7" comment "1", "/8" comment "lease" }}; }}
+      chain rule_000000000000000a {{ iifname @gate_b counter name rule_000000000000000a drop comment "gate_b"; }}
+      chain {1}bound {{ type filter hook prerouting priority -450;
+          jump rule_000000000000000a comment "rule_000000000000000a"; }}
+    }})",
+                                        rule.match.link, to_string(rule.match.direction),
+                                        rule.match.filter.destination)));
   }
 
   static bool is_ipv6() { return std::get<0>(GetParam()).find(':') != std::string::npos; }
@@ -365,6 +382,44 @@ TEST_P(NftablesKernelTest, RecreatedInterfaceGetsNewEgressChain) {
   EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
 }
 
+TEST_P(NftablesKernelTest, RestartAdoptsNoRuleWhoseEgressChainLostItsInterface) {
+  Rule rule = make_strict_rule();
+  rule.match.link = {"core"};
+  rule.match.direction = wire::DIRECTION_OUT;
+  set_rule(rule);
+  ASSERT_TRUE(KernelRouter::run_command(
+      R"(chain='chain netdev bifrost outbound_core' && saved=$(nft list $chain) && nft flush $chain &&
+         nft delete $chain && echo "$saved" | sed 's/"core"/"lo"/' | nft -f -)"));
+  ASSERT_EQ(forward_packets(make_syn(), 10), 10);
+  EXPECT_EQ(restart_data_plane().size(), 0);
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
+}
+
+TEST_P(NftablesKernelTest, KnownIssueBridgedPacketsPassTheRule) {
+  ASSERT_TRUE(KernelRouter::run_command(
+      "sysctl -qew net.bridge.bridge-nf-call-iptables=0 net.bridge.bridge-nf-call-ip6tables=0 &&"
+      " ip link add switch up type bridge && ip link add port up master switch type veth"
+      " peer name port-peer && ip link set port-peer up &&"
+      " until bridge link | grep -q forwarding; do sleep 0.05; done"));
+  Rule rule = make_strict_rule();
+  rule.match.direction = wire::DIRECTION_IN;
+  config_.interfaces[rule.match.link] = "switch";
+  restart_data_plane();
+  set_rule(rule);
+  const FileDescriptor sender(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0));
+  const sockaddr_ll address{.sll_family = AF_PACKET,
+                            .sll_ifindex = static_cast<int>(if_nametoindex("port-peer"))};
+  const std::string frame = build_frame(make_syn(), LinkType::kEthernet);
+  for (int index = 0; index < 2 * kBurstSize; ++index) {
+    ASSERT_GT(sendto(sender.get(), frame.data(), frame.size(), 0,
+                     reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+              0);
+  }
+  const uint64_t drop_count = list_rules().at(0).dropped_packet_count.value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(drop_count, 0), "drop_count");
+}
+
 TEST_P(NftablesKernelTest, LimitsInterfaceThatIsConfiguredByAlternativeName) {
   for (auto& [link, name] : config_.interfaces) {
     ASSERT_TRUE(KernelRouter::run_command(
@@ -430,20 +485,18 @@ TEST_P(NftablesKernelTest, DormantOwnTableIsAnOutageUntilItIsActivated) {
 TEST_P(NftablesKernelTest, AdoptsInboundRuleOfThePreviousRelease) {
   const Rule rule = make_strict_rule();
   const bool is_inbound = rule.match.direction == wire::DIRECTION_IN;
-  ASSERT_TRUE(run_script_(fmt::format(R"(table inet bifrost {{
-      counter rule_000000000000000a {{ }}
-      set gate_b {{ type ifname; timeout 60s; elements = {{ "{0}", "/0" comment "{0}",
-          "/1" comment "{1}", "/2" comment "{2}", "/3" comment "tcp_syn", "/4" comment "any",
-          "/5" comment "any", "/6" comment "any", "/7" comment "1", "/8" comment "lease" }}; }}
-      chain rule_000000000000000a {{ iifname @gate_b counter name rule_000000000000000a drop comment "gate_b"; }}
-      chain {1}bound {{ type filter hook prerouting priority -450;
-          jump rule_000000000000000a comment "rule_000000000000000a"; }}
-    }})",
-                                      rule.match.link, to_string(rule.match.direction),
-                                      rule.match.filter.destination)));
+  install_legacy_rule(rule);
   EXPECT_EQ(restart_data_plane().size(), is_inbound ? 1 : 0);
   is_ipv6() ? set_rule(rule) : remove_rule(rule);
   EXPECT_EQ(forward_packets(make_syn(), 10), is_ipv6() ? kBurstSize : 10);
+}
+
+TEST_P(NftablesKernelTest, KnownIssueUpgradeRemovesLegacyOutboundRule) {
+  Rule rule = make_strict_rule();
+  rule.match.direction = wire::DIRECTION_OUT;
+  install_legacy_rule(rule);
+  const size_t adopted_count = restart_data_plane().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(adopted_count, 0), "adopted_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(FamiliesAndDirections, NftablesKernelTest,

@@ -346,5 +346,19 @@ TEST_F(XdpProgramTest, FullRetransmissionTableAdmitsNoNewSyns) {
   EXPECT_LE(count_passed_syns(make_syn("192.0.2.2"), 100'000), 4);
 }
 
+TEST_F(XdpProgramTest, LimitsLargestPacketOfExtensionHeaders) {
+  constexpr size_t kHeaderCount = 8000;
+  constexpr size_t kPayloadOffset = 54;
+  set_rule(make_strict_rule("2001:db8::1"));
+  std::string frame = build_frame(make_syn("2001:db8::2", "2001:db8::1"));
+  for (size_t index = 0; index < kHeaderCount; ++index) {
+    frame.insert(kPayloadOffset, 8, '\0');
+    frame[kPayloadOffset] = std::exchange(frame[20], 60);
+  }
+  frame[18] = static_cast<char>((frame.size() - kPayloadOffset) >> 8);
+  frame[19] = static_cast<char>(frame.size() - kPayloadOffset);
+  EXPECT_FALSE(run_frame(frame, kMinBurstSize + 1));
+}
+
 }  // namespace
 }  // namespace bifrost
