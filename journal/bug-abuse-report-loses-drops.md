@@ -9,6 +9,7 @@ enforcer was stopped, and lacked up to 5 s of drops after a revocation.
 that of the decision's record gets a `lease_ended` record. A count is still lost if all managers and the enforcer stop
 before the lease ends.
 
-**Cost.** At most two more listings a second, and none if a listing takes over 100 ms.
+**Cost.** A removal waits for one listing. These take at most a tenth of the data plane's time, so the count of a rule
+that is removed just after another, or that expires, can still lack its last 5 s.
 
 **Test.** `RevocationTest.LostLeaseKeepsItsDropCount`, `RevocationTest.RecordHasTheDropsUpToTheRemoval`.

@@ -8,7 +8,7 @@ was repeated while a router was stalled. A policy reload missed late restored le
 as whole before it had listed its router.
 
 **Fix.** `applied` and `complete` come from the enforcers. Lists and revocations of all leases send a barrier first,
-and an enforcer reports that it is still restoring or has an unconfirmed removal. The revocation includes leases that
+and an enforcer reports that it is still restoring. Recently revoked leases are inspected too. The revocation includes leases that
 the audit log shows as live or as expired in the last 120 s. The enforcer sends its whole table again after restoring,
 and the managers check that against the policy.
 

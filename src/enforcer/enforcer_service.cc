@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kConfirmationTimeout = 500ms;
 constexpr Duration kStartupTimeout = 2s;
 constexpr Duration kSendRetryInterval = 1s;
+constexpr Duration kMinSuspension = 100ms;  // Above the error of reading two clocks.
 constexpr const char* kMissingDecisionsDetail =
     "a disk was lost, and a manager replica that is unreachable may hold a revocation";
 
@@ -74,7 +75,7 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
 
 void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerRequest& request) {
   const TimePoint now = loop_.now();
-  table_.expire_leases(now);
+  expire_leases(now);
   std::ranges::move(keeper_.apply_request(sender.name, request),
                     std::back_inserter(unsent_decisions_));
   release_held_grants(now);
@@ -93,6 +94,20 @@ void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerR
     }
   }
   process_changes();
+}
+
+// The monotonic clock stops while the host is suspended, but leases and nonces must age.
+void EnforcerService::expire_leases(TimePoint now) {
+  const Duration suspension = loop_.get_suspended_duration() - known_suspended_duration_;
+  if (suspension >= kMinSuspension) {
+    spdlog::warn("the host was suspended for {:.1f} s", to_seconds(suspension));
+    known_suspended_duration_ += suspension;
+    table_.shorten_leases(suspension);
+    for (auto& [lease_id, grant] : held_grants_) grant.lifetime -= suspension;
+    nonce_key_ = generate_nonce_key(loop_);
+    for (auto& [node, manager] : managers_) manager.needs_whole_table = true;
+  }
+  table_.expire_leases(now);
 }
 
 void EnforcerService::confirm_storage(const NodeId& manager, uint64_t command_id) {
@@ -213,7 +228,7 @@ void EnforcerService::schedule_processing() {
 void EnforcerService::process_changes() {
   is_processing_scheduled_ = false;
   const TimePoint now = loop_.now();
-  table_.expire_leases(now);
+  expire_leases(now);
   for (const LeaseChange& change : table_.take_changes()) {
     const wire::LeaseStatus& status = change.status;
     if (!is_live(status.state())) {
@@ -243,7 +258,9 @@ void EnforcerService::publish_updates(TimePoint now) {
       ++entry;
       continue;
     }
-    for (const auto& [lease_id, status] : update.changed_leases) {
+    const std::optional<uint64_t> drop_count = synchronizer_.take_final_drop_count(match);
+    for (auto& [lease_id, status] : update.changed_leases) {
+      if (drop_count) status.set_dropped_packet_count(*drop_count);
       *changes.add_leases() = find_status(lease_id, now).value_or(status);
     }
     for (auto& command : update.commands) {

@@ -57,6 +57,7 @@ class EnforcerService {
   void handle_request(const NodeId& sender, const wire::EnforcerRequest& request);
   CommandOutcome execute_command(const wire::LeaseCommand& command, TimePoint now);
   CommandOutcome grant_lease(const wire::LeaseCommand::Grant& grant, TimePoint now);
+  void expire_leases(TimePoint now);
   void hold_grant(LeaseGrant& grant);
   void release_held_grants(TimePoint now);
   void confirm_storage(const NodeId& manager, uint64_t command_id);
@@ -79,6 +80,7 @@ class EnforcerService {
   Transport& transport_;
   DataPlaneTraits traits_;
   NonceKey nonce_key_;
+  Duration known_suspended_duration_ = loop_.get_suspended_duration();
   // Until then, or until the data plane is ready, the table is incomplete and is not published.
   std::optional<TimePoint> startup_deadline_;
   LeaseTable table_;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kListingInterval = 5s;
 constexpr Duration kRetryInterval = 1s;
+// After a listing for final drop counts, none follows for this many times its duration.
+constexpr int kFinalCountBackoffFactor = 10;
 // A listed expiry is a lower bound that includes the listing's latency and rounding.
 constexpr Duration kMaxExpiryShortfall = 1500ms;
 constexpr Duration kMaxExpiryExcess = 250ms;
@@ -72,6 +74,7 @@ void RuleSynchronizer::handle_availability(const Result<>& availability) {
   installed_rules_.clear();
   errors_.clear();
   in_flight_matches_.clear();
+  next_final_count_time_ = TimePoint::min();
   for (const RuleMatch& match : table_.list_rule_matches()) updated_matches_.insert(match);
   on_event_();
 }
@@ -82,6 +85,25 @@ void RuleSynchronizer::request_listing() {
 
 void RuleSynchronizer::schedule_listing() {
   listing_timer_ = loop_.schedule(kListingInterval, [this] { request_listing(); });
+}
+
+// Operations take effect in call order, so the removals that follow need not wait for the result.
+void RuleSynchronizer::read_final_drop_counts() {
+  if (loop_.now() < next_final_count_time_) return;
+  next_final_count_time_ = TimePoint::max();
+  data_plane_.list_rules([this, start_time = loop_.now()](const std::vector<Rule>& rules) {
+    next_final_count_time_ = loop_.now() + kFinalCountBackoffFactor * (loop_.now() - start_time);
+    final_drop_counts_.clear();
+    for (const Rule& rule : rules) {
+      if (!rule.dropped_packet_count || !table_.list_lease_ids(rule.match).empty()) continue;
+      final_drop_counts_[rule.match] = *rule.dropped_packet_count;
+    }
+  });
+}
+
+std::optional<uint64_t> RuleSynchronizer::take_final_drop_count(const RuleMatch& match) {
+  const auto entry = final_drop_counts_.extract(match);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
 void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
@@ -151,7 +173,10 @@ void RuleSynchronizer::send_change(const RuleMatch& match, const std::optional<R
   auto on_done = [this, match, rule](const Result<>& result) {
     handle_result(match, rule, result);
   };
-  if (!rule) return data_plane_.remove_rule(match, std::move(on_done));
+  if (!rule) {
+    if (data_plane_.get_traits().confirms_rules) read_final_drop_counts();
+    return data_plane_.remove_rule(match, std::move(on_done));
+  }
   // A router can lose a feature after the lease was granted, by reconnecting as an older version.
   const Result<> support = check_features(match.filter.pattern, rule->classes, get_features());
   support ? data_plane_.set_rule(*rule, std::move(on_done)) : on_done(support);

@@ -23,6 +23,8 @@ class RuleSynchronizer {
   void send_changes();
   // Returns the matches whose installed rule or error has changed since the last call.
   std::set<RuleMatch> take_updated_matches() { return std::exchange(updated_matches_, {}); }
+  // Returns, once, what a rule had dropped just before its removal.
+  std::optional<uint64_t> take_final_drop_count(const RuleMatch& match);
 
   // Fails until the data plane is available and has been listed.
   const Result<>& get_readiness() const { return readiness_; }
@@ -41,6 +43,7 @@ class RuleSynchronizer {
   void handle_availability(const Result<>& availability);
   void request_listing();
   void schedule_listing();
+  void read_final_drop_counts();
   void handle_listing(const std::vector<Rule>& rules);
   void send_change(const RuleMatch& match, const std::optional<Rule>& rule);
   void handle_result(const RuleMatch& match, const std::optional<Rule>& rule,
@@ -57,6 +60,8 @@ class RuleSynchronizer {
   std::set<RuleMatch> dirty_matches_;
   std::set<RuleMatch> in_flight_matches_;
   std::set<RuleMatch> updated_matches_;
+  std::map<RuleMatch, uint64_t> final_drop_counts_;
+  TimePoint next_final_count_time_ = TimePoint::min();
   Timer listing_timer_;
   std::optional<Timer> retry_timer_;
 };

@@ -63,7 +63,8 @@ std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
   std::vector<wire::LeaseStatus> leases =
       enforcers_.list_leases([](const Lease&, wire::LeaseState state) { return is_live(state); });
   std::ranges::move(audit_.list_live_leases(), std::back_inserter(leases));
-  std::ranges::move(audit_.list_recently_expired_leases(), std::back_inserter(leases));
+  std::ranges::move(audit_.list_recently_ended_leases(wire::LEASE_STATE_EXPIRED),
+                    std::back_inserter(leases));
   std::set<std::string> lease_ids;
   std::erase_if(leases, [&](const wire::LeaseStatus& status) {
     return !lease_ids.insert(status.lease_id()).second;
@@ -108,6 +109,10 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
                             lease.requester);
   }
   const DecisionTable& decisions = enforcers_.get_decisions();
+  if (decisions.is_closed(lease.requester, lease.incident_id)) {
+    return make_error(ErrorCode::kConflict, "incident {} of lease {} is closed", lease.incident_id,
+                      lease.id);
+  }
   const uint64_t revocation_id = decisions.find_revocation_time(lease);
   if (condition.revocation_id && *condition.revocation_id != revocation_id) {
     return make_error(ErrorCode::kConflict, "the revocation_id of lease {} is now {}, not {}",
@@ -154,14 +159,23 @@ void DecisionService::record_revocation(const wire::LeaseStatus& status, const s
 
 void DecisionService::revoke_all_leases(const std::string& actor, const Callback& on_done) {
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
+    // The data plane may not have removed the rules of earlier revocations.
+    const auto revoked = audit_.list_recently_ended_leases(wire::LEASE_STATE_REVOKED);
+    const auto on_recorded = [=, this](const Result<DecisionOutcome>& outcome) {
+      if (!outcome) return on_done(outcome);
+      if (!refresh) {
+        return on_done(make_error(ErrorCode::kUnavailable,
+                                  "revoked the {} known leases, but there may be more: {}; "
+                                  "repeat the request or use another replica",
+                                  outcome->leases.size(), refresh.error().message));
+      }
+      inspect_leases(revoked, [on_done, result = *outcome](const DecisionOutcome& earlier) mutable {
+        result.is_applied &= earlier.is_applied;
+        on_done(std::move(result));
+      });
+    };
     record_decision(wire::LEASE_ACTION_REVOKED_ALL, list_revocable_leases(), create_decision_time(),
-                    actor, [=](const Result<DecisionOutcome>& outcome) {
-                      if (refresh || !outcome) return on_done(outcome);
-                      on_done(make_error(ErrorCode::kUnavailable,
-                                         "revoked the {} known leases, but there may be more: {}; "
-                                         "repeat the request or use another replica",
-                                         outcome->leases.size(), refresh.error().message));
-                    });
+                    actor, on_recorded);
   });
 }
 
@@ -226,8 +240,13 @@ void DecisionService::describe_revocations(std::vector<wire::LeaseStatus>& lease
     if (!is_revoked && status.state() != wire::LEASE_STATE_AWAITING_APPROVAL) continue;
     const Result<Lease> lease = from_wire(status);
     if (!lease) continue;
+    const LeaseVerdict verdict = enforcers_.get_verdict(*lease);
+    if (verdict == LeaseVerdict::kIncidentClosed) {
+      status.set_detail("the incident is closed");
+      continue;
+    }
     status.set_revocation_id(enforcers_.get_decisions().find_revocation_time(*lease));
-    if (is_revoked && enforcers_.get_verdict(*lease) == LeaseVerdict::kApproved) {
+    if (is_revoked && verdict == LeaseVerdict::kApproved) {
       status.set_detail(
           "the revocation is lifted; the rule returns with the requester's next order");
     }

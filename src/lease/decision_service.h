@@ -55,7 +55,8 @@ class DecisionService {
   // Is kUnavailable, after revoking the known leases, if an enforcer may hold others.
   void revoke_all_leases(const std::string& actor, const Callback& on_done);
 
-  // Adds each lease's revocation_id, and explains a lifted revocation.
+  // Adds each lease's revocation_id unless its incident is closed, and explains a lifted
+  // revocation.
   void describe_revocations(std::vector<wire::LeaseStatus>& leases) const;
   // Asks the enforcers for the state of `leases` once their data planes have caught up.
   void inspect_leases(const std::vector<wire::LeaseStatus>& leases,

@@ -49,13 +49,20 @@ bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) 
                     decision.unix_ms()};
   if (!operator_decisions_.emplace(key, scope).second) return false;
   latest_logical_time_ = std::max(latest_logical_time_, key.logical_time);
-  if (operator_decisions_.size() > kMaxOperatorDecisionCount) {
-    operator_decisions_.erase(
-        std::ranges::min_element(operator_decisions_, {}, [](const auto& entry) {
-          return std::max<uint64_t>(entry.first.logical_time, entry.second.unix_ms);
-        }));
-  }
+  if (operator_decisions_.size() > kMaxOperatorDecisionCount) evict_decision();
   return operator_decisions_.contains(key);
+}
+
+// Revoking all leases adds one decision per lease, so a requester controls the number of its own.
+void DecisionTable::evict_decision() {
+  std::map<Asn, size_t> counts;
+  for (const auto& [key, scope] : operator_decisions_) ++counts[key.requester];
+  const Asn requester =
+      std::ranges::max_element(counts, {}, &std::pair<const Asn, size_t>::second)->first;
+  operator_decisions_.erase(
+      std::ranges::min_element(find_decisions(requester), {}, [](const auto& entry) {
+        return std::max<uint64_t>(entry.first.logical_time, entry.second.unix_ms);
+      }));
 }
 
 bool DecisionTable::contains(const wire::Decision& decision) const {

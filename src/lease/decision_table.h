@@ -77,6 +77,7 @@ class DecisionTable {
 
   // Newest first.
   std::ranges::subrange<OperatorDecisions::const_iterator> find_decisions(Asn requester) const;
+  void evict_decision();
   bool add_closed_incident(const Incident& incident,
                            const std::optional<TimedFilter>& operator_close);
 

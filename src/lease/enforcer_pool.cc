@@ -67,6 +67,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
     schedule_send(enforcer, 0s);
   }
   merge_decisions(enforcer, status, is_whole_table);
+  enforcer.has_command_timeout = false;
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
   enforcer.view.is_router_wide = status.is_router_wide();
   enforcer.view.is_restoring = status.is_restoring();
@@ -94,7 +95,8 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
     if (const auto copy = enforcer.leases.find(lease->id);
         !is_live(lease_status.state()) && copy != enforcer.leases.end() &&
         copy->second.status.has_dropped_packet_count()) {
-      lease_status.set_dropped_packet_count(copy->second.status.dropped_packet_count());
+      lease_status.set_dropped_packet_count(std::max(lease_status.dropped_packet_count(),
+                                                     copy->second.status.dropped_packet_count()));
     }
     lost_leases.erase(lease->id);
     if (is_live(lease_status.state())) {
@@ -152,12 +154,6 @@ void EnforcerPool::handle_disconnection(Enforcer& enforcer) {
   enforcer.view.warnings.clear();
   enforcer.unsent_request.Clear();
   enforcer.send_timer.cancel();
-  for (auto& [lease_id, copy] : enforcer.leases) {
-    // A BGP announcement ends with its enforcer, whereas a confirmed rule lasts until its expiry.
-    if (copy.status.state() != wire::LEASE_STATE_ANNOUNCED) continue;
-    copy.status.set_state(wire::LEASE_STATE_PENDING);
-    copy.status.set_detail("the enforcer is not connected");
-  }
   for (auto& [command_id, command] : std::exchange(enforcer.pending_commands, {})) {
     command.on_done(make_unavailable_error(enforcer.node.name));
   }
@@ -178,11 +174,13 @@ void EnforcerPool::send_command(const std::string& enforcer_name, wire::LeaseCom
   command.set_command_id(command_id);
   if (enforcer.unsent_request.commands().empty()) schedule_send(enforcer, 0s);
   enforcer.unsent_command_bytes += command.ByteSizeLong();
+  const bool awaits_storage = command.awaits_storage();
   *enforcer.unsent_request.add_commands() = std::move(command);
-  Timer timeout = loop_.schedule(kCommandTimeout, [this, &enforcer, command_id] {
+  Timer timeout = loop_.schedule(kCommandTimeout, [this, &enforcer, command_id, awaits_storage] {
     static FaultCounter timeouts("enforcer_command_timeouts_total",
                                  "Commands that an enforcer did not answer");
     timeouts.record(loop_, "{} did not answer a command", enforcer.node);
+    enforcer.has_command_timeout |= !awaits_storage;
     complete_command(
         enforcer, command_id,
         make_error(ErrorCode::kUnavailable, "enforcer {} did not answer", enforcer.node.name));
@@ -351,7 +349,7 @@ std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(
     const auto entry = enforcer.leases.find(lease_id);
     if (entry != enforcer.leases.end() && is_live(entry->second.status.state()) &&
         entry->second.expiry > loop_.now()) {
-      return get_status(entry->second);
+      return get_status(enforcer, entry->second);
     }
   }
   return std::nullopt;
@@ -364,8 +362,8 @@ std::vector<wire::LeaseStatus> EnforcerPool::list_leases(const LeasePredicate& i
   for (const auto& [name, enforcer] : enforcers_) {
     if (!enforcer_name.empty() && name != enforcer_name) continue;
     for (const auto& [lease_id, copy] : enforcer.leases) {
-      if (copy.expiry > now && is_selected(copy.lease, copy.status.state())) {
-        leases.push_back(get_status(copy));
+      if (copy.expiry > now && is_selected(copy.lease, get_state(enforcer, copy))) {
+        leases.push_back(get_status(enforcer, copy));
       }
     }
   }
@@ -402,8 +400,23 @@ void EnforcerPool::add_rule_support(wire::EnforcementReport& report) const {
   }
 }
 
-wire::LeaseStatus EnforcerPool::get_status(const LeaseCopy& copy) const {
+// A BGP announcement needs its enforcer's keepalives, whereas a confirmed rule lasts until its
+// expiry.
+wire::LeaseState EnforcerPool::get_state(const Enforcer& enforcer, const LeaseCopy& copy) const {
+  if (copy.status.state() != wire::LEASE_STATE_ANNOUNCED) return copy.status.state();
+  const std::optional<PeerStatus> peer = transport_.get_peer_status(enforcer.node);
+  const bool is_running =
+      enforcer.view.is_connected && peer && peer->is_responsive && !enforcer.has_command_timeout;
+  return is_running ? wire::LEASE_STATE_ANNOUNCED : wire::LEASE_STATE_PENDING;
+}
+
+wire::LeaseStatus EnforcerPool::get_status(const Enforcer& enforcer, const LeaseCopy& copy) const {
   wire::LeaseStatus status = copy.status;
+  status.set_state(get_state(enforcer, copy));
+  if (status.state() != copy.status.state()) {
+    status.set_detail(enforcer.view.is_connected ? "the enforcer does not respond"
+                                                 : "the enforcer is not connected");
+  }
   if (is_live(status.state())) {
     status.set_expires_in_ms(std::max<int64_t>(0, to_milliseconds(copy.expiry - loop_.now())));
   }

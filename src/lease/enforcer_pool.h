@@ -93,6 +93,7 @@ class EnforcerPool {
     wire::EnforcerRequest unsent_request;
     size_t unsent_command_bytes = 0;
     bool needs_all_decisions = false;
+    bool has_command_timeout = false;          // Since its latest status.
     bool has_sent_complete_decisions = false;  // At least once since this process started.
     Timer send_timer;
     Timer history_timer;
@@ -108,7 +109,8 @@ class EnforcerPool {
   void send_request(Enforcer& enforcer);
   static void complete_command(Enforcer& enforcer, uint64_t command_id, CommandResult result);
   void add_affected_links(const Enforcer& enforcer, wire::LeaseStatus& status) const;
-  wire::LeaseStatus get_status(const LeaseCopy& copy) const;
+  wire::LeaseState get_state(const Enforcer& enforcer, const LeaseCopy& copy) const;
+  wire::LeaseStatus get_status(const Enforcer& enforcer, const LeaseCopy& copy) const;
   // Returns a lower bound on the enforcer's clock, or nullopt if it is not connected.
   std::optional<TimePoint> get_enforcer_time(const Enforcer& enforcer) const;
 

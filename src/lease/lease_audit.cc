@@ -12,10 +12,19 @@ constexpr size_t kMaxRecordCount = 32'768;
 // Refusals cost a requester nothing, so it could otherwise fill the disk with them.
 constexpr double kRefusalBurst = 200;
 constexpr double kRefusalsPerSecond = 0.1;
+// The log is never pruned. The burst fills an enforcer's lease table once.
+constexpr int kGrantBurst = 20'000;
+constexpr Duration kGrantInterval = 1s;
+constexpr double kMinAuditedRateRatio = 4;
 
 bool is_same_outcome(const wire::LeaseStatus& left, const wire::LeaseStatus& right) {
   return (has_rule(left.state()) && has_rule(right.state())) ||
          (left.state() == right.state() && left.refusal() == right.refusal());
+}
+
+bool has_new_rate(const wire::LeaseStatus& previous, const wire::LeaseStatus& status) {
+  const double ratio = status.limit().rate_pps() / previous.limit().rate_pps();
+  return has_rule(status.state()) && std::max(ratio, 1 / ratio) >= kMinAuditedRateRatio;
 }
 
 void count_lost_record(const char* cause) {
@@ -33,20 +42,32 @@ LeaseAudit::LeaseAudit(const Clock& clock, EventLog& event_log)
 
 void LeaseAudit::record_outcome(const wire::LeaseStatus& status) {
   const wire::LeaseStatus* previous = find_status(status.lease_id());
-  if (previous != nullptr && is_same_outcome(*previous, status)) return;
+  // A decision is recorded before the rule's removal, and so before its final count.
+  const bool has_further_drops = previous != nullptr && !is_live(status.state()) &&
+                                 status.dropped_packet_count() > previous->dropped_packet_count();
+  const bool is_renewal =
+      previous != nullptr && is_same_outcome(*previous, status) && !has_further_drops;
+  if (is_renewal && !has_new_rate(*previous, status)) return;
   const Result<Lease> lease = from_wire(status);
   if (!lease) return;
 
   wire::LeaseAction action = wire::LEASE_ACTION_ACCEPTED;
+  const bool was_live = previous != nullptr && is_live(previous->state());
   if (!is_live(status.state())) {
-    const bool was_live = previous != nullptr && is_live(previous->state());
     action = was_live || status.state() != wire::LEASE_STATE_REFUSED ? wire::LEASE_ACTION_ENDED
                                                                      : wire::LEASE_ACTION_REFUSED;
-    const auto budget = refusal_budgets_.try_emplace(lease->requester, kRefusalBurst, clock_.now());
-    if (!was_live && !budget.first->second.take_token(kRefusalsPerSecond, clock_.now())) {
+  } else if (!is_renewal) {
+    TimePoint& refill_time =
+        quota_refill_times_.try_emplace(lease->requester, clock_.now()).first->second;
+    refill_time = std::max(refill_time, clock_.now()) + kGrantInterval;
+  }
+  if (is_renewal || (!was_live && !is_live(status.state()) && !has_further_drops)) {
+    auto& budgets = is_renewal ? rate_change_budgets_ : refusal_budgets_;
+    const auto budget = budgets.try_emplace(lease->requester, kRefusalBurst, clock_.now());
+    if (!budget.first->second.take_token(kRefusalsPerSecond, clock_.now())) {
       if (log_throttle_.admit_record(clock_.now())) {
-        spdlog::warn("not auditing all refusals of {}: they exceed the rate limit",
-                     lease->requester);
+        spdlog::warn("not auditing all {} of {}: they exceed the rate limit",
+                     is_renewal ? "rate changes" : "refusals", lease->requester);
       }
       return count_lost_record("rate_limit");
     }
@@ -68,6 +89,12 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status) {
     spdlog::error("cannot store a lease audit record yet: {}", copy_count.error().message);
     if (copy_count.error().code == ErrorCode::kBusy) count_lost_record("storage");
   });
+}
+
+bool LeaseAudit::is_over_grant_quota(Asn requester) const {
+  const auto entry = quota_refill_times_.find(requester);
+  return entry != quota_refill_times_.end() &&
+         entry->second >= clock_.now() + kGrantBurst * kGrantInterval;
 }
 
 void LeaseAudit::apply_event(const wire::Event& event) {
@@ -104,11 +131,12 @@ std::vector<wire::LeaseStatus> LeaseAudit::list_live_leases() const {
   return leases;
 }
 
-std::vector<wire::LeaseStatus> LeaseAudit::list_recently_expired_leases() const {
+std::vector<wire::LeaseStatus> LeaseAudit::list_recently_ended_leases(
+    wire::LeaseState state) const {
   const int64_t min_unix_ms = to_unix_ms(clock_.wall_now() - kMaxRuleLifetime);
   std::vector<wire::LeaseStatus> leases;
   for (const auto& [lease_id, record] : records_) {
-    if (record.status.state() == wire::LEASE_STATE_EXPIRED && record.unix_ms >= min_unix_ms) {
+    if (record.status.state() == state && record.unix_ms >= min_unix_ms) {
       leases.push_back(record.status);
     }
   }

@@ -1,6 +1,6 @@
-// Writes a lease's audit records to the event log: one for each change of outcome, none for a
-// renewal or a repeated refusal. A failed write is repeated. If a crash loses the record of a
-// grant, the next renewal writes it.
+// Writes a lease's audit records to the event log: one for each change of outcome or large change
+// of rate, none for any other renewal or a repeated refusal. A failed write is repeated. If a crash
+// loses the record of a grant, the next renewal writes it.
 #pragma once
 
 #include <map>
@@ -19,14 +19,16 @@ class LeaseAudit {
   LeaseAudit(const Clock& clock, EventLog& event_log);
 
   void record_outcome(const wire::LeaseStatus& status);
+  // True while `requester` has had more grants recorded than its share of the log allows.
+  bool is_over_grant_quota(Asn requester) const;
 
   // Returns the lease's last recorded status, or null.
   const wire::LeaseStatus* find_status(const std::string& lease_id) const;
   // Returns the leases that are recorded as live.
   std::vector<wire::LeaseStatus> list_live_leases() const;
-  // Returns the leases that expired or were lost so recently that a rule or an order may still
-  // bring them back.
-  std::vector<wire::LeaseStatus> list_recently_expired_leases() const;
+  // Returns the leases that ended in `state` so recently that their rule or an order may still
+  // exist.
+  std::vector<wire::LeaseStatus> list_recently_ended_leases(wire::LeaseState state) const;
   // Newest first.
   std::vector<wire::LeaseStatus> list_ended_leases(size_t max_count) const;
 
@@ -47,6 +49,8 @@ class LeaseAudit {
   std::set<std::pair<Version, std::string>> record_order_;
   std::set<std::string> live_lease_ids_;
   std::map<Asn, TokenBucket> refusal_budgets_;
+  std::map<Asn, TokenBucket> rate_change_budgets_;
+  std::map<Asn, TimePoint> quota_refill_times_;  // When each grant quota is full again.
   LogThrottle log_throttle_{1min};
 };
 

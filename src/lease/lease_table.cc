@@ -386,6 +386,15 @@ void LeaseTable::expire_leases(TimePoint now) {
   }
 }
 
+void LeaseTable::shorten_leases(Duration duration) {
+  expiries_.clear();
+  for (auto& [lease_id, entry] : entries_) {
+    entry.expiry -= duration;
+    expiries_.emplace(entry.expiry, lease_id);
+    changes_.push_back({get_rule_match(entry.lease), to_wire(entry.lease, entry.state)});
+  }
+}
+
 void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
   for (const std::string& annotation : rule.annotations) {
     const Result<AnnotatedLease> annotated = parse_annotation(annotation, rule.match);

@@ -63,6 +63,7 @@ class LeaseTable {
   bool apply_decisions(const google::protobuf::RepeatedPtrField<wire::Decision>& decisions,
                        TimePoint now);
   void expire_leases(TimePoint now);
+  void shorten_leases(Duration duration);
   // After a restart: adds the leases in the annotations of a rule that is in force.
   void restore_leases(const Rule& rule, TimePoint now);
 

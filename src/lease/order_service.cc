@@ -84,7 +84,10 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
       EnforcerPool::Callbacks{
           .on_change =
               [this](const wire::LeaseStatus& status, bool is_auditor) {
-                if (is_live(status.state())) return;
+                if (is_live(status.state())) {
+                  if (is_auditor) audit_approved_lease(status);
+                  return;
+                }
                 if (is_auditor) return audit_lease_end(status);
                 unaudited_ends_[status.lease_id()] = status;
               },
@@ -164,6 +167,14 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   if (!final_status) final_status = get_final_status(*lease, enforcers_->get_verdict(*lease));
   if (!final_status) final_status = check_support(*lease, get_link_enforcer(lease->match.link));
   if (final_status) return on_done(std::move(*final_status));
+
+  if (audit_->is_over_grant_quota(request.origin)) {
+    const auto existing = enforcers_->find_live_lease(lease->id);
+    if (!existing || !has_rule(existing->state())) {
+      return on_done(make_refusal(*lease, wire::REFUSAL_BUSY,
+                                  "the requester has used its quota of new leases"));
+    }
+  }
 
   const std::string enforcer = enforcers_->find_enforcer("", lease->match.link.value);
   // The enforcer checks again; this check keeps a replay from using the evaluation budget.
@@ -425,6 +436,15 @@ void OrderService::set_policy(Policy policy) {
 
 void OrderService::terminate_forbidden_leases() {
   apply_policy(*enforcers_, *roster_.get(), links_, policy_, policy_);
+}
+
+// No order accompanies the rule that an approval installs.
+void OrderService::audit_approved_lease(const wire::LeaseStatus& status) {
+  const wire::LeaseStatus* recorded = audit_->find_status(status.lease_id());
+  if (has_rule(status.state()) && recorded != nullptr &&
+      recorded->state() == wire::LEASE_STATE_AWAITING_APPROVAL) {
+    audit_->record_outcome(status);
+  }
 }
 
 // A replica that was disconnected from the enforcer takes every missing lease for expired.

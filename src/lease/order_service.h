@@ -79,6 +79,7 @@ class OrderService {
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
   size_t get_replica_count() const;
   wire::DecisionHistory get_history() const;
+  void audit_approved_lease(const wire::LeaseStatus& status);
   void audit_lease_end(wire::LeaseStatus status);
   void audit_lost_leases();
   void terminate_forbidden_leases();

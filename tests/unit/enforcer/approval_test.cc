@@ -114,5 +114,38 @@ TEST_F(ApprovalTest, ClosedIncidentLendsNoApproval) {
   EXPECT_EQ(order_as_duplicate(), wire::LEASE_STATE_AWAITING_APPROVAL);
 }
 
+TEST_F(ApprovalTest, RevokedLeaseOfClosedIncidentCannotBeApproved) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  ASSERT_TRUE(revoke_lease(lease));
+  EXPECT_NE(get_service().list_ended_leases().at(0).revocation_id(), 0);
+  send_order(make_close());
+  EXPECT_EQ(get_service().list_ended_leases().at(0).revocation_id(), 0);
+  const Result<DecisionOutcome> outcome = approve_lease(lease);
+  ASSERT_FALSE(outcome);
+  EXPECT_EQ(outcome.error().code, ErrorCode::kConflict);
+}
+
+TEST_F(ApprovalTest, AuditLogHasTheApprovedRuleAndItsLargeRateChanges) {
+  start_member();
+  ASSERT_TRUE(approve_lease(place_order(make_order())));
+  const auto list_accepted_rates = [&] {
+    loop_.run_for(kSettleTime);
+    std::vector<double> rates;
+    for (const wire::Event& event : replicas_[0].log.events) {
+      if (!has_rule(event.lease().leases(0).state())) continue;
+      rates.push_back(event.lease().leases(0).limit().rate_pps());
+    }
+    return rates;
+  };
+  EXPECT_EQ(list_accepted_rates(), std::vector<double>{500});
+  for (const double rate_pps : {900, 5000, 4000, 200}) {
+    wire::Order order = make_renewal();
+    get_limit(order).set_rate_pps(rate_pps);
+    place_order(order);
+  }
+  EXPECT_EQ(list_accepted_rates(), (std::vector<double>{500, 5000, 200}));
+}
+
 }  // namespace
 }  // namespace bifrost

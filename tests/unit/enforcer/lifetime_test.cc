@@ -363,5 +363,63 @@ TEST_F(LifetimeTest, IdleEnforcerRemovesRestoredRuleAtNextListing) {
   EXPECT_EQ(count_rules(), 0);
 }
 
+TEST_F(LifetimeTest, IsAnnouncedOnlyWhileTheEnforcerResponds) {
+  router_.traits = {.is_router_wide = true, .confirms_rules = false};
+  start_member();
+  place_order(make_order());
+  network_.set_responsive(replicas_[0].node, enforcer_node_, false);
+  EXPECT_EQ(get_report().leases().at(0).state(), wire::LEASE_STATE_PENDING);
+  network_.set_responsive(replicas_[0].node, enforcer_node_, true);
+  EXPECT_EQ(get_report().leases().at(0).state(), wire::LEASE_STATE_ANNOUNCED);
+  isolate_manager(0);
+  EXPECT_EQ(fetch_leases().first.at(0).state(), wire::LEASE_STATE_PENDING);
+  network_.set_interceptor(nullptr);
+  EXPECT_EQ(fetch_leases().first.at(0).state(), wire::LEASE_STATE_ANNOUNCED);
+}
+
+TEST_F(LifetimeTest, SuspensionCountsTowardTheLifetime) {
+  start_member();
+  place_order(make_order());
+  const TimePoint expiry = get_only_rule().expiry;
+  loop_.add_suspension(20s);
+  loop_.run_for(6s);
+  EXPECT_EQ(get_only_rule().expiry, expiry - 20s);
+  EXPECT_EQ(place_order(make_renewal()).state(), wire::LEASE_STATE_ACTIVE);
+
+  loop_.add_suspension(1h);
+  router_.get_rules().clear();
+  const size_t set_count = router_.set_count;
+  loop_.run_for(6s);
+  EXPECT_EQ(router_.set_count, set_count);
+  EXPECT_TRUE(get_service().list_leases().empty());
+}
+
+TEST_F(LifetimeTest, OrderFromBeforeASuspensionInstallsNothing) {
+  start_member();
+  const wire::Order order = make_order();
+  loop_.add_suspension(1h);
+  EXPECT_EQ(place_order(order).refusal(), wire::REFUSAL_STALE_NONCE);
+  EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(LifetimeTest, RequesterThatCyclesLeasesExhaustsOnlyItsOwnQuota) {
+  start_member();
+  place_order(make_order());
+  int grant_count = 0;
+  for (; grant_count < 30'000; ++grant_count) {
+    loop_.run_for(250ms);
+    if (grant_count % 100 == 0) place_order(make_renewal());
+    const wire::LeaseStatus lease = place_order(make_order("198.18.0.2", 20));
+    if (lease.refusal() == wire::REFUSAL_BUSY) break;
+    place_order(make_withdrawal(lease));
+  }
+  EXPECT_GT(grant_count, 20'000);
+  EXPECT_LT(grant_count, 30'000);
+  EXPECT_EQ(place_order(make_renewal()).state(), wire::LEASE_STATE_ACTIVE);
+  requester_ = kOtherVictim;
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+}
+
 }  // namespace
 }  // namespace bifrost

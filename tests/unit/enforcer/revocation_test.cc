@@ -1,4 +1,6 @@
 // Revocations and audit records when a manager's copy of the lease table is outdated.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -162,6 +164,50 @@ TEST_F(RevocationTest, PartitionedReplicasTogetherAreAQuorum) {
   for (Replica& replica : replicas_) replica.log.state = HistoryState::kPossiblyStale;
   start_member();
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+// A snapshot keeps each file's identity, so both nodes take their disks for intact.
+TEST_F(RevocationTest, KnownIssueSnapshotsOfTwoDisksUndoRevocation) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  const auto snapshot = stored_decisions_;
+  network_.disconnect(replicas_[1].node, enforcer_node_);
+  replicas_[1].log.state = HistoryState::kPossiblyStale;
+  ASSERT_TRUE(revoke_lease(lease));
+  kill_enforcer();
+  stored_decisions_ = snapshot;
+  start_enforcer({1});
+  replica_index_ = 1;
+  place_order(make_order());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 0), "Which is: 1");
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(RevocationTest, RepeatedRevokeAllIsNotAppliedWhileARuleMayRemain) {
+  start_member();
+  place_order(make_order());
+  router_.set_available(false);
+  loop_.run_for(kSettleTime);
+  EXPECT_FALSE(revoke_all_leases().value().is_applied);
+  EXPECT_FALSE(revoke_all_leases().value().is_applied);
+  EXPECT_EQ(count_rules(), 1);
+  router_.set_available(true);
+  loop_.run_for(kSettleTime);
+  EXPECT_TRUE(revoke_all_leases().value().is_applied);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(RevocationTest, RecordHasTheDropsUpToTheRemoval) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  loop_.run_for(6s);
+  router_.get_rules().begin()->second.dropped_packet_count = 150;
+  ASSERT_TRUE(revoke_lease(lease));
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(replicas_[0].log.events.back().lease().leases(0).dropped_packet_count(), 150);
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ TEST(TableBoundsTest, FullDecisionTableKeepsANewApprovalThatSortsFirst) {
     table.add_decision(make_decision(wire::LEASE_ACTION_REVOKED, revoked, 100 + index),
                        kBoundsTestTime);
   }
-  const Lease approved = create_host_lease(Asn{2}, "approved");
+  const Lease approved = create_host_lease(Asn{1}, "approved");
   wire::Decision approval = make_decision(wire::LEASE_ACTION_APPROVED, approved, 1);
   EXPECT_FALSE(table.add_decision(approval, kBoundsTestTime));
   approval.set_unix_ms(1'000'000);
@@ -91,6 +91,25 @@ TEST(LeaseAnnotationTest, PatternNeedsVersionTwo) {
   EXPECT_TRUE(annotation.starts_with("i Ag"));
   EXPECT_EQ(parse_annotation(annotation, lease.match).value().lease.id, lease.id);
   EXPECT_TRUE(format_annotation({create_host_lease(Asn{1}, "i"), 0s}).starts_with("i AQ"));
+}
+
+TEST(TableBoundsTest, OneRequestersDecisionsDoNotEvictAnothersRevocation) {
+  DecisionTable table;
+  uint64_t logical_time = 0;
+  const auto revoke_lease = [&](const Lease& lease) {
+    wire::Decision decision;
+    decision.set_action(wire::LEASE_ACTION_REVOKED);
+    decision.set_logical_time(++logical_time);
+    *decision.mutable_lease() = to_wire(lease, wire::LEASE_STATE_REVOKED);
+    EXPECT_TRUE(table.add_decision(decision, kBoundsTestTime));
+  };
+  const Lease oldest = create_host_lease(Asn{1}, "i");
+  revoke_lease(oldest);
+  for (size_t index = 0; index < kMaxOperatorDecisionCount; ++index) {
+    revoke_lease(create_host_lease(Asn{2}, std::to_string(index)));
+  }
+  EXPECT_EQ(table.get_verdict(oldest, kBoundsTestTime), LeaseVerdict::kRevoked);
+  EXPECT_EQ(table.list_decisions(kBoundsTestTime).size(), kMaxOperatorDecisionCount);
 }
 
 }  // namespace
