@@ -489,6 +489,7 @@ components:
         driver: {type: [string, "null"], description: The replica that drives the incident.}
         observed_pps: {type: [number, "null"], description: From the alert.}
         peak_pps: {type: [number, "null"]}
+        flooded: {type: boolean, description: "An entry had a flood in the last 10 s, limited or not."}
         offered_pps: {type: number, description: Before the limits.}
         delivered_pps: {type: number, description: At the victim.}
         tolerated_pps: {type: number}

@@ -7,24 +7,27 @@ import {
 } from './format.js';
 
 const ACTIONS = [
-  'incident_opened', 'incident_closed', 'tolerated_rate_set', 'link_override_set',
+  'incident_opened', 'alert_repeated', 'incident_closed', 'tolerated_rate_set', 'link_override_set',
   'lease_requested', 'lease_accepted', 'lease_refused', 'lease_approved', 'lease_revoked',
-  'lease_revoked_all', 'lease_ended',
+  'lease_revoked_all', 'lease_ended', 'lease_incident_closed',
 ];
 
-/** @param {Lease} lease */
-function renderAuditedLease(lease) {
+/**
+ * @param {Lease} lease
+ * @param {string} action An approval records the state that the operator saw.
+ */
+function renderAuditedLease(lease, action) {
   const subject = `AS${lease.requester_asn}, incident ${lease.incident_id}`;
   if (lease.match === null) return h('div', {}, subject);
   return h('div', {},
     `${lease.match} on ${lease.link}, ${formatRate(lease.rate_pps)}: ` +
-      formatConstant(lease.state),
+      `${action === 'lease_approved' ? 'approved while ' : ''}${formatConstant(lease.state)}`,
     renderNote([subject, formatEvidence(lease), lease.detail].filter(Boolean).join('; ')));
 }
 
 /** @param {AuditRecord} record */
 function renderDetail(record) {
-  if (record.leases) return record.leases.map(renderAuditedLease);
+  if (record.leases) return record.leases.map((lease) => renderAuditedLease(lease, record.action));
   const {override} = record;
   const facts = [
     record.match || record.vector,
@@ -53,6 +56,17 @@ function renderFilterForm(query) {
     ['actor', 'incident', 'destination'].map((name) =>
       h('input', {name, 'aria-label': name, placeholder: name, value: query.get(name) || ''})),
     h('button.secondary', {}, 'Filter'));
+}
+
+/**
+ * A field that the user has edited no longer follows its attributes, as it must after Back.
+ * @param {string} queryText
+ */
+export function synchronizeAuditFilter(queryText) {
+  const query = new URLSearchParams(queryText);
+  for (const field of document.querySelectorAll('form.filters [name]')) {
+    Reflect.set(field, 'value', query.get(String(field.getAttribute('name'))) || '');
+  }
 }
 
 /** @param {URLSearchParams} query */

@@ -24,7 +24,7 @@ export function renderNote(...content) {
  * @param {Content} controls
  */
 export function renderCard(title, content, controls = null) {
-  return h('section.card', {'aria-label': title, 'data-key': title},
+  return h('section.card', {'aria-label': title, 'data-key': title, tabindex: -1},
     h('header', {}, h('h2', {}, title), controls), content);
 }
 
@@ -34,7 +34,7 @@ export function renderCard(title, content, controls = null) {
  * @param {Content} actions
  */
 export function renderPageHeader(title, description, actions = null) {
-  return h('header.page-header', {},
+  return h('header.page-header', {tabindex: -1},
     h('div', {}, h('h1', {}, title), renderNote(description)), h('div.actions', {}, actions));
 }
 

@@ -1,6 +1,6 @@
 // A modal form. Every change is confirmed in one, because rows can move during a click.
 import {UnknownOutcomeError} from './api.js';
-import {h, patchChildren} from './dom.js';
+import {FOCUS_REGION_SELECTOR, h, patchChildren, restoreFocus} from './dom.js';
 import {formatError} from './format.js';
 
 // Longer than a double tap, whose second half would otherwise land on the confirmation.
@@ -30,10 +30,13 @@ function describeFailure(error) {
 export function openDialog(context, options) {
   if (document.querySelector('dialog[open]')) return;
   const dialog = document.createElement('dialog');
+  const opener = document.activeElement;
+  const region = opener && opener.closest(FOCUS_REGION_SELECTOR);
   /** @type {'opening' | 'ready' | 'sending' | 'done'} */
   let phase = 'opening';
   let mayHaveChanged = false;
   let message = '';
+  let shownHash = '';
 
   /** @param {SubmitEvent & {target: HTMLFormElement}} event */
   async function submitForm(event) {
@@ -70,11 +73,22 @@ export function openDialog(context, options) {
   }
 
   function showForm() {
+    shownHash = location.hash;
+    window.addEventListener('hashchange', closeOnNavigation);
     renderForm();
     if (!dialog.open) document.body.appendChild(dialog).showModal();
   }
 
-  dialog.onclose = () => dialog.open || dialog.remove();
+  // A submission may navigate by itself, and then has a notice to show.
+  const closeOnNavigation = () => {
+    if (location.hash !== shownHash) dialog.close();
+  };
+  dialog.onclose = () => {
+    if (dialog.open) return;
+    window.removeEventListener('hashchange', closeOnNavigation);
+    dialog.remove();
+    restoreFocus(opener, region);
+  };
   showForm();
   setTimeout(() => {
     phase = 'ready';

@@ -2,6 +2,8 @@
 // preserves focus, text selection and scroll positions. Strings only ever become text nodes.
 
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
+// Takes the focus when a focused descendant disappears.
+export const FOCUS_REGION_SELECTOR = '[tabindex="-1"]';
 
 /** @type {WeakMap<Element, Properties>} */
 const appliedProperties = new WeakMap();
@@ -80,6 +82,16 @@ function getNodeKey(node) {
 }
 
 /**
+ * Focuses the first of `candidates` that is still in the document, unless an element has the focus.
+ * @param {(Element | null)[]} candidates
+ */
+export function restoreFocus(...candidates) {
+  if (document.activeElement !== document.body) return;
+  const element = candidates.find((candidate) => candidate !== null && candidate.isConnected);
+  if (element instanceof HTMLElement) element.focus({preventScroll: true});
+}
+
+/**
  * @param {Element} parent
  * @param {Content} content
  */
@@ -95,17 +107,17 @@ export function patchChildren(parent, content) {
     const key = typeof child === 'string' ? '' : String(child.properties['data-key'] || '');
     return patchNode(parent, (nodesByKey.get(key) || []).shift(), child);
   }));
+  const focused = document.activeElement;
   for (const node of [...parent.childNodes]) {
     if (!patchedNodes.has(node)) node.remove();
   }
-  const focused = document.activeElement;
   let next = parent.firstChild;
   for (const node of patchedNodes) {
     if (node === next) next = node.nextSibling;
     else parent.insertBefore(node, next);
   }
-  // An element loses the focus when it is moved.
-  if (focused instanceof HTMLElement && focused !== document.activeElement) {
-    focused.focus({preventScroll: true});
+  // An element loses the focus when it is moved or removed.
+  if (focused !== document.activeElement) {
+    restoreFocus(focused, parent.closest(FOCUS_REGION_SELECTOR));
   }
 }

@@ -14,7 +14,9 @@ import {isInForce} from './lease_controls.js';
 import {renderPathCard} from './path_graph.js';
 import {renderRateCard} from './rate_chart.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
-import {describeSourceState, getLinkKey, isLimited, listSources, sumShares} from './sources.js';
+import {
+  countUnlimitedEntries, describeSourceState, getLinkKey, isLimited, listSources, sumShares,
+} from './sources.js';
 
 // Clients count as failing below this fraction of the usual handshake rate.
 const LOW_HANDSHAKE_FRACTION = 0.5;
@@ -127,8 +129,7 @@ function renderHarmWarning(limits) {
  */
 function renderOpenTiles(incident, sources) {
   const limitCount = incident.limits.filter(isInForce).length;
-  const unlimitedCount =
-    sources.filter((source) => source.kind === 'ingress' && !isLimited(source)).length;
+  const unlimitedCount = countUnlimitedEntries(sources);
   const gapCount = incident.unreached.filter((member) => member.partial).length;
   const boundaryCount = incident.boundaries.length;
   const unknownCount = new Set([
@@ -178,6 +179,23 @@ function renderUnknownCard(incident, members) {
 }
 
 /**
+ * Only the hosting member's lease lists name the revocation that an approval lifts.
+ * @param {PageContext} context
+ * @param {Incident} incident
+ */
+async function addRevocationIds(context, incident) {
+  const limits = incident.limits.filter((limit) =>
+    limit.asn === incident.asn && ['awaiting_approval', 'revoked'].includes(limit.state));
+  if (limits.length === 0) return;
+  /** @type {Lease[]} */
+  const leases = [...context.leases, ...(await callApi('GET', 'leases?state=ended')).leases];
+  for (const limit of limits) {
+    const lease = leases.find(({id, state}) => id === limit.id && state === limit.state);
+    if (lease) limit.revocation_id = lease.revocation_id;
+  }
+}
+
+/**
  * @param {PageContext} context
  * @param {string} id
  * @returns {Promise<Content>}
@@ -185,6 +203,7 @@ function renderUnknownCard(incident, members) {
 export async function loadIncidentPage(context, id) {
   /** @type {Incident} */
   const incident = await callApi('GET', `incidents/${encodeURIComponent(id)}`);
+  await addRevocationIds(context, incident);
   const members = new MemberDirectory(incident.members);
   const sources = listSources(incident);
   const selected = sources.filter((source) => matchesFilter(context,

@@ -8,7 +8,7 @@ import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {formatCount, formatPercentage, formatRate, formatTime} from './format.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
-import {isLimited, listSources, sumShares} from './sources.js';
+import {countUnlimitedEntries, isLimited, listSources, sumShares} from './sources.js';
 
 const VECTORS = [
   'tcp_syn', 'tcp_syn_ack', 'tcp_ack', 'tcp_rst', 'udp', 'dns_response', 'fragment', 'icmp', 'any',
@@ -64,9 +64,12 @@ function renderOpening(incident) {
 }
 
 /** @param {IncidentSummary} incident */
-function renderWarnings({limits, undecided, unreached}) {
+function renderWarnings(incident) {
+  const {limits, undecided, unreached} = incident;
+  const unlimitedCount = incident.flooded ? countUnlimitedEntries(listSources(incident)) : 0;
   const harmfulCount = limits.filter((limit) => limit.harmful).length;
   const badges = [
+    unlimitedCount > 0 && renderBadge('critical', `${unlimitedCount} not limited`),
     harmfulCount > 0 && renderBadge('critical', formatCount(harmfulCount, 'harmful limit')),
     undecided.length > 0 && renderBadge('warning', `${undecided.length} undecided`),
     unreached.length > 0 && renderBadge('warning', `${unreached.length} unreached`),

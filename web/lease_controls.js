@@ -105,11 +105,16 @@ async function submitApproval(lease) {
  * @param {Lease} lease
  */
 export function renderLeaseActions(context, lease) {
-  const subject = h('p', {}, `${lease.match} on link ${lease.link}, ` +
-    `limited to ${formatRate(lease.rate_pps)} for AS${lease.requester_asn}.`);
+  const subject = [
+    h('p', {}, `${lease.match} on link ${lease.link} (${lease.direction}), for incident ` +
+      `${lease.incident_id} of AS${lease.requester_asn}.`),
+    lease.other_affected_links !== undefined &&
+      h('p', {}, `The router also applies it on ${lease.other_affected_links.join(', ')}.`),
+    h('div', {}, 'It passes ', renderLeaseRate(lease)),
+  ];
   const confirmApproval = () => openDialog(context, {
     title: lease.state === 'revoked' ? 'Lift the revocation of this limit?' : 'Approve this limit?',
-    content: subject,
+    content: [subject, renderNote('The requester can change the rates later.')],
     submitLabel: 'Approve limit',
     submit: () => submitApproval(lease),
   });
@@ -120,7 +125,7 @@ export function renderLeaseActions(context, lease) {
     submit: () => submitRevocation(`leases/${lease.id}`),
   });
   return h('div.actions', {},
-    ['awaiting_approval', 'revoked'].includes(lease.state) &&
+    (lease.state === 'awaiting_approval' || lease.revocation_id !== undefined) &&
       renderAction(context, 'primary', 'Approve', confirmApproval),
     !ENDED_STATES.includes(lease.state) &&
       renderAction(context, 'destructive', 'Revoke', confirmRevocation),

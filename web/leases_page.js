@@ -19,10 +19,13 @@ import {
  */
 function renderLeases(context, leases, members) {
   const selected = leases.filter((lease) => matchesFilter(context, lease.link, lease.match || '',
-    members.getLabel(lease.requester_asn), formatConstant(lease.state)));
+    members.getLabel(lease.requester_asn), lease.incident_id, formatConstant(lease.state)));
   return renderTable(selected, (lease) => lease.id, {
     'Requested by': (lease) => renderMember(members, lease.requester_asn),
-    'Match': (lease) => [lease.match, renderNote(`${lease.link} ${lease.direction}`)],
+    'Match': (lease) => [
+      lease.match, renderNote(`${lease.link} ${lease.direction}`),
+      renderNote(`incident ${lease.incident_id}`),
+    ],
     'State': renderLeaseState,
     'Passes': renderLeaseRate,
     'Dropped': renderDropCount,

@@ -1,6 +1,6 @@
 // Sign-in, navigation and polling.
 import {callApi, clearToken, hasToken, RefusalError, storeToken} from './api.js';
-import {loadAuditPage} from './audit_page.js';
+import {loadAuditPage, synchronizeAuditFilter} from './audit_page.js';
 import {renderBadge, renderNote} from './components.js';
 import {h, patchChildren} from './dom.js';
 import {formatConstant, formatError, formatTime} from './format.js';
@@ -99,8 +99,8 @@ function renderPage(problem) {
       problem !== '' && renderBanner('critical', `Cannot refresh: ${problem}.${staleNote}`),
       status && status.history === 'possibly_stale' && renderBanner('warning',
         'This replica cannot confirm that its incidents and audit log are current.'),
-      status && status.enforcers.some((enforcer) => !enforcer.connected) && renderBanner('warning',
-        'An enforcer is disconnected. It may hold leases that are not shown.')),
+      lastContext && !lastContext.hasAllLeases && renderBanner('warning',
+        'An enforcer or its router does not answer. It may hold leases that are not shown.')),
     h(problem ? 'main.stale' : 'main', {}, lastContent),
   ];
 }
@@ -112,10 +112,10 @@ async function refresh() {
   clearTimeout(pollTimer);
   let problem = '';
   try {
-    const [status, {leases}] =
+    const [status, {leases, complete}] =
       await Promise.all([callApi('GET', 'status'), callApi('GET', 'leases')]);
     if (refreshNumber !== refreshCount) return;
-    lastContext = {status, leases, controls, refresh};
+    lastContext = {status, leases, hasAllLeases: complete, controls, refresh};
     const content = await loadPage(lastContext);
     if (refreshNumber !== refreshCount) return;
     lastContent = content;
@@ -130,10 +130,12 @@ async function refresh() {
   patchChildren(root, renderPage(problem));
 }
 
-window.onhashchange = () => {
+window.onhashchange = ({oldURL, newURL}) => {
   controls = {...DEFAULT_CONTROLS};
-  lastContent = null;
+  // The audit log's filter is part of the location, and its form keeps the focus.
+  if (![oldURL, newURL].every((url) => url.includes('#/audit'))) lastContent = null;
   patchChildren(root, renderPage(''));
+  synchronizeAuditFilter(parseLocation().argument);
   refresh();
 };
 refresh();

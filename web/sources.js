@@ -52,6 +52,11 @@ export function isLimited(source) {
 }
 
 /** @param {Source[]} sources */
+export function countUnlimitedEntries(sources) {
+  return sources.filter((source) => source.kind === 'ingress' && !isLimited(source)).length;
+}
+
+/** @param {Source[]} sources */
 export function sumShares(sources) {
   return sources.reduce((sum, source) => sum + source.entry.share, 0);
 }

@@ -89,6 +89,7 @@ interface IncidentSummary {
   opened_by: string;
   closed_unix_s: number | null;
   closed_by: string | null;
+  flooded: boolean;
   peak_pps: number | null;
   offered_pps: number;
   delivered_pps: number;
@@ -199,6 +200,7 @@ interface Source {
 interface PageContext {
   status: Status;
   leases: Lease[];
+  hasAllLeases: boolean;
   // Reset on navigation.
   controls: {filter: string; showsAll: boolean; selectedLink: string};
   refresh: () => Promise<void>;

@@ -176,6 +176,7 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["merged_ids"] = incident.merged_ids;
   json["state"] = incident.is_open() ? "open" : "closed";
   json["closing"] = incident.is_closing;
+  json["flooded"] = incident.is_open() && findings.is_flooded();
   json["vector_pending"] = incident.is_vector_pending;
   json["opened_unix_s"] = to_unix_seconds(incident.opened_at);
   json["opened_by"] = incident.opened_by;

@@ -1,6 +1,8 @@
 """Fixtures of the system tests. See support/lab.py for the API."""
 
 import shutil
+import subprocess
+import tempfile
 
 import pytest
 
@@ -71,3 +73,13 @@ def isolated_namespace(create_namespace):
     """Runs the whole test, with its labs, in a Namespace."""
     with create_namespace().enter() as namespace:
         yield namespace
+
+
+@pytest.fixture
+def pin_directory(isolated_namespace):
+    directory = tempfile.mkdtemp()
+    if subprocess.run(["mount", "-t", "bpf", "bpf", directory]).returncode != 0:
+        pytest.skip("mounting a BPF file system needs root")
+    yield directory
+    subprocess.run(["umount", "--lazy", directory], check=True)
+    shutil.rmtree(directory)

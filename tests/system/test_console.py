@@ -6,7 +6,16 @@ from pathlib import Path
 import pytest
 from selenium.webdriver.common.keys import Keys
 
+from support.bgp_routers import Bird
 from support.browser import Console
+from support.enforcement import (
+    INGRESS_ASN,
+    add_edge_interface,
+    count_drops,
+    count_passed_packets,
+    replace_data_plane,
+    wait_for_leases,
+)
 from support.lab import wait_until
 from support.operator import (
     append_settings,
@@ -260,6 +269,112 @@ def test_approval_after_revocation_succeeds_only_with_rule(approval_lab, console
     console.confirm_dialog()
     console.wait_for_text("dialog [role=alert]", "no rule is in force yet")
     assert count_rule_events("install") == 3
+
+
+def test_lists_and_dialogs_support_a_decision(start_lab, console):
+    scenario = make_chain(flows=[make_clients(), make_flood()], alerts=[make_alert()])
+    scenario["networks"][1]["policy"] = {"mode": "manual"}
+    lab = start_lab(scenario)
+    victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(INGRESS_ASN)
+    (first,) = wait_for_leases(ingress, state="awaiting_approval")
+
+    def has_focus(selector):
+        script = "return document.activeElement.matches(arguments[0])"
+        return console.driver.execute_script(script, selector)
+
+    console.sign_in(ingress)
+    console.click_label("Leases")
+    console.click_label("Approve")
+    console.wait_for_text("dialog", "pps retransmitted")
+    console.driver.back()
+    wait_until(lambda: not console.read_texts("dialog"))
+    console.click_label("Leases")
+    console.click_element(select_button(first["id"], "Revoke"))
+    console.submit_dialog()
+    console.wait_for_text("[aria-label='Recently ended']", "revoked")
+    assert has_focus("[aria-label=Current]")
+    console.click_label("Audit log")
+    console.type_text("[name=actor]", "lab\n")
+    wait_until(lambda: console.read_texts("[data-label=Action]") == ["lease revoked"])
+    assert has_focus("[name=actor]")
+    console.driver.back()
+    wait_until(lambda: has_focus("[name=actor]:placeholder-shown"))
+
+    console.sign_in(victim)
+    console.wait_for_text("[data-label=Attention]", "1 not limited")
+    victim.request("DELETE", f"/v1/incidents/{first['incident_id']}")
+    victim.request("POST", "/v1/incidents", {"destination": "198.18.0.1", "vector": "tcp_syn"})
+    (second,) = wait_for_leases(ingress, state="awaiting_approval")
+    ingress.request("DELETE", f"/v1/leases/{second['id']}")
+    console.driver.get(f"{ingress.api_url}/#/leases")
+    console.wait_for_text(select_button(second["id"], "Approve"), "Approve")
+    console.wait_for_text(f"tr[data-key='{second['id']}']", second["incident_id"])
+    console.wait_for_text(f"tr[data-key='{first['id']}']", "the incident is closed")
+    assert console.read_texts(select_button(first["id"], "Approve")) == []
+
+
+@pytest.mark.parametrize("back_end", ["nftables", "xdp"])
+def test_lease_state_and_drops_on_kernel_back_end(
+    isolated_namespace, pin_directory, start_lab, console, back_end
+):
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert(tolerated_pps=20)]))
+    ingress = lab.get_manager(INGRESS_ASN)
+    settings = f'type = "{back_end}"\nlinks = [{{id = "b-edge", interface = "edge"}}]\n'
+    if back_end == "xdp":
+        settings += f'pin_directory = "{pin_directory}"\nretransmission_table_bytes = 1_000_000'
+    replace_data_plane(lab.get_enforcer(INGRESS_ASN), settings)
+    console.sign_in(ingress)
+    console.click_label("Leases")
+    console.wait_for_text("[aria-label=Current] .badge.warning", "pending")
+    console.wait_for_text("[data-label=State]", "interface edge does not exist")
+
+    add_edge_interface(isolated_namespace)
+    console.wait_for_text("[aria-label=Current] .badge.good", "active")
+    (lease,) = wait_for_leases(ingress, state="active")
+
+    def send_flood(earlier_drop_count):
+        """Returns all drops so far. A packet socket receives packets before nftables does."""
+        missing_count = 1000 - count_passed_packets(lease)
+        if back_end == "nftables":
+            return count_drops(isolated_namespace)
+        return earlier_drop_count + missing_count
+
+    drop_count = send_flood(0)
+    assert drop_count > 0
+    console.wait_for_text("[data-label=Dropped]", f"{drop_count:,} packets")
+    console.click_element(select_button(lease["id"], "Revoke"))
+    drop_count = send_flood(drop_count)
+    console.submit_dialog()
+    console.wait_for_text("[aria-label='Recently ended'] .badge", "revoked")
+    console.wait_for_text("[aria-label='Recently ended']", f"{drop_count:,} packets")
+    assert send_flood(0) == 0
+
+
+def test_lease_state_follows_flowspec_route(
+    isolated_namespace, start_lab, console, tmp_path_factory
+):
+    directory = tmp_path_factory.mktemp("bird") / "router"
+    bird = Bird(isolated_namespace, directory, port=179, asn=INGRESS_ASN, speaker_asn=INGRESS_ASN)
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert()]))
+    enforcer = lab.get_enforcer(INGRESS_ASN)
+    settings = """type = "flowspec"
+        router_id = "192.0.2.2"
+        hold_time_s = 3
+        routers = [{address = "127.0.0.1", source_address = "127.0.0.2"}]"""
+    replace_data_plane(enforcer, settings)
+    console.sign_in(lab.get_manager(INGRESS_ASN))
+    console.click_label("Leases")
+    console.wait_for_text("[aria-label=Current] [data-label=State]", "announcedalso on a-b")
+    assert console.read_texts("[aria-label=Current] [data-label=Dropped]") == ["unknown"]
+    wait_until(lambda: bird.count_routes() > 0)
+
+    enforcer.pause()
+    wait_until(lambda: bird.count_routes() == 0)
+    assert lab.get_manager(INGRESS_ASN).get("/v1/leases")["leases"][0]["state"] == "pending"
+    console.wait_for_text("[aria-label=Current] .badge.warning", "pending")
+    console.wait_for_text(".banner", "may hold leases that are not shown")
+    enforcer.resume()
+    console.wait_for_text("[aria-label=Current] .badge.good", "announced")
 
 
 def test_unanswered_change_has_unknown_outcome(approval_lab, console):

@@ -14,6 +14,7 @@ from support.enforcement import (
     VECTOR_LEASE_COUNT,
     build_routable_frame,
     build_tcp_header,
+    count_drops,
     kill_victim_probes,
     list_leases,
     make_vector_scenario,
@@ -64,11 +65,6 @@ def list_packets(lease):
         payload = header.ljust(size, b"\0")[:size]
         frame = build_routable_frame(source, destination, protocol, payload, offset, options)
         yield frame, lease["vector"] in vectors and meets_conditions
-
-
-def count_drops(namespace):
-    entries = json.loads(namespace.run("nft -j list counters"))["nftables"]
-    return sum(entry["counter"]["packets"] for entry in entries if "counter" in entry)
 
 
 def is_limited(namespace, interface, frame):

@@ -1,20 +1,12 @@
 """An enforcer with the XDP back end and its unit's privileges, in a namespace with no route out."""
 
-import random
 import re
-import shutil
-import socket
-import subprocess
-import tempfile
 import time
-
-import pytest
 
 from support.enforcement import (
     INGRESS_ASN,
-    ROUTER_MAC,
-    build_routable_frame,
-    build_tcp_header,
+    add_edge_interface,
+    count_passed_packets,
     replace_data_plane,
     wait_for_leases,
 )
@@ -22,17 +14,6 @@ from support.lab import REPOSITORY, run_program, send_request, wait_until
 from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
 
 UNIT_FILE = REPOSITORY / "packaging/systemd/bifrost-enforcer-xdp.service.in"
-SO_RCVBUFFORCE = 33
-
-
-@pytest.fixture
-def pin_directory(isolated_namespace):
-    directory = tempfile.mkdtemp()
-    if subprocess.run(["mount", "-t", "bpf", "bpf", directory]).returncode != 0:
-        pytest.skip("mounting a BPF file system needs root")
-    yield directory
-    subprocess.run(["umount", "--lazy", directory], check=True)
-    shutil.rmtree(directory)
 
 
 def start_enforcer(lab, pin_directory):
@@ -47,30 +28,6 @@ def start_enforcer(lab, pin_directory):
         links = [{{id = "b-edge", interface = "edge"}}, {{id = "a-b", interface = "absent"}}]"""
     replace_data_plane(enforcer, settings)
     return enforcer
-
-
-def add_edge_interface(namespace):
-    namespace.add_veth("edge", namespace, "edge-peer")
-    namespace.run(f"ip link set dev edge address {ROUTER_MAC} arp off")
-
-
-def count_passed_packets(lease):
-    """Sends 1,000 packets of the flood, and returns how many reach the network stack."""
-    port = lease.get("destination_port", 80)
-    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as endpoint:
-        endpoint.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20)
-        endpoint.bind(("edge", 0x0800))
-        for _ in range(1000):
-            header = build_tcp_header(port=port, sequence=random.getrandbits(32))
-            segment = header.ljust(lease.get("upper_layer_length", 20), b"\0")
-            frame = build_routable_frame("192.0.2.1", "198.18.0.1", 6, segment)
-            endpoint.sendto(frame, ("edge-peer", 0))
-        endpoint.settimeout(0.2)
-        for count in range(1001):
-            try:
-                endpoint.recv(1)
-            except TimeoutError:
-                return count
 
 
 def read_health_status(enforcer):

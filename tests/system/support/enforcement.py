@@ -1,6 +1,9 @@
 """Helpers for tests of leases and data plane back ends."""
 
 import ipaddress
+import json
+import random
+import socket
 import struct
 from pathlib import Path
 
@@ -9,6 +12,7 @@ from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_flood
 
 INGRESS_ASN = VICTIM_ASN + 1
 ROUTER_MAC = "02:00:00:00:00:01"
+SO_RCVBUFFORCE = 33
 VECTORS = "tcp_syn tcp_syn_ack tcp_ack tcp_rst udp dns_response fragment icmp any".split()
 # In each address family, the flood of `any` mixes the other vectors and gets a lease for each.
 VECTOR_LEASE_COUNT = 2 * 2 * (len(VECTORS) - 1)
@@ -79,3 +83,33 @@ def build_routable_frame(source, destination, protocol, payload, fragment_offset
     start = struct.pack("!BxHHHBB", 0x40 | size // 4, size + len(payload), 1, flags, 64, protocol)
     checksum = -int.from_bytes(start + addresses + options) % 0xFFFF
     return ethernet + b"\x08\x00" + start + checksum.to_bytes(2) + addresses + options + payload
+
+
+def add_edge_interface(namespace):
+    namespace.add_veth("edge", namespace, "edge-peer")
+    namespace.run(f"ip link set dev edge address {ROUTER_MAC} arp off")
+
+
+def count_passed_packets(lease):
+    """Sends 1,000 packets of the flood, and returns how many reach the network stack."""
+    port = lease.get("destination_port", 80)
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as endpoint:
+        endpoint.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20)
+        endpoint.bind(("edge", 0x0800))
+        for _ in range(1000):
+            header = build_tcp_header(port=port, sequence=random.getrandbits(32))
+            segment = header.ljust(lease.get("upper_layer_length", 20), b"\0")
+            frame = build_routable_frame("192.0.2.1", "198.18.0.1", 6, segment)
+            endpoint.sendto(frame, ("edge-peer", 0))
+        endpoint.settimeout(0.2)
+        for count in range(1001):
+            try:
+                endpoint.recv(1)
+            except TimeoutError:
+                return count
+
+
+def count_drops(namespace):
+    """Returns the sum of the nftables counters."""
+    entries = json.loads(namespace.run("nft -j list counters"))["nftables"]
+    return sum(entry["counter"]["packets"] for entry in entries if "counter" in entry)
