@@ -111,6 +111,7 @@ void LinkSampler::handle_query(const IncomingRequest& request, ReplyFunction rep
 
   wire::SampleRequest message;
   *message.mutable_filter() = query.watch().filter();
+  message.set_requester_asn(request.origin.value);
   const Duration max_age = std::min<Duration>(1ms * query.max_sample_age_ms(), kEvidenceWindow);
   message.set_after_ns((loop_.now() - max_age).time_since_epoch().count());
   message.set_min_count(kAwaitedSampleCount);

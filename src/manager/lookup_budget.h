@@ -4,8 +4,10 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "common/clock.h"
+#include "common/identifiers.h"
 
 namespace bifrost {
 
@@ -14,16 +16,24 @@ class LookupBudget {
   // 8.8 Mbit/s, which leaves 1.2 Mbit/s for the requests without samples and for orders.
   static constexpr Duration kWindow = 5s;
   static constexpr size_t kMaxWindowBytes = 5'500'000;
+  static constexpr size_t kMaxUsedToFreeRatio = 9;
 
   // Returns false, and charges nothing, if the bytes of the last kWindow would exceed this
-  // manager's share among `replica_count` managers.
-  bool try_spend(size_t byte_count, size_t replica_count, TimePoint now) {
+  // manager's share among `replica_count` managers. A requester also stops once it has used
+  // kMaxUsedToFreeRatio times what is free, which leaves a part for the others.
+  bool try_spend(size_t byte_count, Asn requester, size_t replica_count, TimePoint now) {
     for (; !charges_.empty() && now - charges_.front().time > kWindow; charges_.pop_front()) {
       window_byte_count_ -= charges_.front().byte_count;
+      requester_byte_counts_[charges_.front().requester] -= charges_.front().byte_count;
     }
-    if (window_byte_count_ + byte_count > kMaxWindowBytes / replica_count) return false;
+    size_t& used_byte_count = requester_byte_counts_[requester];
+    if (window_byte_count_ + byte_count + used_byte_count / kMaxUsedToFreeRatio >
+        kMaxWindowBytes / replica_count) {
+      return false;
+    }
     window_byte_count_ += byte_count;
-    charges_.push_back({now, byte_count});
+    used_byte_count += byte_count;
+    charges_.push_back({now, byte_count, requester});
     return true;
   }
 
@@ -31,10 +41,12 @@ class LookupBudget {
   struct Charge {
     TimePoint time;
     size_t byte_count = 0;
+    Asn requester;
   };
 
   std::list<Charge> charges_;
   size_t window_byte_count_ = 0;
+  std::map<Asn, size_t> requester_byte_counts_;
 };
 
 }  // namespace bifrost

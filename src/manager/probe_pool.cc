@@ -139,7 +139,7 @@ size_t ProbePool::count_connected_replicas() const {
 
 bool ProbePool::admit_call(const Call& call) {
   if (call.charged_byte_count == 0 ||
-      probes_.at(call.link).lookup_budget.try_spend(call.charged_byte_count,
+      probes_.at(call.link).lookup_budget.try_spend(call.charged_byte_count, call.requester,
                                                     count_connected_replicas(), loop_.now())) {
     return true;
   }
@@ -177,6 +177,7 @@ void ProbePool::request_lookup(const LinkId& link, wire::LookupRequest request, 
   Call call{link, wire::Envelope::kLookupResponse, make_response_handler(std::move(on_done))};
   if (request.has_watch() && !request.samples().ages_ms().empty()) {
     call.charged_byte_count = request.ByteSizeLong();
+    call.requester = Asn{request.requester_asn()};
   }
   start_call(&wire::Envelope::mutable_lookup_request, std::move(request), timeout, std::move(call));
 }

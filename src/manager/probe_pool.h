@@ -84,6 +84,7 @@ class ProbePool final : public ProbeClient {
     ResponseHandler on_done;
     Timer timer;
     size_t charged_byte_count = 0;  // Against the probe's LookupBudget.
+    Asn requester;
     Timer silence_timer;
   };
 

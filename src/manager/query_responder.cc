@@ -27,6 +27,7 @@ wire::LookupRequest make_lookup_request(const IncomingRequest& request) {
   *lookup.mutable_samples() = query.samples();
   if (!query.has_watch()) return lookup;
   *lookup.mutable_watch() = query.watch();
+  lookup.set_requester_asn(request.origin.value);
   return lookup;
 }
 

@@ -181,16 +181,19 @@ void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
 Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest& request) {
   const TimeEstimate reference =
       transport_.get_peer_status(manager)->to_local_time(request.reference());
+  const Asn requester{request.requester_asn()};
   std::vector<TrafficFilter> filters;
   if (request.has_watch()) {
     BIFROST_ASSIGN(filters, decode_watched_filters(request.watch()));
+    BIFROST_TRY(monitor_.admit_filters(filters, requester));
   }
   return searcher_.start_search({std::move(*request.mutable_samples()),
                                  reference,
                                  1ms * request.timeout_ms(),
                                  {kDirections.begin(), kDirections.end()}},
-                                [this, manager, filters = std::move(filters),
+                                [this, manager, requester, filters = std::move(filters),
                                  request_id = request.request_id()](const SearchResult& search) {
+                                  if (!filters.empty()) monitor_.watch_filters(filters, requester);
                                   Envelope message;
                                   *message.mutable_lookup_response() =
                                       build_lookup_response(search, filters);
@@ -203,7 +206,6 @@ Result<> ProbeService::handle_lookup(const NodeId& manager, wire::LookupRequest&
 wire::LookupResponse ProbeService::build_lookup_response(
     const SearchResult& search, std::span<const TrafficFilter> watched_filters) {
   const bool has_watch = !watched_filters.empty();
-  if (has_watch) monitor_.watch_filters(watched_filters);
   wire::LookupResponse response;
   for (const DirectionSearchResult& result : search.directions) {
     wire::DirectionResult message = encode_direction_result(search, result, has_watch);

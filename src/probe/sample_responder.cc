@@ -40,7 +40,7 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
     *response.mutable_reference() = to_wire(TimeEstimate{drawn.end});
     encode_samples(drawn.samples, drawn.end, response);
     response.set_offered_count(drawn.offered_count);
-    if (!request.is_passive()) monitor_.watch_filters({&filter, 1});
+    if (!request.is_passive()) monitor_.watch_filters({&filter, 1}, Asn{request.requester_asn()});
     *response.mutable_rates() = monitor_.report_rates(filter, direction, drawn.end);
     if (!sampler_.is_own_prefix(filter.destination)) return on_done(std::move(response));
 

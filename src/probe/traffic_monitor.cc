@@ -15,6 +15,9 @@ constexpr Duration kMaxLiveSliceDuration = 2s;
 constexpr Duration kMaxInputLag = 300ms;
 constexpr PacketRate kMaxQuietRate{500};
 constexpr double kMaxNegligibleLoss = 0.1;
+// For each requester.
+constexpr double kTableScansPerSecond = 512;
+constexpr double kTableScanBurst = 2 * TrafficMonitor::kMaxWatchCount;
 
 CountedSlice estimate_slice(const RateSlice& slice, const TrafficFilter& filter) {
   return {slice.start, slice.end, slice.backlog, slice.sample.count_packets(filter),
@@ -150,25 +153,55 @@ TrafficMonitor::Watch TrafficMonitor::make_watch(const TrafficFilter& filter) co
   return watch;
 }
 
-void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters) {
+Result<> TrafficMonitor::admit_filters(std::span<const TrafficFilter> filters, Asn requester) {
+  const TimePoint now = loop_.now();
+  for (const TrafficFilter& filter : filters) {
+    if (watches_.contains(filter)) continue;
+    TokenBucket& budget = scan_budgets_.try_emplace(requester, kTableScanBurst, now).first->second;
+    if (!budget.take_token(kTableScansPerSecond, now)) {
+      return make_error(ErrorCode::kBusy, "{} exceeds {} filters without a watch per second",
+                        requester, kTableScansPerSecond);
+    }
+  }
+  return {};
+}
+
+bool TrafficMonitor::evict_watch_for(Asn requester) {
+  std::map<Asn, size_t> counts = {{requester, 1}};
+  for (const auto& [filter, watch] : watches_) ++counts[watch.requester];
+  const auto largest =
+      *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+  if (largest.second <= counts[requester]) return false;
+  watches_.erase(std::ranges::min_element(watches_, {}, [&](const auto& entry) {
+    return entry.second.requester == largest.first ? entry.second.expiry : TimePoint::max();
+  }));
+  return true;
+}
+
+void TrafficMonitor::watch_filters(std::span<const TrafficFilter> filters, Asn requester) {
   const auto is_watched = [&](const TrafficFilter& filter) { return watches_.contains(filter); };
   if (!std::ranges::all_of(filters, is_watched) || loop_.now() - slice_start_ > kMaxReportDelay) {
     close_slice();
   }
-  const size_t previous_count = watches_.size();
+  bool has_new_watch = false;
   for (const TrafficFilter& filter : filters) {
     auto watch = watches_.find(filter);
-    if (watch == watches_.end() && watches_.size() == kMaxWatchCount) {
+    if (watch == watches_.end() && watches_.size() == kMaxWatchCount &&
+        !evict_watch_for(requester)) {
       static FaultCounter counter("probe_refused_watches_total",
                                   "Reports estimated because the watch table was full.");
       counter.record(loop_, "the limit of {} watches is reached; {} is not counted exactly",
                      kMaxWatchCount, filter);
       continue;
     }
-    if (watch == watches_.end()) watch = watches_.emplace(filter, make_watch(filter)).first;
+    if (watch == watches_.end()) {
+      watch = watches_.emplace(filter, make_watch(filter)).first;
+      watch->second.requester = requester;
+      has_new_watch = true;
+    }
     watch->second.expiry = loop_.now() + kWatchLifetime;
   }
-  if (watches_.size() != previous_count) collect_counts(true);
+  if (has_new_watch) collect_counts(true);
 }
 
 Duration TrafficMonitor::get_counted_time(Direction direction, TimePoint start) const {

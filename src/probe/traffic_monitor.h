@@ -8,6 +8,7 @@
 
 #include "common/metrics.h"
 #include "common/packet_rate.h"
+#include "common/token_bucket.h"
 #include "probe/ceiling_keeper.h"
 #include "probe/filter_rate.h"
 #include "probe/rate_table.h"
@@ -30,8 +31,12 @@ class TrafficMonitor {
   // synchronize_inputs().
   void close_slice();
 
-  // Starts or renews the watches. Beyond kMaxWatchCount, a filter's reports remain estimates.
-  void watch_filters(std::span<const TrafficFilter> filters);
+  // Each filter without a watch costs a scan of the rate table. Fails with kBusy if `requester` has
+  // caused too many.
+  Result<> admit_filters(std::span<const TrafficFilter> filters, Asn requester);
+  // Starts or renews the watches. At kMaxWatchCount, the requester with the most watches yields one
+  // to any other, and the reports for its own further filters remain estimates.
+  void watch_filters(std::span<const TrafficFilter> filters, Asn requester);
   wire::RateReport report_rates(const TrafficFilter& filter, Direction direction,
                                 TimePoint reference_time) const;
 
@@ -64,10 +69,13 @@ class TrafficMonitor {
     TimePoint start;
     TimePoint expiry;
     std::array<WatchedTraffic, 2> directions;
+    Asn requester;  // The one that started it.
   };
 
   LinkTraffic make_link_traffic(Direction direction);
   Watch make_watch(const TrafficFilter& filter) const;
+  // Returns false if no other requester has more watches than `requester` would have.
+  bool evict_watch_for(Asn requester);
   Duration get_counted_time(Direction direction, TimePoint start) const;
   void add_table_slice(Direction direction, TimePoint now);
   // Moves the recorders' counts to the watches, and makes the recorders count the current watches.
@@ -81,6 +89,7 @@ class TrafficMonitor {
   std::shared_ptr<const PrefixIndex> protected_prefixes_;
   TimePoint slice_start_;
   std::map<TrafficFilter, Watch> watches_;
+  std::map<Asn, TokenBucket> scan_budgets_;
   std::shared_ptr<const FilterSet> counted_filters_;
 };
 

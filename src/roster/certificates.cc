@@ -146,8 +146,8 @@ Result<std::string> get_server_name(const Certificate& certificate) {
     const auto* value = static_cast<const ASN1_STRING*>(
         GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type));
     if (type != GEN_DNS && type != GEN_IPADD) continue;
-    const std::string bytes(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-                            ASN1_STRING_length(value));
+    std::string bytes(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+                      ASN1_STRING_length(value));
     if (type == GEN_DNS) return bytes;
     std::array<char, INET6_ADDRSTRLEN> text{};
     if ((bytes.size() == 4 || bytes.size() == 16) &&

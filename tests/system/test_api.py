@@ -271,3 +271,15 @@ def test_tls_listener_is_verified_by_clients(manager, tmp_path):
     wait_until(lambda: "keeping the previous [api]" in manager.read_log())
     url = f"{manager.api_url}/v1/status"
     subprocess.run(["curl", "-sSf", "--cacert", certificate, "-H", header, url], check=True)
+
+
+def test_local_command_accepts_certificate_for_host_name(manager, tmp_path):
+    certificate, key = tmp_path / "api.crt", tmp_path / "api.key"
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=a -addext subjectAltName=DNS:*.a.example"
+    subprocess.run(["openssl", *options.split(), "-out", certificate, "-keyout", key], check=True)
+    config = Path(manager.config_file)
+    settings = f'[api]\ncertificate_file = "{certificate}"\nkey_file = "{key}"\n'
+    config.write_text(config.read_text().replace("[api]\n", settings))
+    manager.restart()
+    arguments = ("status", "--config", config, "--ca-file", certificate)
+    wait_until(lambda: run_program("bifrost", *arguments).returncode == 0)

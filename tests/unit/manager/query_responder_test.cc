@@ -409,5 +409,12 @@ TEST_F(QueryResponderTest, LinkToRemovedMemberBecomesEdge) {
   EXPECT_FALSE(answers_.back().has_unprobed_edge_links());
 }
 
+TEST(LookupBudgetTest, OneRequesterLeavesBytesForAnother) {
+  LookupBudget budget;
+  while (budget.try_spend(1000, Asn{1}, 2, {})) {
+  }
+  EXPECT_TRUE(budget.try_spend(250'000, Asn{2}, 2, {}));
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -163,6 +163,7 @@ TEST_F(LookupTest, GapInASummarizedIntervalChangesTheCoverageVersion) {
 TEST_F(LookupTest, SummaryOfManyFullBucketsFitsInFrame) {
   std::vector<Sample> samples;
   samples.reserve(12'000);
+  samples.reserve(12'000);
   for (int index = 0; index < 12'000; ++index) {
     samples.push_back(
         {build_digest_input(make_spec(fmt::format("198.18.{}.{}", index / 256, index % 256)))});

@@ -231,5 +231,26 @@ TEST_F(RatesTest, EstimatesRatesWhenTheWatchTableIsFull) {
   EXPECT_GT(refused_watches.get_increase(), 0);
 }
 
+TEST_F(RatesTest, RequesterWithTooManyFiltersGetsBusyAndYieldsItsWatches) {
+  add_flow({make_spec(kVictim), 100});
+  TrafficFilter filter = make_filter("198.18.0.2");
+  bool is_busy = false;
+  for (uint16_t port = 0; port < 30'000 && !is_busy;) {
+    wire::Envelope message = build_lookup({});
+    message.mutable_lookup_request()->set_requester_asn(7);
+    wire::Watch& watch = *message.mutable_lookup_request()->mutable_watch();
+    *watch.mutable_filter() = to_wire(filter);
+    while (watch.further_filters_size() < kMaxFurtherFilterCount) {
+      filter.destination_port = port++;
+      *watch.add_further_filters() = to_wire(filter);
+    }
+    is_busy = call_probe(message, wire::Envelope::kLookupResponse).lookup_response().is_busy();
+  }
+  EXPECT_TRUE(is_busy);
+  watch_rates(make_filter(kVictim));
+  loop_.run_for(5s);
+  EXPECT_TRUE(watch_rates(make_filter(kVictim)).is_exact());
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -30,6 +30,7 @@ TEST(MemberPrefixesTest, AgreesWithLinearScan) {
 // A linear scan makes 4 billion comparisons here.
 TEST(MemberPrefixesTest, CheckOfEachPacketDoesNotScanAllPrefixes) {
   std::vector<Prefix> prefixes;
+  prefixes.reserve(65'536);
   for (int index = 0; index < 65'536; ++index) {
     prefixes.push_back(make_prefix({false, {10, uint8_t(index / 256), uint8_t(index)}}, 24));
   }
