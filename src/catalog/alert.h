@@ -6,6 +6,7 @@
 
 #include "common/packet_rate.h"
 #include "packet/traffic_filter.h"
+#include "proto/incident_event.pb.h"
 
 namespace bifrost {
 
@@ -22,6 +23,8 @@ struct Alert {
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
   std::string actor;  // The token name or the component, for the audit log.
+  // Present if the alert had joined an incident that was closed.
+  std::optional<wire::IncidentEvent::Succession> succession;
 };
 
 }  // namespace bifrost

@@ -109,6 +109,8 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
   } else if (change.has_profile()) {
     keep_latest(record.legacy_profile, order, change.profile());
   }
+  if (change.opened().has_succession()) apply_succession(change.opened().succession(), record);
+  pass_changes_to_successors(record);
 }
 
 void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
@@ -303,9 +305,11 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
              record.get_latest_repeat_time_us() <= closed->superseded_alert_time_us;
     };
     if (std::ranges::any_of(closed_primaries, follows_opening)) return true;
+    if (has_superseded_alerts(record)) return true;
     if (record.is_refused) return has_closed_duplicate(record);
     const auto original = records_.find(record.duplicate_of_id);
-    return original != records_.end() && original->second.closure &&
+    // A learned close has the time at which it was learned.
+    return original != records_.end() && original->second.has_original_close &&
            original->second.closure->order > record.alert->order &&
            record.get_latest_repeat_time_us() <= original->second.superseded_alert_time_us;
   };

@@ -99,6 +99,8 @@ struct IncidentRecord {
   std::set<std::string> closed_merged_ids;
   std::map<TrafficFilter, Ordered<RepeatedAlert>> repeated_alerts;  // The latest of each filter.
   uint64_t superseded_alert_time_us = 0;  // The alerts up to this order time precede a close.
+  std::set<std::string> successor_ids;
+  std::optional<wire::IncidentEvent::Succession> succession;  // United over all openings.
   bool has_original_close = false;  // Otherwise each close, if any, was learned from an enforcer.
   // Of the events that came from the log, which may still lack them on the local disk.
   std::vector<EventPosition> opening_positions;
@@ -217,6 +219,11 @@ class IncidentCatalog {
   std::vector<ScopedOverride> list_effective_overrides(const IncidentRecord& primary) const;
   void apply_opened(const wire::Event& event, EventRank order, IncidentRecord& record);
   void apply_repeated_alert(const wire::Event& event, EventRank order, IncidentRecord& record);
+  void apply_succession(const wire::IncidentEvent::Succession& succession,
+                        IncidentRecord& successor);
+  void pass_changes_to_successors(const IncidentRecord& predecessor);
+  // True if `record` is a successor, and its predecessor's close has turned out to be later.
+  bool has_superseded_alerts(const IncidentRecord& record) const;
   void supersede_alerts(const wire::Event& event, IncidentRecord& record);
   void apply_closed(const wire::Event& event, EventRank order, IncidentRecord& primary);
   // True if an incident that covers `primary` was closed, and its opener did not know of that

@@ -26,6 +26,7 @@ wire::IncidentEvent::Opened encode_alert(const Alert& alert) {
   message.set_infers_vector(alert.infers_vector);
   if (alert.observed_rate) message.set_observed_pps(alert.observed_rate->pps);
   if (alert.tolerated_rate) message.set_tolerated_pps(alert.tolerated_rate->pps);
+  if (alert.succession) *message.mutable_succession() = *alert.succession;
   return message;
 }
 
@@ -67,6 +68,43 @@ void IncidentCatalog::supersede_alerts(const wire::Event& event, IncidentRecord&
   if (!record.repeated_alerts.empty()) unchecked_closed_ids_.insert(record.id);
 }
 
+// Each replica may have opened the successor, with its own knowledge of the close.
+void IncidentCatalog::apply_succession(const wire::IncidentEvent::Succession& succession,
+                                       IncidentRecord& successor) {
+  if (!validate_name(succession.predecessor_id())) return;
+  if (!successor.succession || succession.close_time_us() < successor.succession->close_time_us()) {
+    successor.succession = succession;
+  }
+  IncidentRecord& predecessor = get_record(succession.predecessor_id());
+  predecessor.successor_ids.insert(successor.id);
+  pass_changes_to_successors(predecessor);
+}
+
+void IncidentCatalog::pass_changes_to_successors(const IncidentRecord& predecessor) {
+  for (const std::string& id : predecessor.successor_ids) {
+    if (!records_.contains(id) || !records_.at(id).succession) continue;
+    IncidentRecord& successor = records_.at(id);
+    const uint64_t close_time_us = successor.succession->close_time_us();
+    if (const auto& rate = predecessor.tolerated_rate; rate && rate->order.first > close_time_us) {
+      keep_latest(successor.tolerated_rate, rate->order, rate->value);
+    }
+    for (const auto& [link, choice] : predecessor.link_overrides) {
+      if (choice.order.first <= close_time_us) continue;
+      auto& latest = successor.link_overrides.try_emplace(link, choice).first->second;
+      if (choice.order > latest.order) latest = choice;
+    }
+    groups_.reset();
+  }
+}
+
+bool IncidentCatalog::has_superseded_alerts(const IncidentRecord& record) const {
+  const IncidentRecord* predecessor =
+      record.succession ? find_record(record.succession->predecessor_id()) : nullptr;
+  return predecessor != nullptr && predecessor->has_original_close &&
+         std::max(record.succession->alert_time_us(), record.get_latest_repeat_time_us()) <=
+             predecessor->superseded_alert_time_us;
+}
+
 std::vector<RepeatedAlert> IncidentCatalog::take_alerts_after_closes() {
   std::vector<RepeatedAlert> alerts;
   for (const std::string& id : std::exchange(unchecked_closed_ids_, {})) {
@@ -82,7 +120,11 @@ std::vector<RepeatedAlert> IncidentCatalog::take_alerts_after_closes() {
       if (repeat.order.first > record->second.superseded_alert_time_us &&
           !records_.contains(repeat.value.successor_id) &&
           std::ranges::none_of(closings_, supersedes)) {
-        alerts.push_back(repeat.value);
+        const IncidentRecord& closed = record->second;
+        auto& succession = alerts.emplace_back(repeat.value).alert.succession.emplace();
+        succession.set_predecessor_id(closed.closure->value.primary_id);
+        succession.set_alert_time_us(repeat.order.first);
+        succession.set_close_time_us(std::min(closed.closure->order.first, repeat.order.first));
       }
     }
   }

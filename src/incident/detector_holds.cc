@@ -2,18 +2,32 @@
 
 #include "catalog/alert.h"
 #include "common/event_log.h"
+#include "profile/labels.h"
 
 namespace bifrost {
 namespace {
 
 // As long as a limit outlasts the pauses of its flood.
 constexpr Duration kDetectorSilenceTimeout = 65s;
+// A probe may never return.
+constexpr Duration kDisconnectedDetectorTimeout = 15min;
+
+bool is_same_flood(const TrafficFilter& flood, const TrafficFilter& report) {
+  return flood.destination.contains(report.destination) &&
+         (flood.vector == wire::VECTOR_ANY || report.vector == wire::VECTOR_ANY ||
+          may_overlap(flood, report) || may_overlap(report, flood));
+}
 
 }  // namespace
 
 void DetectorHolds::apply_event(const wire::Event& event) {
   const wire::IncidentEvent& change = event.incident();
-  if (change.ends_detector_hold()) holds_.erase(change.incident_id());
+  if (change.ends_detector_hold() && holds_.contains(change.incident_id())) {
+    // A hold whose flood this replica has heard of ends by its own timeout.
+    std::vector<Hold>& holds = holds_.at(change.incident_id());
+    std::erase_if(holds, [](const Hold& hold) { return hold.detector_name.empty(); });
+    if (holds.empty()) holds_.erase(change.incident_id());
+  }
   if (!change.closed().held_floods().empty()) {
     std::vector<Hold>& holds = holds_[change.incident_id()] = {};
     for (const wire::TrafficFilter& message : change.closed().held_floods()) {
@@ -31,26 +45,51 @@ void DetectorHolds::apply_event(const wire::Event& event) {
   }
 }
 
-const std::string* DetectorHolds::extend_matching_hold(const TrafficFilter& filter) {
+const std::string* DetectorHolds::extend_matching_hold(const Alert& alert) {
   for (auto& [id, holds] : holds_) {
     for (Hold& hold : holds) {
-      if (!hold.flood.destination.contains(filter.destination) ||
-          (filter.vector != wire::VECTOR_ANY && hold.flood.vector != wire::VECTOR_ANY &&
-           filter.vector != hold.flood.vector)) {
-        continue;
-      }
-      hold.report_time = clock_.now();
+      if (!is_same_flood(hold.flood, alert.filter)) continue;
+      hold.silence_start_time = hold.report_time = clock_.now();
+      hold.detector_name = alert.actor;
       return &id;
     }
   }
   return nullptr;
 }
 
+bool DetectorHolds::forbids_record(const IncidentRecord& record) const {
+  if (!is_detector(record.alert->value.actor) || !record.repeated_alerts.empty() ||
+      !record.link_overrides.empty() || record.tolerated_rate) {
+    return false;
+  }
+  const auto forbids = [&](const Hold& hold) {
+    const Duration delay = record.opened_at - from_unix_ms(hold.close_time_us / 1000);
+    return is_same_flood(hold.flood, record.filter) && delay > 0s &&
+           delay < kDetectorSilenceTimeout;
+  };
+  return std::ranges::any_of(
+      holds_, [&](const auto& element) { return std::ranges::any_of(element.second, forbids); });
+}
+
+bool DetectorHolds::is_detector_connected(const std::string& name) const {
+  return std::ranges::any_of(probes_.get_links(), [&](const Link& link) {
+    if (!link.probe || (!name.empty() && name != kDetectorActorPrefix + link.id.value))
+      return false;
+    const auto status =
+        transport_.get_peer_status({transport_.get_local_node().asn, Role::kProbe, link.id.value});
+    return status && status->is_responsive;
+  });
+}
+
 std::vector<std::string> DetectorHolds::remove_ended_holds() {
   std::vector<std::string> ids;
   for (auto& [id, holds] : holds_) {
+    for (Hold& hold : holds) {
+      if (!is_detector_connected(hold.detector_name)) hold.silence_start_time = clock_.now();
+    }
     std::erase_if(holds, [&](const Hold& hold) {
-      return clock_.now() - hold.report_time > kDetectorSilenceTimeout;
+      return clock_.now() - hold.silence_start_time > kDetectorSilenceTimeout ||
+             clock_.now() - hold.report_time > kDisconnectedDetectorTimeout;
     });
     if (holds.empty()) ids.push_back(id);
   }

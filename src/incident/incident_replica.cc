@@ -262,6 +262,9 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   activity_time_ = has_pending_or_held_limit(report_.findings())
                        ? report_time_
                        : std::max(activity_time_, flood_time_);
+  for (const wire::IncidentFindings::Lease& limit : report_.findings().limits()) {
+    if (limit.status().expires_in_ms() > 0) lease_time_ = report_time_;
+  }
   if (!report_.has_completed_round()) return;
   limit_history_.record_limits(report_.findings(), report_time_);
   if (report_time_ < next_rate_point_time_) return;

@@ -40,7 +40,7 @@ class IncidentReplica {
   void queue_samples(const SampleSet& samples, uint64_t omitted_count);
   // Records that `asn` has withdrawn the leases of `incident_id` after the incident was closed.
   void mark_limits_withdrawn(const std::string& incident_id, Asn asn);
-  void record_alert() { alert_time_ = loop_.now(); }
+  void record_alert(Duration age = 0s) { alert_time_ = std::max(alert_time_, loop_.now() - age); }
   // This process opened the incident while another replica may have held a duplicate, and has
   // received all of its alerts since.
   void set_unshared_opening(bool is_unshared) { has_unshared_opening_ = is_unshared; }
@@ -69,6 +69,8 @@ class IncidentReplica {
   TimePoint get_alert_time() const { return alert_time_; }
   // Of the latest report of a flood.
   TimePoint get_flood_time() const { return flood_time_; }
+  // Of the latest report of a lease that a member holds.
+  TimePoint get_lease_time() const { return lease_time_; }
   // Of the latest alert, flood or limit, and no earlier than this object's creation.
   TimePoint get_activity_time() const { return std::max(activity_time_, alert_time_); }
   LimitHistory& get_limit_history() { return limit_history_; }
@@ -117,6 +119,7 @@ class IncidentReplica {
   TimePoint driver_start_time_;
   TimePoint alert_time_ = TimePoint::min();
   TimePoint flood_time_ = TimePoint::min();
+  TimePoint lease_time_ = TimePoint::min();
   TimePoint activity_time_ = report_time_;
   google::protobuf::RepeatedField<int> vectors_;  // Of the latest report that named any.
   double peak_pps_ = 0;

@@ -19,6 +19,8 @@ constexpr Duration kUpdateInterval = 200ms;
 constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
 constexpr Duration kMaxRemoteAlertAge = 5s;
+// A learned close holds against the detector if the incident had a lease this recently.
+constexpr Duration kMaxHeldCloseAge = 30s;
 constexpr Duration kIdleTimeout = 15min;
 
 Result<> validate_rate(std::string_view name, std::optional<PacketRate> rate) {
@@ -38,7 +40,8 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
       local_asn_(transport.get_local_node().asn),
       supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_,
                   [this] { schedule_replies(); }),
-      close_learner_(loop, log, catalog_, supervisor_, std::move(enforcer_closes)) {
+      close_learner_(loop, log, catalog_, supervisor_, std::move(enforcer_closes)),
+      detector_holds_(loop, transport, probes) {
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
     if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
@@ -56,7 +59,7 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
   const IncidentRecord* covering =
       is_catching_up() ? nullptr : catalog_.find_covering_incident(alert);
   if (covering == nullptr && is_detector(alert.actor)) {
-    if (const std::string* id = detector_holds_.extend_matching_hold(alert.filter)) {
+    if (const std::string* id = detector_holds_.extend_matching_hold(alert)) {
       return post_result(std::move(on_done),
                          make_error(ErrorCode::kConflict,
                                     "an operator closed incident {} during this flood of {}; only "
@@ -147,7 +150,10 @@ void IncidentService::reopen_for_later_alerts() {
                    repeat.successor_id);
     reserve_incident_slot();
     open_incident(repeat.successor_id, repeat.alert, nullptr, nullptr);
-    supervisor_.get_replica(catalog_.find_target(repeat.successor_id)->id).record_alert();
+    // The members reject its orders if they know of a later close.
+    supervisor_.get_replica(catalog_.find_target(repeat.successor_id)->id)
+        .record_alert(
+            std::max<Duration>(loop_.wall_now() - repeat.time - kRepeatedAlertInterval, 0s));
   }
 }
 
@@ -194,7 +200,7 @@ std::string IncidentService::generate_id() {
 
 void IncidentService::open_incident(const std::string& id, const Alert& alert,
                                     const Aggregate* aggregate,
-                                    EventLog::AppendCallback on_stored) {
+                                    const EventLog::AppendCallback& on_stored) {
   wire::IncidentEvent change;
   change.set_incident_id(id);
   wire::IncidentEvent::Opened& opened = *change.mutable_opened() = encode_alert(alert);
@@ -336,6 +342,11 @@ void IncidentService::update_history() {
     // A merged record may be newer than the close. The enforcers know the others too.
     closed.clear_merged_incident_ids();
     closed.set_is_learned(true);
+    // Only an operator closes a flooded incident. After a restore, the flood may be another one.
+    if (const IncidentReplica* replica = supervisor_.find_replica(id);
+        replica != nullptr && replica->get_lease_time() > loop_.now() - kMaxHeldCloseAge) {
+      add_held_floods(record, closed);
+    }
     closed.set_known_alert_time_us(close_learner_.find_superseded_alert_time_us(record));
     record_system_change(std::move(change));
   }
@@ -353,6 +364,15 @@ void IncidentService::close_duplicates() {
   }
   for (const IncidentRecord* incident : catalog_.find_duplicates_of_closed(clocks)) {
     record_system_change(build_close(*incident));
+  }
+  if (detector_holds_.is_empty() || is_catching_up()) return;
+  const auto is_forbidden = [this](const IncidentRecord* record) {
+    return detector_holds_.forbids_record(*record);
+  };
+  for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
+    if (std::ranges::all_of(catalog_.get_records(*incident), is_forbidden)) {
+      record_system_change(build_close(*incident));
+    }
   }
 }
 
@@ -372,16 +392,14 @@ wire::IncidentEvent IncidentService::build_close(const IncidentRecord& incident)
   return change;
 }
 
-void IncidentService::add_held_floods(const IncidentRecord& incident,
+void IncidentService::add_held_floods(const IncidentRecord& target,
                                       wire::IncidentEvent::Closed& closed) const {
-  for (const IncidentRecord* target : catalog_.get_targets(incident)) {
-    const IncidentReplica* replica = supervisor_.find_replica(target->id);
-    if (replica == nullptr || !replica->get_reported_findings().is_flooded()) continue;
-    wire::TrafficFilter flood = to_wire(TrafficFilter{target->filter.destination});
-    for (const int vector : replica->get_reported_findings().vectors()) {
-      flood.set_vector(static_cast<Vector>(vector));
-      *closed.add_held_floods() = flood;
-    }
+  const IncidentReplica* replica = supervisor_.find_replica(target.id);
+  if (replica == nullptr || !replica->get_reported_findings().is_flooded()) return;
+  wire::TrafficFilter flood = to_wire(TrafficFilter{target.filter.destination});
+  for (const int vector : replica->get_reported_findings().vectors()) {
+    flood.set_vector(static_cast<Vector>(vector));
+    *closed.add_held_floods() = flood;
   }
 }
 
@@ -402,7 +420,9 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
   wire::IncidentEvent change = build_close(**incident);
   if (actor != kSystemActor) {
     pending_close_times_.emplace(closed_id, loop_.now());
-    add_held_floods(**incident, *change.mutable_closed());
+    for (const IncidentRecord* target : catalog_.get_targets(**incident)) {
+      add_held_floods(*target, *change.mutable_closed());
+    }
   }
   const wire::Event event = make_event(std::move(change), actor);
   log_.append_with_retry(event, [=, this](const Result<int>& copy_count) {

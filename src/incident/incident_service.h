@@ -86,7 +86,7 @@ class IncidentService {
   std::string generate_id();
   // The incident is driven at once, and `on_stored` reports the first attempt to store it.
   void open_incident(const std::string& id, const Alert& alert, const Aggregate* aggregate,
-                     EventLog::AppendCallback on_stored);
+                     const EventLog::AppendCallback& on_stored);
   // Closes the oldest idle incident if the table is full. False if none is idle.
   bool reserve_incident_slot();
   void open_aggregate(const Aggregate& aggregate);
@@ -105,7 +105,7 @@ class IncidentService {
   void update_history();
   void close_duplicates();
   wire::IncidentEvent build_close(const IncidentRecord& incident) const;
-  void add_held_floods(const IncidentRecord& incident, wire::IncidentEvent::Closed& closed) const;
+  void add_held_floods(const IncidentRecord& target, wire::IncidentEvent::Closed& closed) const;
 
   wire::Event make_event(wire::IncidentEvent change, const std::string& actor) const;
   // Takes effect at once; the log stores it in the background, before any later change.
@@ -136,7 +136,7 @@ class IncidentService {
   const TimePoint start_time_ = loop_.now();
   std::set<NodeId> known_replicas_;
   CloseLearner close_learner_;
-  DetectorHolds detector_holds_{loop_};
+  DetectorHolds detector_holds_;
   std::set<std::string> unacknowledged_ids_;  // Openings whose first write has not ended.
   // The time and successor id of the latest repeat that this process stored, by id and filter.
   std::map<std::pair<std::string, TrafficFilter>, std::pair<TimePoint, std::string>>

@@ -46,10 +46,9 @@ class AcknowledgedChangeTest : public IncidentTest {
     return std::ranges::count_if(get_service(index).list_incidents(), &IncidentView::is_open);
   }
 
-  Result<IncidentChange> submit_detector_alert() {
-    Alert alert = make_alert();
+  Result<IncidentChange> submit_detector_alert(int index = 0, Alert alert = make_alert()) {
     alert.actor = "detector:a-victim";
-    return submit_alert(alert);
+    return submit_alert(alert, index);
   }
 
   Flow* flood_ = nullptr;
@@ -105,6 +104,18 @@ TEST_F(AcknowledgedChangeTest, ReplicaShowsCloseOnlyOnceItIsStored) {
   get_disk(1).is_full = false;
   run_for(500ms);
   EXPECT_FALSE(get_view(1).is_open());
+}
+
+TEST_F(AcknowledgedChangeTest, ReplicaThatRosterRemovedAcceptsNoChange) {
+  start_limited_flood();
+  RosterHolder& roster = get_roster_holder(get_node(1));
+  const auto& listed = roster.get()->get_members();
+  std::vector<Member> members(listed.begin(), listed.end());
+  members.front().managers.pop_back();
+  roster.set(make_test_roster(members, 2));
+  EXPECT_FALSE(submit_alert(make_alert("198.18.1.1"), 1));
+  EXPECT_FALSE(close_incident(1));
+  EXPECT_TRUE(close_incident(0));
 }
 
 TEST_F(AcknowledgedChangeTest, LaterRateWinsAgainstReplicaWithMoreEvents) {
@@ -267,7 +278,7 @@ TEST_F(AcknowledgedChangeTest, OverrideFailsWhileDriverOfRelease030WouldIgnoreIt
   choice.set_asn(get_asn('c').value);
   choice.set_link("c-edge");
   choice.set_mode(LinkOverride::MODE_LIFTED);
-  const auto lift_link = [&](auto on_done) {
+  const auto lift_link = [&](const auto& on_done) {
     get_service(1).set_link_override(id_, choice, "test", on_done);
   };
   EXPECT_FALSE(wait_for_change(lift_link));
@@ -292,6 +303,133 @@ TEST_F(AcknowledgedChangeTest, CloseHoldsAgainstDetectorUntilFloodEnds) {
   run_for(61s);
   restart_victim_managers();
   EXPECT_TRUE(submit_detector_alert());
+}
+
+TEST_F(AcknowledgedChangeTest, LearnedCloseKeepsLaterAlertForHostOfPrefix) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident(make_alert("198.18.0.0/24"));
+  run_for(3s);
+  connect_replicas(false);
+  hide_closes_from_victim_enforcer();
+  ASSERT_TRUE(close_incident());
+  run_for(1s);
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  run_for(20s);
+  ASSERT_FALSE(get_view(1).is_open());
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(AcknowledgedChangeTest, SuccessorHasOnlyChangesThatFollowedTheClose) {
+  start_limited_flood();
+  override_link("d-edge", LinkOverride::MODE_LIFTED);
+  connect_replicas(false);
+  hide_closes_from_victim_enforcer();
+  ASSERT_TRUE(close_incident(1));
+  run_for(500ms);
+  ASSERT_EQ(submit_alert(make_alert())->incident.id, id_);
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  set_tolerated_pps(70);
+  connect_replicas(true);
+  expect_limits_throughout({}, 5s);
+  restart_victim_managers();
+  for (const int index : {0, 1}) {
+    const IncidentView successor = get_service(index).list_incidents().at(0);
+    ASSERT_TRUE(successor.is_open());
+    EXPECT_EQ(get_links(successor.link_overrides), Names{"c-edge"});
+    EXPECT_EQ(successor.findings.tolerated_pps(), 70);
+  }
+}
+
+TEST_F(AcknowledgedChangeTest, LearnedCloseDoesNotLimitForEarlierAlert) {
+  start_limited_flood();
+  network_.set_interceptor([](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
+    return sender != get_node(1) && receiver != get_node(1);
+  });
+  connect_replicas(false);
+  const NodeId enforcer{get_asn('a'), Role::kEnforcer, "0"};
+  network_.disconnect(get_node(1), enforcer);
+  run_for(20s);
+  ASSERT_FALSE(submit_alert(make_alert(), 1));
+  run_for(20s);
+  ASSERT_TRUE(close_incident());
+  run_for(8s);
+  network_.set_interceptor(nullptr);
+  expect_limits_throughout({}, 30s);
+  ASSERT_FALSE(get_view(1).is_open());
+  connect_replicas(true);
+  expect_limits_throughout({}, 10s);
+  for (const int index : {0, 1}) EXPECT_EQ(count_open_incidents(index), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseAfterLiftHoldsAgainstDetector) {
+  start_limited_flood();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(25s);
+  ASSERT_TRUE(close_incident());
+  EXPECT_FALSE(submit_detector_alert());
+}
+
+TEST_F(AcknowledgedChangeTest, CloseOfUdpIncidentHoldsAgainstDnsReportOnly) {
+  start_alliance();
+  add_flow(kFromC, 2000).spec.vector = wire::VECTOR_DNS_RESPONSE;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_UDP;
+  open_incident(alert);
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  alert.filter.vector = wire::VECTOR_DNS_RESPONSE;
+  EXPECT_FALSE(submit_detector_alert(0, alert));
+  EXPECT_TRUE(submit_detector_alert());
+}
+
+TEST_F(AcknowledgedChangeTest, LearnedCloseHoldsAgainstDetector) {
+  start_limited_flood();
+  connect_replicas(false);
+  ASSERT_TRUE(close_incident());
+  run_for(4s);
+  EXPECT_FALSE(submit_detector_alert(1));
+}
+
+TEST_F(AcknowledgedChangeTest, CloseLearnedAfterRestoreDoesNotHoldAgainstDetector) {
+  start_limited_flood();
+  close_and_restore_backup();
+  run_for(10s);
+  EXPECT_TRUE(submit_detector_alert());
+}
+
+TEST_F(AcknowledgedChangeTest, LateCloseEndsIncidentThatDetectorOpenedDuringItsHold) {
+  start_limited_flood();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(35s);
+  connect_replicas(false);
+  ASSERT_TRUE(close_incident());
+  run_for(5s);
+  ASSERT_TRUE(submit_detector_alert(1)->is_new);
+  connect_replicas(true);
+  run_for(2s);
+  expect_limits_throughout({}, 5s);
+  EXPECT_EQ(count_open_incidents(1), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, SilenceOfDisconnectedDetectorDoesNotEndHold) {
+  start_limited_flood();
+  ASSERT_TRUE(close_incident());
+  for (const int index : {0, 1}) ASSERT_FALSE(submit_detector_alert(index));
+  kill_probe("a-victim@a");
+  run_for(70s);
+  start_probe("a-victim@a");
+  run_for(1s);
+  EXPECT_FALSE(submit_detector_alert(1));
+}
+
+TEST_F(AcknowledgedChangeTest, ReplicaThatHearsNoDetectorDoesNotEndHoldOfOtherReplica) {
+  start_limited_flood();
+  ASSERT_TRUE(close_incident());
+  for (int repeat = 0; repeat < 16; ++repeat) {
+    run_for(5s);
+    ASSERT_FALSE(submit_detector_alert());
+  }
 }
 
 TEST_F(AcknowledgedChangeTest, CloseAfterFloodDoesNotHoldAgainstDetector) {

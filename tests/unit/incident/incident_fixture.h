@@ -51,6 +51,7 @@ class IncidentTest : public testing::Test {
   void start_managers(char member);
   void kill_managers(char member);
   Manager& get_manager(char member, int index = 0);
+  RosterHolder& get_roster_holder(const NodeId& node) { return *managers_.at(node)->roster; }
   ProcessLoop& get_manager_loop(char member, int index);
   // `end` is "LINK@MEMBER". A probe always starts with an empty disk.
   void start_probe(const std::string& end);

@@ -1,0 +1,21 @@
+# The detector undid an operator's close
+
+**How it showed.** Found by an independent tester (a model). A new incident limited the same flood within 5 s, also on
+lifted links.
+
+**Cause.** The detector repeats its alert for as long as a flood lasts, and a close recorded nothing about that flood.
+
+**Fix.** A close lists the current floods, and the detector's alerts for them are refused until it has been silent for
+65 s. A second tester found that the first version missed a flood without a limit, a narrower vector and a learned
+close, and that an isolated replica took its isolation for silence. Vectors now only need to overlap, a learned close
+holds too, a late close ends what the detector opened meanwhile, and silence counts only while the probe is connected.
+
+**Cost.** A new flood that begins within the hold needs an alert from another source.
+
+**Test.** `AcknowledgedChangeTest.CloseHoldsAgainstDetectorUntilFloodEnds`,
+`AcknowledgedChangeTest.CloseAfterLiftHoldsAgainstDetector`,
+`AcknowledgedChangeTest.CloseOfUdpIncidentHoldsAgainstDnsReportOnly`,
+`AcknowledgedChangeTest.LearnedCloseHoldsAgainstDetector`,
+`AcknowledgedChangeTest.LateCloseEndsIncidentThatDetectorOpenedDuringItsHold`,
+`AcknowledgedChangeTest.SilenceOfDisconnectedDetectorDoesNotEndHold`,
+`AcknowledgedChangeTest.ReplicaThatHearsNoDetectorDoesNotEndHoldOfOtherReplica`.
