@@ -40,8 +40,18 @@ constexpr size_t kMinLocatedClientCount = 64;
 constexpr double kCountMargin = 3;
 // A packet with this many samples is one that a flood repeats.
 constexpr size_t kMinRepeatCount = 4;
-// A SYN causes at most one reset, but the two rates are estimates.
-constexpr double kMaxResetsPerSyn = 1.5;
+// A forged request causes at most one error, but the two rates are estimates.
+constexpr double kMaxErrorsPerRequest = 1.5;
+
+// No filter has an ICMP type, so other packets share the group of errors that are this part of it.
+constexpr double kMinPortErrorFraction = 0.8;
+// An error quotes at least an IPv4 and a UDP header.
+constexpr uint16_t kMinPortErrorLength = 36;
+
+bool is_port_unreachable(const DigestInput& icmp) {
+  const uint16_t type_and_code = load_big_u16(&icmp.bytes[DigestInput::kUpperLayerOffset]);
+  return type_and_code == (icmp.is_ipv6() ? 0x0104 : 0x0303);
+}
 
 size_t count_handshakes(const PacketPointers& packets, Handshake handshake) {
   return std::ranges::count(packets, handshake, &ObservedPacket::handshake);
@@ -171,8 +181,26 @@ class VectorLabeller {
     resets.pattern.tcp_flags = kTcpFlagRst;
     resets.pattern.tcp_window = 0;
     const double reset_pps = sum_weights(select_packets(rest_, resets));
-    if (reset_pps > 0 && reset_pps <= kMaxResetsPerSyn * syn_labeller.delivered_pps_) {
+    if (reset_pps > 0 && reset_pps <= kMaxErrorsPerRequest * syn_labeller.delivered_pps_) {
       add_solicited_traffic(resets);
+    }
+  }
+
+  // Such a host answers a reply to a forged UDP request with "port unreachable".
+  void allow_for_forged_requests(const VectorLabeller& udp_labeller) {
+    if (plain_.filter.vector != wire::VECTOR_ICMP ||
+        udp_labeller.plain_.filter.vector != wire::VECTOR_UDP || plain_.filter.upper_layer_length) {
+      return;
+    }
+    TrafficFilter errors = plain_.filter;
+    errors.pattern.upper_layer_lengths = {kMinPortErrorLength, UINT16_MAX};
+    PacketPointers packets = select_packets(rest_, errors);
+    const double matched_pps = sum_weights(packets);
+    std::erase_if(packets, [](const auto* packet) { return !is_port_unreachable(packet->input); });
+    if (sum_weights(packets) > kMinPortErrorFraction * matched_pps &&
+        matched_pps + vector_pps_ - delivered_pps_ <=
+            kMaxErrorsPerRequest * udp_labeller.delivered_pps_) {
+      add_solicited_traffic(errors);
     }
   }
 
@@ -562,11 +590,12 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
   std::vector<VectorLabeller> labellers = create_labellers(input);
   std::vector<VectorLabeller*> searched;
   size_t signature_count = 0;
-  for (const VectorLabeller& syn_labeller : labellers) {
-    const double growth = syn_labeller.estimate_client_growth();
+  for (const VectorLabeller& request_labeller : labellers) {
+    const double growth = request_labeller.estimate_client_growth();
     for (VectorLabeller& labeller : labellers) {
       labeller.allow_for_clients(growth);
-      labeller.allow_for_forged_syns(syn_labeller);
+      labeller.allow_for_forged_syns(request_labeller);
+      labeller.allow_for_forged_requests(request_labeller);
     }
   }
   size_t free_signature_count = kMaxSignatureCount;

@@ -101,6 +101,20 @@ TEST_F(LabelsTest, LengthSignatureMatchesBeforeARouterInsertsTheMssOption) {
   EXPECT_FALSE(normal_.packets.front().fits(group.filter));
 }
 
+TEST_F(LabelsTest, PortErrorsAreSolicitedUpToTheRateOfForgedRequests) {
+  filter_.vector = wire::VECTOR_ANY;
+  for (const auto& [type_and_code, pps] : {std::pair(0x0303, 900), {0x0303, 3000}, {0x0800, 900}}) {
+    reset_traffic();
+    add_clients(wire::VECTOR_TCP_SYN, 100);
+    add_flood(wire::VECTOR_UDP, 1000);
+    add_flood(wire::VECTOR_ICMP, pps,
+              [value = type_and_code](PacketSpec& spec) { spec.icmp_type_and_code = value; });
+    const std::vector<TrafficGroup> groups = get_groups();
+    EXPECT_EQ(groups[find_group(groups, samples_.back()).value()].is_solicited,
+              type_and_code == 0x0303 && pps == 900);
+  }
+}
+
 TEST_F(LabelsTest, ProvisionalPacketsDoNotHideAFloodThatHasRisen) {
   const auto set_window = [](PacketSpec& spec) { spec.tcp_window = 512; };
   add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 100, 256, set_window);
