@@ -29,6 +29,9 @@ VECTOR_COMPONENTS = {
     "fragment": (None, "fragment !0x0/0x6"),
     "icmp": ((1, 58),),
 }
+# Each of the four ICMP leases has a second route, for the path MTU errors of IPv4 or IPv6.
+PATH_MTU_COMPONENTS = ({"icmp type 3", "icmp code 4"}, {"icmp type 2"})
+VECTOR_ROUTE_COUNT = VECTOR_LEASE_COUNT + 4
 # The lab's floods have these upper-layer lengths. A rule for SYNs also matches clients, so it
 # assumes 40 bytes instead.
 UPPER_LAYER_LENGTHS = {
@@ -61,6 +64,16 @@ def get_expected_flow(lease, rate_unit):
     return frozenset(components), (action, lease["rate_pps"] * units_per_packet)
 
 
+def get_expected_flows(leases, rate_unit):
+    flows = {}
+    for lease in leases:
+        components, action = get_expected_flow(lease, rate_unit)
+        flows[components] = action
+        if lease["vector"] == "icmp":
+            flows[components | PATH_MTU_COMPONENTS[":" in lease["destination"]]] = action
+    return flows
+
+
 @pytest.mark.parametrize("fault, rate_unit", [("kill", "bytes"), ("pause", "packets")])
 def test_routers_hold_rules_only_while_the_enforcer_runs(
     isolated_namespace, start_lab, tmp_path_factory, fault, rate_unit
@@ -85,20 +98,21 @@ def test_routers_hold_rules_only_while_the_enforcer_runs(
     def wait_for_routes(count, timeout_s=60):
         wait_until(lambda: all(bird.count_routes() == count for bird in routers), timeout_s)
 
-    wait_for_routes(VECTOR_LEASE_COUNT)
+    wait_for_routes(VECTOR_ROUTE_COUNT)
     kill_victim_probes(lab)
     leases = wait_for_leases(manager, VECTOR_LEASE_COUNT, state="announced")
 
     def has_flows_of_leases():
         """A renewal may change a rate, so each attempt reads the leases again."""
-        flows = dict(get_expected_flow(lease, rate_unit) for lease in list_leases(manager))
+        flows = get_expected_flows(list_leases(manager), rate_unit)
         return all(bird.list_flows() == flows for bird in routers)
 
     wait_until(has_flows_of_leases, timeout_s=10, description="routes equal to the leases")
     assert all(lease["other_affected_links"] == ["a-b"] for lease in leases)
 
     incident_id = leases[0]["incident_id"]
-    remaining_count = sum(lease["incident_id"] != incident_id for lease in leases)
+    remaining_leases = [lease for lease in leases if lease["incident_id"] != incident_id]
+    remaining_count = len(get_expected_flows(remaining_leases, rate_unit))
     incident_path = f"/v1/incidents/{incident_id}"
     assert lab.get_manager(VICTIM_ASN).request("DELETE", incident_path).status == 200
     wait_for_routes(remaining_count)
