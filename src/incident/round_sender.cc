@@ -107,10 +107,12 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
   for (const UnreachedMember& member : unreached_) {
     // In a congested alliance, a member that timed out is more likely slow than dead.
     if (member.failure && !recovered_members_.contains(member.asn) &&
+        !slow_members_.contains(member.asn) &&
         !(pacer_.is_congested() && member.failure->reason == wire::FAILURE_REASON_TIMEOUT)) {
       request.silent_members.insert(member.asn);
     }
   }
+  if (request.is_alliance_wide) slow_members_.clear();
   run_query_round(
       loop_, requester_, std::move(request), std::move(result),
       guard_.wrap_callback([this, on_outcome = std::move(on_outcome)](const RoundOutcome& outcome) {
@@ -121,7 +123,13 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
 
 void RoundSender::record_outcome(const RoundOutcome& outcome) {
   pacer_.record_outcome(outcome);
-  if (outcome.start_time < latest_round_time_) return;
+  if (outcome.start_time < latest_round_time_) {
+    // Unless the next round awaits such a member, its answers stay one round behind.
+    for (const UnreachedMember& member : unreached_) {
+      if (outcome.reports.contains(member.asn)) slow_members_.insert(member.asn);
+    }
+    return;
+  }
   latest_round_time_ = outcome.start_time;
   unreached_ = outcome.unreached;
   has_traced_recovery_ |= std::ranges::any_of(

@@ -58,6 +58,7 @@ class RoundSender {
   RoundPacer pacer_{loop_};
   std::vector<UnreachedMember> unreached_;
   std::set<Asn> recovered_members_;  // Among `unreached_`.
+  std::set<Asn> slow_members_;       // Among `unreached_`, but they have answered an earlier round.
   bool has_new_recovery_ = false;
   bool has_traced_recovery_ = false;
   size_t answer_count_ = 0;

@@ -246,6 +246,19 @@ TEST_F(RoundPacingTest, RecoveredMemberIsAwaitedAgain) {
   EXPECT_FALSE(sender.take_recovery());
 }
 
+TEST_F(RoundPacingTest, MemberThatAnswersASupersededRoundIsAwaitedAgain) {
+  RoundSender sender(loop_, *this, *roster_, Asn{1});
+  sender.inherit_state({}, {{Asn{2}, MemberFailure{.asn = Asn{2}}}});
+  set_latencies([](uint32_t asn) { return asn == 2 ? 250ms : 50ms; });
+  for (int round = 0; round < 5; ++round) {
+    const auto has_outcome = std::make_shared<bool>(false);
+    sender.start_round({.filters = {{}}}, {},
+                       [has_outcome](const RoundOutcome& /*outcome*/) { *has_outcome = true; });
+    while (!*has_outcome) loop_.run_for(100ms);
+  }
+  EXPECT_TRUE(sender.get_unreached().empty());
+}
+
 // One processor takes 5 ms per answer in random order, so one round of each incident takes 20 s in
 // all. An incident ends with its first complete round.
 TEST_F(RoundPacingTest, OverloadedAllianceCompletesEveryIncident) {
