@@ -1,6 +1,7 @@
 #include "capture/frame_dispatcher.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 
 #include "common/protocol_limits.h"
@@ -212,6 +213,19 @@ TEST(FrameDispatcher, IgnoresPartialChecksumsOfLocalRepeatedAndIsolatedPackets) 
     frames.back() = frame;
     EXPECT_THAT(dispatcher.dispatch_interval(frames), IsEmpty());
   }
+}
+
+// A stream does not say whether the capturing host or the sender left a checksum partial.
+TEST(FrameDispatcher, KnownIssueForgedPartialChecksumsCauseAGap) {
+  IntervalDispatcher dispatcher({}, LinkType::kRawIp);
+  const auto gaps = dispatcher.dispatch_interval(build_offloaded_segments(100, 7));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gaps.empty()), "gaps.empty()");
+}
+
+TEST(FrameDispatcher, KnownIssueFewShortMergedPacketsCauseNoGap) {
+  IntervalDispatcher dispatcher({}, LinkType::kRawIp);
+  const auto gaps = dispatcher.dispatch_interval(build_offloaded_segments(100, 6));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gaps.empty()), "gaps.empty()");
 }
 
 TEST(FrameDispatcher, IgnoresPartialChecksumsIfOffloadDetectionIsOff) {

@@ -1,6 +1,7 @@
 #include "manager/trace_service.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 
 #include <nlohmann/json.hpp>
@@ -148,6 +149,13 @@ TEST_F(TraceServiceTest, PossiblyMergedPacketIsMatchedOrFlagged) {
     {"index": 1, "matches": [], "unknown": [], "may_be_merged": true},
     {"index": 2, "matches": [], "unknown": []}])"_json);
   EXPECT_TRUE(results_.at(0).at("skipped").empty());
+}
+
+TEST_F(TraceServiceTest, KnownIssueCaptureWithASlowClockIsSearchedAtTheWrongTime) {
+  add_packet("10.1.0.1", 20s);  // It has just crossed the link.
+  start_trace();
+  const wire::SampleBatch& samples = requester_.calls.at(0).samples;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(samples.window_after_ms(), samples.ages_ms(0)), "window_after");
 }
 
 TEST_F(TraceServiceTest, AnyTimeIgnoresTimestamps) {

@@ -1,6 +1,7 @@
 #include "profile/labels.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -99,6 +100,17 @@ TEST_F(LabelsTest, LengthSignatureMatchesBeforeARouterInsertsTheMssOption) {
   spec.tcp_mss = 0;
   EXPECT_TRUE(group.filter.matches(build_digest_input(spec)));
   EXPECT_FALSE(normal_.packets.front().fits(group.filter));
+}
+
+TEST_F(LabelsTest, KnownIssueLengthOfASynWithDataIncludesTheInsertedMssOption) {
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.payload_size = 100; });
+  const TrafficGroup group = get_groups().front();
+  PacketSpec spec = draw_client(wire::VECTOR_TCP_SYN);
+  spec.payload_size = 100;
+  ASSERT_TRUE(group.filter.matches(build_digest_input(spec)));
+  spec.tcp_mss = 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.filter.matches(build_digest_input(spec))), "matches");
 }
 
 TEST_F(LabelsTest, PortErrorsAreSolicitedUpToTheRateOfForgedRequests) {

@@ -1,0 +1,59 @@
+// Known issues in which a flood and legitimate traffic give the probes the same observations.
+#include <gtest/gtest-spi.h>
+
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+using AmbiguousObservationTest = IncidentTest;
+
+// Equals 140 clients a second and a flood of 60 pps that predates the probes.
+TEST_F(AmbiguousObservationTest, KnownIssueClientsThatLoseAcksAreNamed) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromC, 200).spec.ack_loss_fraction = 0.3;
+  start_alliance();
+  add_flow(kFromD, 2000);
+  open_incident();
+  run_for(20s);
+  ASSERT_TRUE(get_named_links().contains("d-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_named_links().contains("c-edge")), "c-edge");
+}
+
+// Until the mirror resumes, this equals a flood that enters on the unprobed link.
+TEST_F(AmbiguousObservationTest, KnownIssueSilentMirrorGetsTransitLimited) {
+  unprobed_ends_ = {"b-edge@b", "b-c@c"};
+  start_alliance();
+  traffic_.set_mirror("b-c@b", nullptr);
+  add_flow(kFromC, 5000);
+  open_incident();
+  run_for(2s);
+  ASSERT_TRUE(get_limited_links().contains("c-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_limited_links().contains("a-b")), "a-b");
+}
+
+// Equals a new service on d-edge, whose packets a flood then copies.
+TEST_F(AmbiguousObservationTest, KnownIssueSmallEntryWithinItsLearnedPeakIsMissed) {
+  add_flow(kFromD, 100);
+  start_alliance();
+  run_for(10s);
+  add_flow(kFromD, 50).spec.headers.tcp_window = 512;
+  run_for(30s);
+  add_flow(kFromC, 2000).spec.headers.tcp_window = 512;
+  open_incident();
+  run_for(10s);
+  ASSERT_TRUE(get_named_links().contains("c-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("d-edge")), "d-edge");
+}
+
+// Equals a busy service under a false alert.
+TEST_F(AmbiguousObservationTest, KnownIssueFloodThatPredatesItsProbesIsNormal) {
+  add_flow(kFromC, 2000);
+  start_alliance();
+  open_incident();
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("c-edge")), "c-edge");
+}
+
+}  // namespace
+}  // namespace bifrost
