@@ -17,8 +17,21 @@ struct Link {
   std::optional<Endpoint> probe;  // Absent for an unprobed link.
   std::string enforcer_name;      // Empty when the link cannot be limited.
   std::string circuit_id;         // The name that both ends give a member link; may be empty.
+  // The roster version whose installation turned this edge into a member link, or 0.
+  uint64_t peer_join_version = 0;
 
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
+
+  // Returns the link as a requester with `roster_version` sees it. One whose roster lacks the peer
+  // can neither query it nor order a limit there, so its alliance still ends at this link.
+  Link get_requester_view(uint64_t roster_version) const {
+    Link view = *this;
+    if (roster_version < peer_join_version) {
+      view.kind = wire::LINK_KIND_EXTERNAL;
+      view.peer_asn = {};
+    }
+    return view;
+  }
 };
 
 }  // namespace bifrost

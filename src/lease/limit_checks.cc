@@ -45,7 +45,8 @@ Result<> check_policy(const Lease& lease, const Link& link, const Policy& policy
 }  // namespace
 
 std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& roster,
-                                             const std::vector<Link>& links, const Policy& policy) {
+                                             const std::vector<Link>& links, const Policy& policy,
+                                             uint64_t requester_roster_version) {
   const Prefix& destination = lease.match.filter.destination;
   if (!roster.may_protect(lease.requester, destination)) {
     return make_refusal(
@@ -57,7 +58,8 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
     return make_refusal(lease, wire::REFUSAL_INVALID,
                         fmt::format("the member has no probed link {}", lease.match.link));
   }
-  if (const Result<> result = check_placement(lease, *link, links); !result) {
+  const Link view = link->get_requester_view(requester_roster_version);
+  if (const Result<> result = check_placement(lease, view, links); !result) {
     return make_refusal(lease, wire::REFUSAL_FORBIDDEN, result.error().message);
   }
   if (const Result<> result = check_policy(lease, *link, policy); !result) {

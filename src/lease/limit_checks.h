@@ -13,8 +13,10 @@
 namespace bifrost {
 
 // Returns the refusal, or nullopt if the member may host `lease`.
+// `requester_roster_version` is that of an order. Without it, a peer's joining forbids no lease.
 std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& roster,
-                                             const std::vector<Link>& links, const Policy& policy);
+                                             const std::vector<Link>& links, const Policy& policy,
+                                             uint64_t requester_roster_version = 0);
 
 // Returns a refusal if the lease's rule needs a feature that the enforcer's data plane lacks.
 std::optional<wire::LeaseStatus> check_support(const Lease& lease, const EnforcerView& enforcer);

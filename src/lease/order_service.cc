@@ -163,7 +163,8 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   const wire::Order& order = request.request->order();
   if (!lease) return on_done(make_refusal("", wire::REFUSAL_INVALID, lease.error().message));
   const auto roster = roster_.get();
-  auto final_status = check_limit(*lease, *roster, links_, policy_);
+  auto final_status =
+      check_limit(*lease, *roster, links_, policy_, request.request->roster_version());
   if (!final_status) final_status = get_final_status(*lease, enforcers_->get_verdict(*lease));
   if (!final_status) final_status = check_support(*lease, get_link_enforcer(lease->match.link));
   if (final_status) return on_done(std::move(*final_status));

@@ -31,10 +31,12 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
                                        const wire::LookupResponse& response,
                                        std::function<void()> on_done) {
   const wire::Query& query = request.request->query();
+  const uint64_t roster_version = request.request->roster_version();
   const auto result =
       std::ranges::find(response.results(), wire::DIRECTION_IN, &wire::DirectionResult::direction);
-  if (!query.has_limit_request() || !query.has_watch() || !link.is_edge() ||
-      result == response.results().end() || result->matches().empty()) {
+  if (!query.has_limit_request() || !query.has_watch() ||
+      !link.get_requester_view(roster_version).is_edge() || result == response.results().end() ||
+      result->matches().empty()) {
     return false;
   }
   auto limits = decide_requested_limits(query, link.id, *result,
@@ -51,6 +53,7 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
   const wire::EnforcementReport report =
       orders_.build_report(request.origin, from_wire(query.watch().filter())->destination);
   const auto message = std::make_shared<wire::Request>();
+  message->set_roster_version(roster_version);
   wire::Order& order = *message->mutable_order();
   Duration age{};
   for (RequestedLimit& limit : *limits) {

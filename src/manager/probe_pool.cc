@@ -263,14 +263,16 @@ void ProbePool::handle_connection_change(const NodeId& peer, bool is_connected) 
   }
 }
 
-// A removal spreads without the operator, and makes the link to that network an edge.
+// A removal spreads without the operator, and makes the link to that network an edge. An addition
+// waits for the operator.
 void ProbePool::update_link_kinds() {
   const auto roster = roster_.get();
   for (size_t index = 0; index < links_.size(); ++index) {
     const Link& configured = configured_links_[index];
     if (configured.is_edge()) continue;
-    const bool is_member = roster->find_member(configured.peer_asn) != nullptr ||
-                           std::ranges::count(roster->get_pending_asns(), configured.peer_asn) > 0;
+    const bool is_member = roster->find_member(configured.peer_asn) != nullptr;
+    if (is_member && links_[index].is_edge())
+      links_[index].peer_join_version = roster->get_version();
     links_[index].kind = is_member ? configured.kind : wire::LINK_KIND_EXTERNAL;
     links_[index].peer_asn = is_member ? configured.peer_asn : Asn{};
   }

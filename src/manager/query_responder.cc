@@ -87,8 +87,9 @@ void add_link_result(const IncomingRequest& request, const Link& link,
   if (response.results().empty()) return;
   wire::LinkResult& result = *answer.add_links();
   result.set_link(link.id.value);
-  result.set_kind(link.kind);
-  result.set_peer_asn(link.peer_asn.value);
+  const Link view = link.get_requester_view(request.request->roster_version());
+  result.set_kind(view.kind);
+  result.set_peer_asn(view.peer_asn.value);
   *result.mutable_results() = std::move(*response.mutable_results());
   if (request.on_link_result) request.on_link_result(result);
 }
@@ -176,7 +177,11 @@ void QueryResponder::handle_query(const IncomingRequest& request, ReplyFunction 
   }
   query->answer.set_is_scope_absent(message.is_survey());
   for (const Link& link : probes_.get_links()) {
-    link.probe ? query->pending_links.push_back(&link) : add_unprobed_link(link, query->answer);
+    if (link.probe) {
+      query->pending_links.push_back(&link);
+    } else {
+      add_unprobed_link(link.get_requester_view(request.request->roster_version()), query->answer);
+    }
   }
   if (query->pending_links.empty()) return send_answer(*query);
 

@@ -220,5 +220,25 @@ TEST_F(OrderChecksTest, ManagerStartGivesNoEvaluationBurst) {
   EXPECT_EQ(probes_.evaluation_count, 9);  // One of two replicas gains 4.83 per second.
 }
 
+TEST_F(OrderChecksTest, LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster) {
+  probes_.links.back().peer_join_version = 2;
+  start_member();
+  const auto order_transit_limit = [&](uint64_t roster_version) {
+    const auto request = std::make_shared<wire::Request>();
+    request->set_roster_version(roster_version);
+    *request->mutable_order() = make_order();
+    get_limit(*request->mutable_order()).set_link("transit");
+    const auto answer = wait_for_result<wire::Answer>([&](auto reply) {
+      get_service().handle_order({requester_, request, {loop_.now()}, loop_.now() + 3s}, reply);
+    });
+    return answer.order().leases().at(0);
+  };
+  EXPECT_EQ(order_transit_limit(1).state(), wire::LEASE_STATE_ACTIVE);
+  roster_.set(roster_.get());
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 1);
+  EXPECT_EQ(order_transit_limit(2).refusal(), wire::REFUSAL_FORBIDDEN);
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -1,6 +1,7 @@
 #include "manager/query_responder.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
@@ -56,6 +57,7 @@ class QueryResponderTest : public testing::Test {
 
   void start_query(Duration sample_age = 0s, std::string_view watched_prefix = "") {
     auto request = std::make_shared<wire::Request>();
+    request->set_roster_version(requester_roster_version_);
     const Sample sample{build_digest_input({.destination = kVictim}), loop_.now() - sample_age};
     wire::Query& query = *request->mutable_query();
     *query.mutable_samples() = encode_sample_batch({&sample, sample_count_}, loop_.now(), 1s, 1s);
@@ -109,6 +111,7 @@ class QueryResponderTest : public testing::Test {
                             }};
   wire::LookupResponse lookup_;
   wire::SummaryResponse summary_;
+  uint64_t requester_roster_version_ = 1;
   bool sends_surveys_ = false;
   bool forwards_on_match_ = false;
   bool is_first_round_ = false;
@@ -414,6 +417,38 @@ TEST(LookupBudgetTest, OneRequesterLeavesBytesForAnother) {
   while (budget.try_spend(1000, Asn{1}, 2, {})) {
   }
   EXPECT_TRUE(budget.try_spend(250'000, Asn{2}, 2, {}));
+}
+
+TEST_F(QueryResponderTest, LinkToJoiningMemberIsEdgeUntilHostAndRequesterInstallRoster) {
+  const std::vector<Member> members = roster_.get()->get_members();
+  const auto is_reported_as_edge = [&](uint64_t requester_roster_version) {
+    requester_roster_version_ = requester_roster_version;
+    causes_lookup();
+    return answers_.back().has_unprobed_edge_links();
+  };
+  roster_.set(std::make_shared<Roster>(1, std::vector{members[0], members[1]},
+                                       std::vector{members[2].asn}));
+  EXPECT_TRUE(is_reported_as_edge(1));
+  EXPECT_TRUE(is_reported_as_edge(2));
+  for (const uint64_t version : {2, 3}) {
+    roster_.set(make_test_roster(members, version));
+    EXPECT_TRUE(is_reported_as_edge(1));
+    EXPECT_THAT(answers_.back().unprobed_peer_asns(), testing::ElementsAre(2, 2));
+    EXPECT_FALSE(is_reported_as_edge(2));
+  }
+}
+
+TEST_F(QueryResponderTest, KnownIssueRestartLosesPeerJoinVersion) {
+  const std::vector<Member> members = roster_.get()->get_members();
+  roster_.set(make_test_roster({members[0], members[1]}));
+  roster_.set(make_test_roster(members, 2));
+  ASSERT_EQ(probes_.get_links().back().peer_join_version, 2);
+  SimulatedNetwork restarted_network(loop_);
+  RosterHolder restarted_roster(roster_.get());
+  const ProbePool restarted_probes(loop_, restarted_network.get_transport(kManager),
+                                   restarted_roster, {make_member_link("3b", 3, "")});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted_probes.get_links().back().peer_join_version, 2),
+                          "Which is: 0");
 }
 
 }  // namespace
