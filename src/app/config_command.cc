@@ -69,6 +69,7 @@ Result<> check_manager_files(const ManagerConfig& config) {
   warn_if_world_readable(config.roster.signing_key_file);
   BIFROST_TRY(
       check_accepted_version(*membership.roster, config.roster.file, config.node.data_directory));
+  BIFROST_TRY(check_received_roster(membership, config.roster.file, config.node.data_directory));
   return check_roster_entry(config, *membership.roster, credentials.node);
 }
 

@@ -175,6 +175,12 @@ Result<FileChanges> install_roster(const path& directory, const path& roster_fil
     BIFROST_TRY(check_succession(*membership.roster, roster_file, installed->roster.get_version(),
                                  hash_roster(installed->roster)));
   }
+  for (const ManagerAddress& manager : member.managers) {
+    // A manager on another host has no file here.
+    if (const auto root = read_toml_file(directory / get_manager_config_file(manager.name))) {
+      BIFROST_TRY(check_received_roster(membership, roster_file, root->get_path("data_directory")));
+    }
+  }
   FileChanges changes;
   if (trust_file) {
     BIFROST_ASSIGN(changes.emplace_back(), copy_content(*trust_file, directory / kTrustFile));

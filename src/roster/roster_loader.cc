@@ -29,6 +29,19 @@ std::string compute_file_fingerprint(const RosterConfig& config) {
   return fingerprint;
 }
 
+// Another roster of the version of `received` could undo its removals. One that this manager has
+// accepted already stays valid.
+Result<> check_version_conflict(const Roster& roster, const std::filesystem::path& roster_file,
+                                const Roster& received,
+                                const std::filesystem::path& data_directory) {
+  const uint64_t version = roster.get_version();
+  if (received.get_version() != version ||
+      check_accepted_version(roster, roster_file, data_directory).value_or(0) == version) {
+    return {};
+  }
+  return check_succession(roster, roster_file, version, hash_roster(received));
+}
+
 // `newest` is the roster with the highest version that this manager knows, or null.
 Result<Membership> accept_membership(const RosterConfig& config, Asn local_asn,
                                      const std::filesystem::path& data_directory,
@@ -36,10 +49,8 @@ Result<Membership> accept_membership(const RosterConfig& config, Asn local_asn,
   BIFROST_ASSIGN(Membership membership, read_membership(config, local_asn));
   const Roster& roster = *membership.roster;
   BIFROST_TRY(check_accepted_version(roster, config.file, data_directory));
-  if (newest != nullptr && newest->roster.get_version() == roster.get_version() &&
-      verify_roster(*newest, membership.trust)) {
-    BIFROST_TRY(
-        check_succession(roster, config.file, roster.get_version(), hash_roster(newest->roster)));
+  if (newest != nullptr && verify_roster(*newest, membership.trust)) {
+    BIFROST_TRY(check_version_conflict(roster, config.file, newest->roster, data_directory));
   }
   return membership;
 }
@@ -123,6 +134,15 @@ Result<uint64_t> check_accepted_version(const Roster& roster,
   BIFROST_TRY(record->finish());
   BIFROST_TRY(check_succession(roster, roster_file, version, hash));
   return version;
+}
+
+Result<> check_received_roster(const Membership& membership,
+                               const std::filesystem::path& roster_file,
+                               const std::filesystem::path& data_directory) {
+  const auto received =
+      read_verified_roster(data_directory / kReceivedRosterFile, membership.trust);
+  if (!received) return {};  // The manager starts without it too.
+  return check_version_conflict(*membership.roster, roster_file, received->roster, data_directory);
 }
 
 Result<std::unique_ptr<RosterLoader>> RosterLoader::create(

@@ -40,6 +40,12 @@ Result<uint64_t> check_accepted_version(const Roster& roster,
                                         const std::filesystem::path& roster_file,
                                         const std::filesystem::path& data_directory);
 
+// Fails if the manager of `data_directory` would refuse the roster of `membership`, because it has
+// received a different one of that version from a peer.
+Result<> check_received_roster(const Membership& membership,
+                               const std::filesystem::path& roster_file,
+                               const std::filesystem::path& data_directory);
+
 class RosterLoader {
  public:
   // Loads the roster, and from then on reloads it when one of the files changes. `data_directory`

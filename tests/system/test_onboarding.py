@@ -95,6 +95,24 @@ def test_install_needs_quorum_and_refuses_rollback(workspace):
     workspace.assert_refused("roster install roster.toml.previous -d a", "version must increase")
 
 
+def test_install_and_check_refuse_other_roster_of_received_version(workspace):
+    directory = workspace.directory
+    workspace.run("roster remove as64513")
+    workspace.sign_roster()
+    received_file = directory / "a/data/manager-0/received_roster.toml"
+    received_file.parent.mkdir(parents=True, exist_ok=True)
+    (directory / "roster.toml").rename(received_file)
+    (directory / "roster.toml.previous").rename(directory / "roster.toml")
+    workspace.replace_text("roster.toml", "version = 1", "version = 2")
+    workspace.sign_roster()
+    workspace.assert_refused("roster install -d a", "version 2 is refused")
+    (directory / "roster.toml").rename(directory / "a/roster.toml")
+    workspace.assert_refused("config check a", "version 2 is refused")
+    (directory / "a/roster.toml").unlink()
+    workspace.run(f"roster install {received_file} -d a")
+    workspace.run("config check a")
+
+
 def test_edited_roster_is_signed_again_with_its_comments(workspace):
     workspace.replace_text("roster.toml", "version = 1", "version = 2  # A comment.")
     workspace.replace_text("roster.toml", "neighbors", "# neighbors")

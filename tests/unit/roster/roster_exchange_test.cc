@@ -199,5 +199,16 @@ TEST_F(RosterExchangeTest, DifferentRosterOfReceivedVersionIsRefused) {
   EXPECT_EQ(get_roster(2), Roster(2, members_));
 }
 
+// Release 0.4.0 accepted such a roster.
+TEST_F(RosterExchangeTest, StartsWithAcceptedRosterThatDiffersFromReceivedOne) {
+  write_roster(1, 2);
+  members_.pop_back();
+  install_roster(2, 2);
+  std::filesystem::copy_file(hosts_[1].config.file,
+                             hosts_[2].directory.get_path() / "received_roster.toml");
+  SimulatedLoop restarted_loop;
+  EXPECT_EQ(*create_loader(restarted_loop, 2)->get_holder().get(), Roster(2, members_));
+}
+
 }  // namespace
 }  // namespace bifrost
