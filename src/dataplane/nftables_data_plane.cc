@@ -69,8 +69,17 @@ void NftablesDataPlane::start_next_operations() {
 std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
   std::set<LinkDirection> stale_links;
   auto children = list_child_interfaces();
+  std::map<LinkId, Result<RoutedInterface>> current_interfaces;
+  std::set<std::string> link_interface_names;
   for (const auto& [link, configured_name] : configured_interfaces_) {
     const Result<RoutedInterface> interface = find_routed_interface(configured_name);
+    if (interface) link_interface_names.insert(interface->name);
+    current_interfaces.emplace(link, interface);
+  }
+  const auto is_link_interface = [&](const std::string& name) {
+    return link_interface_names.contains(name);
+  };
+  for (const auto& [link, interface] : current_interfaces) {
     std::string& name = config_.interfaces.at(link);
     const bool is_renamed = interface && interfaces_.contains(link) && interface->name != name;
     // Some kernels keep the egress chain of a deleted interface and do not attach it to a new one
@@ -81,9 +90,11 @@ std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
     if (!interface || is_renamed || is_recreated) stale_links.insert({link, wire::DIRECTION_OUT});
     if (interface) name = interface->name;
     if (interface && children) {
-      const std::set<std::string>& names = (*children)[interface->index];
+      std::set<std::string>& names = (*children)[interface->index];
+      std::erase_if(names, is_link_interface);  // Only that link's own leases may limit it.
       const auto previous_names = std::exchange(config_.child_interfaces[link], names);
-      if (interfaces_.contains(link) && !std::ranges::includes(previous_names, names)) {
+      if (interfaces_.contains(link) && (!std::ranges::includes(previous_names, names) ||
+                                         std::ranges::any_of(previous_names, is_link_interface))) {
         stale_links.insert({link, wire::DIRECTION_IN});
       }
     }

@@ -504,5 +504,19 @@ INSTANTIATE_TEST_SUITE_P(FamiliesAndDirections, NftablesKernelTest,
                                           testing::Values(wire::DIRECTION_IN,
                                                           wire::DIRECTION_OUT)));
 
+TEST_P(NftablesKernelTest, GateOmitsMacvlanOfAnotherLink) {
+  ASSERT_TRUE(KernelRouter::run_command("ip link add port type veth peer name port-peer"));
+  ASSERT_TRUE(KernelRouter::run_command("ip link add vrrp.1 link port type macvlan"));
+  ASSERT_TRUE(KernelRouter::run_command("ip link add tenant link port type macvlan"));
+  const Rule rule = make_strict_rule();
+  config_.interfaces[rule.match.link] = "port";
+  config_.interfaces[{"tenant-link"}] = "tenant";
+  restart_data_plane();
+  set_rule(rule);
+  EXPECT_EQ(list_rules().size(), 1);
+  EXPECT_TRUE(KernelRouter::run_command("nft list ruleset | grep -q '\"vrrp.1\"'"));
+  EXPECT_FALSE(KernelRouter::run_command("nft list ruleset | grep -q '\"tenant\"'"));
+}
+
 }  // namespace
 }  // namespace bifrost
