@@ -2,8 +2,10 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <endian.h>
 #include <libmnl/libmnl.h>
 #include <linux/ethtool.h>
+#include <linux/if_ether.h>
 #include <linux/if_link.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
@@ -24,6 +26,10 @@ constexpr std::string_view kProgramPinPrefix = "program_";
 constexpr uint32_t kFilterPriority = 0xb1f;
 // Enforcers on the VLANs of one port have a filter each, in one of these slots.
 constexpr uint32_t kFilterSlotCount = 16;
+// A tc filter of any other protocol sees no frame in which bpf/parser.h finds an IP packet.
+constexpr uint16_t kLimitedProtocols[] = {ETH_P_ALL,     ETH_P_IP,      ETH_P_IPV6,
+                                          ETH_P_8021Q,   ETH_P_8021AD,  ETH_P_QINQ1,
+                                          ETH_P_MPLS_UC, ETH_P_MPLS_MC, ETH_P_PPP_SES};
 
 // libbpf writes its results to `options`, so each object serves one call.
 struct TcFilter {
@@ -62,6 +68,8 @@ Result<> check_no_earlier_filter(int interface_index, BpfHook hook) {
       },
       [&](const nlmsghdr* message) {
         const auto* filter = static_cast<const tcmsg*>(mnl_nlmsg_get_payload(message));
+        const uint16_t protocol = be16toh(TC_H_MIN(filter->tcm_info));
+        if (std::ranges::count(kLimitedProtocols, protocol) == 0) return;
         first_priority = std::min(first_priority, TC_H_MAJ(filter->tcm_info) >> 16);
       }));
   if (first_priority == kFilterPriority) return {};

@@ -231,5 +231,20 @@ TEST_F(XdpLimiterTest, SecondEnforcerDoesNotReplaceTcFilter) {
   EXPECT_EQ(count_delivered("edge-peer", make_syn("192.0.2.1", "198.18.0.2")), 5);
 }
 
+TEST_F(XdpLimiterTest, EarlierTcFilterEndsRuleOnlyIfItsProtocolCarriesIp) {
+  config_.uses_tc_ingress = true;
+  restart_limiter();
+  for (const std::string protocol : {"arp", "0x88cc", "ip", "ipv6", "802.1q", "mpls_uc"}) {
+    SCOPED_TRACE(protocol);
+    const bool carries_ip = protocol != "arp" && protocol != "0x88cc";
+    ASSERT_EQ(get_refusal(make_strict_rule()), "");
+    run_script(fmt::format(
+        "tc filter add dev edge ingress prio 1 protocol {} bpf bytecode '1,6 0 0 1'", protocol));
+    EXPECT_EQ(list_rules().empty(), carries_ip);
+    EXPECT_EQ(get_refusal(make_strict_rule()).empty(), !carries_ip);
+    run_script("tc filter del dev edge ingress prio 1");
+  }
+}
+
 }  // namespace
 }  // namespace bifrost
