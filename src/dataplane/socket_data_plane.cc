@@ -44,6 +44,7 @@ void SocketDataPlane::close_connection(const Error& cause) {
   pending_commands_.clear();
   reply_timer_.cancel();
   clock_sample_.reset();
+  reply_time_.reset();
   reconnect_delay_ = std::clamp(2 * reconnect_delay_, kMinReconnectDelay, kMaxReconnectDelay);
   reconnect_timer_ = loop_.schedule(reconnect_delay_, [this] { connect_to_router(); });
   on_change_(availability);
@@ -65,15 +66,16 @@ void SocketDataPlane::list_rules(ListCallback on_done) {
 }
 
 void SocketDataPlane::request_listing(std::function<void(const SocketReply& reply)> on_done) {
-  send_command(
-      {}, [send_time = loop_.now(), on_done = std::move(on_done)](SocketReply& reply) -> Result<> {
-        if (!reply.error.empty()) {
-          return make_input_error("the router cannot list its rules: {}", quote_text(reply.error));
-        }
-        for (Rule& rule : reply.rules) rule.expiry = send_time + (rule.expiry - reply.now);
-        on_done(reply);
-        return {};
-      });
+  send_command({}, [this, on_done = std::move(on_done)](SocketReply& reply) -> Result<> {
+    if (!reply.error.empty()) {
+      return make_input_error("the router cannot list its rules: {}", quote_text(reply.error));
+    }
+    for (Rule& rule : reply.rules) {
+      rule.expiry = reply_time_->local_time + (rule.expiry - reply.now);
+    }
+    on_done(reply);
+    return {};
+  });
 }
 
 void SocketDataPlane::send_change(SocketCommand command, Callback on_done) {
@@ -87,7 +89,7 @@ void SocketDataPlane::send_change(SocketCommand command, Callback on_done) {
 
 void SocketDataPlane::send_command(SocketCommand command, ReplyHandler on_reply) {
   command.sequence = next_sequence_++;
-  pending_commands_.push_back({command.sequence, std::move(on_reply)});
+  pending_commands_.push_back({command.sequence, std::move(on_reply), loop_.now()});
   if (pending_commands_.size() == 1) restart_reply_timer();
   stream_->write(format_socket_command(command, to_router_time(loop_.now())));
 }
@@ -122,10 +124,22 @@ Result<> SocketDataPlane::handle_reply(std::string_view line) {
     return make_input_error("the router replied with the unexpected sequence {}", reply.sequence);
   }
   if (!clock_sample_ || reply.now > to_router_time(now)) clock_sample_ = {now, reply.now};
+  update_reply_time(pending_commands_.front().send_time, reply.now);
   const ReplyHandler on_reply = std::move(pending_commands_.front().on_reply);
   pending_commands_.pop_front();
   restart_reply_timer();
   return on_reply(reply);
+}
+
+// A command can wait behind others long after `send_time`, which the router's clock shows.
+void SocketDataPlane::update_reply_time(TimePoint send_time, TimePoint router_time) {
+  TimePoint local_time = send_time;
+  if (reply_time_) {
+    const Duration elapsed = router_time - reply_time_->router_time;
+    local_time = std::clamp<TimePoint>(reply_time_->local_time + elapsed - elapsed / kDriftDivisor,
+                                       send_time, loop_.now());
+  }
+  reply_time_ = {local_time, router_time};
 }
 
 TimePoint SocketDataPlane::to_router_time(TimePoint local_time) const {

@@ -31,8 +31,8 @@ class SocketDataPlane final : public DataPlane {
   struct PendingCommand {
     uint64_t sequence = 0;
     ReplyHandler on_reply;
+    TimePoint send_time;
   };
-  // The router's clock showed at least `router_time` at `local_time`.
   struct ClockSample {
     TimePoint local_time;
     TimePoint router_time;
@@ -46,6 +46,7 @@ class SocketDataPlane final : public DataPlane {
   void send_change(SocketCommand command, Callback on_done);
   size_t handle_input(std::string_view input);
   Result<> handle_reply(std::string_view line);
+  void update_reply_time(TimePoint send_time, TimePoint router_time);
   // Returns a lower bound.
   TimePoint to_router_time(TimePoint local_time) const;
 
@@ -54,7 +55,10 @@ class SocketDataPlane final : public DataPlane {
   AvailabilityHandler on_change_;
   std::unique_ptr<TcpStream> stream_;
   std::deque<PendingCommand> pending_commands_;
+  // The router's clock showed at least `router_time` at `local_time`.
   std::optional<ClockSample> clock_sample_;
+  // The router wrote its latest reply at `router_time`, and not before `local_time`.
+  std::optional<ClockSample> reply_time_;
   RuleFeatures features_ = 0;  // From the first listing of the latest connection.
   uint64_t next_sequence_ = 1;
   Duration reconnect_delay_{};

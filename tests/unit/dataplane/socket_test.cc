@@ -159,5 +159,23 @@ TEST_F(SocketDataPlaneTest, KeepsConnectionWhileSlowRouterWorksThroughCommands) 
   EXPECT_EQ(results_, std::vector(30, true));
 }
 
+TEST_F(SocketDataPlaneTest, ListedExpiryIsTightLowerBoundBehindQueuedCommands) {
+  const TimePoint expiry = loop_.now() + 60s;
+  const Rule router_rule = make_rule("198.18.0.1", get_router_time() + 60s);
+  for (int index = 0; index < 30; ++index) set_rule();
+  std::vector<Rule> listed_rules;
+  data_plane_.list_rules([&](const std::vector<Rule>& rules) { listed_rules = rules; });
+  for (uint64_t sequence = 2; sequence < 32; ++sequence) {
+    loop_.run_for(250ms);
+    router_.send_bytes(format_socket_reply({sequence, get_router_time()}));
+  }
+  const std::string listing = format_socket_reply({32, get_router_time(), "", {router_rule}});
+  loop_.run_for(2s);
+  router_.send_bytes(listing);
+  ASSERT_EQ(listed_rules.size(), 1);
+  EXPECT_LE(listed_rules[0].expiry, expiry);
+  EXPECT_GT(listed_rules[0].expiry, expiry - 100ms);
+}
+
 }  // namespace
 }  // namespace bifrost
