@@ -518,5 +518,14 @@ TEST_P(NftablesKernelTest, GateOmitsMacvlanOfAnotherLink) {
   EXPECT_FALSE(KernelRouter::run_command("nft list ruleset | grep -q '\"tenant\"'"));
 }
 
+TEST_P(NftablesKernelTest, KnownIssueRuleWithFlushedGateIsListed) {
+  const Rule rule = make_strict_rule();
+  set_rule(rule);
+  ASSERT_TRUE(KernelRouter::run_command(
+      fmt::format("nft flush set {} $(nft list ruleset | grep -om1 'gate_[0-9a-f]*')",
+                  get_nftables_table(config_, rule.match.direction))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_rules().size(), 0), "Which is: 1");
+}
+
 }  // namespace
 }  // namespace bifrost
