@@ -1,4 +1,6 @@
 // An acknowledged change is stored with all that it depends on, and the later of two changes wins.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -40,6 +42,15 @@ class AcknowledgedChangeTest : public IncidentTest {
     for (const int index : {0, 1}) get_disk(index) = backup.at(get_node(index));
     start_managers('a');
     run_for(500ms);
+  }
+
+  void close_lifted_flood_during_partition() {
+    start_limited_flood();
+    override_link("c-edge", LinkOverride::MODE_LIFTED);
+    run_for(35s);
+    connect_replicas(false);
+    ASSERT_TRUE(close_incident());
+    run_for(5s);
   }
 
   size_t count_open_incidents(int index = 0) {
@@ -399,17 +410,28 @@ TEST_F(AcknowledgedChangeTest, CloseLearnedAfterRestoreDoesNotHoldAgainstDetecto
 }
 
 TEST_F(AcknowledgedChangeTest, LateCloseEndsIncidentThatDetectorOpenedDuringItsHold) {
-  start_limited_flood();
-  override_link("c-edge", LinkOverride::MODE_LIFTED);
-  run_for(35s);
-  connect_replicas(false);
-  ASSERT_TRUE(close_incident());
-  run_for(5s);
+  close_lifted_flood_during_partition();
   ASSERT_TRUE(submit_detector_alert(1)->is_new);
   connect_replicas(true);
   run_for(2s);
   expect_limits_throughout({}, 5s);
   EXPECT_EQ(count_open_incidents(1), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, KnownIssueLearnedCloseWithoutLeaseDoesNotHoldAgainstDetector) {
+  close_lifted_flood_during_partition();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(1)), "submit_detector_alert");
+}
+
+TEST_F(AcknowledgedChangeTest, KnownIssueOverrideWithOneCopyIsLostWithItsDisk) {
+  start_limited_flood();
+  kill_manager('a', 1);
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  kill_manager('a', 0);
+  get_disk(0) = {};
+  start_managers('a');
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_view().link_overrides.empty()), "link_overrides");
 }
 
 TEST_F(AcknowledgedChangeTest, SilenceOfDisconnectedDetectorDoesNotEndHold) {

@@ -1,4 +1,6 @@
 // Findings survive restarts and takeovers, and every replica shows the same closed incident.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -103,6 +105,15 @@ TEST_F(StoredFindingsTest, DropCountCoversEveryInstallationOnce) {
   ASSERT_TRUE(close_incident());
   EXPECT_THAT(get_drop_count(),
               testing::AllOf(testing::Ge(75 * kFloodPps), testing::Le(90 * kFloodPps)));
+}
+
+TEST_F(StoredFindingsTest, KnownIssueCloseDuringFloodOmitsLastDrops) {
+  run_for(23s);
+  ASSERT_TRUE(close_incident());
+  run_for(10s);
+  const double omitted_count = static_cast<double>(flood_->dropped_count - get_drop_count());
+  EXPECT_LT(omitted_count, 7 * kFloodPps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(omitted_count, kFloodPps / 10), "omitted_count");
 }
 
 TEST_F(StoredFindingsTest, ReplicaThatMissedCloseShowsItsFindings) {
