@@ -118,11 +118,18 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
     return make_error(ErrorCode::kConflict, "the revocation_id of lease {} is now {}, not {}",
                       lease.id, revocation_id, *condition.revocation_id);
   }
-  if (!condition.revocation_id && !has_rule(state) && decisions.has_revoked_approval(lease)) {
-    return make_error(ErrorCode::kConflict,
-                      "lease {0} was revoked after its approval; to lift that revocation, pass "
-                      "revocation_id={1} (--revocation-id {1})",
-                      lease.id, revocation_id);
+  // If the lease may have awaited approval, an earlier attempt can have failed without a trace.
+  const bool may_predate_revocation =
+      state == wire::LEASE_STATE_REVOKED && !condition.state &&
+      (policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_MANUAL ||
+       decisions.count_revocations(lease) > 1);
+  if (!condition.revocation_id && !has_rule(state) &&
+      (may_predate_revocation || decisions.has_revoked_approval(lease))) {
+    return make_error(
+        ErrorCode::kConflict,
+        "lease {0} may have been revoked after this approval; to lift that revocation, pass "
+        "revocation_id={1} (--revocation-id {1})",
+        lease.id, revocation_id);
   }
   return {};
 }

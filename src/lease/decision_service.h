@@ -47,7 +47,7 @@ class DecisionService {
                   std::function<size_t()> get_replica_count);
 
   // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument. Fails
-  // with kConflict unless `condition` holds. If the revocation followed an approval of the lease,
+  // with kConflict unless `condition` holds. If the revocation may have followed an approval,
   // the request could be a repetition of that approval, and `condition` must name the revocation.
   void approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
                      const std::string& actor, const Callback& on_done);

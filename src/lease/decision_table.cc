@@ -133,6 +133,16 @@ uint64_t DecisionTable::find_revocation_time(const Lease& lease) const {
   return 0;
 }
 
+size_t DecisionTable::count_revocations(const Lease& lease) const {
+  std::set<uint64_t> times;
+  for (const auto& [key, scope] : find_decisions(lease.requester)) {
+    if (key.action != wire::LEASE_ACTION_APPROVED && is_in_scope(lease, key.action, scope.lease)) {
+      times.insert(key.logical_time);
+    }
+  }
+  return times.size();
+}
+
 bool DecisionTable::has_revoked_approval(const Lease& lease) const {
   for (const auto& [key, scope] : find_decisions(lease.requester)) {
     if (key.action == wire::LEASE_ACTION_APPROVED && key.lease_id == lease.id) {

@@ -50,6 +50,7 @@ class DecisionTable {
   uint64_t find_revocation_time(const Lease& lease) const;
   // True if `lease` itself was approved, and only before its latest revocation.
   bool has_revoked_approval(const Lease& lease) const;
+  size_t count_revocations(const Lease& lease) const;  // Of those that cover it.
   // Returns, sorted, those of `incident_ids` that an operator decision on `requester` names.
   std::vector<std::string> select_decided_incidents(
       Asn requester, const google::protobuf::RepeatedPtrField<std::string>& incident_ids) const;

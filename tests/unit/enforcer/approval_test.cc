@@ -91,7 +91,7 @@ TEST_F(ApprovalTest, LiftingRestoresNoEarlierApproval) {
   const wire::LeaseStatus syn = order_filter(wire::VECTOR_TCP_SYN);
   ASSERT_TRUE(approve_lease(udp));
   ASSERT_TRUE(revoke_lease(udp));
-  ASSERT_TRUE(approve_lease(syn));
+  ASSERT_TRUE(approve_lease(syn, wire::LEASE_STATE_REVOKED));
   EXPECT_EQ(order_filter(wire::VECTOR_TCP_SYN).state(), wire::LEASE_STATE_ACTIVE);
   EXPECT_EQ(order_filter(wire::VECTOR_UDP).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
 }
@@ -145,6 +145,20 @@ TEST_F(ApprovalTest, AuditLogHasTheApprovedRuleAndItsLargeRateChanges) {
     place_order(order);
   }
   EXPECT_EQ(list_accepted_rates(), (std::vector<double>{500, 5000, 200}));
+}
+
+TEST_F(ApprovalTest, RetryOfAFailedApprovalLiftsNoNewerRevocation) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  isolate_manager(1);
+  replica_index_ = 1;
+  ASSERT_FALSE(approve_lease(lease));
+  replica_index_ = 0;
+  ASSERT_TRUE(revoke_lease(lease));
+  EXPECT_FALSE(approve_lease(lease));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+  EXPECT_TRUE(approve_lease(lease, wire::LEASE_STATE_REVOKED));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
@@ -419,6 +421,16 @@ TEST_F(LifetimeTest, RequesterThatCyclesLeasesExhaustsOnlyItsOwnQuota) {
   EXPECT_EQ(place_order(make_renewal()).state(), wire::LEASE_STATE_ACTIVE);
   requester_ = kOtherVictim;
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(LifetimeTest, KnownIssueRestartedLoneReplicaGrantsSlowly) {
+  max_rules_ = 200;
+  start_member(0s);
+  for (const TimePoint deadline = loop_.now() + 30s; loop_.now() < deadline; loop_.run_for(50ms)) {
+    place_order(make_order(fmt::format("198.18.0.{}", count_rules())));
+  }
+  EXPECT_GT(count_rules(), 140);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), max_rules_), "count_rules()");
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# The retry of a failed approval lifted a newer revocation
+
+**How it showed.** Found by an independent tester (a model). An isolated replica answered an approval with 503. The lease
+was revoked at the other replica, and the retry there installed the rule.
+
+**Cause.** A request counted as a possible repetition only if the replica knew the first attempt.
+
+**Fix.** A failed attempt leaves no trace, so only the request can tell. Wherever the lease may have awaited approval,
+which is in manual mode or after an earlier revocation, a request must say that it lifts a revocation. A lease that
+awaited approval only because of a lost disk is not covered.
+
+**Rejected.** Demanding this always would break every script that restores an automatic limit.
+
+**Cost.** In those cases a plain approval of a revoked lease gets 409, with the `revocation_id` to pass.
+
+**Test.** `ApprovalTest.RetryOfAFailedApprovalLiftsNoNewerRevocation`.
