@@ -14,7 +14,8 @@ void keep_earliest(std::optional<Ordered<T>>& field, EventRank order, T value) {
 void apply_link_override(const LinkOverride& choice, EventRank order, IncidentRecord& record) {
   const auto [entry, is_new] = record.link_overrides.try_emplace(
       {choice.asn(), choice.link(), choice.direction()}, Ordered<LinkOverride>{order, choice});
-  if (order > entry->second.order) entry->second = {order, choice};
+  if (order > entry->second.order || entry->second.order.first == UINT64_MAX)
+    entry->second = {order, choice};
 }
 
 void update_filter(IncidentRecord& record) {
@@ -85,8 +86,10 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     }
   } else if (change.has_repeated_alert()) {
     apply_repeated_alert(event, order, record);
+    if (groups_ && !groups_->aggregates.empty()) groups_.reset();
   } else if (change.has_tolerated_pps()) {
-    keep_latest(record.tolerated_rate, order, PacketRate{change.tolerated_pps()});
+    keep_latest(change.is_alert_rate() ? record.repeated_alert_rate : record.tolerated_rate, order,
+                PacketRate{change.tolerated_pps()});
     groups_.reset();
   } else if (change.has_inferred_vector() && wire::Vector_IsValid(change.inferred_vector())) {
     keep_earliest(record.legacy_vector, order, change.inferred_vector());
@@ -118,7 +121,8 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
   const wire::IncidentEvent::Opened& opened = event.incident().opened();
   std::optional<Alert> alert = decode_alert(opened, event.actor());
   if (!alert) return;
-  if (!opened.parent_id().empty()) record.duplicate_of_id = opened.parent_id();
+  record.has_parent = !opened.parent_id().empty();
+  if (record.has_parent) record.duplicate_of_id = opened.parent_id();
   keep_earliest(record.alert, order, std::move(*alert));
   add_position(event, record.opening_positions);
   update_filter(record);
@@ -307,6 +311,10 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
     if (std::ranges::any_of(closed_primaries, follows_opening)) return true;
     if (has_superseded_alerts(record)) return true;
     if (record.is_refused) return has_closed_duplicate(record);
+    // A widened record may have left the incident that it joined.
+    if (record.widening_order && !covers_record(find_record(record.duplicate_of_id), record)) {
+      return false;
+    }
     const auto original = records_.find(record.duplicate_of_id);
     // A learned close has the time at which it was learned.
     return original != records_.end() && original->second.has_original_close &&

@@ -26,6 +26,9 @@ namespace bifrost {
 // A further alert joins the incident without a record of its own.
 inline constexpr size_t kMaxMergedRecordCount = 2048;
 
+// From this many targets on, so does a covered alert. The rest is kept for uncovered ones.
+inline constexpr size_t kMaxTargetCountForMerge = 512;
+
 // An aggregate serves the records that are opened up to this long after it. A later alert reports
 // another flood, which the prefix's ceilings and rules may miss.
 inline constexpr Duration kAggregatedBurstDuration = 10s;
@@ -92,8 +95,10 @@ struct IncidentRecord {
   std::set<Asn> refusing_members;  // Their policies refuse the prefix of this retired aggregate.
   // Of the event with which an alert without a vector was given to this record.
   std::optional<EventRank> widening_order;
-  bool is_local = false;  // Opened by this process.
-  std::optional<Ordered<PacketRate>> tolerated_rate;
+  bool is_local = false;    // Opened by this process.
+  bool has_parent = false;  // A release before 0.4.0 opened it for another incident's vector.
+  std::optional<Ordered<PacketRate>> tolerated_rate;  // Of an update.
+  std::optional<Ordered<PacketRate>> repeated_alert_rate;
   std::map<std::tuple<uint32_t, std::string, Direction>, Ordered<LinkOverride>> link_overrides;
   std::optional<Ordered<Closure>> closure;
   std::set<std::string> closed_merged_ids;
@@ -153,6 +158,9 @@ class IncidentCatalog {
   const IncidentRecord* find_target(const std::string& id) const;
   // The other records whose leases belong to `target`.
   std::set<std::string> get_served_ids(const IncidentRecord& target) const;
+  // The records whose rules may match the traffic of `target`, in its incident or as its
+  // aggregates.
+  std::set<std::string> get_overlapping_ids(const IncidentRecord& target) const;
   // Includes the retired ones, and those that another target serves.
   const std::vector<const IncidentRecord*>& get_open_aggregates() const {
     return get_groups().aggregates;
@@ -182,8 +190,8 @@ class IncidentCatalog {
   std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& record) const;
   // The choices that are in effect in the incident, without those whose mode is automatic.
   std::vector<LinkOverride> get_link_overrides(const IncidentRecord& primary) const;
-  // One per link. The rules of `target` also match the destinations inside it, so it gets their
-  // lifts, and their rates as MODE_AUTOMATIC with a lower bound in `rate_pps`.
+  // One per link and vector. The rules of `target` also match the destinations inside it, so it
+  // gets their lifts, and their rates as MODE_AUTOMATIC with a lower bound in `rate_pps`.
   std::vector<LinkOverride> get_target_overrides(const IncidentRecord& target) const;
   // True if an override is in effect for a destination that is a proper part of `prefix`.
   bool has_override_within(const Prefix& prefix) const;
@@ -205,15 +213,18 @@ class IncidentCatalog {
     std::map<std::string, const IncidentRecord*> targets_by_id;
     std::map<std::string, std::set<std::string>> merged_ids;  // By the primary's id.
     std::map<std::string, std::set<std::string>> served_ids;  // By the target's id.
-    std::map<std::string, std::vector<const IncidentRecord*>> records_with_rates;  // By primary.
+    std::map<std::string, std::vector<const IncidentRecord*>> overlapping_records;  // By id.
+    std::map<std::string, std::vector<const IncidentRecord*>> records_with_rates;   // By primary.
   };
 
   struct ScopedOverride {
-    Prefix destination;
+    TrafficFilter scope;  // The filter of its record when the choice was made.
     LinkOverride choice;
   };
 
   static void assign_targets(Groups& groups);
+  static void index_overlapping_records(Groups& groups);
+  std::optional<PacketRate> sum_aggregated_rates(const IncidentRecord& aggregate) const;
   // By link and then oldest first, without those that a later choice for an enclosing destination
   // has replaced.
   std::vector<ScopedOverride> list_effective_overrides(const IncidentRecord& primary) const;

@@ -2,7 +2,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/alert_aggregation.h"
 #include "catalog/incident_catalog.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -11,26 +13,64 @@ auto get_link_key(const LinkOverride& choice) {
   return std::tuple(choice.asn(), choice.link(), choice.direction());
 }
 
+bool is_alerted_after_burst(const IncidentRecord& record, const IncidentRecord& aggregate) {
+  return std::ranges::any_of(record.repeated_alerts | std::views::values, [&](const auto& repeat) {
+    return repeat.value.time > aggregate.opened_at + kAggregatedBurstDuration;
+  });
+}
+
 // True if `record` needs no driver beside that of `server`, which precedes it and is not retired.
-bool serves_record(const IncidentRecord& server, const IncidentRecord& record) {
+bool serves_record(const IncidentRecord& server, const IncidentRecord& record,
+                   bool is_burst_repeated) {
   if (!server.covers(record)) return false;
   if (server.sole_member == record.sole_member &&
       (server.sole_member || server.filter.destination == record.filter.destination)) {
     return true;
   }
-  return server.is_aggregate && record.opened_at <= server.opened_at + kAggregatedBurstDuration;
+  return server.is_aggregate && record.opened_at <= server.opened_at + kAggregatedBurstDuration &&
+         (is_burst_repeated || !is_alerted_after_burst(record, server));
 }
 
 std::optional<Ordered<PacketRate>> get_own_rate(const IncidentRecord& record) {
+  std::optional<Ordered<PacketRate>> rate = record.tolerated_rate;
+  if (const auto& repeated = record.repeated_alert_rate) {
+    keep_latest(rate, repeated->order, repeated->value);
+  }
   const std::optional<PacketRate>& alert_rate = record.alert->value.tolerated_rate;
-  if (record.tolerated_rate || !alert_rate) return record.tolerated_rate;
+  if (rate || !alert_rate) return rate;
   return Ordered<PacketRate>{record.alert->order, *alert_rate};
+}
+
+double sum_rates(const std::map<Prefix, double>& rates_pps) {
+  double sum_pps = 0;
+  for (const double pps : rates_pps | std::views::values) sum_pps += pps;
+  return sum_pps;
 }
 
 }  // namespace
 
+void IncidentCatalog::index_overlapping_records(Groups& groups) {
+  std::vector<const IncidentRecord*> enclosing;
+  for (const IncidentRecord* record : groups.records) {
+    std::erase_if(enclosing, [&](const IncidentRecord* outer) {
+      return !outer->filter.destination.contains(record->filter.destination);
+    });
+    for (const IncidentRecord* outer : enclosing) {
+      if (!outer->covers_filter(record->alert->value.filter) &&
+          groups.primaries_by_id.at(outer->id) != groups.primaries_by_id.at(record->id)) {
+        continue;
+      }
+      groups.overlapping_records[outer->id].push_back(record);
+      groups.overlapping_records[record->id].push_back(outer);
+    }
+    enclosing.push_back(record);
+  }
+}
+
 void IncidentCatalog::assign_targets(Groups& groups) {
   std::vector<const IncidentRecord*> servers;
+  // A sender that repeats all of its alerts reports no new flood on any one host.
+  std::set<const IncidentRecord*> repeated_aggregates;
   for (const IncidentRecord* record : groups.records) {
     const IncidentRecord* primary = groups.primaries_by_id.at(record->id);
     if (record->is_aggregate) groups.aggregates.push_back(record);
@@ -43,7 +83,7 @@ void IncidentCatalog::assign_targets(Groups& groups) {
     });
     const auto server = std::ranges::find_if(servers, [&](const IncidentRecord* candidate) {
       return groups.primaries_by_id.at(candidate->id) == primary &&
-             serves_record(*candidate, *record);
+             serves_record(*candidate, *record, repeated_aggregates.contains(candidate));
     });
     const IncidentRecord* target =
         server == servers.end() ? record : groups.targets_by_id.at((*server)->id);
@@ -55,6 +95,16 @@ void IncidentCatalog::assign_targets(Groups& groups) {
       groups.served_ids[target->id].insert(record->id);
     }
     if (target == record || record->is_aggregate) servers.push_back(record);
+    const auto is_repeated = [&](const IncidentRecord* host) {
+      return is_alerted_after_burst(*host, *record) && record->covers(*host);
+    };
+    if (record->is_aggregate &&
+        (target == record
+             ? std::cmp_greater_equal(std::ranges::count_if(groups.records, is_repeated),
+                                      kMinAggregatedAlertCount)
+             : !target->is_aggregate || repeated_aggregates.contains(target))) {
+      repeated_aggregates.insert(record);
+    }
   }
 }
 
@@ -82,6 +132,14 @@ std::set<std::string> IncidentCatalog::get_served_ids(const IncidentRecord& targ
       ids.insert(record->id);
     }
   }
+  return ids;
+}
+
+std::set<std::string> IncidentCatalog::get_overlapping_ids(const IncidentRecord& target) const {
+  if (get_groups().overlapping_records.empty()) index_overlapping_records(*groups_);
+  std::set<std::string> ids;
+  for (const IncidentRecord* record : groups_->overlapping_records[target.id])
+    ids.insert(record->id);
   return ids;
 }
 
@@ -117,8 +175,9 @@ const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert
     } else if (is_same_destination) {
       return record;
     } else if (const auto merged = groups.merged_ids.find(primary.id);
-               merged != groups.merged_ids.end() &&
-               merged->second.size() >= kMaxMergedRecordCount) {
+               (merged != groups.merged_ids.end() &&
+                merged->second.size() >= kMaxMergedRecordCount) ||
+               (!record->is_aggregate && groups.targets.size() >= kMaxTargetCountForMerge)) {
       full_incident = record;
     }
   }
@@ -129,7 +188,9 @@ std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentReco
   const Groups& groups = get_groups();
   const IncidentRecord& primary = *find_primary(record.id);
   const auto rated = groups.records_with_rates.find(primary.id);
-  if (!primary.closure && rated == groups.records_with_rates.end()) return std::nullopt;
+  if (!primary.closure && rated == groups.records_with_rates.end()) {
+    return record.sole_member ? sum_aggregated_rates(record) : std::nullopt;
+  }
 
   const Prefix& destination = record.filter.destination;
   std::optional<Ordered<PacketRate>> latest;
@@ -139,28 +200,37 @@ std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentReco
     const Prefix& other_destination = other->filter.destination;
     const auto rate = get_own_rate(*other);
     if (!rate || !other_destination.overlaps(destination)) continue;
-    if (other_destination.contains(destination)) {
-      // The rate of a wider alert does not replace that of this destination, but an update does.
-      const bool replaces_rate = other_destination == destination || other->tolerated_rate;
-      keep_latest(replaces_rate ? latest : enclosing, rate->order, rate->value);
-    } else if (record.is_aggregate) {
-      inner_pps[other_destination] = rate->value.pps;
-    } else if (rate->order > record.alert->order) {
+    if (other_destination == destination) {
       keep_latest(latest, rate->order, rate->value);
+    } else if (other_destination.contains(destination)) {
+      // The rate of a wider alert does not replace that of this destination, but an update does.
+      keep_latest(enclosing, rate->order, rate->value);
+      if (other->tolerated_rate) keep_latest(latest, other->tolerated_rate->order, rate->value);
+    } else if (!record.is_aggregate && rate->order > record.alert->order) {
+      keep_latest(latest, rate->order, rate->value);
+    } else {
+      inner_pps[other_destination] = rate->value.pps;
     }
   }
   if (latest || enclosing) return (latest ? latest : enclosing)->value;
-  if (inner_pps.empty()) return std::nullopt;
-  // A destination without a rate counts with the mean of the others.
+  if (record.is_aggregate) return sum_aggregated_rates(record);
+  return inner_pps.empty() ? std::nullopt : std::optional(PacketRate{sum_rates(inner_pps)});
+}
+
+// A destination without a rate counts with the mean of the others.
+std::optional<PacketRate> IncidentCatalog::sum_aggregated_rates(
+    const IncidentRecord& aggregate) const {
   std::set<Prefix> destinations;
-  for (const IncidentRecord* other : get_records(primary)) {
-    if (!other->is_aggregate && destination.contains(other->filter.destination)) {
-      destinations.insert(other->filter.destination);
-    }
+  std::map<Prefix, double> rates_pps;
+  for (const IncidentRecord* record :
+       aggregate.closure ? get_records(*find_primary(aggregate.id)) : get_open_records()) {
+    if (record->is_aggregate || !aggregate.covers_filter(record->filter)) continue;
+    destinations.insert(record->filter.destination);
+    if (const auto rate = get_own_rate(*record))
+      rates_pps[record->filter.destination] = rate->value.pps;
   }
-  double sum_pps = 0;
-  for (const double pps : inner_pps | std::views::values) sum_pps += pps;
-  return PacketRate{sum_pps * destinations.size() / inner_pps.size()};
+  if (rates_pps.empty()) return std::nullopt;
+  return PacketRate{sum_rates(rates_pps) * destinations.size() / rates_pps.size()};
 }
 
 std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_effective_overrides(
@@ -170,14 +240,18 @@ std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_effective_ove
        primary.closure ? get_records(primary) : get_groups().records_with_overrides) {
     if (!primary.closure && find_primary(record->id) != &primary) continue;
     for (const auto& choice : record->link_overrides | std::views::values) {
-      changes.emplace(choice.order, ScopedOverride{record->filter.destination, choice.value});
+      const bool precedes_widening = choice.order < record->widening_order;
+      ScopedOverride scoped{precedes_widening ? record->alert->value.filter : record->filter,
+                            choice.value};
+      scoped.choice.set_vector(scoped.scope.vector);
+      changes.emplace(choice.order, std::move(scoped));
     }
   }
   std::map<decltype(get_link_key({})), std::vector<ScopedOverride>> links;
   for (ScopedOverride& change : changes | std::views::values) {
     std::vector<ScopedOverride>& choices = links[get_link_key(change.choice)];
     std::erase_if(choices, [&](const ScopedOverride& earlier) {
-      return change.destination.contains(earlier.destination);
+      return includes_filter(change.scope, earlier.scope);
     });
     choices.push_back(std::move(change));
   }
@@ -200,20 +274,27 @@ std::vector<LinkOverride> IncidentCatalog::get_link_overrides(const IncidentReco
 std::vector<LinkOverride> IncidentCatalog::get_target_overrides(
     const IncidentRecord& target) const {
   const Prefix& destination = target.filter.destination;
-  std::map<decltype(get_link_key({})), LinkOverride> choices;
+  std::map<std::pair<decltype(get_link_key({})), Vector>, LinkOverride> choices;
   // For each link, a choice for an enclosing destination precedes those for the inner ones.
-  for (const auto& [scope, choice] : list_effective_overrides(*find_primary(target.id))) {
-    if (!scope.overlaps(destination)) continue;
-    const auto [known, is_new] = choices.try_emplace(get_link_key(choice), choice);
+  for (auto& [scope, choice] : list_effective_overrides(*find_primary(target.id))) {
+    if (!scope.destination.overlaps(destination)) continue;
+    if (scope.vector == target.filter.vector) choice.set_vector(wire::VECTOR_ANY);
+    if (choice.vector() != wire::VECTOR_ANY && target.filter.vector != wire::VECTOR_ANY) continue;
+    const auto [known, is_new] =
+        choices.try_emplace({get_link_key(choice), choice.vector()}, choice);
     LinkOverride& result = known->second;
-    if (scope.contains(destination) || choice.mode() == LinkOverride::MODE_LIFTED) {
+    const bool is_enclosing = scope.destination.contains(destination);
+    // A choice for one port does not end the lift of another.
+    if (result.mode() == LinkOverride::MODE_LIFTED && !includes_filter(scope, target.filter))
+      continue;
+    if (is_enclosing || choice.mode() == LinkOverride::MODE_LIFTED) {
       result = choice;
     } else if (is_new) {
       result.set_mode(LinkOverride::MODE_AUTOMATIC);
     } else if (choice.has_rate_pps()) {
       result.set_rate_pps(std::max(result.rate_pps(), choice.rate_pps()));
     }
-    if (choice.mode() == LinkOverride::MODE_AUTOMATIC && (is_new || scope.contains(destination))) {
+    if (choice.mode() == LinkOverride::MODE_AUTOMATIC && (is_new || is_enclosing)) {
       choices.erase(known);
     }
   }
@@ -227,7 +308,8 @@ bool IncidentCatalog::has_override_within(const Prefix& prefix) const {
     return destination != prefix && prefix.contains(destination);
   };
   const auto is_in_effect = [&](const ScopedOverride& scoped) {
-    return scoped.choice.mode() != LinkOverride::MODE_AUTOMATIC && is_within(scoped.destination);
+    return scoped.choice.mode() != LinkOverride::MODE_AUTOMATIC &&
+           is_within(scoped.scope.destination);
   };
   return std::ranges::any_of(get_groups().records_with_overrides, [&](const auto* record) {
     return is_within(record->filter.destination) &&

@@ -111,9 +111,16 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     const Prefix& prefix = aggregate->filter.destination;
     const auto& leases = replica->get_reported_findings().limits();
+    // A revocation that rejects the first orders was made for a part of the prefix.
+    const bool is_new = aggregate->is_newer_than(kMinAggregateLifetime, clock_) &&
+                        clock_.now() - replica->get_driver_start_time() < kAggregateSettleTime;
+    const auto is_refusal = [&](const wire::IncidentFindings::Lease& lease) {
+      return refuses_destination(lease) ||
+             (is_new && lease.status().state() == wire::LEASE_STATE_REVOKED);
+    };
     // The smaller aggregates take over, unless they are refused in turn.
     const auto refusal = target->filter.destination == prefix
-                             ? std::ranges::find_if(leases, refuses_destination)
+                             ? std::ranges::find_if(leases, is_refusal)
                              : leases.end();
     if (refusal == leases.end() && is_allowed(prefix) && !is_obsolete(*target, *replica)) continue;
     wire::IncidentEvent& event = events.emplace_back();
@@ -131,6 +138,18 @@ bool IncidentAggregator::is_obsolete(const IncidentRecord& target,
   if (target.sole_member && std::ranges::count_if(catalog_.get_targets(), is_covered) < 2) {
     return true;
   }
+  // The flood of a closed incident must not keep the aggregate's rule.
+  const auto is_closed_since = [&](const IncidentRecord* other) {
+    return is_covered(other) && other->closure->value.time > target.opened_at;
+  };
+  if (target.sole_member &&
+      std::ranges::any_of(catalog_.get_closed_primaries(kMaxListedClosedIncidents),
+                          is_closed_since) &&
+      std::ranges::none_of(find_candidates(), is_covered)) {
+    return true;
+  }
+  // Its hosts are other incidents, which would not get its overrides.
+  if (target.sole_member && !target.link_overrides.empty()) return false;
   return replica.has_healthy_driver() && supervisor_.is_idle(target) &&
          clock_.now() - replica.get_driver_start_time() > kMinAggregateLifetime;
 }

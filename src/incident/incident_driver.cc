@@ -425,7 +425,7 @@ bool IncidentDriver::may_follow_flood(const SampleStream& stream) const {
 
 // A member that decides by itself knows neither a close nor the operator's choices.
 bool IncidentDriver::may_send_limit_request() const {
-  if (!settings_.members.is_whole_alliance()) return false;
+  if (!settings_.members.is_whole_alliance() || !settings_.legacy_vector_ids.empty()) return false;
   return !callbacks_.may_lack_close() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {
            return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED &&

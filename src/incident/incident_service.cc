@@ -102,7 +102,20 @@ IncidentService::ChangeCallback IncidentService::chain_alert_changes(const Alert
                                                                      ChangeCallback on_done) {
   wire::IncidentEvent change;
   change.set_incident_id(covering.id);
+  change.set_is_alert_rate(true);
   if (!covering.covers_filter(alert.filter)) {
+    // A widened record may leave its incident, so it gets a copy of that one's settings.
+    if (catalog_.find_primary(covering.id) != &covering) {
+      for (const LinkOverride& choice : catalog_.get_target_overrides(covering)) {
+        if (choice.mode() == LinkOverride::MODE_AUTOMATIC) continue;
+        *change.mutable_link_override() = choice;
+        record_system_change(change);
+      }
+      if (const auto rate = catalog_.get_tolerated_rate(covering)) {
+        change.set_tolerated_pps(rate->pps);
+        log_.append_with_retry(make_event(change, kSystemActor), nullptr);
+      }
+    }
     change.set_covers_all_vectors(true);
     record_system_change(change, alert.actor);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -32,12 +33,15 @@ struct MemberScope {
 struct IncidentSettings {
   std::string id;
   TrafficFilter filter;
-  std::set<std::string> merged_ids;  // Of the records that this target serves.
+  std::set<std::string> merged_ids;       // Of the records that this target serves.
+  std::set<std::string> overlapping_ids;  // A member's decisions on these cover this target too.
+  // Releases before 0.4.0 ordered each further vector under its own id, which revocations name.
+  std::map<Vector, std::string> legacy_vector_ids;
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
   // An upper bound. Absent while another replica responds, because that one sends its closes.
   std::optional<TimePoint> latest_alert_time;
-  // At most one per directed link. With MODE_AUTOMATIC, `rate_pps` is a lower bound.
+  // At most one per directed link and vector. With MODE_AUTOMATIC, `rate_pps` is a lower bound.
   std::vector<wire::IncidentEvent::LinkOverride> link_overrides;
   // From the manager's settings for the longest prefix that contains the destination.
   std::optional<PacketRate> capacity;

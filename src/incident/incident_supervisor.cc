@@ -255,6 +255,12 @@ std::optional<Duration> IncidentSupervisor::find_idle_duration(
     const IncidentReplica* replica = find_replica(record->id);
     if (replica != nullptr) activity_time = std::max(activity_time, replica->get_activity_time());
     if (catalog_.find_target(record->id) != record) continue;
+    // Such an aggregate holds the target's limit, which hides its flood.
+    for (const IncidentRecord* aggregate : catalog_.find_member_aggregates(*record)) {
+      if (const IncidentReplica* holder = find_replica(aggregate->id)) {
+        activity_time = std::max(activity_time, holder->get_activity_time());
+      }
+    }
     if (replica == nullptr || !replica->has_healthy_driver() ||
         (std::exchange(is_first_target, false) && replica->get_driver() == nullptr)) {
       return std::nullopt;
@@ -311,9 +317,17 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
   for (const IncidentRecord* aggregate : catalog_.find_member_aggregates(incident)) {
     members.excluded_members.insert(*aggregate->sole_member);
   }
+  std::set<std::string> served_ids = catalog_.get_served_ids(incident);
+  std::map<Vector, std::string> legacy_vector_ids;
+  for (const std::string& id : served_ids) {
+    const IncidentRecord& record = *catalog_.find_record(id);
+    if (record.has_parent) legacy_vector_ids.emplace(record.filter.vector, id);
+  }
   return {.id = incident.id,
           .filter = incident.filter,
-          .merged_ids = catalog_.get_served_ids(incident),
+          .merged_ids = std::move(served_ids),
+          .overlapping_ids = catalog_.get_overlapping_ids(incident),
+          .legacy_vector_ids = std::move(legacy_vector_ids),
           .observed_rate = incident.alert->value.observed_rate,
           .tolerated_rate = catalog_.get_tolerated_rate(incident),
           .latest_alert_time = find_latest_alert_time(incident),

@@ -12,6 +12,7 @@
 #include "incident/reported_status.h"
 #include "lease/lease.h"
 #include "lease/lease_table.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -119,6 +120,9 @@ void LeaseController::apply_settings(const IncidentSettings& settings) {
   scope_ = settings.members;
   merged_ids_ = settings.merged_ids;
   merged_ids_.insert(settings.id);
+  overlapping_ids_ = settings.overlapping_ids;
+  overlapping_ids_.insert(merged_ids_.begin(), merged_ids_.end());
+  legacy_vector_ids_ = settings.legacy_vector_ids;
   is_known_id_ = settings.is_known_id;
   // A new lease keeps the first id while that is open, so that a merge does not order it again.
   if (!is_own_id(incident_id_)) incident_id_ = settings.id;
@@ -145,7 +149,7 @@ std::optional<wire::AgedFilter> LeaseController::encode_latest_alert() const {
 google::protobuf::RepeatedPtrField<std::string> LeaseController::list_other_ids(
     const std::string& incident_id) const {
   google::protobuf::RepeatedPtrField<std::string> ids;
-  for (const std::string& id : merged_ids_) {
+  for (const std::string& id : overlapping_ids_) {
     if (id != incident_id && ids.size() < kMaxMergedIncidentIdCount) *ids.Add() = id;
   }
   return ids;
@@ -341,7 +345,10 @@ LeaseKey LeaseController::select_primary_lease(const LimitKey& limit_key) {
       if (key.rule == limit_key.rule && (lease.*is_selected)()) return key;
     }
   }
-  const LeaseKey key{limit_key.link, limit_key.rule, incident_id_};
+  LeaseKey key{limit_key.link, limit_key.rule, incident_id_};
+  for (const auto& [vector, id] : legacy_vector_ids_) {
+    if (includes_filter({key.rule.destination, vector}, key.rule)) key.incident_id = id;
+  }
   // The desired limit gives the time of its flood, and an operator's limit has none.
   if (!leases_.contains(key)) track_lease(key).flood_time -= kMaxRuleLifetime;
   return key;
@@ -366,7 +373,9 @@ LeaseController::Action LeaseController::select_action(const LeaseKey& key,
   if (!lease.is_held()) {
     const bool has_ended = lease.status && lease.status->state() >= wire::LEASE_STATE_WITHDRAWN;
     is_due = is_primary && (is_due || (has_ended && lease.failure_count == 0));
-  } else if (is_primary && needs_update(lease, limit->limit)) {
+  } else if (is_primary &&
+             (needs_update(lease, limit->limit) ||
+              (limit->has_operator_rate && limit->limit.rate_pps() != lease.get_total_pps()))) {
     is_due |= now >= lease.last_order_time + kMinRateChangeInterval;
   }
   return is_due ? Action::kOrder : Action::kNone;

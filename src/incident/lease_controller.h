@@ -29,7 +29,8 @@ struct DesiredLimit {
   TimePoint flood_time = TimePoint::min();  // The latest sign of the flood.
   std::optional<LinkCount> count;           // Of the rule's match.
   std::optional<double> legitimate_loss;
-  bool is_manual = false;  // An operator has ordered a limit on the link.
+  bool is_manual = false;          // An operator has ordered a limit on the link.
+  bool has_operator_rate = false;  // Not an estimate, so even a small change is sent at once.
   // A member without capacity may end these to make room, because this rule matches their floods.
   std::vector<std::string> replaceable_lease_ids;
 
@@ -171,6 +172,8 @@ class LeaseController {
   TrafficFilter filter_;
   MemberScope scope_;
   std::set<std::string> merged_ids_;
+  std::set<std::string> overlapping_ids_;  // Includes `merged_ids_`.
+  std::map<Vector, std::string> legacy_vector_ids_;
   std::function<bool(const std::string&)> is_known_id_;
   Duration min_order_timeout_{};
   std::optional<TimePoint> latest_alert_time_;

@@ -146,23 +146,40 @@ class LimitPlanner {
     for (const auto& [key, judgement] : judgements_) create_limit(key, judgement);
     for (const LinkOverride& choice : input_.settings.link_overrides) order_limit(choice);
     std::erase_if(plan_.limits, [&](const auto& element) {
-      return get_mode(element.first.link) == LinkOverride::MODE_LIFTED ||
-             is_replaced(element.first) || blocks_signature(element.first);
+      return get_mode(element.first) == LinkOverride::MODE_LIFTED || is_replaced(element.first) ||
+             blocks_signature(element.first);
     });
-    for (auto& [key, desired] : plan_.limits) list_replaceable_leases(key, desired);
+    for (auto& [key, desired] : plan_.limits) {
+      list_replaceable_leases(key, desired);
+      const LinkOverride* choice = find_override(key);
+      desired.has_operator_rate = choice != nullptr && !desired.limit.has_classes() &&
+                                  choice->rate_pps() == desired.limit.rate_pps();
+    }
     measure_unexplained_traffic();
     return std::move(plan_);
   }
 
  private:
-  const LinkOverride* find_override(const DirectedLink& link) const {
-    const auto& choices = input_.settings.link_overrides;
-    const auto choice = std::ranges::find(choices, link, get_directed_link<LinkOverride>);
-    return choice == choices.end() ? nullptr : &*choice;
+  // A lift precedes a choice for the rule's vector, and that one a choice for all vectors.
+  const LinkOverride* find_override(const LimitKey& key) const {
+    const LinkOverride* result = nullptr;
+    for (const LinkOverride& choice : input_.settings.link_overrides) {
+      if (!matches_override(key, choice)) continue;
+      if (choice.mode() == LinkOverride::MODE_LIFTED) return &choice;
+      if (result == nullptr || choice.vector() == key.rule.vector) result = &choice;
+    }
+    return result;
   }
 
-  LinkOverride::Mode get_mode(const DirectedLink& link) const {
-    const LinkOverride* choice = find_override(link);
+  static bool matches_override(const LimitKey& key, const LinkOverride& choice) {
+    const TrafficFilter rule{key.rule.destination, key.rule.vector};
+    const TrafficFilter scope{key.rule.destination, choice.vector()};
+    return get_directed_link(choice) == key.link &&
+           (includes_filter(scope, rule) || includes_filter(rule, scope));
+  }
+
+  LinkOverride::Mode get_mode(const LimitKey& key) const {
+    const LinkOverride* choice = find_override(key);
     return choice == nullptr ? LinkOverride::MODE_AUTOMATIC : choice->mode();
   }
 
@@ -447,8 +464,8 @@ class LimitPlanner {
     }
   }
 
-  void apply_operator_rate(const DirectedLink& link, wire::Limit& limit) const {
-    const LinkOverride* choice = find_override(link);
+  void apply_operator_rate(const LimitKey& key, wire::Limit& limit) const {
+    const LinkOverride* choice = find_override(key);
     if (choice == nullptr || !choice->has_rate_pps()) return;
     if (choice->mode() == LinkOverride::MODE_AUTOMATIC) {
       return limit.set_rate_pps(std::max(limit.rate_pps(), choice->rate_pps()));
@@ -463,7 +480,7 @@ class LimitPlanner {
                                                    judgement.decision, judgement.placement),
                          .evidence = judgement.evidence,
                          .flood_time = judgement.flood_time,
-                         .is_manual = get_mode(key.link) != LinkOverride::MODE_AUTOMATIC};
+                         .is_manual = get_mode(key) != LinkOverride::MODE_AUTOMATIC};
     if (has_transit(key.link, judgement.placement) ||
         judgement.placement == wire::PLACEMENT_REENTRY) {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
@@ -472,7 +489,7 @@ class LimitPlanner {
         input_.leases.get_rule_support(key.link).is_router_wide()) {
       desired.limit.set_mean_length(measure_mean_length(judgement.evidence->samples));
     }
-    apply_operator_rate(key.link, desired.limit);
+    apply_operator_rate(key, desired.limit);
     desired.count = input_.counts.find_count(key.link, key.rule, now_);
     // Samples from before the rule do not show what it passes.
     LinkTraffic traffic = judgement.traffic;
@@ -616,9 +633,9 @@ class LimitPlanner {
          (!judgement->count || (judgement->decision.is_provisional && !lacks_flood))) ||
         (desired.evidence == nullptr && has_transit(key.link, desired.limit.placement()))) {
       desired.limit = lease.requested;
-      apply_operator_rate(key.link, desired.limit);
+      apply_operator_rate(key, desired.limit);
     }
-    const LinkOverride::Mode mode = get_mode(key.link);
+    const LinkOverride::Mode mode = get_mode(key);
     desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
     if (lacks_flood) {
       if (is_ordered(mode, desired, lease)) plan_.limits.insert_or_assign(key, std::move(desired));
@@ -640,11 +657,11 @@ class LimitPlanner {
     if (judgement && flood_time < now_ - kProbingDelay) {
       desired.limit.set_rate_pps(
           std::max(desired.limit.rate_pps(), judgement->decision.probing_pps));
-      apply_operator_rate(key.link, desired.limit);
+      apply_operator_rate(key, desired.limit);
     }
     if (judgement && may_starve_new_clients(*judgement, lease)) {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
-      apply_operator_rate(key.link, desired.limit);
+      apply_operator_rate(key, desired.limit);
     }
     if (!desired.is_manual && is_superseded_fallback(key.link, lease)) return;
     if (flood_time > now_ - kLimitHoldTime || is_ordered(mode, desired, lease)) {
@@ -664,10 +681,15 @@ class LimitPlanner {
   void order_limit(const LinkOverride& choice) {
     const DirectedLink link = get_directed_link(choice);
     const bool is_pinned = choice.mode() == LinkOverride::MODE_PINNED;
-    if ((!is_pinned && choice.mode() != LinkOverride::MODE_ORDERED) || has_limit(link)) return;
+    if (!is_pinned && choice.mode() != LinkOverride::MODE_ORDERED) return;
+    const auto is_matched = [&](const auto& element) {
+      return matches_override(element.first, choice);
+    };
+    if (std::ranges::any_of(plan_.limits, is_matched)) return;
     const std::pair<const LimitKey, Judgement>* largest = nullptr;
     for (auto element = judgements_.lower_bound({link});
          element != judgements_.end() && element->first.link == link; ++element) {
+      if (!is_matched(*element)) continue;
       if (largest == nullptr ||
           element->second.traffic.sample_count > largest->second.traffic.sample_count) {
         largest = &*element;

@@ -18,6 +18,16 @@ class MergeTest : public IncidentTest {
     return alert;
   }
 
+  static Alert make_alert_without_vector() {
+    return {.filter = {make_alert().filter.destination}, .infers_vector = true, .actor = "test"};
+  }
+
+  void open_with_rate(std::string_view destination, std::optional<double> tolerated_pps) {
+    Alert alert = make_alert(destination);
+    if (tolerated_pps) alert.tolerated_rate = PacketRate{*tolerated_pps};
+    open_incident(alert);
+  }
+
   static std::string format_host(int index) { return fmt::format("198.18.0.{}", index); }
 
   Flow& add_udp_flow(const Path& path, double pps, std::string_view destination) {
@@ -312,6 +322,203 @@ TEST_F(MergeTest, HostsOfAggregateThatPolicyRefusesAreLimited) {
   EXPECT_EQ(get_rules().size(), 15);
   EXPECT_THAT(list_rules(), Contains("c-edge 198.18.0.0/28"));
   EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+}
+
+TEST_F(MergeTest, RevocationCoversTargetThatJoinsLater) {
+  policies_['c'].revocation_hold = 1s;
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident(make_alert(kSubnet));
+  run_for(2s);
+  revoke_lease('c');
+  open_incident();
+  expect_limits_throughout({}, 15s);
+}
+
+TEST_F(MergeTest, FurtherVectorOfEarlierReleaseIsOrderedUnderItsOwnId) {
+  start_alliance();
+  open_incident(make_alert_without_vector());
+  wire::Event event;
+  event.mutable_incident()->set_incident_id("sibling");
+  auto& opened = *event.mutable_incident()->mutable_opened() = encode_alert(make_udp_alert(kHost));
+  opened.set_parent_id(id_);
+  get_manager('a').get_log().append(event, [](const auto& /*result*/) {});
+  run_for(12s);
+  add_udp_flow(kFromC, 2000, kHost);
+  run_for(30s);
+  EXPECT_EQ(get_manager('c').get_orders().list_leases().at(0).incident_id(), "sibling");
+}
+
+TEST_F(MergeTest, RepeatedPrefixAlertKeepsToleratedRateOfHost) {
+  start_alliance();
+  add_flow(kFromC, 3000);
+  open_with_rate(kSubnet, 1500);
+  open_with_rate(kHost, 100);
+  open_with_rate(kSubnet, 1500);
+  run_for(10s);
+  EXPECT_NEAR(get_rule_pps(kHost), 100, 30);
+}
+
+TEST_F(MergeTest, PrefixAlertWithoutRatePassesToleratedRateOfHost) {
+  start_alliance();
+  const Flow& flood = add_flow(kFromC, 3000);
+  open_with_rate(kHost, 1000);
+  open_incident(make_alert(kSubnet));
+  run_for(10s);
+  EXPECT_NEAR(measure_delivered_pps(flood, 2s), 1000, 200);
+}
+
+TEST_F(MergeTest, OverridesKeepTheirVectorsInIncidentOfAllVectors) {
+  start_alliance();
+  run_for(12s);
+  add_flow(kFromC, 2000);
+  add_udp_flow(kFromC, 2000, kHost);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  open_incident(make_udp_alert(kHost));
+  override_link("c-edge", LinkOverride::MODE_PINNED, 10);
+  open_incident(make_alert_without_vector());
+  run_for(10s);
+  EXPECT_EQ(get_view(1).link_overrides.size(), 2);
+  EXPECT_EQ(get_rule("c-edge").match.filter.vector, wire::VECTOR_UDP);
+  EXPECT_EQ(get_rule("c-edge").rate.pps, 10);
+  override_link("c-edge", LinkOverride::MODE_AUTOMATIC);
+  EXPECT_THAT(get_view().link_overrides, IsEmpty());
+}
+
+TEST_F(MergeTest, WidenedHostKeepsLiftOfItsFormerIncident) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  open_incident(make_alert(kSubnet));
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  open_incident(make_alert_without_vector());
+  expect_limits_throughout({}, 10s);
+  override_link("c-edge", LinkOverride::MODE_AUTOMATIC);
+  run_for(10s);
+  EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.1/32"});
+}
+
+TEST_F(MergeTest, WidenedHostOutlivesCloseOfItsFormerIncident) {
+  start_alliance();
+  open_incident(make_alert(kSubnet));
+  ASSERT_TRUE(submit_alert(make_alert()));
+  const std::string host_id = submit_alert(make_alert_without_vector())->incident.id;
+  ASSERT_NE(host_id, id_);
+  ASSERT_TRUE(close_incident());
+  run_for(5s);
+  EXPECT_TRUE(get_service().get_incident(host_id)->is_open());
+}
+
+TEST_F(MergeTest, RevokedHostLeavesOtherHostsOfAggregateLimited) {
+  start_alliance();
+  const Flow& revoked = add_flow(kFromC, 500, format_host(0));
+  open_incident(make_alert(format_host(0)));
+  run_for(2s);
+  revoke_lease('c');
+  Flow& flood = add_flow(kFromC, 7500, format_host(1));
+  flood.host_count = 15;
+  run_for(3s);
+  alert_hosts(16);
+  run_for(15s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+  EXPECT_GT(measure_delivered_pps(revoked, 2s), 400);
+}
+
+TEST_F(MergeTest, AggregatedHostThatIsAlertedAgainIsJudgedByItsOwnCeiling) {
+  add_udp_flow(kFromD, 4000, "198.18.0.2");
+  add_udp_flow(kFromD, 20, kHost);
+  start_alliance();
+  run_for(12s);
+  add_udp_flow(kFromC, 16'000, format_host(0)).host_count = 16;
+  run_for(3s);
+  alert_hosts(16, make_udp_alert(kHost));
+  run_for(20s);
+  const Flow& flood = add_udp_flow(kFromD, 2000, kHost);
+  open_incident(make_udp_alert(kHost));
+  run_for(10s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+}
+
+TEST_F(MergeTest, RepeatedBurstStaysAggregated) {
+  max_rules_ = 10;
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 20'000, format_host(0));
+  flood.host_count = 1024;
+  run_for(3s);
+  for (int index = 0; index < 2048; ++index) {
+    ASSERT_TRUE(
+        submit_alert(make_alert(fmt::format("198.18.{}.{}", index / 256 % 4, index % 256))));
+    if (index % 1024 != 1023) continue;
+    run_for(15s);
+    EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.0/22"});
+    EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+  }
+}
+
+TEST_F(MergeTest, AlertsWithinPrefixDoNotEvictItsTarget) {
+  start_alliance();
+  open_incident(make_alert("198.18.0.0/20"));
+  run_for(45s);
+  for (int index = 0; index < 1030; ++index) {
+    get_service().submit_alert(
+        make_alert(fmt::format("198.18.{}.{}", 3 * index / 256, 3 * index % 256)), nullptr);
+    if (index % 64 == 0) run_for(20ms);
+  }
+  add_flow(kFromC, 2000, "198.18.15.1");
+  run_for(4s);
+  EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.0/20"});
+}
+
+// Three flooded hosts share the only rule of member c.
+class CapacityAggregateTest : public MergeTest {
+ protected:
+  void start_floods(double pps, std::optional<double> tolerated_pps = {}) {
+    policies_['c'].defaults.max_rules = 1;
+    start_alliance();
+    for (const int index : {1, 2, 3}) {
+      floods_.push_back(&add_flow(kFromC, pps, format_host(index)));
+      open_with_rate(format_host(index), tolerated_pps);
+    }
+    run_for(15s);
+    ASSERT_EQ(list_rules(), Names{"c-edge 198.18.0.0/30"});
+  }
+
+  std::vector<Flow*> floods_;
+};
+
+TEST_F(CapacityAggregateTest, ToleratesSumOfItsHostsRates) {
+  start_floods(1000, 200);
+  EXPECT_NEAR(get_rule("c-edge").rate.pps, 600, 100);
+  set_tolerated_pps(800);
+  run_for(5s);
+  EXPECT_NEAR(get_rule("c-edge").rate.pps, 1200, 200);
+}
+
+TEST_F(CapacityAggregateTest, LiftOutlastsPauseOfFlood) {
+  start_floods(500);
+  id_ = get_manager('c').get_orders().list_leases().at(0).incident_id();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(2s);
+  for (const double pps : {500, 0, 500}) {
+    for (Flow* flood : floods_) flood->pps = pps;
+    expect_limits_throughout({}, 80s);
+  }
+}
+
+TEST_F(CapacityAggregateTest, KeepsItsHostsOpen) {
+  start_floods(100);
+  run_for(17min);
+  EXPECT_TRUE(get_view().is_open());
+  EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.0/30"});
+}
+
+TEST_F(CapacityAggregateTest, EndsIfOnlyClosedHostIsFlooded) {
+  start_floods(500);
+  floods_[0]->pps = floods_[1]->pps = 0;
+  ASSERT_TRUE(close_incident());
+  run_for(75s);
+  EXPECT_THAT(list_rules(), IsEmpty());
 }
 
 TEST_F(MergeTest, LiftedFloodKeepsIncidentOpen) {
