@@ -24,6 +24,7 @@ struct Options {
   std::optional<Mutant> mutant;
   std::filesystem::path list_file;
   bool plays_list = false;
+  bool updates_list = false;
   bool shrinks_scenario = false;
   unsigned thread_count = std::thread::hardware_concurrency();
   std::filesystem::path scenario_file;
@@ -144,11 +145,15 @@ Result<> run_schedules(const Options& options) {
       const Result<lab::Report> report = run_schedule(options, runs[index]);
       const std::scoped_lock lock(summary_mutex);
       record_result(options, list, runs[index], report, summary);
+      if (options.updates_list && report) record_violations(runs[index], report->violations, list);
     }
   };
   {
     std::vector<std::jthread> workers(options.thread_count);
     for (std::jthread& worker : workers) worker = std::jthread(run_worker);
+  }
+  if (options.updates_list) {
+    BIFROST_TRY(write_file_atomically(options.list_file, format_schedule_list(list)));
   }
   fmt::print("{}Unchecked at the end of their schedules: {} deadlines, {} releases\n",
              lab::format_band(summary.band), summary.unchecked_counts["deadline"],
@@ -212,6 +217,10 @@ int main(int argc, char** argv) {
                  "File of schedules that have failed. Its expected failures must occur");
   app.add_flag("--listed", options.plays_list, "Play the schedules of --schedule-list")
       ->needs("--schedule-list");
+  app.add_flag("--update-list", options.updates_list, "Record the results in --schedule-list")
+      ->needs("--schedule-list")
+      ->excludes("--mutant")
+      ->excludes("--shrink");
   app.add_option("--threads", options.thread_count, "Default: one per core")
       ->check(CLI::PositiveNumber);
   app.add_option("--scenario", options.scenario_file,

@@ -1,11 +1,19 @@
 #include "tests/simulation/schedule_list.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "lab/scenario/json_reader.h"
 
 namespace bifrost::simulation {
 namespace {
+
+constexpr size_t kSeedsPerLine = 8;
+constexpr std::string_view kListComment =
+    "// Schedules that have broken a promise. `scripts/test simulation` plays them. Those under\n"
+    "// \"seeds\" must pass, and an expected failure must give exactly its violations.\n"
+    "// `bifrost-simulate --schedule-list FILE --update-list` records the results of a run.\n";
 
 void read_seeds(lab::JsonReader& reader, ScheduleList& list) {
   for (const std::string_view name : kScheduleFamilyNames) {
@@ -16,6 +24,12 @@ void read_seeds(lab::JsonReader& reader, ScheduleList& list) {
   }
 }
 
+std::string read_string(lab::JsonReader& reader) {
+  if (reader.get_value().is_string()) return reader.get_value();
+  reader.fail("expected a string");
+  return "";
+}
+
 void read_expected_failure(lab::JsonReader& reader, ScheduleList& list) {
   RunId run;
   std::string promise;
@@ -24,10 +38,11 @@ void read_expected_failure(lab::JsonReader& reader, ScheduleList& list) {
   reader.read_number("seed", run.seed, 0, UINT32_MAX);
   reader.read_number("timing", run.timing, 0, UINT32_MAX);
   reader.read_text("promise", promise, lab::parse_name);
-  reader.read_member("cause", [](lab::JsonReader& cause) {
-    if (!cause.get_value().is_string()) cause.fail("expected a string");
+  ExpectedFailure& failure = list[run][promise];
+  reader.read_member("cause", [&](lab::JsonReader& cause) { failure.cause = read_string(cause); });
+  reader.read_array("violations", [&](lab::JsonReader& message) {
+    failure.messages.insert(read_string(message));
   });
-  list[run].insert(promise);
 }
 
 }  // namespace
@@ -42,19 +57,56 @@ Result<ScheduleList> parse_schedule_list(const lab::Json& document) {
   return list;
 }
 
+std::string format_schedule_list(const ScheduleList& list) {
+  std::vector<std::string> rows;
+  std::map<std::string_view, std::set<uint64_t>> seeds;
+  for (const auto& [run, failures] : list) {
+    const std::string_view family = kScheduleFamilyNames.at(static_cast<size_t>(run.family));
+    if (failures.empty()) seeds[family].insert(run.seed);
+    for (const auto& [promise, failure] : failures) {
+      lab::Json row = {{"family", family},       {"seed", run.seed},
+                       {"timing", run.timing},   {"promise", promise},
+                       {"cause", failure.cause}, {"violations", failure.messages}};
+      if (run.timing == 0) row.erase("timing");
+      rows.push_back("\n    " + row.dump());
+    }
+  }
+  std::vector<std::string> families;
+  for (const auto& [family, family_seeds] : seeds) {
+    std::vector<std::string> numbers;
+    for (const uint64_t seed : family_seeds) {
+      numbers.push_back((numbers.size() % kSeedsPerLine == 0 ? "\n      " : " ") +
+                        std::to_string(seed));
+    }
+    families.push_back(fmt::format("\n    \"{}\": [{}\n    ]", family, fmt::join(numbers, ",")));
+  }
+  return fmt::format("{}{{\n  \"expected_failures\": [{}\n  ],\n  \"seeds\": {{{}\n  }}\n}}\n",
+                     kListComment, fmt::join(rows, ","), fmt::join(families, ","));
+}
+
+void record_violations(const RunId& run, const std::vector<lab::Violation>& violations,
+                       ScheduleList& list) {
+  if (violations.empty() && !list.contains(run)) return;
+  auto& failures = list[run];
+  for (auto& [promise, failure] : failures) failure.messages.clear();
+  for (const lab::Violation& violation : violations) {
+    failures[violation.promise].messages.insert(violation.message);
+  }
+  std::erase_if(failures, [](const auto& element) { return element.second.messages.empty(); });
+}
+
 std::vector<std::string> list_unexpected_results(const ScheduleList& list, const RunId& run,
                                                  const std::vector<lab::Violation>& violations) {
-  const std::set<std::string> expected_promises =
-      list.contains(run) ? list.at(run) : std::set<std::string>();
+  auto missing = list.contains(run) ? list.at(run) : ScheduleList::mapped_type();
   std::vector<std::string> lines;
   for (const lab::Violation& violation : violations) {
-    if (expected_promises.contains(violation.promise)) continue;
+    if (missing[violation.promise].messages.erase(violation.message) > 0) continue;
     lines.push_back(fmt::format("{}: {}", violation.promise, violation.message));
   }
-  for (const std::string& promise : expected_promises) {
-    if (std::ranges::count(violations, promise, &lab::Violation::promise) > 0) continue;
-    lines.push_back(
-        fmt::format("{}: no longer broken; move it from expected_failures to seeds", promise));
+  for (const auto& [promise, failure] : missing) {
+    for (const std::string& message : failure.messages) {
+      lines.push_back(fmt::format("{}: no longer occurs: {}", promise, message));
+    }
   }
   return lines;
 }

@@ -16,11 +16,21 @@ struct RunId {
   auto operator<=>(const RunId&) const = default;
 };
 
-// Maps each listed run to the promises that it is expected to break, usually none.
-using ScheduleList = std::map<RunId, std::set<std::string>>;
+struct ExpectedFailure {
+  std::string cause = "not diagnosed";
+  std::set<std::string> messages;  // Of its violations, with their times and rates.
+};
+
+// Maps each listed run to its expected failures by promise, usually none.
+using ScheduleList = std::map<RunId, std::map<std::string, ExpectedFailure>>;
 
 // See failed_schedules.json for the format.
 Result<ScheduleList> parse_schedule_list(const lab::Json& document);
+std::string format_schedule_list(const ScheduleList& list);
+
+// Replaces the expected failures of `run`, and keeps the causes of those that remain.
+void record_violations(const RunId& run, const std::vector<lab::Violation>& violations,
+                       ScheduleList& list);
 
 // Returns a line for each violation that `list` does not expect, and for each expected one that is
 // missing, so that a fixed failure cannot stay listed.
