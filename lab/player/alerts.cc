@@ -55,6 +55,10 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
     }
     if (alert.samples)
       std::thread([self, index, path] { self->upload_samples(index, path); }).detach();
+    for (const OverrideSpec& choice : alert.overrides) {
+      playback_.schedule_task(
+          choice.at_s, [self, &alert, &choice, path] { self->send_override(alert, choice, path); });
+    }
     if (alert.close_s) {
       playback_.schedule_task(*alert.close_s,
                               [self, &alert, path] { self->close_incident(alert, path); });
@@ -139,6 +143,15 @@ class AlertPlayer : public std::enable_shared_from_this<AlertPlayer> {
       playback_.history.append(
           "samples", exchange.describe({{"alert", alert.id}, {"packet_count", packets.size()}}));
     }
+  }
+
+  void send_override(const AlertSpec& alert, const OverrideSpec& choice, const std::string& path) {
+    const Json body = encode_override(choice);
+    const double sent_s = playback_.clock.get_time_s();
+    const Exchange exchange = playback_.clients.at(alert.asn).send_with_failover(
+        {"POST", path + "/overrides", body.dump()}, kHedgeDelay, kRetryDuration);
+    playback_.history.append("override",
+                             exchange.describe({{"alert", alert.id}, {"request", body}}), sent_s);
   }
 
   void close_incident(const AlertSpec& alert, const std::string& path) {

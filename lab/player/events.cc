@@ -55,10 +55,17 @@ Json describe_read(const AlertSpec& alert, Exchange exchange) {
   if (incident.contains("unreached")) {
     for (Json& member : incident["unreached"]) member.erase("gaps");
   }
-  for (const char* key : {"state", "history", "unreached", "error"}) {
+  for (const char* key : {"state", "history", "unreached", "overrides", "error"}) {
     if (incident.contains(key)) exchange.body[key] = std::move(incident[key]);
   }
   return exchange.describe({{"alert", alert.id}});
+}
+
+Json encode_override(const OverrideSpec& choice) {
+  Json body = {
+      {"asn", choice.asn.value}, {"link", choice.link}, {"direction", "in"}, {"mode", choice.mode}};
+  if (choice.rate_pps) body["rate_pps"] = *choice.rate_pps;
+  return body;
 }
 
 std::vector<LeaseRequest> list_lease_requests(const Scenario& scenario, size_t action_index,

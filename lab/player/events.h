@@ -23,6 +23,9 @@ bool update_summary(std::multiset<std::string>& summary, const Json& incident);
 // Returns the fields of a "read" event, which keeps only a few fields of the incident.
 Json describe_read(const AlertSpec& alert, Exchange exchange);
 
+// Returns the body of its request.
+Json encode_override(const OverrideSpec& choice);
+
 struct LeaseRequest {
   HttpRequest request;
   Json event_fields;  // Of its "action" event.

@@ -9,6 +9,7 @@ namespace bifrost::lab {
 
 void check_incidents(const GroundTruth& truth, Report& report);
 void check_leases(const GroundTruth& truth, Report& report);
+void check_overrides(const GroundTruth& truth, Report& report);
 void check_placement(const GroundTruth& truth, Report& report);
 void check_requests(const GroundTruth& truth, Report& report);
 void check_stored_changes(const GroundTruth& truth, Report& report);

@@ -5,6 +5,7 @@
 #include "lab/report/checks.h"
 #include "lab/report/distinctions.h"
 #include "lab/report/innocence.h"
+#include "lab/report/overrides.h"
 
 namespace bifrost::lab {
 namespace {
@@ -34,7 +35,11 @@ class ClientChecker {
     // The first rules may come before the evidence for better ones.
     const double from_s =
         std::ceil(std::max(incident_.sent_s, find_last_flood_start())) + kEvidenceSeconds;
-    const double to_s = std::min<double>(incident_.end_s, truth_.get_traffic().get_counted_end());
+    // A rule with an operator's rate has no classes.
+    const double ordered_s = find_next_start(
+        find_override_times(truth_, side_, destination_, {"ordered", "pinned"}), -kNever);
+    const double to_s = std::min<double>(std::min(incident_.end_s, ordered_s),
+                                         truth_.get_traffic().get_counted_end());
     if (from_s + kEvidenceSeconds / 2 > to_s ||
         sum_drops(select_legitimate(parts_)).sum_counts(from_s, to_s) == 0)
       return;

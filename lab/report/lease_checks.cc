@@ -5,6 +5,7 @@
 #include "lab/report/checks.h"
 #include "lab/report/distinctions.h"
 #include "lab/report/innocence.h"
+#include "lab/report/overrides.h"
 #include "lab/report/stored_change.h"
 
 namespace bifrost::lab {
@@ -114,7 +115,9 @@ class RuleChecker {
   // A failure may cost time: the hold starts anew when a requester's replica fails or returns.
   void check_release_after_flood() const {
     TimeSet idle_times =
-        (times_ - find_needed_times()) & faults_.get_uptime(rule_.side.get_probe());
+        (times_ - find_needed_times() -
+         find_override_times(truth_, rule_.side, rule_.filter.destination, {"ordered", "pinned"})) &
+        faults_.get_uptime(rule_.side.get_probe());
     for (const Asn requester : requesters_) {
       idle_times &= faults_.find_order_times(requester, rule_.side.asn);
       for (const NodeId& manager : list_managers(scenario_, requester)) {

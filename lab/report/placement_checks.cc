@@ -6,6 +6,7 @@
 #include "lab/report/checks.h"
 #include "lab/report/distinctions.h"
 #include "lab/report/innocence.h"
+#include "lab/report/overrides.h"
 
 namespace bifrost::lab {
 namespace {
@@ -91,11 +92,14 @@ class PlacementChecker {
 
   void check_harm() const {
     const Selection legitimate_parts = select_legitimate(parts_);
+    const TimeSet ordered_times =
+        find_override_times(truth_, rule_.side, destination_, {"ordered", "pinned"});
     for (const RuleUpdate& update : rule_.updates) {
       if (update.rate_pps <= 0) {
         return add_violation(report_, "L3", "{} has a rate of 0 at {:.2f} s", name_, update.time_s);
       }
-      if (legitimate_parts.empty() || !rule_.filter.pattern.is_empty() ||
+      if (legitimate_parts.empty() || contains_time(ordered_times, update.time_s) ||
+          !rule_.filter.pattern.is_empty() ||
           !rests_on_rates(truth_, parts_, destination_, update.time_s)) {
         continue;
       }

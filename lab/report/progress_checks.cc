@@ -5,6 +5,7 @@
 #include "lab/report/allowance.h"
 #include "lab/report/checks.h"
 #include "lab/report/distinctions.h"
+#include "lab/report/overrides.h"
 
 namespace bifrost::lab {
 namespace {
@@ -235,7 +236,8 @@ class ProgressChecker {
     TimeSet times =
         (limited_times_ & find_reachable_times(truth_.get_faults()) & order_times_ &
          make_time_set(due_times.begin()->lower(), truth_.get_traffic().get_counted_end())) -
-        full_table_times_ - revoked_times_;
+        full_table_times_ - revoked_times_ -
+        find_override_times(truth_, side_, alert_.destination, {"ordered", "pinned"});
     // A further flood may have other headers than the rules, and has a deadline of its own.
     for (const StreamPart& part : entry_.floods) {
       const double start_s = part.get_flow().start_s;
@@ -333,7 +335,8 @@ class ProgressChecker {
   const DueTimes due_times_ = find_due_times(truth_, incident_, entry_);
   const TimeSet order_times_ = truth_.get_outages().find_order_times(alert_.asn, entry_.asn);
   const TimeSet full_table_times_ = truth_.find_full_table_times(entry_.asn);
-  const TimeSet revoked_times_ = truth_.find_revoked_times(side_, alert_.destination);
+  const TimeSet revoked_times_ = truth_.find_revoked_times(side_, alert_.destination) +
+                                 find_override_times(truth_, side_, alert_.destination, {"lifted"});
   const TimeSet refused_times_ = find_refused_times();
   const Allowance allowance_{truth_, incident_, entry_, due_times_,
                              truth_.get_faults().find_order_times(alert_.asn, entry_.asn)};

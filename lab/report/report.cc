@@ -33,6 +33,7 @@ Result<Report> check_history(const Scenario& scenario, const std::vector<Json>& 
     check_processes(truth, report);
     check_placement(truth, report);
     check_leases(truth, report);
+    check_overrides(truth, report);
     check_requests(truth, report);
     check_traces(truth, report);
     check_unreached(truth, report);

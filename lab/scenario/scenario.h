@@ -59,6 +59,15 @@ struct SampleUploadSpec {
   double stop_s = 0;
 };
 
+// Applies to the inbound direction of `link`.
+struct OverrideSpec {
+  double at_s = 0;
+  Asn asn;
+  std::string link;
+  std::string mode;
+  std::optional<double> rate_pps;
+};
+
 struct AlertSpec {
   std::string id;
   double at_s = 0;
@@ -68,6 +77,7 @@ struct AlertSpec {
   Json request_body;
   std::optional<SampleUploadSpec> samples;
   std::optional<double> close_s;
+  std::vector<OverrideSpec> overrides;
 };
 
 enum class OperatorAction { kRevoke, kApprove };

@@ -274,6 +274,15 @@ class ScenarioParser {
       read_interval(member, samples.start_s, samples.stop_s);
     });
     read_time(reader, "close_s", alert.close_s, alert.at_s);
+    reader.read_array("overrides", [&](JsonReader& element) {
+      OverrideSpec& choice = alert.overrides.emplace_back();
+      element.require({"at_s", "asn", "link", "mode"});
+      read_time(element, "at_s", choice.at_s, alert.at_s);
+      read_known_asn(element, choice.asn);
+      element.read_text("link", choice.link, copy_text);
+      element.read_text("mode", choice.mode, copy_text);
+      element.read_number("rate_pps", choice.rate_pps, 0, kMaxPps);
+    });
     scenario_.alerts.push_back(std::move(alert));
   }
 

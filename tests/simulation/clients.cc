@@ -108,6 +108,9 @@ void Clients::send_alert(size_t index) {
     alerts_[index].incident_path = "/v1/incidents/" + exchange.body.value("id", "");
     poll_incident(index);
     if (alert.samples) upload_samples(index);
+    for (const lab::OverrideSpec& choice : alert.overrides) {
+      world_.run_at(choice.at_s, [this, index, &choice] { send_override(index, choice); });
+    }
     if (alert.close_s) world_.run_at(*alert.close_s, [this, index] { close_incident(index); });
   };
   send_with_failover(alert.asn, draw_replica_number("alert", index),
@@ -150,6 +153,19 @@ void Clients::upload_samples(size_t index) {
         world_.record_event(
             "samples", exchange.describe({{"alert", alert.id}, {"packet_count", packet_count}}));
       });
+}
+
+void Clients::send_override(size_t index, const lab::OverrideSpec& choice) {
+  const lab::AlertSpec& alert = scenario_.alerts[index];
+  const Json body = lab::encode_override(choice);
+  send_with_failover(alert.asn, draw_replica_number("override", index),
+                     {"POST", alerts_[index].incident_path + "/overrides", body.dump()},
+                     kChangeTimeout, kChangeAttemptCount,
+                     [this, &alert, body, sent_s = world_.get_time_s()](const Exchange& exchange) {
+                       world_.record_event(
+                           "override", exchange.describe({{"alert", alert.id}, {"request", body}}),
+                           sent_s);
+                     });
 }
 
 void Clients::close_incident(size_t index) {

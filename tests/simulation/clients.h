@@ -34,6 +34,7 @@ class Clients {
   void send_alert(size_t index);
   void poll_incident(size_t index);
   void upload_samples(size_t index);
+  void send_override(size_t index, const lab::OverrideSpec& choice);
   void close_incident(size_t index);
   void run_action(size_t index);
   void send_trace(size_t index);

@@ -45,6 +45,7 @@ class MixedScheduleGenerator {
     if (family_ == kBacklog) add_backlog();
     if (family_ == kOperator) add_operator_actions();
     if (family_ == kLong) add_long_period();
+    if (family_ == kOverrides) add_overrides();
     scenario_["duration_s"] = std::ceil(std::max(last_change_s_, alert_s_ + 20));
     if (family_ == kClients && random_.draw_chance(0.2)) {
       std::erase_if(get_flows(), [](const Json& flow) { return flow["attack"]; });
@@ -61,7 +62,7 @@ class MixedScheduleGenerator {
 
  private:
   bool has_aspect(ScheduleFamily aspect) {
-    return family_ == aspect || (family_ != kLong && random_.draw_chance(kOtherAspectProbability));
+    return family_ == aspect || (family_ < kLong && random_.draw_chance(kOtherAspectProbability));
   }
 
   Json::array_t& get_flows() { return scenario_["flows"].get_ref<Json::array_t&>(); }
@@ -348,6 +349,55 @@ class MixedScheduleGenerator {
         scenario_["alerts"][0]["close_s"] = first_s;
         add_alert(second_s);
     }
+  }
+
+  // Further alerts repeat, enclose or widen the first one, before or after an override.
+  void add_overrides() {
+    const lab::Scenario scenario = lab::parse_scenario(scenario_).value();
+    const lab::FlowSpec& flood = *std::ranges::find_if(scenario.flows, &lab::FlowSpec::is_attack);
+    const Prefix wider = make_prefix(flood.destination.address, flood.destination.length - 2);
+    if (random_.draw_chance(0.3)) scenario_["alerts"][0]["destination"] = to_string(wider);
+    double time_s = alert_s_ + 3;
+    for (size_t count = 3 + random_.draw_index(4); count > 0; --count) {
+      time_s += random_.draw_time(0.1, random_.draw_choice({1, 5, 25}));
+      last_change_s_ = std::max(last_change_s_, time_s);
+      if (random_.draw_chance(0.3)) add_replica_fault(time_s);
+      if (random_.draw_chance(0.4)) {
+        names_vector_ = random_.draw_chance(0.6);
+        add_alert(time_s)["destination"] =
+            random_.draw_chance(0.5) ? to_string(wider) : destination_;
+        continue;
+      }
+      const lab::Hop& entry = random_.draw_element(flood.paths).hops[0];
+      Json choice = {
+          {"at_s", time_s},
+          {"asn", entry.asn.value},
+          {"link", entry.inbound_link},
+          {"mode", random_.draw_choice({"lifted", "lifted", "pinned", "ordered", "automatic"})}};
+      if (choice["mode"] == "pinned" || choice["mode"] == "ordered") {
+        choice["rate_pps"] = random_.draw_choice({5, 30, 150});
+      }
+      scenario_["alerts"][random_.draw_index(scenario_["alerts"].size())]["overrides"].push_back(
+          choice);
+    }
+  }
+
+  // One of the victim's replicas fails around `time_s`, unless an earlier fault lasts until then.
+  void add_replica_fault(double time_s) {
+    const double at_s = time_s + random_.draw_time(-2, 0.2);
+    const double until_s = at_s + random_.draw_choice({1, 5, 12, 30});
+    Json& faults = scenario_["faults"];
+    if (!faults.empty() && faults.back()["until_s"] >= at_s) return;
+    last_change_s_ = std::max(last_change_s_, until_s);
+    const Json& network = get_victim_network();
+    const NodeId replica{
+        Asn{network["asn"].get<uint32_t>()}, Role::kManager,
+        std::to_string(random_.draw_index(network["manager_count"].get<size_t>()))};
+    faults.push_back(
+        {{"at_s", at_s},
+         {"until_s", until_s},
+         {"action", random_.draw_choice({"partition", "partition", "kill", "power_loss"})},
+         {"target", lab::format_target(replica)}});
   }
 
   // The CPU time of a schedule grows with its length, so the longest ones are the rarest.

@@ -10,7 +10,8 @@
 //   kOperator    a tolerated rate that is raised and lowered, revocations, approvals, a new alert
 //   kDegraded    slow processes, full disks and held mirror streams
 //   kLong        a flood of up to an hour that is closed and alerted again, or up to a day's
-//   history
+//                history
+//   kOverrides   overlapping alerts, and conflicting overrides at replicas that fail
 #pragma once
 
 #include "tests/simulation/simulation.h"

@@ -27,6 +27,8 @@ class ScenarioShrinker {
     }
     for (const JsonPointer& alert : list_elements(JsonPointer("/alerts"))) {
       for (const char* key : {"samples", "close_s", "tolerated_pps"}) try_remove_field(alert, key);
+      for (const JsonPointer& choice : list_elements(alert / "overrides"))
+        try_remove_element(choice);
     }
     for (const JsonPointer& flow : list_elements(JsonPointer("/flows"))) {
       for (const JsonPointer& path : list_elements(flow / "paths")) try_remove_path(flow, path);

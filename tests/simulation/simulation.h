@@ -21,12 +21,13 @@ enum class ScheduleFamily {
   kOperator,
   kDegraded,
   kLong,
+  kOverrides,
 };
 
 // Indexed by ScheduleFamily.
-inline constexpr std::array<std::string_view, 13> kScheduleFamilyNames = {
+inline constexpr std::array<std::string_view, 14> kScheduleFamilyNames = {
     "default", "focused",    "early",   "varied",   "irregular", "restart", "clients",
-    "floods",  "visibility", "backlog", "operator", "degraded",  "long"};
+    "floods",  "visibility", "backlog", "operator", "degraded",  "long",    "overrides"};
 
 Result<ScheduleFamily> parse_schedule_family(std::string_view text);
 
