@@ -132,6 +132,7 @@ double bound_own_pps(const std::deque<Round>& rounds, const DirectedLink& link,
 // to explain the link's, and its counts do not show that it sends more than it receives.
 bool may_forward_copies(const std::deque<Round>& rounds, const DirectedLink& link) {
   constexpr double kMinOwnFraction = 0.25;
+  constexpr double kMaxCountError = 0.1;  // Probes count the same packets over different seconds.
   const auto get_peak_pps = [](const LinkObservation* observation) {
     return observation->rates.empty() ? 0 : observation->rates.front().peak_pps();
   };
@@ -143,6 +144,7 @@ bool may_forward_copies(const std::deque<Round>& rounds, const DirectedLink& lin
     arrival_pps += get_peak_pps(arrival);
   }
   return arrival_pps > get_peak_pps(departure) / 2 &&
+         bound_own_pps(rounds, link) <= kMaxCountError * departure->get_offered_pps() &&
          bound_own_pps(rounds, link, true) <= kMinOwnFraction * departure->get_offered_pps();
 }
 
@@ -406,8 +408,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     if (!confirmation) continue;
     candidate.entry.max_own_pps = bound_own_pps(rounds, key.link);
     if (key.link.direction == wire::DIRECTION_OUT && key.kind == EntryKind::kIngress &&
-        candidate.unique_count < test.min_match_count && candidate.entry.max_own_pps == 0 &&
-        may_forward_copies(rounds, key.link)) {
+        candidate.unique_count < test.min_match_count && may_forward_copies(rounds, key.link)) {
       continue;
     }
     ConfirmedEntry& entry = found.entries.emplace_back(std::move(candidate.entry));

@@ -280,6 +280,7 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   if ((traffic.delivered_pps > 0 || traffic.reaches_victim_probes) && figures.victim_pps > 0 &&
       traffic.peak_pps > kMaxPeakRatio * figures.victim_pps)
     received.peak_pps = 0;
+  if (traffic.is_peak_stale) received.peak_pps = 0;
   std::tie(decision.verdict, decision.reason) = judge_traffic(received, group);
   if (decision.is_flood() && traffic.get_rate_pps() < figures.get_negligible_pps()) {
     decision.verdict = wire::VERDICT_LEGITIMATE;

@@ -29,7 +29,8 @@ struct LinkTraffic {
   double client_pps = 0;  // Of the SYNs whose handshakes complete.
   // The probe's counts, which are before any limit. Both are 0 if unknown.
   double offered_pps = 0;
-  double peak_pps = 0;  // Of the retention window.
+  double peak_pps = 0;         // Of the retention window.
+  bool is_peak_stale = false;  // It precedes the samples, which therefore cannot confirm it.
   // The peak of a count that covers this traffic and its samples' time. Samples can overstate a
   // link: a backlog compresses them, and identical packets match on every link that carries one.
   double max_pps = INFINITY;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/protocol_limits.h"
+#include "incident/victim_monitor.h"
 
 namespace bifrost {
 namespace {
@@ -14,6 +15,7 @@ constexpr uint32_t kMaxSequenceStep = 1U << 26;
 constexpr uint16_t kMinClientPort = 1024;
 // A probe samples a foreign destination only from the first request on.
 constexpr Duration kReplySamplingDelay = 50ms;
+constexpr Duration kReplySamplingLifetime = 25s;
 constexpr Duration kReplyCheckDuration = 300ms;
 constexpr Duration kReplyRequestTimeout = 1s;  // A probe waits for its mirror's delay.
 constexpr Duration kReplyCheckInterval = 10s;
@@ -34,16 +36,34 @@ bool continues_tcp_stream(const DigestInput& earlier, const DigestInput& later) 
   return has_advanced;
 }
 
+// By UDP destination port: the hosts that send to it.
+using PortSources = std::map<uint16_t, std::set<IpAddress>>;
+
+PortSources list_port_sources(std::span<const ObservedPacket> packets) {
+  PortSources sources;
+  for (const ObservedPacket& packet : packets) {
+    const std::optional<uint16_t> port = packet.input.get_destination_port();
+    if (port && matches_vector(packet.input, wire::VECTOR_UDP))
+      sources[*port].insert(packet.input.get_source());
+  }
+  return sources;
+}
+
 // Returns the vector of a packet that may belong to a connection. A UDP service also answers a
 // flood, so only the victim's own clients count.
-std::optional<Vector> find_connection_vector(const DigestInput& input) {
+std::optional<Vector> find_connection_vector(const DigestInput& input,
+                                             const PortSources& normal_sources) {
   if (matches_vector(input, wire::VECTOR_TCP_ACK)) return wire::VECTOR_TCP_ACK;
   if (!matches_vector(input, wire::VECTOR_UDP) || input.is_fragment() ||
       matches_vector(input, wire::VECTOR_DNS_RESPONSE) ||
-      input.get_destination_port() < std::max(input.get_source_port(), {kMinClientPort})) {
+      input.get_destination_port() < kMinClientPort ||
+      input.get_destination_port() <= input.get_source_port()) {
     return std::nullopt;
   }
-  return wire::VECTOR_UDP;
+  const auto sources = normal_sources.find(*input.get_destination_port());
+  const bool is_service_port = sources != normal_sources.end() &&
+                               sources->second.size() > sources->second.count(input.get_source());
+  return is_service_port ? std::nullopt : std::optional(wire::VECTOR_UDP);
 }
 
 }  // namespace
@@ -67,17 +87,19 @@ bool ConnectedHostTracker::resembles_connections(Vector vector, std::vector<Host
 }
 
 void ConnectedHostTracker::add_samples(const WeightedSamples& samples, const Prefix& destination,
+                                       std::span<const ObservedPacket> normal_packets,
                                        bool is_current) {
   const TimePoint now = loop_.now();
   // The links' peaks and the history include a host's packets for this long.
   std::erase_if(hosts_, [&](const auto& element) {
     return element.second.sample_time < now - kRetentionWindow - kEvidenceWindow;
   });
+  const PortSources normal_sources = list_port_sources(normal_packets);
   std::map<HostKey, std::vector<HostPacket>> packets_by_host;
   for (size_t index = 0; index < samples.samples.size(); ++index) {
     const Sample& sample = samples.samples[index];
     const DigestInput& input = sample.input;
-    if (const auto vector = find_connection_vector(input)) {
+    if (const auto vector = find_connection_vector(input, normal_sources)) {
       packets_by_host[{*vector, input.get_source()}].push_back(
           {&sample,
            {*input.get_source_port(), *input.get_destination_port()},
@@ -109,19 +131,28 @@ void ConnectedHostTracker::add_samples(const WeightedSamples& samples, const Pre
 void ConnectedHostTracker::add_packets(const HostKey& key, std::span<const HostPacket> packets,
                                        const Prefix& destination) {
   Host& host = hosts_.at(key);
-  if (host.check) {
-    for (const HostPacket& packet : packets) {
-      if (packet.sample->time < host.check->start || packet.sample->time > host.check->end)
-        continue;
-      ++host.check->sample_count;
-      host.check->received_counts[packet.ports] += packet.weight;
-    }
-    return;
+  if (!host.check) {
+    if (host.decision_time > loop_.now() - kReplyCheckInterval) return;
+    start_check(key, destination);
   }
-  if (host.decision_time > loop_.now() - kReplyCheckInterval) return;
-  ReplyCheck& check = host.check.emplace();
-  check.start = loop_.now() + kReplySamplingDelay;
+  for (const HostPacket& packet : packets) {
+    if (packet.sample->time < host.check->start || packet.sample->time > host.check->end) continue;
+    ++host.check->sample_count;
+    host.check->received_counts[packet.ports] += packet.weight;
+  }
+}
+
+// A short check can fall between two pulses. The probes then still sample the replies, so that the
+// next check also covers the packets that start it.
+void ConnectedHostTracker::start_check(const HostKey& key, const Prefix& destination) {
+  Host& host = hosts_.at(key);
+  const TimePoint now = loop_.now();
+  host.check = std::make_unique<ReplyCheck>();
+  ReplyCheck& check = *host.check;
+  check.start = now + kReplySamplingDelay;
   check.end = check.start + kReplyCheckDuration;
+  if (host.inconclusive_time > now - kReplySamplingLifetime)
+    check.start = std::max(host.inconclusive_time, now - kMaxSampledDuration);
   request_replies(key, 0, [](const Result<wire::SampleResponse>& /*response*/) {});
   check.timer = loop_.schedule(check.end - loop_.now(), [this, key, destination, &check] {
     check.pending_count = std::ranges::count_if(
@@ -145,6 +176,8 @@ void ConnectedHostTracker::conclude_check(Host& host) {
     host.is_connected = 2 * answered_count >= received_count;
     host.decision_time = loop_.now();
     if (!host.is_connected) refutation_time_ = loop_.now();
+  } else if (check.has_response) {
+    host.inconclusive_time = check.end;
   }
   host.check.reset();
 }

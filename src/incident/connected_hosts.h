@@ -23,7 +23,8 @@ class ConnectedHostTracker {
       : loop_(loop), probes_(probes), on_replies_(std::move(on_replies)) {}
 
   // With `is_current`, `samples` are the victim's since its previous ones.
-  void add_samples(const WeightedSamples& samples, const Prefix& destination, bool is_current);
+  void add_samples(const WeightedSamples& samples, const Prefix& destination,
+                   std::span<const ObservedPacket> normal_packets, bool is_current);
   ConnectedHosts list_hosts() const;
 
  private:
@@ -54,12 +55,14 @@ class ConnectedHostTracker {
     bool is_connected = false;
     TimePoint sample_time;
     TimePoint decision_time = TimePoint::min();
-    std::optional<ReplyCheck> check;
+    TimePoint inconclusive_time = TimePoint::min();  // The end of the last check without packets.
+    std::unique_ptr<ReplyCheck> check;
   };
 
   static bool resembles_connections(Vector vector, std::vector<HostPacket> packets);
   void add_packets(const HostKey& key, std::span<const HostPacket> packets,
                    const Prefix& destination);
+  void start_check(const HostKey& key, const Prefix& destination);
   void conclude_check(Host& host);
   void request_replies(const HostKey& key, size_t max_count,
                        const std::function<void(Result<wire::SampleResponse>)>& on_response);

@@ -14,6 +14,9 @@ namespace {
 using EntryMessage = wire::IncidentFindings::Entry;
 
 constexpr size_t kMaxSampleInputCount = 16;
+// A probe's count reaches a new rate within this time, and each one at a different instant.
+constexpr Duration kCountSettlingTime = 2s;
+constexpr double kMinCountedFraction = 0.75;
 
 bool is_named(const JudgedEntry& entry) {
   return entry.verdict == wire::VERDICT_FLOOD && entry.kind <= EntryKind::kReentry;
@@ -183,10 +186,18 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
   if (flood.is_current && may_be_limited &&
       (stream.source == SampleSource::kVictim || needs_uploads)) {
     std::map<DirectedLink, double> counted_pps;
-    for (const DirectedLink& link : entries_ | std::views::keys) {
-      if (const auto count = find_count(link)) counted_pps[link] = count->offered_pps;
+    double total_pps = 0;
+    for (const auto& [link, entry] : entries_) {
+      const std::optional<LinkCount> count = find_count(link);
+      if (!count) continue;
+      counted_pps[link] = count->offered_pps;
+      if (entry.kind != EntryKind::kReentry) total_pps += count->offered_pps;
     }
-    rates_.add_round(stream.window, outcome, counted_pps);
+    // The samples from before the limits give better shares than counts that lag behind the flood.
+    const bool are_counts_late = outcome.start_time < first_name_time_ + kCountSettlingTime &&
+                                 total_pps < kMinCountedFraction * flood.pps;
+    if (flood.has_new_name || !are_counts_late)
+      rates_.add_round(stream.window, outcome, counted_pps);
   } else if (stream.source == SampleSource::kVictim) {
     if (flood.has_new_name || flood.is_current || !has_named_entry())
       rates_.add_round(stream.window, outcome, {});

@@ -171,6 +171,17 @@ bool IncidentDriver::has_recent_recovery() const {
   return recovery_time_ > loop_.now() - kEvidenceWindow;
 }
 
+// True if a link without a limit has failed handshakes. A crowd may hide its flood now.
+bool IncidentDriver::has_unlimited_failures() const {
+  const auto is_unlimited = [&](const ConfirmedEntry& entry) {
+    return entry.key.kind == EntryKind::kIngress &&
+           std::ranges::any_of(entry.traffic, &LinkTraffic::incomplete_count) &&
+           leases_.find_link_leases(entry.key.link).empty();
+  };
+  return std::ranges::any_of(own_stream_.found.entries, is_unlimited) ||
+         std::ranges::any_of(history_stream_.found.entries, is_unlimited);
+}
+
 bool IncidentDriver::is_urgent() const {
   const bool may_have_unknown_leases =
       rounds_.get_round_count() < kMinDiscoveryRoundCount && !get_unreached().empty();
@@ -258,7 +269,8 @@ void IncidentDriver::measure_victim(SampleStream* stream) {
   MeasurementRequest request{.filter = settings_.filter};
   // The history may be all that shows a small entry of a flood that has paused or moved.
   const bool is_thorough =
-      is_urgent() || (stream == &history_stream_ && (has_history_name_ || has_recent_recovery()));
+      is_urgent() || (stream == &history_stream_ &&
+                      (has_history_name_ || has_recent_recovery() || has_unlimited_failures()));
   if (stream != nullptr) request.max_sample_count = stream->schedule.get_sample_count(is_thorough);
   // A flood that has only just begun shows in the newest handshakes, which a later round omits.
   if (stream == &own_stream_ && !record_.has_named_entry() && profile_.normal.are_answers_visible &&
@@ -311,6 +323,9 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
     return normal.ceilings_pps ? normal.ceilings_pps->at(wire::VECTOR_ANY) : 0;
   };
   NormalTraffic& normal = profile.normal;
+  // Until the first answer, SYNs that the profile lacks pass for a signature.
+  if (normal.are_answers_visible && !profile_.normal.are_answers_visible)
+    signature_time_ = TimePoint::min();
   normal.are_answers_visible |= profile_.normal.are_answers_visible;
   const auto get_rank = [&](const NormalTraffic& each, bool is_whole) {
     const bool is_known = get_ceiling(each) > 0;
@@ -322,6 +337,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
     normal.is_silent = profile_.normal.is_silent;
     normal.is_recent = profile_.normal.is_recent;
     normal.is_partial = profile_.normal.is_partial;
+    normal.has_all_probes = profile_.normal.has_all_probes;
     normal.packets = std::move(profile_.normal.packets);
   } else {
     normal.is_partial = !is_complete;
@@ -380,11 +396,15 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     profile_.normal.internal_prefixes = member->prefixes;
   }
   if (&stream != &link_stream_) {
-    connected_hosts_.add_samples(samples, filter.destination, &stream == &own_stream_);
+    connected_hosts_.add_samples(samples, filter.destination, profile_.normal.packets,
+                                 &stream == &own_stream_);
   }
   profile_.normal.connected_hosts = connected_hosts_.list_hosts();
-  if (!stream.update_groups(samples, filter, profile_.normal, limited, may_follow_flood(stream)))
-    return schedule_step(loop_.now());
+  const bool follows_flood = may_follow_flood(stream);
+  bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, follows_flood);
+  if (&stream == &history_stream_)
+    is_useful |= stream.adopt_surplus(samples, own_stream_, follows_flood);
+  if (!is_useful) return schedule_step(loop_.now());
   for (const TrafficGroup& group : stream.groups) {
     // A partial profile may lack a whole vector that is normal.
     if (!group.is_signature || samples.samples.empty() ||

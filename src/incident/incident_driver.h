@@ -63,6 +63,7 @@ class IncidentDriver {
   void run_step();
   void advance_stream(SampleStream& stream);
   bool has_recent_recovery() const;
+  bool has_unlimited_failures() const;
   bool is_urgent() const;
   bool is_urgent(const SampleStream& stream) const;
   TimePoint get_history_due_time() const;

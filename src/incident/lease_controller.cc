@@ -76,15 +76,26 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
          old.placement() != limit.placement();
 }
 
+// Of a link's rules that may match the same packets, only the one with the highest rate counts.
 template <typename Function>
 double sum_link_maxima(const LeaseController::Leases& leases, Function get_pps) {
-  std::map<std::pair<DirectedLink, Vector>, double> maxima;
+  using RuleRate = std::pair<double, const TrafficFilter*>;
+  std::map<std::pair<DirectedLink, Vector>, std::vector<RuleRate>> link_rates;
   for (const auto& [key, lease] : leases) {
-    double& max_pps = maxima[{key.link, key.rule.vector}];
-    if (lease.count) max_pps = std::max(max_pps, get_pps(lease, *lease.count));
+    if (lease.count)
+      link_rates[{key.link, key.rule.vector}].emplace_back(get_pps(lease, *lease.count), &key.rule);
   }
   double sum_pps = 0;
-  for (const double pps : maxima | std::views::values) sum_pps += pps;
+  for (std::vector<RuleRate>& rates : link_rates | std::views::values) {
+    std::ranges::stable_sort(rates, std::greater{}, &RuleRate::first);
+    std::vector<const TrafficFilter*> counted_rules;
+    for (const auto& [pps, rule] : rates) {
+      const auto is_disjoint = [&](const auto* counted) { return are_disjoint(*counted, *rule); };
+      if (pps <= 0 || !std::ranges::all_of(counted_rules, is_disjoint)) continue;
+      counted_rules.push_back(rule);
+      sum_pps += pps;
+    }
+  }
   return sum_pps;
 }
 

@@ -27,8 +27,6 @@ constexpr Duration kMinComparableDuration = 2s;
 constexpr double kMinEvasionFactor = 4;
 // Clients whose SYNs are dropped retransmit them, up to this multiple of their normal peak.
 constexpr double kMaxRetransmissionFactor = 4;
-// This many handshakes show clients alone, if all of them complete.
-constexpr uint32_t kMinClientCount = 5;
 // A rule matches a host's flood if it matches this many of its samples for each one that it misses.
 constexpr size_t kMinMatchedSampleRatio = 32;
 // A rise in the clients' delay makes their handshakes look incomplete for less than this.
@@ -285,10 +283,14 @@ class LimitPlanner {
         entry.delivered_pps > 0 ||
         (link.direction == wire::DIRECTION_OUT && stream.source == SampleSource::kOffered &&
          input_.streams.front()->found.own_fractions.contains({link, filter}));
-    const bool is_labelled = group.is_signature || entry.traffic[group_index].incomplete_count > 0;
+    const bool is_labelled = (group.is_signature && group.has_normal_packets) ||
+                             entry.traffic[group_index].incomplete_count > 0;
     if (has_sampled_rate && is_labelled) return own_fraction;
+    // A signature without normal packets may get the rate test instead.
     const double balance_pps =
-        has_sampled_rate ? 0 : std::min(own_fraction * count->offered_pps, entry.max_own_pps);
+        std::min<double>(own_fraction * count->offered_pps, !has_sampled_rate    ? entry.max_own_pps
+                                                            : group.is_signature ? kCeilingMarginPps
+                                                                                 : 0);
     return std::min(1.0,
                     std::max(balance_pps, entry.groups[group_index].min_pps) / count->peak_pps);
   }
@@ -355,6 +357,10 @@ class LimitPlanner {
     traffic.has_final_handshakes = traffic.incomplete_count > 0 && !drops_acks(entry.key.link) &&
                                    (stream.source != SampleSource::kVictim ||
                                     entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
+    const TrafficFilter& filter = stream.found_groups[group_index].filter;
+    const std::optional<LinkCount> count = input_.counts.find_count(entry.key.link, filter, now_);
+    traffic.is_peak_stale = count && count->peak_time < entry.oldest_time - kEvidenceWindow &&
+                            input_.leases.find_link_leases(entry.key.link).empty();
     // The counts are current, so the clients that raise the ceiling of ACKs must be too.
     bool has_clients = false;
     for (const ConfirmedEntry& own : input_.streams.front()->found.entries) {
@@ -542,13 +548,14 @@ class LimitPlanner {
     // Few of them may pass, so that some windows lack the link.
     const auto& client_times = input_.streams.front()->client_times;
     if (const auto time = client_times.find(link);
-        judgement.group->uses_handshakes && !judgement.group->is_signature &&
+        judgement.group->uses_handshakes &&
+        (!judgement.group->is_signature || judgement.decision.filter != judgement.group->filter) &&
         time != client_times.end() && time->second > now_ - kMaxShortCountGap &&
         judgement.traffic.incomplete_count == 0) {
       return true;
     }
     return judgement.decision.reason == wire::VERDICT_REASON_HANDSHAKES_COMPLETE ||
-           (judgement.traffic.complete_count >= kMinClientCount &&
+           (judgement.traffic.complete_count >= kMinClientHandshakeCount &&
             judgement.traffic.incomplete_count == 0);
   }
 

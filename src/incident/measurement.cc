@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "common/protocol_limits.h"
@@ -55,7 +56,12 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
   for (const SampleBatchView& each : {batch, answered}) {
     widen_errors(each, Duration(response.reference().error_ns()), output);
   }
-  const std::vector<size_t> indexes = select_indexes(batch.size(), max_count);
+  // A limit on this link leaves no SYN among the samples, but the answered ones need their part.
+  const bool has_syn = std::ranges::any_of(
+      std::views::iota(size_t{0}, batch.size()),
+      [&](size_t index) { return matches_vector(batch.get_input(index), wire::VECTOR_TCP_SYN); });
+  const std::vector<size_t> indexes = select_indexes(
+      batch.size(), max_count - (has_syn ? 0 : std::min(answered.size(), max_count / 2)));
   const double weight = get_packet_count(response) / std::max<double>(1, indexes.size());
   std::vector<size_t> syn_indexes;
   for (const size_t index : indexes) {

@@ -8,6 +8,10 @@ namespace {
 
 // A link's SYNs must lack outcomes for this long before its answers count as hidden.
 constexpr Duration kMinHiddenAnswerDuration = 2s;
+// A single completed handshake may be a false match.
+constexpr uint32_t kMinVisibleHandshakeCount = 2;
+// Two estimates of a steady rate differ by less than this factor.
+constexpr double kMaxSteadyRateRatio = 1.25;
 
 // Returns the traffic of `entry` whose handshakes also describe the packets of `signature`.
 const LinkTraffic* find_client_traffic(const ConfirmedEntry& entry,
@@ -26,6 +30,10 @@ const LinkTraffic* find_client_traffic(const ConfirmedEntry& entry,
   }
   // A doubtful signature rests on the link's rate, which the victim's handshakes overrule.
   return signature.needs_link_evidence || match_count >= kMinGroupSampleCount ? clients : nullptr;
+}
+
+bool has_signature(std::span<const TrafficGroup> groups) {
+  return std::ranges::any_of(groups, &TrafficGroup::is_signature);
 }
 
 }  // namespace
@@ -53,7 +61,39 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .normal = normal,
                           .limited = limited,
                           .follows_flood = follows_flood});
+  // Only the destination's whole rate can show that a link's rise is rerouted traffic.
+  if ((normal.is_partial || !normal.ceilings_pps) && !follows_flood && !has_signature(groups)) {
+    for (TrafficGroup& group : groups) {
+      // ACKs and resets rise with the clients.
+      const bool follows_clients = group.filter.vector == wire::VECTOR_TCP_ACK ||
+                                   group.filter.vector == wire::VECTOR_TCP_RST;
+      if (group.is_outside_flood && !group.is_solicited && !follows_clients)
+        group.surplus_pps = INFINITY;
+    }
+  }
   return source != SampleSource::kHistory || has_suspect_traffic(groups, packets);
+}
+
+bool SampleStream::adopt_surplus(const WeightedSamples& samples, const SampleStream& victim,
+                                 bool follows_flood) {
+  if (follows_flood || has_signature(groups)) return false;
+  const double pps_per_packet = get_pps_per_packet(std::array{&samples});
+  std::vector<double> rates_pps(groups.size());
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    const ObservedPacket packet = samples.get_packet(index, pps_per_packet);
+    if (const auto group = find_group(groups, packet)) rates_pps[*group] += packet.weight_pps;
+  }
+  bool has_surplus = false;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    TrafficGroup& group = groups[index];
+    const auto own = std::ranges::find(victim.found_groups, group.filter, &TrafficGroup::filter);
+    if (group.is_solicited || own == victim.found_groups.end()) continue;
+    const double current_pps = victim.found.totals[own - victim.found_groups.begin()].delivered_pps;
+    if (rates_pps[index] <= kMaxSteadyRateRatio * current_pps + kCeilingMarginPps) continue;
+    has_surplus = true;
+    group.surplus_pps = std::max(group.surplus_pps, rates_pps[index] - current_pps);
+  }
+  return has_surplus;
 }
 
 void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete) {
@@ -64,7 +104,7 @@ void SampleStream::adopt_rate_tests(const SampleStream& victim, bool is_complete
       // Without ceilings, the victim knows only whether labels show a flood.
       group.is_outside_flood =
           own->is_outside_flood || (group.is_outside_flood && !group.ceiling_pps);
-      group.surplus_pps = own->surplus_pps;
+      if (own->is_outside_flood) group.surplus_pps = own->surplus_pps;
     } else if (group.ceiling_pps && is_complete && !victim.groups.empty()) {
       group.is_outside_flood = true;
     }
@@ -96,14 +136,15 @@ void SampleStream::update_entries() {
     if (std::ranges::any_of(entry.traffic, &LinkTraffic::incomplete_count)) {
       client_times.erase(entry.key.link);
     } else if (std::ranges::any_of(entry.traffic, [](const LinkTraffic& traffic) {
-                 return traffic.complete_count >= kMinGroupSampleCount;
+                 return traffic.complete_count >= kMinClientHandshakeCount;
                })) {
       client_times[entry.key.link] = entry.newest_time;
     }
     TimePoint& answer_time =
         answer_times.try_emplace(entry.key.link, TimePoint::min()).first->second;
     for (LinkTraffic& traffic : entry.traffic) {
-      if (traffic.get_handshake_count() >= kMinGroupSampleCount) {
+      if (traffic.get_handshake_count() >= kMinGroupSampleCount ||
+          traffic.complete_count >= kMinVisibleHandshakeCount) {
         answer_time = entry.newest_time;
       } else if (answer_time > entry.newest_time - kRetentionWindow ||
                  entry.confirmed_duration < kMinHiddenAnswerDuration) {

@@ -7,6 +7,9 @@
 
 namespace bifrost {
 
+// This many handshakes show clients alone, if all of them complete.
+inline constexpr uint32_t kMinClientHandshakeCount = 5;
+
 // In order of precedence.
 enum class SampleSource {
   kVictim,   // The victim's probes, now.
@@ -33,6 +36,10 @@ struct SampleStream {
   // Returns false if they are not worth a round.
   bool update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                      const NormalTraffic& normal, std::span<const LimitedTraffic> limited,
+                     bool follows_flood);
+  // For the history, whose ceilings may have learned the flood: sets the groups' surplus to the
+  // rate of `samples` that `victim` no longer receives. Returns true if a group has any.
+  bool adopt_surplus(const WeightedSamples& samples, const SampleStream& victim,
                      bool follows_flood);
   // Samples without rates cannot show which vectors exceed the destination's ceilings, but those of
   // `victim` can. With `is_complete`, a vector that they lack does not reach the destination.

@@ -143,7 +143,12 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
   const double min_count = kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count;
   if ((!request_.end_time && has_surplus(inbound.offered_pps, outbound.offered_pps)) ||
       missed_count > std::max(min_count, outbound.packet_count)) {
-    return true;
+    // Traffic that arrives on an unprobed link passes only the outbound probes.
+    const bool has_unprobed_arrival = std::ranges::any_of(
+        probes_.get_links(),
+        [](const Link& link) { return link.kind != wire::LINK_KIND_CUSTOMER && !link.probe; });
+    return is_inbound_turn_ || request_.end_time || !has_unprobed_arrival ||
+           outbound.packet_count == 0;
   }
   // Traffic that the inbound probes miss can offset what leaves on an unprobed link.
   const bool may_be_offset = std::ranges::any_of(probes_.get_links(), [](const Link& link) {
@@ -269,6 +274,10 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   is_complete_ = is_complete(survey) ||
                  (is_poll && is_complete_ && survey.failure_count == 0 && !active_points_.empty());
   measurement.is_complete = is_complete_;
+  if (measurement.profile) {
+    measurement.profile->normal.has_all_probes =
+        failure_time_ == TimePoint::min() && survey.responses.size() >= survey.point_count;
+  }
   WeightedSamples& samples = measurement.samples;
   if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});

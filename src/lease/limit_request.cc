@@ -115,6 +115,7 @@ void add_counts(const wire::Watch& watch, const wire::DirectionResult& result,
   if (group.is_overlapped) return;
   traffic.offered_pps = report->offered_pps();
   traffic.peak_pps = report->peak_pps();
+  traffic.is_peak_stale = 1ms * report->peak_age_ms() > kEvidenceWindow;
 }
 
 struct GroupMatches {

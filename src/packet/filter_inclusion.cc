@@ -10,6 +10,11 @@ bool includes_value(const std::optional<T>& outer, const std::optional<T>& inner
   return !outer || outer == inner;
 }
 
+template <typename T>
+bool excludes_value(const std::optional<T>& first, const std::optional<T>& second) {
+  return first && second && first != second;
+}
+
 bool includes_range(const std::optional<FieldRange>& outer,
                     const std::optional<FieldRange>& inner) {
   return !outer || (inner && outer->contains(inner->min) && outer->contains(inner->max));
@@ -43,6 +48,16 @@ bool includes_filter(const TrafficFilter& outer, const TrafficFilter& inner) {
          includes_value(wide.tcp_flags, narrow.tcp_flags) &&
          includes_value(wide.tcp_window, narrow.tcp_window) &&
          includes_range(wide.ttls, narrow.ttls);
+}
+
+bool are_disjoint(const TrafficFilter& first, const TrafficFilter& second) {
+  return !first.destination.overlaps(second.destination) ||
+         excludes_value(first.source_port, second.source_port) ||
+         excludes_value(first.destination_port, second.destination_port) ||
+         excludes_value(first.upper_layer_length, second.upper_layer_length) ||
+         excludes_value(first.pattern.protocol, second.pattern.protocol) ||
+         excludes_value(first.pattern.tcp_flags, second.pattern.tcp_flags) ||
+         excludes_value(first.pattern.tcp_window, second.pattern.tcp_window);
 }
 
 }  // namespace bifrost

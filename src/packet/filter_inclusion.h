@@ -8,4 +8,7 @@ namespace bifrost {
 // the same one of the other filter, and so may miss an inclusion that only their combination gives.
 bool includes_filter(const TrafficFilter& outer, const TrafficFilter& inner);
 
+// True only if no packet matches both filters, because they require different values of a field.
+bool are_disjoint(const TrafficFilter& first, const TrafficFilter& second);
+
 }  // namespace bifrost

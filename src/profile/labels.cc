@@ -500,8 +500,9 @@ class VectorLabeller {
     const double learned_pps = sum_weights(select_packets(profile_, signature));
     group.normal_pps = matched_count > 0 ? learned_pps : 0;
     // The profile gives a mean, which periodic traffic exceeds. A partial one lacks some services.
-    group.needs_link_evidence =
-        may_match_hidden_clients || learned_pps > 0 || input_.normal.is_partial;
+    const bool covers_samples = input_.normal.has_all_probes && input_.has_rates;
+    group.needs_link_evidence = may_match_hidden_clients || learned_pps > 0 ||
+                                (input_.normal.is_partial && !covers_samples);
     group.accepts_rise = !may_match_hidden_clients;
     group.normal_ratio = (matched_count + kCountMargin) /
                          (static_cast<double>(baseline.size()) - matched_count + kCountMargin);

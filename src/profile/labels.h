@@ -28,7 +28,9 @@ struct NormalTraffic {
       false;  // There are none although the probes have learned. Else none label nothing.
   std::optional<std::array<double, wire::Vector_ARRAYSIZE>> ceilings_pps;
   bool is_partial = false;  // A probe did not answer, so the ceilings do not bound every link.
-  bool is_recent = false;   // A probe started so recently that its ceilings may include the flood.
+  // Every probe has answered, so the profile covers the links of the probes' own samples.
+  bool has_all_probes = false;
+  bool is_recent = false;  // A probe started so recently that its ceilings may include the flood.
   bool are_answers_visible = false;
   std::vector<Prefix> verified_sources;  // Networks with completed handshakes, most frequent first.
   std::vector<Prefix> internal_prefixes;  // Of the destination's member.

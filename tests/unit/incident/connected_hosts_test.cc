@@ -19,9 +19,10 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
         loop_.run_for(10ms);
         packet_.tcp_sequence += sequence_step_;
         ++packet_.identification;
+        if (is_paused_) continue;
         samples.add_sample({build_digest_input(packet_), loop_.now()}, {.weight = 10});
       }
-      tracker_.add_samples(samples, {packet_.destination, 32}, is_current);
+      tracker_.add_samples(samples, {packet_.destination, 32}, profile_, is_current);
     }
     return std::ranges::any_of(tracker_.list_hosts(), [&](const auto& element) {
       return std::ranges::count(element.second, Prefix{packet_.source, 32}) > 0;
@@ -37,6 +38,8 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
   size_t reply_count_ = 100;  // Per check.
   uint16_t reply_port_ = 50000;
   bool is_probe_up_ = true;
+  bool is_paused_ = false;
+  std::vector<ObservedPacket> profile_;
 
  private:
   const std::vector<Link>& get_links() const override { return links_; }
@@ -113,6 +116,34 @@ TEST_F(ConnectedHostsTest, UdpCountsOnlyForTheVictimsOwnClientsAndInThePresent) 
   std::swap(packet_.source_port, packet_.destination_port);
   reply_port_ = 443;
   EXPECT_FALSE(receive_for(1s));
+}
+
+TEST_F(ConnectedHostsTest, AnsweredUdpBetweenEqualPortsIsNoConnection) {
+  packet_.protocol = kProtocolUdp;
+  packet_.source_port = packet_.destination_port = reply_port_ = 5060;
+  EXPECT_FALSE(receive_for(1s));
+}
+
+TEST_F(ConnectedHostsTest, UdpPortThatOtherHostsNormallyUseIsAService) {
+  packet_.protocol = kProtocolUdp;
+  profile_.push_back({.input = build_digest_input(packet_)});
+  EXPECT_TRUE(receive_for(1s));
+  packet_.source = *parse_address("203.0.113.2");
+  EXPECT_FALSE(receive_for(1s));
+}
+
+TEST_F(ConnectedHostsTest, PulsesAreCheckedForReplies) {
+  packet_.protocol = kProtocolUdp;
+  for (const size_t reply_count : {100, 0}) {
+    reply_count_ = reply_count;
+    for (int pulse_index = 0; pulse_index < 5; ++pulse_index) {
+      is_paused_ = false;
+      receive_for(250ms);
+      is_paused_ = true;
+      receive_for(5s);
+    }
+    EXPECT_EQ(receive_for(250ms), reply_count > 0);
+  }
 }
 
 }  // namespace

@@ -84,6 +84,22 @@ TEST_F(UnusualFloodTest, FloodWithSignatureTakesNoCapacity) {
   EXPECT_NEAR(measure_delivered_pps(copies, 5s), 1000, 150);
 }
 
+TEST_F(UnusualFloodTest, SignaturesOnOneLinkShareTheToleratedRate) {
+  add_vector(kFromD, wire::VECTOR_UDP, 100);
+  start_alliance();
+  std::vector<const Flow*> floods;
+  for (const uint16_t port : {123, 389, 1900, 11211}) {
+    Flow& flood = add_vector(kFromB, wire::VECTOR_UDP, 1000);
+    flood.spec.source_port = port;
+    floods.push_back(&flood);
+  }
+  Alert alert = make_vectorless_alert();
+  alert.tolerated_rate = PacketRate{800};
+  open_incident(alert);
+  run_for(90s);  // The victim's own peak has expired.
+  for (const Flow* flood : floods) EXPECT_NEAR(measure_delivered_pps(*flood, 2s), 200, 50);
+}
+
 TEST_F(UnusualFloodTest, WiderAlertKeepsTheClassesOfAPortRule) {
   traffic_.are_answers_visible = true;
   add_clients(kFromB, 200).spec.destination_port = 80;
