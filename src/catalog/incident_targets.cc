@@ -251,7 +251,11 @@ std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_effective_ove
   for (ScopedOverride& change : changes | std::views::values) {
     std::vector<ScopedOverride>& choices = links[get_link_key(change.choice)];
     std::erase_if(choices, [&](const ScopedOverride& earlier) {
-      return includes_filter(change.scope, earlier.scope);
+      // A choice for all vectors cannot exclude one, so a later reset for one vector ends it.
+      const bool is_reset = change.choice.mode() == LinkOverride::MODE_AUTOMATIC &&
+                            change.scope.destination == earlier.scope.destination &&
+                            includes_filter(earlier.scope, change.scope);
+      return is_reset || includes_filter(change.scope, earlier.scope);
     });
     choices.push_back(std::move(change));
   }

@@ -72,10 +72,12 @@ TEST(WebhookSenderTest, RetriesRejectedNotificationAfterLaterOnes) {
   std::vector<std::string> bodies;
   std::latch is_queued(1);
   std::latch is_done(4);
+  std::latch has_continued(1);
+  const double initial_drop_count = get_dropped_notification_count();
   const auto handle = [&](const std::string& body) -> Result<HttpResponse> {
     is_queued.wait();
     bodies.push_back(body);
-    is_done.count_down();
+    (body == "200" ? has_continued : is_done).count_down();
     return HttpResponse{std::stoi(body)};
   };
   WebhookSender sender({.max_attempt_count = 3, .first_retry_delay = 0s},
@@ -83,7 +85,10 @@ TEST(WebhookSenderTest, RetriesRejectedNotificationAfterLaterOnes) {
   for (const char* status : {"404", "204"}) sender.enqueue(status);
   is_queued.count_down();
   is_done.wait();
-  EXPECT_THAT(bodies, testing::ElementsAre("404", "204", "404", "404"));
+  sender.enqueue("200");
+  has_continued.wait();
+  EXPECT_THAT(bodies, testing::ElementsAre("404", "204", "404", "404", "200"));
+  EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 1);
 }
 
 TEST(WebhookSenderTest, BoundsQueueAndStopsDuringRetryDelay) {
