@@ -1,4 +1,6 @@
 // Legitimate traffic that is new, periodic or poorly observed is neither named nor limited.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -83,6 +85,16 @@ TEST_F(InnocentTrafficTest, ClientsWhoseDelayRises) {
   id_ = submit_alert(make_alert()).value().incident.id;
   run_for(1s);
   expect_only_flooded("b-edge", 20s);
+}
+
+TEST_F(InnocentTrafficTest, KnownIssueClientsThatAlwaysLoseAcksAreNamed) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromD, 200).spec.ack_loss_fraction = 0.3;
+  start_alliance();
+  add_flow(kFromB, 3000);
+  open_incident_for(wire::VECTOR_TCP_SYN);
+  run_for(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"b-edge"}), R"("b-edge", "d-edge")");
 }
 
 TEST_F(InnocentTrafficTest, ResetsOfHostsWhoseAddressesAFloodForges) {
