@@ -3,6 +3,8 @@
 One entry per design decision: the problem, the options with their numbers, and what failed. An entry describes the code
 at its time; [docs/](../docs/architecture.md) describes the present. A superseded entry names its successor at the top.
 
+Each `bug-*.md` records one fixed bug: its finder, symptom, cause, fix, cost and test.
+
 ## Which links are limited
 
 - [decision-core](decision-core.md): Verdicts from labelled packets.
