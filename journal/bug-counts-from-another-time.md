@@ -11,7 +11,9 @@ Found by the simulator. The seeds are in `tests/simulation/failed_schedules.json
 | Clients kept a rule in force | Their handshakes were ignored under a plain rule that stands in for a signature. On a limited inbound link, ACKs took all samples | Both keep their handshakes | `floods` 200106512, `operator` 7200004 |
 | Shares were wrong in a flood's first second | Counts that lagged replaced the samples | For 2 s, counts under three quarters of the flood are not used | `varied` 24, 231100581 |
 
-**Failed attempts.** Ignoring all counts for 2 s broke 10 other seeds, whose samples were mostly from before the flood.
+**Failed attempts.** Ignoring all counts for 2 s broke 9 other seeds, whose samples were mostly from before the flood.
 More frequent rounds did not end the rule that clients kept in force.
 
 **Cost.** A flood with hidden answers is not tested for 60 s after the link's last completed handshakes.
+Four seeds that passed before these changes now fail, undiagnosed: `floods` 73, `early` 230608163, `focused` 221004933 and
+`irregular` 200800088.
