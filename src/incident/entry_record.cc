@@ -125,6 +125,11 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
 
 bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& plan,
                               const LeaseController& leases) {
+  flooded_links_.clear();
+  for (const auto& [link, entry] : plan.entries) {
+    if (is_named(entry)) flooded_links_.insert(link);
+  }
+  for (const LimitKey& key : plan.limits | std::views::keys) flooded_links_.insert(key.link);
   std::map<DirectedLink, JudgedEntry> entries = plan.entries;
   for (const auto& [link, previous] : entries_) {
     if (!is_named(previous) || !has_capacity_for(entries, link)) continue;
@@ -247,6 +252,7 @@ void EntryRecord::add_to_findings(const CountFinder& find_count,
     const JudgedEntry& entry = entries_.at(*link);
     EntryMessage& message = *select_list(entry, findings).Add() = encode_entry(*link, entry);
     message.set_unlimited_pps(pps);
+    message.set_has_flood_ended(is_named(entry) && !flooded_links_.contains(*link));
     message.set_share(pps > 0 ? pps / std::max(pps, total_pps) : 0);
     message.set_offered_pps(find_count(*link).value_or(LinkCount{}).offered_pps);
   }

@@ -34,6 +34,7 @@ class EntryRecord {
   bool lacks_rate(const ConfirmedEntry& entry) const;
 
   std::map<DirectedLink, JudgedEntry> entries_;
+  std::set<DirectedLink> flooded_links_;  // Those that the latest plan names or limits.
   EntryRates rates_;
   TimePoint first_name_time_ = TimePoint::max();  // The start of that round.
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;

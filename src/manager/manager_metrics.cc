@@ -20,20 +20,6 @@ MemberLinks collect_links(const Entries& entries) {
   return links;
 }
 
-size_t count_unlimited_entries(const IncidentView& incident) {
-  MemberLinks links = collect_links(incident.findings.ingress());
-  for (const auto& limit : incident.findings.limits()) {
-    const wire::LeaseState state = limit.status().state();
-    if (state == wire::LEASE_STATE_ACTIVE || state == wire::LEASE_STATE_ANNOUNCED) {
-      links.erase({limit.asn(), limit.status().limit().link()});
-    }
-  }
-  for (const LinkOverride& choice : incident.link_overrides) {
-    if (choice.mode() == LinkOverride::MODE_LIFTED) links.erase({choice.asn(), choice.link()});
-  }
-  return links.size();
-}
-
 size_t count_undecided_entries(const IncidentView& incident) {
   MemberLinks links = collect_links(incident.findings.undecided_entries());
   for (const auto& link : collect_links(incident.link_overrides)) links.erase(link);
@@ -83,6 +69,34 @@ void update_probe_gauges(const ProbeView& probe) {
 }
 
 }  // namespace
+
+size_t count_unlimited_entries(const IncidentView& incident) {
+  const wire::IncidentFindings& findings = incident.findings;
+  // For each link, whether each ordered vector has a rule.
+  std::map<MemberLinks::value_type, std::map<Vector, bool>> has_rules;
+  for (const auto& limit : findings.limits()) {
+    const wire::LeaseStatus& status = limit.status();
+    if (const auto filter = from_wire(status.limit().filter())) {
+      has_rules[{limit.asn(), status.limit().link()}][filter->vector] |=
+          status.state() == wire::LEASE_STATE_ACTIVE ||
+          status.state() == wire::LEASE_STATE_ANNOUNCED;
+    }
+  }
+  MemberLinks links;
+  for (const auto* entries : {&findings.ingress(), &findings.reentries()}) {
+    for (const auto& entry : *entries) {
+      const auto& vectors = has_rules[{entry.asn(), entry.link()}];
+      const bool is_limited =
+          !vectors.empty() &&
+          std::ranges::all_of(vectors, [](const auto& item) { return item.second; });
+      if (!is_limited && !entry.has_flood_ended()) links.emplace(entry.asn(), entry.link());
+    }
+  }
+  for (const LinkOverride& choice : incident.link_overrides) {
+    if (choice.mode() == LinkOverride::MODE_LIFTED) links.erase({choice.asn(), choice.link()});
+  }
+  return links.size();
+}
 
 void ManagerMetrics::update_gauges() {
   update_incident_gauges(manager_.get_incidents().list_incidents());

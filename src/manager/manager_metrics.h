@@ -2,10 +2,14 @@
 #pragma once
 
 #include "common/event_loop.h"
+#include "incident/incident_view.h"
 
 namespace bifrost {
 
 class Manager;
+
+// Counts the links with a current flood for which a vector has no rule, unless they are lifted.
+size_t count_unlimited_entries(const IncidentView& incident);
 
 class ManagerMetrics {
  public:

@@ -1,0 +1,31 @@
+#include "manager/manager_metrics.h"
+
+#include <gtest/gtest.h>
+
+namespace bifrost {
+namespace {
+
+TEST(UnlimitedEntriesTest, CountsEachVectorOfCurrentFloods) {
+  IncidentView incident;
+  auto& entry = *incident.findings.add_ingress();
+  entry.set_link("edge");
+  const auto add_lease = [&](Vector vector, wire::LeaseState state) {
+    wire::LeaseStatus& status = *incident.findings.add_limits()->mutable_status();
+    status.set_state(state);
+    status.mutable_limit()->set_link("edge");
+    *status.mutable_limit()->mutable_filter() =
+        to_wire(TrafficFilter{*parse_prefix("10.0.0.1"), vector});
+  };
+  EXPECT_EQ(count_unlimited_entries(incident), 1);
+  add_lease(wire::VECTOR_TCP_SYN, wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(count_unlimited_entries(incident), 0);
+  add_lease(wire::VECTOR_DNS_RESPONSE, wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_EQ(count_unlimited_entries(incident), 1);
+  entry.set_has_flood_ended(true);
+  EXPECT_EQ(count_unlimited_entries(incident), 0);
+  incident.findings.add_reentries()->set_link("peer");
+  EXPECT_EQ(count_unlimited_entries(incident), 1);
+}
+
+}  // namespace
+}  // namespace bifrost
