@@ -200,14 +200,14 @@ std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentReco
     const Prefix& other_destination = other->filter.destination;
     const auto rate = get_own_rate(*other);
     if (!rate || !other_destination.overlaps(destination)) continue;
-    if (other_destination == destination) {
+    const bool is_later_inner_rate = !other_destination.contains(destination) &&
+                                     !record.is_aggregate && rate->order > record.alert->order;
+    if (other_destination == destination || is_later_inner_rate) {
       keep_latest(latest, rate->order, rate->value);
     } else if (other_destination.contains(destination)) {
       // The rate of a wider alert does not replace that of this destination, but an update does.
       keep_latest(enclosing, rate->order, rate->value);
       if (other->tolerated_rate) keep_latest(latest, other->tolerated_rate->order, rate->value);
-    } else if (!record.is_aggregate && rate->order > record.alert->order) {
-      keep_latest(latest, rate->order, rate->value);
     } else {
       inner_pps[other_destination] = rate->value.pps;
     }

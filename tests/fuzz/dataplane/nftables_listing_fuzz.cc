@@ -17,6 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const NftablesObject counter{"counter", table, chain.name};
   const NftablesTables tables{{base, chain, counter, {"set", table, "gate_b"}},
                               {{base, {chain.name}}, {chain, {"gate_b"}}},
+                              {},
                               {{counter, 0}}};
   const auto listing = build_nftables_listing(config, tables, run_script, {}, {});
   if (!listing) return 0;
