@@ -4,6 +4,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 at its time; [docs/](../docs/architecture.md) describes the present. A superseded entry names its successor at the top.
 
 Each `bug-*.md` records one fixed bug: its finder, symptom, cause, fix, cost and test.
+[open-bugs](open-bugs.md) has the causes of open ones.
 
 ## Which links are limited
 

@@ -16,3 +16,5 @@ lift.
 
 **Test:** `WebhookSenderTest.RetriesRejectedNotificationAfterLaterOnes`,
 `NotificationTrackerTest.ReportsApprovalAndPlacementOncePerLiveLease`.
+
+**Left:** A waiting lease has no `revocation_id`, so its second notification still has the same `id`.
