@@ -19,9 +19,10 @@ void WebhookNotifier::send_notifications() {
   timer_ = loop.schedule_coalesced(kNotificationPollInterval, [this] { send_notifications(); });
   if (manager_.get_log().get_state() == HistoryState::kCatchingUp) return;
   const NodeId& node = manager_.get_transport().get_local_node();
+  std::vector<wire::LeaseStatus> leases = manager_.get_orders().list_leases();
+  manager_.get_orders().get_decisions().describe_revocations(leases);
   for (Json& notification :
-       tracker_.find_notifications(manager_.get_incidents().list_incidents(),
-                                   manager_.get_orders().list_leases(), loop.now())) {
+       tracker_.find_notifications(manager_.get_incidents().list_incidents(), leases, loop.now())) {
     notification["asn"] = node.asn.value;
     notification["manager"] = node.name;
     notification["unix_s"] = to_unix_seconds(loop.wall_now());

@@ -49,6 +49,12 @@ std::optional<WebhookConfig> read_webhook_config(const TomlTable& root) {
   const TomlTable table = root.get_table("webhook");
   WebhookConfig config = table.get("url", parse_webhook_url);
   if (table.contains("token_file")) config.token_file = table.get_path("token_file");
+  if (!table.get_bool("allow_plaintext", false) && table.contains("token_file") &&
+      is_remote_plaintext(config.server_url)) {
+    table.reject_value("token_file",
+                       "the token would cross the network unencrypted; use an https:// url, or "
+                       "set allow_plaintext = true in [webhook] on a protected network");
+  }
   if (table.contains("ca_file")) config.ca_file = table.get_path("ca_file");
   return config;
 }

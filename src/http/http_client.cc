@@ -188,6 +188,11 @@ class BeastClient final : public HttpClient {
 
 }  // namespace
 
+bool is_remote_plaintext(std::string_view url) {
+  const Result<ServerAddress> address = parse_url(url);
+  return address && !address->uses_tls && !is_loopback(address->endpoint.host);
+}
+
 Result<std::unique_ptr<HttpClient>> HttpClient::create(HttpClientOptions options) {
   BIFROST_ASSIGN(ServerAddress address, parse_url(options.url));
   std::unique_ptr<asio::ssl::context> tls_context;

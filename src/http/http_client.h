@@ -21,6 +21,9 @@ struct HttpClientOptions {
   std::string server_name;        // What the certificate must name. Empty: the host of `url`.
 };
 
+// True if `url` is valid, uses no TLS and names a host other than loopback.
+bool is_remote_plaintext(std::string_view url);
+
 class HttpClient {
  public:
   static Result<std::unique_ptr<HttpClient>> create(HttpClientOptions options);

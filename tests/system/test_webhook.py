@@ -9,7 +9,7 @@ import pytest
 
 from support.lab import wait_until
 from support.operator import append_settings, make_undecided_scenario, wait_for_limits
-from support.scenarios import VICTIM_ASN
+from support.scenarios import VICTIM, VICTIM_ASN, make_chain, make_flood
 
 TOKEN = "webhook-token-0123456789"
 
@@ -72,3 +72,31 @@ def test_notifications_arrive_once_despite_failures(start_lab, receiver, tmp_pat
     assert ingress.read_metrics()['bifrost_webhook_notifications_total{outcome="retried"}'] == 2
     assert "answered 503" in ingress.read_log() and "Secret" not in ingress.read_log()
     ingress.kill(signal.SIGTERM)
+
+
+def test_lease_that_awaits_approval_again_has_a_new_id(start_lab, receiver):
+    flows = [make_flood("b"), make_flood("b", id="dns", vector="dns_response")]
+    scenario = make_chain(2, flows=flows)
+    scenario["networks"][1]["policy"] = {"mode": "manual"}
+    lab = start_lab(scenario)
+    victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(VICTIM_ASN + 1)
+    append_settings(ingress, f'[webhook]\nurl = "http://127.0.0.1:{receiver.server_port}/"\n')
+
+    def find_notifications(event, vector):
+        return [
+            body
+            for _, _, body in receiver.requests
+            if (body["event"], body["lease"]["vector"]) == (event, vector)
+        ]
+
+    for vector in "tcp_syn", "dns_response":
+        victim.request("POST", "/v1/incidents", {"destination": VICTIM, "vector": vector})
+        lease = wait_until(lambda: find_notifications("approval_needed", vector))[0]["lease"]
+        ingress.request("POST", f"/v1/leases/{lease['id']}/approval")
+        wait_until(lambda: find_notifications("limit_placed", vector))
+    ingress.request("DELETE", f"/v1/leases/{lease['id']}")
+
+    def list_approval_ids():
+        return {body["id"] for body in find_notifications("approval_needed", "tcp_syn")}
+
+    wait_until(lambda: len(list_approval_ids()) == 2, description="a second notification id")

@@ -25,8 +25,10 @@ double get_dropped_notification_count() {
       .Value();
 }
 
-Result<WebhookConfig> parse_webhook_table(const std::string& url) {
-  const TomlTable root = parse_toml("[webhook]\nurl = " + quote_toml(url), "manager.toml").value();
+Result<WebhookConfig> parse_webhook_table(const std::string& url,
+                                          const std::string& settings = "") {
+  const TomlTable root =
+      parse_toml("[webhook]\nurl = " + quote_toml(url) + "\n" + settings, "manager.toml").value();
   const std::optional<WebhookConfig> config = read_webhook_config(root);
   BIFROST_TRY(root.finish());
   return config.value();
@@ -46,6 +48,21 @@ TEST(WebhookConfigTest, RejectsInvalidUrlWithoutQuotingSecrets) {
     const std::string message = parse_webhook_table(url).error().message;
     EXPECT_THAT(message, testing::HasSubstr("manager.toml:2")) << url;
     EXPECT_THAT(message, testing::Not(testing::HasSubstr("secret"))) << url;
+  }
+}
+
+TEST(WebhookConfigTest, RejectsTokenThatWouldCrossTheNetworkUnencrypted) {
+  const std::string token = "token_file = 'webhook.token'\n";
+  for (const char* url :
+       {"http://192.0.2.1/", "HTTP://chat.example:443/", "http://[2001:db8::1]"}) {
+    const Result<WebhookConfig> config = parse_webhook_table(url, token);
+    ASSERT_FALSE(config) << url;
+    EXPECT_THAT(config.error().message, testing::HasSubstr("allow_plaintext"));
+    EXPECT_TRUE(parse_webhook_table(url, token + "allow_plaintext = true")) << url;
+    EXPECT_TRUE(parse_webhook_table(url)) << url;
+  }
+  for (const char* url : {"https://192.0.2.1/", "http://localhost/", "http://[::1]:8/"}) {
+    EXPECT_TRUE(parse_webhook_table(url, token)) << url;
   }
 }
 
