@@ -370,6 +370,18 @@ std::vector<wire::LeaseStatus> EnforcerPool::list_leases(const LeasePredicate& i
   return leases;
 }
 
+std::set<std::string_view> EnforcerPool::list_live_incident_ids(Asn requester) const {
+  std::set<std::string_view> ids;
+  for (const auto& [name, enforcer] : enforcers_) {
+    for (const auto& [lease_id, copy] : enforcer.leases) {
+      if (copy.lease.requester == requester && is_live(get_state(enforcer, copy))) {
+        ids.insert(copy.lease.incident_id);
+      }
+    }
+  }
+  return ids;
+}
+
 std::vector<EnforcerView> EnforcerPool::list_enforcers() const {
   std::vector<EnforcerView> views;
   views.reserve(enforcers_.size());

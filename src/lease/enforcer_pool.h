@@ -69,6 +69,8 @@ class EnforcerPool {
   // leases of a disconnected enforcer remain until they expire, as their rules do.
   std::vector<wire::LeaseStatus> list_leases(const LeasePredicate& is_selected,
                                              const std::string& enforcer_name = "") const;
+  // The result is valid until the next event.
+  std::set<std::string_view> list_live_incident_ids(Asn requester) const;
   std::vector<EnforcerView> list_enforcers() const;
   // Returns a default view if the link has no enforcer.
   EnforcerView get_link_enforcer(const LinkId& link) const;

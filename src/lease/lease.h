@@ -30,7 +30,7 @@ struct Lease {
   // precision of a float, so that they fit an annotation.
   std::optional<ClientClasses> classes;
   uint16_t mean_length = 0;  // See wire::Limit.
-  // The incident's other identifiers that have an operator decision. Sorted, and not in a status.
+  // The incident's other identifiers that have or may get a decision. Sorted, and not in a status.
   std::vector<std::string> merged_incident_ids;
 };
 

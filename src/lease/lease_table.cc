@@ -356,6 +356,22 @@ void LeaseTable::set_mode(const std::string& lease_id, wire::PolicyMode mode, Ti
   admit_entry(entry->second, now);
 }
 
+// The order of an earlier lease cannot list an identifier that joined its incident afterwards.
+void LeaseTable::propagate_incident_id(const std::string& lease_id) {
+  const Lease* source = find_lease(lease_id);
+  if (source == nullptr || source->merged_incident_ids.empty()) return;
+  for (Entry& entry : entries_ | std::views::values) {
+    std::vector<std::string>& ids = entry.lease.merged_incident_ids;
+    const auto position = std::ranges::lower_bound(ids, source->incident_id);
+    if (entry.lease.requester == source->requester &&
+        entry.lease.incident_id != source->incident_id &&
+        std::ranges::binary_search(source->merged_incident_ids, entry.lease.incident_id) &&
+        (position == ids.end() || *position != source->incident_id)) {
+      ids.insert(position, source->incident_id);
+    }
+  }
+}
+
 bool LeaseTable::apply_decisions(
     const google::protobuf::RepeatedPtrField<wire::Decision>& decisions, TimePoint now) {
   bool has_new_decision = false;
@@ -363,6 +379,9 @@ bool LeaseTable::apply_decisions(
   for (const auto& decision : decisions) {
     if (!decisions_.add_decision(decision, now)) continue;
     has_new_decision = true;
+    if (decision.action() == wire::LEASE_ACTION_REVOKED) {
+      propagate_incident_id(decision.lease().lease_id());
+    }
     needs_storing |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED;
   }
   if (!has_new_decision) return false;

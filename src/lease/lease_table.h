@@ -115,6 +115,8 @@ class LeaseTable {
   bool preempt_lease(Asn requester, const std::vector<std::string>& lease_ids);
   void end_preempted_lease(const std::string& lease_id);
   bool has_requester(const std::set<std::string>& lease_ids, Asn requester) const;
+  // Adds the lease's incident_id to the leases of the incidents that it lists as merged.
+  void propagate_incident_id(const std::string& lease_id);
   static RateGroup get_rate_group(const Lease& lease);
   void share_min_rate(const RateGroup& group);
   // Stores `entry` in the state that the decisions and its mode give it, or else ends it and

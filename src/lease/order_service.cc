@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "common/fault_counter.h"
 #include "common/metrics.h"
@@ -18,6 +19,7 @@ namespace {
 
 constexpr size_t kMaxWaitingOrderCount = 1024;
 constexpr size_t kMaxEndedLeaseCount = 1000;
+constexpr size_t kMaxUndecidedMergedIdCount = 64;
 constexpr Duration kCatchUpPollInterval = 20ms;
 constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kBusyRetryDelay = 500ms;
@@ -42,6 +44,7 @@ Result<> validate_order(const wire::Order& order, Asn local_asn) {
   if (order.merged_incident_ids_size() > kMaxMergedIncidentIdCount) {
     return make_input_error("merged_incident_ids has over {} entries", kMaxMergedIncidentIdCount);
   }
+  for (const std::string& id : order.merged_incident_ids()) BIFROST_TRY(validate_name(id));
   if (order.has_operator_close()) BIFROST_TRY(from_wire(order.operator_close().filter()));
   if (order.has_latest_alert()) BIFROST_TRY(from_wire(order.latest_alert().filter()));
   BIFROST_TRY(decode_source_networks(order.verified_sources()));
@@ -213,11 +216,27 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
                             });
 }
 
+// A decision can follow before the next order, and it then names the incident of a live lease.
+std::vector<std::string> OrderService::select_merged_ids(const IncomingRequest& request) const {
+  const auto& ordered_ids = request.request->order().merged_incident_ids();
+  std::vector<std::string> ids(ordered_ids.begin(), ordered_ids.end());
+  if (ids.size() > kMaxUndecidedMergedIdCount) {
+    const std::set<std::string_view> live_ids = enforcers_->list_live_incident_ids(request.origin);
+    std::ranges::partition(ids, [&](const std::string& id) { return live_ids.contains(id); });
+    ids.resize(kMaxUndecidedMergedIdCount);
+    std::ranges::move(
+        enforcers_->get_decisions().select_decided_incidents(request.origin, ordered_ids),
+        std::back_inserter(ids));
+  }
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  return ids;
+}
+
 std::vector<Result<Lease>> OrderService::create_ordered_leases(
     const IncomingRequest& request) const {
   const wire::Order& order = request.request->order();
-  const std::vector<std::string> merged_ids = enforcers_->get_decisions().select_decided_incidents(
-      request.origin, order.merged_incident_ids());
+  const std::vector<std::string> merged_ids = select_merged_ids(request);
   std::vector<Result<Lease>> leases;
   for (const wire::LimitOrder& limit : order.limits()) {
     Result<Lease>& lease = leases.emplace_back(

@@ -69,6 +69,7 @@ class OrderService {
   void process_order(const IncomingRequest& request, ReplyFunction reply);
   void handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
                     const Result<Lease>& lease, const StatusCallback& on_done);
+  std::vector<std::string> select_merged_ids(const IncomingRequest& request) const;
   std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
   bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);

@@ -107,6 +107,28 @@ TEST_F(ApprovalTest, DecisionsCoverMergedIdentifiers) {
   EXPECT_EQ(order_as_duplicate(), wire::LEASE_STATE_REVOKED);
 }
 
+// Only the later of the two orders can list the other's identifier.
+TEST_F(ApprovalTest, RevocationCoversOtherTargetBeforeItsNextOrder) {
+  start_member();
+  for (const bool revokes_later_lease : {false, true}) {
+    const std::string network = revokes_later_lease ? "198.18.1." : "198.18.2.";
+    incident_id_ = revokes_later_lease ? "prefix1" : "prefix2";
+    const wire::LeaseStatus earlier = place_order(make_order(network + "0/24"));
+    wire::Order order = make_order(network + "1");
+    order.set_incident_id("host-of-" + incident_id_);
+    for (int index = 0; index < 1000; ++index) order.add_merged_incident_ids(std::to_string(index));
+    order.add_merged_incident_ids(incident_id_);
+    const wire::LeaseStatus later = place_order(order);
+    ASSERT_TRUE(revoke_lease(revokes_later_lease ? later : earlier));
+    const wire::LeaseStatus& other = revokes_later_lease ? earlier : later;
+    const Result<DecisionOutcome> outcome =
+        approve_lease(other, wire::LEASE_STATE_AWAITING_APPROVAL);
+    ASSERT_FALSE(outcome) << other.incident_id();
+    EXPECT_EQ(outcome.error().code, ErrorCode::kConflict);
+    EXPECT_EQ(count_rules(), 0);
+  }
+}
+
 TEST_F(ApprovalTest, ClosedIncidentLendsNoApproval) {
   start_member();
   ASSERT_TRUE(approve_lease(place_order(make_order())));
