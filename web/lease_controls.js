@@ -82,7 +82,7 @@ export async function submitRevocation(path) {
  * @param {Lease} lease
  */
 async function submitApproval(lease) {
-  const condition = `expected_state=${lease.state}&revocation_id=${lease.revocation_id ?? 0}`;
+  const condition = `expected_state=${lease.state}&revocation_id=${lease.revocation_id || 0}`;
   /** @type {{leases: Lease[]}} */
   let {leases} = await callApi('POST', `leases/${lease.id}/approval?${condition}`);
   const deadline = Date.now() + APPROVAL_TIMEOUT_MS;
