@@ -96,7 +96,8 @@ bool FindingsRecorder::lacks_final_findings(const IncidentRecord& record,
                                             const IncidentReplica& replica) const {
   IncidentView final_view;
   load_final_findings(catalog_, *catalog_.find_primary(record.id), final_view);
-  const IncidentView view = build_replica_view(replica);
+  IncidentView view = build_replica_view(replica);
+  truncate_rate_history(record.closure->value.time, view);
   Summary stored;
   Summary current;
   stored.add_findings(final_view.findings);

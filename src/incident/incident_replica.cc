@@ -267,7 +267,9 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
   }
   if (!report_.has_completed_round()) return;
   limit_history_.record_limits(report_.findings(), report_time_);
-  if (report_time_ < next_rate_point_time_) return;
+  // An impaired driver that measures nothing does not know the rate.
+  const bool is_rate_unknown = report_.is_impaired() && report_.findings().offered_pps() == 0;
+  if (report_time_ < next_rate_point_time_ || is_rate_unknown) return;
   next_rate_point_time_ = report_time_ + kReportInterval * 9 / 10;
   if (rate_history_.size() == kRecentRatePointCount + 2 * kThinnedRatePointCount) {
     const auto recent = rate_history_.end() - kRecentRatePointCount;

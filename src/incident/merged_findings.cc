@@ -114,6 +114,28 @@ void extend_rate_history(const std::vector<RatePoint>& other, std::vector<RatePo
   history.insert(history.begin(), other.begin(), begin);
 }
 
+// Adds the points of `other` for the times at which `history` has none.
+void fill_rate_history_gaps(const std::vector<RatePoint>& other, std::vector<RatePoint>& history) {
+  // Points are about 1 s apart.
+  constexpr Duration kMinRatePointDistance = 800ms;
+  std::set<WallTime> times;
+  for (const RatePoint& point : history) times.insert(point.time);
+  std::vector<RatePoint> missing = other;
+  std::erase_if(missing, [&](const RatePoint& point) {
+    const auto next = times.upper_bound(point.time - kMinRatePointDistance);
+    return next != times.end() && *next < point.time + kMinRatePointDistance;
+  });
+  // After a step of the wall clock the points are not sorted, and keep their order.
+  std::vector<RatePoint> points;
+  auto next = missing.begin();
+  for (const RatePoint& point : history) {
+    for (; next != missing.end() && next->time < point.time; ++next) points.push_back(*next);
+    points.push_back(point);
+  }
+  points.insert(points.end(), next, missing.end());
+  history = std::move(points);
+}
+
 void add_missing_names(const Findings& earlier, Findings& findings) {
   std::set<DirectedLink> named_links;
   for (const auto* list : {&findings.ingress(), &findings.reentries()}) {
@@ -156,15 +178,7 @@ void add_earlier_findings(const IncidentView& earlier, IncidentView& view) {
   history.merge_history(findings);
   history.write_history(findings);
   view.peak_rate = std::max(view.peak_rate, earlier.peak_rate);
-  std::vector<RatePoint> points = earlier.rate_history;
-  if (!view.rate_history.empty()) {
-    // Stored times are rounded.
-    std::erase_if(points, [&](const RatePoint& point) {
-      return point.time > view.rate_history.front().time - 1ms &&
-             point.time < view.rate_history.back().time + 1ms;
-    });
-  }
-  extend_rate_history(points, view.rate_history);
+  fill_rate_history_gaps(earlier.rate_history, view.rate_history);
 }
 
 void merge_target_views(std::span<TargetView> parts, bool is_primary_current, IncidentView& view) {

@@ -80,20 +80,32 @@ void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& p
   const FindingsSnapshot* close = catalog.find_final_state(primary);
   if (close == nullptr) return;
   load_snapshot(*close, view);
+  const IncidentView closed = view;
+  // A replica that lacked the close has continued its chart.
+  WallTime end_time = primary.closure->value.time;
+  for (const RatePoint& point : closed.rate_history) end_time = std::max(end_time, point.time);
   // The close's writer may have lacked the driver's reports.
   for (const FindingsSnapshot& snapshot : primary.snapshots | std::views::values) {
-    if (view.findings.round_count() == 0 || is_outdated_by(view, decode_snapshot(snapshot))) {
+    IncidentView other = decode_snapshot(snapshot);
+    truncate_rate_history(end_time, other);
+    if (view.findings.round_count() == 0 || is_outdated_by(view, other)) {
       load_snapshot(snapshot, view);
-      add_earlier_findings(decode_snapshot(*close), view);
+      truncate_rate_history(end_time, view);
     }
   }
+  add_earlier_findings(closed, view);
   for (const IncidentRecord* record : catalog.get_records(primary)) {
     add_stored_findings(*record, view);
   }
+  truncate_rate_history(end_time, view);
   LimitHistory history;
   history.merge_history(view.findings);
   history.write_totals(view.findings);
   view.rate_history = thin_rate_history(view.rate_history);
+}
+
+void truncate_rate_history(WallTime end_time, IncidentView& view) {
+  std::erase_if(view.rate_history, [&](const RatePoint& point) { return point.time > end_time; });
 }
 
 bool is_outdated_by(const IncidentView& view, const IncidentView& other) {

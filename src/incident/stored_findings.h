@@ -16,6 +16,9 @@ void add_stored_findings(const IncidentRecord& record, IncidentView& view);
 void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& primary,
                          IncidentView& view);
 
+// Removes the chart's points after `end_time`.
+void truncate_rate_history(WallTime end_time, IncidentView& view);
+
 // True if `view` ends several seconds before `other`.
 bool is_outdated_by(const IncidentView& view, const IncidentView& other);
 

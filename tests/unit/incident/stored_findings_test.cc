@@ -153,6 +153,70 @@ TEST_F(StoredFindingsTest, ClosedIncidentKeepsUnreachedMembers) {
   EXPECT_TRUE(unreached[0].failure);
 }
 
+class IsolatedStandbyTest : public StoredFindingsTest {
+ protected:
+  void SetUp() override {
+    start_alliance();
+    open_incident();
+    run_for(3s);
+    connect_replicas(false);
+    network_.set_interceptor([](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
+      const NodeId standby{get_asn('a'), Role::kManager, "1"};
+      return sender != standby && receiver != standby;
+    });
+    run_for(5s);
+    flood_ = &add_flow(kFromC, kFloodPps);
+    run_for(20s);
+  }
+
+  void end_isolation() {
+    network_.set_interceptor(nullptr);
+    connect_replicas(true);
+    run_for(10s);
+  }
+
+  // Every point of the flood's last 15 s before `end_time` has its rate.
+  void expect_flood_points(WallTime end_time) {
+    for (const int index : {0, 1}) {
+      std::vector<RatePoint> points = get_view(index).rate_history;
+      std::erase_if(points, [&](const RatePoint& point) {
+        return point.time < end_time - 15s || point.time > end_time;
+      });
+      EXPECT_GE(points.size(), 14);
+      for (const RatePoint& point : points) EXPECT_GT(point.offered.pps, kFloodPps / 2);
+    }
+  }
+};
+
+TEST_F(IsolatedStandbyTest, KeepsFindingsOfCloseThatItMissed) {
+  const IncidentView closed = close_incident()->incident;
+  run_for(15s);
+  end_isolation();
+  expect_flood_points(*closed.closed_at);
+  for (const int index : {0, 1}) {
+    const IncidentView view = get_view(index);
+    EXPECT_THAT(view.unreached, testing::IsEmpty());
+    EXPECT_LE(view.rate_history.back().time, *closed.closed_at);
+    EXPECT_GT(view.findings.ingress(0).offered_pps(), kFloodPps / 2);
+  }
+}
+
+TEST_F(IsolatedStandbyTest, ShowsChartOfDriverAfterIsolation) {
+  const WallTime end_time = loop_.wall_now();
+  end_isolation();
+  run_for(35s);
+  expect_flood_points(end_time);
+}
+
+TEST_F(IsolatedStandbyTest, CloseAtStandbyGetsFindingsOfDriver) {
+  const WallTime end_time = loop_.wall_now();
+  ASSERT_TRUE(close_incident(1));
+  run_for(15s);
+  end_isolation();
+  expect_flood_points(end_time);
+  for (const int index : {0, 1}) EXPECT_THAT(get_view(index).unreached, testing::IsEmpty());
+}
+
 TEST_F(StoredFindingsTest, ChartOfIncidentThatClosedItselfShowsFlood) {
   end_flood_after(10s);
   run_for(5min);
