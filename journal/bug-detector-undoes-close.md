@@ -7,7 +7,8 @@ lifted links.
 
 **Fix.** A close lists the current floods, and the detector's alerts for them are refused until it has been silent for
 65 s. A second tester found that the first version missed a flood without a limit, a narrower vector and a learned
-close, and that an isolated replica took its isolation for silence. Vectors now only need to overlap, a learned close
+close, and that an isolated replica took its isolation for silence. The hold now has [every vector of the flood](bug-hold-blocks-other-vector.md),
+a learned close
 holds too, a late close ends what the detector opened meanwhile, and silence counts only while the probe is connected.
 
 **Cost.** A new flood that begins within the hold needs an alert from another source.

@@ -20,6 +20,8 @@ inline bool is_detector(const std::string& actor) {
 struct Alert {
   TrafficFilter filter;
   bool infers_vector = false;  // The alert names no vector; `filter.vector` is VECTOR_ANY.
+  // From the detector: a narrower vector than `filter.vector` that nearly all packets have.
+  std::optional<Vector> dominant_vector;
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
   std::string actor;  // The token name or the component, for the audit log.

@@ -15,6 +15,7 @@ std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
   const auto filter = from_wire(message.filter());
   if (!filter) return std::nullopt;
   Alert alert{.filter = *filter, .infers_vector = message.infers_vector(), .actor = actor};
+  if (message.has_dominant_vector()) alert.dominant_vector = message.dominant_vector();
   if (message.has_observed_pps()) alert.observed_rate = PacketRate{message.observed_pps()};
   if (message.has_tolerated_pps()) alert.tolerated_rate = PacketRate{message.tolerated_pps()};
   return alert;
@@ -24,6 +25,7 @@ wire::IncidentEvent::Opened encode_alert(const Alert& alert) {
   wire::IncidentEvent::Opened message;
   *message.mutable_filter() = to_wire(alert.filter);
   message.set_infers_vector(alert.infers_vector);
+  if (alert.dominant_vector) message.set_dominant_vector(*alert.dominant_vector);
   if (alert.observed_rate) message.set_observed_pps(alert.observed_rate->pps);
   if (alert.tolerated_rate) message.set_tolerated_pps(alert.tolerated_rate->pps);
   if (alert.succession) *message.mutable_succession() = *alert.succession;

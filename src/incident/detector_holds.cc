@@ -2,7 +2,6 @@
 
 #include "catalog/alert.h"
 #include "common/event_log.h"
-#include "profile/labels.h"
 
 namespace bifrost {
 namespace {
@@ -12,13 +11,44 @@ constexpr Duration kDetectorSilenceTimeout = 65s;
 // A probe may never return.
 constexpr Duration kDisconnectedDetectorTimeout = 15min;
 
-bool is_same_flood(const TrafficFilter& flood, const TrafficFilter& report) {
-  return flood.destination.contains(report.destination) &&
-         (flood.vector == wire::VECTOR_ANY || report.vector == wire::VECTOR_ANY ||
-          may_overlap(flood, report) || may_overlap(report, flood));
+// A flood's VECTOR_ANY stands for the protocols that have no vector.
+bool is_same_flood(const TrafficFilter& flood, const Alert& report) {
+  return flood.destination.contains(report.filter.destination) &&
+         (flood.vector == report.filter.vector || flood.vector == report.dominant_vector ||
+          (report.filter.vector == wire::VECTOR_ANY && !report.dominant_vector));
+}
+
+// True if the samples or rules of `findings` show a flood of `vector`.
+bool shows_vector(const wire::IncidentFindings& findings, Vector vector) {
+  const auto is_sampled = [&](const std::string& bytes) {
+    DigestInput input;
+    std::ranges::copy(bytes.substr(0, input.bytes.size()), input.bytes.begin());
+    return matches_vector(input, vector);
+  };
+  const std::optional<uint16_t> source_port = get_vector_definition(vector, false).source_port;
+  const auto is_limited = [&](const wire::IncidentFindings::Lease& lease) {
+    const Result<TrafficFilter> rule = from_wire(lease.status().limit().filter());
+    return source_port && rule && rule->source_port == source_port;
+  };
+  return std::ranges::any_of(findings.sample_inputs(), is_sampled) ||
+         std::ranges::any_of(findings.limits(), is_limited);
 }
 
 }  // namespace
+
+void add_held_floods(const Prefix& destination, const wire::IncidentFindings& findings,
+                     wire::IncidentEvent::Closed& closed) {
+  if (!findings.is_flooded()) return;
+  std::set<int> vectors(findings.vectors().begin(), findings.vectors().end());
+  // The detector reports these parts of a UDP flood under their own vectors.
+  for (const Vector vector : {wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT}) {
+    if (vectors.contains(wire::VECTOR_UDP) && shows_vector(findings, vector))
+      vectors.insert(vector);
+  }
+  for (const int vector : vectors) {
+    *closed.add_held_floods() = to_wire(TrafficFilter{destination, static_cast<Vector>(vector)});
+  }
+}
 
 void DetectorHolds::apply_event(const wire::Event& event) {
   const wire::IncidentEvent& change = event.incident();
@@ -48,7 +78,7 @@ void DetectorHolds::apply_event(const wire::Event& event) {
 const std::string* DetectorHolds::extend_matching_hold(const Alert& alert) {
   for (auto& [id, holds] : holds_) {
     for (Hold& hold : holds) {
-      if (!is_same_flood(hold.flood, alert.filter)) continue;
+      if (!is_same_flood(hold.flood, alert)) continue;
       hold.silence_start_time = hold.report_time = clock_.now();
       hold.detector_name = alert.actor;
       return &id;
@@ -64,7 +94,7 @@ bool DetectorHolds::forbids_record(const IncidentRecord& record) const {
   }
   const auto forbids = [&](const Hold& hold) {
     const Duration delay = record.opened_at - from_unix_ms(hold.close_time_us / 1000);
-    return is_same_flood(hold.flood, record.filter) && delay > 0s &&
+    return is_same_flood(hold.flood, record.alert->value) && delay > 0s &&
            delay < kDetectorSilenceTimeout;
   };
   return std::ranges::any_of(

@@ -15,6 +15,10 @@
 
 namespace bifrost {
 
+// Adds the floods that `findings` show toward `destination` to the held ones of `closed`.
+void add_held_floods(const Prefix& destination, const wire::IncidentFindings& findings,
+                     wire::IncidentEvent::Closed& closed);
+
 class DetectorHolds {
  public:
   // The references must outlive the holds.

@@ -358,7 +358,7 @@ void IncidentService::update_history() {
     // Only an operator closes a flooded incident. After a restore, the flood may be another one.
     if (const IncidentReplica* replica = supervisor_.find_replica(id);
         replica != nullptr && replica->get_lease_time() > loop_.now() - kMaxHeldCloseAge) {
-      add_held_floods(record, closed);
+      add_held_floods(record.filter.destination, replica->get_reported_findings(), closed);
     }
     closed.set_known_alert_time_us(close_learner_.find_superseded_alert_time_us(record));
     record_system_change(std::move(change));
@@ -405,17 +405,6 @@ wire::IncidentEvent IncidentService::build_close(const IncidentRecord& incident)
   return change;
 }
 
-void IncidentService::add_held_floods(const IncidentRecord& target,
-                                      wire::IncidentEvent::Closed& closed) const {
-  const IncidentReplica* replica = supervisor_.find_replica(target.id);
-  if (replica == nullptr || !replica->get_reported_findings().is_flooded()) return;
-  wire::TrafficFilter flood = to_wire(TrafficFilter{target.filter.destination});
-  for (const int vector : replica->get_reported_findings().vectors()) {
-    flood.set_vector(static_cast<Vector>(vector));
-    *closed.add_held_floods() = flood;
-  }
-}
-
 void IncidentService::close_incident(const std::string& id, const std::string& actor,
                                      ChangeCallback on_done) {
   const auto incident = check_membership().and_then([&] { return find_incident(id); });
@@ -434,7 +423,10 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
   if (actor != kSystemActor) {
     pending_close_times_.emplace(closed_id, loop_.now());
     for (const IncidentRecord* target : catalog_.get_targets(**incident)) {
-      add_held_floods(*target, *change.mutable_closed());
+      if (const IncidentReplica* replica = supervisor_.find_replica(target->id)) {
+        add_held_floods(target->filter.destination, replica->get_reported_findings(),
+                        *change.mutable_closed());
+      }
     }
   }
   const wire::Event event = make_event(std::move(change), actor);

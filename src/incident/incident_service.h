@@ -105,7 +105,6 @@ class IncidentService {
   void update_history();
   void close_duplicates();
   wire::IncidentEvent build_close(const IncidentRecord& incident) const;
-  void add_held_floods(const IncidentRecord& target, wire::IncidentEvent::Closed& closed) const;
 
   wire::Event make_event(wire::IncidentEvent change, const std::string& actor) const;
   // Takes effect at once; the log stores it in the background, before any later change.

@@ -394,6 +394,38 @@ TEST_F(AcknowledgedChangeTest, CloseOfUdpIncidentHoldsAgainstDnsReportOnly) {
   EXPECT_TRUE(submit_detector_alert());
 }
 
+TEST_F(AcknowledgedChangeTest, CloseOfDnsFloodDoesNotHoldAgainstOtherUdpFlood) {
+  start_alliance();
+  add_flow(kFromC, 2000).spec.vector = wire::VECTOR_DNS_RESPONSE;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_DNS_RESPONSE;
+  open_incident(alert);
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  alert.filter.vector = wire::VECTOR_UDP;
+  alert.dominant_vector = wire::VECTOR_DNS_RESPONSE;
+  EXPECT_FALSE(submit_detector_alert(0, alert));
+  alert.dominant_vector.reset();
+  ASSERT_TRUE(submit_detector_alert(0, alert));
+  run_for(1s);
+  EXPECT_EQ(count_open_incidents(), 1);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseOfNtpFloodDoesNotHoldAgainstDnsFlood) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.source_port = 123;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_UDP;
+  open_incident(alert);
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  EXPECT_FALSE(submit_detector_alert(0, alert));
+  alert.filter.vector = wire::VECTOR_DNS_RESPONSE;
+  EXPECT_TRUE(submit_detector_alert(0, alert));
+}
+
 TEST_F(AcknowledgedChangeTest, LearnedCloseHoldsAgainstDetector) {
   start_limited_flood();
   connect_replicas(false);

@@ -1,0 +1,16 @@
+# The close of one flood hid another from the detector
+
+**How it showed.** Found by an independent tester (a model). A `dns_response` incident was closed, and its flood ended.
+An NTP flood started 23 s later and got no incident. The bug came with the hold against the detector.
+
+**Cause.** A report matched a hold if the two vectors could share any packet, and each report extended the hold. So did
+a DNS flood after an NTP flood, and any flood after one of a protocol without a vector.
+
+**Fix.** A report matches only the vectors that the closed flood's packets had. The close of a `udp` flood holds
+`dns_response` or `fragment` only if its samples or rules show them. A probe adds the dominant narrower vector to a
+report of `udp` or `any`.
+
+**Cost.** A probe of release 0.4.0 adds none. If its `vectors` include `udp`, it reopens a closed DNS flood.
+
+**Test.** `AcknowledgedChangeTest.CloseOfDnsFloodDoesNotHoldAgainstOtherUdpFlood`,
+`AcknowledgedChangeTest.CloseOfNtpFloodDoesNotHoldAgainstDnsFlood`, `FloodDetectorTest.UdpAlertNamesItsDominantVector`.
