@@ -15,8 +15,6 @@
 #include <array>
 #include <memory>
 
-#include "dataplane/netlink_dump.h"
-
 namespace bifrost {
 namespace {
 
@@ -47,10 +45,12 @@ std::string get_rule_comment(const nftnl_rule* rule) {
 
 class TableReader {
  public:
-  TableReader(const NftablesConfig& config, Direction direction, NftablesTables& tables)
+  TableReader(const NftablesConfig& config, Direction direction, const NetlinkDumper& dump_messages,
+              NftablesTables& tables)
       : name_(config.table),
         table_(get_nftables_table(config, direction)),
         family_(direction == wire::DIRECTION_IN ? NFPROTO_INET : NFPROTO_NETDEV),
+        dump_messages_(dump_messages),
         tables_(tables) {}
 
   Result<> read_table() {
@@ -111,7 +111,7 @@ class TableReader {
   Result<> dump_objects(uint16_t message_type, Object* (*allocate)(),
                         void (*release)(const Object*), int (*parse)(const nlmsghdr*, Object*),
                         Handler on_object) const {
-    return dump_netlink_objects(
+    return dump_messages_(
         NETLINK_NETFILTER,
         [&](nlmsghdr* request) {
           nftnl_nlmsg_build_hdr(reinterpret_cast<char*>(request), message_type, family_, 0, 0);
@@ -131,15 +131,17 @@ class TableReader {
   std::string name_;
   std::string table_;  // With its family.
   uint16_t family_;
+  const NetlinkDumper& dump_messages_;
   NftablesTables& tables_;
 };
 
 }  // namespace
 
-Result<NftablesTables> read_nftables_tables(const NftablesConfig& config) {
+Result<NftablesTables> read_nftables_tables(const NftablesConfig& config,
+                                            const NetlinkDumper& dump_messages) {
   NftablesTables tables;
   for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
-    BIFROST_TRY(TableReader(config, direction, tables).read_table());
+    BIFROST_TRY(TableReader(config, direction, dump_messages, tables).read_table());
   }
   return tables;
 }

@@ -4,6 +4,7 @@
 // heap.
 #pragma once
 
+#include "dataplane/netlink_dump.h"
 #include "dataplane/nftables_ruleset.h"
 
 namespace bifrost {
@@ -16,7 +17,10 @@ struct NftablesTables {
   std::map<NftablesObject, uint64_t> packet_counts;  // Of each counter.
 };
 
+using NetlinkDumper = std::function<decltype(dump_netlink_objects)>;
+
 // Fails if a table is missing or dormant, which the setup script repairs. Blocks.
-Result<NftablesTables> read_nftables_tables(const NftablesConfig& config);
+Result<NftablesTables> read_nftables_tables(
+    const NftablesConfig& config, const NetlinkDumper& dump_messages = dump_netlink_objects);
 
 }  // namespace bifrost

@@ -27,6 +27,17 @@ TEST_F(LifetimeTest, RenewsFromEitherReplicaWhileTheProbeIsDown) {
   EXPECT_TRUE(get_service().list_leases().empty());
 }
 
+TEST_F(LifetimeTest, RuleThatEndsJustBeforeItsLeaseIsNotInstalledAgain) {
+  start_member();
+  // The orders are 61 s apart, so one rule's last second contains a listing.
+  for (size_t order_count = 1; order_count <= 5; ++order_count) {
+    place_order(make_order());
+    router_.get_rules().begin()->second.expiry -= 1200ms;
+    loop_.run_for(61s);
+    EXPECT_EQ(router_.set_count, order_count);
+  }
+}
+
 TEST_F(LifetimeTest, ClampsLifetimePlusRemovalDelay) {
   router_.traits.removal_delay = 30s;
   start_member();

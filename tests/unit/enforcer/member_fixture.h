@@ -177,7 +177,7 @@ class MemberFixture : public testing::Test {
   Value wait_for_result(Start start) {
     std::optional<Value> result;
     start([&](Value value) { result = std::move(value); });
-    for (const TimePoint deadline = loop_.now() + 8s; !result && loop_.now() < deadline;) {
+    for (const TimePoint deadline = loop_.now() + 5s; !result && loop_.now() < deadline;) {
       loop_.run_for(1ms);
     }
     return result.value();

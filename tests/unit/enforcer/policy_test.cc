@@ -1,3 +1,4 @@
+#include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -202,6 +203,7 @@ TEST_F(PolicyTest, OldEnforcerDiskDoesNotUndoALaterDecision) {
 }
 
 TEST_F(PolicyTest, FullDiskDelaysTheAuditRecordButFailsNoOrder) {
+  const CounterWatcher lost_records("lease_audit_records_lost_total", {{"cause", "storage"}});
   start_member();
   replicas_[0].log.is_full = true;
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
@@ -209,6 +211,7 @@ TEST_F(PolicyTest, FullDiskDelaysTheAuditRecordButFailsNoOrder) {
   replicas_[0].log.is_full = false;
   loop_.run_for(1s);
   EXPECT_EQ(replicas_[0].log.events.size(), 1);
+  EXPECT_EQ(lost_records.get_increase(), 0);
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Entries behind non-members, unprobed links, failed members and members that lie.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "tests/unit/incident/incident_fixture.h"
@@ -101,6 +103,28 @@ TEST_F(IncidentTest, ReentryIsLimitedIfFirstEntryDeclines) {
   EXPECT_EQ(findings.limits(1).status().limit().placement(), wire::PLACEMENT_REENTRY);
 }
 
+// A link's mean TTL includes its other traffic.
+TEST_F(IncidentTest, KnownIssueMixedTtlsSwapEntryAndReentry) {
+  add_flow(kFromB, 200).spec.headers.ttl = 255;
+  start_alliance();
+  add_flow({"b-edge2", "b-c", "c-edge", "b-edge", "a-b", "a-victim"}, 3000);
+  open_incident();
+  run_for(15s);
+  ASSERT_EQ(get_limited_links(), (Names{"b-edge", "b-edge2"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"b-edge2"}), "b-edge2");
+}
+
+// The entry has the flood's header value and 120 packets in 10 s, but under 0.1% of the flood.
+TEST_F(IncidentTest, KnownIssueVerySmallEntryIsNotNamed) {
+  start_alliance();
+  add_flow(kFromC, 30'000).spec.headers.tcp_window = 512;
+  add_flow(kFromD, 12).spec.headers.tcp_window = 512;
+  open_incident();
+  run_for(10s);
+  ASSERT_TRUE(get_named_links().contains("c-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("d-edge")), "d-edge");
+}
+
 TEST_F(IncidentTest, ReentryIsReleasedWhenFirstEntryAnswers) {
   add_flow(kFromD, 100);
   start_alliance();
@@ -127,7 +151,7 @@ TEST_F(IncidentTest, FindsOwnEntryThatIsSampledOnlyOnItsExitLink) {
   run_for(1s);
   start_probe("a-victim@a");
   expect_limits_throughout({"a-edge", "d-edge"}, 20s);
-  EXPECT_THAT(get_named_links(), testing::Contains("a-edge"));
+  EXPECT_EQ(get_named_links(), Names{"a-edge"});
 }
 
 TEST_F(IncidentTest, FindsEntryBehindUnprobedMember) {

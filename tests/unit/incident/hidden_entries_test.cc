@@ -151,6 +151,22 @@ TEST_F(HiddenEntryTest, FallbackPassesEnoughToConfirmEntryIfItsMemberSharesNoSam
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+TEST_F(HiddenEntryTest, SoleProtectorSamplesHiddenLinkItself) {
+  prefixes_of_d_.clear();
+  place_fallback_without_victim_probes();
+  start_managers('c');
+  run_for(7s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(HiddenEntryTest, SoleProtectorGetsNoSamplesFromMemberThatSharesNone) {
+  prefixes_of_d_.clear();
+  policies_['b'].defaults.share_samples = false;
+  place_fallback_without_victim_probes();
+  start_managers('c');
+  expect_limits_throughout({"b-c"}, 20s);
+}
+
 TEST_F(HiddenEntryTest, LimitOfReentryMovesToFirstEntry) {
   start_alliance();
   kill_managers('c');
@@ -182,6 +198,25 @@ TEST_F(HiddenEntryTest, LinkSamplesOfLegitimateTrafficPlaceNoLimit) {
     std::erase_if(legitimate_samples.samples,
                   [](const Sample& sample) { return sample.input.get_destination_port() != 443; });
     ASSERT_EQ(get_limited_links(), Names{"b-c"});
+  }
+  EXPECT_GT(edit_count, 0);
+}
+
+// The samples also hold what the fallback passes of the flood, which has the same headers.
+TEST_F(HiddenEntryTest, LinkSamplesOfDeliveredTrafficLimitNoInnocentLink) {
+  add_flow(kFromD, 200);
+  place_fallback_without_victim_probes();
+  SampleSet delivered_samples;
+  size_t edit_count = 0;
+  edit_answers('b', [&](wire::QueryAnswer& answer, size_t /*sample_count*/) {
+    if (!answer.has_link_samples()) return;
+    *answer.mutable_link_samples() = delivered_samples.encode_batch(loop_.now());
+    ++edit_count;
+  });
+  start_managers('c');
+  for (int step = 0; step < 40; ++step) {
+    delivered_samples = capture_delivered(500ms);
+    ASSERT_THAT(get_limited_links(), testing::AnyOf(Names{"b-c"}, Names{"b-c", "c-edge"}));
   }
   EXPECT_GT(edit_count, 0);
 }

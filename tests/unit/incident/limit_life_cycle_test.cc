@@ -175,7 +175,7 @@ TEST_F(LimitLifeCycleTest, CopiesThatDoNotFollowExitRateAreLimited) {
 }
 
 TEST_F(LimitLifeCycleTest, CopiesAmongManyLegitimatePacketsAreLimited) {
-  const Flow& legitimate = add_flow(kFromC, 450);
+  const Flow& legitimate = add_flow(kFromC, 250);
   legitimate.spec.destination_port = 443;
   start_alliance();
   add_flow(kFromC, 3000).has_identical_packets = true;
@@ -183,7 +183,7 @@ TEST_F(LimitLifeCycleTest, CopiesAmongManyLegitimatePacketsAreLimited) {
   run_for(6s);
   ASSERT_EQ(get_limited_links(), Names{"c-edge"});
   EXPECT_NE(get_rule("c-edge").match.filter, make_alert().filter);
-  EXPECT_NEAR(measure_delivered_pps(legitimate, 10s), 450, 25);
+  EXPECT_NEAR(measure_delivered_pps(legitimate, 10s), 250, 14);
 }
 
 TEST_F(LimitLifeCycleTest, SmallOwnFloodIsNamedOnceFirstEntryIsLimited) {

@@ -10,8 +10,7 @@ class MisbehavingMemberTest : public IncidentTest {
 
   // The victim samples member c's reentry, and c returns `link_samples_` for it.
   void substitute_link_samples() {
-    // Only the mean TTLs order the two entries of this path.
-    add_flow({"b-edge", "b-edge2", "c-edge", "b-c", "a-b", "a-victim"}, 5000).spec.headers.ttl = 64;
+    add_flow({"b-edge", "b-edge2", "c-edge", "b-c", "a-b", "a-victim"}, 5000);
     edit_answers('c', [this](wire::QueryAnswer& answer, size_t /*sample_count*/) {
       if (!answer.has_link_samples()) return;
       *answer.mutable_link_samples() = link_samples_.encode_batch(loop_.now());

@@ -1,4 +1,6 @@
 // An outbound link that stands in for an unprobed entry is limited for its own flood only.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -91,6 +93,22 @@ TEST_F(IncidentTest, OutboundLimitLeavesRoomForClientsInTransit) {
   EXPECT_GT(measure_delivered_pps(clients, 20s), 0.97 * clients.pps);
 }
 
+// Half of the clients come from unverified networks. Their third SYN, at 3 s, is the first to pass.
+TEST_F(IncidentTest, KnownIssueNewClientsBehindTwoRulesTimeOut) {
+  traffic_.are_answers_visible = true;
+  unprobed_ends_ = {"b-edge@b"};
+  const Flow& clients = add_clients(kFromC, 500);
+  start_alliance();
+  add_flow(kFromC, 3000);
+  add_flow(kFromB, 950);
+  open_incident();
+  run_for(10s);
+  ASSERT_EQ(get_limited_links(), (Names{"a-b", "c-edge"}));
+  const double success_fraction = measure_success_fraction(clients, 10s);
+  ASSERT_GT(success_fraction, 0.45);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(success_fraction, 0.95), "success_fraction");
+}
+
 TEST_F(IncidentTest, OtherRepeatedPacketInTransitDoesNotHideUnprobedEntryOfCopies) {
   unprobed_ends_ = {"b-edge@b"};
   start_alliance();
@@ -114,6 +132,20 @@ TEST_F(IncidentTest, FloodStaysLimitedIfItMovesBehindItsLimitedLink) {
   ASSERT_EQ(get_limited_links(), Names{"d-edge"});
   flood.path = {"d-edge3", "d-edge2", "d-edge", "a-d", "a-victim"};
   EXPECT_LT(measure_delivered_pps(flood, 130s), 30);
+}
+
+// The packets leave d on d-edge2 and return on d-edge, which is taken for their first entry.
+TEST_F(IncidentTest, KnownIssueUnprobedEntryBehindReentryIsNotLimited) {
+  has_third_edge_at_d_ = true;
+  unprobed_ends_ = {"d-edge3@d"};
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 1000);
+  open_incident();
+  run_for(5s);
+  flood.path = {"d-edge3", "d-edge2", "d-edge", "a-d", "a-victim"};
+  run_for(130s);
+  ASSERT_TRUE(get_limited_links().contains("d-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_limited_links().contains("d-edge2")), "d-edge2");
 }
 
 // The destination's ceiling stands in for that of the restarted probe.

@@ -1,6 +1,7 @@
 // Signatures of real floods, whose captures are not part of the repository. They are read from
 // $BIFROST_CAPTURE_DIRECTORY/floods.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 
@@ -138,10 +139,14 @@ TEST(PublicFloodTest, SignaturesCoverFloodAndSpareOrdinaryTraffic) {
                ordinary_fraction);
     // Reflectors also send resets and ICMP errors, whose headers ordinary packets have too.
     EXPECT_GE(signature_fraction, 0.9);
-    // A known miss of the target: 0.957. The rest of that capture is steady UDP, and resets within
-    // four ceilings.
-    const bool is_known_miss = entry.path().filename() == "amp.TCP.reflection.SYNACK.pcap";
-    EXPECT_GE(signature_fraction + rated_fraction, is_known_miss ? 0.95 : 0.97);
+    const double covered_fraction = signature_fraction + rated_fraction;
+    if (entry.path().filename() == "amp.TCP.reflection.SYNACK.pcap") {
+      // A known issue. The rest of this capture is steady UDP, and resets within four ceilings.
+      EXPECT_GE(covered_fraction, 0.955);
+      EXPECT_NONFATAL_FAILURE(EXPECT_GE(covered_fraction, 0.97), "covered_fraction");
+    } else {
+      EXPECT_GE(covered_fraction, 0.97);
+    }
     EXPECT_LE(ordinary_fraction, 0.01);
   }
   EXPECT_GT(file_count, 0);

@@ -1,5 +1,8 @@
 // When the driver sends the samples of each source, and which of them it tallies together.
+#include <gtest/gtest-spi.h>
+
 #include "tests/support/counter_watcher.h"
+#include "tests/unit/evidence/test_rounds.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -17,6 +20,20 @@ class SampleStreamTest : public IncidentTest {
     ASSERT_EQ(get_limited_links(), Names{"d-edge"});
     kill_probe("a-victim@a");
     kill_probe("a-b@a");
+  }
+
+  // Only the profile from before the flood shows that the flood on c-edge has a signature.
+  void wipe_victim_probe_while_entry_is_down() {
+    add_flow(kFromC, 500);
+    add_flow(kFromD, 500);
+    start_alliance();
+    kill_managers('c');
+    add_flow(kFromC, 300).spec.headers.tcp_window = 512;
+    open_incident();
+    run_for(1s);
+    kill_probe("a-victim@a");
+    run_for(4s);
+    start_probe("a-victim@a");
   }
 
   void upload_for(Duration duration) {
@@ -178,20 +195,93 @@ TEST_F(SampleStreamTest, MemberThatAnswersOnlyStatusQueriesCausesFewRounds) {
 }
 
 TEST_F(SampleStreamTest, WipedVictimProbeDoesNotReplaceProfile) {
-  add_flow(kFromC, 500);
-  add_flow(kFromD, 500);
-  start_alliance();
-  kill_managers('c');
-  add_flow(kFromC, 300).spec.headers.tcp_window = 512;
-  open_incident();
-  run_for(1s);
-  kill_probe("a-victim@a");
-  run_for(4s);
-  start_probe("a-victim@a");
+  wipe_victim_probe_while_entry_is_down();
   run_for(15s);
   start_managers('c');
   run_for(10s);
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(SampleStreamTest, KnownIssueProfileThatLearnedTheFloodReplacesProfile) {
+  unprobed_ends_ = {"a-b@a", "a-d@a", "a-edge@a", "a-edge2@a"};
+  wipe_victim_probe_while_entry_is_down();
+  run_for(15s);
+  start_managers('c');
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}), "Which is: {}");
+}
+
+TEST_F(SampleStreamTest, BacklogOfEndedFloodDoesNotRestartHoldTime) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 2000);
+  flood.spec.headers.tcp_window = 512;
+  std::optional<wire::SampleResponse> backlog;
+  bool is_backlog_due = false;
+  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (sender.name != "a-victim" || !message.has_sample_response()) return true;
+    wire::SampleResponse& response = *message.mutable_sample_response();
+    if (!backlog && !response.samples().ages_ms().empty()) backlog = response;
+    if (is_backlog_due) {
+      backlog->set_request_id(response.request_id());
+      *backlog->mutable_reference() = response.reference();
+      backlog->mutable_samples()->set_window_before_ms(50'000);
+      response = *backlog;
+    }
+    return true;
+  });
+  open_incident();
+  run_for(1s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  flood.pps = 0;
+  run_for(30s);
+  is_backlog_due = true;
+  run_for(6s);
+  is_backlog_due = false;
+  run_for(39s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
+class HiddenAnswerTest : public testing::Test {
+ protected:
+  // Adds 100 SYNs on each of two links. Those of "a-edge" always have a handshake.
+  void add_round(Duration time, Handshake handshake_on_b) {
+    WeightedSamples samples{.duration = 1s};
+    for (uint32_t index = 0; index < 200; ++index) {
+      const PacketSpec spec{.tcp_sequence = ++packet_count_, .tcp_flags = kTcpFlagSyn};
+      samples.add_sample({build_digest_input(spec), TimePoint(time)},
+                         {.handshake = index < 100 ? Handshake::kComplete : handshake_on_b});
+    }
+    wire::QueryAnswer answer;
+    add_matches(add_edge_link(answer, "a-edge"), 1, make_range(0, 100));
+    add_matches(add_edge_link(answer, "b-edge"), 1, make_range(100, 100));
+    const auto round = std::make_shared<RoundResult>(Asn{1}, std::move(samples));
+    round->add_answer(Asn{2}, answer);
+    stream_.window.add_round(round);
+    stream_.update_entries();
+  }
+
+  // A link that lacks its expected handshakes is judged by its rate.
+  bool expects_handshakes_on_b() const {
+    return stream_.found.entries.at(1).traffic.at(0).expected_handshake_count > 0;
+  }
+
+  SampleStream stream_{.groups = {{.uses_handshakes = true}}};
+  uint32_t packet_count_ = 0;
+};
+
+TEST_F(HiddenAnswerTest, BurstWithoutAnswersIsNoAsymmetricRoute) {
+  add_round(100s, Handshake::kUnknown);
+  EXPECT_FALSE(expects_handshakes_on_b());
+  add_round(103s, Handshake::kUnknown);
+  EXPECT_TRUE(expects_handshakes_on_b());
+}
+
+TEST_F(HiddenAnswerTest, LinkWithAnswersInTheLastMinuteHasNoAsymmetricRoute) {
+  add_round(100s, Handshake::kComplete);
+  for (const Duration time : {140s, 143s}) add_round(time, Handshake::kUnknown);
+  EXPECT_FALSE(expects_handshakes_on_b());
+  for (const Duration time : {165s, 168s}) add_round(time, Handshake::kUnknown);
+  EXPECT_TRUE(expects_handshakes_on_b());
 }
 
 }  // namespace
