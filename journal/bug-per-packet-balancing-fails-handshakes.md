@@ -5,12 +5,12 @@ Found by an independent tester (a model). With SYNs and ACKs spread over two cus
 **Cause.** Each probe joins only its own link's segments, so half of its answered SYNs had no ACK.
 
 **Fix.** An ACK that may have taken another link is no evidence. A probe sees the mirror image: ACKs that complete an
-answer whose SYN it never saw. While those are a tenth of its completions, it reports only completed handshakes. Floods
-are then judged by signature and rate.
+answer whose SYN it never saw. It omits missing ACKs in proportion to those. Omitting all of them
+[hid floods](bug-clients-vouch-for-flood-on-split-paths.md).
 
 **Rejected.** Answers without a SYN also occur with per-flow balancing, where outcomes are right. Joining segments
 across probes would send every ACK to a manager.
 
-**Cost.** On such links, a flood that only handshakes show is not limited.
+**Cost.** On such links, a small flood that only handshakes show is not limited.
 
-**Test.** `HandshakeTest.MissingAckIsNoOutcomeIfAcksAndSynsTakeDifferentLinks`.
+**Test.** `SplitPathTest`.

@@ -22,9 +22,13 @@ constexpr Duration kMinArchivedDuration = 200ms;
 constexpr uint32_t kMaxInitialWindowSize = 1 << 18;
 // Beyond this many in one batch, a sample of the unanswered SYNs waits for late answers.
 constexpr size_t kMaxUnansweredBatchCount = 2048;
-// With this many and this part of the ACKs following a SYN on another link, as many miss this one.
+// Once this many ACKs have followed a SYN on another link, as many are assumed to miss this one.
 constexpr uint32_t kMinSplitCompletionCount = 8;
-constexpr double kMinSplitFraction = 0.1;
+// Missing ACKs are thinned until clients have this many per completed handshake.
+constexpr double kMaxClientIncompleteRatio = 0.1;
+// Suffices for eight links. A host that hides its SYNs by fragmenting them cannot thereby hide a
+// flood that is many times the clients.
+constexpr double kMinExpectedAckFraction = 0.03;
 constexpr uint32_t kMaxPathSampleCount = 512;
 
 }  // namespace
@@ -235,8 +239,10 @@ bool HandshakeTracker::join_syn(const RetainedSample& syn, uint32_t max_rank,
   if ((data_size > 0 || connection.answer_data_size > 0) && !connection.is_completed) {
     fast_open_connections_.emplace(get_flow_rank(syn_key), syn_key);
   }
+  const double expected_fraction = get_expected_ack_fraction();
   JoinedSyn& handshake = recent_.emplace_back(
-      JoinedSyn{syn, syn_key, std::max(syn.sample.time, connection.answer_time)});
+      JoinedSyn{syn, syn_key, std::max(syn.sample.time, connection.answer_time),
+                expected_fraction == 1 || random_.generate_fraction() < expected_fraction});
   handshake.syn.probability *= float((max_rank + 1.0) * 0x1p-32);
   handshake.syn.rank = float(random_.generate_fraction() * handshake.syn.probability);
   return true;
@@ -288,16 +294,19 @@ void HandshakeTracker::count_completion_paths(TimePoint end) {
   }
 }
 
-// True with per-packet load balancing over several links, where a missing ACK is no evidence.
-bool HandshakeTracker::are_paths_split() const {
-  return split_completion_count_ >= kMinSplitCompletionCount &&
-         split_completion_count_ >= kMinSplitFraction * completion_count_;
+// Returns the part of the missing ACKs that count. With per-packet load balancing over several
+// links, clients' ACKs miss this link as often as their SYNs do, but a flood's always do.
+double HandshakeTracker::get_expected_ack_fraction() const {
+  if (split_completion_count_ < kMinSplitCompletionCount) return 1;
+  const double whole_count = completion_count_ - split_completion_count_;
+  return std::clamp(kMaxClientIncompleteRatio * whole_count / split_completion_count_,
+                    kMinExpectedAckFraction, 1.0);
 }
 
 bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {
   const TimePoint start = handshake.syn.sample.time - max_mirror_delay_;
   return handshake.answer_time <= get_known_through() &&
-         (handshake.syn.is_completed || !are_paths_split()) &&
+         (handshake.syn.is_completed || handshake.is_ack_expected) &&
          std::ranges::none_of(recent_gaps_, [&](const CoverageGap& gap) {
            return gap.end >= start && gap.start <= handshake.answer_time + timeout_;
          });

@@ -92,6 +92,7 @@ class HandshakeTracker {
     RetainedSample syn;
     SegmentKey syn_key;
     TimePoint answer_time;
+    bool is_ack_expected;  // Otherwise it may take another link, and its absence is no outcome.
   };
   struct RankLimit {
     TimePoint end;
@@ -110,7 +111,7 @@ class HandshakeTracker {
   bool join_syn(const RetainedSample& syn, uint32_t max_rank, TimePoint max_answer_time);
   void archive_handshakes();
   void count_completion_paths(TimePoint end);
-  bool are_paths_split() const;
+  double get_expected_ack_fraction() const;
   bool is_known(const JoinedSyn& handshake) const;
 
   static constexpr Duration kDelayBinWidth = 50ms;

@@ -249,9 +249,12 @@ TEST_F(HandshakeTest, AckTimeoutCoversDelaysBeyondTwoRetransmissions) {
   EXPECT_GE(outcomes.completed_count, outcomes.answered_count * 0.99);
 }
 
-TEST_F(HandshakeTest, MissingAckIsNoOutcomeIfAcksAndSynsTakeDifferentLinks) {
-  for (const bool is_per_packet : {false, true}) {
-    for (int index = 0; index < 1000; ++index) {
+class SplitPathTest : public HandshakeTest {
+ protected:
+  // For 20 s, half of the clients' SYNs take another link. With `is_per_packet`, their ACKs choose
+  // a link independently. Otherwise the ACKs follow the SYNs, and half of the clients send none.
+  Outcomes record_clients(bool is_per_packet, int forged_syns_per_client = 0) {
+    for (int index = 0; index < 2000; ++index) {
       ++syn_.source_port;
       const bool has_syn = index % 2 == 0;
       const bool has_ack = is_per_packet ? index % 4 < 2 : index % 4 == 0;
@@ -259,12 +262,32 @@ TEST_F(HandshakeTest, MissingAckIsNoOutcomeIfAcksAndSynsTakeDifferentLinks) {
       if (has_syn) record_spec(syn_);
       record_spec(answer, kIn);
       if (has_ack) record_spec(make_ack(answer));
+      for (int count = 0; count < forged_syns_per_client; ++count) {
+        ++syn_.tcp_sequence;
+        record_answered_syn();
+      }
       loop_.run_for(10ms);
     }
-    const Outcomes outcomes = count_outcomes(request_report(3s));
-    EXPECT_GT(outcomes.completed_count, 60);
-    EXPECT_NEAR(outcomes.answered_count, outcomes.completed_count * (is_per_packet ? 1 : 2), 1);
+    return count_outcomes(request_report(8s));
   }
+};
+
+TEST_F(SplitPathTest, MissingAcksCountIfAcksFollowTheirSyns) {
+  const Outcomes outcomes = record_clients(false);
+  EXPECT_GT(outcomes.completed_count, 160);
+  EXPECT_NEAR(outcomes.answered_count, 2 * outcomes.completed_count, 1);
+}
+
+TEST_F(SplitPathTest, ClientsWhoseAcksTakeAnotherLinkComplete) {
+  const Outcomes outcomes = record_clients(true);
+  EXPECT_GT(outcomes.completed_count, 160);
+  EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count);
+}
+
+TEST_F(SplitPathTest, ClientsDoNotVouchForAFlood) {
+  const Outcomes outcomes = record_clients(true, 5);
+  EXPECT_GT(outcomes.completed_count, 0);
+  EXPECT_LT(outcomes.completed_count, 0.5 * outcomes.answered_count);
 }
 
 TEST_F(HandshakeTest, MirrorMayDeliverInBatchesWithinItsMaxDelay) {
