@@ -5,6 +5,16 @@
 
 namespace bifrost {
 
+bool SequenceTracker::is_overtaken(TunnelSequence sequence, TimePoint time) const {
+  // A later packet with a skipped number belongs to another counter of the session.
+  constexpr Duration kMaxReorderingDelay = 250ms;
+  return std::ranges::any_of(skipped_ranges_, [&](const SkippedRange& range) {
+    return range.first.session_key == sequence.session_key &&
+           sequence.number - range.first.number < range.count &&
+           time <= range.time + kMaxReorderingDelay;
+  });
+}
+
 [[gnu::noinline]] std::optional<UpstreamLoss> SequenceTracker::search_counters(
     TunnelSequence sequence, TimePoint time) {
   constexpr size_t kMaxCounterCount = 256;
@@ -20,6 +30,7 @@ namespace bifrost {
     min_distance = distance;
     if (distance <= 1) break;
   }
+  if (min_distance > 1 && is_overtaken(sequence, time)) return std::nullopt;
   if (nearest == nullptr) {
     if (counters_.size() == kMaxCounterCount) {
       // Of equally old counters the last is removed, because reordered packets create those.
@@ -35,6 +46,8 @@ namespace bifrost {
   last_index_ = nearest - counters_.data();
   const Counter previous = std::exchange(*nearest, {sequence, time});
   if (min_distance <= 1) return std::nullopt;
+  skipped_ranges_.push_back(
+      {{sequence.session_key, previous.last.number + 1}, min_distance - 1, time});
   return UpstreamLoss{.lost_count = min_distance - 1, .start = previous.time};
 }
 

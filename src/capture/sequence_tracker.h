@@ -2,11 +2,12 @@
 // ERSPAN sequence numbers reveal that loss.
 //
 // A session may restart, or have several counters. Each packet therefore continues the nearest
-// counter below its number, or starts a new one. Reordering reads as loss, which is the safe error.
+// counter below its number, or starts a new one. An overtaken packet counts as one lost packet.
 // A new counter says nothing about the packets before it, so it reports a loss of unknown size
 // since the session's previous packet.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <optional>
 #include <vector>
 
@@ -44,9 +45,17 @@ class SequenceTracker {
     TimePoint time;
   };
 
+  struct SkippedRange {
+    TunnelSequence first;
+    uint32_t count;
+    TimePoint time;
+  };
+
+  bool is_overtaken(TunnelSequence sequence, TimePoint time) const;
   std::optional<UpstreamLoss> search_counters(TunnelSequence sequence, TimePoint time);
 
   std::vector<Counter> counters_;
+  boost::circular_buffer<SkippedRange> skipped_ranges_{64};
   size_t last_index_ = 0;  // The counter that a packet most likely continues.
 };
 

@@ -30,6 +30,20 @@ TEST(SequenceTracker, ReportsTheTimeBeforeTheFirstPacketAndBeforeAReset) {
   EXPECT_FALSE(tracker.add_packet({1, 1}, TimePoint(30s)));
 }
 
+TEST(SequenceTracker, SwappedPacketsCountAsOneLostPacket) {
+  SequenceTracker tracker;
+  tracker.add_packet({1, 0}, {});
+  uint64_t lost_count = 0;
+  for (uint32_t index = 1; index < 5000; ++index) {
+    const uint32_t number = index % 500 / 2 == 100 ? index ^ 1 : index;
+    if (const auto loss = tracker.add_packet({1, number}, TimePoint(index * 1ms))) {
+      ASSERT_GT(loss->lost_count, 0) << "loss of unknown size at " << number;
+      lost_count += loss->lost_count;
+    }
+  }
+  EXPECT_EQ(lost_count, 10);
+}
+
 TEST(SequenceTracker, KeepsTheActiveCounterWhenLatePacketsFillTheTable) {
   SequenceTracker tracker;
   for (uint32_t number = 1000; number > 0; --number) tracker.add_packet({1, number}, {});

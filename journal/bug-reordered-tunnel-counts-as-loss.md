@@ -1,0 +1,14 @@
+# Two swapped tunnel packets counted as the loss of thousands
+
+**Found by:** an independent tester (a model).
+
+**Symptom:** An ERSPAN mirror that swapped 0.2% of its packets, and lost none, kept the probe from learning a ceiling or a profile.
+
+**Cause:** An overtaken number started a second counter. The next overtaken number continued it, so all numbers between the two
+were reported as lost.
+
+**Fix:** A number that was skipped within the last 250 ms belongs to no counter.
+
+**Cost:** An overtaken packet still counts as one lost packet.
+
+**Test:** `SequenceTracker.SwappedPacketsCountAsOneLostPacket`.
