@@ -8,12 +8,26 @@ namespace {
 // The sender's clock may be slower by one part in this many, which is twice NTP's limit.
 constexpr int kClockDriftDivisor = 1000;
 constexpr Duration kMaxCaptureTimeStep = 24h;
+// A delay can equal the lead of the sender's clock, but rarely this closely and for this long.
+constexpr Duration kMaxAgreeingClockOffset = 50ms;
+constexpr Duration kMinAgreementDuration = 2s;
 
 }  // namespace
 
+// Returns true if the frames have had the probe's wall time for kMinAgreementDuration.
+bool MirrorDelayTracker::track_clock_agreement(const FrameTimes& times) {
+  if (std::chrono::abs(times.max_arrival_wall_time - times.last_capture_time) >
+      kMaxAgreeingClockOffset) {
+    agreement_start_.reset();
+    return false;
+  }
+  if (!agreement_start_) agreement_start_ = times.max_arrival_time;
+  return times.max_arrival_time - *agreement_start_ >= kMinAgreementDuration;
+}
+
 std::optional<TimePoint> MirrorDelayTracker::add_frames(const FrameTimes& times,
                                                         Duration max_delay) {
-  const auto [first, last, min_arrival_time, max_arrival_time] = times;
+  const auto [first, last, min_arrival_time, max_arrival_time, wall_time] = times;
   // A capture from several queues is slightly out of order. A larger step backward is a change of
   // the sender's clock, or a replay that starts again.
   const auto is_continuous = [&](WallTime time) {
@@ -33,7 +47,8 @@ std::optional<TimePoint> MirrorDelayTracker::add_frames(const FrameTimes& times,
   };
   const TimePoint first_due_time = get_due_time(first);
   const bool is_late = min_arrival_time - first_due_time > max_delay;
-  due_time_ = std::min(get_due_time(last), max_arrival_time);
+  due_time_ = track_clock_agreement(times) ? max_arrival_time
+                                           : std::min(get_due_time(last), max_arrival_time);
   newest_capture_time_ = last;
   return is_late ? std::optional(first_due_time) : std::nullopt;
 }

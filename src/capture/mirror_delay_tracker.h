@@ -1,6 +1,6 @@
 // Packets count at their arrival, so a lookup misses those that a stream delivers late. The
 // sender's clock may have any offset, so a packet's delay is measured against the fastest recent
-// packet.
+// packet. A correction of that clock resembles a delay, unless it ends at the probe's wall time.
 #pragma once
 
 #include <optional>
@@ -15,6 +15,7 @@ struct FrameTimes {
   WallTime last_capture_time;
   TimePoint min_arrival_time;
   TimePoint max_arrival_time;
+  WallTime max_arrival_wall_time;
 };
 
 class MirrorDelayTracker {
@@ -23,6 +24,9 @@ class MirrorDelayTracker {
   std::optional<TimePoint> add_frames(const FrameTimes& times, Duration max_delay);
 
  private:
+  bool track_clock_agreement(const FrameTimes& times);
+
+  std::optional<TimePoint> agreement_start_;
   std::optional<WallTime> newest_capture_time_;
   // A frame with the capture time `newest_capture_time_` was due then.
   TimePoint due_time_;

@@ -399,10 +399,10 @@ class PcapStreamInput final : public CaptureInput {
     const std::optional<WallTime> capture_time = connection.decoder.get_capture_time();
     if (!capture_time) return;
     const TimePoint now = connection.last_data_time;
-    const std::optional<TimePoint> due_time =
-        connection.delay.add_frames({*connection.decoder.get_first_capture_time(), *capture_time,
-                                     connection.backlog.get_drained_through(), now},
-                                    max_delay_);
+    const std::optional<TimePoint> due_time = connection.delay.add_frames(
+        {*connection.decoder.get_first_capture_time(), *capture_time,
+         connection.backlog.get_drained_through(), now, clock_.wall_now()},
+        max_delay_);
     if (due_time) late_start_ = std::min(late_start_, std::max(*due_time, now - kBucketLifetime));
   }
 

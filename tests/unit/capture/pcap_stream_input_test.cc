@@ -232,9 +232,34 @@ TEST(MirrorDelayTracker, DelayIsReportedForAsLongAsItLasts) {
   MirrorDelayTracker tracker;
   for (Duration time{}; time < 10min; time += 1s) {
     const TimePoint arrival_time(time + (time < 1min ? 0s : 8s));
-    const FrameTimes times{WallTime(time), WallTime(time), arrival_time, arrival_time};
+    const FrameTimes times{WallTime(time), WallTime(time), arrival_time, arrival_time,
+                           WallTime(arrival_time.time_since_epoch())};
     ASSERT_EQ(tracker.add_frames(times, 300ms).has_value(), time >= 1min);
   }
+}
+
+// Returns whether the frames are late a minute after the sender's clock lost 1 s at chrony's
+// default rate. `initial_offset` is its lead over the probe's clock before that.
+bool is_late_after_slew(Duration initial_offset) {
+  MirrorDelayTracker tracker;
+  bool is_late = false;
+  for (Duration time{}; time < 2min; time += 100ms) {
+    const WallTime capture_time(time + initial_offset -
+                                std::clamp<Duration>((time - 48s) / 12, 0s, 1s));
+    const FrameTimes times{capture_time, capture_time, TimePoint(time), TimePoint(time),
+                           WallTime(time)};
+    is_late = tracker.add_frames(times, 300ms).has_value();
+  }
+  return is_late;
+}
+
+TEST(MirrorDelayTracker, CorrectionOfTheSendersClockIsNoLastingDelay) {
+  EXPECT_FALSE(is_late_after_slew(1s));
+}
+
+// The frames equal those of a correct clock and a delay that grows to 1 s.
+TEST(MirrorDelayTracker, KnownIssueSlewAwayFromTheProbesClockIsADelay) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late_after_slew(0s)), "is_late_after_slew");
 }
 
 TEST(MirrorDelayTracker, ClockDriftAndReplaysAreNoDelay) {
