@@ -10,8 +10,16 @@ replies began after the packets had been seen, so it fell between the pulses, an
 without packets the probes still sample the replies, so the next check covers the pulse that starts it. A timeout for
 the presumption was rejected, because it would limit a download that comes in bursts.
 
-**Cost.** A transfer between equal ports is judged by its rate again. A flood from a lower port to an answering service
-on a high one still passes if the profile has no other host for that port.
+That left floods from a lower port to a port that the profile lacks. A port is therefore also a service once two hosts
+stream to it, or if it is below the ephemeral range and answers more packets than the receiver of a transfer does. It
+stays one while it has samples, because a limit leaves too few for another check.
 
-**Test.** `ConnectedHostsTest.AnsweredUdpBetweenEqualPortsIsNoConnection`, `UdpPortThatOtherHostsNormallyUseIsAService`
-and `PulsesAreCheckedForReplies`.
+**Cost.** Transfers between equal ports, one socket's transfers from several peers, and calls on ports below 32768 are
+judged by their rate again.
+
+**Open.** One source whose packets an ephemeral port answers gives the same packets as a call or a client that the victim
+started. Only the flow's first packet differs, and probes keep no content of packets toward foreign addresses.
+
+**Test.** `ConnectedHostsTest.AnsweredUdpBetweenEqualPortsIsNoConnection`, `UdpPortThatOtherHostsNormallyUseIsAService`,
+`UdpPortWithStreamsFromSeveralHostsIsAService`, `UdpPortBelowTheEphemeralOnesIsAServiceIfItAnswersEachPacket` and
+`PulsesAreCheckedForReplies`. The open case is `KnownIssueAnsweredFloodFromOneHostToAnEphemeralPortIsConnected`.

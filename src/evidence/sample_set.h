@@ -6,6 +6,7 @@
 
 #include "packet/sample_batch.h"
 #include "profile/observed_packet.h"
+#include "profile/solicited_replies.h"
 
 namespace bifrost {
 
@@ -48,6 +49,7 @@ struct WeightedSamples : SampleSet {
   // For this long before `unanswered_end`, the probes had no gap and the victim answered no SYN.
   Duration unanswered_duration{};
   TimePoint unanswered_end;
+  SentRequests requests;  // Those of the victim during `duration`.
 
   void add_sample(const Sample& sample, const SampleDetail& detail = {});
   // `pps_per_packet` converts the weight to a rate.

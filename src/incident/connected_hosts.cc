@@ -1,5 +1,6 @@
 #include "incident/connected_hosts.h"
 
+#include <cmath>
 #include <ranges>
 #include <set>
 
@@ -13,6 +14,8 @@ constexpr size_t kMinHostSampleCount = 8;
 // Successive samples of a connection are this close in both numbers. Random ones are in 0.1%.
 constexpr uint32_t kMaxSequenceStep = 1U << 26;
 constexpr uint16_t kMinClientPort = 1024;
+// Common operating systems choose no lower port for a client, but a NAT may.
+constexpr uint16_t kMinEphemeralPort = 32768;
 // A probe samples a foreign destination only from the first request on.
 constexpr Duration kReplySamplingDelay = 50ms;
 constexpr Duration kReplySamplingLifetime = 25s;
@@ -23,6 +26,9 @@ constexpr size_t kMaxReplySampleCount = 1024;
 constexpr size_t kMinCheckedSampleCount = 4;
 // Receive offloads merge up to 45 segments, which get one acknowledgment.
 constexpr double kMaxPacketsPerReply = 64;
+// The receiver of a UDP transfer acknowledges at most every second packet.
+constexpr double kMaxTransferReplyRatio = 0.5;
+constexpr double kReplyRatioDeviations = 3;
 
 bool continues_tcp_stream(const DigestInput& earlier, const DigestInput& later) {
   constexpr std::array<size_t, 2> kNumberOffsets = {DigestInput::kUpperLayerOffset + 4,
@@ -69,7 +75,6 @@ std::optional<Vector> find_connection_vector(const DigestInput& input,
 }  // namespace
 
 bool ConnectedHostTracker::resembles_connections(Vector vector, std::vector<HostPacket> packets) {
-  if (packets.size() < kMinHostSampleCount) return false;
   std::ranges::stable_sort(packets, {}, [](const HostPacket& packet) {
     return std::pair(packet.ports, packet.sample->time);
   });
@@ -91,40 +96,87 @@ void ConnectedHostTracker::add_samples(const WeightedSamples& samples, const Pre
                                        bool is_current) {
   const TimePoint now = loop_.now();
   // The links' peaks and the history include a host's packets for this long.
-  std::erase_if(hosts_, [&](const auto& element) {
-    return element.second.sample_time < now - kRetentionWindow - kEvidenceWindow;
-  });
+  const TimePoint expiry_time = now - kRetentionWindow - kEvidenceWindow;
+  std::erase_if(hosts_, [&](const auto& each) { return each.second.sample_time < expiry_time; });
+  std::erase_if(service_ports_, [&](const auto& each) { return each.second < expiry_time; });
   const PortSources normal_sources = list_port_sources(normal_packets);
-  std::map<HostKey, std::vector<HostPacket>> packets_by_host;
+  PacketsByHost packets_by_host;
   for (size_t index = 0; index < samples.samples.size(); ++index) {
     const Sample& sample = samples.samples[index];
     const DigestInput& input = sample.input;
-    if (const auto vector = find_connection_vector(input, normal_sources)) {
+    const auto vector = find_connection_vector(input, normal_sources);
+    if (!vector) continue;
+    const Ports ports{*input.get_source_port(), *input.get_destination_port()};
+    if (*vector == wire::VECTOR_UDP && service_ports_.contains(ports.second)) {
+      service_ports_[ports.second] = now;
+    } else {
       packets_by_host[{*vector, input.get_source()}].push_back(
-          {&sample,
-           {*input.get_source_port(), *input.get_destination_port()},
-           samples.details[index].weight});
+          {&sample, ports, samples.details[index].weight});
     }
   }
+  find_shared_ports(packets_by_host);
+  add_hosts(packets_by_host, samples.requests, is_current);
+  for (auto& [key, host] : hosts_) {
+    const auto packets = packets_by_host.find(key);
+    if (packets != packets_by_host.end()) {
+      host.sample_time = now;
+      host.port = packets->second.back().ports.second;
+    }
+    if (!is_current) continue;
+    if (packets != packets_by_host.end()) add_packets(key, packets->second, destination);
+    if (host.check && host.check->is_done) conclude_check(key.first, host);
+  }
+  std::erase_if(hosts_, [&](const auto& each) {
+    return each.first.first == wire::VECTOR_UDP && service_ports_.contains(each.second.port);
+  });
+}
+
+// A client's socket has one peer, so a UDP port with streams from several hosts is a service.
+void ConnectedHostTracker::find_shared_ports(const PacketsByHost& packets_by_host) {
+  std::set<uint16_t> used_ports;
+  for (const auto& [key, packets] : packets_by_host) {
+    if (key.first != wire::VECTOR_UDP) continue;
+    std::map<uint16_t, size_t> sample_counts;
+    for (const HostPacket& packet : packets) {
+      const uint16_t port = packet.ports.second;
+      if (++sample_counts[port] == kMinCheckedSampleCount && !used_ports.insert(port).second)
+        service_ports_[port] = loop_.now();
+    }
+  }
+}
+
+void ConnectedHostTracker::add_hosts(const PacketsByHost& packets_by_host,
+                                     const SentRequests& requests, bool is_current) {
+  const TimePoint now = loop_.now();
   std::vector<std::pair<size_t, HostKey>> new_hosts;
   for (const auto& [key, packets] : packets_by_host) {
+    const auto& [vector, address] = key;
     // Only replies tell UDP connections from floods, and those of the past are not recorded.
-    if (!hosts_.contains(key) && (is_current || key.first != wire::VECTOR_UDP) &&
-        resembles_connections(key.first, packets)) {
+    if (hosts_.contains(key) || packets.size() < kMinHostSampleCount ||
+        (!is_current && vector == wire::VECTOR_UDP)) {
+      continue;
+    }
+    // The victim's own connections may be too short to form streams.
+    const auto syns = requests.find({wire::VECTOR_TCP_SYN_ACK, address});
+    if ((vector == wire::VECTOR_TCP_ACK && syns != requests.end() && syns->second.count > 0) ||
+        resembles_connections(vector, packets)) {
       new_hosts.emplace_back(packets.size(), key);
     }
   }
   std::ranges::sort(new_hosts, std::greater{});
-  for (const HostKey& key : new_hosts | std::views::values |
-                                std::views::take(HeaderPattern::kMaxSourceCount - hosts_.size())) {
+  for (const HostKey& key : new_hosts | std::views::values) {
+    if (hosts_.size() == HeaderPattern::kMaxSourceCount) {
+      // A host that no longer has samples in the evidence window yields to an active one.
+      const auto oldest = std::ranges::min_element(hosts_, {}, [&](const auto& each) {
+        return packets_by_host.contains(each.first) ? now : each.second.sample_time;
+      });
+      if (packets_by_host.contains(oldest->first) ||
+          oldest->second.sample_time >= now - kEvidenceWindow) {
+        return;
+      }
+      hosts_.erase(oldest);
+    }
     hosts_[key].is_connected = refutation_time_ < now - kRetentionWindow;
-  }
-  for (auto& [key, host] : hosts_) {
-    const auto packets = packets_by_host.find(key);
-    if (packets != packets_by_host.end()) host.sample_time = now;
-    if (!is_current) continue;
-    if (packets != packets_by_host.end()) add_packets(key, packets->second, destination);
-    if (host.check && host.check->is_done) conclude_check(host);
   }
 }
 
@@ -164,14 +216,20 @@ void ConnectedHostTracker::start_check(const HostKey& key, const Prefix& destina
 }
 
 // A check that lacks one of the directions decides nothing, and the next samples start another.
-void ConnectedHostTracker::conclude_check(Host& host) {
+void ConnectedHostTracker::conclude_check(Vector vector, Host& host) {
   ReplyCheck& check = *host.check;
   if (check.has_response && check.sample_count >= kMinCheckedSampleCount) {
     double received_count = 0;
     double answered_count = 0;
+    for (const double count : check.received_counts | std::views::values) received_count += count;
     for (const auto& [ports, count] : check.received_counts) {
-      received_count += count;
       answered_count += std::min(count, kMaxPacketsPerReply * check.reply_counts[ports]);
+      const double sample_count = static_cast<double>(check.sample_count) * count / received_count;
+      const double max_count = count * (1 + kReplyRatioDeviations / std::sqrt(sample_count));
+      if (vector == wire::VECTOR_UDP && ports.second < kMinEphemeralPort &&
+          check.reply_counts[ports] > kMaxTransferReplyRatio * max_count) {
+        service_ports_[ports.second] = loop_.now();
+      }
     }
     host.is_connected = 2 * answered_count >= received_count;
     host.decision_time = loop_.now();
@@ -194,6 +252,7 @@ void ConnectedHostTracker::request_replies(
   request.set_before_ns(check.end.time_since_epoch().count());
   request.set_min_count(max_count);
   request.set_max_count(max_count);
+  request.set_is_passive(true);
   request.set_timeout_ms(to_milliseconds(kReplyRequestTimeout));
   for (const Link& link : probes_.get_links()) {
     if (!link.probe) continue;

@@ -54,16 +54,22 @@ class ConnectedHostTracker {
   struct Host {
     bool is_connected = false;
     TimePoint sample_time;
+    uint16_t port = 0;  // The victim's, in the latest sample.
     TimePoint decision_time = TimePoint::min();
     TimePoint inconclusive_time = TimePoint::min();  // The end of the last check without packets.
     std::unique_ptr<ReplyCheck> check;
   };
 
+  using PacketsByHost = std::map<HostKey, std::vector<HostPacket>>;
+
+  void find_shared_ports(const PacketsByHost& packets_by_host);
+  void add_hosts(const PacketsByHost& packets_by_host, const SentRequests& requests,
+                 bool is_current);
   static bool resembles_connections(Vector vector, std::vector<HostPacket> packets);
   void add_packets(const HostKey& key, std::span<const HostPacket> packets,
                    const Prefix& destination);
   void start_check(const HostKey& key, const Prefix& destination);
-  void conclude_check(Host& host);
+  void conclude_check(Vector vector, Host& host);
   void request_replies(const HostKey& key, size_t max_count,
                        const std::function<void(Result<wire::SampleResponse>)>& on_response);
   void add_replies(const HostKey& key, const Prefix& destination,
@@ -73,6 +79,8 @@ class ConnectedHostTracker {
   ProbeClient& probes_;
   std::function<void()> on_replies_;
   std::map<HostKey, Host> hosts_;
+  // The victim's UDP ports that have proved to be services, with the time of their latest sample.
+  std::map<uint16_t, TimePoint> service_ports_;
   TimePoint refutation_time_ = TimePoint::min();
 };
 

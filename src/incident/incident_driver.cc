@@ -400,6 +400,11 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
                                  &stream == &own_stream_);
   }
   profile_.normal.connected_hosts = connected_hosts_.list_hosts();
+  profile_.normal.solicited_replies.clear();
+  for (const TrafficGroup& group : own_stream_.groups) {
+    if (group.requested_pps > 0 && (&stream == &offered_stream_ || &stream == &link_stream_))
+      profile_.normal.solicited_replies.push_back({group.filter, group.requested_pps});
+  }
   const bool follows_flood = may_follow_flood(stream);
   bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, follows_flood);
   if (&stream == &history_stream_)
@@ -496,6 +501,9 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
         if (may_overlap(group.filter, earlier.filter)) add_filter(earlier.filter);
       }
     }
+  }
+  for (const TrafficGroup& group : own_stream_.groups) {
+    if (group.is_signature) add_filter(exclude_solicited_hosts(own_stream_.groups, group.filter));
   }
   return {.incident_id = leases_.get_incident_id(),
           .priority = has_priority ? wire::PRIORITY_FIRST_ROUND : wire::PRIORITY_LATER_ROUND,

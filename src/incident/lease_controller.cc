@@ -331,7 +331,9 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   for (auto& [key, lease] : leases_) {
     const DesiredLimit* limit = find_value(desired, key);
     if (limit != nullptr) {
-      lease.flood_time = std::max(lease.flood_time, limit->flood_time);
+      if (limit->corrects_flood_time || limit->flood_time > lease.flood_time)
+        lease.flood_time = limit->flood_time;
+      lease.pause = limit->pause;
       lease.count = limit->count;
       lease.max_offered_pps = std::max(lease.max_offered_pps, limit->get_peak_pps());
       lease.legitimate_loss = limit->legitimate_loss;

@@ -23,11 +23,20 @@ struct LimitKey {
   auto operator<=>(const LimitKey&) const = default;
 };
 
+// The latest count of a rule that showed no flood.
+struct FloodPause {
+  TimePoint time = TimePoint::min();
+  TimePoint flood_time = TimePoint::min();  // The latest sign of the flood until then.
+  double max_later_pps = 0;
+};
+
 struct DesiredLimit {
   wire::Limit limit;
   const SampleSet* evidence = nullptr;      // Without it, an existing lease can only be renewed.
   TimePoint flood_time = TimePoint::min();  // The latest sign of the flood.
   std::optional<LinkCount> count;           // Of the rule's match.
+  FloodPause pause;
+  bool corrects_flood_time = false;  // The signs after `pause` were solicited traffic.
   std::optional<double> legitimate_loss;
   bool is_manual = false;          // An operator has ordered a limit on the link.
   bool has_operator_rate = false;  // Not an estimate, so even a small change is sent at once.
@@ -61,6 +70,7 @@ struct TrackedLease {
   TimePoint count_time = state_time;
   TimePoint drop_time = state_time;  // When the rule's drop counter last changed.
   std::optional<LinkCount> count;
+  FloodPause pause;
   double max_offered_pps = 0;  // Of all counts.
   std::optional<double> legitimate_loss;
 

@@ -31,6 +31,10 @@ constexpr double kMaxRetransmissionFactor = 4;
 constexpr size_t kMinMatchedSampleRatio = 32;
 // A rise in the clients' delay makes their handshakes look incomplete for less than this.
 constexpr Duration kMaxAckDelay = 4s;
+// A transfer that starts under a rule is recognized within this time, and its rate meanwhile varies
+// by less than this factor.
+constexpr Duration kMaxLabellingDelay = 3 * kEvidenceWindow;
+constexpr double kMaxTransferRateRatio = 4;
 // A flood that has left this many signatures behind on a link will leave the next one too.
 constexpr int kMaxAbandonedSignatureCount = 3;
 
@@ -610,6 +614,41 @@ class LimitPlanner {
     return is_superseded;
   }
 
+  // Returns the part of `count` that can be the flood of the judged group.
+  LinkCount remove_solicited_traffic(const DirectedLink& link, const TrafficGroup& group,
+                                     LinkCount count) const {
+    // count_group() has subtracted the solicited hosts from a group that is no signature.
+    if (const auto narrowed = input_.counts.find_narrowed_count(link, group.filter, now_);
+        narrowed && group.is_signature) {
+      count.offered_pps = std::min(count.offered_pps, narrowed->offered_pps);
+      count.peak_pps = std::min(count.peak_pps, narrowed->peak_pps);
+      count.peak_time = narrowed->peak_time;
+      count.counted_duration = narrowed->counted_duration;
+    }
+    for (const TrafficGroup& replies : input_.streams.front()->groups) {
+      if (!replies.filter.pattern.sources.empty() || !may_overlap(group.filter, replies.filter))
+        continue;
+      count.offered_pps -= replies.requested_pps;
+      count.peak_pps -= replies.requested_pps;
+    }
+    return count;
+  }
+
+  // A rule hides most of a transfer that starts under it, so its counts come before the samples
+  // that show it to be solicited. `flood_count` lacks the solicited traffic, and `rule_count` has
+  // it.
+  bool has_solicited_rise(const LimitKey& key, const FloodPause& pause, const LinkCount& rule_count,
+                          const LinkCount& flood_count, double threshold_pps) const {
+    const auto is_solicited = [&](const TrafficGroup& group) {
+      return group.is_solicited && may_overlap(key.rule, group.filter);
+    };
+    return pause.time > now_ - kMaxLabellingDelay && rule_count.offered_pps > threshold_pps &&
+           flood_count.offered_pps <= threshold_pps &&
+           flood_count.counted_duration >= kMinComparableDuration &&
+           pause.max_later_pps <= kMaxTransferRateRatio * rule_count.offered_pps &&
+           std::ranges::any_of(input_.streams.front()->groups, is_solicited);
+  }
+
   void keep_limit(const LimitKey& key, const TrackedLease& lease) {
     const std::optional<Judgement> judgement = judge_lease(key, lease);
     DesiredLimit desired{.limit = lease.requested,
@@ -620,7 +659,7 @@ class LimitPlanner {
       desired = build_limit(key, *judgement);
       // A member of release 0.3.0 counts a plain rule's match, but not the signature within it.
       if (judgement->count) {
-        count = judgement->count;
+        count = remove_solicited_traffic(key.link, *judgement->group, *judgement->count);
         threshold_pps =
             std::max({judgement->decision.flood_threshold_pps, bound_client_pps(*judgement, lease),
                       judgement->decision.is_provisional ? lease.requested.rate_pps() : 0});
@@ -649,7 +688,12 @@ class LimitPlanner {
       return;
     }
     TimePoint& flood_time = desired.flood_time;
-    flood_time = std::max(flood_time, lease.flood_time);
+    FloodPause& pause = desired.pause = lease.pause;
+    desired.corrects_flood_time =
+        count && desired.count &&
+        has_solicited_rise(key, pause, *desired.count, *count, threshold_pps);
+    flood_time =
+        std::max(flood_time, desired.corrects_flood_time ? pause.flood_time : lease.flood_time);
     if (!count) {
       flood_time = std::max(flood_time, infer_unobserved_flood_time(lease));
     } else if (count->peak_pps > threshold_pps &&
@@ -660,6 +704,11 @@ class LimitPlanner {
                judgement->decision.retransmitted_pps > 0) {
       // Classes pass mostly clients, so every failed handshake counts.
       flood_time = std::max(flood_time, judgement->newest_incomplete_time);
+    }
+    if (desired.count) {
+      pause.max_later_pps = std::max(pause.max_later_pps, desired.count->offered_pps);
+      if (desired.corrects_flood_time || desired.count->offered_pps <= threshold_pps)
+        pause = {desired.count->time, flood_time};
     }
     if (judgement && flood_time < now_ - kProbingDelay) {
       desired.limit.set_rate_pps(
@@ -856,9 +905,9 @@ std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& setting
                                                  const LinkCounts& counts,
                                                  std::span<const TrafficGroup> groups,
                                                  TimePoint now) {
-  std::map<TrafficFilter, double> dropped_rates;
+  std::map<TrafficFilter, LimitedTraffic> dropped_rates;
   for (const auto& [key, lease] : leases.get_leases()) {
-    double& dropped_pps = dropped_rates[update_exemptions(key.rule, settings)];
+    LimitedTraffic& traffic = dropped_rates[update_exemptions(key.rule, settings)];
     const auto group = std::ranges::find(groups, key.rule, &TrafficGroup::filter);
     if (!lease.is_in_force()) continue;
     // A plain rule also hides the signatures for which it stands in.
@@ -872,14 +921,18 @@ std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& setting
     const std::optional<LinkCount> count = group == groups.end()
                                                ? counts.find_count(key.link, key.rule, now)
                                                : count_group(counts, key.link, groups, *group, now);
-    if (count) dropped_pps += std::max(0.0, count->peak_pps - lease.status->limit().rate_pps());
+    if (!count) continue;
+    const double rate_pps = lease.status->limit().rate_pps();
+    traffic.dropped_pps += std::max(0.0, count->peak_pps - rate_pps);
+    traffic.current_dropped_pps += std::max(0.0, count->offered_pps - rate_pps);
   }
   for (const auto& [link, rule] : counts.list_rules()) {
     if (is_narrower_vector(rule, settings.filter)) dropped_rates.try_emplace(rule);
   }
   std::vector<LimitedTraffic> limited;
   limited.reserve(dropped_rates.size());
-  for (const auto& [filter, dropped_pps] : dropped_rates) limited.push_back({filter, dropped_pps});
+  for (const auto& [filter, traffic] : dropped_rates)
+    limited.push_back({filter, traffic.dropped_pps, traffic.current_dropped_pps});
   return limited;
 }
 

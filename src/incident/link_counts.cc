@@ -1,7 +1,10 @@
 #include "incident/link_counts.h"
 
+#include <ranges>
+
 #include "common/protocol_limits.h"
 #include "evidence/link_map.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -114,6 +117,22 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
     count->time = count->peak_time = drops->second.change_time - kMinDropInterval;
   }
   return count;
+}
+
+std::optional<LinkCount> LinkCounts::find_narrowed_count(const DirectedLink& link,
+                                                         const TrafficFilter& filter,
+                                                         TimePoint now) const {
+  const std::optional<LinkCount> count = find_count(link, filter, now);
+  if (!count) return std::nullopt;
+  const MemberCounts& member = members_.at(link.asn);
+  if (count->peak_pps > find_probe_count(member, link, filter)->peak_pps) return std::nullopt;
+  for (const TrafficFilter& narrowed : *member.filters | std::views::reverse) {
+    TrafficFilter widened = narrowed;
+    widened.pattern.excluded_sources = filter.pattern.excluded_sources;
+    if (widened == filter && narrowed != filter && includes_filter(filter, narrowed))
+      return find_probe_count(member, link, narrowed);
+  }
+  return std::nullopt;
 }
 
 std::optional<double> LinkCounts::find_ceiling(const DirectedLink& link,

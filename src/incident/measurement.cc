@@ -21,6 +21,7 @@ constexpr double kMaxHandshakeFraction = 0.75;
 // clients as soon as the flood grows.
 constexpr double kUnsaturatedCapacityFactor = 8;
 constexpr double kMinSaturationRatio = 1.1;
+constexpr Duration kMaxAgeError = 2ms;  // Of rounding to milliseconds.
 
 double get_packet_count(const wire::SampleResponse& response) {
   return std::max<double>(response.offered_count(), response.samples().ages_ms_size());
@@ -124,22 +125,36 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
   }
 }
 
-// Compares SYNs and answers over the same time, which omits the newest SYNs and errs toward fewer.
+// Returns the number of SYNs in `batch` whose age is strictly between the bounds.
+double count_syns(const SampleBatchView& batch, Duration min_age, Duration max_age) {
+  return static_cast<double>(
+      std::ranges::count_if(std::views::iota(size_t{0}, batch.size()), [&](size_t index) {
+        return batch.get_age(index) > min_age && batch.get_age(index) < max_age &&
+               matches_vector(batch.get_input(index), wire::VECTOR_TCP_SYN);
+      }));
+}
+
+// The answered SYNs begin and end earlier than the samples. A flood's rate may change in between,
+// so only the time that both cover is compared, and only if it has no gap.
 bool shows_saturation(const wire::SampleResponse& response, Duration duration) {
+  const wire::HandshakeReport& handshakes = response.handshakes();
   const SampleBatchView batch = *SampleBatchView::create(response.samples());
-  const Duration known_duration = 1ms * response.handshakes().known_ms();
-  if (batch.empty() || response.handshakes().answered_pps() == 0) return false;
-  const Duration min_age =
-      1ms * std::ranges::min(response.samples().ages_ms()) + duration - known_duration;
-  double syn_count = 0;
-  for (size_t index = 0; index < batch.size(); ++index) {
-    if (batch.get_age(index) > min_age &&
-        matches_vector(batch.get_input(index), wire::VECTOR_TCP_SYN))
-      ++syn_count;
-  }
-  const double weight = get_packet_count(response) / static_cast<double>(batch.size());
-  return weight * (syn_count - 3 * std::sqrt(syn_count)) >
-         kMinSaturationRatio * response.handshakes().answered_pps() * to_seconds(known_duration);
+  const SampleBatchView answered = *SampleBatchView::create(handshakes.samples());
+  if (batch.empty() || answered.empty()) return false;
+  const Duration known_duration = 1ms * handshakes.known_ms();
+  const auto [min_age_ms, max_age_ms] = std::ranges::minmax(handshakes.samples().ages_ms());
+  if (1ms * (max_age_ms - min_age_ms) > known_duration + kMaxAgeError) return false;
+  const Duration max_age = std::min<Duration>(1ms * max_age_ms, duration);
+  const double syn_count = count_syns(batch, 1ms * min_age_ms, max_age);
+  const double syn_weight = get_packet_count(response) / static_cast<double>(batch.size());
+  const double answer_count = count_syns(answered, 1ms * min_age_ms, max_age);
+  const double answer_weight =
+      std::max(1.0, handshakes.answered_pps() * to_seconds(known_duration) /
+                        static_cast<double>(answered.size()));
+  const double variance = syn_weight * syn_weight * syn_count +
+                          answer_weight * (answer_weight - 1) * (answer_count + 1);
+  return syn_weight * syn_count - 3 * std::sqrt(variance) >
+         kMinSaturationRatio * answer_weight * answer_count;
 }
 
 void add_rate(std::optional<double>& sum, double pps) {
@@ -211,6 +226,10 @@ std::optional<double> VictimProfile::estimate_capacity_pps() const {
 
 bool is_valid_response(const wire::SampleResponse& response) {
   const auto is_rate = [](double value) { return std::isfinite(value) && value >= 0; };
+  const auto is_valid_report = [&](const wire::RequestReport& report) {
+    return std::isfinite(report.count()) && is_rate(report.variance()) &&
+           (!report.has_server() || from_wire(report.server()));
+  };
   const wire::HandshakeReport& handshakes = response.handshakes();
   const wire::NormalProfile& profile = response.profile();
   return SampleBatchView::create(response.samples()) &&
@@ -219,6 +238,7 @@ bool is_valid_response(const wire::SampleResponse& response) {
          decode_index_set(handshakes.completed(), handshakes.samples().ages_ms_size()) &&
          decode_index_set(profile.provisional(), profile.samples().ages_ms_size()) &&
          decode_source_networks(response.verified_sources()) &&
+         std::ranges::all_of(response.requests(), is_valid_report) &&
          profile.weights_pps_size() == profile.samples().ages_ms_size() &&
          std::ranges::all_of(profile.weights_pps(), is_rate) &&
          std::ranges::all_of(profile.ceilings_pps(), is_rate) &&
@@ -252,6 +272,14 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   rates.set_offered_pps(rates.offered_pps() * static_cast<double>(kept_count) /
                         static_cast<double>(batch_size));
   rates.set_observed_packet_count(kept_count);
+}
+
+void add_reported_requests(const wire::SampleResponse& response, SentRequests& requests) {
+  for (const wire::RequestReport& report : response.requests()) {
+    std::optional<IpAddress> server;
+    if (report.has_server()) server = from_wire(report.server())->address;
+    requests[{report.reply_vector(), server}] += {report.count(), report.variance()};
+  }
 }
 
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,

@@ -35,6 +35,9 @@ bool is_valid_response(const wire::SampleResponse& response);
 // answered SYNs stay, because they passed.
 void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response);
 
+// Adds the requests that the valid `response` reports to `requests`.
+void add_reported_requests(const wire::SampleResponse& response, SentRequests& requests);
+
 struct SampleSelection {
   size_t max_count = 0;
   Duration duration{};           // Of the sampled interval.

@@ -50,7 +50,9 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   }
   const double pps_per_packet = get_pps_per_packet(batches);
   std::vector<ObservedPacket> packets;
+  SentRequests request_rates;
   for (const WeightedSamples* batch : batches) {
+    add_requests(batch->requests, pps_per_packet, request_rates);
     for (size_t index = 0; index < batch->samples.size(); ++index) {
       packets.push_back(batch->get_packet(index, pps_per_packet > 0 ? pps_per_packet : 1));
     }
@@ -60,7 +62,8 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .has_rates = pps_per_packet > 0,
                           .normal = normal,
                           .limited = limited,
-                          .follows_flood = follows_flood});
+                          .follows_flood = follows_flood,
+                          .request_rates = std::move(request_rates)});
   // Only the destination's whole rate can show that a link's rise is rerouted traffic.
   if ((normal.is_partial || !normal.ceilings_pps) && !follows_flood && !has_signature(groups)) {
     for (TrafficGroup& group : groups) {

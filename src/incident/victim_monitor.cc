@@ -256,10 +256,13 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   const bool is_poll = request_.max_sample_count == 0 && !active_points_.empty();
   active_points_.clear();
   bool precedes_limit = false;
+  SentRequests requests;
   for (const auto& [point, response] : survey.responses) {
     const bool is_active = response.rates().peak_pps() > 0 || response.offered_count() > 0;
     // After a failover, only the idle link has a profile of the traffic.
     if (is_active || response.profile().weights_pps_size() > 0) responses.push_back(&response);
+    // Requests that enter on a link other than the victim's are forged.
+    if (is_active || point.second == wire::DIRECTION_IN) add_reported_requests(response, requests);
     if (!is_active) continue;
     active_points_.push_back(point);
     precedes_limit |= request_.limited_outbound_links.contains(point.first);
@@ -279,6 +282,7 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
         failure_time_ == TimePoint::min() && survey.responses.size() >= survey.point_count;
   }
   WeightedSamples& samples = measurement.samples;
+  samples.requests = std::move(requests);
   if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});
   }

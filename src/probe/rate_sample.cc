@@ -65,6 +65,14 @@ RateEntry make_entry(const DigestInput& input, uint8_t ttl, double weight) {
   return entry;
 }
 
+std::optional<Vector> find_reply_vector(const RateEntry& entry) {
+  static const auto kDnsPort = get_vector_definition(wire::VECTOR_DNS_RESPONSE, false).source_port;
+  if (entry.has_vector(wire::VECTOR_TCP_SYN)) return wire::VECTOR_TCP_SYN_ACK;
+  if (entry.has_vector(wire::VECTOR_UDP) && entry.destination_port == kDnsPort)
+    return wire::VECTOR_DNS_RESPONSE;
+  return std::nullopt;
+}
+
 bool matches_entry(const TrafficFilter& filter, const RateEntry& entry) {
   const auto matches_port = [&](std::optional<uint16_t> expected, uint16_t actual) {
     return !expected || (entry.has_ports && expected == actual);
@@ -93,11 +101,11 @@ void RateSample::merge(const RateSample& other) {
 }
 
 RequestCounts RateSample::compute_max_request_counts() const {
-  const auto dns_port = get_vector_definition(wire::VECTOR_DNS_RESPONSE, false).source_port;
   RequestCounts counts;
   for (const RateEntry& entry : entries_) {
-    if (entry.has_vector(wire::VECTOR_TCP_SYN)) counts.syn_count += entry.packet_count;
-    if (entry.destination_port == dns_port) counts.dns_query_count += entry.packet_count;
+    const std::optional<Vector> vector = find_reply_vector(entry);
+    if (vector == wire::VECTOR_TCP_SYN_ACK) counts.syn_count += entry.packet_count;
+    if (vector == wire::VECTOR_DNS_RESPONSE) counts.dns_query_count += entry.packet_count;
   }
   return {compute_max_count(counts.syn_count, resolution_),
           compute_max_count(counts.dns_query_count, resolution_)};
@@ -182,6 +190,12 @@ void RateSampler::add_packets(const PacketBatch& batch) {
   size_t index = skip_count_;
   for (; index < batch.packet_count; index += 1 + random_.generate_skip_count(1 / weight_)) {
     entries_.push_back(make_entry(batch.inputs[index], batch.ttls[index], weight_));
+    if (const std::optional<Vector> vector = find_reply_vector(entries_.back())) {
+      requests_.push_back({get_source_key(batch.inputs[index]),
+                           entries_.back().destination,
+                           *vector,
+                           {weight_, weight_ * weight_}});
+    }
     if (entries_.size() == kMaxSampledCount) halve_sample();
   }
   skip_count_ = index - batch.packet_count;

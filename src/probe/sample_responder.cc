@@ -1,5 +1,8 @@
 #include "probe/sample_responder.h"
 
+#include <cmath>
+#include <ranges>
+
 #include "common/protocol_limits.h"
 
 namespace bifrost {
@@ -45,6 +48,7 @@ Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
     if (!sampler_.is_own_prefix(filter.destination)) return on_done(std::move(response));
 
     if (request.max_handshake_count() > 0) {
+      add_request_reports(filter.destination, direction, drawn, response);
       *response.mutable_handshakes() =
           build_handshake_report(filter, direction, handshake_start.value_or(drawn.start),
                                  drawn.end, request.max_handshake_count());
@@ -95,6 +99,28 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
     report.set_usual_completed_pps(profile.get_completed_pps(destination));
   }
   return report;
+}
+
+void SampleResponder::add_request_reports(const Prefix& clients, Direction direction,
+                                          const DrawnSamples& drawn,
+                                          wire::SampleResponse& response) const {
+  constexpr size_t kMaxReportCount = 64;
+  SentRequests requests =
+      monitor_.count_requests(clients, kDirections[1 - direction], drawn.start, drawn.end);
+  add_requests(monitor_.count_requests(clients, direction, drawn.start, drawn.end), -1, requests);
+  std::vector<std::pair<SentRequests::key_type, RequestCount>> largest(requests.begin(),
+                                                                       requests.end());
+  std::ranges::stable_sort(largest, std::greater{}, [](const auto& element) {
+    return std::pair(!element.first.second, std::abs(element.second.count));
+  });
+  for (const auto& [key, each] : largest | std::views::take(kMaxReportCount)) {
+    const auto& [vector, server] = key;
+    wire::RequestReport& report = *response.add_requests();
+    report.set_reply_vector(vector);
+    if (server) *report.mutable_server() = to_wire(Prefix{*server, server->get_bit_count()});
+    report.set_count(each.count);
+    report.set_variance(each.variance);
+  }
 }
 
 wire::NormalProfile SampleResponder::build_profile(const Prefix& destination, Direction direction,

@@ -32,6 +32,8 @@ class SampleResponder {
                       auto& message) const;
   wire::HandshakeReport build_handshake_report(const TrafficFilter& filter, Direction direction,
                                                TimePoint start, TimePoint end, size_t max_count);
+  void add_request_reports(const Prefix& clients, Direction direction, const DrawnSamples& drawn,
+                           wire::SampleResponse& response) const;
   wire::NormalProfile build_profile(const Prefix& destination, Direction direction,
                                     size_t max_count);
   std::optional<VectorRates> find_ceilings(const Prefix& destination, Direction direction) const {

@@ -135,7 +135,8 @@ class VectorLabeller {
   VectorLabeller(const LabelInput& input, const TrafficFilter& filter, PacketPointers samples)
       : input_(input),
         plain_{.filter = filter, .plain_filter = filter},
-        rest_(std::move(samples)),
+        samples_(std::move(samples)),
+        rest_(samples_),
         delivered_pps_(sum_weights(rest_)),
         vector_pps_(delivered_pps_) {
     const NormalTraffic& normal = input.normal;
@@ -169,6 +170,23 @@ class VectorLabeller {
       connections.pattern.sources = hosts->second;
       add_solicited_traffic(connections);
     }
+  }
+
+  // Call after add_limited_traffic().
+  void allow_for_own_requests() {
+    for (const SolicitedReplies& replies : input_.normal.solicited_replies) {
+      if (may_overlap(plain_.filter, replies.filter))
+        add_solicited_traffic(replies.filter, replies.max_pps);
+    }
+    TrafficFilter filter = plain_.filter;
+    if (filter.vector == wire::VECTOR_UDP) filter.vector = wire::VECTOR_DNS_RESPONSE;
+    const auto& ceilings_pps = input_.normal.ceilings_pps;
+    const double ceiling_pps = ceilings_pps ? (*ceilings_pps)[filter.vector] : 0;
+    const auto replies =
+        find_solicited_replies({filter, select_packets(samples_, filter), current_dropped_pps_,
+                                std::max(0.0, ceiling_pps - kCeilingMarginPps) / 2},
+                               input_.request_rates);
+    if (replies) add_solicited_traffic(replies->filter, replies->max_pps);
   }
 
   // A live host whose address a SYN forged answers the SYN-ACK with a bare reset without a window.
@@ -208,6 +226,7 @@ class VectorLabeller {
   // again.
   void add_limited_traffic(const LimitedTraffic& limited) {
     vector_pps_ += limited.dropped_pps;
+    current_dropped_pps_ += limited.current_dropped_pps;
     // A filter that matches most normal packets is an earlier, narrower alert's.
     const bool is_plain =
         (lacks_profile() && !limited.filter.pattern.sources.empty()) ||
@@ -285,7 +304,7 @@ class VectorLabeller {
   }
 
   const std::vector<TrafficGroup>& get_signatures() const { return signatures_; }
-  const std::optional<TrafficGroup>& get_solicited_group() const { return solicited_; }
+  const std::vector<TrafficGroup>& get_solicited_groups() const { return solicited_; }
   double get_rest_pps() const { return sum_weights(rest_) + dropped_pps_; }
 
   // True if handshakes or a signature show a flood, so that rates need not.
@@ -347,10 +366,11 @@ class VectorLabeller {
   }
 
   // Signatures must spare these packets like normal ones.
-  void add_solicited_traffic(const TrafficFilter& filter) {
-    solicited_ = plain_;
-    solicited_->filter = filter;
-    solicited_->is_solicited = solicited_->is_outside_flood = true;
+  void add_solicited_traffic(const TrafficFilter& filter, double requested_pps = 0) {
+    TrafficGroup& group = solicited_.emplace_back(plain_);
+    group.filter = filter;
+    group.is_solicited = group.is_outside_flood = true;
+    group.requested_pps = requested_pps;
     std::ranges::copy(select_packets(rest_, filter), std::back_inserter(normal_));
     std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(filter); });
   }
@@ -513,6 +533,7 @@ class VectorLabeller {
 
   const LabelInput& input_;
   TrafficGroup plain_;
+  PacketPointers samples_;
   PacketPointers rest_;  // The samples that no signature matches.
   double delivered_pps_;
   double vector_pps_;  // Before the limits.
@@ -520,8 +541,9 @@ class VectorLabeller {
   PacketPointers normal_;  // The profile and the completed handshakes.
   std::vector<TrafficGroup> signatures_;
   std::optional<TrafficFilter> source_filter_;  // Of a lease that is no signature.
-  std::optional<TrafficGroup> solicited_;
+  std::vector<TrafficGroup> solicited_;
   double dropped_pps_ = 0;
+  double current_dropped_pps_ = 0;  // By all of the vector's rules.
   double client_growth_ = 1;
   bool follows_clients_ = false;
 };
@@ -581,6 +603,7 @@ std::vector<VectorLabeller> create_labellers(const LabelInput& input) {
       return limited->filter != plain;
     });
     for (const LimitedTraffic* limited : limits[filter]) labeller.add_limited_traffic(*limited);
+    labeller.allow_for_own_requests();
   }
   return labellers;
 }
@@ -603,7 +626,7 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
   for (VectorLabeller& labeller : labellers) {
     searched.push_back(&labeller);
     signature_count += labeller.get_signatures().size();
-    if (labeller.get_solicited_group()) --free_signature_count;
+    free_signature_count -= labeller.get_solicited_groups().size();
   }
   // The largest remaining traffic gets the next signature.
   while (!searched.empty() && signature_count < free_signature_count) {
@@ -618,7 +641,7 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
       input.follows_flood || std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
   std::vector<TrafficGroup> groups;
   for (const VectorLabeller& labeller : labellers) {
-    if (const auto& solicited = labeller.get_solicited_group()) groups.push_back(*solicited);
+    std::ranges::copy(labeller.get_solicited_groups(), std::back_inserter(groups));
     for (const TrafficGroup& signature : labeller.get_signatures()) {
       if (free_signature_count == 0) break;
       --free_signature_count;
@@ -650,6 +673,18 @@ std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
   const auto group = std::ranges::find_if(
       groups, [&](const TrafficGroup& each) { return packet.fits(each.filter); });
   return group == groups.end() ? std::nullopt : std::optional<size_t>(group - groups.begin());
+}
+
+TrafficFilter exclude_solicited_hosts(std::span<const TrafficGroup> groups, TrafficFilter filter) {
+  std::vector<Prefix>& excluded = filter.pattern.excluded_sources;
+  for (const TrafficGroup& group : groups) {
+    if (!group.is_solicited || !may_overlap(filter, group.filter)) continue;
+    for (const Prefix& host : group.filter.pattern.sources) {
+      if (excluded.size() < HeaderPattern::kMaxSourceCount) excluded.push_back(host);
+    }
+  }
+  excluded = normalize_prefixes(std::move(excluded));
+  return filter;
 }
 
 bool has_suspect_traffic(std::span<const TrafficGroup> groups,

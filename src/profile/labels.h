@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "profile/observed_packet.h"
+#include "profile/solicited_replies.h"
 
 namespace bifrost {
 
@@ -35,12 +36,15 @@ struct NormalTraffic {
   std::vector<Prefix> verified_sources;  // Networks with completed handshakes, most frequent first.
   std::vector<Prefix> internal_prefixes;  // Of the destination's member.
   ConnectedHosts connected_hosts;
+  // For samples from another source than the destination's probes, which come without requests.
+  std::vector<SolicitedReplies> solicited_replies;
 };
 
 // A filter that the incident limits now, and therefore hides from the victim.
 struct LimitedTraffic {
   TrafficFilter filter;
-  double dropped_pps = 0;  // Without the packets of narrower filters.
+  double dropped_pps = 0;                    // Without the packets of narrower filters.
+  double current_dropped_pps = dropped_pps;  // `dropped_pps` is the peak of the retention window.
 };
 
 struct TrafficGroup {
@@ -65,6 +69,7 @@ struct TrafficGroup {
   // Only a partial profile makes it doubtful, so any rise above the link's earlier peak suffices.
   bool accepts_rise = false;
   bool is_solicited = false;  // The packets answer the destination's own, so they are no flood.
+  double requested_pps = 0;   // For solicited replies: SolicitedReplies::max_pps.
   // With `is_outside_flood`: the part of the destination's rate that rerouting cannot explain, if
   // no signature shows the flood.
   double surplus_pps = 0;
@@ -80,6 +85,7 @@ struct LabelInput {
   const NormalTraffic& normal;
   std::span<const LimitedTraffic> limited;
   bool follows_flood = false;  // An earlier flood, which the samples lack, may explain the alert.
+  SentRequests request_rates;
 };
 
 // Returns at most kMaxGroupCount groups. A packet belongs to the first one that it fits, if any.
@@ -87,6 +93,9 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input);
 
 std::optional<size_t> find_group(std::span<const TrafficGroup> groups,
                                  const ObservedPacket& packet);
+
+// Returns `filter` without the hosts whose packets `groups` show to be solicited.
+TrafficFilter exclude_solicited_hosts(std::span<const TrafficGroup> groups, TrafficFilter filter);
 
 // False if no link of `samples` is likely to get a flood verdict, so that they need not be traced.
 bool has_suspect_traffic(std::span<const TrafficGroup> groups,

@@ -1,6 +1,7 @@
 #include "incident/connected_hosts.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "packet/packet_builder.h"
 #include "tests/support/simulated_loop.h"
@@ -14,13 +15,15 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
   // whether its source then counts as connected.
   bool receive_for(Duration duration, bool is_current = true) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
-      WeightedSamples samples{.duration = 250ms};
+      WeightedSamples samples{.duration = 250ms, .requests = requests_};
       for (int index = 0; index < 25; ++index) {
         loop_.run_for(10ms);
         packet_.tcp_sequence += sequence_step_;
         ++packet_.identification;
         if (is_paused_) continue;
-        samples.add_sample({build_digest_input(packet_), loop_.now()}, {.weight = 10});
+        PacketSpec packet = packet_;
+        packet.source.bytes[2] += index % source_count_;
+        samples.add_sample({build_digest_input(packet), loop_.now()}, {.weight = 10});
       }
       tracker_.add_samples(samples, {packet_.destination, 32}, profile_, is_current);
     }
@@ -39,6 +42,8 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
   uint16_t reply_port_ = 50000;
   bool is_probe_up_ = true;
   bool is_paused_ = false;
+  int source_count_ = 1;
+  SentRequests requests_;
   std::vector<ObservedPacket> profile_;
 
  private:
@@ -46,6 +51,7 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
   void request_samples(const LinkId& /*link*/, wire::SampleRequest request, Duration /*timeout*/,
                        Callback<wire::SampleResponse> on_done) override {
     EXPECT_EQ(request.direction(), wire::DIRECTION_IN);
+    EXPECT_TRUE(request.is_passive());
     PacketSpec reply = packet_;
     std::swap(reply.source, reply.destination);
     reply.destination_port = std::exchange(reply.source_port, reply_port_);
@@ -130,6 +136,45 @@ TEST_F(ConnectedHostsTest, UdpPortThatOtherHostsNormallyUseIsAService) {
   EXPECT_TRUE(receive_for(1s));
   packet_.source = *parse_address("203.0.113.2");
   EXPECT_FALSE(receive_for(1s));
+}
+
+TEST_F(ConnectedHostsTest, UdpPortWithStreamsFromSeveralHostsIsAService) {
+  packet_.protocol = kProtocolUdp;
+  source_count_ = 2;
+  EXPECT_FALSE(receive_for(250ms));
+  source_count_ = 1;
+  EXPECT_FALSE(receive_for(100s));
+}
+
+TEST_F(ConnectedHostsTest, UdpPortBelowTheEphemeralOnesIsAServiceIfItAnswersEachPacket) {
+  packet_.protocol = kProtocolUdp;
+  packet_.destination_port = reply_port_ = 27015;
+  reply_count_ = 150;
+  EXPECT_TRUE(receive_for(30s));
+  reply_count_ = 300;
+  EXPECT_FALSE(receive_for(11s));
+}
+
+// Equals a call, or a client that sends one request per response.
+TEST_F(ConnectedHostsTest, KnownIssueAnsweredFloodFromOneHostToAnEphemeralPortIsConnected) {
+  packet_.protocol = kProtocolUdp;
+  reply_count_ = 300;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(receive_for(30s)), "receive_for");
+}
+
+TEST_F(ConnectedHostsTest, ShortConnectionsCountIfTheVictimOpenedThem) {
+  sequence_step_ = 0x9e3779b9U;
+  requests_[{wire::VECTOR_TCP_SYN_ACK, packet_.source}] = {.count = 100};
+  EXPECT_TRUE(receive_for(1s));
+  reply_count_ = 0;
+  EXPECT_FALSE(receive_for(11s));
+}
+
+TEST_F(ConnectedHostsTest, EndedDownloadsYieldToNewOnes) {
+  for (int index = 0; index < 50; ++index) {
+    ++packet_.source.bytes[3];
+    ASSERT_TRUE(receive_for(2s)) << index;
+  }
 }
 
 TEST_F(ConnectedHostsTest, PulsesAreCheckedForReplies) {

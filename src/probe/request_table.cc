@@ -1,0 +1,63 @@
+#include "probe/request_table.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+constexpr size_t kMaxRequestEntryCount = 256;  // Per slice.
+
+}  // namespace
+
+void RequestSlice::count_requests(const Prefix& clients, TimePoint from, TimePoint to,
+                                  SentRequests& output) const {
+  if (std::min(to, end) <= std::max(from, start)) return;
+  const double fraction =
+      to_seconds(std::min(to, end) - std::max(from, start)) / to_seconds(end - start);
+  const AddressRange range = to_address_range(clients);
+  for (const RequestEntry& entry : entries) {
+    if (!range.contains({entry.client, entry.client})) continue;
+    const RequestCount requests{fraction * entry.requests.count,
+                                fraction * entry.requests.variance};
+    output[{entry.reply_vector, to_address(entry.server)}] += requests;
+    output[{entry.reply_vector, std::nullopt}] += requests;
+  }
+}
+
+void RequestTable::add_slice(RequestSlice slice, const PrefixIndex* clients) {
+  while (!slices_.empty() && slices_.front().end < slice.end - kRetentionWindow)
+    slices_.pop_front();
+  std::map<std::tuple<AddressKey, Vector, AddressKey>, RequestCount> sums;
+  double total_count = 0;
+  for (const RequestEntry& entry : std::exchange(slice.entries, {})) {
+    if (clients != nullptr && !clients->contains(entry.client)) continue;
+    sums[{entry.client, entry.reply_vector, entry.server}] += entry.requests;
+    total_count += entry.requests.count;
+  }
+  // Systematic sampling in this order preserves each client's sum, and the large entries.
+  const double min_count =
+      sums.size() > kMaxRequestEntryCount ? total_count / kMaxRequestEntryCount : 0;
+  for (auto [key, requests] : sums) {
+    if (requests.count < min_count) {
+      thinning_credit_ += requests.count / min_count;
+      if (thinning_credit_ < 1) continue;
+      --thinning_credit_;
+      requests = {min_count, requests.variance * min_count / requests.count};
+    }
+    const auto& [client, reply_vector, server] = key;
+    slice.entries.push_back({client, server, reply_vector, requests});
+  }
+  if (!slice.entries.empty()) slices_.push_back(std::move(slice));
+}
+
+SentRequests RequestTable::count_requests(const Prefix& clients, TimePoint from,
+                                          TimePoint to) const {
+  SentRequests requests;
+  for (const RequestSlice& slice : slices_) slice.count_requests(clients, from, to, requests);
+  return requests;
+}
+
+}  // namespace bifrost

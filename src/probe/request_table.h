@@ -1,0 +1,42 @@
+// The last minute of the SYNs and DNS queries that protected hosts sent in one direction. They show
+// which replies those hosts have asked for.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/clock.h"
+#include "probe/prefix_index.h"
+#include "profile/solicited_replies.h"
+
+namespace bifrost {
+
+struct RequestEntry {
+  AddressKey client = 0;
+  AddressKey server = 0;
+  Vector reply_vector = wire::VECTOR_ANY;
+  RequestCount requests;
+};
+
+struct RequestSlice {
+  TimePoint start;
+  TimePoint end;
+  std::vector<RequestEntry> entries;
+
+  // Adds the requests from `clients` in (from, to] to `output`, assuming a constant rate.
+  void count_requests(const Prefix& clients, TimePoint from, TimePoint to,
+                      SentRequests& output) const;
+};
+
+class RequestTable {
+ public:
+  // Only the requests from `clients` are kept, or all if that is null.
+  void add_slice(RequestSlice slice, const PrefixIndex* clients);
+  SentRequests count_requests(const Prefix& clients, TimePoint from, TimePoint to) const;
+
+ private:
+  std::deque<RequestSlice> slices_;  // Oldest first.
+  double thinning_credit_ = 0;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,67 @@
+#include "profile/solicited_replies.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace bifrost {
+namespace {
+
+// A server retransmits a few SYN-ACKs.
+constexpr double kMaxSolicitedRatio = 1.1;
+constexpr double kReplyDeviations = 3;
+
+double bound_reply_pps(const RequestCount& rate) {
+  return kMaxSolicitedRatio * rate.count + kReplyDeviations * std::sqrt(rate.variance);
+}
+
+double estimate_min_pps(const PacketPointers& packets) {
+  double variance = 0;
+  for (const ObservedPacket* packet : packets) variance += packet->weight_pps * packet->weight_pps;
+  return std::max(0.0, sum_weights(packets) - kReplyDeviations * std::sqrt(variance));
+}
+
+}  // namespace
+
+void add_requests(const SentRequests& requests, double factor, SentRequests& sum) {
+  for (const auto& [key, each] : requests)
+    sum[key] += {factor * each.count, factor * factor * each.variance};
+}
+
+std::optional<SolicitedReplies> find_solicited_replies(const ReceivedReplies& replies,
+                                                       const SentRequests& request_rates) {
+  // A server refuses a SYN with a reset.
+  const Vector vector = replies.filter.vector == wire::VECTOR_TCP_RST ? wire::VECTOR_TCP_SYN_ACK
+                                                                      : replies.filter.vector;
+  const auto total = request_rates.find({vector, std::nullopt});
+  if (replies.packets.empty() || total == request_rates.end() ||
+      total->second.count <= replies.normal_peak_pps) {
+    return std::nullopt;
+  }
+  SolicitedReplies solicited{replies.filter, bound_reply_pps(total->second)};
+  if (estimate_min_pps(replies.packets) + replies.dropped_pps <= solicited.max_pps)
+    return solicited;
+
+  std::map<IpAddress, PacketPointers> packets_by_server;
+  for (const ObservedPacket* packet : replies.packets)
+    packets_by_server[packet->input.get_source()].push_back(packet);
+  std::vector<std::pair<size_t, IpAddress>> servers;
+  for (const auto& [server, packets] : packets_by_server) {
+    const auto rate = request_rates.find({vector, server});
+    if (rate != request_rates.end() && rate->second.count > 0 &&
+        estimate_min_pps(packets) <= bound_reply_pps(rate->second)) {
+      servers.emplace_back(packets.size(), server);
+    }
+  }
+  if (servers.empty()) return std::nullopt;
+  std::ranges::sort(servers, std::greater{});
+  std::vector<Prefix> sources;
+  for (const IpAddress& server :
+       servers | std::views::values | std::views::take(HeaderPattern::kMaxSourceCount)) {
+    sources.push_back({server, server.get_bit_count()});
+  }
+  solicited.filter.pattern.sources = normalize_prefixes(std::move(sources));
+  return solicited;
+}
+
+}  // namespace bifrost

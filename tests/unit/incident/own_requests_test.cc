@@ -1,0 +1,153 @@
+// Replies to the victim's own requests are no flood, and hide none.
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+struct ReplyCase {
+  Vector alert_vector = wire::VECTOR_ANY;
+  Vector reply_vector = wire::VECTOR_ANY;
+  uint32_t server_count = 1;
+};
+
+class OwnRequestTest : public IncidentTest {
+ protected:
+  static constexpr std::string_view kVictim = "198.18.0.1";
+  static constexpr std::string_view kServer = "203.0.113.0";
+
+  OwnRequestTest() { min_rate_ = {100}; }  // The default.
+
+  // Sends packets with the victim's address toward the servers behind d-edge.
+  Flow& add_requests(Vector vector, double pps, uint32_t server_count = 1,
+                     const Path& path = {"a-victim", "a-d", "d-edge"}) {
+    Flow& requests = add_flow(path, pps, kServer);
+    requests.spec.vector = vector;
+    requests.spec.source_prefixes = {*parse_prefix(kVictim)};
+    requests.spec.destination_port = vector == wire::VECTOR_UDP ? 53 : 443;
+    requests.host_count = server_count;
+    return requests;
+  }
+
+  Flow& add_replies(Vector vector, double pps, uint32_t server_count = 1) {
+    Flow& replies = add_flow(kFromD, pps);
+    replies.spec.vector = vector;
+    replies.spec.source_prefixes = {{*parse_address(kServer), server_count == 1 ? 32 : 24}};
+    return replies;
+  }
+
+  Flow& add_exchange(const ReplyCase& each, double pps) {
+    const bool is_dns = each.reply_vector == wire::VECTOR_DNS_RESPONSE;
+    add_requests(is_dns ? wire::VECTOR_UDP : wire::VECTOR_TCP_SYN, pps, each.server_count);
+    return add_replies(each.reply_vector, pps, each.server_count);
+  }
+
+  Flow& add_transfer() {
+    Flow& acknowledgments = add_requests(wire::VECTOR_UDP, 500);
+    Flow& transfer = add_replies(wire::VECTOR_UDP, 1000);
+    acknowledgments.spec.destination_port = transfer.spec.source_port = 443;
+    acknowledgments.spec.source_port = transfer.spec.destination_port = 50000;
+    return transfer;
+  }
+
+  void open_incident_for(Vector vector) {
+    Alert alert = make_alert();
+    alert.filter.vector = vector;
+    open_incident(alert);
+  }
+
+  // Plays a flood of 8 s from `path`, which must be limited.
+  void play_flood(const Path& path, Vector vector, Vector alert_vector) {
+    add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+    start_alliance();
+    run_for(5s);
+    Flow& flood = add_flow(path, 2000);
+    flood.spec.vector = vector;
+    open_incident_for(alert_vector);
+    run_for(5s);
+    ASSERT_EQ(get_limited_links(), Names{path.front()});
+    flood.pps = 0;
+  }
+};
+
+class SolicitedReplyTest : public OwnRequestTest, public testing::WithParamInterface<ReplyCase> {};
+
+TEST_P(SolicitedReplyTest, RiseAfterFloodIsNotLimited) {
+  play_flood(kFromB, wire::VECTOR_UDP, GetParam().alert_vector);
+  run_for(75s);
+  add_exchange(GetParam(), 250);
+  expect_limits_throughout({}, 20s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_P(SolicitedReplyTest, RiseDoesNotKeepRuleOfEndedFlood) {
+  play_flood(kFromD, GetParam().reply_vector, GetParam().alert_vector);
+  run_for(20s);
+  add_exchange(GetParam(), 250);
+  run_for(55s);
+  expect_limits_throughout({}, 5s);
+}
+
+TEST_P(SolicitedReplyTest, FloodBesideRiseIsLimitedThroughout) {
+  play_flood(kFromB, wire::VECTOR_UDP, GetParam().alert_vector);
+  run_for(75s);
+  add_exchange(GetParam(), 250);
+  run_for(5s);
+  Flow& flood = add_flow(kFromC, 2000);
+  flood.spec.vector = GetParam().reply_vector;
+  run_for(5s);
+  EXPECT_LT(measure_delivered_pps(flood, 80s), 0.06 * flood.pps);
+  if (GetParam().server_count == 1) EXPECT_EQ(get_named_links(), (Names{"b-edge", "c-edge"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Replies, SolicitedReplyTest,
+                         testing::Values(ReplyCase{wire::VECTOR_ANY, wire::VECTOR_DNS_RESPONSE, 1},
+                                         ReplyCase{wire::VECTOR_UDP, wire::VECTOR_DNS_RESPONSE,
+                                                   256},
+                                         ReplyCase{wire::VECTOR_ANY, wire::VECTOR_TCP_SYN_ACK, 256},
+                                         ReplyCase{wire::VECTOR_ANY, wire::VECTOR_TCP_RST, 1}),
+                         [](const auto& info) {
+                           return fmt::format("{}_from_{}", to_string(info.param.reply_vector),
+                                              info.param.server_count);
+                         });
+
+// The parameter says whether the victim's link has a probe.
+class ForgedRequestTest : public OwnRequestTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ForgedRequestTest, RequestsInTransitDoNotExcuseTheirReflection) {
+  if (!GetParam()) unprobed_ends_ = {"a-victim@a"};
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  run_for(5s);
+  add_requests(wire::VECTOR_UDP, 2000, 1, {"a-edge", "a-d", "d-edge"});
+  add_replies(wire::VECTOR_DNS_RESPONSE, 2000);
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(1s);
+  expect_limits_throughout({"d-edge"}, 10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(VictimProbe, ForgedRequestTest, testing::Bool());
+
+TEST_F(OwnRequestTest, TransferDoesNotHidePulsesFromTheirRule) {
+  play_flood(kFromD, wire::VECTOR_UDP, wire::VECTOR_ANY);
+  add_transfer();
+  Flow& pulses = add_flow(kFromD, 0);
+  pulses.spec.vector = wire::VECTOR_UDP;
+  for (int index = 0; index < 4; ++index) {
+    expect_limits_throughout({"d-edge"}, 44s);
+    pulses.pps = 500;
+    expect_limits_throughout({"d-edge"}, 1s);
+    pulses.pps = 0;
+  }
+}
+
+TEST_F(OwnRequestTest, TransferDoesNotKeepRuleOfEndedFlood) {
+  play_flood(kFromD, wire::VECTOR_UDP, wire::VECTOR_ANY);
+  run_for(20s);
+  const Flow& transfer = add_transfer();
+  run_for(55s);
+  ASSERT_GT(transfer.dropped_count, 0);
+  expect_limits_throughout({}, 5s);
+}
+
+}  // namespace
+}  // namespace bifrost
