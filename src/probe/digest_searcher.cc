@@ -106,7 +106,7 @@ void DigestSearcher::wait_for_input(uint64_t search_id) {
 
 void DigestSearcher::search_buckets(uint64_t search_id) {
   Search& search = searches_.at(search_id);
-  if (!search.result->samples.empty()) {
+  if (search.has_window) {
     for (DirectionSearchResult& result : search.result->directions) {
       search_direction(search_id, result);
     }
@@ -122,6 +122,7 @@ void DigestSearcher::search_direction(uint64_t search_id, DirectionSearchResult&
   if (drained_through < search.required_input_time) {
     result.gaps.push_back({wire::GAP_REASON_STALLED, drained_through, search.required_input_time});
   }
+  if (search.result->samples.empty()) return;
   DigestLookupResult in_memory =
       store_.look_up(result.direction, search.result->samples, search.result->reference);
   result.buckets = std::move(in_memory.buckets);

@@ -145,6 +145,22 @@ TEST_F(LookupTest, PacketKeepsItsIdentityWhenRouterInsertsMssOption) {
   }
 }
 
+TEST_F(LookupTest, SummaryHasTheGapOfALaggingInput) {
+  loop_.run_for(5s);
+  for (const bool is_stalled : {false, true}) {
+    is_input_stalled_ = is_stalled;
+    loop_.run_for(1s);
+    wire::Envelope message;
+    *message.mutable_summary_request()->mutable_reference() = to_wire(TimeEstimate{loop_.now()});
+    message.mutable_summary_request()->set_timeout_ms(500);
+    const wire::Envelope response = call_probe(message, wire::Envelope::kSummaryResponse);
+    EXPECT_EQ(std::ranges::any_of(
+                  response.summary_response().gaps(),
+                  [](const auto& gap) { return gap.reason() == wire::GAP_REASON_STALLED; }),
+              is_stalled);
+  }
+}
+
 TEST_F(LookupTest, GapInASummarizedIntervalChangesTheCoverageVersion) {
   loop_.run_for(5s);
   wire::Envelope message;
