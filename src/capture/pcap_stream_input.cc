@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <bit>
 #include <cerrno>
+#include <future>
 #include <mutex>
 #include <system_error>
 
@@ -98,14 +99,17 @@ class Listener {
         name_(to_string(get_local_endpoint(socket_))),
         count_path_(options.stream_count_path),
         readers_(reader_count),
-        stored_count_(read_stream_count(count_path_)),
-        feeds_(stored_count_) {}
+        expected_count_(read_stream_count(count_path_)),
+        stored_count_(expected_count_),
+        feeds_(expected_count_) {}
 
   // An operator restarts the probe to confirm that some of the streams were removed.
   ~Listener() {
+    if (pending_write_.valid()) stored_count_ = pending_write_.get();
     if (feeds_.get_missing_count() > 0 && feeds_.get_stream_count() > 0) {
-      store_feed_count(feeds_.get_stream_count());
+      expected_count_ = feeds_.get_stream_count();
     }
+    if (needs_count_write()) store_feed_count(expected_count_);
   }
 
   const FileDescriptor& get_socket() const { return socket_; }
@@ -142,9 +146,19 @@ class Listener {
     --readers_[reader_index].connection_count;
   }
 
+  // The count is written on another thread, because capture never waits for the disk.
   void update_feed_count(TimePoint now) {
+    constexpr Duration kMinWriteInterval = 1s;
     const std::lock_guard lock(mutex_);
-    store_feed_count(feeds_.count_expected_streams(now));
+    expected_count_ = feeds_.count_expected_streams(now);
+    if (pending_write_.valid()) {
+      if (pending_write_.wait_for(0s) != std::future_status::ready) return;
+      stored_count_ = pending_write_.get();
+    }
+    if (!needs_count_write() || now < next_write_time_) return;
+    next_write_time_ = now + kMinWriteInterval;
+    pending_write_ =
+        std::async(std::launch::async, &Listener::store_feed_count, this, expected_count_);
   }
 
   // TimePoint::max() while a feed is missing.
@@ -169,12 +183,16 @@ class Listener {
     std::vector<AcceptedSocket> new_sockets;
   };
 
-  void store_feed_count(size_t count) {
-    if (count_path_.empty() || std::exchange(stored_count_, count) == count) return;
-    if (const Result<> result = write_file_atomically(count_path_, std::to_string(count));
-        !result) {
-      spdlog::warn("input {}: {}", name_, result.error().message);
-    }
+  bool needs_count_write() const {
+    return !count_path_.empty() && stored_count_ != expected_count_;
+  }
+
+  // Returns `count`, or nullopt if the write failed.
+  std::optional<size_t> store_feed_count(size_t count) const {
+    const Result<> result = write_file_atomically(count_path_, std::to_string(count));
+    if (result) return count;
+    record_warning(name_ + "count", fmt::format("input {}: {}", name_, result.error().message));
+    return std::nullopt;
   }
 
   bool is_allowed_sender(const Endpoint& sender) const {
@@ -218,7 +236,10 @@ class Listener {
   mutable std::mutex mutex_;
   std::vector<Reader> readers_;
   uint64_t unlisted_connection_count_ = 0;
-  size_t stored_count_;
+  size_t expected_count_;
+  std::optional<size_t> stored_count_;
+  std::future<std::optional<size_t>> pending_write_;
+  TimePoint next_write_time_ = TimePoint::min();
   StreamRegistry feeds_;  // Connections that have sent a valid file header.
 };
 

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "capture/backlog_tracker.h"
 #include "capture/mirror_delay_tracker.h"
@@ -185,6 +186,26 @@ TEST_F(PcapStreamInputTest, RestartedInputExpectsItsEarlierStreams) {
   EXPECT_TRUE(restart_with_streams(2));
   EXPECT_FALSE(restart_with_streams(1));
   EXPECT_TRUE(restart_with_streams(1));
+}
+
+TEST_F(PcapStreamInputTest, FailedWriteOfTheStreamCountIsRepeated) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "missing" / "streams";
+  inputs_.clear();
+  open_inputs({.stream_count_path = path});
+  const std::array feeds = {open_stream(build_pcap_file(1)), open_stream(build_pcap_file(1))};
+  drain_packets(2);
+  const auto drain_for_minutes = [&] {
+    for (int minute = 0; minute < 20; ++minute) {
+      clock_.run_for(1min);
+      ASSERT_TRUE(is_covered());
+    }
+  };
+  drain_for_minutes();
+  std::filesystem::create_directory(path.parent_path());
+  drain_for_minutes();
+  inputs_.clear();
+  EXPECT_EQ(read_file(path).value_or(""), "2");
 }
 
 TEST_F(PcapStreamInputTest, StreamThatIsReplacedBeforeItEndsCausesNoGap) {
