@@ -102,8 +102,8 @@ void extend_rate_history(const std::vector<RatePoint>& other, std::vector<RatePo
   }
   const auto begin = std::ranges::find_if(
       other, [&](const RatePoint& point) { return point.time >= history.front().time; });
-  const auto end = std::ranges::find_if(
-      other, [&](const RatePoint& point) { return point.time > history.back().time; });
+  const auto end = std::find_if(
+      begin, other.end(), [&](const RatePoint& point) { return point.time > history.back().time; });
   auto overlapping = begin;
   for (RatePoint& point : history) {
     for (; overlapping != end && overlapping->time <= point.time; ++overlapping) {
