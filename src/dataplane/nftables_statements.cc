@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "dataplane/client_allowances.h"
 
@@ -46,7 +47,10 @@ std::vector<std::string> build_exemptions(const TrafficFilter& filter,
   const HeaderPattern& pattern = filter.pattern;
   std::vector<std::string> exemptions;
   if (vector.requires_fragment && is_ipv6) {
-    exemptions = {"exthdr frag missing", "frag frag-off 0 frag more-fragments 0"};
+    // nftables reads only the first fragment header, and a real one may follow an atomic one.
+    exemptions = {"exthdr frag missing",
+                  fmt::format("frag frag-off 0 frag more-fragments 0 frag nexthdr != {}",
+                              kIpv6ExtensionHeaders)};
   } else if (vector.requires_fragment) {
     exemptions = {"ip frag-off & 0x3fff == 0"};
   }
@@ -67,6 +71,19 @@ std::vector<std::string> build_exemptions(const TrafficFilter& filter,
   return exemptions;
 }
 
+// A probe gives an IPv6 packet the protocol of an extension header that overruns it, whereas
+// "meta l4proto" skips that header.
+std::string build_protocol_condition(uint8_t protocol, bool is_ipv6) {
+  static const std::map<uint8_t, std::string_view> header_conditions = {
+      {0, " exthdr hbh exists"},
+      {43, " exthdr rt exists"},
+      {44, " ip6 nexthdr 44 ip6 length < 8"},
+      {60, " exthdr dst exists"}};
+  const auto condition = header_conditions.find(protocol);
+  if (is_ipv6 && condition != header_conditions.end()) return std::string(condition->second);
+  return fmt::format(" meta l4proto {}", protocol);
+}
+
 std::string build_conditions(const TrafficFilter& filter, const VectorDefinition& vector) {
   const HeaderPattern& pattern = filter.pattern;
   std::string text;
@@ -79,7 +96,7 @@ std::string build_conditions(const TrafficFilter& filter, const VectorDefinition
     text += format_nftables_range(*pattern.ttls);
   }
   if (const auto protocol = pattern.protocol ? pattern.protocol : vector.protocol) {
-    text += fmt::format(" meta l4proto {}", *protocol);
+    text += build_protocol_condition(*protocol, filter.destination.address.is_ipv6);
   }
   if (vector.tcp_flags_mask) {
     text +=

@@ -48,10 +48,13 @@ class KernelRouter {
                           " && ip route add 2001:db8::/64 dev core");
   }
 
+  bool send_frame(std::string_view frame) const {
+    return write(input_.get(), frame.data(), frame.size()) > 0;
+  }
+
   // Sends `packet`, and returns how many packets to its destination leave the router as a result.
   int forward_packet(const PacketSpec& packet) const {
-    const std::string frame = build_frame(packet, LinkType::kRawIp);
-    if (write(input_.get(), frame.data(), frame.size()) < 0) return 0;
+    if (!send_frame(build_frame(packet, LinkType::kRawIp))) return 0;
     const std::string_view destination = to_string_view(packet.destination.get_bytes());
     std::array<char, kMaxBuiltFrameSize> buffer{};
     int count = 0;

@@ -420,6 +420,41 @@ TEST_P(NftablesKernelTest, KnownIssueBridgedPacketsPassTheRule) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(drop_count, 0), "drop_count");
 }
 
+using NftablesIpv6Test = NftablesKernelTest;
+INSTANTIATE_TEST_SUITE_P(Directions, NftablesIpv6Test,
+                         testing::Combine(testing::Values("2001:db8::1"),
+                                          testing::Values(wire::DIRECTION_IN,
+                                                          wire::DIRECTION_OUT)));
+
+TEST_P(NftablesIpv6Test, LimitsUnusualExtensionHeadersAsTheProbeReadsThem) {
+  Rule rule = make_strict_rule();
+  const auto is_limited = [&](uint8_t next_header, const std::vector<uint8_t>& payload) {
+    std::string frame = build_frame(make_syn(), LinkType::kRawIp).substr(0, 40);
+    frame[5] = static_cast<char>(payload.size());
+    frame[6] = static_cast<char>(next_header);
+    frame.append(payload.begin(), payload.end());
+    const uint64_t previous_count = list_rules().at(0).dropped_packet_count.value();
+    for (int index = 0; index < 2 * kBurstSize; ++index) EXPECT_TRUE(router_.send_frame(frame));
+    return list_rules().at(0).dropped_packet_count.value() > previous_count;
+  };
+  const std::vector<uint8_t> atomic_fragment = {17, 0, 0, 0, 0, 0, 0, 1, 9, 9, 0, 80, 0, 8, 0, 0};
+  rule.match.filter.vector = wire::VECTOR_FRAGMENT;
+  set_rule(rule);
+  EXPECT_FALSE(is_limited(44, atomic_fragment));
+  EXPECT_TRUE(is_limited(44, {44, 0, 0, 0, 0, 0, 0, 1, 17, 0, 0, 9, 0, 0, 0, 2}));
+
+  for (const uint8_t protocol : {43, 44, 60}) {
+    remove_rule(rule);
+    rule.match.filter.vector = wire::VECTOR_ANY;
+    rule.match.filter.pattern.protocol = protocol;
+    set_rule(rule);
+    std::vector<uint8_t> overrunning_header = {17, 200, 0, 0, 0, 0, 0, 0};
+    if (protocol == 44) overrunning_header.resize(4);
+    EXPECT_TRUE(is_limited(protocol, overrunning_header)) << "protocol " << int{protocol};
+    EXPECT_FALSE(is_limited(44, atomic_fragment)) << "protocol " << int{protocol};
+  }
+}
+
 TEST_P(NftablesKernelTest, LimitsInterfaceThatIsConfiguredByAlternativeName) {
   for (auto& [link, name] : config_.interfaces) {
     ASSERT_TRUE(KernelRouter::run_command(
