@@ -52,9 +52,10 @@ SegmentHash::SegmentHash(uint64_t seed) {
 uint32_t SegmentHash::get_rank(const DigestInput& input, bool is_from_client) const {
   using boost::endian::load_little_u32;
   const uint32_t ports = load_little_u32(&input.bytes[DigestInput::kUpperLayerOffset]);
-  const uint32_t client =
-      load_little_u32(&input.bytes[is_from_client ? DigestInput::kIpv4SourceOffset
-                                                  : DigestInput::kIpv4DestinationOffset]);
+  const size_t client_offset =
+      is_from_client ? DigestInput::kIpv4SourceOffset : DigestInput::kIpv4DestinationOffset;
+  // For IPv6, kIpv4SourceOffset holds a fragment identification, which the answer lacks.
+  const uint32_t client = input.is_ipv6() ? 0 : load_little_u32(&input.bytes[client_offset]);
   return get_flow_hash().get_rank(client, is_from_client ? ports : std::rotl(ports, 16));
 }
 

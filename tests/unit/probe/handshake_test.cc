@@ -202,6 +202,15 @@ TEST_F(HandshakeTest, AnswerBelongsToTheRetransmissionThatCausedIt) {
   EXPECT_EQ(request_outcomes(), Outcomes(1, 0));
 }
 
+TEST_F(HandshakeTest, Ipv6SynWithAnAtomicFragmentHeaderHasAnOutcome) {
+  syn_ = make_spec("2001:db8::1");
+  DigestInput syn = build_digest_input(syn_);
+  record_spec(make_answer(syn, 1000), kIn);
+  syn.bytes[DigestInput::kIpv6IdentificationOffset] = 7;
+  record_samples(std::array{Sample{syn}}, kOut);
+  EXPECT_EQ(request_outcomes(), Outcomes(1, 0));
+}
+
 TEST_F(HandshakeTest, UnansweredSynHasNoOutcome) {
   record_packets(syn_flow_, 100);
   EXPECT_EQ(request_outcomes(), Outcomes(0, 0));
