@@ -145,6 +145,11 @@ std::vector<std::string> build_match_statements(const NftablesRule& entry) {
   const auto vector =
       get_vector_definition(match.filter.vector, match.filter.destination.address.is_ipv6);
   std::vector<std::string> statements = build_exemptions(match.filter, vector);
+  // No forwarded packet has this hop limit.
+  if (match.direction == wire::DIRECTION_OUT && match.filter.destination.address.is_ipv6) {
+    statements.emplace_back(
+        "ip6 hoplimit 255 icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert }");
+  }
   for (std::string& statement : statements) statement += " return";
   statements.push_back(fmt::format("{0} @{1}{2} goto {3} comment \"{1}\"",
                                    match.direction == wire::DIRECTION_IN ? "iifname" : "oifname",

@@ -172,6 +172,13 @@ static __always_inline bool is_path_mtu_error(const struct Packet* packet) {
                          : packet->protocol == 1 && type_and_code == 0x0403;
 }
 
+// A neighbor solicitation or advertisement. No forwarded packet has its hop limit.
+static __always_inline bool is_neighbor_discovery(const struct Packet* packet) {
+  const __u8 type = packet->header_size >= 1 ? packet->header[0] : 0;
+  return packet->is_ipv6 && packet->protocol == 58 && packet->ttl == 255 &&
+         (type == 135 || type == 136);
+}
+
 static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot,
                                          const struct Packet* packet, __u64 now_ns) {
   if (rule->verified.ticks_per_packet != 0 && is_path_mtu_error(packet)) {
@@ -218,6 +225,7 @@ static __always_inline bool should_drop(const struct Frame* frame, __u32 interfa
       .address = {packet.destination[0], packet.destination[1]}};
   const struct XdpChains* chains = bpf_map_lookup_elem(&destinations, &key);
   if (!chains || !parse_upper_layer(frame, &packet)) return false;
+  if (is_outbound && is_neighbor_discovery(&packet)) return false;
   const int narrowed_slot = chains->first_narrowed_slot, plain_slot = chains->first_plain_slot;
   return (narrowed_slot != kXdpNoSlot && apply_chain(narrowed_slot, &packet) < 0) ||
          apply_chain(plain_slot, &packet) < 0;

@@ -1,5 +1,6 @@
 // The nftables back end against the kernel. The enforcer's clock is simulated, so between two calls
 // it is as frozen as a stopped process; the kernel's timeouts need real sleeps.
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <netpacket/packet.h>
@@ -425,6 +426,27 @@ INSTANTIATE_TEST_SUITE_P(Directions, NftablesIpv6Test,
                          testing::Combine(testing::Values("2001:db8::1"),
                                           testing::Values(wire::DIRECTION_IN,
                                                           wire::DIRECTION_OUT)));
+
+TEST_P(NftablesIpv6Test, SparesOnlyTheRoutersOwnNeighborDiscovery) {
+  Rule rule = make_strict_rule();
+  rule.match.filter.vector = wire::VECTOR_ICMP;
+  set_rule(rule);
+  PacketSpec advertisement = make_syn();
+  apply_vector(wire::VECTOR_ICMP, advertisement);
+  advertisement.icmp_type_and_code = 136 << 8;
+  advertisement.ttl = 255;
+  EXPECT_EQ(forward_packets(advertisement, 100), kBurstSize);
+
+  const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_ll address{.sll_family = AF_PACKET,
+                            .sll_protocol = htons(0x86dd),
+                            .sll_ifindex = static_cast<int>(if_nametoindex("core"))};
+  const std::string frame = build_frame(advertisement, LinkType::kRawIp);
+  EXPECT_GT(sendto(sender.get(), frame.data(), frame.size(), 0,
+                   reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+            0);
+  EXPECT_EQ(list_rules().at(0).dropped_packet_count, 100 - kBurstSize);
+}
 
 TEST_P(NftablesIpv6Test, LimitsUnusualExtensionHeadersAsTheProbeReadsThem) {
   Rule rule = make_strict_rule();

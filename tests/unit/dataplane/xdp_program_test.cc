@@ -234,6 +234,22 @@ TEST_F(XdpProgramTest, PathMtuErrorsHaveALimitOfTheirOwn) {
   }
 }
 
+TEST_F(XdpProgramTest, OutboundRuleSparesTheRoutersNeighborDiscovery) {
+  Rule rule = make_strict_rule("2001:db8::1");
+  rule.match.filter.vector = wire::VECTOR_ICMP;
+  set_rule(rule);
+  rule.match.direction = wire::DIRECTION_OUT;
+  set_rule(rule);
+  PacketSpec advertisement = make_syn("2001:db8::1", "2001:db8::1");
+  apply_vector(wire::VECTOR_ICMP, advertisement);
+  advertisement.icmp_type_and_code = 136 << 8;
+  advertisement.ttl = 254;
+  EXPECT_FALSE(run_frame(build_frame(advertisement), 100, BpfHook::kTcEgress));
+  advertisement.ttl = 255;
+  EXPECT_TRUE(run_frame(build_frame(advertisement), 100, BpfHook::kTcEgress));
+  EXPECT_FALSE(run_frame(build_frame(advertisement), 100));
+}
+
 TEST_F(XdpProgramTest, SignatureDropsTakeNoTokenFromAPlainRule) {
   Rule signature = make_strict_rule("198.18.0.0/24");
   signature.match.filter.pattern.tcp_window = 0;
