@@ -16,3 +16,9 @@ chance explains apart from the path.
 An expired capture of one packet still gets a false match once in 1,000 per link with traffic to its destination.
 
 **Test:** `TraceSignificanceTest`.
+
+**Many links.** A later tester (a model) got a path in 26 of 100 traces of 50 unsent packets, with 60 links: the 1% was
+per link. Answers now count the links that they omit, and the bound covers all searched links. The links that match every
+packet are tested together, or else a single packet would never be found. One false link beside its true path remains
+as likely as before, and members of 0.4.0 count only the links that they report
+(`TraceSignificanceTest.BoundCoversAllSearchedLinks`).

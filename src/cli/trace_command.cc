@@ -31,7 +31,7 @@ std::string format_link_end(const Json& link) {
 PacketCounts count_packets(const Json& trace) {
   std::set<std::string> path_links;
   for (const Json& link : trace.at("links")) {
-    if (is_link_significant(link)) path_links.insert(format_link_end(link));
+    if (is_link_significant(trace, link)) path_links.insert(format_link_end(link));
   }
   const auto is_on_path = [&](const Json& link) {
     return path_links.contains(format_link_end(link));
@@ -119,7 +119,7 @@ Document describe_trace(const Json& trace, const MemberDirectory& members) {
   Json path_links = Json::array();
   Section other_matches{.title = "Matches that chance explains"};
   for (const Json& link : trace.at("links")) {
-    if (is_link_significant(link)) {
+    if (is_link_significant(trace, link)) {
       path_links.push_back(link);
     } else {
       other_matches.properties.emplace_back(format_link_end(link), labels.get_link_note(link));

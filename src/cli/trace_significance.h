@@ -6,8 +6,9 @@
 
 namespace bifrost {
 
-// True unless false matches can explain the match count of `link`, an element of "links".
-bool is_link_significant(const Json& link);
+// True unless false matches can explain the match count of `link`, an element of "links",
+// on any of the links that `trace` searched.
+bool is_link_significant(const Json& trace, const Json& link);
 
 // True if `wider_trace`, of the same capture at any time, finds packets that `trace` missed, and
 // false matches cannot explain them.

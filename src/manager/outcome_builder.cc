@@ -13,6 +13,7 @@ namespace {
 // one member from inflating a result beyond its size limit.
 constexpr size_t kMaxMatchesPerSample = 64;
 constexpr size_t kMinMatchLimit = 1 << 16;
+constexpr uint32_t kMaxOmittedLinkCount = 4096;  // Of one member.
 
 // Returns the distinct samples that match any bucket.
 std::vector<uint32_t> get_matched_indexes(const wire::DirectionResult& result,
@@ -48,6 +49,8 @@ Result<> OutcomeBuilder::add_answer(Asn responder, const wire::QueryAnswer& answ
       }
     }
   }
+  searched_link_count_ +=
+      answer.links_size() + std::min(answer.omitted_link_count(), kMaxOmittedLinkCount);
   for (auto& [match, indexes] : matches) add_label(std::move(match), indexes);
   for (const wire::LinkResult& link : answer.links()) {
     for (const wire::DirectionResult& result : link.results()) {
@@ -95,6 +98,7 @@ TraceOutcome OutcomeBuilder::build_outcome(uint32_t group,
 
 void OutcomeBuilder::append_to(TraceResult& result, SampleRange range,
                                const std::vector<MemberFailure>& failures) const {
+  result.searched_link_count = std::max(result.searched_link_count, searched_link_count_);
   std::unordered_map<uint32_t, uint32_t> outcome_indexes;  // By group.
   for (size_t index = range.begin; index < range.end; ++index) {
     const uint32_t group = sample_groups_[index];

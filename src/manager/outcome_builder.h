@@ -55,6 +55,7 @@ class OutcomeBuilder {
   std::vector<Group> groups_ = std::vector<Group>(1);
   std::vector<Label> labels_;
   std::map<TraceMatch, double> false_match_rates_;  // Expected false matches per sample.
+  size_t searched_link_count_ = 0;
 };
 
 }  // namespace bifrost

@@ -240,6 +240,9 @@ void QueryResponder::handle_verdict(const std::shared_ptr<PendingQuery>& query, 
 // Each link is decided on its own response, so a slow probe delays no other link's limit.
 void QueryResponder::handle_response(const std::shared_ptr<PendingQuery>& query, const Link* link,
                                      Result<wire::LookupResponse> response) {
+  if (response && response->results().empty() && !query->get_message().has_watch()) {
+    query->answer.set_omitted_link_count(query->answer.omitted_link_count() + 1);
+  }
   if (!response || !place_limits_ || !query->get_message().has_limit_request()) {
     return finish_link(*query, link, std::move(response));
   }

@@ -47,7 +47,8 @@ nlohmann::json summarize_links(const TraceResult& result) {
 std::string format_summary(const TraceResult& result) {
   nlohmann::json summary = {{"complete", result.is_complete()},
                             {"unreached", result.unreached},
-                            {"links", summarize_links(result)}};
+                            {"links", summarize_links(result)},
+                            {"searched_link_count", result.searched_link_count}};
   if (result.is_capture_truncated) summary["capture_truncated"] = true;
   if (!result.hint.empty()) summary["hint"] = result.hint;
   std::string text = summary.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -47,6 +47,7 @@ struct TraceResult {
   std::map<TraceMatch, uint32_t> link_indexes;  // The inverse of `links`.
   // Parallel to `links`: the most expected false matches per packet in any batch.
   std::vector<double> false_match_rates;
+  size_t searched_link_count = 0;  // The most of any batch.
   std::deque<TraceOutcome> outcomes;
   std::vector<TracedPacket> packets;  // Sorted by index, as is `skipped`.
   std::deque<SkippedPacket> skipped;

@@ -55,6 +55,14 @@ def get_reasons(result):
     return {member["asn"]: member["reason"] for member in result["unreached"]}
 
 
+def test_links_without_a_match_count_as_searched(start_lab):
+    lab = start_lab(make_chain(3))
+    lab.sleep_until(3)
+    unix_s = feed_frames(lab, build_frames(1))
+    result = trace_frames(lab, build_frames(2), unix_s)
+    assert result["searched_link_count"] >= len(PATH) > len(result["links"])
+
+
 def test_packets_are_found_for_the_retention_window_at_full_skew(start_lab):
     scenario = make_chain(3, background={"mean_pps": 200})
     for index, network in enumerate(scenario["networks"]):
