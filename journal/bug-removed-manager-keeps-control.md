@@ -14,3 +14,10 @@ opens none.
 **Cost:** A new manager reaches its probes only once the roster lists it. A compromised manager still needs a new CA.
 
 **Test:** `AuthenticationTest.RemovedManagerDisconnectsFromItsOwnNodes`.
+
+**It never learned of its removal.** A later tester (a model) installed the roster at every other manager. They
+disconnected before announcing it, so the removed one kept its enforcer and acknowledged alerts without effect. Its
+replicas now stay connected for 5 s, in which it fetches the roster
+(`test_removed_manager_fetches_the_roster_from_its_replica`). Pushing the file before the close was rejected: a large
+roster does not fit the socket's buffer. A manager that is not connected to a replica then still does not learn of it,
+because no node accepts it afterwards.

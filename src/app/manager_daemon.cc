@@ -15,6 +15,10 @@
 namespace bifrost {
 namespace {
 
+// A removed replica keeps its probes and enforcers, and accepts changes, until it has fetched the
+// roster. No other peer will serve it.
+constexpr Duration kReplicaRemovalDelay = 5s;
+
 Result<> reload_settings(const std::filesystem::path& config_path, Manager& manager,
                          ApiServer& api) {
   BIFROST_ASSIGN(const ManagerConfig config, read_manager_config(config_path));
@@ -45,7 +49,12 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   BIFROST_ASSIGN(const auto roster_loader,
                  RosterLoader::create(loop, config.roster, config.node.id.asn, data_directory));
   RosterHolder& roster = roster_loader->get_holder();
-  const auto update_peers = [&] { transport.apply_roster(*roster.get(), config.own_nodes); };
+  Timer replica_removal_timer;
+  const auto update_peers = [&] {
+    transport.apply_roster(*roster.get(), config.own_nodes, true);
+    replica_removal_timer = loop.schedule(
+        kReplicaRemovalDelay, [&] { transport.apply_roster(*roster.get(), config.own_nodes); });
+  };
   roster.subscribe(update_peers);
   update_peers();
   // Subscribes after `update_peers`, so a revoked member gets no announcement.

@@ -506,7 +506,8 @@ Result<std::unique_ptr<TlsTransport>> TlsTransport::create(AsioLoop& loop, const
   return transport;
 }
 
-void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes) {
+void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes,
+                                bool keeps_removed_replicas) {
   PeerAddresses peers = std::move(own_nodes);
   TrustedMembers neighbors;
   const auto add_managers = [&](const Member& member) {
@@ -529,6 +530,11 @@ void TlsTransport::apply_roster(const Roster& roster, PeerAddresses own_nodes) {
       return peer.first.role == Role::kManager && !is_listed(peer.first);
     });
     add_managers(*local_member);
+    for (const PeerReport& peer : list_peers()) {
+      const bool is_replica = peer.node.asn == local_node.asn && peer.node.role == Role::kManager;
+      if (keeps_removed_replicas && is_replica && peer.status)
+        peers.try_emplace(peer.node, peer.address);
+    }
     for (const Asn asn : local_member->neighbors) {
       const Member& neighbor = *roster.find_member(asn);
       add_managers(neighbor);

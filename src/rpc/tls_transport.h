@@ -33,7 +33,9 @@ class TlsTransport : public Transport {
 
   // Calls both of the above for a manager: its peers are its replicas, its neighbors' managers and
   // `own_nodes` (probes, enforcers, and replicas whose address differs from the roster's).
-  void apply_roster(const Roster& roster, PeerAddresses own_nodes);
+  // With `keeps_removed_replicas`, a connected replica that `roster` lacks stays a peer.
+  void apply_roster(const Roster& roster, PeerAddresses own_nodes,
+                    bool keeps_removed_replicas = false);
 
   // For a rotation, which keeps the connections. The identity must stay the same. A failure changes
   // nothing.
