@@ -28,6 +28,16 @@ bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subj
                                               : is_same_incident || overlaps;
 }
 
+// True if the approval of `approved` undoes what the revocation of `revoked` means for `lease`.
+bool lifts_revocation(const Lease& approved, wire::LeaseAction action, const Lease& revoked,
+                      const Lease& lease) {
+  const Prefix& destination = approved.match.filter.destination;
+  return approved.incident_id == revoked.incident_id &&
+         (destination.contains(lease.match.filter.destination) ||
+          (action == wire::LEASE_ACTION_REVOKED &&
+           destination.contains(revoked.match.filter.destination)));
+}
+
 }  // namespace
 
 bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) {
@@ -102,8 +112,8 @@ DecisionTable::find_decisions(Asn requester) const {
 LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const {
   if (is_closed(lease.requester, lease.incident_id)) return LeaseVerdict::kIncidentClosed;
   bool needs_approval = false;
-  bool is_lifted = false;
   bool was_revoked = false;
+  std::vector<const Lease*> later_approvals;
   for (const auto& [key, scope] : find_decisions(lease.requester)) {
     const bool is_same_incident = has_incident_id(lease, scope.lease.incident_id);
     const bool is_approval = key.action == wire::LEASE_ACTION_APPROVED;
@@ -111,13 +121,20 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
     if (is_approval && (!is_same_incident || is_closed(lease.requester, scope.lease.incident_id))) {
       continue;
     }
-    is_lifted |= is_approval && is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease);
+    if (is_approval && is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease)) {
+      later_approvals.push_back(&scope.lease);
+    }
     if (!is_in_scope(lease, key.action, scope.lease)) continue;
     if (is_approval) {
       if (needs_approval || was_revoked) break;
       return LeaseVerdict::kApproved;
     }
-    if (is_same_incident && !is_lifted) return LeaseVerdict::kRevoked;
+    const auto is_lifted_by = [&](const Lease* approved) {
+      return lifts_revocation(*approved, key.action, scope.lease, lease);
+    };
+    if (is_same_incident && std::ranges::none_of(later_approvals, is_lifted_by)) {
+      return LeaseVerdict::kRevoked;
+    }
     was_revoked |= is_same_incident;
     needs_approval |= !is_same_incident && now < scope.hold_end;
   }

@@ -8,9 +8,10 @@
 //   incident_closed  the same incident
 //
 // The latest operator decision whose scope contains a lease governs it, in whatever order the
-// decisions were added. An approval also lifts its incident's earlier revocations for every filter
-// with an overlapping destination on its link, but restores no approval from before them. An
-// incident is the same under each of a lease's merged identifiers, except for a close.
+// decisions were added. An approval also lifts the earlier revocations of its own incident_id for
+// every filter, but only on its link and for the addresses of its destination. It restores no
+// approval from before them. Otherwise an incident is the same under each of a lease's merged
+// identifiers, except for a close.
 //
 // The table is bounded. It evicts the oldest operator decision, and the oldest close of the
 // requester that has the most.
