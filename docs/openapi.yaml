@@ -704,6 +704,7 @@ components:
         complete: {type: boolean, description: True if unreached is empty.}
         unreached: {$ref: "#/components/schemas/Unreached"}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        searched_link_count: {type: integer, description: The links on which a false match was possible.}
         hint: {type: string}
         capture_truncated: {type: boolean, description: The file ends inside a record.}
         packets:
@@ -779,7 +780,8 @@ components:
         member_name: {type: string}
         version: {type: string}
         unix_s: {type: number}
-        ready: {type: boolean, description: Every node below is connected and history is current.}
+        ready: {type: boolean, description: No errors; every node below is connected and history is current.}
+        errors: {type: array, items: {type: string}, description: Why this replica accepts no change.}
         history: {$ref: "#/components/schemas/History"}
         roster_version: {type: integer}
         member_count: {type: integer}

@@ -13,3 +13,8 @@ before the lease ends.
 that is removed just after another, or that expires, can still lack its last 5 s.
 
 **Test.** `RevocationTest.LostLeaseKeepsItsDropCount`, `RevocationTest.RecordHasTheDropsUpToTheRemoval`.
+
+**A lease that outlives its rule.** A later tester (a model) lost all 79,660 drops by a reload to manual mode. Counts
+were recorded, and summed over installations, only when a lease ended. Both now happen whenever it loses its rule
+(`ReloadTest.AuditLogHasTheDropsOfARuleWhoseLeaseRemains`,
+`AbuseReportTest.SumsDropsOfALeaseThatAwaitedApprovalBetweenTwoRules`).

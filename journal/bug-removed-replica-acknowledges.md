@@ -9,3 +9,7 @@
 **Cost.** None.
 
 **Test.** `AcknowledgedChangeTest.ReplicaThatRosterRemovedAcceptsNoChange`.
+
+**Lease decisions.** A later tester (a model) got 200 there for a revocation, and the rule stayed: the replica counted
+its own disk as the one copy that the new roster requires. Decisions now get the same 503
+(`RevocationTest.ManagerThatRosterRemovedAcceptsNoDecision`).

@@ -97,6 +97,7 @@ function renderPage(problem) {
     lastContext && renderNavigation(lastContext),
     h('div.banners', {},
       problem !== '' && renderBanner('critical', `Cannot refresh: ${problem}.${staleNote}`),
+      status && status.errors.map((error) => renderBanner('critical', `Error: ${error}.`)),
       status && status.history === 'possibly_stale' && renderBanner('warning',
         'This replica cannot confirm that its incidents and audit log are current.'),
       lastContext && !lastContext.hasAllLeases && renderBanner('warning',

@@ -150,6 +150,7 @@ interface Status {
   roster_version: number;
   member_count: number;
   history: string;
+  errors: string[];
   warnings: string[];
   prefixes: string[];
   prefix_settings: (DestinationSettings & {prefix: string})[];

@@ -17,7 +17,7 @@ namespace {
 class LeaseHistory {
  public:
   void add_status(const wire::LeaseStatus& status, std::optional<double> unix_s) {
-    if (is_live(status.state()) && !is_live(status_.state())) {
+    if (has_rule(status.state()) && !has_rule(status_.state())) {
       earlier_drop_count_ += drop_count_.value_or(0);
       if (drop_count_) drop_count_ = 0;
     }
@@ -72,12 +72,13 @@ Section describe_reported_rules(const Json& leases) {
 
 }  // namespace
 
-Json build_abuse_report(const wire::LeaseStatus& subject, const std::vector<wire::Event>& events,
+Json build_abuse_report(const wire::LeaseStatus& subject, const std::set<std::string>& incident_ids,
+                        const std::vector<wire::Event>& events,
                         const std::vector<wire::LeaseStatus>& live_leases, const Roster& roster,
                         Asn local_asn) {
   const auto is_covered = [&](const wire::LeaseStatus& status) {
     return status.requester_asn() == subject.requester_asn() &&
-           status.incident_id() == subject.incident_id() && status.has_limit();
+           incident_ids.contains(status.incident_id()) && status.has_limit();
   };
   std::map<std::string, LeaseHistory> histories;
   std::map<std::string, const wire::LeaseSamples*> samples;

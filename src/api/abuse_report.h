@@ -2,6 +2,7 @@
 // built from the audit log, so it needs no answer from the victim and outlasts the leases.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "api/document.h"
@@ -11,8 +12,9 @@
 
 namespace bifrost {
 
-// `events` are newest first. Covers the leases that have the requester and incident of `subject`.
-Json build_abuse_report(const wire::LeaseStatus& subject, const std::vector<wire::Event>& events,
+// `events` are newest first. Covers the leases of `incident_ids` with the requester of `subject`.
+Json build_abuse_report(const wire::LeaseStatus& subject, const std::set<std::string>& incident_ids,
+                        const std::vector<wire::Event>& events,
                         const std::vector<wire::LeaseStatus>& live_leases, const Roster& roster,
                         Asn local_asn);
 

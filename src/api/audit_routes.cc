@@ -1,3 +1,4 @@
+#include "api/merged_incident_search.h"
 #include "api/resources.h"
 #include "api/route.h"
 #include "common/text.h"
@@ -74,6 +75,10 @@ class AuditFilter {
     return filter;
   }
 
+  void add_merged_ids(const std::set<std::string>& ids) {
+    incident_ids_.insert(ids.begin(), ids.end());
+  }
+
   // True if collect_incident_ids() must see every event first.
   bool needs_incident_ids() const { return destination_.has_value(); }
 
@@ -113,12 +118,9 @@ class AuditFilter {
   std::optional<Prefix> destination_;
 };
 
-Result<> list_audit_records(Manager& manager, const ApiCall& call) {
-  BIFROST_ASSIGN(const EventOrder end, read_cursor(call.query));
-  BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query));
-  BIFROST_ASSIGN(const AuditFilter is_selected,
-                 AuditFilter::create(call.query, manager.get_incidents()));
-  const auto send_page = [reply = call.reply, page_size, history = manager.get_log().get_state()](
+void send_audit_page(Manager& manager, const AuditFilter& is_selected, EventOrder end,
+                     size_t page_size, const ApiReply& reply) {
+  const auto send_page = [reply, page_size, history = manager.get_log().get_state()](
                              Result<std::vector<wire::Event>> result) {
     if (!result) return reply.send_error(result.error());
     reply.send([events = std::move(*result), page_size, history] {
@@ -130,8 +132,7 @@ Result<> list_audit_records(Manager& manager, const ApiCall& call) {
   };
   auto& log = manager.get_log();
   if (!is_selected.needs_incident_ids()) {
-    log.read_backward(end, page_size, is_selected, send_page);
-    return {};
+    return log.read_backward(end, page_size, is_selected, send_page);
   }
   const auto filter = std::make_shared<AuditFilter>(is_selected);
   const auto collect_ids = [filter](const wire::Event& event) {
@@ -142,6 +143,27 @@ Result<> list_audit_records(Manager& manager, const ApiCall& call) {
     if (!result) return send_page(std::move(result));
     log.read_backward(end, page_size, std::move(*filter), send_page);
   });
+}
+
+Result<> list_audit_records(Manager& manager, const ApiCall& call) {
+  BIFROST_ASSIGN(const EventOrder end, read_cursor(call.query));
+  BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query));
+  BIFROST_ASSIGN(const AuditFilter is_selected,
+                 AuditFilter::create(call.query, manager.get_incidents()));
+  const auto id = call.query.find("incident");
+  if (id == call.query.end() || id->second.empty() ||
+      manager.get_incidents().get_incident(id->second)) {
+    send_audit_page(manager, is_selected, end, page_size, call.reply);
+    return {};
+  }
+  find_merged_incident_ids(
+      manager.get_log(), id->second, std::nullopt,
+      [=, &manager, reply = call.reply](const Result<std::set<std::string>>& ids) {
+        if (!ids) return reply.send_error(ids.error());
+        AuditFilter filter = is_selected;
+        filter.add_merged_ids(*ids);
+        send_audit_page(manager, filter, end, page_size, reply);
+      });
   return {};
 }
 

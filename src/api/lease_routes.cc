@@ -1,4 +1,5 @@
 #include "api/abuse_report.h"
+#include "api/merged_incident_search.h"
 #include "api/resources.h"
 #include "api/route.h"
 #include "common/text.h"
@@ -48,20 +49,24 @@ Result<> approve_lease(Manager& manager, const ApiCall& call) {
   return {};
 }
 
-void send_abuse_report(Manager& manager, const wire::LeaseStatus& subject, bool is_json,
+void send_abuse_report(Manager& manager, const wire::LeaseStatus& subject,
+                       const std::set<std::string>& incident_ids, bool is_json,
                        const ApiReply& reply) {
-  const auto is_relevant = [id = subject.incident_id()](const wire::Event& event) {
-    return event.lease_samples().incident_id() == id ||
-           std::ranges::count(event.lease().leases(), id, &wire::LeaseStatus::incident_id) > 0;
+  const auto is_relevant = [incident_ids](const wire::Event& event) {
+    const auto is_selected = [&](const std::string& id) { return incident_ids.contains(id); };
+    return is_selected(event.lease_samples().incident_id()) ||
+           std::ranges::any_of(event.lease().leases(), is_selected,
+                               &wire::LeaseStatus::incident_id);
   };
   manager.get_log().read_backward(
       {}, kMaxReportEventCount, is_relevant,
-      [&manager, subject, is_json, reply](Result<std::vector<wire::Event>> result) {
+      [=, &manager](Result<std::vector<wire::Event>> result) {
         if (!result) return reply.send_error(result.error());
-        reply.send([subject, is_json, events = std::move(*result),
+        reply.send([subject, incident_ids, is_json, events = std::move(*result),
                     leases = manager.get_orders().list_leases(), roster = manager.get_roster(),
                     asn = manager.get_transport().get_local_node().asn]() -> HttpResponse {
-          const Json report = build_abuse_report(subject, events, leases, *roster, asn);
+          const Json report =
+              build_abuse_report(subject, incident_ids, events, leases, *roster, asn);
           if (is_json) return make_json_response(report);
           return {200, render_markdown(describe_abuse_report(report)),
                   "text/markdown; charset=utf-8"};
@@ -85,7 +90,13 @@ Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
         if (events->empty()) {
           return reply.send_error({ErrorCode::kNotFound, "there is no lease " + quote_text(id)});
         }
-        send_abuse_report(manager, *find_lease(events->front()), is_json, reply);
+        const wire::LeaseStatus subject = *find_lease(events->front());
+        find_merged_incident_ids(manager.get_log(), subject.incident_id(),
+                                 Asn{subject.requester_asn()},
+                                 [=, &manager](const Result<std::set<std::string>>& ids) {
+                                   if (!ids) return reply.send_error(ids.error());
+                                   send_abuse_report(manager, subject, *ids, is_json, reply);
+                                 });
       });
   return {};
 }

@@ -117,6 +117,19 @@ bool are_all_connected(const Json& status) {
   return true;
 }
 
+// Returns the reasons for which this replica acknowledges no change.
+std::vector<std::string> list_errors(Manager& manager) {
+  std::vector<std::string> errors;
+  const NodeId& node = manager.get_transport().get_local_node();
+  if (const Result<> result = manager.get_roster()->check_membership(node); !result) {
+    errors.push_back(result.error().message);
+  }
+  if (const std::optional<Error>& error = manager.get_log().get_write_error()) {
+    errors.push_back("this replica cannot store changes: " + error->message);
+  }
+  return errors;
+}
+
 Result<> get_status(Manager& manager, const ApiCall& call) {
   const NodeId& node = manager.get_transport().get_local_node();
   const Member* member = manager.get_roster()->find_member(node.asn);
@@ -133,6 +146,7 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
       {"token",
        {{"name", call.token.name},
         {"role", call.token.role == TokenRole::kOperator ? "operator" : "read_only"}}},
+      {"errors", list_errors(manager)},
       {"warnings", list_recent_warnings()},
       {"prefixes", Json::array()},
       {"prefix_settings",
@@ -146,8 +160,8 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
     add_peer_managers(manager, *member, status);
   }
   explain_disconnections(manager, status);
-  status["ready"] = member && history == HistoryState::kCurrent &&
-                    !manager.get_log().get_write_error() && are_all_connected(status);
+  status["ready"] =
+      status.at("errors").empty() && history == HistoryState::kCurrent && are_all_connected(status);
   call.reply.send_json(std::move(status));
   return {};
 }

@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxTestedPrefixCount = 4;
 constexpr std::array kSeverityNames = {"ok", "warning", "error"};
+constexpr std::array kProblemFields = {std::pair("errors", Severity::kError),
+                                       std::pair("warnings", Severity::kWarning)};
 
 // Collects the problems that one check finds.
 class Check {
@@ -144,8 +146,7 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
   Check probes("probes", results);
   if (status.at("probes").empty()) probes.report(Severity::kWarning, "no link has a probe");
   for (const Json& probe : status.at("probes")) {
-    for (const auto& [field, severity] :
-         {std::pair("errors", Severity::kError), std::pair("warnings", Severity::kWarning)}) {
+    for (const auto& [field, severity] : kProblemFields) {
       for (const std::string& problem : probe.value(field, std::vector<std::string>())) {
         probes.report(severity, "link {}: {}", get_text(probe, "link"), problem);
       }
@@ -156,8 +157,10 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
   }
   probes.report(Severity::kOk, "all {} are recording", status.at("probes").size());
 
-  for (const std::string& warning : status.value("warnings", std::vector<std::string>())) {
-    results.push_back({Severity::kWarning, "manager", warning});
+  for (const auto& [field, severity] : kProblemFields) {
+    for (const std::string& problem : status.value(field, std::vector<std::string>())) {
+      results.push_back({severity, "manager", problem});
+    }
   }
 
   if (status.value("history", "") == "possibly_stale") {

@@ -261,7 +261,9 @@ void EnforcerService::publish_updates(TimePoint now) {
     const std::optional<uint64_t> drop_count = synchronizer_.take_final_drop_count(match);
     for (auto& [lease_id, status] : update.changed_leases) {
       if (drop_count) status.set_dropped_packet_count(*drop_count);
-      *changes.add_leases() = find_status(lease_id, now).value_or(status);
+      wire::LeaseStatus& current = *changes.add_leases() =
+          find_status(lease_id, now).value_or(status);
+      if (drop_count && !has_rule(current.state())) current.set_dropped_packet_count(*drop_count);
     }
     for (auto& command : update.commands) {
       const std::string lease_id = command.status.lease_id();

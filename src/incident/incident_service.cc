@@ -178,15 +178,7 @@ size_t IncidentService::get_replica_count() const {
 
 // No other node accepts the events or orders of a replica that the roster has removed.
 Result<> IncidentService::check_membership() const {
-  const auto roster = roster_.get();
-  const Member* member = roster->find_member(local_asn_);
-  const std::string& name = transport_.get_local_node().name;
-  if (member != nullptr && std::ranges::count(member->managers, name, &ManagerAddress::name) > 0) {
-    return {};
-  }
-  return make_error(ErrorCode::kUnavailable,
-                    "the roster does not list manager {} of {}; use another replica", name,
-                    local_asn_);
+  return roster_.get()->check_membership(transport_.get_local_node());
 }
 
 bool IncidentService::is_stored(const std::vector<EventPosition>& positions) const {

@@ -25,12 +25,14 @@ auto make_unknown_lease_error(const std::string& lease_id, const Result<>& refre
 
 DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerPool& enforcers,
                                  const LeaseAudit& audit, const Policy& policy,
-                                 std::function<size_t()> get_replica_count)
+                                 std::function<size_t()> get_replica_count,
+                                 std::function<Result<>()> check_membership)
     : loop_(loop),
       enforcers_(enforcers),
       audit_(audit),
       policy_(policy),
       get_replica_count_(std::move(get_replica_count)),
+      check_membership_(std::move(check_membership)),
       log_(loop, event_log) {
   event_log.subscribe([this](const wire::Event& event) {
     for (const wire::Decision& decision : list_decisions(event)) {
@@ -195,6 +197,9 @@ uint64_t DecisionService::create_decision_time() const {
 void DecisionService::record_decision(wire::LeaseAction action,
                                       std::vector<wire::LeaseStatus> leases, uint64_t decision_time,
                                       const std::string& actor, const Callback& on_done) {
+  if (const Result<> result = check_membership_(); !result) {
+    return on_done(tl::make_unexpected(result.error()));
+  }
   if (action != wire::LEASE_ACTION_APPROVED) set_final_state(leases, LeaseVerdict::kRevoked);
   spdlog::info("decision {} by {} for {} leases", get_action_name(action), quote_text(actor),
                leases.size());

@@ -44,7 +44,8 @@ class DecisionService {
   // Construct before the loop runs.
   DecisionService(EventLoop& loop, EventLog& event_log, EnforcerPool& enforcers,
                   const LeaseAudit& audit, const Policy& policy,
-                  std::function<size_t()> get_replica_count);
+                  std::function<size_t()> get_replica_count,
+                  std::function<Result<>()> check_membership);
 
   // Approving a revoked lease lifts the revocation. A lease in dry run is kInvalidArgument. Fails
   // with kConflict unless `condition` holds. If the revocation may have followed an approval,
@@ -83,6 +84,7 @@ class DecisionService {
   const LeaseAudit& audit_;
   const Policy& policy_;
   std::function<size_t()> get_replica_count_;
+  std::function<Result<>()> check_membership_;
   DecisionLog log_;
 };
 

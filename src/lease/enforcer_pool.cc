@@ -91,9 +91,9 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   for (wire::LeaseStatus lease_status : status.leases()) {
     const Result<Lease> lease = from_wire(lease_status);
     if (!lease) continue;
-    // The audit record of an ended lease keeps its last count.
+    // The audit record of a lease that loses its rule keeps its last count.
     if (const auto copy = enforcer.leases.find(lease->id);
-        !is_live(lease_status.state()) && copy != enforcer.leases.end() &&
+        !has_rule(lease_status.state()) && copy != enforcer.leases.end() &&
         copy->second.status.has_dropped_packet_count()) {
       lease_status.set_dropped_packet_count(std::max(lease_status.dropped_packet_count(),
                                                      copy->second.status.dropped_packet_count()));

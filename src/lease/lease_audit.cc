@@ -15,6 +15,7 @@ constexpr double kRefusalsPerSecond = 0.1;
 // The log is never pruned. The burst fills an enforcer's lease table once.
 constexpr int kGrantBurst = 20'000;
 constexpr Duration kGrantInterval = 1s;
+constexpr int kMergedIdsPerGrant = 4;  // They take about as many bytes as a record.
 constexpr double kMinAuditedRateRatio = 4;
 
 bool is_same_outcome(const wire::LeaseStatus& left, const wire::LeaseStatus& right) {
@@ -40,10 +41,11 @@ LeaseAudit::LeaseAudit(const Clock& clock, EventLog& event_log)
   event_log_.subscribe([this](const wire::Event& event) { apply_event(event); });
 }
 
-void LeaseAudit::record_outcome(const wire::LeaseStatus& status) {
+void LeaseAudit::record_outcome(const wire::LeaseStatus& status,
+                                std::span<const std::string> merged_incident_ids) {
   const wire::LeaseStatus* previous = find_status(status.lease_id());
   // A decision is recorded before the rule's removal, and so before its final count.
-  const bool has_further_drops = previous != nullptr && !is_live(status.state()) &&
+  const bool has_further_drops = previous != nullptr && !has_rule(status.state()) &&
                                  status.dropped_packet_count() > previous->dropped_packet_count();
   const bool is_renewal =
       previous != nullptr && is_same_outcome(*previous, status) && !has_further_drops;
@@ -59,7 +61,8 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status) {
   } else if (!is_renewal) {
     TimePoint& refill_time =
         quota_refill_times_.try_emplace(lease->requester, clock_.now()).first->second;
-    refill_time = std::max(refill_time, clock_.now()) + kGrantInterval;
+    refill_time = std::max(refill_time, clock_.now()) +
+                  kGrantInterval * (1 + std::ssize(merged_incident_ids) / kMergedIdsPerGrant);
   }
   if (is_renewal || (!was_live && !is_live(status.state()) && !has_further_drops)) {
     auto& budgets = is_renewal ? rate_change_budgets_ : refusal_budgets_;
@@ -84,6 +87,10 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status) {
   event.set_actor(is_local_cause ? "enforcer" : to_string(lease->requester));
   event.mutable_lease()->set_action(action);
   *event.mutable_lease()->add_leases() = status;
+  if (is_live(status.state()) && !is_renewal) {
+    event.mutable_lease()->mutable_merged_incident_ids()->Assign(merged_incident_ids.begin(),
+                                                                 merged_incident_ids.end());
+  }
   event_log_.append_with_retry(std::move(event), [](const Result<int>& copy_count) {
     if (copy_count) return;
     spdlog::error("cannot store a lease audit record yet: {}", copy_count.error().message);
@@ -111,10 +118,13 @@ void LeaseAudit::store_record(Version version, const wire::LeaseStatus& status, 
   record = {version, status, unix_ms};
   live_lease_ids_.erase(status.lease_id());
   if (is_live(status.state())) live_lease_ids_.insert(status.lease_id());
+  revoked_lease_ids_.erase(status.lease_id());
+  if (status.state() == wire::LEASE_STATE_REVOKED) revoked_lease_ids_.insert(status.lease_id());
   record_order_.emplace(version, status.lease_id());
   if (records_.size() > kMaxRecordCount) {
     records_.erase(record_order_.begin()->second);
     live_lease_ids_.erase(record_order_.begin()->second);
+    revoked_lease_ids_.erase(record_order_.begin()->second);
     record_order_.erase(record_order_.begin());
   }
 }
@@ -138,6 +148,18 @@ std::vector<wire::LeaseStatus> LeaseAudit::list_recently_ended_leases(
   for (const auto& [lease_id, record] : records_) {
     if (record.status.state() == state && record.unix_ms >= min_unix_ms) {
       leases.push_back(record.status);
+    }
+  }
+  return leases;
+}
+
+std::vector<wire::LeaseStatus> LeaseAudit::list_revoked_leases(
+    Asn requester, const std::string& incident_id) const {
+  std::vector<wire::LeaseStatus> leases;
+  for (const std::string& lease_id : revoked_lease_ids_) {
+    const wire::LeaseStatus& status = *find_status(lease_id);
+    if (status.requester_asn() == requester.value && status.incident_id() == incident_id) {
+      leases.push_back(status);
     }
   }
   return leases;

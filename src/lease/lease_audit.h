@@ -5,6 +5,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "common/event_log.h"
@@ -18,7 +19,8 @@ class LeaseAudit {
  public:
   LeaseAudit(const Clock& clock, EventLog& event_log);
 
-  void record_outcome(const wire::LeaseStatus& status);
+  void record_outcome(const wire::LeaseStatus& status,
+                      std::span<const std::string> merged_incident_ids = {});
   // True while `requester` has had more grants recorded than its share of the log allows.
   bool is_over_grant_quota(Asn requester) const;
 
@@ -29,6 +31,8 @@ class LeaseAudit {
   // Returns the leases that ended in `state` so recently that their rule or an order may still
   // exist.
   std::vector<wire::LeaseStatus> list_recently_ended_leases(wire::LeaseState state) const;
+  std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
+                                                     const std::string& incident_id) const;
   // Newest first.
   std::vector<wire::LeaseStatus> list_ended_leases(size_t max_count) const;
 
@@ -48,6 +52,7 @@ class LeaseAudit {
   std::map<std::string, Record> records_;
   std::set<std::pair<Version, std::string>> record_order_;
   std::set<std::string> live_lease_ids_;
+  std::set<std::string> revoked_lease_ids_;
   std::map<Asn, TokenBucket> refusal_budgets_;
   std::map<Asn, TokenBucket> rate_change_budgets_;
   std::map<Asn, TimePoint> quota_refill_times_;  // When each grant quota is full again.

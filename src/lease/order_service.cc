@@ -88,7 +88,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
           .on_change =
               [this](const wire::LeaseStatus& status, bool is_auditor) {
                 if (is_live(status.state())) {
-                  if (is_auditor) audit_approved_lease(status);
+                  if (is_auditor) audit_rule_change(status);
                   return;
                 }
                 if (is_auditor) return audit_lease_end(status);
@@ -99,8 +99,9 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
                                 bool is_new) { decisions_->expect_decision(decision, is_new); },
           .get_replica_count = [this] { return get_replica_count(); },
           .get_history = [this] { return get_history(); }});
-  decisions_ = std::make_unique<DecisionService>(loop, event_log, *enforcers_, *audit_, policy_,
-                                                 [this] { return get_replica_count(); });
+  decisions_ = std::make_unique<DecisionService>(
+      loop, event_log, *enforcers_, *audit_, policy_, [this] { return get_replica_count(); },
+      [this, node = transport.get_local_node()] { return roster_.get()->check_membership(node); });
   roster_.subscribe([this] { terminate_forbidden_leases(); });
 }
 
@@ -147,10 +148,11 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
         if (index < withdrawal_count) {
           return withdraw_lease(request, order.withdrawn_lease_ids(index), on_done);
         }
-        handle_limit(request, order.limits(index - withdrawal_count),
-                     ordered_leases[index - withdrawal_count],
-                     [this, on_done](wire::LeaseStatus status) {
-                       record_outcome(status);
+        const Result<Lease>& lease = ordered_leases[index - withdrawal_count];
+        auto merged_ids = lease ? lease->merged_incident_ids : std::vector<std::string>();
+        handle_limit(request, order.limits(index - withdrawal_count), lease,
+                     [this, on_done, merged_ids = std::move(merged_ids)](wire::LeaseStatus status) {
+                       record_outcome(status, merged_ids);
                        on_done(std::move(status));
                      });
       },
@@ -284,7 +286,8 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
       });
 }
 
-void OrderService::record_outcome(const wire::LeaseStatus& status) {
+void OrderService::record_outcome(const wire::LeaseStatus& status,
+                                  const std::vector<std::string>& merged_ids) {
   get_counter("ordered_limits_total", "Limits that other members ordered or renewed here",
               {{"state", to_string(status.state())}, {"refusal", to_string(status.refusal())}})
       .Increment();
@@ -293,7 +296,7 @@ void OrderService::record_outcome(const wire::LeaseStatus& status) {
                             status.refusal() == wire::REFUSAL_BUSY;
   const bool is_refused_renewal =
       status.state() == wire::LEASE_STATE_REFUSED && enforcers_->find_live_lease(status.lease_id());
-  if (!is_transient && !is_refused_renewal) audit_->record_outcome(status);
+  if (!is_transient && !is_refused_renewal) audit_->record_outcome(status, merged_ids);
 }
 
 void OrderService::withdraw_lease(const IncomingRequest& request, const std::string& lease_id,
@@ -328,6 +331,17 @@ void OrderService::withdraw_lease(const IncomingRequest& request, const std::str
       });
 }
 
+// The log may not have another replica's latest revocation yet.
+std::vector<wire::LeaseStatus> OrderService::list_revoked_leases(
+    Asn requester, const std::string& incident_id) const {
+  std::vector<wire::LeaseStatus> leases = audit_->list_revoked_leases(requester, incident_id);
+  if (!leases.empty()) return leases;
+  return enforcers_->list_leases([&](const Lease& lease, wire::LeaseState state) {
+    return lease.requester == requester && lease.incident_id == incident_id &&
+           state == wire::LEASE_STATE_REVOKED;
+  });
+}
+
 void OrderService::close_incident(const IncomingRequest& request, const ReplyFunction& reply) {
   const std::string& incident_id = request.request->order().incident_id();
   auto leases = enforcers_->list_leases([&](const Lease& lease, wire::LeaseState state) {
@@ -344,9 +358,14 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
         translate_time(order.operator_close(), request.reference, TimeBound::kLower);
   }
   // The order goes to every member, so only those that host a lease write to their disks.
-  if (enforcers_->add_decision(decision) && !leases.empty()) {
-    event_log_.append_with_retry(
-        make_lease_event(decision.action(), leases, to_string(request.origin)), nullptr);
+  // Without a record, the other replicas would still let an operator approve a revoked one.
+  if (enforcers_->add_decision(decision)) {
+    const auto recorded =
+        leases.empty() ? list_revoked_leases(request.origin, incident_id) : leases;
+    if (!recorded.empty()) {
+      event_log_.append_with_retry(
+          make_lease_event(decision.action(), recorded, to_string(request.origin)), nullptr);
+    }
   }
   // An enforcer may hold a lease, or have an unread order, that this replica does not know of.
   enforcers_->confirm_decisions([=, this, origin = request.origin](bool is_confirmed) {
@@ -459,10 +478,12 @@ void OrderService::terminate_forbidden_leases() {
 }
 
 // No order accompanies the rule that an approval installs.
-void OrderService::audit_approved_lease(const wire::LeaseStatus& status) {
+// A decision or a reload gives a live lease its rule, or removes it, without an order.
+void OrderService::audit_rule_change(const wire::LeaseStatus& status) {
   const wire::LeaseStatus* recorded = audit_->find_status(status.lease_id());
-  if (has_rule(status.state()) && recorded != nullptr &&
-      recorded->state() == wire::LEASE_STATE_AWAITING_APPROVAL) {
+  if (recorded == nullptr || !is_live(recorded->state())) return;
+  if (has_rule(status.state()) != has_rule(recorded->state()) ||
+      (!has_rule(status.state()) && status.has_dropped_packet_count())) {
     audit_->record_outcome(status);
   }
 }

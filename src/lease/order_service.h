@@ -73,14 +73,16 @@ class OrderService {
   std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
   bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
-  void record_outcome(const wire::LeaseStatus& status);
+  void record_outcome(const wire::LeaseStatus& status, const std::vector<std::string>& merged_ids);
   void withdraw_lease(const IncomingRequest& request, const std::string& lease_id,
                       StatusCallback on_done);
+  std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
+                                                     const std::string& incident_id) const;
   void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
   size_t get_replica_count() const;
   wire::DecisionHistory get_history() const;
-  void audit_approved_lease(const wire::LeaseStatus& status);
+  void audit_rule_change(const wire::LeaseStatus& status);
   void audit_lease_end(wire::LeaseStatus status);
   void audit_lost_leases();
   void terminate_forbidden_leases();

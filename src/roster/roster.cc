@@ -63,6 +63,17 @@ const Member* Roster::find_member(Asn asn) const {
   return index ? &members_[*index] : nullptr;
 }
 
+Result<> Roster::check_membership(const NodeId& manager) const {
+  const Member* member = find_member(manager.asn);
+  if (member != nullptr &&
+      std::ranges::count(member->managers, manager.name, &ManagerAddress::name) > 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the roster does not list manager {} of {}; use another replica", manager.name,
+                    manager.asn);
+}
+
 bool Roster::is_sole_protector(Asn asn, const Prefix& prefix) const {
   const auto overlaps_prefix = [&](const Prefix& other) { return other.overlaps(prefix); };
   return may_protect(asn, prefix) && std::ranges::none_of(get_members(), [&](const Member& member) {

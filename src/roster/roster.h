@@ -56,6 +56,8 @@ class Roster {
   std::optional<size_t> find_index(Asn asn) const;
   // Returns null when `asn` is not a member.
   const Member* find_member(Asn asn) const;
+  // Fails with kUnavailable unless `manager` is listed. No node accepts messages from another one.
+  Result<> check_membership(const NodeId& manager) const;
   bool may_protect(Asn asn, const Prefix& destination) const;
   // True if `asn` may protect `prefix` and no other member may protect any part of it.
   bool is_sole_protector(Asn asn, const Prefix& prefix) const;

@@ -1,6 +1,8 @@
 """Failures that need a real process: each gives its error code, log line and metric."""
 
+import json
 import os
+import re
 import resource
 import shutil
 import signal
@@ -38,6 +40,9 @@ def test_manager_reports_and_recovers_from_resource_limits(start_lab):
     response = manager.request("PATCH", f"/v1/incidents/{incident['id']}", {"tolerated_pps": 50})
     assert (response.status, response.body["error"]["code"]) == (500, "storage_error")
     wait_for_metric(manager, "store_write_errors_total", lambda count: count > 0)
+    doctor = run_program("bifrost", "doctor", "--json", "--config", manager.config_file)
+    results = [(check["check"], check["result"]) for check in json.loads(doctor.stdout)["checks"]]
+    assert doctor.returncode != 0 and ("manager", "error") in results
     wait_for_metric(manager, 'api_responses_total{status="500"}', lambda count: count == 1)
     resource.prlimit(manager.pid, resource.RLIMIT_FSIZE, limits)
     assert manager.request("POST", "/v1/incidents", ALERT).status in (200, 201)
@@ -102,3 +107,27 @@ def test_manager_with_old_roster_and_empty_disk_drops_revoked_member(start_lab):
     members = manager.get("/v1/members")["members"]
     assert [member["asn"] for member in members] == [VICTIM_ASN, VICTIM_ASN + 1]
     assert "applying only the revocations of version 2" in manager.read_log()
+
+
+def test_removed_manager_fetches_the_roster_from_its_replica(start_lab):
+    lab = start_lab(make_chain())
+    removed, remaining = lab.get_manager(VICTIM_ASN, 0), lab.get_manager(VICTIM_ASN, 1)
+    state_directory = lab.directory / "state"
+    roster_file = state_directory / "roster.toml"
+    shutil.copy(roster_file, state_directory / "old-roster.toml")
+    config_file = Path(removed.config_file)
+    config_file.write_text(config_file.read_text().replace("roster.toml", "old-roster.toml"))
+    removed.restart()
+    for manager in removed, remaining:
+        manager.wait_until_ready()
+
+    text = roster_file.read_text().replace("version = 1", "version = 2", 1)
+    text, removed_count = re.subn(r'\{ *name = "0"[^}]*\},', "", text, count=1)
+    assert removed_count == 1
+    roster_file.write_text(text)
+    result = run_program("bifrost", "roster", "sign", "--key", "alliance.key", cwd=state_directory)
+    assert result.returncode == 0, result.stderr
+
+    wait_for_metric(removed, "roster_newest_version", lambda version: version == 2)
+    wait_until(lambda: removed.get("/v1/connections")["connections"] == [])
+    assert removed.request("POST", "/v1/incidents", ALERT).status == 503

@@ -121,3 +121,30 @@ def test_rule_returns_after_each_approval(start_lab):
         approval_path = f"{path}/approval?revocation_id={revocation_id}"
         assert managers[index % 2].request("POST", approval_path).status == 200
         wait_for_leases(managers[0], state="active")
+
+
+def test_report_and_audit_cover_every_target_of_an_incident(start_lab):
+    hosts = ["198.18.0.1", "198.18.0.2", "198.18.1.1"]
+    lab = start_lab(make_chain(flows=[make_flood(id=host, destination=host) for host in hosts]))
+    victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(VICTIM_ASN + 1)
+    targets = ["198.18.0.0/24", "198.18.0.1/32", "198.18.0.2/32"]
+
+    def find_leases():
+        return {lease["destination"]: lease for lease in ingress.get("/v1/leases")["leases"]}
+
+    lab.sleep_until(3)
+    for destination in [*targets, "198.18.1.1/32"]:
+        victim.request("POST", "/v1/incidents", {"destination": destination, "vector": "tcp_syn"})
+        wait_until(lambda: destination in find_leases(), description=f"a lease for {destination}")
+    leases = find_leases()
+
+    def list_destinations(lease):
+        report = ingress.get(f"/v1/leases/{lease['id']}/report?format=json")
+        records = ingress.get(f"/v1/audit?incident={lease['incident_id']}")["records"]
+        audited = [each for record in records for each in record["leases"]]
+        parts = report["leases"], audited
+        return [sorted({each["destination"] for each in part}) for part in parts]
+
+    for destination in targets:
+        wait_until(lambda: list_destinations(leases[destination]) == [targets] * 2)
+    assert list_destinations(leases["198.18.1.1/32"]) == [["198.18.1.1/32"]] * 2

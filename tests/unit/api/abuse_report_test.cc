@@ -29,8 +29,8 @@ class AbuseReportTest : public testing::Test {
   }
 
   Json build_report(const std::vector<wire::LeaseStatus>& live_leases = {}) const {
-    return build_abuse_report(make_status("a", wire::LEASE_STATE_ACTIVE, {}), events_, live_leases,
-                              Roster(1, {}), {1});
+    return build_abuse_report(make_status("a", wire::LEASE_STATE_ACTIVE, {}), {"i"}, events_,
+                              live_leases, Roster(1, {}), {1});
   }
 
   std::vector<wire::Event> events_;
@@ -51,6 +51,14 @@ TEST_F(AbuseReportTest, SumsDropsOverRulesAndReinstallationsOfOneRequester) {
   EXPECT_FALSE(report["leases"][0].contains("ended_unix_s"));
   EXPECT_EQ(report["leases"][1]["requested_unix_s"], 5);
   EXPECT_EQ(report["leases"][1]["ended_unix_s"], 6);
+}
+
+TEST_F(AbuseReportTest, SumsDropsOfALeaseThatAwaitedApprovalBetweenTwoRules) {
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
+  add_record(make_status("a", wire::LEASE_STATE_AWAITING_APPROVAL, 100));
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
+  add_record(make_status("a", wire::LEASE_STATE_WITHDRAWN, 20));
+  EXPECT_EQ(build_report()["dropped_packet_count"], 120);
 }
 
 TEST_F(AbuseReportTest, ShowsValidSamplesAndClaimsNoDropsWithoutCounter) {

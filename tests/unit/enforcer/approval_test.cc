@@ -129,6 +129,53 @@ TEST_F(ApprovalTest, RevocationCoversOtherTargetBeforeItsNextOrder) {
   }
 }
 
+TEST_F(ApprovalTest, ApprovalOfOneHostLiftsNoRevocationOfOtherAddresses) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  int third_octet = 0;
+  // The empty suffix revokes all leases.
+  for (const std::string revoked_suffix : {"0/24", "2", ""}) {
+    const std::string network = fmt::format("198.18.{}.", ++third_octet);
+    incident_id_ = fmt::format("incident{}", third_octet);
+    std::map<std::string, wire::LeaseStatus> leases;
+    for (const char* suffix : {"1", "2", "0/24"}) {
+      leases[suffix] = place_order(make_order(network + suffix));
+    }
+    ASSERT_TRUE(revoke_lease(leases["1"]));
+    ASSERT_TRUE(revoked_suffix.empty() ? revoke_all_leases()
+                                       : revoke_lease(leases[revoked_suffix]));
+    ASSERT_TRUE(revoke_lease(leases["1"]));
+    ASSERT_TRUE(approve_lease(leases["1"], wire::LEASE_STATE_REVOKED));
+    EXPECT_EQ(place_order(make_order(network + "1")).state(), wire::LEASE_STATE_ACTIVE);
+    for (const char* suffix : {"2", "0/24"}) {
+      EXPECT_EQ(place_order(make_order(network + suffix)).state(), wire::LEASE_STATE_REVOKED)
+          << suffix << " after the revocation of " << revoked_suffix;
+    }
+  }
+}
+
+TEST_F(ApprovalTest, LiftingTheOnlyRevokedHostRestoresItsPrefix) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  const wire::LeaseStatus host = place_order(make_order());
+  ASSERT_TRUE(revoke_lease(host));
+  EXPECT_EQ(place_order(make_order("198.18.0.0/24")).state(), wire::LEASE_STATE_REVOKED);
+  ASSERT_TRUE(approve_lease(host));
+  EXPECT_EQ(place_order(make_order("198.18.0.0/24")).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(ApprovalTest, MergeWithAnApprovedIncidentLiftsNoRevocation) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  incident_id_ = "second";
+  ASSERT_TRUE(approve_lease(order_filter(wire::VECTOR_DNS_RESPONSE)));
+  wire::Order order = make_order();
+  order.set_incident_id("first");
+  order.add_merged_incident_ids("second");
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_REVOKED);
+}
+
 TEST_F(ApprovalTest, ClosedIncidentLendsNoApproval) {
   start_member();
   ASSERT_TRUE(approve_lease(place_order(make_order())));
@@ -146,6 +193,24 @@ TEST_F(ApprovalTest, RevokedLeaseOfClosedIncidentCannotBeApproved) {
   const Result<DecisionOutcome> outcome = approve_lease(lease);
   ASSERT_FALSE(outcome);
   EXPECT_EQ(outcome.error().code, ErrorCode::kConflict);
+}
+
+TEST_F(ApprovalTest, OtherReplicaLearnsTheCloseOfAnIncidentWithOnlyRevokedLeases) {
+  start_member();
+  for (const Duration close_delay : {Duration(0s), Duration(200s)}) {
+    replica_index_ = 0;
+    incident_id_ = fmt::format("incident{}", close_delay.count());
+    const wire::LeaseStatus lease = place_order(make_order());
+    ASSERT_TRUE(revoke_lease(lease));
+    loop_.run_for(close_delay);
+    send_order(make_close());
+    loop_.run_for(kSettleTime);
+    replicas_[1].log.replay(replicas_[0].log.events);
+    replica_index_ = 1;
+    const Result<DecisionOutcome> outcome = approve_lease(lease, wire::LEASE_STATE_REVOKED);
+    ASSERT_FALSE(outcome);
+    EXPECT_TRUE(outcome.error().message.ends_with("is closed")) << outcome.error().message;
+  }
 }
 
 TEST_F(ApprovalTest, AuditLogHasTheApprovedRuleAndItsLargeRateChanges) {

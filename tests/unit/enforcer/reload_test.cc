@@ -32,6 +32,23 @@ TEST_F(ReloadTest, LowerMaxRulesEndsTheExcessLeases) {
   EXPECT_EQ(count_rules(), 1);
 }
 
+TEST_F(ReloadTest, AuditLogHasTheDropsOfARuleWhoseLeaseRemains) {
+  start_member();
+  for (const auto mode : {wire::POLICY_MODE_MANUAL, wire::POLICY_MODE_DRY_RUN}) {
+    policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+    reload_policy();
+    ASSERT_EQ(order_hosts(1, 1), 1);
+    router_.get_rules().begin()->second.dropped_packet_count = 100;
+    loop_.run_for(6s);
+    router_.get_rules().begin()->second.dropped_packet_count = 150;
+    policy_.defaults.mode = mode;
+    reload_policy();
+    const wire::LeaseStatus& record = replicas_[0].log.events.back().lease().leases(0);
+    EXPECT_FALSE(has_rule(record.state()));
+    EXPECT_EQ(record.dropped_packet_count(), 150);
+  }
+}
+
 TEST_F(ReloadTest, DryRunRemovesRulesAndRefusesApprovals) {
   policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
   start_member();

@@ -199,6 +199,23 @@ TEST_F(RevocationTest, RepeatedRevokeAllIsNotAppliedWhileARuleMayRemain) {
   EXPECT_EQ(count_rules(), 0);
 }
 
+TEST_F(RevocationTest, ManagerThatRosterRemovedAcceptsNoDecision) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  network_.disconnect(replicas_[0].node, enforcer_node_);
+  std::vector<Member> members = roster_.get()->get_members();
+  members[1].managers.erase(members[1].managers.begin());
+  roster_.set(std::make_shared<Roster>(2, members));
+  for (const auto& outcome : {revoke_lease(lease), approve_lease(lease), revoke_all_leases()}) {
+    ASSERT_FALSE(outcome);
+    EXPECT_EQ(outcome.error().code, ErrorCode::kUnavailable);
+    EXPECT_TRUE(outcome.error().message.starts_with("the roster does not list manager 0"));
+  }
+  replica_index_ = 1;
+  EXPECT_TRUE(revoke_lease(lease));
+  EXPECT_EQ(count_rules(), 0);
+}
+
 TEST_F(RevocationTest, RecordHasTheDropsUpToTheRemoval) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
