@@ -120,6 +120,7 @@ TEST_F(TraceServiceTest, ResultAccountsForEveryPacket) {
     "complete": false,
     "unreached": [{"asn": 1, "reason": "expired", "partial": true},
                   {"asn": 2, "reason": "timeout", "partial": false}],
+    "searched_link_count": 1,
     "links": [{"asn": 2, "link": "edge", "direction": "in", "kind": "external", "match_count": 1,
                "expected_false_matches": 0.0}],
     "packets": [
