@@ -13,9 +13,6 @@ namespace {
 constexpr size_t kMinHostSampleCount = 8;
 // Successive samples of a connection are this close in both numbers. Random ones are in 0.1%.
 constexpr uint32_t kMaxSequenceStep = 1U << 26;
-constexpr uint16_t kMinClientPort = 1024;
-// Common operating systems choose no lower port for a client, but a NAT may.
-constexpr uint16_t kMinEphemeralPort = 32768;
 // A probe samples a foreign destination only from the first request on.
 constexpr Duration kReplySamplingDelay = 50ms;
 constexpr Duration kReplySamplingLifetime = 25s;

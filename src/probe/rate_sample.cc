@@ -194,7 +194,8 @@ void RateSampler::add_packets(const PacketBatch& batch) {
       requests_.push_back({get_source_key(batch.inputs[index]),
                            entries_.back().destination,
                            *vector,
-                           {weight_, weight_ * weight_}});
+                           {weight_, weight_ * weight_},
+                           entries_.back().source_port});
     }
     if (entries_.size() == kMaxSampledCount) halve_sample();
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "common/protocol_limits.h"
 
@@ -9,8 +10,28 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxRequestEntryCount = 256;  // Per slice.
+// A resolver draws a port for each query. A stub may keep one, which is ephemeral and has at most
+// three servers.
+constexpr size_t kMinServiceAnswerCount = 3;
+constexpr size_t kMaxStubServerCount = 3;
 
 }  // namespace
+
+void RequestSlice::remove_service_answers() {
+  std::map<std::pair<AddressKey, uint16_t>, std::pair<size_t, std::set<AddressKey>>> sockets;
+  for (const RequestEntry& entry : entries) {
+    if (entry.reply_vector != wire::VECTOR_DNS_RESPONSE) continue;
+    auto& [count, servers] = sockets[{entry.client, entry.client_port}];
+    ++count;
+    servers.insert(entry.server);
+  }
+  std::erase_if(entries, [&](const RequestEntry& entry) {
+    if (entry.reply_vector != wire::VECTOR_DNS_RESPONSE) return false;
+    const auto& [count, servers] = sockets.at({entry.client, entry.client_port});
+    return entry.client_port < kMinClientPort || servers.size() > kMaxStubServerCount ||
+           (entry.client_port < kMinEphemeralPort && count >= kMinServiceAnswerCount);
+  });
+}
 
 void RequestSlice::count_requests(const Prefix& clients, TimePoint from, TimePoint to,
                                   SentRequests& output) const {
@@ -30,10 +51,14 @@ void RequestSlice::count_requests(const Prefix& clients, TimePoint from, TimePoi
 void RequestTable::add_slice(RequestSlice slice, const PrefixIndex* clients) {
   while (!slices_.empty() && slices_.front().end < slice.end - kRetentionWindow)
     slices_.pop_front();
+  if (clients != nullptr) {
+    std::erase_if(slice.entries,
+                  [&](const auto& entry) { return !clients->contains(entry.client); });
+  }
+  slice.remove_service_answers();
   std::map<std::tuple<AddressKey, Vector, AddressKey>, RequestCount> sums;
   double total_count = 0;
   for (const RequestEntry& entry : std::exchange(slice.entries, {})) {
-    if (clients != nullptr && !clients->contains(entry.client)) continue;
     sums[{entry.client, entry.reply_vector, entry.server}] += entry.requests;
     total_count += entry.requests.count;
   }

@@ -16,6 +16,7 @@ struct RequestEntry {
   AddressKey server = 0;
   Vector reply_vector = wire::VECTOR_ANY;
   RequestCount requests;
+  uint16_t client_port = 0;
 };
 
 struct RequestSlice {
@@ -23,6 +24,9 @@ struct RequestSlice {
   TimePoint end;
   std::vector<RequestEntry> entries;
 
+  // A UDP service's answers to packets from port 53 have the destination port of queries. Requires
+  // one entry per sampled packet.
+  void remove_service_answers();
   // Adds the requests from `clients` in (from, to] to `output`, assuming a constant rate.
   void count_requests(const Prefix& clients, TimePoint from, TimePoint to,
                       SentRequests& output) const;

@@ -224,6 +224,7 @@ SentRequests TrafficMonitor::count_requests(const Prefix& clients, Direction dir
     std::ranges::copy(recording.rate_sampler.get_requests(),
                       std::back_inserter(open_slice.entries));
   });
+  open_slice.remove_service_answers();
   open_slice.count_requests(clients, from, to, requests);
   return requests;
 }

@@ -10,6 +10,10 @@
 
 namespace bifrost {
 
+inline constexpr uint16_t kMinClientPort = 1024;
+// Common operating systems choose no lower port for a client, but a NAT may.
+inline constexpr uint16_t kMinEphemeralPort = 32768;
+
 // An estimate from sampled packets, of their number or of their rate.
 struct RequestCount {
   double count = 0;

@@ -96,7 +96,9 @@ TEST_P(SolicitedReplyTest, FloodBesideRiseIsLimitedThroughout) {
   flood.spec.vector = GetParam().reply_vector;
   run_for(5s);
   EXPECT_LT(measure_delivered_pps(flood, 80s), 0.06 * flood.pps);
-  if (GetParam().server_count == 1) EXPECT_EQ(get_named_links(), (Names{"b-edge", "c-edge"}));
+  if (GetParam().server_count == 1) {
+    EXPECT_EQ(get_named_links(), (Names{"b-edge", "c-edge"}));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Replies, SolicitedReplyTest,
@@ -109,6 +111,34 @@ INSTANTIATE_TEST_SUITE_P(Replies, SolicitedReplyTest,
                            return fmt::format("{}_from_{}", to_string(info.param.reply_vector),
                                               info.param.server_count);
                          });
+
+// The parameter is the service's port and the number of the flood's sources.
+class AnsweredFloodTest : public OwnRequestTest,
+                          public testing::WithParamInterface<std::pair<uint16_t, uint32_t>> {};
+
+TEST_P(AnsweredFloodTest, AnswersToPort53AreNoQueries) {
+  const auto [port, source_count] = GetParam();
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  run_for(5s);
+  add_requests(wire::VECTOR_UDP, 2000, source_count).spec.source_port = port;
+  add_replies(wire::VECTOR_DNS_RESPONSE, 2000, source_count).spec.destination_port = port;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(1s);
+  expect_limits_throughout({"d-edge"}, 10s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Services, AnsweredFloodTest,
+                         testing::ValuesIn<std::vector<AnsweredFloodTest::ParamType>>(
+                             {{123, 1}, {5060, 1}, {50000, 256}}));
+
+TEST_F(OwnRequestTest, StubResolverWithOneSocketIsNotLimited) {
+  play_flood(kFromB, wire::VECTOR_UDP, wire::VECTOR_ANY);
+  run_for(75s);
+  add_requests(wire::VECTOR_UDP, 250).spec.source_port = 50000;
+  add_replies(wire::VECTOR_DNS_RESPONSE, 250).spec.destination_port = 50000;
+  expect_limits_throughout({}, 20s);
+}
 
 // The parameter says whether the victim's link has a probe.
 class ForgedRequestTest : public OwnRequestTest, public testing::WithParamInterface<bool> {};
@@ -138,6 +168,22 @@ TEST_F(OwnRequestTest, TransferDoesNotHidePulsesFromTheirRule) {
     expect_limits_throughout({"d-edge"}, 1s);
     pulses.pps = 0;
   }
+}
+
+TEST_F(OwnRequestTest, TransferDoesNotKeepSignatureOfEndedFlood) {
+  add_flow(kFromB, 50).spec.vector = wire::VECTOR_UDP;
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 2000);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.headers.payload_size = 900;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(5s);
+  ASSERT_EQ(get_rule("d-edge").match.filter.upper_layer_length, 908);
+  flood.pps = 0;
+  run_for(20s);
+  add_transfer().spec.headers = flood.spec.headers;
+  run_for(55s);
+  expect_limits_throughout({}, 5s);
 }
 
 TEST_F(OwnRequestTest, TransferDoesNotKeepRuleOfEndedFlood) {
