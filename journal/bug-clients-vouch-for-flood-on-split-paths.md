@@ -12,6 +12,9 @@ then completed all of its handshakes.
 **Fix:** A client's ACK misses the link as often as its SYN does, but a flood's always does. The probe keeps a random part of the
 missing ACKs, chosen so that clients have one per ten completions, and at least 3%.
 
+**Failed attempt:** Choosing that part when a SYN is joined kept every missing ACK from before the split was known. A second
+tester (a model) showed that the clean entry was limited again.
+
 **Rejected:** Reporting no outcome at all would leave a crowd on such links to the ceilings.
 
 **Cost:** On such links the victim's answer rate is understated, and a flood must be about as large as its link's clients

@@ -37,6 +37,7 @@ HandshakeTracker::HandshakeTracker(const SegmentHash& hash, uint64_t seed,
                                    Duration max_mirror_delay, Duration retention)
     : hash_(hash),
       random_(seed),
+      ack_random_(~seed),
       max_mirror_delay_(max_mirror_delay),
       retention_(retention),
       timeout_(kMinAckTimeout + max_mirror_delay) {}
@@ -239,10 +240,9 @@ bool HandshakeTracker::join_syn(const RetainedSample& syn, uint32_t max_rank,
   if ((data_size > 0 || connection.answer_data_size > 0) && !connection.is_completed) {
     fast_open_connections_.emplace(get_flow_rank(syn_key), syn_key);
   }
-  const double expected_fraction = get_expected_ack_fraction();
   JoinedSyn& handshake = recent_.emplace_back(
       JoinedSyn{syn, syn_key, std::max(syn.sample.time, connection.answer_time),
-                expected_fraction == 1 || random_.generate_fraction() < expected_fraction});
+                ack_random_.generate_fraction()});
   handshake.syn.probability *= float((max_rank + 1.0) * 0x1p-32);
   handshake.syn.rank = float(random_.generate_fraction() * handshake.syn.probability);
   return true;
@@ -306,7 +306,7 @@ double HandshakeTracker::get_expected_ack_fraction() const {
 bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {
   const TimePoint start = handshake.syn.sample.time - max_mirror_delay_;
   return handshake.answer_time <= get_known_through() &&
-         (handshake.syn.is_completed || handshake.is_ack_expected) &&
+         (handshake.syn.is_completed || handshake.ack_rank < get_expected_ack_fraction()) &&
          std::ranges::none_of(recent_gaps_, [&](const CoverageGap& gap) {
            return gap.end >= start && gap.start <= handshake.answer_time + timeout_;
          });

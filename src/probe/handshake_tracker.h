@@ -92,7 +92,7 @@ class HandshakeTracker {
     RetainedSample syn;
     SegmentKey syn_key;
     TimePoint answer_time;
-    bool is_ack_expected;  // Otherwise it may take another link, and its absence is no outcome.
+    double ack_rank;  // In (0, 1). A missing ACK counts if this is below the expected fraction.
   };
   struct RankLimit {
     TimePoint end;
@@ -118,6 +118,7 @@ class HandshakeTracker {
 
   SegmentHash hash_;
   SamplingRandom random_;
+  SamplingRandom ack_random_;
   Duration max_mirror_delay_;
   Duration retention_;
   Duration timeout_;

@@ -260,10 +260,11 @@ TEST_F(HandshakeTest, AckTimeoutCoversDelaysBeyondTwoRetransmissions) {
 
 class SplitPathTest : public HandshakeTest {
  protected:
-  // For 20 s, half of the clients' SYNs take another link. With `is_per_packet`, their ACKs choose
+  // Half of the clients' SYNs take another link. With `is_per_packet`, their ACKs choose
   // a link independently. Otherwise the ACKs follow the SYNs, and half of the clients send none.
-  Outcomes record_clients(bool is_per_packet, int forged_syns_per_client = 0) {
-    for (int index = 0; index < 2000; ++index) {
+  Outcomes record_clients(bool is_per_packet, int forged_syns_per_client = 0,
+                          Duration duration = 20s) {
+    for (int index = 0; index < duration / 10ms; ++index) {
       ++syn_.source_port;
       const bool has_syn = index % 2 == 0;
       const bool has_ack = is_per_packet ? index % 4 < 2 : index % 4 == 0;
@@ -290,6 +291,12 @@ TEST_F(SplitPathTest, MissingAcksCountIfAcksFollowTheirSyns) {
 TEST_F(SplitPathTest, ClientsWhoseAcksTakeAnotherLinkComplete) {
   const Outcomes outcomes = record_clients(true);
   EXPECT_GT(outcomes.completed_count, 160);
+  EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count);
+}
+
+TEST_F(SplitPathTest, SplitAppliesToHandshakesFromBeforeItWasKnown) {
+  const Outcomes outcomes = record_clients(true, 0, 7s);
+  EXPECT_GT(outcomes.completed_count, 140);
   EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count);
 }
 
