@@ -14,6 +14,6 @@ Found by the simulator. The seeds are in `tests/simulation/failed_schedules.json
 **Failed attempts.** Ignoring all counts for 2 s broke 9 other seeds, whose samples were mostly from before the flood.
 More frequent rounds did not end the rule that clients kept in force.
 
-**Cost.** A flood with hidden answers is not tested for 60 s after the link's last completed handshakes.
+**Cost.** A flood with hidden answers is tested later; see [bug-departed-clients-hide-flood.md](bug-departed-clients-hide-flood.md).
 Four seeds that passed before these changes now fail, undiagnosed: `floods` 73, `early` 230608163, `focused` 221004933 and
 `irregular` 200800088.

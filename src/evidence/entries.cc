@@ -276,7 +276,8 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     const std::optional<size_t> group_index = group_indexes[index];
     if (detail.handshake == Handshake::kComplete && group_index &&
         !std::ranges::binary_search(attribution.samples, index)) {
-      candidate.entry.traffic[*group_index].client_pps += detail.handshake_weight * pps_per_packet;
+      candidate.entry.traffic[*group_index].transit_client_pps +=
+          detail.handshake_weight * pps_per_packet;
     }
   }
 }

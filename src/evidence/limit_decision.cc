@@ -24,6 +24,8 @@ constexpr double kMaxPeakRatio = 1.2;
 constexpr double kMaxIdleCeilingPps = 40;
 // A count of this multiple of the current one may be a backlog, and raises no share.
 constexpr double kMaxSharedPeakRatio = 4;
+// Sampling errors put the rate of a group's clients above that of all its SYNs by less than this.
+constexpr double kMaxClientRateError = 2;
 
 using Judgement = std::pair<wire::Verdict, wire::VerdictReason>;
 
@@ -240,6 +242,11 @@ double LinkTraffic::get_rate_pps() const {
 }
 
 void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic) {
+  // Answered SYNs stand for the unanswered ones too, even if those are a flood with hidden answers.
+  for (LinkTraffic& each : traffic) {
+    each.client_pps = std::min(each.client_pps, kMaxClientRateError * each.delivered_pps) +
+                      std::exchange(each.transit_client_pps, 0);
+  }
   for (size_t index = 0; index < groups.size(); ++index) {
     for (size_t other = 0; other < groups.size(); ++other) {
       traffic[index].link_client_pps += traffic[other].client_pps;

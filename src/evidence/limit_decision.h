@@ -26,7 +26,8 @@ struct LinkTraffic {
   double expected_false_matches = 0;  // Of all samples that were looked up on the link.
   // What the samples imply, which is after any limit. Both are 0 if their weights are relative.
   double delivered_pps = 0;
-  double client_pps = 0;  // Of the SYNs whose handshakes complete.
+  double client_pps = 0;          // Of the SYNs whose handshakes complete.
+  double transit_client_pps = 0;  // The same for other entries' SYNs that cross the link.
   // The probe's counts, which are before any limit. Both are 0 if unknown.
   double offered_pps = 0;
   double peak_pps = 0;         // Of the retention window.
@@ -53,7 +54,8 @@ struct LinkTraffic {
   double get_rate_pps() const;
 };
 
-// Sets the vector sums of one link. `traffic` has one element per group.
+// Completes `client_pps` and sets the vector sums of one link.
+// `traffic` has one element per group.
 void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraffic> traffic);
 
 struct FloodFigures {

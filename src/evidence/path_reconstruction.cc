@@ -11,6 +11,8 @@ namespace bifrost {
 namespace {
 
 constexpr double kMinLimitFactor = 4;
+// Copies on different links that a lookup combines are about as frequent as copies on one link.
+constexpr double kMaxSamplesPerRepeat = 4;
 
 using Matches = std::vector<const LinkObservation*>;
 // The value is the member behind a boundary or an adjacent link.
@@ -41,12 +43,12 @@ struct PathStart {
 class SamplePath {
  public:
   SamplePath(const SampleGraph& graph, const Matches& matches, const RepeatIndex& repeats,
-             std::span<const uint32_t> match_counts, uint32_t sample)
+             std::span<const uint32_t> match_counts, bool is_repeated)
       : graph_(graph),
         matches_(matches),
         repeats_(repeats),
         match_counts_(match_counts),
-        is_repeated_(repeats.may_be_repeated(sample)),
+        is_repeated_(is_repeated),
         gaps_(find_path_gaps(graph, is_repeated_)) {}
 
   SampleEntries find_entries() {
@@ -252,9 +254,9 @@ class SamplePath {
 std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& repeats) {
   std::vector<size_t> groups(round.get_sample_count());
   for (uint32_t sample = 0; sample < groups.size(); ++sample) {
-    groups[sample] = repeats.may_be_repeated(sample) ? 1 : 0;
+    groups[sample] = round.is_repeated(sample) ? 2 : repeats.may_be_repeated(sample) ? 1 : 0;
   }
-  size_t group_count = 2;
+  size_t group_count = 3;
   const auto split_groups = [&](const std::vector<uint32_t>& samples) {
     boost::unordered_flat_map<size_t, size_t> new_groups;
     for (const uint32_t sample : samples) {
@@ -270,6 +272,17 @@ std::vector<size_t> group_samples(const RoundResult& round, const RepeatIndex& r
     }
   }
   return groups;
+}
+
+// Clients' retransmissions are copies too, but they do not explain the path of a flood beside them.
+bool may_be_copies(const std::vector<uint32_t>& samples, const Matches& matches,
+                   const RepeatIndex& repeats) {
+  return repeats.may_be_repeated(samples[0]) &&
+         std::ranges::any_of(matches, [&](const LinkObservation* link) {
+           const auto count = static_cast<double>(repeats.get_repeated_count(link));
+           return static_cast<double>(samples.size()) <=
+                  kMaxSamplesPerRepeat * (count + 3 * std::sqrt(count));
+         });
 }
 
 }  // namespace
@@ -299,7 +312,8 @@ RoundPaths attribute_samples(const RoundResult& round) {
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
     const SampleGraph graph(round, uncertain_peers, sample, *matches[sample]);
-    SamplePath path(graph, *matches[sample], repeats, match_counts, sample);
+    const bool is_repeated = may_be_copies(samples, *matches[sample], repeats);
+    SamplePath path(graph, *matches[sample], repeats, match_counts, is_repeated);
     if (path.has_several_paths()) {
       for (const uint32_t index : samples) has_several_paths[index] = true;
     }
@@ -307,9 +321,7 @@ RoundPaths attribute_samples(const RoundResult& round) {
       Attribution& attribution = attributions[key];
       if (samples.size() > attribution.samples.size()) attribution.upstream_asn = upstream_asn;
       attribution.samples.insert(attribution.samples.end(), samples.begin(), samples.end());
-      if (repeats.may_be_repeated(sample)) {
-        std::ranges::copy(samples, std::back_inserter(attribution.repeated_samples));
-      }
+      if (is_repeated) std::ranges::copy(samples, std::back_inserter(attribution.repeated_samples));
     }
   }
   for (auto& [key, attribution] : attributions) {

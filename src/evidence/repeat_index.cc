@@ -19,6 +19,7 @@ RepeatIndex::RepeatIndex(const RoundResult& round) {
     for (const LinkObservation& link : member.links) {
       const size_t repeated_count = std::ranges::count_if(
           link.matched_samples, [&](uint32_t sample) { return round.is_repeated(sample); });
+      repeated_counts_[&link] = repeated_count;
       if (repeated_count < kMinRepeatedSampleCount ||
           repeated_count < kMinRepeatedFraction * link.matched_samples.size()) {
         continue;

@@ -1,6 +1,7 @@
 #include "incident/entry_rates.h"
 
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "common/protocol_limits.h"
@@ -16,9 +17,28 @@ bool is_first_entry(const EntryKey& key) {
   return key.kind == EntryKind::kIngress || key.kind == EntryKind::kBoundary;
 }
 
+// The victim's probes sample a packet once for each edge link on which it leaves their member.
+std::vector<double> get_packet_weights(const RoundResult& round) {
+  std::vector<int> exit_counts(round.get_sample_count());
+  if (const MemberObservation* origin = round.find_member(round.get_origin())) {
+    for (const LinkObservation& link : origin->links) {
+      if (!link.is_edge() || link.is_inbound()) continue;
+      for (const uint32_t sample : link.matched_samples) ++exit_counts[sample];
+    }
+  }
+  std::vector<double> weights;
+  weights.reserve(exit_counts.size());
+  for (size_t sample = 0; sample < exit_counts.size(); ++sample) {
+    weights.push_back(round.get_samples().details[sample].uniform_weight /
+                      std::max(1, exit_counts[sample]));
+  }
+  return weights;
+}
+
 // Identical packets match at every link that carries one, so those links divide a sample's weight
 // in proportion to their counts.
-std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& round) {
+std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& round,
+                                                   std::span<const double> weights) {
   const auto get_pps = [&](const EntryKey& key) {
     return std::max(1.0, round.result->find_link(key.link)->get_offered_pps());
   };
@@ -34,15 +54,15 @@ std::map<EntryKey, double> count_delivered_packets(const EvidenceWindow::Round& 
     const double pps = get_pps(key);
     double& count = counts[key];
     for (const uint32_t sample : attribution.samples) {
-      count += round.result->get_samples().details[sample].uniform_weight *
-               (key.kind == EntryKind::kReentry ? 1 : pps / entry_pps_sums[sample]);
+      count +=
+          weights[sample] * (key.kind == EntryKind::kReentry ? 1 : pps / entry_pps_sums[sample]);
     }
   }
   return counts;
 }
 
 // Returns the weight of the samples whose first entry is unknown, which have a share too.
-double count_untraced_packets(const EvidenceWindow::Round& round) {
+double count_untraced_packets(const EvidenceWindow::Round& round, std::span<const double> weights) {
   std::vector<bool> is_traced(round.result->get_sample_count());
   for (const auto& [key, attribution] : round.attributions) {
     if (key.kind == EntryKind::kAdjacent) continue;
@@ -50,7 +70,7 @@ double count_untraced_packets(const EvidenceWindow::Round& round) {
   }
   double count = 0;
   for (size_t sample = 0; sample < is_traced.size(); ++sample) {
-    if (!is_traced[sample]) count += round.result->get_samples().details[sample].uniform_weight;
+    if (!is_traced[sample]) count += weights[sample];
   }
   return count;
 }
@@ -101,14 +121,15 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
       std::ranges::find(window.get_rounds(), outcome.result, &EvidenceWindow::Round::result);
   if (round == window.get_rounds().end()) return;
   const WeightedSamples& samples = outcome.result->get_samples();
+  const std::vector<double> weights = get_packet_weights(*outcome.result);
   const auto sum_weights = [&](const std::vector<uint32_t>& indexes) {
     double weight = 0;
-    for (const uint32_t index : indexes) weight += samples.details[index].uniform_weight;
+    for (const uint32_t index : indexes) weight += weights[index];
     return weight;
   };
   const bool has_rates = samples.duration > Duration::zero();
   Tally tally{to_seconds(has_rates ? samples.duration : round->newest_time - round->oldest_time)};
-  for (const auto& [key, packet_count] : count_delivered_packets(*round)) {
+  for (const auto& [key, packet_count] : count_delivered_packets(*round, weights)) {
     tally.links[key.link].packet_count += packet_count;
     if (key.kind != EntryKind::kReentry) tally.links[key.link].first_entry_count += packet_count;
   }
@@ -130,12 +151,12 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
     counts = {count, count - std::min(count * reentry_fraction,
                                       sum_upstream_pps(*round, link) * tally.duration_s)};
   }
-  double delivered_count = 0;
-  for (const SampleDetail& detail : samples.details) delivered_count += detail.uniform_weight;
+  const double delivered_count = std::reduce(weights.begin(), weights.end());
   for (const LinkTally& counts : tally.links | std::views::values)
     tally.packet_count += counts.first_entry_count;
-  tally.packet_count =
-      counted_pps.empty() ? delivered_count : tally.packet_count + count_untraced_packets(*round);
+  tally.packet_count = counted_pps.empty()
+                           ? delivered_count
+                           : tally.packet_count + count_untraced_packets(*round, weights);
   for (const UnreachedMember& member : outcome.unreached) {
     if (!member.is_partial()) tally.silent_s[member.asn] = tally.duration_s;
     for (const LinkGap& gap : member.gaps) {
@@ -198,8 +219,21 @@ void EntryRates::inherit_rates(const std::map<DirectedLink, EntryRate>& rates, d
 void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rate) {
   const double duration_s = sum_tallies().duration_s;
   if (duration_s == 0) return add_rates({{link, rate}}, {});
-  past_.links[link] = {rate.pps * duration_s, rate.first_entry_pps * duration_s};
+  // The rate also applies to the time in which the link's member or probe was silent.
+  const double unobserved_s = duration_s - sum_link_tallies(link).second;
+  LinkTally& tally = past_.links[link];
+  tally = {rate.pps * duration_s, rate.first_entry_pps * duration_s, tally.extra_s + unobserved_s};
   past_.packet_count += rate.first_entry_pps * duration_s;
+}
+
+void EntryRates::raise_packet_count(const DirectedLink& link, double packet_count,
+                                    double first_entry_fraction) {
+  const double missing_count = packet_count - get_rate(link).pps * sum_tallies().duration_s;
+  if (missing_count <= 0) return;
+  LinkTally& tally = past_.links[link];
+  tally.packet_count += missing_count;
+  tally.first_entry_count += first_entry_fraction * missing_count;
+  past_.packet_count += first_entry_fraction * missing_count;
 }
 
 void EntryRates::discount_rounds() {
@@ -208,7 +242,8 @@ void EntryRates::discount_rounds() {
   past_.scale_weight(kMinTallySeconds / std::max(kMinTallySeconds, past_.duration_s));
 }
 
-EntryRate EntryRates::get_rate(const DirectedLink& link) const {
+std::pair<EntryRates::LinkTally, double> EntryRates::sum_link_tallies(
+    const DirectedLink& link) const {
   LinkTally sum;
   double observed_s = 0;
   const auto add_tally = [&](const Tally& tally) {
@@ -223,6 +258,11 @@ EntryRate EntryRates::get_rate(const DirectedLink& link) const {
   };
   add_tally(past_);
   std::ranges::for_each(rounds_ | std::views::values, add_tally);
+  return {sum, observed_s};
+}
+
+EntryRate EntryRates::get_rate(const DirectedLink& link) const {
+  const auto [sum, observed_s] = sum_link_tallies(link);
   if (observed_s <= 0) return {};
   return {sum.packet_count / observed_s, sum.first_entry_count / observed_s};
 }

@@ -27,6 +27,9 @@ class EntryRates {
   void inherit_rates(const std::map<DirectedLink, EntryRate>& rates, double total_pps);
   // Adds an entry that a limit has hidden from all rounds so far.
   void add_hidden_entry(const DirectedLink& link, const EntryRate& rate);
+  // Adds the packets that `link` lacks of `packet_count`, which another stream has traced to it.
+  void raise_packet_count(const DirectedLink& link, double packet_count,
+                          double first_entry_fraction);
   // Keeps the rates, but lets the next round outweigh them.
   void discount_rounds();
 
@@ -52,6 +55,8 @@ class EntryRates {
 
   void add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration);
   Tally sum_tallies() const;  // Without the links and members.
+  // Also returns the seconds for which `link` was observed.
+  std::pair<LinkTally, double> sum_link_tallies(const DirectedLink& link) const;
 
   double inherited_total_pps_ = 0;  // Applies until the first round.
   Tally past_;

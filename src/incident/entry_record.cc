@@ -211,22 +211,31 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
     if (!may_be_limited) rates_.discount_rounds();
     rates_.add_stream(stream, find_count, flood.pps);
   }
-  if (stream.source == SampleSource::kLinks) {
-    // These samples are not from all entries, so only the new entries' counts are used.
-    for (const ConfirmedEntry& entry : stream.found.entries) {
-      const std::optional<LinkCount> count = find_count(entry.key.link);
-      if (count && lacks_rate(entry))
-        rates_.add_hidden_entry(
-            entry.key.link,
-            {count->offered_pps, count->offered_pps * (1 - entry.reentry_fraction)});
-    }
-  }
-  if (std::ranges::any_of(stream.found.entries, std::bind_front(&EntryRecord::lacks_rate, this)))
-    rates_.add_stream(stream, find_count, flood.pps);
+  add_missing_rates(stream, find_count, flood.pps);
 }
 
-bool EntryRecord::lacks_rate(const ConfirmedEntry& entry) const {
-  return entries_.contains(entry.key.link) && rates_.get_rate(entry.key.link).pps == 0;
+// The other entries' rates stay, because `stream` may lack them or the answers that locate them.
+void EntryRecord::add_missing_rates(const SampleStream& stream, const CountFinder& find_count,
+                                    double flood_pps) {
+  for (const ConfirmedEntry& entry : stream.found.entries) {
+    const DirectedLink& link = entry.key.link;
+    if (entry.key.kind == EntryKind::kAdjacent || !entries_.contains(link)) continue;
+    const double first_entry_fraction =
+        entry.key.kind == EntryKind::kBoundary ? 0 : 1 - entry.reentry_fraction;
+    const std::optional<LinkCount> count = find_count(link);
+    const bool is_counted =
+        stream.source == SampleSource::kLinks && count && count->offered_pps > 0;
+    if (rates_.get_rate(link).pps > 0) {
+      if (is_counted && is_named(entries_.at(link)))
+        rates_.raise_packet_count(link, entry.confirmation.match_count, first_entry_fraction);
+    } else if (is_counted || rates_.get_total_pps() > 0) {
+      const double pps =
+          is_counted ? count->offered_pps : entry.sample_fraction * rates_.get_total_pps();
+      rates_.add_hidden_entry(link, {pps, first_entry_fraction * pps});
+    } else {
+      rates_.add_stream(stream, find_count, flood_pps);
+    }
+  }
 }
 
 bool EntryRecord::has_named_entry() const {

@@ -31,7 +31,8 @@ class EntryRecord {
   void add_to_findings(const CountFinder& find_count, wire::IncidentFindings& findings) const;
 
  private:
-  bool lacks_rate(const ConfirmedEntry& entry) const;
+  void add_missing_rates(const SampleStream& stream, const CountFinder& find_count,
+                         double flood_pps);
 
   std::map<DirectedLink, JudgedEntry> entries_;
   std::set<DirectedLink> flooded_links_;  // Those that the latest plan names or limits.

@@ -242,7 +242,8 @@ std::set<Asn> IncidentDriver::get_status_members() const {
 }
 
 // A limit that is not on a first entry drops the packets of the entries behind it. Any entry may be
-// a reentry from a member that has just recovered.
+// a reentry from a member that has just recovered. The victim's samples may also lack the packets
+// that cross a limited link of its own member and leave on an unprobed one.
 std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
   std::set<DirectedLink> reentries;
   for (const SampleStream* stream : {&own_stream_, &link_stream_}) {
@@ -250,9 +251,13 @@ std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
       if (entry.has_reentries) reentries.insert(entry.key.link);
     }
   }
+  const bool has_unprobed_customer = std::ranges::any_of(
+      environment_.probes.get_links(),
+      [](const Link& link) { return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe; });
   std::vector<DirectedLink> links;
   for (const auto& [key, lease] : leases_.get_leases()) {
     const bool is_first_entry =
+        !(has_unprobed_customer && key.link.asn == environment_.local_asn) &&
         !has_recent_recovery() && key.link.direction == wire::DIRECTION_IN &&
         lease.requested.placement() == wire::PLACEMENT_INGRESS && !reentries.contains(key.link);
     if (lease.is_in_force() && !is_first_entry && links.size() < kMaxSampledLinkCount &&

@@ -8,6 +8,8 @@ namespace {
 
 // A link's SYNs must lack outcomes for this long before its answers count as hidden.
 constexpr Duration kMinHiddenAnswerDuration = 2s;
+// The evidence window adds 10 s to this time after a link's last handshakes.
+constexpr Duration kAnswerMemory = 5s;
 // A single completed handshake may be a false match.
 constexpr uint32_t kMinVisibleHandshakeCount = 2;
 // Two estimates of a steady rate differ by less than this factor.
@@ -149,7 +151,7 @@ void SampleStream::update_entries() {
       if (traffic.get_handshake_count() >= kMinGroupSampleCount ||
           traffic.complete_count >= kMinVisibleHandshakeCount) {
         answer_time = entry.newest_time;
-      } else if (answer_time > entry.newest_time - kRetentionWindow ||
+      } else if (answer_time > entry.newest_time - kAnswerMemory ||
                  entry.confirmed_duration < kMinHiddenAnswerDuration) {
         traffic.expected_handshake_count = 0;
       }

@@ -129,7 +129,7 @@ void CeilingKeeper::learn_last_second(Direction direction, const RateTable& rate
   if (slices.size() > 1 && slices.front().start < end - 1500ms) slices = slices.subspan(1);
   if (!std::ranges::all_of(slices, &RateSlice::is_complete)) slices = {};
   const Duration duration = slices.empty() ? 1s : std::max<Duration>(end - slices[0].start, 1s);
-  tables_[direction].add_last_learning_second(merge_slices(slices), duration, end);
+  tables_[direction].add_last_learning_second(merge_slices(slices), duration);
 }
 
 // A flood makes the sample coarse, and that sampling error would raise every ceiling of the link.

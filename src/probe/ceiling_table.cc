@@ -192,7 +192,7 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
                      compute_min_count(count, count * (resolution - 1)) > base * duration_s;
     }
     if (is_exceeded) exceeded_ranges.push_back(range);
-    if (add_raise(range, entry, peaks, end, false) && is_exceeded) ++version_;
+    if (add_raise(range, entry, peaks, end) && is_exceeded) ++version_;
   }
   if (entries_.size() > kMaxEntryCount) evict_entries();
 
@@ -203,40 +203,42 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
   return RangeSet(std::move(exceeded_ranges));
 }
 
-void CeilingTable::add_last_learning_second(const RateSample& sample, Duration duration,
-                                            TimePoint end) {
+void CeilingTable::add_last_learning_second(const RateSample& sample, Duration duration) {
   full_learning_end_.reset();
   const double resolution = sample.get_resolution();
   for (const auto& [range, packet_counts] : count_by_range(sample, *prefixes_)) {
     if (!last_learned_.overlaps(range) || watched_.overlaps(range)) continue;
-    const Entry& entry = get_entry(range);
-    VectorRates peaks{};
-    for (size_t vector = 0; vector < peaks.size(); ++vector) {
+    const VectorRates old_bases = get_entry(range).bases;
+    VectorRates bases = old_bases;
+    for (size_t vector = 0; vector < bases.size(); ++vector) {
       const double count = packet_counts[vector];
       // At a constant rate, the counts of overlapping seconds differ by one packet.
       if (count <= kMaxUnseenSampleCount * resolution ||
-          compute_ceiling((count - 1) / to_seconds(duration)) <= entry.bases[vector]) {
+          compute_ceiling((count - 1) / to_seconds(duration)) <= bases[vector]) {
         continue;
       }
-      peaks[vector] = float(compute_max_count(count, resolution) / to_seconds(duration));
+      bases[vector] = compute_ceiling(compute_max_count(count, resolution) / to_seconds(duration));
     }
-    add_raise(range, entry, peaks, end, true);
+    if (bases == old_bases) continue;
+    entries_.try_emplace(range, defaults_[get_level(range)]).first->second.bases = bases;
+    ++version_;
   }
+  if (entries_.size() > kMaxEntryCount) evict_entries();
 }
 
 // Returns false if `peaks` raise nothing.
 bool CeilingTable::add_raise(const AddressRange& range, const Entry& entry,
-                             const VectorRates& peaks, TimePoint time, bool raises_bases) {
+                             const VectorRates& peaks, TimePoint time) {
   const auto pending = pending_raises_.find(range);
   const VectorRates current =
       pending != pending_raises_.end() ? pending->second.back().ceilings : entry.get_ceilings();
   VectorRates raised = current;
   for (size_t vector = 0; vector < raised.size(); ++vector) {
-    const float max_pps = raises_bases ? INFINITY : compute_max_raised(entry.bases[vector]);
+    const float max_pps = compute_max_raised(entry.bases[vector]);
     raised[vector] = std::max(raised[vector], std::min(compute_ceiling(peaks[vector]), max_pps));
   }
   if (raised == current) return false;
-  pending_raises_[range].push_back({time, raised, raises_bases});
+  pending_raises_[range].push_back({time, raised});
   return true;
 }
 
@@ -246,9 +248,6 @@ void CeilingTable::apply_due_raises(TimePoint now) {
     if (due_end == raises.begin()) continue;
     Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
     raise_rates(entry.raised, std::prev(due_end)->ceilings);
-    for (const Raise& raise : std::span(raises.begin(), due_end)) {
-      if (raise.raises_bases) raise_rates(entry.bases, raise.ceilings);
-    }
     raises.erase(raises.begin(), due_end);
   }
   std::erase_if(pending_raises_, [](const auto& item) { return item.second.empty(); });

@@ -47,9 +47,8 @@ class CeilingTable {
   void apply_due_raises(TimePoint now);
   // After a learning period: when it would have reached kFullLearningTime.
   std::optional<TimePoint> get_full_learning_end() const { return full_learning_end_; }
-  // Also learns about one second before that time, which overlaps earlier ones, after
-  // kRaiseDelay.
-  void add_last_learning_second(const RateSample& sample, Duration duration, TimePoint end);
+  // Also learns about one second before that time, which overlaps earlier ones.
+  void add_last_learning_second(const RateSample& sample, Duration duration);
 
   // Returns nullopt unless `destination` is protected and learned.
   std::optional<VectorRates> find_ceilings(const Prefix& destination) const;
@@ -80,7 +79,6 @@ class CeilingTable {
   struct Raise {
     TimePoint time;
     VectorRates ceilings;
-    bool raises_bases = false;
   };
 
   static Level get_level(const AddressRange& range);
@@ -89,7 +87,7 @@ class CeilingTable {
   std::optional<VectorRates> find_range_ceilings(const AddressRange& range) const;
   VectorRates sum_ceilings(const AddressRange& range) const;
   bool add_raise(const AddressRange& range, const Entry& entry, const VectorRates& peaks,
-                 TimePoint time, bool raises_bases);
+                 TimePoint time);
   void add_network_entries();
   void finish_learning_period(TimePoint end);
   void finish_minute();

@@ -40,6 +40,10 @@ constexpr size_t kMinLocatedClientCount = 64;
 constexpr double kCountMargin = 3;
 // A packet with this many samples is one that a flood repeats.
 constexpr size_t kMinRepeatCount = 4;
+// Duplicate ACKs are a smaller part of a transfer.
+constexpr double kMinCopiedFraction = 0.75;
+// An entry is due from 100 packets in 10 s, which is within the margin of a silent ceiling.
+constexpr double kMinNewVectorPps = 8;
 // A forged request causes at most one error, but the two rates are estimates.
 constexpr double kMaxErrorsPerRequest = 1.5;
 
@@ -66,14 +70,28 @@ bool has_many_sources(const PacketPointers& packets) {
   });
 }
 
-// A flood that repeats a set of packets would otherwise get one signature for each.
-bool splits_repeated_packets(const TrafficFilter& signature, const PacketPointers& packets) {
+std::map<DigestInput, PacketPointers> group_copies(const PacketPointers& packets) {
   std::map<DigestInput, PacketPointers> copies;
   for (const ObservedPacket* packet : packets) copies[packet->input].push_back(packet);
+  return copies;
+}
+
+// A transfer has few sources, and its packets differ.
+bool resembles_transfer(const PacketPointers& packets) {
+  if (has_many_sources(packets)) return false;
+  double repeat_weight = 0;
+  for (const auto& [input, equal_packets] : group_copies(packets)) {
+    if (equal_packets.size() >= kMinGroupSampleCount) repeat_weight += sum_weights(equal_packets);
+  }
+  return repeat_weight <= kMinCopiedFraction * sum_weights(packets);
+}
+
+// A flood that repeats a set of packets would otherwise get one signature for each.
+bool splits_repeated_packets(const TrafficFilter& signature, const PacketPointers& packets) {
   double matched_weight = 0;
   double matched_repeat_weight = 0;
   double repeat_weight = 0;
-  for (const auto& [input, equal_packets] : copies) {
+  for (const auto& [input, equal_packets] : group_copies(packets)) {
     const double weight = sum_weights(equal_packets);
     const double repeated = equal_packets.size() >= kMinRepeatCount ? weight : 0;
     repeat_weight += repeated;
@@ -151,6 +169,13 @@ class VectorLabeller {
     }
     // An alert's ports are a signature if the vector's normal packets have other ones.
     const TrafficFilter vector{filter.destination, filter.vector};
+    double vector_profile_pps = 0;
+    for (const ObservedPacket& packet : normal.packets) {
+      if (packet.fits(vector)) vector_profile_pps += packet.weight_pps;
+    }
+    // Ephemeral ports make a few normal packets fit any port.
+    has_rare_ports_ = (filter.source_port || filter.destination_port) && !plain_.uses_handshakes &&
+                      sum_weights(profile_) < kMaxNormalFraction * vector_profile_pps;
     plain_.has_normal_packets =
         !normal_.empty() || is_new_protocol() ||
         ((filter.source_port || filter.destination_port) &&
@@ -235,7 +260,7 @@ class VectorLabeller {
     if (is_plain && !source_filter_) {
       source_filter_ = limited.filter;
       dropped_pps_ += limited.dropped_pps;
-    } else if (limited.filter != plain_.filter ||
+    } else if (limited.filter != plain_.filter || has_rare_ports_ ||
                (select_established_packets(normal_).empty() && can_lack_vector())) {
       add_signature(limited.filter);
     } else {
@@ -275,10 +300,12 @@ class VectorLabeller {
       consider(find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction),
                false);
     }
+    if (!best && has_rare_ports_ && signatures_.empty() && !resembles_transfer(rest_))
+      best = plain_.filter;
     if (!best) return false;
     // The victim's ceiling is exceeded only with what a plain limit drops, perhaps on another link.
     const PacketPointers matched = select_packets(rest_, *best);
-    const bool may_be_transfer = !has_many_sources(matched) && !exceeds_ceiling(matched, 1);
+    const bool may_be_transfer = resembles_transfer(matched) && !exceeds_ceiling(matched, 1);
     add_signature(*best);
     signatures_.back().needs_link_evidence |= may_be_transfer;
     return true;
@@ -357,6 +384,15 @@ class VectorLabeller {
   bool is_new_protocol() const {
     return plain_.filter.vector == wire::VECTOR_ANY && plain_.filter.pattern.protocol &&
            normal_.empty() && !input_.normal.packets.empty();
+  }
+
+  // True if the profile has the vector at most provisionally, and `packets` exceed its earlier
+  // peak.
+  bool is_new_vector(const PacketPointers& packets) const {
+    return input_.has_rates && plain_.ceiling_pps && can_lack_vector() &&
+           select_established_packets(normal_).empty() &&
+           sum_weights(packets) >
+               kMinRiseCeilingFactor * (*plain_.ceiling_pps - kCeilingMarginPps) + kMinNewVectorPps;
   }
 
   // The highest second, less the part that chance adds to a steady rate.
@@ -443,7 +479,8 @@ class VectorLabeller {
                                 kMaxNormalFraction),
           find_internal_signature(plain_.filter, traffic, established,
                                   input_.normal.internal_prefixes)}) {
-      if (signature && exceeds_ceiling(rest_, kMinRiseCeilingFactor, dropped_pps_) &&
+      if (signature &&
+          (exceeds_ceiling(rest_, kMinRiseCeilingFactor, dropped_pps_) || is_new_vector(rest_)) &&
           sum_weights(select_packets(rest_, *signature)) + dropped_pps_ >
               (get_rest_pps() - estimate_normal_peak_pps()) / 2) {
         signatures.push_back(*signature);
@@ -477,10 +514,10 @@ class VectorLabeller {
     if (may_be_new_clients) return (exceeds_crowd || is_forged) && fraction >= 0.5;
     // A plain limit keeps a flood below the ceiling. Most of what it drops is like what it passes.
     const double dropped_pps = fraction >= 0.5 ? fraction * dropped_pps_ : 0;
-    if (!is_forged && !has_many_sources(matched) && !exceeds_ceiling(matched, 1, dropped_pps))
+    if (!is_forged && resembles_transfer(matched) && !exceeds_ceiling(matched, 1, dropped_pps))
       return false;
     if (is_forged && !signature.pattern.sources.empty()) return true;
-    if (normal_.empty() && is_named()) return true;
+    if ((normal_.empty() && is_named()) || is_new_vector(matched)) return true;
     if (is_new_protocol() && sum_weights(matched) > kCeilingMarginPps) return true;
     // A profile that was learned during a flood lacks the clients that remain after it.
     if (!is_forged && input_.has_rates &&
@@ -546,6 +583,7 @@ class VectorLabeller {
   double current_dropped_pps_ = 0;  // By all of the vector's rules.
   double client_growth_ = 1;
   bool follows_clients_ = false;
+  bool has_rare_ports_ = false;  // The alert's ports match almost none of the vector's profile.
 };
 
 // The packets of all protocols that have no group of their own share that of `filter`.

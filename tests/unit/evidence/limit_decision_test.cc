@@ -197,6 +197,13 @@ TEST(LimitDecisionTest, OneClientSampleDoesNotLiftLimitOfLinkWithoutCeiling) {
   EXPECT_LT(decide_limit(traffic, make_handshake_group(), {.answered_pps = 1500}, {}).rate_pps, 50);
 }
 
+TEST(LimitDecisionTest, ClientsDoNotStandForFloodWithHiddenAnswers) {
+  LinkTraffic traffic;
+  for (int index = 0; index < 10; ++index) traffic.add_sample(Handshake::kComplete, 1, 100);
+  sum_vector_traffic(std::array{make_group()}, {&traffic, 1});
+  EXPECT_LE(traffic.vector_client_pps, 20);
+}
+
 TEST(LimitDecisionTest, CountBoundsRateThatSamplesImply) {
   LinkTraffic traffic{.sample_count = 100, .delivered_pps = 400, .ceiling_pps = 60};
   EXPECT_TRUE(decide_limit(traffic, make_group(), {}, {}).is_flood());

@@ -29,16 +29,21 @@ class PathReconstructionTest : public testing::Test {
     }
   }
 
-  // Each name is "LINK@MEMBER".
-  Names find_entries(EntryKind kind) const {
-    const auto round = make_round(make_range(0, kSampleCount));
+  RoundPaths attribute_path() const {
+    const auto round = make_round(make_range(0, sample_count_));
     for (const char member : answering_members_) {
       round->add_answer(get_asn(member), build_answer(member));
     }
+    return attribute_samples(*round);
+  }
+
+  // Each name is "LINK@MEMBER".
+  Names find_entries(EntryKind kind) const {
     Names names;
-    for (const auto& [key, attribution] : attribute_samples(*round).attributions) {
+    const RoundPaths paths = attribute_path();
+    for (const auto& [key, attribution] : paths.attributions) {
       if (key.kind != kind) continue;
-      EXPECT_EQ(attribution.samples, make_range(0, kSampleCount));
+      EXPECT_EQ(attribution.samples, make_range(0, sample_count_));
       names.insert(key.link.id.value + '@' + static_cast<char>('a' + key.link.asn.value - 1));
     }
     return names;
@@ -50,9 +55,9 @@ class PathReconstructionTest : public testing::Test {
   std::map<std::string, double> rates_pps_;
   size_t repeated_sample_count_ = 0;  // These match in a second bucket.
 
- private:
-  static constexpr size_t kSampleCount = 20;
+  size_t sample_count_ = 20;
 
+ private:
   static Asn get_asn(char member) { return Asn{1U + member - 'a'}; }
   static bool is_member_link(std::string_view link) { return link.size() == 3; }
   static char get_peer(std::string_view link, char member) {
@@ -80,7 +85,7 @@ class PathReconstructionTest : public testing::Test {
       result.set_direction(direction);
       result.mutable_rates()->set_mean_ttl(ttl);
       if (rates_pps_.contains(name)) result.mutable_rates()->set_offered_pps(rates_pps_.at(name));
-      add_matches(result, 1, make_range(0, kSampleCount));
+      add_matches(result, 1, make_range(0, sample_count_));
       add_matches(result, 2, make_range(0, repeated_sample_count_));
     }
     return answer;
@@ -202,6 +207,20 @@ TEST_F(PathReconstructionTest, DroppedCopyIsNoExit) {
   add_path({"b-edge"});
   add_path({"c-edge", "b-c", "a-b", "a-victim"});
   EXPECT_EQ(find_entries(EntryKind::kIngress), (Names{"b-edge@b", "c-edge@c"}));
+}
+
+TEST_F(PathReconstructionTest, FewRetransmissionsDoNotHideUnprobedEntryBeforeReentry) {
+  unprobed_ends_ = {"b-c@b", "b-c@c", "c-edge@c"};
+  sample_count_ = 1000;
+  repeated_sample_count_ = 30;
+  add_path({"c-edge", "c-exit", "b-edge", "a-b", "a-victim"});
+  std::map<std::string, size_t> sample_counts;
+  const RoundPaths paths = attribute_path();
+  for (const auto& [key, attribution] : paths.attributions) {
+    if (key.kind == EntryKind::kIngress)
+      sample_counts[key.link.id.value] = attribution.samples.size();
+  }
+  EXPECT_EQ(sample_counts["c-exit"], 970);
 }
 
 TEST_F(PathReconstructionTest, CopyMayTakeUnobservedLink) {

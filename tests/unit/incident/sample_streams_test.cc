@@ -276,11 +276,11 @@ TEST_F(HiddenAnswerTest, BurstWithoutAnswersIsNoAsymmetricRoute) {
   EXPECT_TRUE(expects_handshakes_on_b());
 }
 
-TEST_F(HiddenAnswerTest, LinkWithAnswersInTheLastMinuteHasNoAsymmetricRoute) {
+TEST_F(HiddenAnswerTest, LinkWithRecentAnswersHasNoAsymmetricRoute) {
   add_round(100s, Handshake::kComplete);
-  for (const Duration time : {140s, 143s}) add_round(time, Handshake::kUnknown);
+  for (const Duration time : {108s, 111s}) add_round(time, Handshake::kUnknown);
   EXPECT_FALSE(expects_handshakes_on_b());
-  for (const Duration time : {165s, 168s}) add_round(time, Handshake::kUnknown);
+  add_round(114s, Handshake::kUnknown);
   EXPECT_TRUE(expects_handshakes_on_b());
 }
 

@@ -45,6 +45,15 @@ TEST_F(ShareTest, MovingFloodDoesNotDiluteConstantEntry) {
   EXPECT_NEAR(get_share("c-edge") + get_share("d-edge") + get_share("d-edge2"), 0.75, 0.03);
 }
 
+TEST_F(ShareTest, PacketsThatLeaveTheVictimsMemberTwiceCountOnce) {
+  start_alliance();
+  add_flow({"a-edge", "a-edge2", "d-edge", "a-d", "a-victim"}, 1000);
+  add_flow(kFromB, 3000);
+  open_incident();
+  run_for(300ms);
+  EXPECT_NEAR(get_share("a-edge"), 0.25, 0.04);
+}
+
 TEST_F(ShareTest, SharesHoldInFirstSecondOfFlood) {
   start_alliance();
   add_flow(kFromC, 6000);

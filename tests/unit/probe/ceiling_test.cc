@@ -59,6 +59,17 @@ TEST_F(CeilingTest, CoversARiseInTheFifthSecondInEveryTickPhase) {
   }
 }
 
+TEST_F(CeilingTest, CoversARiseInTheFifthSecondAtAnAlertInTheSixth) {
+  Flow& flow = add_initial_flow({make_spec("198.18.0.9"), 5, kIn});
+  start_probe();
+  loop_.run_for(2190ms);
+  drain_flows();
+  flow.pps = 200;
+  loop_.run_for(1200ms);
+  const auto request = make_sample_request(make_filter("198.18.0.9"), 0s, kIn);
+  EXPECT_GT(call_sampler(request).rates().ceiling_pps(), 200);
+}
+
 TEST_F(CeilingTest, Ipv6NetworkHasItsOwnWithinABusySite) {
   add_initial_flow({make_spec("2001:db8:7:1::"), 3000, kOut, 1 << 20});
   learn_flow({make_spec("2001:db8:7:102::"), 100, kOut, 1 << 20});

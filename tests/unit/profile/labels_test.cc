@@ -102,6 +102,40 @@ TEST_F(LabelsTest, LengthSignatureMatchesBeforeARouterInsertsTheMssOption) {
   EXPECT_FALSE(normal_.packets.front().fits(group.filter));
 }
 
+TEST_F(LabelsTest, NewVectorWithinTheCeilingsMarginIsASignature) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_ACK, 100);
+  add_packets(samples_, wire::VECTOR_UDP, 11, 100);
+  EXPECT_THAT(describe_groups(), ElementsAre("udp"));
+  add_packets(normal_.packets, wire::VECTOR_UDP, 5, 50);
+  EXPECT_THAT(describe_groups(), IsEmpty());
+  for (ObservedPacket& packet : std::span(normal_.packets).last(50)) packet.is_provisional = true;
+  EXPECT_THAT(describe_groups(), ElementsAre("udp"));
+}
+
+TEST_F(LabelsTest, OneEphemeralPortInTheProfileDoesNotHideTheAlertsPort) {
+  filter_.vector = wire::VECTOR_UDP;
+  filter_.source_port = 1900;
+  const auto set_port = [](PacketSpec& spec) {
+    spec.source_port = 1900;
+    spec.payload_size = 100;
+    spec.ttl = 52;
+  };
+  add_clients(wire::VECTOR_UDP, 400);
+  add_packets(normal_.packets, wire::VECTOR_UDP, 1, 1, set_port);
+  add_flood(wire::VECTOR_UDP, 500, set_port);
+  EXPECT_THAT(describe_groups(), ElementsAre("udp, source port 1900"));
+}
+
+TEST_F(LabelsTest, CopiesOfOnePacketAreNoTransfer) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 400);
+  add_packets(samples_, wire::VECTOR_UDP, 4, 1, [](PacketSpec& spec) { spec.source_port = 19; });
+  const ObservedPacket packet = samples_.back();
+  samples_.insert(samples_.end(), 31, packet);
+  EXPECT_THAT(describe_groups(), ElementsAre("udp, source port 19"));
+}
+
 TEST_F(LabelsTest, KnownIssueLengthOfASynWithDataIncludesTheInsertedMssOption) {
   add_clients(wire::VECTOR_TCP_SYN, 100);
   add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.payload_size = 100; });
@@ -281,11 +315,11 @@ TEST_F(LabelsTest, ClientsAreNoSignatureAfterLearnedFloodEnds) {
 
 TEST_F(LabelsTest, NamedVectorThatProfileLacksIsSignatureWithinMargin) {
   add_clients(wire::VECTOR_TCP_SYN, 200);
-  add_packets(samples_, wire::VECTOR_ICMP, 13, 40);
+  add_packets(samples_, wire::VECTOR_ICMP, 7, 40);
   filter_.vector = wire::VECTOR_ICMP;
   EXPECT_THAT(describe_groups(), ElementsAre("icmp"));
   filter_.vector = wire::VECTOR_ANY;
-  EXPECT_THAT(describe_groups(), ElementsAre("rate of icmp"));
+  EXPECT_THAT(describe_groups(), IsEmpty());
 }
 
 TEST_F(LabelsTest, TenfoldRiseOfQuietVectorIsNoCrowd) {
