@@ -28,6 +28,8 @@ constexpr size_t kRecentRatePointCount = 900;
 constexpr Duration kMinSlowSchedulingDelay = 200ms;
 // Replicas that share an overloaded machine differ by less, and a takeover would only add load.
 constexpr int kSlownessRatio = 4;
+// An idle standby gets CPU time at once, so only a failed takeover shows that it is no faster.
+constexpr Duration kFailedTakeoverBackoff = 60s;
 // A needless takeover repeats a round, whose cost grows with the alliance. So do these thresholds.
 constexpr Duration kPingMarginPerMember = 300us;
 constexpr Duration kSlowSchedulingDelayPerMember = 1ms;
@@ -121,7 +123,9 @@ bool IncidentReplica::is_driver_responsive() const {
 }
 
 bool IncidentReplica::has_healthy_remote_driver() const {
-  return !driver_ && !report_.is_impaired() && !is_slow(report_) && has_recent_report() &&
+  const bool is_outpaced = is_slow(report_) && replicas_.get_failed_takeover_time() <
+                                                   loop_.now() - kFailedTakeoverBackoff;
+  return !driver_ && !report_.is_impaired() && !is_outpaced && has_recent_report() &&
          is_driver_responsive();
 }
 
@@ -182,6 +186,7 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
                                           : "is unresponsive");
   }
   driver_start_time_ = loop_.now();
+  has_replaced_slow_driver_ = is_slow(report_);
   driverless_since_.reset();
   ping_timer_.cancel();
   driver_ = std::make_unique<IncidentDriver>(environment_, std::move(settings), offered_samples_,
@@ -213,6 +218,7 @@ void IncidentReplica::handle_report(const std::string& sender, wire::DriverRepor
                             replicas_.is_responsive(sender) && is_sender_preferred;
     if (!steps_down) return;
     spdlog::info("incident {}: replica {} continues as the driver", id_, sender);
+    if (has_replaced_slow_driver_) replicas_.record_failed_takeover(loop_.now());
     stop_driving();
   }
   if (report.is_impaired() && sender != driver_name_ && has_healthy_remote_driver()) return;

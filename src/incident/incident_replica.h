@@ -117,6 +117,7 @@ class IncidentReplica {
   TimePoint update_time_ = report_time_;
   TimePoint earliest_takeover_time_ = TimePoint::min();
   TimePoint driver_start_time_;
+  bool has_replaced_slow_driver_ = false;  // At `driver_start_time_`.
   TimePoint alert_time_ = TimePoint::min();
   TimePoint flood_time_ = TimePoint::min();
   TimePoint lease_time_ = TimePoint::min();

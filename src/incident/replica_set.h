@@ -27,6 +27,10 @@ class ReplicaSet {
   // Rendezvous hashing: true if `name` ranks before the local replica for `incident_id`.
   bool precedes_local(const std::string& name, const std::string& incident_id) const;
 
+  // Call when another replica resumes an incident that this one took over for its lack of CPU time.
+  void record_failed_takeover(TimePoint time) { failed_takeover_time_ = time; }
+  TimePoint get_failed_takeover_time() const { return failed_takeover_time_; }
+
   bool send_message(const std::string& name, const wire::Envelope& message);
 
  private:
@@ -34,6 +38,7 @@ class ReplicaSet {
 
   Transport& transport_;
   const RosterHolder& roster_;
+  TimePoint failed_takeover_time_ = TimePoint::min();
 };
 
 }  // namespace bifrost

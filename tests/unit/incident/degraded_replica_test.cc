@@ -75,5 +75,25 @@ TEST_F(DegradedReplicaTest, StandbyReplacesSlowDriver) {
   EXPECT_EQ(get_view(1).driver_name, "1");
 }
 
+// On a machine that is short of CPU time, the driver's delay varies from report to report.
+TEST_F(DegradedReplicaTest, FailedTakeoverFromSlowDriverIsNotRepeatedForAMinute) {
+  start_limited_flood();
+  int report_count = 0;
+  network_.set_interceptor([&](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (sender.name == "0" && message.incident_sync().has_report() && ++report_count % 5 == 0) {
+      message.mutable_incident_sync()->mutable_report()->set_scheduling_delay_ms(900);
+    }
+    if (sender.name == "1" && message.incident_sync().has_report()) {
+      message.mutable_incident_sync()->mutable_report()->set_scheduling_delay_ms(900);
+    }
+    return true;
+  });
+  const CounterWatcher takeovers("incident_takeovers_total");
+  expect_limits_throughout({"c-edge"}, 50s);
+  EXPECT_EQ(takeovers.get_increase(), 1);
+  expect_limits_throughout({"c-edge"}, 30s);
+  EXPECT_EQ(takeovers.get_increase(), 2);
+}
+
 }  // namespace
 }  // namespace bifrost
