@@ -17,7 +17,7 @@ inline constexpr uint32_t kMaxRuleCount = 10'000;
 struct RequesterPolicy {
   wire::PolicyMode mode = wire::POLICY_MODE_AUTOMATIC;
   // Requested rates are raised to this, divided among the rules for one destination and link.
-  PacketRate min_rate{100};
+  PacketRate min_rate{50};
   int min_ipv4_prefix_length = 8;
   int min_ipv6_prefix_length = 16;
   uint32_t max_rules = kMaxRuleCount;  // For one requester at one enforcer.

@@ -1,5 +1,6 @@
 #include "dataplane/flowspec_routes.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packet/packet_builder.h"
@@ -81,6 +82,22 @@ TEST(FlowRoutesTest, VerifiedNetworksShareTheRemainingBudget) {
     }
     EXPECT_EQ(rates, (std::vector<float>{1000, 500, 500, 250, 225}));
   }
+}
+
+// Routes cannot share a rate, and an even division would drop the clients of the busiest networks.
+TEST(FlowRoutesTest, KnownIssueVerifiedRoutesExceedTheirClassRate) {
+  Rule rule = make_rule("198.18.0.1", {});
+  ClientClasses& classes = rule.classes.emplace(ClientClasses{{}, {1000}});
+  for (int index = 0; index < 200; ++index)
+    classes.verified_sources.push_back(make_test_network(index));
+  const FlowRoutes routes =
+      build_flow_routes({{rule.match, rule}}, {.max_route_count = 201, .uses_packet_rate = true});
+  double total_pps = 0;
+  for (const Prefix& network : classes.verified_sources) {
+    total_pps += find_route_action(routes, rule.match.filter, network).value().units_per_s;
+  }
+  ASSERT_LT(total_pps, 7600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(total_pps, 1000), "total_pps");
 }
 
 TEST(FlowRoutesTest, ByteRateFollowsTheFloodsMeanLength) {
