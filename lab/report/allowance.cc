@@ -11,7 +11,7 @@ namespace {
 constexpr double kEstimateFactor = 1.25;
 // A rule passes twice the link's normal traffic, and so may each of its two client classes.
 constexpr double kNormalFactor = 2;
-constexpr int kLimitsPerClassRule = 3;
+constexpr double kMarginPps = 50;
 // Of a flood that falls in neither client class, however many clients share its link.
 constexpr double kMaxUnclassifiedFraction = 0.5;
 
@@ -45,19 +45,18 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
   const Scenario& scenario = truth.get_scenario();
   const Selection clients =
       select_legitimate(truth.get_traffic().select_packets(entry.filter, *entry.side));
-  // A probe that lost its disk has only the destination's rate to go by.
-  const bool has_lost_disk = truth.get_faults().has_fault(
-      entry.side->get_probe(), FaultEffect::kDiskLost, -kNever, incident.end_s);
-  legitimate_counts_ = sum_series(
-      has_lost_disk ? select_legitimate(truth.get_traffic().select_packets(entry.filter)) : clients,
-      &Stream::offered);
-  const bool has_faults = !truth.get_faults().get_fault_times(FaultEffect::kDisconnected).empty();
 
   // A limit that rests on rates may pass up to the rate at which L4 demands one.
   const TimeSet due = due_times.due & make_time_set(incident.sent_s);
-  const bool is_labelled =
-      !has_faults && !due.empty() && contains_time(due_times.labelled, due.begin()->lower());
+  const bool is_labelled = !due.empty() && contains_time(due_times.labelled, due.begin()->lower());
   legitimate_factor_ = is_labelled ? kEstimateFactor * kNormalFactor : kFloodPeakFactor;
+  // L3 applies although the link's earlier peak is lost. Only the destination's bounds it.
+  const bool has_lost_peak =
+      !is_labelled && truth.get_faults().has_fault(entry.side->get_probe(), FaultEffect::kDiskLost,
+                                                   -kNever, incident.end_s);
+  legitimate_counts_ = sum_series(
+      has_lost_peak ? select_legitimate(truth.get_traffic().select_packets(entry.filter)) : clients,
+      &Stream::offered);
 
   const bool has_usable_signature =
       entry.has_header_value && scenario.get_network(entry.asn).rule_features == kAllRuleFeatures &&
@@ -77,12 +76,9 @@ Allowance::Allowance(const GroundTruth& truth, const OpenIncident& incident,
     const Prefix& destination = entry.floods[0].get_flow().destination;
     capacity_pps_ = std::ldexp(scenario.victim_answer_pps,
                                destination.address.get_bit_count() - destination.length);
-    legitimate_factor_ =
-        std::max(legitimate_factor_, kEstimateFactor * kNormalFactor * kLimitsPerClassRule);
   }
-  margin_pps_ = std::max(kFloodPeakFactor * kMinPeakPps, scenario.get_min_rate_pps());
-  // A share is estimated from samples, and a failed node's entries are missing from the total.
-  if (!has_faults) max_share_ = std::min(1.0, 2 * find_max_share(truth, incident, entry) + 0.05);
+  // A share is estimated from samples.
+  max_share_ = std::min(1.0, 2 * find_max_share(truth, incident, entry) + 0.05);
   index_tolerances(truth, order_times);
 }
 
@@ -123,7 +119,7 @@ void Allowance::index_tolerances(const GroundTruth& truth, const TimeSet& order_
   }
 }
 
-double Allowance::compute_max_pps(double time_s, size_t rule_count) const {
+double Allowance::compute_max_pps(double time_s, size_t vector_count) const {
   const double flood_pps = incident_.flood_counts.find_peak(-kNever, time_s);
   const bool has_classes = contains_time(class_times_, time_s);
   const double default_pps =
@@ -140,7 +136,7 @@ double Allowance::compute_max_pps(double time_s, size_t rule_count) const {
       has_classes ? std::min(kEstimateFactor * kNormalFactor * legitimate_pps,
                              kMaxUnclassifiedFraction * flood_peak_pps_)
                   : legitimate_factor_ * legitimate_pps;
-  return client_allowance_pps + rule_count * margin_pps_ +
+  return client_allowance_pps + vector_count * kMarginPps +
          kEstimateFactor * max_share_ * tolerated_pps;
 }
 

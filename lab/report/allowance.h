@@ -11,8 +11,8 @@ class Allowance {
   Allowance(const GroundTruth& truth, const OpenIncident& incident, const FloodEntry& entry,
             const DueTimes& due_times, const TimeSet& order_times);
 
-  // Returns the most that may pass at `time_s`, with `rule_count` rules in force.
-  double compute_max_pps(double time_s, size_t rule_count) const;
+  // Returns the most that may pass at `time_s`, of a flood that has `vector_count` vectors.
+  double compute_max_pps(double time_s, size_t vector_count = 1) const;
   // True if the operator's tolerated_pps covers the flood at some time in the interval, so that the
   // entry needs no limit.
   bool is_tolerated(double from_s, double to_s) const;
@@ -34,7 +34,6 @@ class Allowance {
   double legitimate_factor_ = 0;
   TimeSet class_times_;  // Labels show the flood, and classes separate it from the clients.
   double flood_peak_pps_ = 0;
-  double margin_pps_ = 0;    // For each rule.
   double capacity_pps_ = 0;  // What the victim can serve, if a limit may pass that much.
   double max_share_ = 1;     // Of the tolerated rate.
 };

@@ -51,12 +51,11 @@ class ClientChecker {
       if (part_layer == nullptr) continue;
       layer = part_layer;
       const Stream& stream = *part.stream;
-      // A client that gets a retransmission through is not lost. Behind a second rule, it may need
-      // more retransmissions than it sends, so what other links dropped does not count.
+      // A client that gets a retransmission through is not lost.
       const double count = stream.scheduled.sum_counts(from_s, to_s);
       const double dropped_count = stream.drops[part.side_index].sum_counts(from_s, to_s);
-      double missing_count = count - stream.delivered.sum_counts(from_s, to_s) + dropped_count;
-      for (const CountSeries& drops : stream.drops) missing_count -= drops.sum_counts(from_s, to_s);
+      const double missing_count = count - stream.delivered.sum_counts(from_s, to_s) -
+                                   count_inseparable_drops(stream, from_s, to_s);
       sent_count += count;
       lost_count += std::clamp(missing_count, 0.0, dropped_count);
     }
@@ -73,6 +72,18 @@ class ClientChecker {
     double start_s = -kNever;
     for (const StreamPart& part : floods_) start_s = std::max(start_s, part.get_flow().start_s);
     return start_s;
+  }
+
+  // Counts what other links dropped of `stream` where nothing tells it from their floods.
+  double count_inseparable_drops(const Stream& stream, double from_s, double to_s) const {
+    double count = 0;
+    for (size_t index = 0; index < stream.sides.size(); ++index) {
+      const double dropped_count = stream.drops[index].sum_counts(from_s, to_s);
+      if (dropped_count == 0) continue;
+      const ClientChecker checker(truth_, incident_, stream.sides[index]);
+      if (checker.find_layer({&stream, index}, from_s, to_s) == nullptr) count += dropped_count;
+    }
+    return count;
   }
 
   // Returns what tells `client` from every flood on the link, if the router can enforce it.

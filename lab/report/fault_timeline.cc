@@ -15,9 +15,8 @@ std::vector<FaultEffect> list_effects(FaultAction action) {
       return {kDisconnected};
     case FaultAction::kSlow:
     case FaultAction::kFullDisk:
-      return {kDisconnected, kNotRecording};
     case FaultAction::kHoldMirror:
-      return {kDisconnected, kNotRecording, kMirrorHeld};
+      return {kDisconnected, kNotRecording};
     case FaultAction::kPause:
       return {kDisconnected, kNotRecording, kNotRunning};
     case FaultAction::kKill:

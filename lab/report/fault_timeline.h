@@ -14,7 +14,6 @@ enum class FaultEffect {
   kMemoryLost,
   kDiskLost,
   kNotRecording,  // A probe misses packets, stamps them late or cannot store them.
-  kMirrorHeld,    // A probe gets its packets late, and cannot know it.
   kClockStepped,
 };
 

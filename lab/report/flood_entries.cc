@@ -69,6 +69,15 @@ class DueTimeFinder {
     }
     const Selection link_packets = truth.get_traffic().select_packets(entry.filter, *entry.side);
     legitimate_answers_ = sum_series(select_legitimate(link_packets), &Stream::answered);
+    // The routers count nothing during the warm-up.
+    for (const StreamPart& part : select_counted(select_legitimate(link_packets))) {
+      if (!part.get_flow().has_clients() || !part.get_flow().has_visible_answers) continue;
+      for (int second = -kEvidenceSeconds; second < 0; ++second) {
+        legitimate_answers_.add_count(second, part.fraction *
+                                                  part.stream->sample->visible_fraction *
+                                                  part.stream->scheduled.get_count(second));
+      }
+    }
     link_peak_pps_ = find_legitimate_peak(link_packets);
 
     const Selection all_packets = truth.get_traffic().select_packets(entry.filter);
@@ -97,7 +106,7 @@ class DueTimeFinder {
       const Evidence evidence = collect_evidence(second);
       const double min_count = kMinEntryPacketCount / vector_fraction_;
       if (evidence.sampled_count + evidence.uploaded_count < min_count) continue;
-      const TimeInterval interval(second, second + 1);
+      const TimeInterval interval(second, find_evidence_end(second));
       times.sized += interval;
       const bool is_labelled = shows_handshakes(evidence, second) || shows_header_value(second);
       if (is_labelled) times.labelled += interval;
@@ -130,6 +139,13 @@ class DueTimeFinder {
   bool has_share(double from_s, double to_s) const {
     const double count = vector_fraction_ * counts_.sum_counts(from_s, to_s);
     return count > 0 && count >= kMinEntryShare * incident_.flood_counts.sum_counts(from_s, to_s);
+  }
+
+  // What holds at `second` holds until the next one, unless the entry's probe loses its disk.
+  double find_evidence_end(int second) const {
+    const TimeSet losses =
+        faults_.get_fault_times(entry_.side->get_probe(), FaultEffect::kDiskLost);
+    return std::min<double>(second + 1, find_next_start(losses, second));
   }
 
   // Returns since when `probe` has recorded without interruption at `time_s`, or kNever.
@@ -245,7 +261,7 @@ class DueTimeFinder {
   const OpenIncident& incident_;
   const FloodEntry& entry_;
   const Scenario& scenario_ = truth_.get_scenario();
-  const FaultTimeline& faults_ = truth_.get_faults();
+  const FaultTimeline& faults_ = truth_.get_outages();
   // A flow of all vectors is that many floods, each of which must meet the conditions.
   const double vector_fraction_ =
       entry_.filter.vector == wire::VECTOR_ANY ? 1.0 / static_cast<int>(wire::Vector_MAX) : 1;
@@ -276,7 +292,7 @@ OpenIncident::OpenIncident(const GroundTruth& truth, const AlertSpec& spec,
       sent_s(acknowledgment.at("t_s")),
       end_s(truth.get_scenario().duration_s),
       driven_times((make_time_set(sent_s, acknowledgment.at("request_s")) &
-                    truth.get_faults().get_any_manager_uptime(spec.asn)) +
+                    truth.get_outages().get_any_manager_uptime(spec.asn)) +
                    StoredChange(truth, acknowledgment).find_effective_times(truth.get_outages())),
       packets(truth.get_traffic().select_packets(filter)),
       flood_counts(sum_series(select_floods(packets), &Stream::scheduled)) {

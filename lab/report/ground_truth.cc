@@ -50,8 +50,8 @@ void GroundTruth::index_faults() {
     const FaultSpec& fault = scenario_.faults.at(index);
     for (const NodeId& node : fault.nodes) {
       faults_.add_fault(node, fault.action, times);
-      const bool keeps_working = fault.action == FaultAction::kFullDisk ||
-                                 (fault.action == FaultAction::kSlow && node.role != Role::kProbe);
+      const bool keeps_working =
+          fault.action == FaultAction::kFullDisk || fault.action == FaultAction::kSlow;
       if (!keeps_working) outages_.add_fault(node, fault.action, times);
     }
   }

@@ -33,7 +33,7 @@ class GroundTruth {
 
   const Scenario& get_scenario() const { return scenario_; }
   const FaultTimeline& get_faults() const { return faults_; }
-  // Omits slow managers and enforcers, and full disks: limits must work in spite of those.
+  // Omits slow nodes and full disks, which excuse no deadline.
   const FaultTimeline& get_outages() const { return outages_; }
   const TrafficTruth& get_traffic() const { return traffic_; }
   const std::vector<RuleInterval>& get_rules() const { return rules_; }

@@ -106,7 +106,9 @@ class ProtectionFinder {
                       time_s_ - kFloodlessSeconds, time_s_);
     const bool is_reported = std::ranges::all_of(alert_filters_, [&](const TrafficFilter& filter) {
       return std::ranges::any_of(select_recent_floods(filter), [&](const StreamPart& part) {
-        return is_observed(*part.stream, time_s_ - kEvidenceSeconds);
+        // A backlog may still hold all of the flood's packets.
+        return is_observed(*part.stream, time_s_ - kEvidenceSeconds) &&
+               part.stream->scheduled.sum_counts(time_s_ - kEvidenceSeconds, time_s_ - 1) > 0;
       });
     });
     if (!is_reported || !std::ranges::all_of(floods, [&](const StreamPart& part) {

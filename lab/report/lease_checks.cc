@@ -82,26 +82,26 @@ class RuleChecker {
     }
   }
 
-  // Returns the times at which the rule had something to limit: a flood or its like, or more than
-  // its rate of traffic that handshakes do not show to be legitimate.
-  TimeSet find_needed_times() const {
-    const Selection parts = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
-    const CountSeries all_counts = sum_arrivals(parts);
+  // Returns the times at which the rule matched legitimate `parts` that resemble a flood, or more
+  // than its rate of traffic that handshakes do not show to be legitimate.
+  TimeSet find_suspect_times(const Selection& parts) const {
+    const Selection legitimate_parts = select_legitimate(parts);
+    TimeSet times = merge_active_times(filter_parts(legitimate_parts, [&](const StreamPart& part) {
+      return resembles_flood(truth_, part, rule_.filter.destination);
+    }));
     const bool has_only_clients =
         rule_.filter.pattern.is_empty() &&
-        truth_.get_faults().get_fault_times(FaultEffect::kDisconnected).empty() &&
-        std::ranges::all_of(select_legitimate(parts), [&](const StreamPart& part) {
+        faults_.get_fault_times(FaultEffect::kDisconnected).empty() &&
+        std::ranges::all_of(legitimate_parts, [&](const StreamPart& part) {
           const FlowSpec& flow = part.get_flow();
           const Stream& stream = *part.stream;
           return flow.has_clients() && flow.has_visible_answers && flow.ack_loss_fraction == 0 &&
                  !list_probes(scenario_, stream, stream.path->hops.back().asn).empty();
         });
+    if (has_only_clients) return times;
+    const CountSeries all_counts = sum_arrivals(parts);
     const double rate_pps =
         std::ranges::min(rule_.updates, {}, &RuleUpdate::own_rate_pps).own_rate_pps;
-    TimeSet times = merge_active_times(filter_parts(parts, [&](const StreamPart& part) {
-      return part.get_flow().is_attack || resembles_flood(truth_, part, rule_.filter.destination);
-    }));
-    if (has_only_clients) return times;
     for (int second = rule_.begin_s; second < std::min(rule_.end_s, scenario_.duration_s);
          ++second) {
       const double count = all_counts.get_count(second);
@@ -112,7 +112,21 @@ class RuleChecker {
     return times;
   }
 
-  // A failure may cost time: the hold starts anew when a requester's replica fails or returns.
+  // Legitimate traffic may keep a rule only in the band, where it could also get a new one.
+  TimeSet find_needed_times() const {
+    const Selection parts = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
+    TimeSet times = merge_active_times(select_floods(parts));
+    for (const auto& part : (find_suspect_times(parts) & times_) - times) {
+      for (int second = std::floor(part.lower()); second < part.upper(); ++second) {
+        const double to_s = std::min<double>(second + 1, part.upper());
+        if (find_protection(truth_, rule_.side, rule_.filter, to_s) == nullptr) {
+          times += make_time_set(second, to_s) & part;
+        }
+      }
+    }
+    return times;
+  }
+
   void check_release_after_flood() const {
     TimeSet idle_times =
         (times_ - find_needed_times() -
@@ -120,13 +134,6 @@ class RuleChecker {
         faults_.get_uptime(rule_.side.get_probe());
     for (const Asn requester : requesters_) {
       idle_times &= faults_.find_order_times(requester, rule_.side.asn);
-      for (const NodeId& manager : list_managers(scenario_, requester)) {
-        for (const auto& part : faults_.get_fault_times(manager, FaultEffect::kDisconnected)) {
-          for (const double time_s : {part.lower(), part.upper()}) {
-            idle_times -= make_time_set(time_s, time_s + kRecoverySeconds);
-          }
-        }
-      }
     }
     check_release(idle_times, kHoldSeconds + kOrderSeconds, "without a flood");
   }

@@ -11,34 +11,10 @@
 namespace bifrost::lab {
 namespace {
 
-// Returns the age limit of the packets on which a decision that takes effect at `time_s` may rest.
-double find_evidence_start(const GroundTruth& truth, double time_s) {
-  const bool may_be_delayed =
-      overlaps_interval(truth.get_faults().get_fault_times(FaultEffect::kDisconnected),
-                        time_s - kOrderSeconds, time_s);
-  return time_s - kFloodlessSeconds - (may_be_delayed ? kOrderSeconds : kRecoverySeconds);
-}
-
-// True if a flood that leaves a network on `side` also passes a probe whose mirror was late, which
-// P2 assumes away. The probes then disagree on a packet's time, so that it seems to enter unprobed.
-bool has_late_mirror(const GroundTruth& truth, const LinkSide& side, const TrafficFilter& filter,
-                     double from_s, double to_s) {
-  return side.direction == "out" &&
-         std::ranges::any_of(select_floods(truth.get_traffic().select_packets(filter, side)),
-                             [&](const StreamPart& part) {
-                               return std::ranges::any_of(
-                                   part.stream->sides, [&](const LinkSide& other) {
-                                     return truth.get_faults().has_fault(
-                                         other.get_probe(), FaultEffect::kMirrorHeld, from_s, to_s);
-                                   });
-                             });
-}
-
 // `subject` was named or limited at `time_s`, and no flood entered there since `from_s`.
 void check_floodless_link(const GroundTruth& truth, const LinkSide& side,
                           const TrafficFilter& filter, double from_s, double time_s,
                           const std::string& subject, Report& report) {
-  if (has_late_mirror(truth, side, filter, from_s, time_s)) return;
   if (select_active(select_limitable(truth, side, filter), from_s, time_s).empty()) {
     const bool is_transit =
         !select_active(truth.get_traffic().select_packets(filter, side), from_s, time_s).empty();
@@ -189,7 +165,7 @@ class PlacementChecker {
   const Scenario& scenario_ = truth_.get_scenario();
   const Prefix& destination_ = rule_.filter.destination;
   const std::string name_ = format_rule(rule_);
-  const double from_s_ = find_evidence_start(truth_, rule_.begin_s);
+  const double from_s_ = rule_.begin_s - kFloodlessSeconds;
   const Selection parts_ = truth_.get_traffic().select_packets(rule_.filter, rule_.side);
   std::vector<const AlertSpec*> alerts_;  // Those that may have caused the rule.
 };
@@ -198,7 +174,7 @@ class PlacementChecker {
 // appears, against all traffic since the incident's first alert.
 void check_names(const GroundTruth& truth, const AlertSpec& alert, Report& report) {
   const double from_s =
-      find_evidence_start(truth, find_first_alert_time(truth.get_scenario(), alert.destination));
+      find_first_alert_time(truth.get_scenario(), alert.destination) - kFloodlessSeconds;
   std::set<LinkSide> named_sides;
   for (const Json& event : truth.list_events("incident", alert)) {
     const TrafficFilter filter = is_widened(event, alert)

@@ -66,7 +66,8 @@ class ProgressChecker {
   }
 
   // Returns the times at which the victim can sample the entry's packets and ask its probes.
-  TimeSet find_reachable_times(const FaultTimeline& faults) const {
+  TimeSet find_reachable_times() const {
+    const FaultTimeline& faults = truth_.get_outages();
     TimeSet times =
         open_times_ & incident_.driven_times & faults.get_any_manager_uptime(alert_.asn);
     for (const StreamPart& part : entry_.floods) {
@@ -106,7 +107,7 @@ class ProgressChecker {
     // interval dates it better, because only a named entry is limited.
     const double named_s =
         std::min(read_s, find_next_start(limited_times_, read_s - kPollIntervalSeconds));
-    for (const auto& waiting : find_reachable_times(truth_.get_faults()) - make_time_set(named_s)) {
+    for (const auto& waiting : find_reachable_times() - make_time_set(named_s)) {
       const TimeSet due_times = due_times_.retained & waiting;
       if (due_times.empty()) continue;
       const Outcome outcome =
@@ -129,7 +130,7 @@ class ProgressChecker {
       return false;
     // A rule that had nothing to drop ends, and need not return.
     return !overlaps_interval(limited_times_, incident_.sent_s, time_s) ||
-           offered_counts_.get_count(std::floor(time_s)) > allowance_.compute_max_pps(time_s, 1);
+           offered_counts_.get_count(std::floor(time_s)) > allowance_.compute_max_pps(time_s);
   }
 
   // Of the managers and the enforcer of the entry's member.
@@ -182,9 +183,9 @@ class ProgressChecker {
   }
 
   Outcome check_limiting() const {
-    const TimeSet waiting_times = (find_reachable_times(truth_.get_outages()) & order_times_) -
-                                  full_table_times_ - revoked_times_ - refused_times_ -
-                                  find_catch_up_times() - limited_times_;
+    const TimeSet waiting_times = (find_reachable_times() & order_times_) - full_table_times_ -
+                                  revoked_times_ - refused_times_ - find_catch_up_times() -
+                                  limited_times_;
     for (const auto& waiting : waiting_times) {
       const auto start_s =
           find_first_second(due_times_.due & active_times_ & waiting,
@@ -201,26 +202,55 @@ class ProgressChecker {
     if (!refused_times_.empty() || !revoked_times_.empty()) return "policy";
     if (boost::icl::intersects(full_table_times_, open_times_)) return "capacity";
     if (allowance_.is_tolerated(incident_.sent_s, incident_.end_s)) return "tolerated";
-    return boost::icl::contains(find_reachable_times(truth_.get_faults()) & order_times_,
-                                open_times_)
-               ? "short_flood"
-               : "unreachable";
+    return boost::icl::contains(find_reachable_times() & order_times_, open_times_) ? "short_flood"
+                                                                                    : "unreachable";
   }
 
-  // Returns the part of a mixed flood that has the vectors of legitimate traffic. It copies that
-  // traffic behind the other vectors, so it need not be due.
+  // Returns the part of a mixed flood that copies legitimate traffic beside its other vectors, and
+  // is not due because it does not raise the destination's traffic of that vector tenfold.
   double compute_copied_fraction() const {
     const StreamPart& flood = entry_.floods[0];
-    if (flood.get_flow().distinct_packet_count) return 1;  // Its vectors are unknown.
-    std::set<Vector> vectors;
+    std::map<Vector, CountSeries> legitimate_counts;
     for (const StreamPart& part : select_legitimate(incident_.packets)) {
-      vectors.insert(part.get_flow().vector);
+      legitimate_counts[part.get_flow().vector].add_series(part.stream->scheduled, part.fraction);
     }
-    double fraction = 0;
-    for (const Vector vector : vectors) {
-      fraction += compute_match_fraction(*flood.stream, 0, {flood.get_flow().destination, vector});
+    // The history does not show the vectors of a few repeated packets.
+    if (flood.get_flow().distinct_packet_count) return legitimate_counts.empty() ? 0 : 1;
+    double sum = 0;
+    for (const auto& [vector, counts] : legitimate_counts) {
+      const double fraction =
+          compute_match_fraction(*flood.stream, 0, {flood.get_flow().destination, vector});
+      const double min_due_pps = kFloodPeakFactor * std::max(kMinPeakPps, counts.find_peak());
+      if (fraction * offered_counts_.find_peak() < min_due_pps) sum += fraction;
     }
-    return fraction;
+    return sum;
+  }
+
+  // A further flood may have other headers than the rules, so it counts from its own deadline.
+  CountSeries sum_passed_counts(double due_fraction) const {
+    CountSeries counts;
+    for (const StreamPart& part : entry_.floods) {
+      CountSeries part_counts;
+      part_counts.add_series(sum_series({part}, &Stream::offered), due_fraction);
+      part_counts.add_series(sum_drops({part}), -1);
+      if (const double start_s = part.get_flow().start_s;
+          overlaps_interval(limited_times_, -kNever, start_s)) {
+        for (int second = std::floor(start_s); second < start_s + scenario_.limit_deadline_s + 1;
+             ++second) {
+          part_counts.add_count(second, -part_counts.get_count(second));
+        }
+      }
+      counts.add_series(part_counts);
+    }
+    return counts;
+  }
+
+  size_t count_limited_vectors(double from_s, double to_s) const {
+    std::set<Vector> vectors;
+    for (const RuleInterval* rule : rules_) {
+      if (rule->begin_s < to_s && rule->end_s > from_s) vectors.insert(rule->filter.vector);
+    }
+    return vectors.size();
   }
 
   // Measures what the router passed, so that patterns and classes count by their effect.
@@ -230,31 +260,21 @@ class ProgressChecker {
     const bool is_mixed = entry_.filter.vector == wire::VECTOR_ANY;
     const TimeSet due_times = (is_mixed ? due_times_.rated : due_times_.due) & open_times_;
     if (due_times.empty()) return;
-    CountSeries passed_counts = offered_counts_;
-    passed_counts.add_series(sum_drops(entry_.floods), -1);
-    if (is_mixed) passed_counts.add_series(offered_counts_, -compute_copied_fraction());
-    TimeSet times =
-        (limited_times_ & find_reachable_times(truth_.get_faults()) & order_times_ &
+    const CountSeries passed_counts =
+        sum_passed_counts(is_mixed ? 1 - compute_copied_fraction() : 1);
+    const TimeSet times =
+        (limited_times_ & find_reachable_times() & order_times_ &
          make_time_set(due_times.begin()->lower(), truth_.get_traffic().get_counted_end())) -
         full_table_times_ - revoked_times_ -
         find_override_times(truth_, side_, alert_.destination, {"ordered", "pinned"});
-    // A further flood may have other headers than the rules, and has a deadline of its own.
-    for (const StreamPart& part : entry_.floods) {
-      const double start_s = part.get_flow().start_s;
-      if (overlaps_interval(limited_times_, -kNever, start_s)) {
-        times -= make_time_set(start_s, start_s + scenario_.limit_deadline_s);
-      }
-    }
     for (const auto& part : times) {
       for (double from_s = std::ceil(part.lower()) + 1; from_s + kEvidenceSeconds <= part.upper();
            from_s += kEvidenceSeconds / 2) {
         const double to_s = from_s + kEvidenceSeconds;
         const double passed_pps = passed_counts.sum_counts(from_s, to_s) / kEvidenceSeconds;
-        const size_t rule_count = std::ranges::count_if(rules_, [&](const RuleInterval* rule) {
-          return rule->begin_s < to_s && rule->end_s > from_s;
-        });
-        const double max_pps = std::max(allowance_.compute_max_pps(from_s, rule_count),
-                                        allowance_.compute_max_pps(to_s, rule_count));
+        const size_t vector_count = is_mixed ? count_limited_vectors(from_s, to_s) : 1;
+        const double max_pps = std::max(allowance_.compute_max_pps(from_s, vector_count),
+                                        allowance_.compute_max_pps(to_s, vector_count));
         if (passed_pps <= max_pps) continue;
         return add_violation(
             report_, "rate",
@@ -273,17 +293,6 @@ class ProgressChecker {
     return boost::icl::intersects(active_times_, make_time_set(end_s, until_s));
   }
 
-  // A rule without a pattern also ends when the handshakes that pass it complete.
-  bool has_only_clients(const RuleInterval& rule) const {
-    return rule.filter.pattern.is_empty() && !contains_time(active_times_, rule.end_s) &&
-           std::ranges::any_of(truth_.get_traffic().select_packets(rule.filter, side_),
-                               [&](const StreamPart& part) {
-                                 return part.get_flow().has_clients() &&
-                                        part.get_flow().has_visible_answers &&
-                                        contains_time(part.stream->active_times, rule.end_s);
-                               });
-  }
-
   bool may_end(const RuleInterval& rule) const {
     const double end_s = rule.end_s;
     const double held_s = end_s - kMaxPauseSeconds;
@@ -297,9 +306,7 @@ class ProgressChecker {
         allowance_.is_tolerated(held_s, end_s)) {
       return true;
     }
-    if (rule.is_removed) {
-      return overlaps_interval(full_table_times_, rule.begin_s, end_s) || has_only_clients(rule);
-    }
+    if (rule.is_removed) return overlaps_interval(full_table_times_, rule.begin_s, end_s);
     const TimeSet renewable_times = make_time_set(end_s - kLeaseSeconds + kRenewalSeconds, end_s) &
                                     order_times_ & incident_.driven_times;
     return !find_window(renewable_times, kOrderSeconds);
@@ -338,8 +345,7 @@ class ProgressChecker {
   const TimeSet revoked_times_ = truth_.find_revoked_times(side_, alert_.destination) +
                                  find_override_times(truth_, side_, alert_.destination, {"lifted"});
   const TimeSet refused_times_ = find_refused_times();
-  const Allowance allowance_{truth_, incident_, entry_, due_times_,
-                             truth_.get_faults().find_order_times(alert_.asn, entry_.asn)};
+  const Allowance allowance_{truth_, incident_, entry_, due_times_, order_times_};
   const std::vector<const RuleInterval*> rules_ =
       truth_.list_rules(entry_.floods, alert_.destination);
   TimeSet limited_times_;

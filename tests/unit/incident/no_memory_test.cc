@@ -1,4 +1,6 @@
 // L5: verdicts and rules depend on the current traffic and settings, not on an incident's history.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -14,13 +16,15 @@ class SteadyFlood : public IncidentTest {
     std::map<std::string, PacketRate> total_rates;  // By link and filter.
   };
 
-  explicit SteadyFlood(int seed) {
+  explicit SteadyFlood(int seed, double victim_answer_pps = 1e6) {
+    traffic_.victim_answer_pps = victim_answer_pps;
     traffic_.are_answers_visible = (seed & 1) != 0;
     policies_['c'].revocation_hold = 0s;  // It is the ingress's policy to remember a revocation.
     add_clients(kFromC, 100);
     add_clients(kFromD, 100);
     start_alliance();
-    for (const Flow* flood : {&add_flow(kFromC, kLargeFloodPps), &add_flow(kFromB, 500)}) {
+    floods_ = {&add_flow(kFromC, kLargeFloodPps), &add_flow(kFromB, 500)};
+    for (const Flow* flood : floods_) {
       if ((seed & 2) != 0) flood->spec.headers.tcp_window = 512;
     }
     open_incident();
@@ -30,6 +34,18 @@ class SteadyFlood : public IncidentTest {
   using IncidentTest::get_rules;
   using IncidentTest::run_for;
   using IncidentTest::set_tolerated_pps;
+
+  void raise_floods(double factor, Duration duration) {
+    for (Flow* flood : floods_) flood->pps *= factor;
+    run_for(duration);
+    for (Flow* flood : floods_) flood->pps /= factor;
+  }
+
+  void add_short_flood(double pps) {
+    Flow& flood = add_flow(kFromD2, pps);
+    run_for(3s);
+    flood.pps = 0;
+  }
 
   void revoke_and_approve(Duration duration) {
     const std::string lease_id = revoke_lease('c');
@@ -51,8 +67,8 @@ class SteadyFlood : public IncidentTest {
   }
 
   // Runs until every lease has been renewed under `tolerated_pps`.
-  Decisions settle_decisions(double tolerated_pps) {
-    set_tolerated_pps(tolerated_pps);
+  Decisions settle_decisions(std::optional<double> tolerated_pps) {
+    if (tolerated_pps) set_tolerated_pps(*tolerated_pps);
     run_for(25s);
     Decisions decisions;
     const wire::IncidentFindings findings = get_view().findings;
@@ -69,6 +85,8 @@ class SteadyFlood : public IncidentTest {
 
  private:
   void TestBody() override {}
+
+  std::vector<Flow*> floods_;
 };
 
 // The parameter is the seed.
@@ -77,9 +95,11 @@ class NoMemoryTest : public testing::TestWithParam<int> {
   // The clients' rate is estimated from a few hundred handshakes.
   static constexpr double kMaxRateError = 0.25;
 
-  void expect_decisions_of_fresh_incident(double tolerated_pps) {
+  void expect_decisions_of_fresh_incident(std::optional<double> tolerated_pps, Duration age = 0s) {
     const SteadyFlood::Decisions actual = incident_.settle_decisions(tolerated_pps);
-    const SteadyFlood::Decisions expected = SteadyFlood(GetParam()).settle_decisions(tolerated_pps);
+    SteadyFlood fresh_incident(GetParam());
+    fresh_incident.run_for(age);
+    const SteadyFlood::Decisions expected = fresh_incident.settle_decisions(tolerated_pps);
     EXPECT_EQ(expected.verdicts,
               (std::map<std::string, wire::Verdict>{{"b-edge", wire::VERDICT_FLOOD},
                                                     {"c-edge", wire::VERDICT_FLOOD},
@@ -122,7 +142,27 @@ TEST_P(NoMemoryTest, RandomHistoryEndsLikeFreshIncident) {
   expect_decisions_of_fresh_incident(random.draw_uniform(0, 200));
 }
 
+TEST_P(NoMemoryTest, EarlierPeakOfFloodIsForgotten) {
+  incident_.raise_floods(10, 10s);
+  incident_.run_for(50s);
+  expect_decisions_of_fresh_incident(std::nullopt, 60s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, NoMemoryTest, testing::Range(0, 8));
+
+// The driver remembers that the victim was saturated, and takes its recent answers for its
+// capacity.
+TEST(SaturationMemoryTest, KnownIssueEarlierSaturationLowersClassRate) {
+  const auto get_rate_pps = [](double short_flood_pps) {
+    SteadyFlood incident(1, 4000);
+    incident.add_short_flood(short_flood_pps);
+    incident.run_for(75s);
+    return incident.settle_decisions({}).total_rates.at("c-edge: tcp_syn to 198.18.0.1/32").pps;
+  };
+  const double rate_ratio = get_rate_pps(20'000) / get_rate_pps(0);
+  ASSERT_GT(rate_ratio, 0.125);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rate_ratio, 0.75), "rate_ratio");
+}
 
 using ToleratedRateTest = NoMemoryTest;
 

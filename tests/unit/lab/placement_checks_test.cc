@@ -86,9 +86,9 @@ TEST_F(InnocenceTest, TrafficWithANewHeaderValueOrFailingHandshakesIsInTheBand) 
 
 TEST_F(InnocenceTest, LinkMayBeLimitedForSixtySecondsAfterItsFlood) {
   Json& flood = add_crowd(1000, -59);
-  flood.update({{"attack", true}, {"stop_s", -48}});
+  flood.update({{"attack", true}, {"stop_s", -47}});
   EXPECT_FALSE(is_protected());
-  flood["stop_s"] = -54;
+  flood["stop_s"] = -49;
   EXPECT_TRUE(is_protected());
 }
 
@@ -149,14 +149,14 @@ TEST_F(ReportTest, ReentryIsLimitedLikeAnyEntry) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
-TEST_F(ReportTest, OnlyALateMirrorOnThePathExcusesALimitOnAnOutboundTransitLink) {
+TEST_F(ReportTest, LateMirrorExcusesNoLimitOnAnOutboundTransitLink) {
   add_rule("transit", "install", 12)
       .update({{"asn", 64512}, {"link", "a-victim"}, {"direction", "out"}});
   add_fault("pause", "probe:a-b@64512", 9, 11);
   add_fault("hold_mirror", "probe:a-edge@64512", 9, 11);
   EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
   add_fault("hold_mirror", "probe:a-b@64512", 9, 11);
-  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  EXPECT_THAT(list_broken_promises(), ElementsAre("P2"));
 }
 
 TEST_F(ReportTest, DetectsANameOnWeakEvidence) {

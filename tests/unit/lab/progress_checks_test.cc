@@ -321,10 +321,26 @@ TEST_F(ReportTest, FloodThatChangesItsHeadersHasANewDeadline) {
   events_["rule"]["pattern"] = {{"ttls", {1, 128}}};
   add_flow(45000, kMainPath)
       .update({{"attack", true}, {"start_s", 20}, {"headers", {{"ttl", 250}}}});
-  scenario_["duration_s"] = 60;
+  scenario_["duration_s"] = 52;
   EXPECT_THAT(list_broken_promises(), IsEmpty());
-  scenario_["duration_s"] = 68;
+  scenario_["duration_s"] = 60;
   EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
+}
+
+TEST_F(ReportTest, FurtherFloodDoesNotExcuseTheFirst) {
+  events_["rule"]["rate_pps"] = 20000;
+  add_flow(100, kMainPath).update({{"attack", true}, {"start_s", 12}});
+  EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
+}
+
+TEST_F(ReportTest, SlowNodeOrFullDiskExcusesNoLateName) {
+  events_["incident"]["t_s"] = 26;
+  events_["rule"]["t_s"] = 26;
+  events_.erase("trace");
+  add_fault("slow", "manager:64512", 7, kForever)["value"] = 5;
+  add_fault("slow", "probe:b-edge@64513", 7, kForever)["value"] = 5;
+  add_fault("full_disk", "probe:a-victim@64512", 7, kForever);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("deadline"));
 }
 
 TEST_F(ReportTest, MixedFloodMayKeepOnlyTheVectorsOfLegitimateTraffic) {
@@ -332,11 +348,13 @@ TEST_F(ReportTest, MixedFloodMayKeepOnlyTheVectorsOfLegitimateTraffic) {
   scenario_["alerts"][0].erase("vector");
   events_["rule"].update({{"vector", "udp"}, {"rate_pps", 1}});
   for (const char* vector : {"tcp_syn", "tcp_syn_ack", "tcp_rst"}) {
-    add_flow(100, {"a-edge", "a-victim"})["vector"] = vector;
+    add_flow(1000, {"a-edge", "a-victim"})["vector"] = vector;
   }
   EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
-  add_flow(100, {"a-edge", "a-victim"})["vector"] = "icmp";
+  add_flow(1000, {"a-edge", "a-victim"})["vector"] = "icmp";
   EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["flows"].back()["pps"] = 100;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("rate"));
 }
 
 TEST_F(ReportTest, OnlyALinkWithClientsMayPassWhatTheVictimServes) {

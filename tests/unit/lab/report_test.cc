@@ -174,10 +174,12 @@ TEST_F(ReportTest, DetectsALimitThatOutlastsItsFlood) {
   }
   EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
   add_fault("kill", "manager:64512/0", 50, 55);
+  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
+  add_fault("kill", "manager:64512/1", 50, 55);
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
-TEST_F(ReportTest, DeadReplicaDelaysAReleaseOnlyOnce) {
+TEST_F(ReportTest, DeadReplicaDelaysNoRelease) {
   scenario_["duration_s"] = 90;
   scenario_["flows"][0]["stop_s"] = 20;
   add_rule("renewal", "renew", 60);
@@ -197,6 +199,16 @@ TEST_F(ReportTest, RuleMayStayForClientsWhoseHandshakesFail) {
   EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
   clients["ack_loss_fraction"] = 0.5;
   EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(ReportTest, RuleMayNotStayForTrafficWithinItsEarlierPeak) {
+  scenario_.update({{"duration_s", 100}, {"handshakes", false}, {"warm_up_s", 20}});
+  scenario_["flows"][0]["stop_s"] = 20;
+  add_rule("renewal", "renew", 60);
+  add_flow(400, kMainPath)["retransmits"] = false;
+  EXPECT_THAT(list_broken_promises(), testing::Contains("release"));
+  scenario_["flows"][1]["start_s"] = 6;
+  EXPECT_THAT(list_broken_promises(), testing::Not(testing::Contains("release")));
 }
 
 TEST_F(ReportTest, RevocationMustHoldUntilAnApproval) {
