@@ -6,8 +6,10 @@
 
 **Cause:** The delay is measured against the fastest packet, and only 1 ms per second was forgiven.
 
-**Fix:** Packets whose timestamps have been within 50 ms of the probe's wall clock for 2 s are not late. This covers a sender on the
+**Fix:** Once packets have been on time by the probe's wall clock for 2 s, give or take 50 ms, that clock is the reference. This covers a sender on the
 probe's host, and a clock that is corrected to the probe's time.
+
+**Failed attempt:** Taking those packets themselves as the reference ignored the permitted latency, and let a growing delay move it.
 
 **Left:** A sender whose clock is set back to another time sends the same bytes at the same times as one whose stream acquires that
 delay. The probe answers `unknown`, which is the safe error, and its warning says to reconnect the sender. The tester's script

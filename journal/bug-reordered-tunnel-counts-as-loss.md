@@ -7,8 +7,9 @@
 **Cause:** An overtaken number started a second counter. The next overtaken number continued it, so all numbers between the two
 were reported as lost.
 
-**Fix:** A number that was skipped within the last 250 ms belongs to no counter.
+**Fix:** A number that was skipped within the last 250 ms belongs to no counter. A second tester (a model) showed the same fault
+with late duplicates. A number up to 1,024 behind an active counter now starts one only if the next number follows.
 
 **Cost:** An overtaken packet still counts as one lost packet.
 
-**Test:** `SequenceTracker.SwappedPacketsCountAsOneLostPacket`.
+**Tests:** `SequenceTracker.SwappedPacketsCountAsOneLostPacket` and `LateDuplicatesAreNoLoss`.

@@ -14,15 +14,16 @@ constexpr Duration kMinAgreementDuration = 2s;
 
 }  // namespace
 
-// Returns true if the frames have had the probe's wall time for kMinAgreementDuration.
-bool MirrorDelayTracker::track_clock_agreement(const FrameTimes& times) {
-  if (std::chrono::abs(times.max_arrival_wall_time - times.last_capture_time) >
-      kMaxAgreeingClockOffset) {
+// Returns true if the frames have been on time by the probe's wall clock for kMinAgreementDuration.
+bool MirrorDelayTracker::track_clock_agreement(TimePoint now, Duration wall_delay,
+                                               Duration max_delay) {
+  if (wall_delay < -kMaxAgreeingClockOffset ||
+      wall_delay > max_delay - kMaxSenderJitter + kMaxAgreeingClockOffset) {
     agreement_start_.reset();
     return false;
   }
-  if (!agreement_start_) agreement_start_ = times.max_arrival_time;
-  return times.max_arrival_time - *agreement_start_ >= kMinAgreementDuration;
+  if (!agreement_start_) agreement_start_ = now;
+  return now - *agreement_start_ >= kMinAgreementDuration;
 }
 
 std::optional<TimePoint> MirrorDelayTracker::add_frames(const FrameTimes& times,
@@ -47,8 +48,11 @@ std::optional<TimePoint> MirrorDelayTracker::add_frames(const FrameTimes& times,
   };
   const TimePoint first_due_time = get_due_time(first);
   const bool is_late = min_arrival_time - first_due_time > max_delay;
-  due_time_ = track_clock_agreement(times) ? max_arrival_time
-                                           : std::min(get_due_time(last), max_arrival_time);
+  due_time_ = std::min(get_due_time(last), max_arrival_time);
+  if (const Duration wall_delay = wall_time - last;
+      track_clock_agreement(max_arrival_time, wall_delay, max_delay)) {
+    due_time_ = std::max(due_time_, max_arrival_time - std::max<Duration>(wall_delay, 0s));
+  }
   newest_capture_time_ = last;
   return is_late ? std::optional(first_due_time) : std::nullopt;
 }

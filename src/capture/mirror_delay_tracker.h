@@ -9,6 +9,9 @@
 
 namespace bifrost {
 
+// A busy sender's scheduling delays some packets by this much, in addition to the mirror delay.
+inline constexpr Duration kMaxSenderJitter = 250ms;
+
 // Consecutive frames of one stream.
 struct FrameTimes {
   WallTime first_capture_time;
@@ -24,7 +27,7 @@ class MirrorDelayTracker {
   std::optional<TimePoint> add_frames(const FrameTimes& times, Duration max_delay);
 
  private:
-  bool track_clock_agreement(const FrameTimes& times);
+  bool track_clock_agreement(TimePoint now, Duration wall_delay, Duration max_delay);
 
   std::optional<TimePoint> agreement_start_;
   std::optional<WallTime> newest_capture_time_;

@@ -34,8 +34,6 @@ constexpr int kWakeupBacklogBytes = 24 << 10;
 constexpr size_t kMinBlockingReadSize = 48 << 10;
 // The kernel ends a connection whose sender has been unreachable for this long.
 constexpr std::chrono::seconds kKeepaliveTimeout = 6s;
-// A busy sender's scheduling delays some packets by this much, in addition to the mirror delay.
-constexpr Duration kMaxSenderJitter = 250ms;
 
 Result<> enable_keepalive(const FileDescriptor& socket) {
   constexpr int kProbeCount = 3;

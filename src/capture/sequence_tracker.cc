@@ -4,10 +4,15 @@
 #include <utility>
 
 namespace bifrost {
+namespace {
+
+// A later packet with a skipped or repeated number belongs to another counter of the session.
+constexpr Duration kMaxReorderingDelay = 250ms;
+constexpr uint32_t kMaxDuplicateDistance = 1024;
+
+}  // namespace
 
 bool SequenceTracker::is_overtaken(TunnelSequence sequence, TimePoint time) const {
-  // A later packet with a skipped number belongs to another counter of the session.
-  constexpr Duration kMaxReorderingDelay = 250ms;
   return std::ranges::any_of(skipped_ranges_, [&](const SkippedRange& range) {
     return range.first.session_key == sequence.session_key &&
            sequence.number - range.first.number < range.count &&
@@ -21,11 +26,14 @@ bool SequenceTracker::is_overtaken(TunnelSequence sequence, TimePoint time) cons
   Counter* nearest = nullptr;
   uint32_t min_distance = INT32_MAX;  // Modulo 2^32. A larger distance is a step backward.
   TimePoint session_time = TimePoint::min();
+  bool may_be_duplicate = false;
   for (Counter& counter : counters_) {
     if (counter.last.session_key != sequence.session_key) continue;
     session_time = std::max(session_time, counter.time);
     const uint32_t distance = sequence.number - counter.last.number;
-    if (distance >= min_distance) continue;
+    may_be_duplicate |= counter.last.number - sequence.number <= kMaxDuplicateDistance &&
+                        time <= counter.time + kMaxReorderingDelay;
+    if (distance >= min_distance || (counter.may_be_duplicate && distance > 1)) continue;
     nearest = &counter;
     min_distance = distance;
     if (distance <= 1) break;
@@ -39,8 +47,8 @@ bool SequenceTracker::is_overtaken(TunnelSequence sequence, TimePoint time) cons
               .base() -
           1);
     }
-    counters_.push_back({sequence, time});
-    if (session_time >= time) return std::nullopt;
+    counters_.push_back({sequence, time, may_be_duplicate});
+    if (may_be_duplicate || session_time >= time) return std::nullopt;
     return UpstreamLoss{.start = session_time};
   }
   last_index_ = nearest - counters_.data();

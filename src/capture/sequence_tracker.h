@@ -43,6 +43,7 @@ class SequenceTracker {
   struct Counter {
     TunnelSequence last;
     TimePoint time;
+    bool may_be_duplicate = false;  // Its only packet repeats a recent number of another counter.
   };
 
   struct SkippedRange {

@@ -261,11 +261,11 @@ TEST(MirrorDelayTracker, DelayIsReportedForAsLongAsItLasts) {
 
 // Returns whether the frames are late a minute after the sender's clock lost 1 s at chrony's
 // default rate. `initial_offset` is its lead over the probe's clock before that.
-bool is_late_after_slew(Duration initial_offset) {
+bool is_late_after_slew(Duration initial_offset, Duration latency = 0s) {
   MirrorDelayTracker tracker;
   bool is_late = false;
   for (Duration time{}; time < 2min; time += 100ms) {
-    const WallTime capture_time(time + initial_offset -
+    const WallTime capture_time(time + initial_offset - latency -
                                 std::clamp<Duration>((time - 48s) / 12, 0s, 1s));
     const FrameTimes times{capture_time, capture_time, TimePoint(time), TimePoint(time),
                            WallTime(time)};
@@ -276,11 +276,26 @@ bool is_late_after_slew(Duration initial_offset) {
 
 TEST(MirrorDelayTracker, CorrectionOfTheSendersClockIsNoLastingDelay) {
   EXPECT_FALSE(is_late_after_slew(1s));
+  EXPECT_FALSE(is_late_after_slew(1s, 70ms));
 }
 
 // The frames equal those of a correct clock and a delay that grows to 1 s.
 TEST(MirrorDelayTracker, KnownIssueSlewAwayFromTheProbesClockIsADelay) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late_after_slew(0s)), "is_late_after_slew");
+}
+
+TEST(MirrorDelayTracker, SlowlyGrowingDelayKeepsItsReference) {
+  MirrorDelayTracker tracker;
+  bool is_late = false;
+  for (Duration time{}; time <= 17s; time += 100ms) {
+    const WallTime capture_time(time - time / 50);
+    is_late = tracker
+                  .add_frames({capture_time, capture_time, TimePoint(time), TimePoint(time),
+                               WallTime(time)},
+                              300ms)
+                  .has_value();
+  }
+  EXPECT_TRUE(is_late);
 }
 
 TEST(MirrorDelayTracker, ClockDriftAndReplaysAreNoDelay) {

@@ -44,6 +44,17 @@ TEST(SequenceTracker, SwappedPacketsCountAsOneLostPacket) {
   EXPECT_EQ(lost_count, 10);
 }
 
+TEST(SequenceTracker, LateDuplicatesAreNoLoss) {
+  SequenceTracker tracker;
+  tracker.add_packet({1, 0}, {});
+  for (uint32_t number = 1; number < 5000; ++number) {
+    const TimePoint time(number * 1ms);
+    ASSERT_FALSE(tracker.add_packet({1, number}, time));
+    if (number % 500 != 0) continue;
+    ASSERT_FALSE(tracker.add_packet({1, number - 3}, time + 1us));
+  }
+}
+
 TEST(SequenceTracker, KeepsTheActiveCounterWhenLatePacketsFillTheTable) {
   SequenceTracker tracker;
   for (uint32_t number = 1000; number > 0; --number) tracker.add_packet({1, number}, {});
