@@ -40,6 +40,16 @@ void add_length_exemptions(const TrafficFilter& filter, FieldRange lengths,
   }
 }
 
+// A probe gives an IPv6 packet the protocol of an extension header that overruns it, whereas
+// "meta l4proto" skips that header or has no value. Returns nftables' name of such a protocol.
+std::optional<std::string_view> find_extension_header(const TrafficFilter& filter) {
+  static const std::map<uint8_t, std::string_view> names = {
+      {0, "hbh"}, {43, "rt"}, {44, "frag"}, {60, "dst"}};
+  if (!filter.destination.address.is_ipv6 || !filter.pattern.protocol) return std::nullopt;
+  const auto name = names.find(*filter.pattern.protocol);
+  return name == names.end() ? std::nullopt : std::optional(name->second);
+}
+
 // Returns conditions of which any one exempts a packet from the limit.
 std::vector<std::string> build_exemptions(const TrafficFilter& filter,
                                           const VectorDefinition& vector) {
@@ -58,6 +68,11 @@ std::vector<std::string> build_exemptions(const TrafficFilter& filter,
       filter.destination_port || pattern.tcp_flags || pattern.tcp_window) {
     exemptions.emplace_back(is_ipv6 ? "frag frag-off != 0" : "ip frag-off & 0x1fff != 0");
   }
+  if (const auto header = find_extension_header(filter)) {
+    exemptions.push_back(fmt::format("ip6 nexthdr != {}", kIpv6ExtensionHeaders));
+    exemptions.push_back(fmt::format("meta l4proto != 255 exthdr {} missing", *header));
+    if (header == "frag") exemptions.emplace_back("frag id != 0");  // The header is whole.
+  }
   if (!pattern.excluded_sources.empty()) {
     exemptions.push_back(fmt::format("{} saddr {{ {} }}", get_ip_header_name(filter),
                                      fmt::join(pattern.excluded_sources, ", ")));
@@ -71,19 +86,6 @@ std::vector<std::string> build_exemptions(const TrafficFilter& filter,
   return exemptions;
 }
 
-// A probe gives an IPv6 packet the protocol of an extension header that overruns it, whereas
-// "meta l4proto" skips that header.
-std::string build_protocol_condition(uint8_t protocol, bool is_ipv6) {
-  static const std::map<uint8_t, std::string_view> header_conditions = {
-      {0, " exthdr hbh exists"},
-      {43, " exthdr rt exists"},
-      {44, " ip6 nexthdr 44 ip6 length < 8"},
-      {60, " exthdr dst exists"}};
-  const auto condition = header_conditions.find(protocol);
-  if (is_ipv6 && condition != header_conditions.end()) return std::string(condition->second);
-  return fmt::format(" meta l4proto {}", protocol);
-}
-
 std::string build_conditions(const TrafficFilter& filter, const VectorDefinition& vector) {
   const HeaderPattern& pattern = filter.pattern;
   std::string text;
@@ -95,8 +97,9 @@ std::string build_conditions(const TrafficFilter& filter, const VectorDefinition
     text += filter.destination.address.is_ipv6 ? " ip6 hoplimit " : " ip ttl ";
     text += format_nftables_range(*pattern.ttls);
   }
-  if (const auto protocol = pattern.protocol ? pattern.protocol : vector.protocol) {
-    text += build_protocol_condition(*protocol, filter.destination.address.is_ipv6);
+  if (const auto protocol = pattern.protocol ? pattern.protocol : vector.protocol;
+      protocol && !find_extension_header(filter)) {
+    text += fmt::format(" meta l4proto {}", *protocol);
   }
   if (vector.tcp_flags_mask) {
     text +=

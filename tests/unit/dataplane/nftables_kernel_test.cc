@@ -473,7 +473,12 @@ TEST_P(NftablesIpv6Test, LimitsUnusualExtensionHeadersAsTheProbeReadsThem) {
     std::vector<uint8_t> overrunning_header = {17, 200, 0, 0, 0, 0, 0, 0};
     if (protocol == 44) overrunning_header.resize(4);
     EXPECT_TRUE(is_limited(protocol, overrunning_header)) << "protocol " << int{protocol};
+    EXPECT_TRUE(is_limited(protocol, {17})) << "protocol " << int{protocol};
+    EXPECT_TRUE(is_limited(60, {protocol, 0, 1, 4, 0, 0, 0, 0, 17}))
+        << "protocol " << int{protocol};
     EXPECT_FALSE(is_limited(44, atomic_fragment)) << "protocol " << int{protocol};
+    EXPECT_FALSE(is_limited(17, {9, 9, 0, 80, 0, 8, 0, 0})) << "protocol " << int{protocol};
+    EXPECT_EQ(is_limited(60, {17, 0, 1, 4, 0, 0, 0, 0, 9, 9, 0, 80, 0, 8, 0, 0}), protocol == 60);
   }
 }
 
