@@ -614,22 +614,45 @@ class LimitPlanner {
     return is_superseded;
   }
 
+  // Returns the highest rate that the packets of `solicited` can offer to the rule of `lease`. A
+  // flood may forge their sources, but it does not slow down under the rule as a transfer does.
+  static double bound_solicited_pps(const TrafficGroup& solicited, const TrackedLease& lease) {
+    // A count that has neither paused nor fallen is still the flood's.
+    if (lease.pause.time == TimePoint::min() &&
+        (!lease.count || lease.count->offered_pps > lease.max_offered_pps / 2)) {
+      return 0;
+    }
+    if (solicited.requested_pps > 0) return solicited.requested_pps;
+    return kMaxTransferRateRatio *
+           std::max(lease.get_total_pps(), lease.status->limit().rate_pps());
+  }
+
   // Returns the part of `count` that can be the flood of the judged group.
-  LinkCount remove_solicited_traffic(const DirectedLink& link, const TrafficGroup& group,
-                                     LinkCount count) const {
-    // count_group() has subtracted the solicited hosts from a group that is no signature.
-    if (const auto narrowed = input_.counts.find_narrowed_count(link, group.filter, now_);
-        narrowed && group.is_signature) {
+  LinkCount remove_solicited_traffic(const DirectedLink& link, const TrackedLease& lease,
+                                     const TrafficGroup& group, LinkCount count) const {
+    double max_host_pps = 0;
+    for (const TrafficGroup& solicited : input_.streams.front()->groups) {
+      if (!solicited.is_solicited || !may_overlap(group.filter, solicited.filter)) continue;
+      const double max_pps = bound_solicited_pps(solicited, lease);
+      if (solicited.filter.pattern.sources.empty()) {
+        count.offered_pps -= std::min(solicited.requested_pps, max_pps);
+        count.peak_pps -= std::min(solicited.requested_pps, max_pps);
+        continue;
+      }
+      max_host_pps += max_pps;
+      // count_group() has subtracted all of these hosts' packets.
+      const auto hosts = input_.counts.find_count(link, solicited.filter, now_);
+      if (!hosts || !group.is_overlapped) continue;
+      count.offered_pps += std::max(0.0, hosts->offered_pps - max_pps);
+      count.peak_pps = count.offered_pps;
+    }
+    const auto narrowed = input_.counts.find_narrowed_count(link, group.filter, now_);
+    if (narrowed && group.is_signature &&
+        count.offered_pps - narrowed->offered_pps <= max_host_pps) {
       count.offered_pps = std::min(count.offered_pps, narrowed->offered_pps);
       count.peak_pps = std::min(count.peak_pps, narrowed->peak_pps);
       count.peak_time = narrowed->peak_time;
       count.counted_duration = narrowed->counted_duration;
-    }
-    for (const TrafficGroup& replies : input_.streams.front()->groups) {
-      if (!replies.filter.pattern.sources.empty() || !may_overlap(group.filter, replies.filter))
-        continue;
-      count.offered_pps -= replies.requested_pps;
-      count.peak_pps -= replies.requested_pps;
     }
     return count;
   }
@@ -659,7 +682,7 @@ class LimitPlanner {
       desired = build_limit(key, *judgement);
       // A member of release 0.3.0 counts a plain rule's match, but not the signature within it.
       if (judgement->count) {
-        count = remove_solicited_traffic(key.link, *judgement->group, *judgement->count);
+        count = remove_solicited_traffic(key.link, lease, *judgement->group, *judgement->count);
         threshold_pps =
             std::max({judgement->decision.flood_threshold_pps, bound_client_pps(*judgement, lease),
                       judgement->decision.is_provisional ? lease.requested.rate_pps() : 0});
@@ -705,7 +728,7 @@ class LimitPlanner {
       // Classes pass mostly clients, so every failed handshake counts.
       flood_time = std::max(flood_time, judgement->newest_incomplete_time);
     }
-    if (desired.count) {
+    if (desired.count && desired.count->counted_duration >= kMinComparableDuration) {
       pause.max_later_pps = std::max(pause.max_later_pps, desired.count->offered_pps);
       if (desired.corrects_flood_time || desired.count->offered_pps <= threshold_pps)
         pause = {desired.count->time, flood_time};

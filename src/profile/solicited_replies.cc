@@ -21,6 +21,21 @@ double estimate_min_pps(const PacketPointers& packets) {
   return std::max(0.0, sum_weights(packets) - kReplyDeviations * std::sqrt(variance));
 }
 
+// Returns the rate of the requests to known servers that got no reply, and so explain no other.
+double estimate_unanswered_pps(const ReceivedReplies& replies, Vector vector,
+                               const SentRequests& request_rates) {
+  double request_pps = 0;
+  for (const auto& [key, rate] : request_rates) {
+    if (key.first == vector && key.second) request_pps += std::max(0.0, rate.count);
+  }
+  PacketPointers answers = replies.packets;
+  std::erase_if(answers, [&](const ObservedPacket* packet) {
+    return !request_rates.contains({vector, packet->input.get_source()});
+  });
+  const double offered_ratio = 1 + replies.dropped_pps / sum_weights(replies.packets);
+  return std::max(0.0, request_pps - offered_ratio * sum_weights(answers));
+}
+
 }  // namespace
 
 void add_requests(const SentRequests& requests, double factor, SentRequests& sum) {
@@ -38,7 +53,10 @@ std::optional<SolicitedReplies> find_solicited_replies(const ReceivedReplies& re
       total->second.count <= replies.normal_peak_pps) {
     return std::nullopt;
   }
-  SolicitedReplies solicited{replies.filter, bound_reply_pps(total->second)};
+  RequestCount answered = total->second;
+  answered.count -=
+      std::min(answered.count, estimate_unanswered_pps(replies, vector, request_rates));
+  SolicitedReplies solicited{replies.filter, bound_reply_pps(answered)};
   if (estimate_min_pps(replies.packets) + replies.dropped_pps <= solicited.max_pps)
     return solicited;
 

@@ -1,4 +1,6 @@
 // Replies to the victim's own requests are no flood, and hide none.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -41,9 +43,10 @@ class OwnRequestTest : public IncidentTest {
     return add_replies(each.reply_vector, pps, each.server_count);
   }
 
-  Flow& add_transfer() {
-    Flow& acknowledgments = add_requests(wire::VECTOR_UDP, 500);
-    Flow& transfer = add_replies(wire::VECTOR_UDP, 1000);
+  // Flows do not react to loss, so the default `pps` is that of a transfer under a rule.
+  Flow& add_transfer(double pps = 300) {
+    Flow& acknowledgments = add_requests(wire::VECTOR_UDP, pps / 2);
+    Flow& transfer = add_replies(wire::VECTOR_UDP, pps);
     acknowledgments.spec.destination_port = transfer.spec.source_port = 443;
     acknowledgments.spec.source_port = transfer.spec.destination_port = 50000;
     return transfer;
@@ -131,6 +134,54 @@ TEST_P(AnsweredFloodTest, AnswersToPort53AreNoQueries) {
 INSTANTIATE_TEST_SUITE_P(Services, AnsweredFloodTest,
                          testing::ValuesIn<std::vector<AnsweredFloodTest::ParamType>>(
                              {{123, 1}, {5060, 1}, {50000, 256}}));
+
+TEST_F(OwnRequestTest, UnansweredQueriesExcuseNoOtherSource) {
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  add_requests(wire::VECTOR_UDP, 1500);
+  add_flow(kFromC, 1500).spec.vector = wire::VECTOR_DNS_RESPONSE;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(1s);
+  expect_limits_throughout({"c-edge"}, 90s);
+}
+
+// The parameter is the flood's vector and rate.
+class ForgedServerTest : public OwnRequestTest,
+                         public testing::WithParamInterface<std::pair<Vector, double>> {};
+
+TEST_P(ForgedServerTest, RuleStaysWhileTheVictimUsesTheServerThatTheFloodForges) {
+  const auto [vector, pps] = GetParam();
+  add_flow(kFromB, 50).spec.vector = vector;
+  start_alliance();
+  Flow& flood = add_replies(vector, pps);
+  flood.spec.headers.payload_size = 1450;
+  if (vector == wire::VECTOR_UDP) flood.spec.source_port = 123;
+  flood.spec.destination_port = 40000;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(10s);
+  if (vector == wire::VECTOR_UDP) {
+    add_transfer(1200);
+  } else {
+    add_exchange({.reply_vector = vector}, 1200);
+  }
+  for (int second = 0; second < 100; ++second)
+    ASSERT_LT(measure_delivered_pps(flood, 1s), 200) << second << " s";
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Floods, ForgedServerTest,
+    testing::ValuesIn<std::vector<ForgedServerTest::ParamType>>({{wire::VECTOR_DNS_RESPONSE, 3000},
+                                                                 {wire::VECTOR_DNS_RESPONSE, 1000},
+                                                                 {wire::VECTOR_UDP, 3000}}));
+
+// Equals a transfer beside a flood that resumes with the server's address.
+TEST_F(OwnRequestTest, KnownIssueTransferThatIgnoresLossKeepsRuleOfEndedFlood) {
+  play_flood(kFromD, wire::VECTOR_UDP, wire::VECTOR_ANY);
+  run_for(20s);
+  add_transfer(1000);
+  run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), R"({ "d-edge" })");
+}
 
 TEST_F(OwnRequestTest, StubResolverWithOneSocketIsNotLimited) {
   play_flood(kFromB, wire::VECTOR_UDP, wire::VECTOR_ANY);
