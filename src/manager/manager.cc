@@ -72,12 +72,13 @@ void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& mes
   };
   const Result<TrafficFilter> filter = from_wire(message.filter());
   if (!filter) return log_error(filter.error());
-  incidents_.submit_alert({.filter = *filter,
-                           .observed_rate = PacketRate{message.observed_pps()},
-                           .actor = kDetectorActorPrefix + link.value},
-                          [log_error](const Result<IncidentChange>& change) {
-                            if (!change) log_error(change.error());
-                          });
+  Alert alert{.filter = *filter,
+              .observed_rate = PacketRate{message.observed_pps()},
+              .actor = kDetectorActorPrefix + link.value};
+  if (message.has_dominant_vector()) alert.dominant_vector = message.dominant_vector();
+  incidents_.submit_alert(alert, [log_error](const Result<IncidentChange>& change) {
+    if (!change) log_error(change.error());
+  });
 }
 
 }  // namespace bifrost

@@ -43,6 +43,20 @@ PacketRate measure_rate(std::span<const RateSlice> slices, const TrafficFilter& 
   return {packet_count / get_arrival_seconds(slices, min_duration)};
 }
 
+std::optional<Vector> find_dominant_vector(std::span<const RateSlice> slices,
+                                           const TrafficFilter& filter, PacketRate rate) {
+  if (filter.vector != wire::VECTOR_UDP && filter.vector != wire::VECTOR_ANY) return std::nullopt;
+  for (const Vector vector :
+       {wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT, wire::VECTOR_UDP, wire::VECTOR_TCP_SYN,
+        wire::VECTOR_TCP_SYN_ACK, wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_RST, wire::VECTOR_ICMP}) {
+    if (vector == filter.vector) break;
+    const PacketRate part =
+        measure_rate(slices, {filter.destination, vector}, kMinLabelledDuration);
+    if (part >= rate * kDominantShare) return vector;
+  }
+  return std::nullopt;
+}
+
 std::map<Prefix, Aggregate> aggregate_hosts(std::span<const RateSlice> slices,
                                             const Prefix& destination, Vector vector) {
   const double duration_s = get_arrival_seconds(slices, kMinSecondDuration);
@@ -143,7 +157,9 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
     if (const auto reason = judge_candidate(filter, rate, table, age)) {
       // The slice in which the rate passed the threshold began before the flood.
       const auto flooded = table.get_recent_slices(std::clamp(age, 1ns, kMinSecondDuration));
-      alerts.push_back({filter, measure_rate(flooded, filter, kMinLabelledDuration), *reason});
+      const PacketRate flood_rate = measure_rate(flooded, filter, kMinLabelledDuration);
+      alerts.push_back(
+          {filter, flood_rate, *reason, find_dominant_vector(flooded, filter, flood_rate)});
       candidate.next_check_time = now + kRepeatInterval - kTimerTolerance;
     } else if (age > kNewCandidateDuration) {
       candidate.next_check_time = now + kCheckInterval;

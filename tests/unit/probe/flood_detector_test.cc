@@ -67,6 +67,19 @@ TEST_F(FloodDetectorTest, NamesTheHostAndRepeatsUntilTheFloodEnds) {
   EXPECT_THAT(collect_alerts(20s), IsEmpty());
 }
 
+TEST_F(FloodDetectorTest, UdpAlertNamesItsDominantVector) {
+  options_.detector.vectors = {wire::VECTOR_UDP};
+  for (const uint16_t source_port : {53, 123}) {
+    restart_and_learn();
+    received_.clear();
+    Flow& flood = add_flow(make_udp_flow(3000, source_port, 1000));
+    ASSERT_LT(wait_for_alert(), 10s);
+    EXPECT_EQ(received_[wire::Envelope::kFloodAlert].back().flood_alert().dominant_vector(),
+              source_port == 53 ? wire::VECTOR_DNS_RESPONSE : wire::VECTOR_ANY);
+    flood.pps = 0;
+  }
+}
+
 TEST_F(FloodDetectorTest, FindsFloodsSpreadOverASubnetOrAPrefix) {
   add_flow({make_spec("198.18.0.0"), 3000, kOut, 1 << 16});
   add_flow({make_spec("2001:db8:7::", wire::VECTOR_ICMP), 3000, kOut, 1000});
