@@ -16,7 +16,7 @@ std::string get_change_key(const wire::Event& event) {
   const wire::IncidentEvent& change = event.incident();
   switch (change.change_case()) {
     case wire::IncidentEvent::kToleratedPps:
-      return "rate";
+      return change.is_alert_rate() ? "alert rate" : "rate";
     case wire::IncidentEvent::kLinkOverride:
       return fmt::format("override {} {} {}", change.link_override().asn(),
                          static_cast<int>(change.link_override().direction()),
@@ -82,7 +82,7 @@ void CheckpointBuilder::remove_findings(Incident& incident) {
   }
 }
 
-// A merged record is closed only by its primary's event, so the two are removed together.
+// A merged record is closed only by its primary's event, so it is removed no later than that.
 void CheckpointBuilder::close_incident(const wire::IncidentEvent& close) {
   const bool is_repeated = incidents_[close.incident_id()].is_closed;
   std::vector<std::string>& ids =
@@ -102,10 +102,19 @@ void CheckpointBuilder::close_incident(const wire::IncidentEvent& close) {
       remove_findings(incidents_[id]);
     }
   }
-  for (; closed_id_count_ > kMaxClosedRecordCount && closed_ids_.size() > 1;
-       closed_ids_.pop_front()) {
-    for (const std::string& id : closed_ids_.front()) incidents_.erase(id);
-    closed_id_count_ -= closed_ids_.front().size();
+  for (size_t index = 0;
+       closed_id_count_ > kMaxClosedRecordCount && index + 1 < closed_ids_.size();) {
+    std::vector<std::string>& old_ids = closed_ids_[index];
+    // A listed incident loses only its merged records.
+    const size_t kept_count = closed_ids_.size() <= kMaxListedClosedIncidents ? 1 : 0;
+    for (const std::string& id : old_ids | std::views::drop(kept_count)) incidents_.erase(id);
+    closed_id_count_ -= old_ids.size() - kept_count;
+    old_ids.resize(kept_count);
+    if (old_ids.empty()) {
+      closed_ids_.pop_front();
+    } else {
+      ++index;
+    }
   }
 }
 

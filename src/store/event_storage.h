@@ -29,8 +29,9 @@ class EventStorage {
 
   virtual ~EventStorage() = default;
 
-  // Stores all of `events` durably, or none. Replaces an event with the same identity. Discards
-  // the checkpoint if it covers the logical time of one of them.
+  // Stores all of `events` durably, or none. After an error all may be present, until the next
+  // write succeeds. Replaces an event with the same identity. Discards the checkpoint if it covers
+  // the logical time of one of them.
   virtual Result<> write(std::span<const wire::Event> events) = 0;
 
   // Returns an empty checkpoint if there is none, or if it is corrupt.

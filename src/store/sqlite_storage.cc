@@ -188,7 +188,12 @@ class SqliteStorage final : public EventStorage {
 
   Result<> write(std::span<const wire::Event> events) override {
     if (!has_rollback_journal_) enable_rollback_journal();
-    BIFROST_TRY(end_transaction(insert_events(events)));
+    if (Result<> result = end_transaction(insert_events(events)); !result) {
+      for (const wire::Event& event : events)
+        failed_ids_.emplace(event.writer_id(), event.sequence());
+      return result;
+    }
+    failed_ids_.clear();
     for (const wire::Event& event : events) event_byte_count_ += event.ByteSizeLong();
     report_archive_error(archive_excess_events());
     return {};
@@ -327,6 +332,10 @@ class SqliteStorage final : public EventStorage {
 
   Result<> insert_events(std::span<const wire::Event> events) {
     BIFROST_TRY(execute("BEGIN"));
+    for (const auto& [writer_id, sequence] : failed_ids_) {
+      BIFROST_TRY(execute("DELETE FROM events WHERE writer_id = ? AND sequence = ?",
+                          {writer_id, sequence}));
+    }
     BIFROST_ASSIGN(const Statement statement,
                    prepare("REPLACE INTO events (writer_id, sequence, logical_time, checksum, "
                            "event) VALUES (?, ?, ?, ?, ?)",
@@ -483,6 +492,9 @@ class SqliteStorage final : public EventStorage {
   EventArchive archive_;
   std::vector<ArchiveFile> archive_files_;
   uint64_t event_byte_count_ = 0;  // In the database.
+  // The writer and sequence of each event since the last successful write. A commit whose last sync
+  // fails leaves its rows, and the caller reuses their sequences.
+  std::set<std::pair<uint64_t, uint64_t>> failed_ids_;
   bool has_archiving_failed_ = false;
   bool has_rollback_journal_ = false;
   Database database_{nullptr, sqlite3_close};

@@ -71,6 +71,30 @@ TEST_F(CheckpointTest, ReplaysIncidentsAndDecisionsAndKeepsAuditRecords) {
   EXPECT_EQ(stored_count, event_count_);
 }
 
+TEST_F(CheckpointTest, KeepsRateUpdateBesideLaterRateOfAlert) {
+  add_change("a", "open").mutable_opened();
+  add_change("a", "update").set_tolerated_pps(900);
+  wire::IncidentEvent& change = add_change("a", "alert");
+  change.set_tolerated_pps(800);
+  change.set_is_alert_rate(true);
+  add_event("recent");
+  EXPECT_THAT(restart_log(), ElementsAre("open a", "update a", "alert a", "recent"));
+}
+
+TEST_F(CheckpointTest, MergedIdentifiersDoNotEvictListedIncident) {
+  add_change("a0", "open").mutable_opened();
+  for (const std::string id : {"a", "b", "c"}) {
+    wire::IncidentEvent::Closed& closed = *add_change(id, "close").mutable_closed();
+    for (size_t index = 0; index < kMaxClosedRecordCount / 2; ++index) {
+      closed.add_merged_incident_ids(id + std::to_string(index));
+    }
+  }
+  add_event("recent");
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_THAT(restart_log(), ElementsAre("close a", "close b", "close c", "recent"));
+  }
+}
+
 TEST_F(CheckpointTest, KeepsCloseOfDuplicateThatPrecedesItsOpening) {
   add_change("a", "open").mutable_opened();
   add_change("a", "close").mutable_closed()->add_merged_incident_ids("b");

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sqlite3.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -54,6 +55,30 @@ class SqliteStorageTest : public testing::Test {
     return true;
   };
 };
+
+TEST_F(SqliteStorageTest, WriteRemovesRowsThatFailedCommitHasLeft) {
+  const auto storage = open_sqlite_storage(path_).value();
+  // The truncation of the journal commits the rows.
+  int (*const truncate_and_fail)(int, off_t) = [](int descriptor, off_t size) {
+    std::ignore = ftruncate(descriptor, size);
+    errno = EIO;
+    return -1;
+  };
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  vfs->xSetSystemCall(vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(truncate_and_fail));
+  const Result<> result =
+      storage->write(std::vector{make_event(7, 2, 4, "failed"), make_event(7, 3, 5, "failed")});
+  vfs->xSetSystemCall(vfs, "ftruncate", nullptr);
+  ASSERT_FALSE(result);
+
+  ASSERT_TRUE(storage->write(std::vector{make_event(7, 2, 6, "stored")}));
+  std::vector<std::string> actors;
+  ASSERT_TRUE(storage->scan_after(3, [&](const wire::Event& event) {
+    actors.push_back(event.actor());
+    return true;
+  }));
+  EXPECT_THAT(actors, ElementsAre("stored"));
+}
 
 TEST_F(SqliteStorageTest, ScansInEventOrderAfterReopening) {
   ASSERT_TRUE(open_sqlite_storage(path_).value()->scan_after(0, visitor_));
