@@ -31,7 +31,3 @@ The ingress now refuses for capacity before it evaluates.
 A capacity aggregate first merged its hosts' incidents, which widened their rules at every member. It now limits
 at the refusing member only. With 16 or more refused incidents it still merges them: a driver for each host and
 for each member's aggregates would exceed the 1,024 open incidents.
-
-## Left
-
-An aggregate does not shrink while one of its hosts is flooded. That needs counts per host from the ingress.

@@ -11,12 +11,19 @@ close, and that an isolated replica took its isolation for silence. The hold now
 a learned close
 holds too, a late close ends what the detector opened meanwhile, and silence counts only while the probe is connected.
 
+A learned close holds if the incident had a lease, or was still open at the enforcers, within the last 30 s.
+
 **Cost.** A new flood that begins within the hold needs an alert from another source.
+
+**Left.** A replica that starts without the other one and learns the close from its enforcers knows nothing about the
+flood, so the detector reopens it until the replicas meet. The enforcers' record would need the flood's vectors; that has
+not been tried. `AcknowledgedChangeTest.KnownIssueCloseLearnedAtStartDoesNotHoldAgainstDetector` is an expected failure.
 
 **Test.** `AcknowledgedChangeTest.CloseHoldsAgainstDetectorUntilFloodEnds`,
 `AcknowledgedChangeTest.CloseAfterLiftHoldsAgainstDetector`,
 `AcknowledgedChangeTest.CloseOfUdpIncidentHoldsAgainstDnsReportOnly`,
 `AcknowledgedChangeTest.LearnedCloseHoldsAgainstDetector`,
+`AcknowledgedChangeTest.LearnedCloseWithoutLeaseHoldsAgainstDetector`,
 `AcknowledgedChangeTest.LateCloseEndsIncidentThatDetectorOpenedDuringItsHold`,
 `AcknowledgedChangeTest.SilenceOfDisconnectedDetectorDoesNotEndHold`,
 `AcknowledgedChangeTest.ReplicaThatHearsNoDetectorDoesNotEndHoldOfOtherReplica`.

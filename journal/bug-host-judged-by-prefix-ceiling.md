@@ -8,8 +8,12 @@ incident for its busy prefix was open. After the first fix, the same held for a 
 **Fix.** The host becomes a target. So does an aggregate's host that is alerted again over 10 s after the aggregation,
 unless 16 or more are: a sender that repeats a whole burst must not undo its aggregate.
 
-**Cost.** A second flood on an aggregate's host is still judged by the prefix if the burst has been repeated, or if only
-the detector reports it.
+That missed a second flood after a repeated burst, and one that only the detector reported. The aggregate's driver
+now compares each host's sampled rate with its normal one, whatever the alerts, and an outlier becomes a target.
+
+**Cost.** The second flood needs 16 samples, which is about 1% of what the prefix receives, and three times the hosts'
+mean rise. A flood of 16 or more hosts is judged by the prefix.
 
 **Test.** `MergeTest.HostAlertThatJoinsPrefixIsJudgedByHostCeiling`,
-`MergeTest.AggregatedHostThatIsAlertedAgainIsJudgedByItsOwnCeiling`, `MergeTest.RepeatedBurstStaysAggregated`.
+`MergeTest.AggregatedHostThatIsAlertedAgainIsJudgedByItsOwnCeiling`, `MergeTest.RepeatedBurstStaysAggregated`,
+`MergeTest.SecondFloodOfAggregatedHostIsLimitedAfterRepeatedBurst`.

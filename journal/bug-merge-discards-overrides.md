@@ -9,7 +9,7 @@ incident lost the lift.
 assumed that a record never leaves its incident.
 
 **Fix.** An override keeps the destination and vector that its record had when it was made, and only a later one that
-includes both replaces it. A merged record gets a copy of its overrides and rate before it is widened. An aggregate
+includes both replaces it. A merged record is [not widened](bug-widening-splits-incident.md). An aggregate
 covers no host with an override.
 
 **Cost.** A wider rule spares a link that is lifted for one of its hosts.

@@ -100,11 +100,15 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     record.is_retired = true;
     if (const uint32_t asn = change.retired().refusing_asn()) record.refusing_members.insert({asn});
     groups_.reset();
+  } else if (change.leaves_aggregates()) {
+    record.leaves_aggregates = true;
+    groups_.reset();
   } else if (change.is_refused()) {
     record.is_refused = true;
     groups_.reset();
   } else if (change.has_duplicate_of_id()) {
     record.duplicate_of_id = change.duplicate_of_id();
+    if (!open_ids_.contains(record.duplicate_of_id)) groups_.reset();
   } else if (change.covers_all_vectors()) {
     record.widening_order = std::min(order, record.widening_order.value_or(order));
     update_filter(record);
@@ -113,7 +117,6 @@ void IncidentCatalog::apply_event(const wire::Event& event) {
     keep_latest(record.legacy_profile, order, change.profile());
   }
   if (change.opened().has_succession()) apply_succession(change.opened().succession(), record);
-  pass_changes_to_successors(record);
 }
 
 void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
@@ -163,6 +166,7 @@ void IncidentCatalog::apply_closed(const wire::Event& event, EventRank order,
   for (const std::string& id : event.incident().closed().merged_incident_ids()) {
     close_record(get_record(id));
     primary.closed_merged_ids.insert(id);
+    primary.lacks_merged_records = false;
   }
   latest_close_time_ = std::max(latest_close_time_, from_unix_ms(event.unix_ms()));
   const bool is_earliest = primary.closure->order == order;
@@ -189,15 +193,24 @@ void IncidentCatalog::remove_old_findings() {
 }
 
 void IncidentCatalog::remove_old_records() {
-  while (records_.size() - open_ids_.size() > kMaxClosedRecordCount && closings_.size() > 1) {
-    const std::string id = closings_.extract(closings_.begin()).value().second;
+  const auto remove_record = [&](const std::string& id) {
+    if (!open_ids_.contains(id)) records_.erase(id);
+  };
+  for (auto closing = closings_.begin();
+       records_.size() - open_ids_.size() > kMaxClosedRecordCount && closing != closings_.end() &&
+       std::next(closing) != closings_.end();) {
+    const std::string id = closing->second;
     const auto primary = records_.find(id);
-    if (primary == records_.end()) continue;
-    std::set<std::string> ids = primary->second.closed_merged_ids;
-    ids.insert(id);
-    for (const std::string& closed_id : ids) {
-      if (!open_ids_.contains(closed_id)) records_.erase(closed_id);
+    if (primary != records_.end() && !std::exchange(primary->second.lacks_merged_records, true)) {
+      std::ranges::for_each(std::set(primary->second.closed_merged_ids), remove_record);
     }
+    // A listed incident loses only its merged records.
+    if (closings_.size() <= kMaxListedClosedIncidents) {
+      ++closing;
+      continue;
+    }
+    remove_record(id);
+    closing = closings_.erase(closing);
   }
 }
 
@@ -235,9 +248,27 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
     std::erase_if(enclosing, [&](const IncidentRecord* primary) {
       return !primary->filter.destination.contains(filter.destination);
     });
-    const auto primary = std::ranges::find_if(enclosing, [&](const IncidentRecord* candidate) {
-      return candidate->covers(*record) && (is_verified(*candidate) || !is_verified(*record));
-    });
+    // The oldest one, so that a later alert takes no record out of its incident.
+    auto primary = enclosing.end();
+    for (auto other = enclosing.begin(); other != enclosing.end(); ++other) {
+      if ((*other)->covers(*record) && (is_verified(**other) || !is_verified(*record)) &&
+          (primary == enclosing.end() || (*other)->alert->order < (*primary)->alert->order)) {
+        primary = other;
+      }
+    }
+    const IncidentRecord* own_primary = primary == enclosing.end() ? record : *primary;
+    const TrafficFilter& alert_filter = record->alert->value.filter;
+    for (const IncidentRecord* other : enclosing) {
+      if (other == own_primary || other->sole_member || record->sole_member ||
+          !other->covers_filter(alert_filter)) {
+        continue;
+      }
+      groups.foreign_records[other->id].push_back({record, &alert_filter});
+      // The record would have joined that incident, had the history been verified.
+      if (!is_verified(*other) && is_verified(*record)) {
+        groups.foreign_records[own_primary->id].push_back({other, &alert_filter});
+      }
+    }
     if (primary == enclosing.end()) {
       enclosing.push_back(record);
       groups.primaries.push_back(record);
@@ -317,9 +348,12 @@ std::vector<const IncidentRecord*> IncidentCatalog::find_duplicates_of_closed(
     }
     const auto original = records_.find(record.duplicate_of_id);
     // A learned close has the time at which it was learned.
-    return original != records_.end() && original->second.has_original_close &&
-           original->second.closure->order > record.alert->order &&
-           record.get_latest_repeat_time_us() <= original->second.superseded_alert_time_us;
+    if (original == records_.end() || !original->second.has_original_close) return false;
+    // A further vector of an earlier release is no alert.
+    const uint64_t alert_time_us = record.has_parent ? 0 : record.alert->order.first;
+    return original->second.closure->order > record.alert->order &&
+           std::max(alert_time_us, record.get_latest_repeat_time_us()) <=
+               original->second.superseded_alert_time_us;
   };
   std::vector<const IncidentRecord*> duplicates = get_open_primaries();
   std::erase_if(duplicates, [&](const IncidentRecord* primary) {

@@ -91,6 +91,7 @@ struct IncidentRecord {
   bool is_aggregate = false;
   // Such an aggregate limits at this member only, and the records under it keep their drivers.
   std::optional<Asn> sole_member;
+  bool leaves_aggregates = false;  // No aggregate of all members serves it.
   bool is_retired = false;         // It is no target, and serves no other record.
   std::set<Asn> refusing_members;  // Their policies refuse the prefix of this retired aggregate.
   // Of the event with which an alert without a vector was given to this record.
@@ -102,9 +103,9 @@ struct IncidentRecord {
   std::map<std::tuple<uint32_t, std::string, Direction>, Ordered<LinkOverride>> link_overrides;
   std::optional<Ordered<Closure>> closure;
   std::set<std::string> closed_merged_ids;
+  bool lacks_merged_records = false;  // They have been removed from the catalog.
   std::map<TrafficFilter, Ordered<RepeatedAlert>> repeated_alerts;  // The latest of each filter.
   uint64_t superseded_alert_time_us = 0;  // The alerts up to this order time precede a close.
-  std::set<std::string> successor_ids;
   std::optional<wire::IncidentEvent::Succession> succession;  // United over all openings.
   bool has_original_close = false;  // Otherwise each close, if any, was learned from an enforcer.
   // Of the events that came from the log, which may still lack them on the local disk.
@@ -120,6 +121,10 @@ struct IncidentRecord {
 
   // The order time of the latest of `repeated_alerts`; 0 for none.
   uint64_t get_latest_repeat_time_us() const;
+  // When `alert` was received. A successor is opened later.
+  EventRank get_alert_order() const {
+    return succession ? EventRank{succession->alert_time_us(), 0} : alert->order;
+  }
   bool is_newer_than(Duration age, const Clock& clock) const {
     return std::chrono::abs(clock.wall_now() - opened_at) < age;
   }
@@ -156,6 +161,8 @@ class IncidentCatalog {
   std::vector<const IncidentRecord*> get_targets(const IncidentRecord& primary) const;
   // Returns the target that serves `id`, or null if that record is unknown, closed or retired.
   const IncidentRecord* find_target(const std::string& id) const;
+  // True if `target` is an alerted destination that covers another target of its incident.
+  bool covers_other_target(const IncidentRecord& target) const;
   // The other records whose leases belong to `target`.
   std::set<std::string> get_served_ids(const IncidentRecord& target) const;
   // The records whose rules may match the traffic of `target`, in its incident or as its
@@ -172,8 +179,8 @@ class IncidentCatalog {
   std::set<std::string> get_merged_ids(const IncidentRecord& primary) const;
   // Returns `primary` and those of its merged records whose opening has arrived.
   std::vector<const IncidentRecord*> get_records(const IncidentRecord& primary) const;
-  // Returns the open record that `alert` repeats, or that it widens to all vectors, or null. It may
-  // be a merged one.
+  // Returns the open record that `alert` repeats, or that it widens to all vectors, or null. Only a
+  // primary is widened, so that no record leaves its incident.
   const IncidentRecord* find_covering_incident(const Alert& alert) const;
   // True if the alerts that opened `primary` and its merged incidents were all refused.
   bool has_only_refused_alerts(const IncidentRecord& primary) const;
@@ -188,6 +195,8 @@ class IncidentCatalog {
   // The latest rate that was set for the destination of `record`, for its whole incident, or by an
   // alert that joined it. An aggregate has the sum of its alerts' rates.
   std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& record) const;
+  // The latest rate that was set on `record` itself.
+  std::optional<Ordered<PacketRate>> get_own_rate(const IncidentRecord& record) const;
   // The choices that are in effect in the incident, without those whose mode is automatic.
   std::vector<LinkOverride> get_link_overrides(const IncidentRecord& primary) const;
   // One per link and vector. The rules of `target` also match the destinations inside it, so it
@@ -201,6 +210,12 @@ class IncidentCatalog {
   const wire::IncidentEvent::Closed* find_final_state(const IncidentRecord& primary) const;
 
  private:
+  // A record of another incident whose alert has the traffic of `filter` in common with a primary.
+  struct ForeignRecord {
+    const IncidentRecord* record = nullptr;
+    const TrafficFilter* filter = nullptr;
+  };
+
   struct Groups {
     std::vector<const IncidentRecord*>
         records;  // The open ones; a filter precedes those it covers.
@@ -215,24 +230,40 @@ class IncidentCatalog {
     std::map<std::string, std::set<std::string>> served_ids;  // By the target's id.
     std::map<std::string, std::vector<const IncidentRecord*>> overlapping_records;  // By id.
     std::map<std::string, std::vector<const IncidentRecord*>> records_with_rates;   // By primary.
+    std::map<std::string, std::vector<ForeignRecord>> foreign_records;              // By primary.
+  };
+
+  // A closed record whose changes after `start_time_us` apply to an alert that beat its close.
+  struct Predecessor {
+    const IncidentRecord* record = nullptr;
+    uint64_t start_time_us = 0;
   };
 
   struct ScopedOverride {
     TrafficFilter scope;  // The filter of its record when the choice was made.
     LinkOverride choice;
+    EventRank order;
   };
 
-  static void assign_targets(Groups& groups);
+  void assign_targets(Groups& groups) const;
   static void index_overlapping_records(Groups& groups);
+  std::optional<Ordered<PacketRate>> get_updated_rate(const IncidentRecord& record) const;
+  std::optional<PacketRate> find_rate_in_incident(const IncidentRecord& record) const;
   std::optional<PacketRate> sum_aggregated_rates(const IncidentRecord& aggregate) const;
   // By link and then oldest first, without those that a later choice for an enclosing destination
   // has replaced.
   std::vector<ScopedOverride> list_effective_overrides(const IncidentRecord& primary) const;
+  // The same without the choices that other incidents have for its traffic.
+  std::vector<ScopedOverride> list_own_overrides(const IncidentRecord& primary) const;
+  static std::vector<ScopedOverride> remove_replaced_overrides(std::vector<ScopedOverride> changes);
   void apply_opened(const wire::Event& event, EventRank order, IncidentRecord& record);
   void apply_repeated_alert(const wire::Event& event, EventRank order, IncidentRecord& record);
-  void apply_succession(const wire::IncidentEvent::Succession& succession,
-                        IncidentRecord& successor);
-  void pass_changes_to_successors(const IncidentRecord& predecessor);
+  static void apply_succession(const wire::IncidentEvent::Succession& succession,
+                               IncidentRecord& successor);
+  std::vector<Predecessor> list_predecessors(const IncidentRecord& record) const;
+  // True if the close of `closed` ends an alert for `filter` with the order time `time_us`.
+  bool supersedes_alert(const IncidentRecord& closed, const TrafficFilter& filter,
+                        uint64_t time_us) const;
   // True if `record` is a successor, and its predecessor's close has turned out to be later.
   bool has_superseded_alerts(const IncidentRecord& record) const;
   void supersede_alerts(const wire::Event& event, IncidentRecord& record);

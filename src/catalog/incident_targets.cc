@@ -27,18 +27,9 @@ bool serves_record(const IncidentRecord& server, const IncidentRecord& record,
       (server.sole_member || server.filter.destination == record.filter.destination)) {
     return true;
   }
-  return server.is_aggregate && record.opened_at <= server.opened_at + kAggregatedBurstDuration &&
+  return server.is_aggregate && !record.leaves_aggregates &&
+         record.opened_at <= server.opened_at + kAggregatedBurstDuration &&
          (is_burst_repeated || !is_alerted_after_burst(record, server));
-}
-
-std::optional<Ordered<PacketRate>> get_own_rate(const IncidentRecord& record) {
-  std::optional<Ordered<PacketRate>> rate = record.tolerated_rate;
-  if (const auto& repeated = record.repeated_alert_rate) {
-    keep_latest(rate, repeated->order, repeated->value);
-  }
-  const std::optional<PacketRate>& alert_rate = record.alert->value.tolerated_rate;
-  if (rate || !alert_rate) return rate;
-  return Ordered<PacketRate>{record.alert->order, *alert_rate};
 }
 
 double sum_rates(const std::map<Prefix, double>& rates_pps) {
@@ -67,14 +58,16 @@ void IncidentCatalog::index_overlapping_records(Groups& groups) {
   }
 }
 
-void IncidentCatalog::assign_targets(Groups& groups) {
+void IncidentCatalog::assign_targets(Groups& groups) const {
   std::vector<const IncidentRecord*> servers;
   // A sender that repeats all of its alerts reports no new flood on any one host.
   std::set<const IncidentRecord*> repeated_aggregates;
   for (const IncidentRecord* record : groups.records) {
     const IncidentRecord* primary = groups.primaries_by_id.at(record->id);
     if (record->is_aggregate) groups.aggregates.push_back(record);
-    if (!record->link_overrides.empty()) groups.records_with_overrides.push_back(record);
+    if (!record->link_overrides.empty() || !list_predecessors(*record).empty()) {
+      groups.records_with_overrides.push_back(record);
+    }
     if (get_own_rate(*record)) groups.records_with_rates[primary->id].push_back(record);
     if (record->is_retired) continue;
 
@@ -119,6 +112,14 @@ const IncidentRecord* IncidentCatalog::find_target(const std::string& id) const 
   const auto& targets = get_groups().targets_by_id;
   const auto target = targets.find(id);
   return target == targets.end() ? nullptr : target->second;
+}
+
+bool IncidentCatalog::covers_other_target(const IncidentRecord& target) const {
+  return !target.is_aggregate &&
+         std::ranges::any_of(get_targets(), [&](const IncidentRecord* other) {
+           return other != &target && target.covers(*other) &&
+                  find_primary(other->id) == find_primary(target.id);
+         });
 }
 
 std::set<std::string> IncidentCatalog::get_served_ids(const IncidentRecord& target) const {
@@ -171,7 +172,9 @@ const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert
     const bool is_same_destination =
         record->filter.destination == destination && !record->is_aggregate;
     if (!record->covers_filter(alert.filter)) {
-      if (is_same_destination && may_widen && narrower == nullptr) narrower = record;
+      if (is_same_destination && may_widen && record == &primary && narrower == nullptr) {
+        narrower = record;
+      }
     } else if (is_same_destination) {
       return record;
     } else if (const auto merged = groups.merged_ids.find(primary.id);
@@ -184,7 +187,51 @@ const IncidentRecord* IncidentCatalog::find_covering_incident(const Alert& alert
   return narrower != nullptr ? narrower : full_incident;
 }
 
+std::optional<Ordered<PacketRate>> IncidentCatalog::get_updated_rate(
+    const IncidentRecord& record) const {
+  std::optional<Ordered<PacketRate>> rate = record.tolerated_rate;
+  for (const auto& [predecessor, start_time_us] : list_predecessors(record)) {
+    const auto& update = predecessor->tolerated_rate;
+    if (update && update->order.first > start_time_us)
+      keep_latest(rate, update->order, update->value);
+  }
+  return rate;
+}
+
+std::optional<Ordered<PacketRate>> IncidentCatalog::get_own_rate(
+    const IncidentRecord& record) const {
+  std::optional<Ordered<PacketRate>> rate = get_updated_rate(record);
+  const auto add_repeated_rate = [&](const IncidentRecord& source, uint64_t start_time_us) {
+    const auto& repeated = source.repeated_alert_rate;
+    if (repeated && repeated->order.first > start_time_us &&
+        source.filter.destination == record.filter.destination) {
+      keep_latest(rate, repeated->order, repeated->value);
+    }
+  };
+  add_repeated_rate(record, 0);
+  for (const auto& [predecessor, start_time_us] : list_predecessors(record)) {
+    add_repeated_rate(*predecessor, start_time_us);
+  }
+  const std::optional<PacketRate>& alert_rate = record.alert->value.tolerated_rate;
+  if (alert_rate && !record.tolerated_rate && !record.repeated_alert_rate) {
+    keep_latest(rate, record.get_alert_order(), *alert_rate);
+  }
+  return rate;
+}
+
 std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentRecord& record) const {
+  const std::optional<PacketRate> rate = find_rate_in_incident(record);
+  const auto foreign = get_groups().foreign_records.find(find_primary(record.id)->id);
+  if (rate || foreign == get_groups().foreign_records.end()) return rate;
+  for (const auto& [other, filter] : foreign->second) {
+    if (filter->destination != record.filter.destination) continue;
+    if (const auto other_rate = find_rate_in_incident(*other)) return other_rate;
+  }
+  return std::nullopt;
+}
+
+std::optional<PacketRate> IncidentCatalog::find_rate_in_incident(
+    const IncidentRecord& record) const {
   const Groups& groups = get_groups();
   const IncidentRecord& primary = *find_primary(record.id);
   const auto rated = groups.records_with_rates.find(primary.id);
@@ -198,16 +245,17 @@ std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentReco
   std::map<Prefix, double> inner_pps;
   for (const IncidentRecord* other : primary.closure ? get_records(primary) : rated->second) {
     const Prefix& other_destination = other->filter.destination;
-    const auto rate = get_own_rate(*other);
-    if (!rate || !other_destination.overlaps(destination)) continue;
+    const auto rate = other_destination.overlaps(destination) ? get_own_rate(*other) : std::nullopt;
+    if (!rate) continue;
     const bool is_later_inner_rate = !other_destination.contains(destination) &&
-                                     !record.is_aggregate && rate->order > record.alert->order;
+                                     !record.is_aggregate && rate->order > record.get_alert_order();
     if (other_destination == destination || is_later_inner_rate) {
       keep_latest(latest, rate->order, rate->value);
     } else if (other_destination.contains(destination)) {
       // The rate of a wider alert does not replace that of this destination, but an update does.
       keep_latest(enclosing, rate->order, rate->value);
-      if (other->tolerated_rate) keep_latest(latest, other->tolerated_rate->order, rate->value);
+      if (const auto update = get_updated_rate(*other))
+        keep_latest(latest, update->order, update->value);
     } else {
       inner_pps[other_destination] = rate->value.pps;
     }
@@ -233,22 +281,54 @@ std::optional<PacketRate> IncidentCatalog::sum_aggregated_rates(
   return PacketRate{sum_rates(rates_pps) * destinations.size() / rates_pps.size()};
 }
 
-std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_effective_overrides(
+std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_own_overrides(
     const IncidentRecord& primary) const {
-  std::multimap<EventRank, ScopedOverride> changes;
+  std::vector<ScopedOverride> changes;
   for (const IncidentRecord* record :
        primary.closure ? get_records(primary) : get_groups().records_with_overrides) {
     if (!primary.closure && find_primary(record->id) != &primary) continue;
-    for (const auto& choice : record->link_overrides | std::views::values) {
-      const bool precedes_widening = choice.order < record->widening_order;
-      ScopedOverride scoped{precedes_widening ? record->alert->value.filter : record->filter,
-                            choice.value};
-      scoped.choice.set_vector(scoped.scope.vector);
-      changes.emplace(choice.order, std::move(scoped));
+    std::vector<Predecessor> sources = list_predecessors(*record);
+    sources.push_back({record, 0});
+    for (const auto& [source, start_time_us] : sources) {
+      for (const auto& [order, choice] : source->link_overrides | std::views::values) {
+        if (order.first <= start_time_us) continue;
+        const bool precedes_widening = order < record->widening_order;
+        changes.push_back(
+            {precedes_widening ? record->alert->value.filter : record->filter, choice, order});
+      }
     }
   }
+  return remove_replaced_overrides(std::move(changes));
+}
+
+// The rules of `primary` also match the traffic of its foreign records.
+std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_effective_overrides(
+    const IncidentRecord& primary) const {
+  std::vector<ScopedOverride> changes = list_own_overrides(primary);
+  const auto foreign = get_groups().foreign_records.find(primary.id);
+  if (foreign == get_groups().foreign_records.end() ||
+      get_groups().records_with_overrides.empty()) {
+    return changes;
+  }
+  std::map<const IncidentRecord*, std::vector<ScopedOverride>> overrides_by_primary;
+  for (const auto& [record, filter] : foreign->second) {
+    const auto [entry, is_new] = overrides_by_primary.try_emplace(find_primary(record->id));
+    if (is_new) entry->second = list_own_overrides(*entry->first);
+    for (const auto& [scope, choice, order] : entry->second) {
+      if (choice.mode() != LinkOverride::MODE_AUTOMATIC && includes_filter(scope, *filter)) {
+        changes.push_back({*filter, choice, order});
+      }
+    }
+  }
+  return remove_replaced_overrides(std::move(changes));
+}
+
+std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::remove_replaced_overrides(
+    std::vector<ScopedOverride> changes) {
+  std::ranges::stable_sort(changes, {}, &ScopedOverride::order);
   std::map<decltype(get_link_key({})), std::vector<ScopedOverride>> links;
-  for (ScopedOverride& change : changes | std::views::values) {
+  for (ScopedOverride& change : changes) {
+    change.choice.set_vector(change.scope.vector);
     std::vector<ScopedOverride>& choices = links[get_link_key(change.choice)];
     std::erase_if(choices, [&](const ScopedOverride& earlier) {
       // A choice for all vectors cannot exclude one, so a later reset for one vector ends it.
@@ -268,8 +348,12 @@ std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_effective_ove
 
 std::vector<LinkOverride> IncidentCatalog::get_link_overrides(const IncidentRecord& primary) const {
   std::vector<LinkOverride> overrides;
+  std::set<std::pair<EventRank, Vector>> listed;  // One choice may apply to several records.
   for (ScopedOverride& scoped : list_effective_overrides(primary)) {
-    if (scoped.choice.mode() == LinkOverride::MODE_AUTOMATIC) continue;
+    if (scoped.choice.mode() == LinkOverride::MODE_AUTOMATIC ||
+        !listed.emplace(scoped.order, scoped.scope.vector).second) {
+      continue;
+    }
     overrides.push_back(std::move(scoped.choice));
   }
   return overrides;
@@ -280,7 +364,7 @@ std::vector<LinkOverride> IncidentCatalog::get_target_overrides(
   const Prefix& destination = target.filter.destination;
   std::map<std::pair<decltype(get_link_key({})), Vector>, LinkOverride> choices;
   // For each link, a choice for an enclosing destination precedes those for the inner ones.
-  for (auto& [scope, choice] : list_effective_overrides(*find_primary(target.id))) {
+  for (auto& [scope, choice, order] : list_effective_overrides(*find_primary(target.id))) {
     if (!scope.destination.overlaps(destination)) continue;
     if (scope.vector == target.filter.vector) choice.set_vector(wire::VECTOR_ANY);
     if (choice.vector() != wire::VECTOR_ANY && target.filter.vector != wire::VECTOR_ANY) continue;

@@ -77,34 +77,54 @@ void IncidentCatalog::apply_succession(const wire::IncidentEvent::Succession& su
   if (!successor.succession || succession.close_time_us() < successor.succession->close_time_us()) {
     successor.succession = succession;
   }
-  IncidentRecord& predecessor = get_record(succession.predecessor_id());
-  predecessor.successor_ids.insert(successor.id);
-  pass_changes_to_successors(predecessor);
 }
 
-void IncidentCatalog::pass_changes_to_successors(const IncidentRecord& predecessor) {
-  for (const std::string& id : predecessor.successor_ids) {
-    if (!records_.contains(id) || !records_.at(id).succession) continue;
-    IncidentRecord& successor = records_.at(id);
-    const uint64_t close_time_us = successor.succession->close_time_us();
-    if (const auto& rate = predecessor.tolerated_rate; rate && rate->order.first > close_time_us) {
-      keep_latest(successor.tolerated_rate, rate->order, rate->value);
+std::vector<IncidentCatalog::Predecessor> IncidentCatalog::list_predecessors(
+    const IncidentRecord& record) const {
+  // Bounds a chain of successors. Each link of it needs a close that a replica has missed.
+  constexpr size_t kMaxPredecessorCount = 8;
+  std::vector<Predecessor> predecessors;
+  const auto add_closed_record = [&](const IncidentRecord* closed, uint64_t start_time_us) {
+    predecessors.push_back({closed, start_time_us});
+    const IncidentRecord* primary = find_primary(closed->id);
+    if (primary != closed) predecessors.push_back({primary, start_time_us});
+  };
+  const auto add_predecessors = [&](const IncidentRecord& successor, uint64_t min_time_us) {
+    const auto& succession = successor.succession;
+    const IncidentRecord* joined =
+        find_record(succession ? succession->predecessor_id() : successor.duplicate_of_id);
+    if (joined == nullptr || !joined->closure ||
+        (successor.closure && successor.closure->order == joined->closure->order)) {
+      return;
     }
-    for (const auto& [link, choice] : predecessor.link_overrides) {
-      if (choice.order.first <= close_time_us) continue;
-      auto& latest = successor.link_overrides.try_emplace(link, choice).first->second;
-      if (choice.order > latest.order) latest = choice;
-    }
-    groups_.reset();
+    // A learned close has the time at which it was learned.
+    const uint64_t close_time_us =
+        std::min(joined->closure->order.first,
+                 succession ? succession->close_time_us() : successor.alert->order.first);
+    add_closed_record(joined, std::max(min_time_us, close_time_us));
+  };
+  add_predecessors(record, 0);
+  for (size_t index = 0; index < std::min(predecessors.size(), kMaxPredecessorCount); ++index) {
+    add_predecessors(*predecessors[index].record, predecessors[index].start_time_us);
   }
+  return predecessors;
+}
+
+bool IncidentCatalog::supersedes_alert(const IncidentRecord& closed, const TrafficFilter& filter,
+                                       uint64_t time_us) const {
+  const IncidentRecord* primary = find_primary(closed.id);
+  // The alert may have widened a record that the close's writer had merged.
+  return time_us <= closed.superseded_alert_time_us &&
+         (primary == nullptr || primary == &closed || primary->covers_filter(filter));
 }
 
 bool IncidentCatalog::has_superseded_alerts(const IncidentRecord& record) const {
   const IncidentRecord* predecessor =
       record.succession ? find_record(record.succession->predecessor_id()) : nullptr;
   return predecessor != nullptr && predecessor->has_original_close &&
-         std::max(record.succession->alert_time_us(), record.get_latest_repeat_time_us()) <=
-             predecessor->superseded_alert_time_us;
+         supersedes_alert(
+             *predecessor, record.filter,
+             std::max(record.succession->alert_time_us(), record.get_latest_repeat_time_us()));
 }
 
 std::vector<RepeatedAlert> IncidentCatalog::take_alerts_after_closes() {
@@ -119,12 +139,12 @@ std::vector<RepeatedAlert> IncidentCatalog::take_alerts_after_closes() {
         return closed != nullptr && closed->superseded_alert_time_us >= repeat.order.first &&
                !closed->sole_member && closed->covers_filter(repeat.value.alert.filter);
       };
-      if (repeat.order.first > record->second.superseded_alert_time_us &&
+      if (!supersedes_alert(record->second, repeat.value.alert.filter, repeat.order.first) &&
           !records_.contains(repeat.value.successor_id) &&
           std::ranges::none_of(closings_, supersedes)) {
         const IncidentRecord& closed = record->second;
         auto& succession = alerts.emplace_back(repeat.value).alert.succession.emplace();
-        succession.set_predecessor_id(closed.closure->value.primary_id);
+        succession.set_predecessor_id(closed.id);
         succession.set_alert_time_us(repeat.order.first);
         succession.set_close_time_us(std::min(closed.closure->order.first, repeat.order.first));
       }

@@ -54,9 +54,9 @@ const IncidentReplica* CloseLearner::find_driving_replica(const IncidentRecord& 
 }
 
 void CloseLearner::update_open_times(const IncidentRecord& record, bool are_enforcers_connected) {
-  if (record.repeated_alerts.empty()) return;
   OpenTimes& times = open_times_[record.id];
   if (are_enforcers_connected) times.at_enforcers = clock_.now();
+  if (record.repeated_alerts.empty()) return;
   const IncidentReplica* replica = find_driving_replica(record);
   if (replica == nullptr) return;
   for (const wire::IncidentFindings::Lease& limit : replica->get_reported_findings().limits()) {
@@ -64,6 +64,12 @@ void CloseLearner::update_open_times(const IncidentRecord& record, bool are_enfo
     const TimePoint expiry_time = replica->get_report_time() + 1ms * limit.status().expires_in_ms();
     times.at_members = std::max(times.at_members, expiry_time - kDefaultLeaseLifetime);
   }
+}
+
+bool CloseLearner::is_recently_closed(const std::string& id, Duration max_age) const {
+  const auto times = open_times_.find(id);
+  return enforcers_.is_closed(id) && times != open_times_.end() &&
+         times->second.at_enforcers > clock_.now() - max_age;
 }
 
 // Another member may lie, so it is believed only if this replica can have missed a close, and no

@@ -32,6 +32,12 @@ class CloseLearner {
 
   // Call periodically. Returns the open records that have been closed.
   std::vector<std::string> find_missing_closes();
+  // True if the local enforcers have recorded the close of `id` within the last `max_age`.
+  bool is_recently_closed(const std::string& id, Duration max_age) const;
+  // True if they have recorded it, and the last call let the close's event arrive first.
+  bool awaits_close(const std::string& id) const {
+    return discovery_times_.contains(id) && enforcers_.is_closed(id);
+  }
   // Returns the order time of the latest repeated alert of `record` that preceded such a close.
   uint64_t find_superseded_alert_time_us(const IncidentRecord& record) const;
 
@@ -53,7 +59,7 @@ class CloseLearner {
   EnforcerCloses enforcers_;
   const WallTime start_time_ = clock_.wall_now();
   WallTime stale_time_ = start_time_;            // When the history may last have missed a close.
-  std::map<std::string, OpenTimes> open_times_;  // Of the records with repeated alerts, by id.
+  std::map<std::string, OpenTimes> open_times_;  // By the record's id.
   std::map<std::string, TimePoint> discovery_times_;  // Of the closes that may still arrive, by id.
 };
 

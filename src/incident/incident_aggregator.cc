@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "common/protocol_limits.h"
+#include "incident/limit_planner.h"
+#include "lease/lease.h"
+
 namespace bifrost {
 namespace {
 
@@ -12,6 +16,20 @@ constexpr Duration kAggregateSettleTime = 4s;
 constexpr Duration kMinRefusalDuration = 1s;
 // Time for an aggregate's driver to find its flood, pulses included.
 constexpr Duration kMinAggregateLifetime = 60s;
+
+// Host rules may again exceed a member's capacity, so another attempt to use them waits this long.
+constexpr Duration kHostRuleRetryDelay = 10min;
+// The error of the difference between two rules' counts, relative to the larger one.
+constexpr double kMaxCountErrorFraction = 0.1;
+
+bool is_in_force(const wire::IncidentFindings::Lease& lease) {
+  return has_rule(lease.status().state());
+}
+
+DirectedLink get_lease_link(const wire::IncidentFindings::Lease& lease) {
+  const wire::Limit& limit = lease.status().limit();
+  return {Asn{lease.asn()}, LinkId{limit.link()}, limit.direction()};
+}
 
 bool lacks_capacity(const wire::IncidentFindings::Lease& lease) {
   return lease.status().refusal() == wire::REFUSAL_CAPACITY;
@@ -103,6 +121,89 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
       [&](const Prefix& prefix) { return is_allowed(prefix) && !is_refused(prefix, asn); });
 }
 
+std::vector<wire::IncidentEvent> IncidentAggregator::find_outlier_hosts() {
+  auto previous_states = std::exchange(aggregate_states_, {});
+  std::vector<wire::IncidentEvent> events;
+  for (const IncidentRecord* aggregate : catalog_.get_open_aggregates()) {
+    const IncidentReplica* replica = supervisor_.find_replica(aggregate->id);
+    if (aggregate->sole_member || catalog_.find_target(aggregate->id) != aggregate ||
+        replica == nullptr || replica->get_driver() == nullptr) {
+      continue;
+    }
+    previous_states.try_emplace(aggregate->id, AggregateState{.required_time = clock_.now()});
+    AggregateState& state =
+        aggregate_states_.insert(previous_states.extract(aggregate->id)).position->second;
+    if (!is_replaced_by_host_rules(*aggregate, replica->get_reported_findings())) {
+      state.required_time = clock_.now();
+    }
+    if (state.outliers.has_new_round(replica->get_driver()->get_victim_stream())) {
+      add_outlier_events(*aggregate, *replica, state.outliers, events);
+    }
+  }
+  return events;
+}
+
+void IncidentAggregator::add_outlier_events(const IncidentRecord& aggregate,
+                                            const IncidentReplica& replica,
+                                            HostOutlierFinder& finder,
+                                            std::vector<wire::IncidentEvent>& events) const {
+  std::multimap<Prefix, std::string> host_ids;
+  std::vector<Prefix> destinations;
+  for (const IncidentRecord* record : catalog_.get_open_records()) {
+    if (record->is_aggregate || catalog_.find_target(record->id) != &aggregate) continue;
+    if (!host_ids.contains(record->filter.destination)) {
+      destinations.push_back(record->filter.destination);
+    }
+    host_ids.emplace(record->filter.destination, record->id);
+  }
+  const IncidentDriver& driver = *replica.get_driver();
+  // Earlier samples show the flood for which the aggregate was opened, before its limits.
+  const TimePoint start_time = replica.get_driver_start_time() + kAggregateSettleTime;
+  for (const Prefix& destination :
+       finder.find_outliers({driver.get_victim_stream(), driver.get_normal_traffic(),
+                             driver.get_leases(), aggregate.filter, destinations},
+                            start_time)) {
+    if (catalog_.get_targets().size() + events.size() >= kMaxTargetCountForMerge) return;
+    while (const auto host = host_ids.extract(destination)) {
+      events.emplace_back().set_incident_id(host.mapped());
+      events.back().set_leaves_aggregates(true);
+    }
+  }
+}
+
+bool IncidentAggregator::is_replaced_by_host_rules(const IncidentRecord& aggregate,
+                                                   const wire::IncidentFindings& findings) const {
+  std::map<DirectedLink, double> host_rates_pps;
+  for (const IncidentRecord* host : catalog_.get_targets()) {
+    if (host->is_aggregate || !aggregate.covers(*host)) continue;
+    const IncidentReplica* replica = supervisor_.find_replica(host->id);
+    if (replica == nullptr) continue;
+    for (const auto& lease : replica->get_reported_findings().limits()) {
+      if (is_in_force(lease)) host_rates_pps[get_lease_link(lease)] += lease.matched_pps();
+    }
+  }
+  const auto is_replaced = [&](const wire::IncidentFindings::Lease& lease) {
+    if (!is_in_force(lease) || 1ms * lease.flood_age_ms() > 2 * kEvidenceWindow) return true;
+    const DirectedLink link = get_lease_link(lease);
+    if (!lease.has_matched_pps() || !host_rates_pps.contains(link)) return false;
+    const auto entry = std::ranges::find(findings.ingress(), link,
+                                         get_directed_link<wire::IncidentFindings::Entry>);
+    const double normal_pps = entry == findings.ingress().end() ? 0 : entry->ceiling_pps();
+    return lease.matched_pps() * (1 - kMaxCountErrorFraction) <=
+           host_rates_pps.at(link) + normal_pps;
+  };
+  return !host_rates_pps.empty() && std::ranges::any_of(findings.limits(), is_in_force) &&
+         std::ranges::all_of(findings.limits(), is_replaced);
+}
+
+bool IncidentAggregator::has_retired_predecessor(const IncidentRecord& aggregate) const {
+  return std::ranges::any_of(catalog_.get_open_aggregates(), [&](const IncidentRecord* other) {
+    return other->is_retired && other->refusing_members.empty() &&
+           other->opened_at > aggregate.opened_at - 2 * kHostRuleRetryDelay &&
+           other->covers_filter(aggregate.filter);
+  });
+}
+
 std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
   std::vector<wire::IncidentEvent> events;
   for (const IncidentRecord* aggregate : catalog_.get_open_aggregates()) {
@@ -111,12 +212,14 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     const Prefix& prefix = aggregate->filter.destination;
     const auto& leases = replica->get_reported_findings().limits();
-    // A revocation that rejects the first orders was made for a part of the prefix.
+    // Release 0.4.0 does not say what was revoked. A revocation that rejects the first orders was
+    // made for a part of the prefix.
     const bool is_new = aggregate->is_newer_than(kMinAggregateLifetime, clock_) &&
                         clock_.now() - replica->get_driver_start_time() < kAggregateSettleTime;
     const auto is_refusal = [&](const wire::IncidentFindings::Lease& lease) {
-      return refuses_destination(lease) ||
-             (is_new && lease.status().state() == wire::LEASE_STATE_REVOKED);
+      const wire::LeaseStatus& status = lease.status();
+      if (status.has_is_partly_revoked()) return status.is_partly_revoked();
+      return refuses_destination(lease) || (is_new && status.state() == wire::LEASE_STATE_REVOKED);
     };
     // The smaller aggregates take over, unless they are refused in turn.
     const auto refusal = target->filter.destination == prefix
@@ -146,6 +249,12 @@ bool IncidentAggregator::is_obsolete(const IncidentRecord& target,
       std::ranges::any_of(catalog_.get_closed_primaries(kMaxListedClosedIncidents),
                           is_closed_since) &&
       std::ranges::none_of(find_candidates(), is_covered)) {
+    return true;
+  }
+  const auto state = aggregate_states_.find(target.id);
+  if (state != aggregate_states_.end() &&
+      clock_.now() - state->second.required_time > kLimitHoldTime &&
+      !(target.is_newer_than(kHostRuleRetryDelay, clock_) && has_retired_predecessor(target))) {
     return true;
   }
   // Its hosts are other incidents, which would not get its overrides.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/alert_aggregation.h"
+#include "incident/host_outliers.h"
 #include "incident/incident_supervisor.h"
 
 namespace bifrost {
@@ -28,6 +29,9 @@ class IncidentAggregator {
   // Returns the aggregates that make room at a member that refused a rule of an incident
   // that this replica drives.
   std::vector<Aggregate> find_capacity_aggregates();
+  // Call periodically. Returns the events that give the outliers among the hosts of the locally
+  // driven aggregates their own drivers.
+  std::vector<wire::IncidentEvent> find_outlier_hosts();
   // Returns the events that retire the aggregates which have ended, which a member's policy
   // refuses, or which would limit what the operator has exempted.
   std::vector<wire::IncidentEvent> find_retirements() const;
@@ -36,6 +40,19 @@ class IncidentAggregator {
   bool has_ended(const IncidentRecord& primary) const;
 
  private:
+  // Of an aggregate of all members that this replica drives.
+  struct AggregateState {
+    HostOutlierFinder outliers;
+    TimePoint required_time;  // When a rule last limited a flood that has no host rule.
+  };
+
+  void add_outlier_events(const IncidentRecord& aggregate, const IncidentReplica& replica,
+                          HostOutlierFinder& finder,
+                          std::vector<wire::IncidentEvent>& events) const;
+  // True if hosts have rules of their own for all floods that the rules of `aggregate` limit.
+  bool is_replaced_by_host_rules(const IncidentRecord& aggregate,
+                                 const wire::IncidentFindings& findings) const;
+  bool has_retired_predecessor(const IncidentRecord& aggregate) const;
   std::vector<const IncidentRecord*> find_candidates() const;
   std::vector<TrafficFilter> fit_member_capacity(
       Asn asn, const std::vector<const IncidentRecord*>& candidates) const;
@@ -51,6 +68,7 @@ class IncidentAggregator {
   const IncidentSupervisor& supervisor_;
   // Since when a member has refused a rule of a locally driven incident, by incident id.
   std::map<std::string, TimePoint> refusal_times_;
+  std::map<std::string, AggregateState> aggregate_states_;  // By id.
   TimePoint next_capacity_check_time_ = TimePoint::min();
 };
 

@@ -48,6 +48,9 @@ class IncidentDriver {
   void notify_samples_offered();
 
   const IncidentSettings& get_settings() const { return settings_; }
+  const SampleStream& get_victim_stream() const { return own_stream_; }
+  const NormalTraffic& get_normal_traffic() const { return profile_.normal; }
+  const LeaseController& get_leases() const { return leases_; }
   wire::IncidentFindings get_findings() const;
   const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_unreached(); }
   // Absent until the first round. True if this replica reaches no probe or a minority of members.

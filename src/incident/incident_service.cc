@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <ranges>
 
 #include "common/fault_counter.h"
 #include "common/metrics.h"
@@ -19,8 +20,10 @@ constexpr Duration kUpdateInterval = 200ms;
 constexpr Duration kInferenceTimeout = 1s;
 constexpr Duration kIsolationTimeout = 3s;
 constexpr Duration kMaxRemoteAlertAge = 5s;
-// A learned close holds against the detector if the incident had a lease this recently.
+// A learned close holds against the detector if it is known to be no older than this.
 constexpr Duration kMaxHeldCloseAge = 30s;
+// A close takes effect after this time even if the disk has not answered.
+constexpr Duration kCloseCommitTimeout = 1500ms;
 constexpr Duration kIdleTimeout = 15min;
 
 Result<> validate_rate(std::string_view name, std::optional<PacketRate> rate) {
@@ -46,6 +49,8 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
   transport.add_connection_handler([this](const NodeId& peer, bool /*is_connected*/) {
     if (peer.asn != local_asn_ || peer.role != Role::kManager) return;
     known_replicas_.insert(peer);
+    // That replica may know the latest repeat, and close the incident before the next one.
+    recent_repeats_.clear();
     schedule_update(0s);
   });
 }
@@ -102,29 +107,19 @@ IncidentService::ChangeCallback IncidentService::chain_alert_changes(const Alert
                                                                      ChangeCallback on_done) {
   wire::IncidentEvent change;
   change.set_incident_id(covering.id);
-  change.set_is_alert_rate(true);
   if (!covering.covers_filter(alert.filter)) {
-    // A widened record may leave its incident, so it gets a copy of that one's settings.
-    if (catalog_.find_primary(covering.id) != &covering) {
-      for (const LinkOverride& choice : catalog_.get_target_overrides(covering)) {
-        if (choice.mode() == LinkOverride::MODE_AUTOMATIC) continue;
-        *change.mutable_link_override() = choice;
-        record_system_change(change);
-      }
-      if (const auto rate = catalog_.get_tolerated_rate(covering)) {
-        change.set_tolerated_pps(rate->pps);
-        log_.append_with_retry(make_event(change, kSystemActor), nullptr);
-      }
-    }
     change.set_covers_all_vectors(true);
     record_system_change(change, alert.actor);
   }
   // A history that is not current may lack another rate, which this one must replace.
-  if (!alert.tolerated_rate || (alert.tolerated_rate == catalog_.get_tolerated_rate(covering) &&
+  const auto own_rate = catalog_.get_own_rate(covering);
+  if (!alert.tolerated_rate || (own_rate && alert.tolerated_rate == own_rate->value &&
+                                alert.tolerated_rate == catalog_.get_tolerated_rate(covering) &&
                                 log_.get_state() == HistoryState::kCurrent)) {
     return on_done;
   }
   change.set_tolerated_pps(alert.tolerated_rate->pps);
+  change.set_is_alert_rate(true);
   return [this, change, actor = alert.actor, on_done](Result<IncidentChange> result) {
     if (!result) return post_result(on_done, std::move(result));
     record_decision(change, actor, on_done);
@@ -245,7 +240,7 @@ bool IncidentService::reserve_incident_slot() {
   const IncidentRecord* oldest = nullptr;
   for (const IncidentRecord* incident : catalog_.get_targets()) {
     if ((oldest == nullptr || incident->opened_at < oldest->opened_at) &&
-        supervisor_.is_idle(*incident)) {
+        supervisor_.is_idle(*incident) && !catalog_.covers_other_target(*incident)) {
       oldest = incident;
     }
   }
@@ -280,7 +275,10 @@ void IncidentService::schedule_replies() {
 void IncidentService::reply_to_alerts() {
   if (!is_catching_up()) reopen_for_later_alerts();
   for (PendingAlert& alert : std::exchange(pending_alerts_, {})) {
-    if (catalog_.find_record(alert.successor_id) != nullptr) alert.id = alert.successor_id;
+    if (alert.id != alert.successor_id && catalog_.find_record(alert.successor_id) != nullptr) {
+      alert.id = alert.successor_id;
+      alert.arrival_time = loop_.now();  // The successor's driver has reached no node yet.
+    }
     const Result<const IncidentRecord*> record = find_incident(alert.id);
     if (!record) {
       alert.on_done(tl::unexpected(record.error()));
@@ -299,7 +297,9 @@ void IncidentService::reply_to_alerts() {
                                incident.id,
                                *copy_count ? "its disk is failing" : copy_count->error().message));
     } else if (!is_written ||
-               ((incident.id != alert.id || age >= kIsolationTimeout) && is_catching_up()) ||
+               ((incident.id != alert.id || incident.closure || age >= kIsolationTimeout) &&
+                is_catching_up()) ||
+               (!incident.closure && close_learner_.awaits_close(incident.id)) ||
                (alert.awaits_vector && age < kInferenceTimeout && !incident.closure &&
                 build_view(incident, false).is_vector_pending) ||
                (is_isolated && age < kIsolationTimeout)) {
@@ -349,13 +349,22 @@ void IncidentService::update_history() {
     closed.set_is_learned(true);
     // Only an operator closes a flooded incident. After a restore, the flood may be another one.
     if (const IncidentReplica* replica = supervisor_.find_replica(id);
-        replica != nullptr && replica->get_lease_time() > loop_.now() - kMaxHeldCloseAge) {
+        replica != nullptr && (replica->get_lease_time() > loop_.now() - kMaxHeldCloseAge ||
+                               close_learner_.is_recently_closed(id, kMaxHeldCloseAge))) {
       add_held_floods(record.filter.destination, replica->get_reported_findings(), closed);
     }
     closed.set_known_alert_time_us(close_learner_.find_superseded_alert_time_us(record));
     record_system_change(std::move(change));
   }
   reopen_for_later_alerts();
+}
+
+void IncidentService::apply_stalled_closes() {
+  std::vector<wire::Event> events;
+  for (const auto& [time, event] : pending_closes_ | std::views::values) {
+    if (loop_.now() - time > kCloseCommitTimeout) events.push_back(event);
+  }
+  for (const wire::Event& event : events) handle_event(event);
 }
 
 // A sender that gets no answer repeats its alert at another replica, where the incident may be
@@ -413,7 +422,6 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
   if ((*incident)->closure) return log_.flush(std::move(reply));
   wire::IncidentEvent change = build_close(**incident);
   if (actor != kSystemActor) {
-    pending_close_times_.emplace(closed_id, loop_.now());
     for (const IncidentRecord* target : catalog_.get_targets(**incident)) {
       if (const IncidentReplica* replica = supervisor_.find_replica(target->id)) {
         add_held_floods(target->filter.destination, replica->get_reported_findings(),
@@ -422,9 +430,10 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
     }
   }
   const wire::Event event = make_event(std::move(change), actor);
+  if (actor != kSystemActor) pending_closes_.try_emplace(closed_id, loop_.now(), event);
   log_.append_with_retry(event, [=, this](const Result<int>& copy_count) {
     if (!copy_count) handle_event(event);
-    pending_close_times_.erase(closed_id);
+    pending_closes_.erase(closed_id);
     reply(copy_count);
   });
 }
@@ -607,8 +616,9 @@ void IncidentService::handle_event(const wire::Event& event) {
     remote_alert_times_[change.incident_id()] = from_unix_ms(event.unix_ms());
   }
   if (event.incident().has_closed()) {
-    const auto pending = pending_close_times_.extract(event.incident().incident_id());
-    supervisor_.withdraw_limits(event, pending ? std::optional(pending.mapped()) : std::nullopt);
+    const auto pending = pending_closes_.extract(event.incident().incident_id());
+    supervisor_.withdraw_limits(event,
+                                pending ? std::optional(pending.mapped().first) : std::nullopt);
   }
   schedule_update(0s);
 }
@@ -634,6 +644,7 @@ void IncidentService::schedule_update(Duration delay) {
 void IncidentService::update_incidents() {
   static auto& open_gauge = get_gauge("incidents_open", "Open incidents.");
   update_time_.reset();
+  apply_stalled_closes();
   update_history();
   close_duplicates();
   record_remote_alerts();
@@ -644,6 +655,11 @@ void IncidentService::update_incidents() {
   reply_to_alerts();
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     close_if_idle(*incident);
+  }
+  for (wire::IncidentEvent& change : aggregator_.find_outlier_hosts()) {
+    spdlog::info("incident {}: its traffic differs from that of its aggregate",
+                 change.incident_id());
+    record_system_change(std::move(change));
   }
   for (wire::IncidentEvent& retirement : aggregator_.find_retirements()) {
     spdlog::info("incident {}: retiring the aggregate", retirement.incident_id());

@@ -103,6 +103,7 @@ class IncidentService {
   void record_refusal(const std::string& id);
   void record_duplicate(const std::string& id, const std::string& original_id);
   void update_history();
+  void apply_stalled_closes();
   void close_duplicates();
   wire::IncidentEvent build_close(const IncidentRecord& incident) const;
 
@@ -142,7 +143,8 @@ class IncidentService {
       recent_repeats_;
   std::map<std::string, WallTime> remote_alert_times_;  // Since the last update, by id.
   std::vector<PendingAlert> pending_alerts_;
-  std::map<std::string, TimePoint> pending_close_times_;  // Operators' closes being stored, by id.
+  // Operators' closes that are being stored and have not taken effect, with their times, by id.
+  std::map<std::string, std::pair<TimePoint, wire::Event>> pending_closes_;
   std::set<std::string> idle_ids_;  // Incidents whose automatic close is being written.
   OfferedSampleQueue recent_flow_samples_;
   std::optional<TimePoint> update_time_;

@@ -181,7 +181,15 @@ std::optional<TimePoint> IncidentSupervisor::find_latest_alert_time(
   if (replica_set_.get_other_names().empty() || replica_set_.has_responsive_replica()) {
     return std::nullopt;
   }
-  return std::max(default_alert_time_, replica ? replica->get_alert_time() : TimePoint::min());
+  TimePoint time =
+      std::max(default_alert_time_, replica ? replica->get_alert_time() : TimePoint::min());
+  if (!incident.sole_member) return time;
+  // The hosts of such an aggregate keep their replicas, which have recorded their alerts.
+  for (const std::string& id : catalog_.get_served_ids(incident)) {
+    if (const IncidentReplica* host = find_replica(id))
+      time = std::max(time, host->get_alert_time());
+  }
+  return time;
 }
 
 void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
@@ -208,9 +216,10 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
     for (const auto& lease : closed.get_reported_findings().limits()) {
       const std::string& lease_incident_id = lease.status().incident_id();
       // Only the reporting member is told about an id that no record has, because it may be
-      // invented.
+      // invented. It may also be of an incident that was opened after a close which arrives late.
       const IncidentRecord* record = catalog_.find_record(lease_incident_id);
-      if (!lease_incident_id.empty() && (record == nullptr || record->closure)) {
+      if (!lease_incident_id.empty() &&
+          (record == nullptr ? operator_close_time.has_value() : record->closure.has_value())) {
         holders.emplace(Asn{lease.asn()}, lease_incident_id);
       }
     }
@@ -332,6 +341,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .tolerated_rate = catalog_.get_tolerated_rate(incident),
           .latest_alert_time = find_latest_alert_time(incident),
           .link_overrides = catalog_.get_target_overrides(incident),
+          .may_lack_override = log_.get_state() != HistoryState::kCurrent,
           .capacity = prefix.capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
           .members = std::move(members),

@@ -9,6 +9,7 @@
 #include "common/protocol_limits.h"
 #include "common/text.h"
 #include "evidence/limit_decision.h"
+#include "incident/limit_planner.h"
 #include "incident/reported_status.h"
 #include "lease/lease.h"
 #include "lease/lease_table.h"
@@ -129,6 +130,7 @@ double TrackedLease::get_total_pps() const {
 void LeaseController::apply_settings(const IncidentSettings& settings) {
   filter_ = settings.filter;
   scope_ = settings.members;
+  may_lack_override_ = settings.may_lack_override;
   merged_ids_ = settings.merged_ids;
   merged_ids_.insert(settings.id);
   overlapping_ids_ = settings.overlapping_ids;
@@ -214,8 +216,13 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
       !is_rate(classes.verified_pps()) || !is_rate(classes.retransmitted_pps())) {
     return;
   }
-  if (!leases_.contains(key) && !has_room_for(key)) return;
+  const bool is_new = !leases_.contains(key);
+  if (is_new && !has_room_for(key)) return;
   TrackedLease& lease = track_lease(key);
+  if (is_new && status.limit().lacks_flood()) {
+    lease.flood_time -= kMaxRuleLifetime;
+    lease.is_foreign_override = true;
+  }
   const bool was_held = lease.is_held();
   const bool was_in_force = lease.is_in_force();
   if (!lease.status || lease.status->state() != status.state()) {
@@ -334,6 +341,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
       if (limit->corrects_flood_time || limit->flood_time > lease.flood_time)
         lease.flood_time = limit->flood_time;
       lease.pause = limit->pause;
+      lease.is_foreign_override = false;
       lease.count = limit->count;
       lease.max_offered_pps = std::max(lease.max_offered_pps, limit->get_peak_pps());
       lease.legitimate_loss = limit->legitimate_loss;
@@ -374,6 +382,7 @@ LeaseController::Action LeaseController::select_action(const LeaseKey& key,
   const TimePoint now = loop_.now();
   const bool is_primary = primary_key != nullptr && *primary_key == key;
   bool is_obsolete = limit == nullptr;
+  if (is_obsolete && lease.is_foreign_override && may_lack_override_) return Action::kNone;
   if (primary_key != nullptr && !is_primary) {
     const TrackedLease& primary = leases_.at(*primary_key);
     is_obsolete = primary.is_in_force() || primary.is_refused_for(wire::REFUSAL_CAPACITY) ||
@@ -441,6 +450,7 @@ wire::LimitOrder LeaseController::build_limit_order(const LeaseKey& key, const D
                                                     TimePoint now) {
   TrackedLease& lease = leases_.at(key);
   lease.requested = limit.limit;
+  lease.requested.set_lacks_flood(limit.is_manual && lease.flood_time < now - kLimitHoldTime);
   wire::LimitOrder order;
   order.set_lifetime_ms(to_milliseconds(kDefaultLeaseLifetime));
   set_ordered_limit(order, lease.requested);

@@ -63,6 +63,8 @@ struct TrackedLease {
   TimePoint next_withdrawal_time;
   wire::Limit requested;  // The member's policy may grant a higher rate.
   int failure_count = 0;
+  // Another process ordered it for an override, and this one has never desired it.
+  bool is_foreign_override = false;
   TimePoint state_time;  // When is_in_force() last changed, or the rate fell.
 
   // The times of observations. A lease that another process ordered starts with its discovery.
@@ -187,6 +189,7 @@ class LeaseController {
   std::function<bool(const std::string&)> is_known_id_;
   Duration min_order_timeout_{};
   std::optional<TimePoint> latest_alert_time_;
+  bool may_lack_override_ = false;
   std::function<void()> on_change_;
   std::map<Asn, MemberState> members_;
   wire::SourceNetworks verified_sources_;

@@ -32,6 +32,7 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   result.set_match_count(status.match_count());
   result.set_required_match_count(status.required_match_count());
   result.set_false_match_bound(status.false_match_bound());
+  if (status.has_is_partly_revoked()) result.set_is_partly_revoked(status.is_partly_revoked());
   if (status.has_dropped_packet_count()) {
     result.set_dropped_packet_count(status.dropped_packet_count());
   }
@@ -49,6 +50,7 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   limit.set_rate_pps(reported.rate_pps());
   limit.set_placement(reported.placement());
   limit.set_mean_length(reported.mean_length());
+  limit.set_lacks_flood(reported.lacks_flood());
   if (reported.has_classes()) {
     limit.mutable_classes()->set_verified_pps(reported.classes().verified_pps());
     limit.mutable_classes()->set_retransmitted_pps(reported.classes().retransmitted_pps());

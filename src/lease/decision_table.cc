@@ -141,6 +141,20 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
   return needs_approval ? LeaseVerdict::kNeedsApproval : LeaseVerdict::kUndecided;
 }
 
+bool DecisionTable::is_partly_revoked(const Lease& lease, TimePoint now) const {
+  bool has_revocation = false;
+  for (const auto& [key, scope] : find_decisions(lease.requester)) {
+    const bool is_same_incident = has_incident_id(lease, scope.lease.incident_id);
+    if (key.action == wire::LEASE_ACTION_APPROVED || !is_in_scope(lease, key.action, scope.lease) ||
+        (!is_same_incident && now >= scope.hold_end)) {
+      continue;
+    }
+    if (scope.lease.match.filter.destination.contains(lease.match.filter.destination)) return false;
+    has_revocation = true;
+  }
+  return has_revocation;
+}
+
 uint64_t DecisionTable::find_revocation_time(const Lease& lease) const {
   for (const auto& [key, scope] : find_decisions(lease.requester)) {
     if (key.action != wire::LEASE_ACTION_APPROVED && is_in_scope(lease, key.action, scope.lease)) {

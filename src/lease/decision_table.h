@@ -47,6 +47,8 @@ class DecisionTable {
   // Of all operator decisions that were added; 0 for none.
   uint64_t get_latest_logical_time() const { return latest_logical_time_; }
   LeaseVerdict get_verdict(const Lease& lease, TimePoint now) const;
+  // True if revocations affect `lease`, and each of them names only a part of its destination.
+  bool is_partly_revoked(const Lease& lease, TimePoint now) const;
   // Returns the logical time of the latest revocation whose scope contains `lease`, or 0.
   uint64_t find_revocation_time(const Lease& lease) const;
   // True if `lease` itself was approved, and only before its latest revocation.

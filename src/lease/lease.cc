@@ -88,7 +88,8 @@ Result<Lease> create_lease(Asn requester, const std::string& incident_id,
       .match = {LinkId{limit.link()}, limit.direction()},
       .rate = std::clamp(PacketRate{limit.rate_pps()}, kMinRuleRate, kMaxRuleRate),
       .placement = limit.placement(),
-      .mean_length = static_cast<uint16_t>(std::min<uint32_t>(limit.mean_length(), UINT16_MAX))};
+      .mean_length = static_cast<uint16_t>(std::min<uint32_t>(limit.mean_length(), UINT16_MAX)),
+      .lacks_flood = limit.lacks_flood()};
   BIFROST_ASSIGN(lease.match.filter, from_wire(limit.filter()));
   BIFROST_ASSIGN(lease.classes, read_classes(limit.classes(), lease.match.filter.vector));
   lease.id = compute_lease_id(lease);
@@ -115,6 +116,7 @@ wire::LeaseStatus to_wire(const Lease& lease, wire::LeaseState state, std::strin
   limit.set_rate_pps(lease.rate.pps);
   limit.set_placement(lease.placement);
   limit.set_mean_length(lease.mean_length);
+  limit.set_lacks_flood(lease.lacks_flood);
   if (lease.classes) {
     limit.mutable_classes()->set_verified_pps(lease.classes->verified_rate.pps);
     limit.mutable_classes()->set_retransmitted_pps(lease.classes->retransmitted_rate.pps);

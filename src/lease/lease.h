@@ -29,7 +29,8 @@ struct Lease {
   // Without the verified sources, which only an enforcer's table holds. The rates have the
   // precision of a float, so that they fit an annotation.
   std::optional<ClientClasses> classes;
-  uint16_t mean_length = 0;  // See wire::Limit.
+  uint16_t mean_length = 0;  // See wire::Limit, also for the next field.
+  bool lacks_flood = false;
   // The incident's other identifiers that have or may get a decision. Sorted, and not in a status.
   std::vector<std::string> merged_incident_ids;
 };

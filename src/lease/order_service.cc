@@ -149,10 +149,11 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
           return withdraw_lease(request, order.withdrawn_lease_ids(index), on_done);
         }
         const Result<Lease>& lease = ordered_leases[index - withdrawal_count];
-        auto merged_ids = lease ? lease->merged_incident_ids : std::vector<std::string>();
         handle_limit(request, order.limits(index - withdrawal_count), lease,
-                     [this, on_done, merged_ids = std::move(merged_ids)](wire::LeaseStatus status) {
-                       record_outcome(status, merged_ids);
+                     [this, on_done, lease](wire::LeaseStatus status) {
+                       record_outcome(
+                           status, lease ? lease->merged_incident_ids : std::vector<std::string>());
+                       if (lease) mark_partial_revocation(*lease, status);
                        on_done(std::move(status));
                      });
       },
@@ -377,6 +378,16 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   });
 }
 
+void OrderService::mark_partial_revocation(const Lease& lease, wire::LeaseStatus& status) const {
+  const bool is_revoked = status.state() == wire::LEASE_STATE_REVOKED;
+  if (!is_revoked && status.state() != wire::LEASE_STATE_AWAITING_APPROVAL) return;
+  // In manual mode, the leases of the other parts would wait too.
+  const bool is_automatic =
+      policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_AUTOMATIC;
+  status.set_is_partly_revoked((is_revoked || is_automatic) &&
+                               enforcers_->get_decisions().is_partly_revoked(lease, loop_.now()));
+}
+
 wire::Answer OrderService::build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const {
   wire::Answer answer;
   answer.mutable_order()->set_nonce(enforcers_->create_nonce(origin));
@@ -399,16 +410,21 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   report.set_shares_samples(policy.share_samples);
   enforcers_->add_rule_support(report);
   int64_t free_requester_rules = policy.max_rules;
+  std::map<std::string, Lease> blocked_leases;  // A status lacks the merged identifiers.
   const auto is_reported = [&](const Lease& lease, wire::LeaseState state) {
     if (lease.requester != origin) return false;
     if (is_live(state)) --free_requester_rules;
     if (!lease.match.filter.destination.overlaps(watched)) return false;
+    if (!has_rule(state)) blocked_leases.emplace(lease.id, lease);
     // A new incident must not adopt a closed one's lease whose removal is not confirmed yet.
     const LeaseVerdict verdict = enforcers_->get_verdict(lease);
     return is_live(state) ? verdict != LeaseVerdict::kIncidentClosed
                           : verdict == LeaseVerdict::kRevoked;
   };
   for (wire::LeaseStatus& status : enforcers_->list_leases(is_reported)) {
+    if (const auto lease = blocked_leases.find(status.lease_id()); lease != blocked_leases.end()) {
+      mark_partial_revocation(lease->second, status);
+    }
     *report.add_leases() = std::move(status);
   }
   int64_t free_rules = 0;

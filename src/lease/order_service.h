@@ -79,6 +79,7 @@ class OrderService {
   std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
                                                      const std::string& incident_id) const;
   void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
+  void mark_partial_revocation(const Lease& lease, wire::LeaseStatus& status) const;
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
   size_t get_replica_count() const;
   wire::DecisionHistory get_history() const;

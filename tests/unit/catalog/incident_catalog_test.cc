@@ -100,6 +100,29 @@ TEST_F(CatalogTest, MergesSiblingOfEarlierReleaseAndClosesItWithItsParent) {
   EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())).size(), 1);
 }
 
+TEST_F(CatalogTest, MergedRecordStaysInItsIncidentAfterOverlappingAlert) {
+  add_opening("host", "10.0.0.1");
+  add_opening("subnet", "10.0.0.0/24", wire::VECTOR_ANY);
+  add_opening("wider", "10.0.0.0/23");
+  apply_events();
+  EXPECT_EQ(catalog_.find_primary("host")->id, "subnet");
+}
+
+TEST_F(CatalogTest, MergedIdentifiersDoNotEvictListedIncident) {
+  for (const std::string id : {"first", "second", "third"}) {
+    add_opening(id, "10.0.0.0/8");
+    wire::IncidentEvent::Closed& closed = *add_event(id).mutable_closed();
+    for (size_t index = 0; index < kMaxClosedRecordCount / 2; ++index) {
+      closed.add_merged_incident_ids(id + std::to_string(index));
+    }
+  }
+  add_opening("first0", "10.0.0.1");
+  std::ranges::rotate(events_, events_.end() - 1);
+  apply_events();
+  EXPECT_EQ(catalog_.get_closed_primaries(9).size(), 3);
+  EXPECT_EQ(catalog_.find_record("first0"), nullptr);
+}
+
 TEST_F(CatalogTest, RemovesOldestClosedIncidentsButNoOpenOne) {
   add_opening("open", "10.0.0.2");
   for (size_t index = 0; index <= kMaxClosedRecordCount / 2; ++index) {

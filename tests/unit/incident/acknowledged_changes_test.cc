@@ -44,12 +44,13 @@ class AcknowledgedChangeTest : public IncidentTest {
     run_for(500ms);
   }
 
-  void close_lifted_flood_during_partition() {
+  // Replica 1 learns of the close from the enforcer, and knows nothing about the flood.
+  void close_flood_and_restart_partitioned_replica() {
     start_limited_flood();
-    override_link("c-edge", LinkOverride::MODE_LIFTED);
-    run_for(35s);
-    connect_replicas(false);
+    kill_manager('a', 1);
     ASSERT_TRUE(close_incident());
+    start_manager('a', 1);
+    connect_replicas(false);
     run_for(5s);
   }
 
@@ -78,6 +79,21 @@ TEST_F(AcknowledgedChangeTest, RepeatedCloseFailsUntilItIsStored) {
   EXPECT_EQ(close_incident()->copy_count, 1);
   restart_victim_managers();
   EXPECT_EQ(get_view(1).closed_by, "test");
+}
+
+TEST_F(AcknowledgedChangeTest, CloseWithdrawsLimitsWhileDiskStalls) {
+  start_limited_flood();
+  loop_.set_blocking_duration(20s);
+  std::optional<Result<IncidentChange>> result;
+  get_service().close_incident(id_, "test", [&](const auto& change) { result = change; });
+  run_for(1ms);
+  loop_.set_blocking_duration(1ms);
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), Names{});
+  EXPECT_FALSE(result);
+  run_for(20s);
+  ASSERT_TRUE(result && *result);
+  for (const int index : {0, 1}) EXPECT_FALSE(get_view(index).is_open());
 }
 
 TEST_F(AcknowledgedChangeTest, CloseFromEnforcerIsStoredBeforeItIsAcknowledged) {
@@ -352,6 +368,181 @@ TEST_F(AcknowledgedChangeTest, SuccessorHasOnlyChangesThatFollowedTheClose) {
   }
 }
 
+// Replica 0 closes an incident, and replica 1 does not learn of that until end_partition().
+class MissedCloseTest : public AcknowledgedChangeTest {
+ protected:
+  void start_partition(std::string_view destination = "198.18.0.1") {
+    start_alliance();
+    open_incident(make_alert(destination));
+    run_for(3s);
+    connect_replicas(false);
+    hide_closes_from_victim_enforcer();
+  }
+
+  void submit_rate(double tolerated_pps) {
+    Alert alert = make_alert();
+    alert.tolerated_rate = PacketRate{tolerated_pps};
+    ASSERT_EQ(submit_alert(alert, 1)->incident.id, id_);
+  }
+
+  // Sets `id_` to that of the only open incident.
+  void end_partition() {
+    connect_replicas(true);
+    run_for(5s);
+    for (const int index : {0, 1}) ASSERT_EQ(count_open_incidents(index), 1);
+    id_ = get_service().list_incidents().at(0).id;
+  }
+
+  void expect_tolerated_pps(double pps) {
+    restart_victim_managers();
+    for (const int index : {0, 1}) EXPECT_EQ(get_view(index).findings.tolerated_pps(), pps);
+  }
+};
+
+TEST_F(MissedCloseTest, AlertOfHostBeatsCloseWithinClockSkew) {
+  start_partition("198.18.0.0/24");
+  get_manager_loop('a', 0).set_wall_clock_offset(1800ms);
+  ASSERT_TRUE(close_incident());
+  run_for(500ms);
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  end_partition();
+}
+
+TEST_F(MissedCloseTest, CloseBeatsOlderAlertOfHost) {
+  start_partition("198.18.0.0/24");
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  run_for(3500ms);
+  ASSERT_TRUE(close_incident());
+  connect_replicas(true);
+  run_for(5s);
+  for (const int index : {0, 1}) EXPECT_EQ(count_open_incidents(index), 0);
+}
+
+TEST_F(MissedCloseTest, HostHasOnlyChangesThatFollowedTheCloseOfItsPrefix) {
+  start_partition("198.18.0.0/24");
+  override_link("d-edge", LinkOverride::MODE_LIFTED);
+  ASSERT_TRUE(close_incident());
+  run_for(500ms);
+  ASSERT_EQ(submit_alert(make_alert(), 1)->incident.id, id_);
+  set_tolerated_pps(700, 1);
+  LinkOverride choice;
+  choice.set_asn(get_asn('c').value);
+  choice.set_link("c-edge");
+  choice.set_mode(LinkOverride::MODE_LIFTED);
+  ASSERT_TRUE(wait_for_change([&](const auto& on_done) {
+    get_service(1).set_link_override(id_, choice, "test", on_done);
+  }));
+  end_partition();
+  expect_tolerated_pps(700);
+  EXPECT_EQ(get_links(get_view().link_overrides), Names{"c-edge"});
+}
+
+TEST_F(MissedCloseTest, RateOfSuccessorDoesNotReplaceNewerRate) {
+  start_partition();
+  ASSERT_TRUE(close_incident());
+  run_for(500ms);
+  submit_rate(20);
+  open_incident();
+  set_tolerated_pps(900);
+  end_partition();
+  expect_tolerated_pps(900);
+}
+
+TEST_F(MissedCloseTest, SuccessorHasRateOfEarlierAlert) {
+  start_partition();
+  ASSERT_TRUE(close_incident());
+  run_for(500ms);
+  submit_rate(900);
+  run_for(1500ms);
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  end_partition();
+  expect_tolerated_pps(900);
+}
+
+TEST_F(MissedCloseTest, RateOfAlertReplacesEarlierUpdateInSuccessor) {
+  start_partition();
+  ASSERT_TRUE(close_incident());
+  run_for(500ms);
+  set_tolerated_pps(20, 1);
+  submit_rate(900);
+  end_partition();
+  expect_tolerated_pps(900);
+}
+
+// Replica 1 cannot tell this from the failure of replica 0. See
+// journal/bug-alert-gets-closed-identifier.md.
+TEST_F(MissedCloseTest, KnownIssueAlertDuringPartitionGetsClosedIdentifier) {
+  start_partition();
+  ASSERT_TRUE(close_incident());
+  const std::string answered_id = submit_alert(make_alert(), 1)->incident.id;
+  end_partition();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered_id, id_), "answered_id");
+}
+
+TEST_F(AcknowledgedChangeTest, AlertAfterCloseDoesNotShareEventOfAlertBeforePartition) {
+  start_limited_flood();
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  connect_replicas(false);
+  hide_closes_from_victim_enforcer();
+  ASSERT_TRUE(close_incident());
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  connect_replicas(true);
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(AcknowledgedChangeTest, LateCloseSparesNewerIncidentWhoseLeaseWasAdopted) {
+  start_limited_flood();
+  connect_replicas(false);
+  network_.disconnect(get_node(1), {get_asn('a'), Role::kEnforcer, "0"});
+  run_for(8s);
+  ASSERT_TRUE(close_incident());
+  id_ = submit_alert(make_alert())->incident.id;
+  run_for(20s);
+  connect_replicas(true);
+  expect_limits_throughout({"c-edge"}, 15s);
+  EXPECT_TRUE(get_view(1).is_open());
+}
+
+// The close reaches the enforcer, but the replicas' events are late.
+TEST_F(AcknowledgedChangeTest, AlertGetsSuccessorOfCloseThatEnforcerHasRecorded) {
+  start_limited_flood();
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    return std::ranges::none_of(message.replica_sync().events(), [](const wire::Event& event) {
+      return event.incident().has_closed();
+    });
+  });
+  get_service().close_incident(id_, "test", nullptr);
+  run_for(300ms);
+  const std::string answered_id = submit_alert(make_alert(), 1)->incident.id;
+  network_.set_interceptor(nullptr);
+  run_for(10s);
+  EXPECT_TRUE(get_service(1).get_incident(answered_id)->is_open());
+}
+
+TEST_F(AcknowledgedChangeTest, AlertGetsSuccessorOfCloseThatArrivesDuringCatchUp) {
+  start_limited_flood();
+  connect_replicas(false);
+  hide_closes_from_victim_enforcer();
+  ASSERT_TRUE(close_incident());
+  run_for(500ms);
+  const IncidentChange change =
+      wait_for_change([&](const auto& on_done) {
+        get_service(1).submit_alert(make_alert(), on_done);
+        // The catch-up lasts until its timeout, because no message confirms replica 1's.
+        network_.set_interceptor(
+            [](const NodeId& sender, const NodeId& receiver, wire::Envelope& message) {
+              if (sender == get_node(0) && message.has_replica_sync()) {
+                message.mutable_replica_sync()->clear_echoed_sync_number();
+              }
+              return receiver.asn != get_asn('a') || receiver.role != Role::kEnforcer;
+            });
+        connect_replicas(true);
+      }).value();
+  EXPECT_TRUE(change.incident.is_open());
+  EXPECT_NE(change.incident.id, id_);
+}
+
 TEST_F(AcknowledgedChangeTest, LearnedCloseDoesNotLimitForEarlierAlert) {
   start_limited_flood();
   network_.set_interceptor([](const NodeId& sender, const NodeId& receiver, wire::Envelope&) {
@@ -442,7 +633,7 @@ TEST_F(AcknowledgedChangeTest, CloseLearnedAfterRestoreDoesNotHoldAgainstDetecto
 }
 
 TEST_F(AcknowledgedChangeTest, LateCloseEndsIncidentThatDetectorOpenedDuringItsHold) {
-  close_lifted_flood_during_partition();
+  close_flood_and_restart_partitioned_replica();
   ASSERT_TRUE(submit_detector_alert(1)->is_new);
   connect_replicas(true);
   run_for(2s);
@@ -450,8 +641,18 @@ TEST_F(AcknowledgedChangeTest, LateCloseEndsIncidentThatDetectorOpenedDuringItsH
   EXPECT_EQ(count_open_incidents(1), 0);
 }
 
-TEST_F(AcknowledgedChangeTest, KnownIssueLearnedCloseWithoutLeaseDoesNotHoldAgainstDetector) {
-  close_lifted_flood_during_partition();
+TEST_F(AcknowledgedChangeTest, LearnedCloseWithoutLeaseHoldsAgainstDetector) {
+  start_limited_flood();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(35s);
+  connect_replicas(false);
+  ASSERT_TRUE(close_incident());
+  run_for(5s);
+  EXPECT_FALSE(submit_detector_alert(1));
+}
+
+TEST_F(AcknowledgedChangeTest, KnownIssueCloseLearnedAtStartDoesNotHoldAgainstDetector) {
+  close_flood_and_restart_partitioned_replica();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(1)), "submit_detector_alert");
 }
 

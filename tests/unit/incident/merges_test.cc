@@ -1,4 +1,6 @@
 // A merge or a join changes nothing about the protection of an alerted destination.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -399,6 +401,102 @@ TEST_F(MergeTest, WidenedHostKeepsLiftOfItsFormerIncident) {
   EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.1/32"});
 }
 
+TEST_F(MergeTest, AlertWithoutVectorDoesNotRestoreRemovedLift) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  open_incident(make_alert(kSubnet));
+  override_link("c-edge", LinkOverride::MODE_AUTOMATIC);
+  open_incident(make_alert_without_vector());
+  EXPECT_THAT(get_view().link_overrides, IsEmpty());
+}
+
+TEST_F(MergeTest, PrefixRuleSparesLiftOfHostAfterAlertWithoutVector) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  open_incident(make_alert(kSubnet));
+  open_incident(make_alert_without_vector());
+  expect_limits_throughout({}, 15s);
+}
+
+TEST_F(MergeTest, PrefixRuleSparesLiftOfHostThatWasWidenedBefore) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  open_incident(make_alert_without_vector());
+  open_incident(make_alert(kSubnet));
+  expect_limits_throughout({}, 15s);
+}
+
+TEST_F(MergeTest, AlertWithoutVectorKeepsToleratedRateOfMergedHost) {
+  start_alliance();
+  open_with_rate(kHost, 700);
+  open_incident(make_alert(kSubnet));
+  open_incident(make_alert_without_vector());
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 700);
+}
+
+TEST_F(MergeTest, AlertWithoutVectorAtStaleReplicaRestoresNoSetting) {
+  start_alliance();
+  Alert alert = make_alert_without_vector();
+  alert.filter.destination = parse_prefix(kSubnet).value();
+  alert.tolerated_rate = PacketRate{20};
+  open_incident(alert);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  connect_replicas(false);
+  override_link("c-edge", LinkOverride::MODE_AUTOMATIC);
+  set_tolerated_pps(900);
+  run_for(4s);
+  ASSERT_TRUE(submit_alert(make_alert_without_vector(), 1));
+  connect_replicas(true);
+  run_for(3s);
+  EXPECT_THAT(get_view().link_overrides, IsEmpty());
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 900);
+}
+
+TEST_F(MergeTest, CloseOfPrefixSparesAlertWithoutVectorAcrossPartition) {
+  start_alliance();
+  run_for(12s);
+  add_udp_flow(kFromD, 2000, kHost);
+  open_incident();
+  // Replica 1 widens the host's record, which replica 0 merges meanwhile.
+  connect_replicas(false);
+  open_incident(make_alert(kSubnet));
+  ASSERT_TRUE(submit_alert(make_alert_without_vector(), 1));
+  run_for(6s);
+  ASSERT_TRUE(close_incident());
+  connect_replicas(true);
+  run_for(15s);
+  EXPECT_EQ(list_rules(), Names{"d-edge 198.18.0.1/32"});
+}
+
+TEST_F(MergeTest, HostKeepsToleratedRateThatEqualedThatOfItsPrefix) {
+  start_alliance();
+  add_flow(kFromC, 3000);
+  open_with_rate(kSubnet, 100);
+  open_incident();
+  open_with_rate(kHost, 100);
+  open_with_rate(kSubnet, 1500);
+  run_for(10s);
+  EXPECT_NEAR(get_rule_pps(kHost), 100, 30);
+}
+
+TEST_F(MergeTest, HostKeepsUpdatedRateAfterRepeatedPrefixAlert) {
+  start_alliance();
+  add_flow(kFromC, 3000);
+  open_with_rate(kHost, 20);
+  open_with_rate(kSubnet, 50);
+  set_tolerated_pps(300);
+  open_with_rate(kSubnet, 1500);
+  run_for(10s);
+  EXPECT_NEAR(get_rule_pps(kHost), 300, 90);
+}
+
 TEST_F(MergeTest, WidenedHostOutlivesCloseOfItsFormerIncident) {
   start_alliance();
   open_incident(make_alert(kSubnet));
@@ -425,6 +523,61 @@ TEST_F(MergeTest, RevokedHostLeavesOtherHostsOfAggregateLimited) {
   EXPECT_GT(measure_delivered_pps(revoked, 2s), 400);
 }
 
+// The ingress has revoked the lease of the first of 16 hosts.
+class RevokedHostTest : public MergeTest {
+ protected:
+  void SetUp() override {
+    start_alliance();
+    revoked_ = &add_flow(kFromC, 500, format_host(0));
+    open_incident(make_alert(format_host(0)));
+    run_for(2s);
+    revoke_lease('c');
+  }
+
+  Flow& add_flood_of_other_hosts(const Path& path) {
+    Flow& flood = add_flow(path, 7500, format_host(1));
+    flood.host_count = 15;
+    run_for(3s);
+    return flood;
+  }
+
+  Flow* revoked_ = nullptr;
+};
+
+TEST_F(RevokedHostTest, OtherHostsAreLimitedWhileAggregateWouldAwaitApproval) {
+  ASSERT_TRUE(close_incident());
+  const Flow& flood = add_flood_of_other_hosts(kFromC);
+  alert_hosts(16);
+  run_for(15s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+  EXPECT_GT(measure_delivered_pps(*revoked_, 2s), 400);
+}
+
+TEST_F(RevokedHostTest, OtherHostsAreLimitedWhenTheirFloodMovesToThatLink) {
+  revoked_->pps = 0;
+  Flow& first_flood = add_flood_of_other_hosts(kFromD);
+  run_for(70s);
+  alert_hosts(16);
+  run_for(20s);
+  ASSERT_EQ(list_rules(), Names{"d-edge 198.18.0.0/28"});
+  first_flood.pps = 0;
+  const Flow& flood = add_flood_of_other_hosts(kFromC);
+  run_for(15s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+}
+
+TEST_F(MergeTest, RevocationOfAggregateItselfDoesNotRetireIt) {
+  start_alliance();
+  add_flow(kFromC, 8000, format_host(0)).host_count = 16;
+  add_flow(kFromD, 8000, format_host(0)).host_count = 16;
+  run_for(3s);
+  alert_hosts(16);
+  run_for(10s);
+  revoke_lease('c');
+  run_for(20s);
+  EXPECT_EQ(list_rules(), Names{"d-edge 198.18.0.0/28"});
+}
+
 TEST_F(MergeTest, AggregatedHostThatIsAlertedAgainIsJudgedByItsOwnCeiling) {
   add_udp_flow(kFromD, 4000, "198.18.0.2");
   add_udp_flow(kFromD, 20, kHost);
@@ -438,6 +591,76 @@ TEST_F(MergeTest, AggregatedHostThatIsAlertedAgainIsJudgedByItsOwnCeiling) {
   open_incident(make_udp_alert(kHost));
   run_for(10s);
   EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+}
+
+TEST_F(MergeTest, SecondFloodOfAggregatedHostIsLimitedAfterRepeatedBurst) {
+  add_udp_flow(kFromD, 4000, "198.18.0.2");
+  add_udp_flow(kFromD, 20, kHost);
+  start_alliance();
+  run_for(12s);
+  add_udp_flow(kFromC, 16'000, format_host(0)).host_count = 16;
+  for (int burst = 0; burst < 2; ++burst) {
+    run_for(3s);
+    alert_hosts(16, make_udp_alert(kHost));
+    run_for(20s);
+    ASSERT_EQ(list_rules(), Names{"c-edge 198.18.0.0/28"});
+  }
+  const Flow& flood = add_udp_flow(kFromD, 2000, kHost);
+  run_for(10s);
+  EXPECT_THAT(list_rules(), Contains("d-edge 198.18.0.1/32"));
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
+}
+
+TEST_F(MergeTest, AggregateEndsWithoutGapWhenOnlyOneHostIsFlooded) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromC, 320, format_host(0)).host_count = 16;
+  start_alliance();
+  Flow& others = add_flow(kFromC, 7500, format_host(1));
+  others.host_count = 15;
+  add_flow(kFromC, 500, format_host(0));
+  run_for(3s);
+  alert_hosts(16);
+  run_for(80s);
+  ASSERT_EQ(list_rules(), Names{"c-edge 198.18.0.0/28"});
+  others.pps = 0;
+  for (int step = 0; step < 1200; ++step) {
+    ASSERT_THAT(list_rules(), Contains(testing::StartsWith("c-edge 198.18.0.0/")));
+    run_for(100ms);
+  }
+  EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.0/32"});
+}
+
+TEST_F(MergeTest, AggregateOutlastsPausesOfItsOtherHostsFloods) {
+  start_alliance();
+  Flow& others = add_flow(kFromC, 7500, format_host(1));
+  others.host_count = 15;
+  add_flow(kFromC, 500, format_host(0));
+  run_for(3s);
+  alert_hosts(16);
+  run_for(10s);
+  for (int pulse = 0; pulse < 4; ++pulse) {
+    others.pps = 0;
+    run_for(45s);
+    others.pps = 7500;
+    ASSERT_LT(measure_delivered_pps(others, 5s), 300);
+  }
+  EXPECT_THAT(list_rules(), Contains("c-edge 198.18.0.0/28"));
+}
+
+TEST_F(MergeTest, FullTargetTableDoesNotEvictPrefixOfOpenIncident) {
+  start_alliance();
+  open_incident(make_alert(kSubnet));
+  run_for(45s);
+  add_flow(kFromD, 20, kHost);
+  ASSERT_TRUE(submit_alert(make_alert()));
+  for (int index = 0; index < 1030; ++index) {
+    get_service().submit_alert(
+        make_alert(fmt::format("198.18.{}.{}", 1 + 3 * index / 256, 3 * index % 256)), nullptr);
+    if (index % 64 == 0) run_for(20ms);
+  }
+  add_flow(kFromC, 2000, format_host(200));
+  run_for(4s);
+  EXPECT_THAT(list_rules(), Contains("c-edge 198.18.0.0/24"));
 }
 
 TEST_F(MergeTest, RepeatedBurstStaysAggregated) {
@@ -513,12 +736,46 @@ TEST_F(CapacityAggregateTest, KeepsItsHostsOpen) {
   EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.0/30"});
 }
 
+TEST_F(CapacityAggregateTest, KnownIssueLimitsAllHostsWhileOneIsFlooded) {
+  start_floods(500);
+  floods_[0]->pps = floods_[1]->pps = 0;
+  run_for(150s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.3/32"}), "198.18.0.0/30");
+}
+
 TEST_F(CapacityAggregateTest, EndsIfOnlyClosedHostIsFlooded) {
   start_floods(500);
   floods_[0]->pps = floods_[1]->pps = 0;
   ASSERT_TRUE(close_incident());
   run_for(75s);
   EXPECT_THAT(list_rules(), IsEmpty());
+}
+
+TEST_F(CapacityAggregateTest, IsLimitedAfterEarlierCloseWithStandbyDown) {
+  policies_['c'].defaults.max_rules = 1;
+  start_alliance();
+  kill_manager('a', 1);
+  open_incident(make_alert(kSubnet));
+  ASSERT_TRUE(close_incident());
+  for (const int index : {1, 2, 3}) {
+    add_flow(kFromC, 500, format_host(index));
+    open_incident(make_alert(format_host(index)));
+  }
+  run_for(15s);
+  EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.0/30"});
+}
+
+TEST_F(MergeTest, AlertAfterRestartWithStandbyDownKeepsSettingsOfStoredIncident) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident(make_alert(kSubnet));
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  set_tolerated_pps(700);
+  kill_managers('a');
+  start_manager('a', 0);
+  open_incident();
+  expect_limits_throughout({}, 10s);
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 700);
 }
 
 TEST_F(MergeTest, LiftedFloodKeepsIncidentOpen) {

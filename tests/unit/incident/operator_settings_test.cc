@@ -45,6 +45,34 @@ TEST_F(OperatorSettingsTest, OrderWithoutRateIsSteadyAndNamesNoLink) {
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+TEST_F(OperatorSettingsTest, ResetAfterRestartEndsPinAndNamesNoLink) {
+  override_link("d-edge", LinkOverride::MODE_PINNED, 10);
+  run_for(10s);
+  kill_managers('a');
+  start_managers('a');
+  run_for(10s);
+  override_link("d-edge", LinkOverride::MODE_AUTOMATIC);
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(OperatorSettingsTest, DriverThatLacksPinNeitherChangesNorNamesIt) {
+  connect_replicas(false);
+  run_for(8s);
+  override_link("d-edge", LinkOverride::MODE_PINNED, 10);
+  run_for(6s);
+  for (int step = 0; step < 300; ++step) {
+    ASSERT_EQ(get_rule("d-edge").rate.pps, 10) << "step " << step;
+    run_for(100ms);
+  }
+  connect_replicas(true);
+  override_link("d-edge", LinkOverride::MODE_AUTOMATIC);
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  for (const int index : {0, 1}) EXPECT_EQ(get_named_links(index), Names{"c-edge"});
+}
+
 TEST_F(OperatorSettingsTest, NewSignatureOnPinnedLinkHasThePinnedRateFromTheStart) {
   override_link("c-edge", LinkOverride::MODE_PINNED, 700);
   run_for(5s);

@@ -1,0 +1,14 @@
+# A late close ended the incident that was opened after it
+
+**How it showed.** Found by an independent tester (a model). The standby was cut from the other replica and the enforcer.
+The operator closed an incident and alerted again. When the partition ended, the new incident was closed too.
+
+**Cause.** The standby's driver had adopted the new leases as those of an unknown duplicate. On the old close it closed
+their identifier at the ingress, from which the other replica then learned that close.
+
+**Fix.** Only the process that accepts a close from an operator closes unknown identifiers, because only it knows that
+their leases preceded the close.
+
+**Cost.** After a close at another replica, an unknown duplicate's lease stays until its record arrives, or it expires.
+
+**Test.** `AcknowledgedChangeTest.LateCloseSparesNewerIncidentWhoseLeaseWasAdopted`.

@@ -1,0 +1,116 @@
+#include "incident/host_outliers.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "catalog/alert_aggregation.h"
+#include "evidence/limit_decision.h"
+
+namespace bifrost {
+namespace {
+
+// An outlier has this multiple of the hosts' mean, and a rise this multiple of the host's normal
+// rate.
+constexpr double kMinOutlierFactor = 3;
+constexpr size_t kMinOutlierSampleCount = 16;
+// A rule may pass only a few samples per round, so they are counted for this long.
+constexpr Duration kLimitedSampleCountDuration = 30s;
+
+// Returns null if no destination contains that of `input`.
+const Prefix* find_destination(std::span<const Prefix> destinations, const DigestInput& input) {
+  const Prefix host{input.get_destination(), input.get_destination().get_bit_count()};
+  const auto next = std::ranges::upper_bound(destinations, host);
+  return next != destinations.begin() && next[-1].contains(host) ? &next[-1] : nullptr;
+}
+
+}  // namespace
+
+bool HostOutlierFinder::has_new_round(const SampleStream& stream) const {
+  const auto& rounds = stream.window.get_rounds();
+  return !rounds.empty() && rounds.back().newest_time > newest_time_;
+}
+
+std::vector<Prefix> HostOutlierFinder::find_outliers(const Input& input, TimePoint start_time) {
+  std::vector<Prefix> outliers;
+  for (const EvidenceWindow::Round& round : input.stream.window.get_rounds()) {
+    if (round.newest_time <= newest_time_) continue;
+    newest_time_ = round.newest_time;
+    if (round.oldest_time <= start_time) continue;
+    count_limited_samples(input, round);
+    const size_t host_count = input.destinations.size();
+    std::ranges::copy(select_outliers(limited_samples_, host_count, 0),
+                      std::back_inserter(outliers));
+    std::ranges::copy(select_outliers(measure_excess_rates(input, round.result->get_samples()),
+                                      host_count, kCeilingMarginPps),
+                      std::back_inserter(outliers));
+  }
+  return outliers;
+}
+
+std::vector<Prefix> HostOutlierFinder::select_outliers(const TrafficByHost& hosts,
+                                                       size_t host_count, double min_weight) {
+  double total_weight = 0;
+  for (const auto& [destination, traffic] : hosts) total_weight += std::max(0.0, traffic.weight);
+  min_weight = std::max(min_weight, kMinOutlierFactor * total_weight / double(host_count));
+  std::vector<Prefix> outliers;
+  for (const auto& [destination, traffic] : hosts) {
+    // One standard deviation of the count must not make an outlier.
+    const double error = traffic.weight / std::sqrt(std::max<double>(1, traffic.sample_count));
+    if (traffic.sample_count >= kMinOutlierSampleCount && traffic.weight - error > min_weight) {
+      outliers.push_back(destination);
+    }
+  }
+  // A flood of that many hosts is what an aggregate is for.
+  if (outliers.size() >= kMinAggregatedAlertCount) outliers.clear();
+  return outliers;
+}
+
+HostOutlierFinder::TrafficByHost HostOutlierFinder::measure_excess_rates(
+    const Input& input, const WeightedSamples& samples) {
+  TrafficByHost hosts;
+  const double pps_per_packet = get_pps_per_packet(std::array{&samples});
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    const ObservedPacket packet = samples.get_packet(index, pps_per_packet);
+    if (const Prefix* destination = find_destination(input.destinations, packet.input)) {
+      hosts[*destination].weight += packet.weight_pps;
+      ++hosts[*destination].sample_count;
+    }
+  }
+  for (const ObservedPacket& packet : input.normal.packets) {
+    const Prefix* destination = find_destination(input.destinations, packet.input);
+    if (destination != nullptr && !packet.is_provisional && packet.fits(input.filter)) {
+      hosts[*destination].weight -= kMinOutlierFactor * packet.weight_pps;
+    }
+  }
+  return hosts;
+}
+
+// A rule passes the packets of each host in proportion to its rate, but it prefers clients' SYNs.
+void HostOutlierFinder::count_limited_samples(const Input& input,
+                                              const EvidenceWindow::Round& round) {
+  if (count_start_time_ < round.newest_time - kLimitedSampleCountDuration) {
+    count_start_time_ = round.newest_time;
+    limited_samples_.clear();
+  }
+  for (const auto& [key, attribution] : round.attributions) {
+    const auto leases = input.leases.find_link_leases(key.link);
+    for (const uint32_t index : attribution.samples) {
+      const ObservedPacket packet = round.result->get_samples().get_packet(index);
+      const bool may_be_client = input.normal.are_answers_visible &&
+                                 matches_vector(packet.input, wire::VECTOR_TCP_SYN) &&
+                                 packet.handshake != Handshake::kIncomplete;
+      const auto is_limited_by = [&](const auto& element) {
+        return element.second.is_in_force() && packet.fits(element.first.rule) &&
+               element.first.rule.destination == input.filter.destination;
+      };
+      const Prefix* destination = find_destination(input.destinations, packet.input);
+      if (destination == nullptr || may_be_client || std::ranges::none_of(leases, is_limited_by)) {
+        continue;
+      }
+      ++limited_samples_[*destination].weight;
+      ++limited_samples_[*destination].sample_count;
+    }
+  }
+}
+
+}  // namespace bifrost
