@@ -1,6 +1,7 @@
 #include "probe/digest_searcher.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "common/protocol_limits.h"
@@ -13,6 +14,7 @@ constexpr Duration kMaxSearchTimeout = 10s;
 constexpr Duration kMinPollInterval = 2ms;
 constexpr size_t kRepeatCheckSampleCount = 64;
 constexpr size_t kMinRepeatCount = 4;  // False matches put fewer samples into two buckets.
+constexpr size_t kMinCopyCount = 6;    // Fewer samples can be one client's retransmissions.
 
 size_t count_distinct_inputs(const SampleBatchView& samples, std::span<const uint32_t> indexes) {
   std::vector<DigestInput> inputs;
@@ -21,6 +23,15 @@ size_t count_distinct_inputs(const SampleBatchView& samples, std::span<const uin
     inputs.push_back(get_packet_identity(samples.get_input(index)));
   std::ranges::sort(inputs);
   return inputs.size() - std::ranges::unique(inputs).size();
+}
+
+size_t count_most_frequent_input(const SampleBatchView& samples,
+                                 std::span<const uint32_t> indexes) {
+  std::map<DigestInput, size_t> counts;
+  size_t max_count = 0;
+  for (const uint32_t index : indexes)
+    max_count = std::max(max_count, ++counts[get_packet_identity(samples.get_input(index))]);
+  return max_count;
 }
 
 size_t get_match_count(const BucketResult& result) {
@@ -40,8 +51,8 @@ std::vector<uint32_t> select_possible_repeats(std::span<const BucketResult> buck
   }
   if (indexes.size() < kMinRepeatCount) {
     indexes = std::ranges::max_element(buckets, {}, get_match_count)->matched_indexes;
+    indexes.resize(std::min(indexes.size(), kRepeatCheckSampleCount));
   }
-  indexes.resize(std::min(indexes.size(), kRepeatCheckSampleCount));
   return indexes;
 }
 
@@ -168,7 +179,9 @@ void DigestSearcher::count_trials(const SampleBatchView& samples, DirectionSearc
   const size_t distinct_match_count = count_distinct_inputs(samples, matches);
   size_t max_trial_count = samples.size();
   if (distinct_match_count < matches.size()) {
-    result.has_identical_matches = 2 * distinct_match_count <= matches.size();
+    // Clients' retransmissions can outnumber the samples of a flood's one packet.
+    result.has_identical_matches = 2 * distinct_match_count <= matches.size() ||
+                                   count_most_frequent_input(samples, matches) >= kMinCopyCount;
     std::vector<uint32_t> indexes(samples.size());
     std::iota(indexes.begin(), indexes.end(), 0);
     max_trial_count = count_distinct_inputs(samples, indexes);

@@ -70,6 +70,8 @@ HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Dire
   struct SecondCount {
     double count = 0;
     double variance = 0;
+
+    double get_min_count() const { return count - kPeakErrorCount * std::sqrt(variance); }
   };
   const HandshakeTracker& tracker = trackers_[direction];
   const AddressRange range = to_address_range(filter.destination);
@@ -98,12 +100,16 @@ HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Dire
     *pps = known_s > 0 ? *pps / std::max(known_s, to_seconds(kMinTrackerInterval)) : 0;
   }
   // A held mirror delivers the answers of its silent seconds within the next two.
-  std::array<double, 2> max_late_counts{};
+  // Their rate may be that of any other second, also a later one.
   double& peak_pps = rates.peak_answered_pps;
-  for (const auto& [count, variance] : std::views::reverse(seconds)) {
-    peak_pps = std::max(peak_pps, count - kPeakErrorCount * std::sqrt(variance) -
-                                      std::ranges::max(max_late_counts));
-    max_late_counts = {count == 0 ? max_late_counts[0] + peak_pps : 0, max_late_counts[0]};
+  for (size_t age = 0; age + 2 < seconds.size(); ++age) {
+    if (seconds[age + 1].count > 0 && seconds[age + 2].count > 0)
+      peak_pps = std::max(peak_pps, seconds[age].get_min_count());
+  }
+  std::array<double, 2> max_late_counts{};
+  for (const SecondCount& second : std::views::reverse(seconds)) {
+    peak_pps = std::max(peak_pps, second.get_min_count() - std::ranges::max(max_late_counts));
+    max_late_counts = {second.count == 0 ? max_late_counts[0] + peak_pps : 0, max_late_counts[0]};
   }
   return rates;
 }

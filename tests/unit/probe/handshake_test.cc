@@ -365,6 +365,15 @@ TEST_F(HandshakeTest, BacklogOfAnswersDoesNotInflateTheirPeak) {
   EXPECT_NEAR(request_report(3s).peak_answered_pps(), 200, 30);
 }
 
+TEST_F(HandshakeTest, BacklogThatHoldsAFloodsStartDoesNotInflateThePeak) {
+  Flow& flood = add_flow({.spec = syn_, .pps = 20, .answered_share = 1});
+  for (const auto& [pps, duration] : {std::pair(20, 4s), {0, 10s}, {2000, 1s}, {200, 4s}}) {
+    flood.pps = pps;
+    loop_.run_for(duration);
+  }
+  EXPECT_NEAR(request_report(3s).peak_answered_pps(), 200, 30);
+}
+
 TEST_F(HandshakeTest, AnswerJustBeforeBusyInputFallsSilentHasNoOutcome) {
   for (uint32_t index = 0; index < 20; ++index) {
     syn_.tcp_sequence = index;
