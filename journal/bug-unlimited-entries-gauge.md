@@ -13,3 +13,6 @@ names nor limits.
 **Cost:** One more field in the findings. Under a driver of 0.4.0, ended floods still count.
 
 **Test:** `UnlimitedEntriesTest.CountsEachVectorOfCurrentFloods`.
+
+**Destinations.** A later tester (a model) got 0 while a /24's limit was refused and only one of its hosts had a rule. A
+rule now counts only for the destinations that it contains (`UnlimitedEntriesTest.RuleCoversOnlyItsOwnDestination`).

@@ -20,6 +20,21 @@ MemberLinks collect_links(const Entries& entries) {
   return links;
 }
 
+// Whether each vector and destination that was ordered on a link has a rule.
+using OrderedTraffic = std::map<std::pair<Vector, Prefix>, bool>;
+
+bool is_fully_limited(const OrderedTraffic& traffic) {
+  const auto is_covered = [&](const std::pair<Vector, Prefix>& key) {
+    return std::ranges::any_of(traffic, [&](const auto& item) {
+      const auto& [vector, destination] = item.first;
+      return item.second && vector == key.first && destination.contains(key.second);
+    });
+  };
+  return !traffic.empty() && std::ranges::all_of(traffic, [&](const auto& item) {
+    return item.second || is_covered(item.first);
+  });
+}
+
 size_t count_undecided_entries(const IncidentView& incident) {
   MemberLinks links = collect_links(incident.findings.undecided_entries());
   for (const auto& link : collect_links(incident.link_overrides)) links.erase(link);
@@ -72,24 +87,22 @@ void update_probe_gauges(const ProbeView& probe) {
 
 size_t count_unlimited_entries(const IncidentView& incident) {
   const wire::IncidentFindings& findings = incident.findings;
-  // For each link, whether each ordered vector has a rule.
-  std::map<MemberLinks::value_type, std::map<Vector, bool>> has_rules;
+  std::map<MemberLinks::value_type, OrderedTraffic> ordered_traffic;
   for (const auto& limit : findings.limits()) {
     const wire::LeaseStatus& status = limit.status();
     if (const auto filter = from_wire(status.limit().filter())) {
-      has_rules[{limit.asn(), status.limit().link()}][filter->vector] |=
-          status.state() == wire::LEASE_STATE_ACTIVE ||
-          status.state() == wire::LEASE_STATE_ANNOUNCED;
+      ordered_traffic[{limit.asn(), status.limit().link()}][{
+          filter->vector, filter->destination}] |= status.state() == wire::LEASE_STATE_ACTIVE ||
+                                                   status.state() == wire::LEASE_STATE_ANNOUNCED;
     }
   }
   MemberLinks links;
   for (const auto* entries : {&findings.ingress(), &findings.reentries()}) {
     for (const auto& entry : *entries) {
-      const auto& vectors = has_rules[{entry.asn(), entry.link()}];
-      const bool is_limited =
-          !vectors.empty() &&
-          std::ranges::all_of(vectors, [](const auto& item) { return item.second; });
-      if (!is_limited && !entry.has_flood_ended()) links.emplace(entry.asn(), entry.link());
+      if (!entry.has_flood_ended() &&
+          !is_fully_limited(ordered_traffic[{entry.asn(), entry.link()}])) {
+        links.emplace(entry.asn(), entry.link());
+      }
     }
   }
   for (const LinkOverride& choice : incident.link_overrides) {

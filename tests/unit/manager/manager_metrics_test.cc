@@ -27,5 +27,21 @@ TEST(UnlimitedEntriesTest, CountsEachVectorOfCurrentFloods) {
   EXPECT_EQ(count_unlimited_entries(incident), 1);
 }
 
+TEST(UnlimitedEntriesTest, RuleCoversOnlyItsOwnDestination) {
+  for (const bool is_prefix_limited : {false, true}) {
+    IncidentView incident;
+    incident.findings.add_ingress()->set_link("edge");
+    for (const bool is_prefix : {false, true}) {
+      wire::LeaseStatus& status = *incident.findings.add_limits()->mutable_status();
+      status.set_state(is_prefix == is_prefix_limited ? wire::LEASE_STATE_ACTIVE
+                                                      : wire::LEASE_STATE_REFUSED);
+      status.mutable_limit()->set_link("edge");
+      *status.mutable_limit()->mutable_filter() =
+          to_wire(TrafficFilter{*parse_prefix(is_prefix ? "10.0.0.0/24" : "10.0.0.1")});
+    }
+    EXPECT_EQ(count_unlimited_entries(incident), is_prefix_limited ? 0 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace bifrost
