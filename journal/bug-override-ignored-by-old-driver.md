@@ -13,3 +13,8 @@ replica that has taken over drives.
 **Cost.** No override during that part of an upgrade from 0.3.0.
 
 **Test.** `AcknowledgedChangeTest.OverrideFailsWhileDriverOfRelease030WouldIgnoreIt`.
+
+**What remains, and why.** In that takeover the upgraded replica is down, so no new code runs. The only other fix is to
+refuse overrides while any replica is 0.3.0, but a standby of 0.3.0 sends the same heartbeats as one of 0.4.0, with
+which overrides must keep working (`MixedReleasesTest.KnownIssueTakeoverByRelease030IgnoresOverride`, which imitates
+the old replica).

@@ -78,6 +78,15 @@ TEST(FrameDispatcher, DecapsulatesOnlyTheConfiguredTunnel) {
   }
 }
 
+TEST(FrameDispatcher, KnownIssueTunnelAcceptsAnySender) {
+  constexpr size_t kOuterSourceOffset = 26;
+  const std::string mirrored = encapsulate_packet(list_tunnel_cases()[0], make_syn(1), false);
+  std::string foreign = encapsulate_packet(list_tunnel_cases()[0], make_syn(2), false);
+  foreign.replace(kOuterSourceOffset, 4, encode_words({0xC0000201}));
+  RecordingSink sink = dispatch_all({.tunnel = TunnelOptions{}}, {mirrored, foreign});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sink.packets[wire::DIRECTION_IN].size(), 1), "Which is: 2");
+}
+
 TEST(FrameDispatcher, KeepsManyFramesOfMixedLinkTypesAndOuterHeadersInOrder) {
   const std::vector<TunnelCase> tunnels = list_tunnel_cases();
   std::vector<std::string> frames;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <cmath>
 
 #include "evidence/false_match_bound.h"
@@ -238,6 +240,13 @@ TEST_F(OrderChecksTest, LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster)
   loop_.run_for(kSettleTime);
   EXPECT_EQ(count_rules(), 1);
   EXPECT_EQ(order_transit_limit(2).refusal(), wire::REFUSAL_FORBIDDEN);
+}
+
+TEST_F(OrderChecksTest, KnownIssueMemberLimitsPrefixThatAnotherAlsoLists) {
+  start_member();
+  requester_ = kOtherVictim;
+  place_order(make_order());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 0), "Which is: 1");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "roster/roster_exchange.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/files.h"
 #include "tests/support/counter_watcher.h"
@@ -208,6 +209,16 @@ TEST_F(RosterExchangeTest, StartsWithAcceptedRosterThatDiffersFromReceivedOne) {
                              hosts_[2].directory.get_path() / "received_roster.toml");
   SimulatedLoop restarted_loop;
   EXPECT_EQ(*create_loader(restarted_loop, 2)->get_holder().get(), Roster(2, members_));
+}
+
+TEST_F(RosterExchangeTest, KnownIssueManagerWithoutAnHonestPeerMissesRevocation) {
+  members_.erase(members_.begin() + 2);
+  install_roster(1, 2);
+  connect_managers(2, 3);
+  loop_.run_for(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_roster(2).find_member({3}) == nullptr), "Actual: false");
+  connect_managers(1, 2);
+  EXPECT_EQ(get_roster(2).find_member({3}), nullptr);
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "proto/connection.pb.h"
 #include "rpc/frame.h"
 #include "rpc/tls_session.h"
@@ -245,6 +247,16 @@ TEST_F(AuthenticationTest, RefusesCredentialsOfAnotherNodeOrExpiredOnes) {
   TlsTransport& transport = *start_node(kManagerA).transport;
   EXPECT_FALSE(transport.set_credentials(issue_credentials(kProbeA, cas_[kAsnA])));
   EXPECT_FALSE(transport.set_credentials(issue_credentials(kManagerA, cas_[kAsnA], -1h)));
+}
+
+TEST_F(AuthenticationTest, KnownIssueReplacedCertificateStillConnects) {
+  TestNode& manager = start_node(kManagerA);
+  TestNode& replaced = start_node(kProbeA);
+  TestNode& successor = start_node(kProbeA);
+  ASSERT_TRUE(connect_nodes(manager, successor));
+  manager.transport->set_peers({});
+  ASSERT_TRUE(run_until([&] { return !manager.is_connected(kProbeA); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(connect_nodes(manager, replaced)), "Actual: true");
 }
 
 }  // namespace

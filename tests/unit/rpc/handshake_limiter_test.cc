@@ -1,5 +1,6 @@
 #include "rpc/handshake_limiter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace bifrost {
@@ -35,6 +36,13 @@ TEST_F(HandshakeLimiterTest, ManySourcesShareOneBudgetAndDoNotExcludeAPeer) {
   now_ += 1s;
   EXPECT_EQ(count_admitted("2001:db8:{}::1"), HandshakeLimiter::kTotalRatePerSecond);
   EXPECT_EQ(count_admitted("192.0.2.1"), HandshakeLimiter::kSourceBurst);
+}
+
+TEST_F(HandshakeLimiterTest, KnownIssueManySourcesExcludeAPeerWithAHostName) {
+  limiter_.set_peer_hosts({"manager.example"});
+  count_admitted("2001:db8:{}::1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(limiter_.admit_handshake("192.0.2.1", now_)),
+                          "Actual: false");
 }
 
 }  // namespace

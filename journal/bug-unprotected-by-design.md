@@ -1,0 +1,14 @@
+# What the security model leaves unprotected
+
+A model reread "Not protected" in [security.md](../docs/security.md). The one hole that an ordinary configuration opened
+and that the protocol could close was the [webhook's token](bug-webhook-token-unencrypted.md).
+[Lying members](bug-lease-limits-without-a-fix.md) have their own entry. No fix was attempted for the rest.
+
+| Limit | Why it remains | Expected failure |
+|---|---|---|
+| One node's certificate cannot be revoked | Probes and enforcers trust only their CA file, and learn everything else from a manager, which may be the stolen node. A revocation list would have to be installed on each host, as a new CA is. Managers are also removed by name in the roster | `AuthenticationTest.KnownIssueReplacedCertificateStillConnects` |
+| A manager without an honest peer misses a revocation | It receives the same messages as if no new roster existed. Only an expiry could tell, and a missed signing date would then [stop the alliance](roster-and-pki.md#rollback-after-a-lost-disk) | `RosterExchangeTest.KnownIssueManagerWithoutAnHonestPeerMissesRevocation` |
+| A mirror tunnel accepts any sender, and pcap and sFlow check only the address | Routers send ERSPAN, GRE, VXLAN and sFlow without authentication. An address check would stop only senders that cannot forge one, as those of a spoofed flood can. None of these inputs is on by default, and pcap and sFlow need a list of senders beyond loopback | `FrameDispatcher.KnownIssueTunnelAcceptsAnySender` |
+| The socket data plane and BGP without a password are not authenticated | The router chooses the protocol. The first is refused beyond loopback without `allow_plaintext` | None: both are the operator's choice |
+| Many hosts delay a peer that the roster lists by host name | A peer is anonymous until its handshake, which is the work that the limit bounds. A peer that is listed by address has a budget of its own, and established connections are unaffected | `HandshakeLimiterTest.KnownIssueManySourcesExcludeAPeerWithAHostName` |
+| The event log grows | It is the audit log. The lease quota bounds one member's rate | None |
