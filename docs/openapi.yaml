@@ -492,6 +492,8 @@ components:
         flooded: {type: boolean, description: "An entry had a flood in the last 10 s, limited or not."}
         offered_pps: {type: number, description: Before the limits.}
         delivered_pps: {type: number, description: At the victim.}
+        offered_unknown: {type: boolean, description: "A probe is silent, so offered_pps is too low."}
+        delivered_unknown: {type: boolean, description: No probe measures delivered_pps.}
         tolerated_pps: {type: number}
         usual_handshakes_per_s:
           type: [number, "null"]
@@ -545,6 +547,7 @@ components:
           match_count: {type: integer}
           false_match_bound: {type: number}
           offered_pps: {type: number}
+          offered_unknown: {type: boolean, description: "The link's probe does not answer."}
           verdict: {enum: [flood, legitimate, undecided]}
           reason:
             enum: [handshakes_incomplete, signature_matched, above_ceiling, limit_exceeded,

@@ -8,6 +8,16 @@ export function formatRate(pps) {
   return `${pps.toFixed(pps > 0 && pps < 10 ? 1 : 0)} pps`;
 }
 
+/** @param {Entry | IncidentSummary} subject */
+export function formatOfferedRate(subject) {
+  return subject.offered_unknown ? 'unknown' : formatRate(subject.offered_pps);
+}
+
+/** @param {IncidentSummary} incident */
+export function formatDeliveredRate(incident) {
+  return incident.delivered_unknown ? 'unknown' : formatRate(incident.delivered_pps);
+}
+
 /** @param {number} fraction */
 export function formatPercentage(fraction) {
   return `${(100 * Math.min(fraction, 1)).toFixed(1)}%`;

@@ -7,7 +7,8 @@ import {
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
 import {
-  formatConstant, formatCount, formatPercentage, formatRate, formatTime, MemberDirectory,
+  formatConstant, formatCount, formatDeliveredRate, formatOfferedRate, formatPercentage,
+  formatRate, formatTime, MemberDirectory,
 } from './format.js';
 import {renderEntriesCard, renderLimitsCard} from './incident_tables.js';
 import {isInForce} from './lease_controls.js';
@@ -41,7 +42,7 @@ function renderIncidentActions(context, incident) {
   const confirmClosure = () => openDialog(context, {
     title: 'Close this incident?',
     content: h('p', {}, `This withdraws every limit on ${incident.match}, at every ` +
-      `member. The entries currently offer ${formatRate(incident.offered_pps)}.`),
+      `member. The entries' current rate is ${formatOfferedRate(incident)}.`),
     submitLabel: 'Close incident',
     submit: async () => {
       await callApi('DELETE', path);
@@ -143,8 +144,8 @@ function renderOpenTiles(incident, sources) {
       `${formatCount(limitCount, 'limit')} in force, ` +
       `${formatCount(unlimitedCount, 'entry', 'entries')} without` +
       (incident.undecided.length > 0 ? `, ${incident.undecided.length} undecided` : '')),
-    renderTile('Reaches the victim', 'neutral', formatRate(incident.delivered_pps),
-      `of ${formatRate(incident.offered_pps)}; ${formatRate(incident.tolerated_pps)} tolerated`),
+    renderTile('Reaches the victim', 'neutral', formatDeliveredRate(incident),
+      `of ${formatOfferedRate(incident)}; ${formatRate(incident.tolerated_pps)} tolerated`),
     renderClientsTile(incident),
     renderTile('Unknown', unknownCount > 0 ? 'warning' : 'neutral',
       formatCount(unknownCount, 'member'),

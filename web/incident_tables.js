@@ -6,7 +6,9 @@ import {
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {formatEvidence, formatOverride, formatPercentage, formatRate} from './format.js';
+import {
+  formatEvidence, formatOfferedRate, formatOverride, formatPercentage, formatRate,
+} from './format.js';
 import {
   renderCountdown, renderDropCount, renderLeaseActions, renderLeaseEvidence, renderLeaseRate,
   renderLeaseState,
@@ -77,7 +79,7 @@ export function renderEntriesCard(context, incident, sources, members) {
     'Link': ({kind, entry}) => [entry.link, renderNote(`${entry.direction}, ${kind}`)],
     'Share': ({entry}) => renderFraction(entry.share),
     [isOpen ? 'Offered' : 'Offered at close']: ({entry}) => [
-      formatRate(entry.offered_pps),
+      formatOfferedRate(entry),
       entry.ceiling_pps !== null && renderNote(`ceiling ${formatRate(entry.ceiling_pps)}`),
     ],
     'Trace evidence': ({entry}) => formatEvidence(entry),

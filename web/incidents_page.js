@@ -6,7 +6,9 @@ import {
 } from './components.js';
 import {openDialog} from './dialog.js';
 import {h} from './dom.js';
-import {formatCount, formatPercentage, formatRate, formatTime} from './format.js';
+import {
+  formatCount, formatDeliveredRate, formatOfferedRate, formatPercentage, formatRate, formatTime,
+} from './format.js';
 import {readRateInput, renderRateInput} from './rate_input.js';
 import {countUnlimitedEntries, isLimited, listSources, sumShares} from './sources.js';
 
@@ -89,8 +91,8 @@ function renderOpenIncidents(context, incidents) {
       renderNote(`${formatPercentage(ingress[0].share)} at AS${ingress[0].asn}`),
     ],
     'Limited': (incident) => renderFraction(sumShares(listSources(incident).filter(isLimited))),
-    'Offered': (incident) => formatRate(incident.offered_pps),
-    'Delivered': (incident) => formatRate(incident.delivered_pps),
+    'Offered': formatOfferedRate,
+    'Delivered': formatDeliveredRate,
     'Attention': renderWarnings,
     'Opened': renderOpening,
   }, describeEmptyList(context, 'No open incidents.'));

@@ -2,7 +2,9 @@
 // default only the largest entries are drawn, so the size of the alliance does not matter.
 import {describeEmptyList, renderCard, renderFilter, renderNote} from './components.js';
 import {h} from './dom.js';
-import {formatConstant, formatCount, formatPercentage, formatRate, truncateText} from './format.js';
+import {
+  formatConstant, formatCount, formatOfferedRate, formatPercentage, formatRate, truncateText,
+} from './format.js';
 import {layOutPath} from './path_layout.js';
 import {describeSourceState, getLinkKey, isLimited, sumShares} from './sources.js';
 
@@ -71,7 +73,7 @@ function renderSource(context, source, row, members) {
   const right = {x: SOURCE_WIDTH - 10, 'text-anchor': 'end'};
   const onclick = () => changeControls(context, {selectedLink: getLinkKey(entry)});
   return h(`g.source.${severity}`, {transform: `translate(0 ${getRowCenter(row)})`, onclick},
-    h('title', {}, `${title}, ${link}: ${formatRate(entry.offered_pps)} (${source.kind})`),
+    h('title', {}, `${title}, ${link}: ${formatOfferedRate(entry)} (${source.kind})`),
     h(source.kind === 'boundary' ? 'rect.dashed' : 'rect',
       {x: 1, y: -18, width: SOURCE_WIDTH - 1, height: 36, rx: 6}),
     h('text.strong', {x: 10, y: -3}, truncateText(title, 27)),
@@ -134,7 +136,7 @@ function renderGraph(context, incident, sources, members) {
   }));
   const entryLines = rows.map(({source, node}, row) => renderLine(
     getCurve({x: SOURCE_WIDTH, y: getRowCenter(row)}, node), describeSourceState(source).severity,
-    source.entry.share, formatRate(source.entry.offered_pps)));
+    source.entry.share, formatOfferedRate(source.entry)));
   // A long path scrolls instead of shrinking until its text is unreadable.
   const size = {viewBox: `0 0 ${width} ${height}`, width: width > 1.3 * MIN_WIDTH ? width : '100%'};
   return h('div.graph.scrollable', {}, h('svg', size, hopLines, entryLines,

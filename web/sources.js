@@ -4,7 +4,7 @@ import {getLeaseSeverity, isInForce} from './lease_controls.js';
 
 const UNTRACED_ENTRY = {
   share: 0, offered_pps: 0, ceiling_pps: null, match_count: 0, false_match_bound: 1, verdict: '',
-  explanation: '',
+  explanation: '', offered_unknown: true,
 };
 
 /** @param {Entry | Limit | Override} item */

@@ -21,6 +21,7 @@ interface LinkEvidence {
 interface Entry extends LinkEvidence {
   asn: number;
   share: number;
+  offered_unknown: boolean;
   offered_pps: number;
   ceiling_pps: number | null;
   verdict: string;
@@ -90,6 +91,8 @@ interface IncidentSummary {
   closed_unix_s: number | null;
   closed_by: string | null;
   flooded: boolean;
+  offered_unknown: boolean;
+  delivered_unknown: boolean;
   peak_pps: number | null;
   offered_pps: number;
   delivered_pps: number;

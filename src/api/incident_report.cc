@@ -37,13 +37,13 @@ Section describe_overview(const Json& incident, const MemberDirectory& members) 
         "Closed", describe_change(incident.at("closed_unix_s"), incident.at("closed_by")));
   }
   const std::string suffix = incident.at("state") == "closed" ? " at close" : "";
-  for (const auto& [name, field] : {std::pair<std::string, const char*>{"Peak rate", "peak_pps"},
-                                    {"Offered rate" + suffix, "offered_pps"},
-                                    {"Delivered rate" + suffix, "delivered_pps"},
-                                    {"Tolerated rate", "tolerated_pps"},
-                                    {"Capacity", "capacity_pps"}}) {
-    if (!incident.at(field).is_null())
-      properties.emplace_back(name, format_rate(incident.at(field)));
+  for (const auto& [name, field] : {std::pair<std::string, std::string>{"Peak rate", "peak"},
+                                    {"Offered rate" + suffix, "offered"},
+                                    {"Delivered rate" + suffix, "delivered"},
+                                    {"Tolerated rate", "tolerated"},
+                                    {"Capacity", "capacity"}}) {
+    if (!incident.at(field + "_pps").is_null())
+      properties.emplace_back(name, describe_measured_rate(incident, field));
   }
   if (!incident.at("handshakes_per_s").is_null()) {
     properties.emplace_back("Clients' handshakes" + suffix, describe_handshakes(incident));
@@ -67,7 +67,7 @@ Section describe_entries(std::string title, const Json& entries, const MemberDir
     section.rows.push_back({members.get_label(entry.at("asn")),
                             entry.at("direction") == "in" ? link : "unknown; leaves on " + link,
                             format_percentage(entry.at("share")),
-                            describe_rate(entry.at("offered_pps")), describe_evidence(entry),
+                            describe_measured_rate(entry, "offered"), describe_evidence(entry),
                             entry.at("verdict"), entry.at("explanation")});
   }
   return section;
@@ -211,6 +211,11 @@ std::string describe_lease_state(const Json& lease) {
 std::string describe_lease_expiry(const Json& lease) {
   const double seconds = lease.at("expires_in_s");
   return seconds > 0 ? fmt::format("{:.0f} s", seconds) : "-";
+}
+
+std::string describe_measured_rate(const Json& object, const std::string& name) {
+  return object.value(name + "_unknown", false) ? "unknown"
+                                                : describe_rate(object.at(name + "_pps"));
 }
 
 std::string describe_rate(const Json& pps) {

@@ -154,6 +154,7 @@ Json convert_entry(const Findings::Entry& entry, wire::Verdict implied_verdict) 
                {"match_count", entry.match_count()},
                {"false_match_bound", entry.false_match_bound()},
                {"offered_pps", entry.offered_pps()},
+               {"offered_unknown", entry.is_offered_unknown()},
                {"verdict", to_string(has_verdict ? entry.verdict() : implied_verdict)},
                {"reason", to_string(entry.reason())},
                {"explanation", explain_verdict(entry)},
@@ -190,6 +191,8 @@ Json convert_incident_summary(const IncidentView& incident) {
   json["peak_pps"] = to_pps_json(incident.peak_rate);
   json["offered_pps"] = findings.offered_pps();
   json["delivered_pps"] = findings.delivered_pps();
+  json["offered_unknown"] = findings.is_offered_unknown();
+  json["delivered_unknown"] = findings.is_delivered_unknown();
   json["tolerated_pps"] = findings.tolerated_pps();
   json["usual_handshakes_per_s"] =
       convert_optional(findings.has_usual_handshakes_per_s(), findings.usual_handshakes_per_s());

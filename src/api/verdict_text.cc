@@ -7,7 +7,9 @@
 namespace bifrost {
 
 std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
-  const std::string rate = format_rate(entry.offered_pps());
+  const std::string rate = entry.is_offered_unknown()
+                               ? "last known rate"
+                               : "rate of " + format_rate(entry.offered_pps());
   const std::string ceiling = entry.has_ceiling_pps()
                                   ? "its ceiling of " + format_rate(entry.ceiling_pps())
                                   : "the destination's ceiling";
@@ -22,13 +24,13 @@ std::string explain_verdict(const wire::IncidentFindings::Entry& entry) {
     case wire::VERDICT_REASON_SIGNATURE_MATCHED:
       return fmt::format("Its packets have the flood's signature ({}).", labels);
     case wire::VERDICT_REASON_ABOVE_CEILING:
-      return fmt::format("Its rate of {} exceeds {}.", rate, ceiling);
+      return fmt::format("Its {} exceeds {}.", rate, ceiling);
     case wire::VERDICT_REASON_LIMIT_EXCEEDED:
       return "Its traffic still exceeds the limit on this link.";
     case wire::VERDICT_REASON_HANDSHAKES_COMPLETE:
       return fmt::format("Its handshakes complete, so the sources are real ({}).", labels);
     case wire::VERDICT_REASON_WITHIN_CEILING:
-      return fmt::format("Its rate of {} is within {}.", rate, ceiling);
+      return fmt::format("Its {} is within {}.", rate, ceiling);
     case wire::VERDICT_REASON_OUTSIDE_SIGNATURE:
       return "Its packets lack the flood's signature.";
     case wire::VERDICT_REASON_NEGLIGIBLE_SHARE:

@@ -147,15 +147,15 @@ Document describe_incident_list(const Json& response) {
                                    "Entries", "Undecided", "Limits", "Unreached"}};
   for (const Json& incident : response.at("incidents")) {
     const auto describe_current_rate = [&](const char* field) {
-      return incident.at("state") == "open" ? describe_rate(incident.at(field)) : "-";
+      return incident.at("state") == "open" ? describe_measured_rate(incident, field) : "-";
     };
-    section.rows.push_back(
-        {incident.at("id"), incident.at("state"), describe_traffic(incident),
-         format_unix_time(incident.at("opened_unix_s")), describe_current_rate("offered_pps"),
-         describe_current_rate("delivered_pps"), std::to_string(incident.at("ingress").size()),
-         std::to_string(incident.at("undecided").size()),
-         std::to_string(count_limits_in_force(incident)),
-         std::to_string(incident.at("unreached").size())});
+    section.rows.push_back({incident.at("id"), incident.at("state"), describe_traffic(incident),
+                            format_unix_time(incident.at("opened_unix_s")),
+                            describe_current_rate("offered"), describe_current_rate("delivered"),
+                            std::to_string(incident.at("ingress").size()),
+                            std::to_string(incident.at("undecided").size()),
+                            std::to_string(count_limits_in_force(incident)),
+                            std::to_string(incident.at("unreached").size())});
   }
   if (section.rows.empty()) section.paragraph = "No incidents.";
   return {section, describe_history(response)};

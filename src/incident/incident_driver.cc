@@ -7,6 +7,7 @@
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "incident/current_rates.h"
 #include "incident/link_sample_request.h"
 #include "lease/limit_request.h"
 #include "trace/surveying_requester.h"
@@ -87,11 +88,12 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   wire::IncidentFindings findings;
   record_.add_to_findings(make_count_finder(), findings);
   leases_.add_limits(findings);
-  // The victim's mean still includes packets from before a new limit, which count as dropped too.
   const FloodFigures figures = get_figures();
-  findings.set_offered_pps(
-      std::min(victim_.offered_pps + leases_.estimate_dropped_pps(), figures.flood_pps));
-  findings.set_delivered_pps(victim_.offered_pps);
+  const bool has_local_gap =
+      std::ranges::count(get_unreached(), environment_.local_asn, &UnreachedMember::asn) > 0;
+  add_current_rates({settings_.filter, counts_, leases_, own_stream_, victim_, has_local_gap,
+                     figures.flood_pps, now},
+                    findings);
   findings.set_tolerated_pps(
       figures.tolerated_pps.value_or(kDefaultToleratedFraction * figures.flood_pps));
   if (profile_.completed_pps) findings.set_handshakes_per_s(*profile_.completed_pps);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "incident/current_rates.h"
 #include "incident/stored_findings.h"
 
 namespace bifrost {
@@ -58,7 +59,9 @@ void set_displayed_vector(const IncidentCatalog& catalog, const IncidentRecord& 
   const Alert& alert = primary.alert->value;
   if (alert.filter.vector == wire::VECTOR_ANY && !alert.infers_vector) return;
   view.is_vector_pending = vectors.empty();
-  if (vectors.size() == 1) view.filter.vector = *vectors.begin();
+  if (vectors.size() != 1) return;
+  view.filter.vector = *vectors.begin();
+  subtract_other_vectors(view.findings);
 }
 
 void mark_withdrawn(wire::LeaseStatus& status) {

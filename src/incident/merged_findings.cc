@@ -36,6 +36,9 @@ void remove_outdated_findings(IncidentView& view) {
   findings.clear_limits();
   findings.clear_offered_pps();
   findings.clear_delivered_pps();
+  findings.clear_is_offered_unknown();
+  findings.clear_is_delivered_unknown();
+  findings.clear_other_vector_pps();
   findings.clear_is_flooded();
   for (auto& entry : *findings.mutable_ingress()) entry.clear_offered_pps();
   for (auto& entry : *findings.mutable_reentries()) entry.clear_offered_pps();
@@ -195,6 +198,8 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     findings.mutable_limits()->MergeFrom(part.limits());
     findings.mutable_limit_history()->MergeFrom(part.limit_history());
     findings.set_is_flooded(findings.is_flooded() || part.is_flooded());
+    if (part.is_offered_unknown()) findings.set_is_offered_unknown(true);
+    if (part.is_delivered_unknown()) findings.set_is_delivered_unknown(true);
     findings.set_round_count(findings.round_count() + part.round_count());
     findings.set_used_sample_count(findings.used_sample_count() + part.used_sample_count());
     // The primary's driver counts what a part receives, but not what the part's limits drop.

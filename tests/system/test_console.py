@@ -163,6 +163,8 @@ def test_read_only_user_sees_failures(start_lab, console):
     assert incident["offered_pps"] < 2400
     assert {entry["link"]: entry["share"] for entry in incident["ingress"]}["b-edge"] > 0.4
 
+    console.wait_for_text("tr[data-key='64514 c-edge in'] [data-label=Offered]", "unknown")
+
     lab.get_probe(VICTIM_ASN, "a-b").kill()
     console.click_label("Health")
     console.wait_for_text("[aria-label='Probe details'] tbody tr:first-child", "disconnected")
@@ -269,6 +271,19 @@ def test_approval_after_revocation_succeeds_only_with_rule(approval_lab, console
     console.confirm_dialog()
     console.wait_for_text("dialog [role=alert]", "no rule is in force yet")
     assert count_rule_events("install") == 3
+
+
+def test_rates_without_probes_are_unknown(start_lab, console):
+    lab = start_lab(make_chain(flows=[make_flood()], alerts=[make_alert()]))
+    console.sign_in(lab.get_manager(VICTIM_ASN))
+    console.wait_for_text("[data-label=Offered]", "kpps")
+    console.wait_for_text("[data-label=Delivered]", "pps")
+    for link in "a-victim", "a-b":
+        lab.get_probe(VICTIM_ASN, link).kill()
+    for label in "Offered", "Delivered":
+        console.wait_for_text(f"[data-label={label}]", "unknown")
+    console.click_label("tcp_syn to")
+    console.wait_for_text(".tile", "of unknown")
 
 
 def test_lists_and_dialogs_support_a_decision(start_lab, console):

@@ -1,0 +1,64 @@
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class CurrentRatesTest : public IncidentTest {
+ protected:
+  void start_floods(const Alert& alert = make_alert()) {
+    add_clients(kFromB, 400);
+    start_alliance();
+    add_flow(kFromC, 2000);
+    add_flow(kFromD, 1000);
+    open_incident(alert);
+    run_for(15s);
+  }
+};
+
+TEST_F(CurrentRatesTest, OfferedRateIncludesALiftedLink) {
+  start_floods();
+  run_for(70s);
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(20s);
+  EXPECT_NEAR(get_view().findings.offered_pps(), 3400, 300);
+}
+
+TEST_F(CurrentRatesTest, RateWithoutItsProbeIsUnknown) {
+  start_floods();
+  EXPECT_FALSE(get_view().findings.is_offered_unknown());
+  kill_probe("c-edge@c");
+  run_for(20s);
+  const wire::IncidentFindings findings = get_view().findings;
+  EXPECT_TRUE(findings.is_offered_unknown());
+  EXPECT_FALSE(findings.is_delivered_unknown());
+  ASSERT_EQ(findings.ingress_size(), 2);
+  for (const auto& entry : findings.ingress()) {
+    EXPECT_EQ(entry.is_offered_unknown(), entry.link() == "c-edge");
+  }
+}
+
+TEST_F(CurrentRatesTest, DeliveredRateIsUnknownIfOnlyIdleProbesAnswer) {
+  start_floods();
+  kill_probe("a-edge@a");
+  run_for(20s);
+  EXPECT_FALSE(get_view().findings.is_delivered_unknown());
+  for (const char* end : {"a-victim@a", "a-b@a", "a-d@a"}) kill_probe(end);
+  run_for(20s);
+  EXPECT_TRUE(get_view().findings.is_delivered_unknown());
+  EXPECT_TRUE(get_view().findings.is_offered_unknown());
+  for (const char* end : {"a-victim@a", "a-b@a", "a-d@a"}) start_probe(end);
+  run_for(20s);
+  EXPECT_FALSE(get_view().findings.is_delivered_unknown());
+}
+
+TEST_F(CurrentRatesTest, RatesOfAnInferredVectorOmitOtherTraffic) {
+  start_floods({.filter = {*parse_prefix("198.18.0.1")}, .infers_vector = true, .actor = "noc"});
+  const IncidentView view = get_view();
+  EXPECT_EQ(view.filter.vector, wire::VECTOR_TCP_SYN);
+  EXPECT_NEAR(view.findings.minor_entries().at(0).offered_pps(), 400, 60);
+  EXPECT_NEAR(view.findings.offered_pps(), 3400, 250);
+  EXPECT_NEAR(view.findings.delivered_pps(), 400, 150);
+}
+
+}  // namespace
+}  // namespace bifrost
