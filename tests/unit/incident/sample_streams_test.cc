@@ -202,7 +202,8 @@ TEST_F(SampleStreamTest, WipedVictimProbeDoesNotReplaceProfile) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(SampleStreamTest, KnownIssueProfileThatLearnedTheFloodReplacesProfile) {
+// The driver has no probe left, so the standby takes over, and it has no copy of the profile.
+TEST_F(SampleStreamTest, KnownIssueTakeoverLosesProfileOfWipedProbe) {
   unprobed_ends_ = {"a-b@a", "a-d@a", "a-edge@a", "a-edge2@a"};
   wipe_victim_probe_while_entry_is_down();
   run_for(15s);
