@@ -28,19 +28,22 @@ bool is_own_object_name(std::string_view name) {
                              [&](auto prefix) { return name.starts_with(prefix); });
 }
 
+// The kernel does not validate user data, and nftnl_udata_parse() trusts its attributes' lengths.
 std::string get_rule_comment(const nftnl_rule* rule) {
+  constexpr size_t kHeaderSize = 2;  // An attribute's type and length.
   uint32_t size = 0;
   const void* data = nftnl_rule_get_data(rule, NFTNL_RULE_USERDATA, &size);
-  std::string comment;
-  const auto read_attribute = [](const nftnl_udata* attribute, void* output) {
-    if (nftnl_udata_type(attribute) != NFTNL_UDATA_RULE_COMMENT) return 0;
-    const std::string_view text(static_cast<const char*>(nftnl_udata_get(attribute)),
-                                nftnl_udata_len(attribute));
-    *static_cast<std::string*>(output) = text.substr(0, text.find('\0'));
-    return 0;
-  };
-  if (data != nullptr) nftnl_udata_parse(data, size, read_attribute, &comment);
-  return comment;
+  if (data == nullptr) return {};
+  std::string_view attributes(static_cast<const char*>(data), size);
+  while (attributes.size() >= kHeaderSize) {
+    const std::string_view value =
+        attributes.substr(kHeaderSize, static_cast<uint8_t>(attributes[1]));
+    if (attributes[0] == NFTNL_UDATA_RULE_COMMENT) {
+      return std::string(value.substr(0, value.find('\0')));
+    }
+    attributes.remove_prefix(kHeaderSize + value.size());
+  }
+  return {};
 }
 
 class TableReader {
