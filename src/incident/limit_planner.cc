@@ -315,9 +315,24 @@ class LimitPlanner {
     return evidence.samples.get_newest_time() - max_delay;
   }
 
+  // True if most samples of `entry` crossed exits that other samples show to be first entries.
+  bool follows_named_exit(const SampleStream& stream, const ConfirmedEntry& entry) const {
+    const auto exits = stream.detour_exits.find(entry.key.link);
+    if (exits == stream.detour_exits.end()) return false;
+    double fraction = 0;
+    for (const auto& [exit, exit_fraction] : exits->second) {
+      const auto is_entry = [&key = exit](const SampleStream* each) {
+        return std::ranges::count(each->found.entries, EntryKey{key}, &ConfirmedEntry::key) > 0;
+      };
+      if (std::ranges::any_of(input_.streams, is_entry)) fraction += exit_fraction;
+    }
+    return fraction > 0.5;
+  }
+
   // For display: packets reenter on the link, and its other packets are no flood. Once the first
   // entry is limited, the samples may miss the few that still do.
   bool is_reentry(const SampleStream& stream, const ConfirmedEntry& entry) const {
+    if (entry.key.kind == EntryKind::kIngress && follows_named_exit(stream, entry)) return true;
     const auto leases = input_.leases.find_link_leases(entry.key.link) | std::views::values;
     const auto is_on_reentry = [](const TrackedLease& lease) {
       return lease.requested.placement() == wire::PLACEMENT_REENTRY;

@@ -134,6 +134,7 @@ void SampleStream::adopt_handshakes(const SampleStream& victim) {
 
 void SampleStream::update_entries() {
   found_groups = groups;
+  detour_exits = find_detour_exits(window);
   found = find_entries(window, found_groups);
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
   // A route hides answers for long. A burst at an overloaded victim only resembles that.

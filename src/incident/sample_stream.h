@@ -3,6 +3,7 @@
 #pragma once
 
 #include "evidence/entries.h"
+#include "incident/detour_exits.h"
 #include "incident/round_schedule.h"
 
 namespace bifrost {
@@ -25,6 +26,7 @@ struct SampleStream {
   std::vector<TrafficGroup> groups;
   FoundEntries found;  // find_entries() of `window` and `found_groups`.
   std::vector<TrafficGroup> found_groups;
+  DetourExits detour_exits;                        // Of `window`.
   std::map<DirectedLink, TimePoint> answer_times;  // When an entry last had many handshakes.
   // The newest sample of each entry whose latest handshakes all completed.
   std::map<DirectedLink, TimePoint> client_times;
