@@ -12,3 +12,6 @@ Found by the simulator. The seeds are in `tests/simulation/failed_schedules.json
 
 **Test.** `LabelsTest.NewVectorWithinTheCeilingsMarginIsASignature`, `OneEphemeralPortInTheProfileDoesNotHideTheAlertsPort`
 and `CopiesOfOnePacketAreNoTransfer`.
+
+The signature of one repeated packet turned the rate test off for a flood of four, which had none (`varied` 260100124).
+Their sources are now a signature at any rate: `SourcesOfRepeatedPacketsAreNoNewClients`.

@@ -66,7 +66,12 @@ bool FindingsRecorder::is_snapshot_due(const IncidentRecord& record, IncidentRep
       std::exchange(state.is_target, catalog_.find_target(record.id) == &record);
   const bool is_last_check = was_target && !state.is_target;
   if (record.closure) return is_last_check && lacks_final_findings(record, replica);
-  if (!is_last_check && now - state.check_time < kSnapshotCheckInterval) return false;
+  // The first round's limits hide the flood, so a restarted driver could not find its names again.
+  const bool has_first_name = state.write_time == state.creation_time &&
+                              state.stored.named_links.empty() && replica.get_driver() != nullptr &&
+                              !replica.get_reported_findings().ingress().empty();
+  if (!is_last_check && !has_first_name && now - state.check_time < kSnapshotCheckInterval)
+    return false;
   state.check_time = now;
   if (std::exchange(state.snapshot_version, record.snapshot_version) != record.snapshot_version) {
     IncidentView stored;

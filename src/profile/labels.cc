@@ -76,14 +76,17 @@ std::map<DigestInput, PacketPointers> group_copies(const PacketPointers& packets
   return copies;
 }
 
-// A transfer has few sources, and its packets differ.
-bool resembles_transfer(const PacketPointers& packets) {
-  if (has_many_sources(packets)) return false;
+bool consists_of_copies(const PacketPointers& packets) {
   double repeat_weight = 0;
   for (const auto& [input, equal_packets] : group_copies(packets)) {
     if (equal_packets.size() >= kMinGroupSampleCount) repeat_weight += sum_weights(equal_packets);
   }
-  return repeat_weight <= kMinCopiedFraction * sum_weights(packets);
+  return repeat_weight > kMinCopiedFraction * sum_weights(packets);
+}
+
+// A transfer has few sources, and its packets differ.
+bool resembles_transfer(const PacketPointers& packets) {
+  return !has_many_sources(packets) && !consists_of_copies(packets);
 }
 
 // A flood that repeats a set of packets would otherwise get one signature for each.
@@ -511,7 +514,8 @@ class VectorLabeller {
     const double fraction = sum_weights(matched) / sum_weights(rest_);
     // New clients come from new prefixes, so the profile's lack of a source proves nothing. A flood
     // from the clients' prefixes has a minority of sources that no client has used yet.
-    if (may_be_new_clients) return (exceeds_crowd || is_forged) && fraction >= 0.5;
+    if (may_be_new_clients)
+      return (exceeds_crowd || is_forged || consists_of_copies(matched)) && fraction >= 0.5;
     // A plain limit keeps a flood below the ceiling. Most of what it drops is like what it passes.
     const double dropped_pps = fraction >= 0.5 ? fraction * dropped_pps_ : 0;
     if (!is_forged && resembles_transfer(matched) && !exceeds_ceiling(matched, 1, dropped_pps))

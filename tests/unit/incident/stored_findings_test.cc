@@ -60,6 +60,16 @@ TEST_F(StoredFindingsTest, OpenIncidentKeepsEndedFloodOverRestartOfAllReplicas) 
   EXPECT_THAT(get_view().findings.limits(), testing::IsEmpty());
 }
 
+TEST_F(StoredFindingsTest, FirstNameOutlastsACrashWithinASecond) {
+  run_for(400ms);
+  ASSERT_EQ(get_named_links(), Names{"c-edge"});
+  kill_managers('a');
+  end_flood_after(3s);
+  start_managers('a');
+  run_for(5s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 TEST_F(StoredFindingsTest, StandbyStoresFindingsOfDriverWithFullDisk) {
   disks_[{get_asn('a'), Role::kManager, "0"}].is_full = true;
   end_flood_after(3s);

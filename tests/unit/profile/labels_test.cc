@@ -127,6 +127,20 @@ TEST_F(LabelsTest, OneEphemeralPortInTheProfileDoesNotHideTheAlertsPort) {
   EXPECT_THAT(describe_groups(), ElementsAre("udp, source port 1900"));
 }
 
+TEST_F(LabelsTest, SourcesOfRepeatedPacketsAreNoNewClients) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 400);
+  for (uint8_t index = 0; index < 4; ++index) {
+    add_packets(samples_, wire::VECTOR_UDP, 8, 1,
+                [&](PacketSpec& spec) { spec.source.bytes[0] = 50 + index; });
+    const ObservedPacket packet = samples_.back();
+    samples_.insert(samples_.end(), 31, packet);
+  }
+  const TrafficGroup group = get_groups().front();
+  EXPECT_TRUE(group.is_signature);
+  EXPECT_EQ(group.filter.pattern.sources.size(), 4);
+}
+
 TEST_F(LabelsTest, CopiesOfOnePacketAreNoTransfer) {
   filter_.vector = wire::VECTOR_UDP;
   add_clients(wire::VECTOR_UDP, 400);
