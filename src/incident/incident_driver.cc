@@ -250,7 +250,8 @@ std::vector<DirectedLink> IncidentDriver::list_hiding_links() const {
   std::set<DirectedLink> reentries;
   for (const SampleStream* stream : {&own_stream_, &link_stream_}) {
     for (const ConfirmedEntry& entry : stream->found.entries) {
-      if (entry.has_reentries) reentries.insert(entry.key.link);
+      if (entry.has_reentries || stream->detour_exits.contains(entry.key.link))
+        reentries.insert(entry.key.link);
     }
   }
   const bool has_unprobed_customer = std::ranges::any_of(

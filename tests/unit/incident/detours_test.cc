@@ -1,0 +1,71 @@
+// Floods that leave the alliance and return.
+#include <gtest/gtest-spi.h>
+
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class DetourTest : public IncidentTest {
+ protected:
+  void play_flood(const Path& path) {
+    start_alliance();
+    add_flow(path, 2000);
+    open_incident();
+    run_for(20s);
+  }
+
+  Names get_reentries() { return get_links(get_view().findings.reentries()); }
+};
+
+TEST_F(DetourTest, UnprobedEntryOfAMemberThatIsCrossedTwiceIsNamed) {
+  unprobed_ends_ = {"b-edge@b"};
+  play_flood({"b-edge", "b-edge2", "c-edge", "b-c", "a-b", "a-victim"});
+  EXPECT_EQ(get_named_links(), Names{"b-edge2"});
+  EXPECT_EQ(get_reentries(), Names{"c-edge"});
+}
+
+TEST_F(DetourTest, ExitBeforeAnUnprobedReentryIsNotNamed) {
+  unprobed_ends_ = {"b-edge@b"};
+  play_flood({"c-edge", "b-c", "b-edge2", "b-edge", "a-b", "a-victim"});
+  expect_limits_throughout({"c-edge"}, 70s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(DetourTest, KnownIssueUnprobedEntryBeforeAReentryAtTheSameMemberIsMissed) {
+  unprobed_ends_ = {"d-edge@d"};
+  has_third_edge_at_d_ = true;
+  play_flood({"d-edge", "d-edge2", "d-edge3", "a-d", "a-victim"});
+  ASSERT_EQ(get_limited_links(), Names{"d-edge3"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"d-edge2"}), R"({ "d-edge3" })");
+}
+
+TEST_F(DetourTest, KnownIssueBusyUnprobedEntryWithoutARateBalanceIsMissedBehindAReentry) {
+  unprobed_ends_ = {"c-edge@c", "b-c@b", "b-c@c"};
+  add_flow(kFromCViaD, 600);
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 8000);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{0};
+  open_incident(alert);
+  run_for(15s);
+  flood.path = kFromCViaD;
+  run_for(30s);
+  ASSERT_TRUE(get_limited_links().contains("d-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("c-edge2")), "c-edge2");
+}
+
+// Without a limit between them, only the links' mean TTLs order two entries of one member.
+TEST_F(DetourTest, KnownIssueOtherPacketsTtlsExchangeIngressAndReentry) {
+  has_third_edge_at_d_ = true;
+  policies_['d'].requesters[get_asn('a')].mode = wire::POLICY_MODE_DRY_RUN;
+  add_flow({"d-edge3", "a-d", "a-victim"}, 200).spec.headers.ttl = 255;
+  start_alliance();
+  add_flow({"d-edge", "d-edge2", "d-edge3", "a-d", "a-victim"}, 2000).spec.headers.ttl = 30;
+  open_incident();
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_reentries(), Names{"d-edge3"}), R"({ "d-edge" })");
+}
+
+}  // namespace
+}  // namespace bifrost
