@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -263,7 +264,7 @@ class SplitPathTest : public HandshakeTest {
   // Half of the clients' SYNs take another link. With `is_per_packet`, their ACKs choose
   // a link independently. Otherwise the ACKs follow the SYNs, and half of the clients send none.
   Outcomes record_clients(bool is_per_packet, int forged_syns_per_client = 0,
-                          Duration duration = 20s) {
+                          Duration duration = 20s, int other_connections_per_client = 0) {
     for (int index = 0; index < duration / 10ms; ++index) {
       ++syn_.source_port;
       const bool has_syn = index % 2 == 0;
@@ -275,6 +276,15 @@ class SplitPathTest : public HandshakeTest {
       for (int count = 0; count < forged_syns_per_client; ++count) {
         ++syn_.tcp_sequence;
         record_answered_syn();
+      }
+      for (int count = 0; count < other_connections_per_client; ++count) {
+        PacketSpec other = syn_;
+        other.destination = *parse_address("198.18.0.2");
+        other.destination_port += count;
+        const PacketSpec other_answer = make_answer(build_digest_input(other), index);
+        record_spec(other);
+        record_spec(other_answer, kIn);
+        record_spec(make_ack(other_answer));
       }
       loop_.run_for(10ms);
     }
@@ -298,6 +308,22 @@ TEST_F(SplitPathTest, SplitAppliesToHandshakesFromBeforeItWasKnown) {
   const Outcomes outcomes = record_clients(true, 0, 7s);
   EXPECT_GT(outcomes.completed_count, 140);
   EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count);
+}
+
+// The probe has one fraction for all clients, because it does not know their entries.
+TEST_F(SplitPathTest, KnownIssueOtherClientsHideASplit) {
+  const Outcomes outcomes = record_clients(true, 0, 20s, 3);
+  ASSERT_GT(outcomes.completed_count, 160);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count),
+                          "completed_count");
+}
+
+// The link has 50 clients' SYNs per second. A rule's class for verified clients rests on this rate.
+TEST_F(SplitPathTest, KnownIssueClientRateOmitsHandshakesAcrossLinks) {
+  record_clients(true);
+  const double completed_pps = request_report(8s).completed_pps();
+  ASSERT_GT(completed_pps, 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(completed_pps, 45), "completed_pps");
 }
 
 TEST_F(SplitPathTest, ClientsDoNotVouchForAFlood) {
