@@ -132,10 +132,34 @@ void SampleStream::adopt_handshakes(const SampleStream& victim) {
   }
 }
 
+void SampleStream::check_missing_outcomes() {
+  // A probe knows an outcome within 9 s or never.
+  constexpr Duration kMaxMissingOutcomeDuration = 10s;
+  // A longer step is a paused probe's, whose outcomes follow.
+  constexpr Duration kMaxStep = 3s;
+  if (source != SampleSource::kVictim || found.entries.empty() ||
+      std::ranges::none_of(found_groups, &TrafficGroup::uses_handshakes) ||
+      std::ranges::any_of(found.totals, &LinkTraffic::get_handshake_count)) {
+    missing_outcome_duration = {};
+    outcome_check_time = TimePoint::max();
+    return;
+  }
+  const TimePoint time =
+      std::ranges::max_element(found.entries, {}, &ConfirmedEntry::newest_time)->newest_time;
+  if (const TimePoint previous = std::exchange(outcome_check_time, time); previous < time) {
+    missing_outcome_duration += std::min(time - previous, kMaxStep);
+  }
+  if (missing_outcome_duration < kMaxMissingOutcomeDuration) return;
+  for (ConfirmedEntry& entry : found.entries) {
+    for (LinkTraffic& traffic : entry.traffic) traffic.expected_handshake_count = INFINITY;
+  }
+}
+
 void SampleStream::update_entries() {
   found_groups = groups;
   detour_exits = find_detour_exits(window);
   found = find_entries(window, found_groups);
+  check_missing_outcomes();
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
   // A route hides answers for long. A burst at an overloaded victim only resembles that.
   for (ConfirmedEntry& entry : found.entries) {

@@ -30,6 +30,9 @@ struct SampleStream {
   std::map<DirectedLink, TimePoint> answer_times;  // When an entry last had many handshakes.
   // The newest sample of each entry whose latest handshakes all completed.
   std::map<DirectedLink, TimePoint> client_times;
+  // For how long the window has had SYNs without any handshake, up to `outcome_check_time`.
+  Duration missing_outcome_duration{};
+  TimePoint outcome_check_time = TimePoint::max();
   // Samples have been requested. The other streams' rounds do not wait for them.
   bool is_collecting = false;
   std::optional<WeightedSamples> unsent_samples;
@@ -50,6 +53,8 @@ struct SampleStream {
   // handshakes of `victim` on the same link, if those show that its packets may be clients'.
   void adopt_handshakes(const SampleStream& victim);
   void update_entries();
+  // Leaves the SYNs to their ceilings once a gap has hidden every outcome for too long.
+  void check_missing_outcomes();
 };
 
 }  // namespace bifrost

@@ -44,6 +44,7 @@ class IncidentTraffic {
   void add_router(char member, MemoryDataPlane& data_plane);
   // `end` is "LINK@MEMBER". A null `sink` disconnects the mirror port.
   void set_mirror(const std::string& end, PacketSink* sink) { mirrors_[end].sink = sink; }
+  PacketSink& get_mirror(const std::string& end) const { return *mirrors_.at(end).sink; }
   Flow& add_flow(const Path& path, double pps, const Prefix& destination);
   void start_flows();
 
