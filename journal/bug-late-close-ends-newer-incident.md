@@ -6,9 +6,11 @@ The operator closed an incident and alerted again. When the partition ended, the
 **Cause.** The standby's driver had adopted the new leases as those of an unknown duplicate. On the old close it closed
 their identifier at the ingress, from which the other replica then learned that close.
 
-**Fix.** Only the process that accepts a close from an operator closes unknown identifiers, because only it knows that
-their leases preceded the close.
+**Fix.** An unknown identifier is never closed, because it may also be that of a wider incident. Only its adopted leases
+are withdrawn, and only by the process that accepts the close from an operator, which knows that they preceded it. The
+member then rejects a true duplicate's new orders.
 
 **Cost.** After a close at another replica, an unknown duplicate's lease stays until its record arrives, or it expires.
 
-**Test.** `AcknowledgedChangeTest.LateCloseSparesNewerIncidentWhoseLeaseWasAdopted`.
+**Test.** `AcknowledgedChangeTest.LateCloseSparesNewerIncidentWhoseLeaseWasAdopted`,
+`MergeTest.CloseSparesUnknownIncidentOfAllVectorsWhoseLeaseWasAdopted`.

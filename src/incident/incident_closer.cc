@@ -4,6 +4,7 @@
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
+#include "incident/reported_status.h"
 
 namespace bifrost {
 namespace {
@@ -16,20 +17,21 @@ constexpr Duration kMaxCloseRetryDelay = 2s;
 
 void IncidentCloser::withdraw_leases(const std::string& incident_id, bool is_merged,
                                      const std::optional<TimedFilter>& operator_close) {
-  enqueue_withdrawal(is_merged ? background_queue_ : primary_queue_, incident_id, {},
-                     operator_close);
+  enqueue_withdrawal(is_merged ? background_queue_ : primary_queue_,
+                     {.incident_id = incident_id, .operator_close = operator_close});
 }
 
-void IncidentCloser::withdraw_member_leases(const std::string& incident_id, Asn asn) {
-  enqueue_withdrawal(member_queues_[asn], incident_id, {asn}, std::nullopt);
+void IncidentCloser::withdraw_member_leases(const std::string& incident_id, Asn asn,
+                                            std::vector<std::string> lease_ids) {
+  enqueue_withdrawal(
+      member_queues_[asn],
+      {.incident_id = incident_id, .targets = {asn}, .lease_ids = std::move(lease_ids)});
 }
 
-void IncidentCloser::enqueue_withdrawal(Queue& queue, const std::string& incident_id,
-                                        std::vector<Asn> targets,
-                                        const std::optional<TimedFilter>& operator_close) {
-  const TimePoint now = loop_.now();
-  queue.withdrawals.emplace(now, Withdrawal{incident_id, std::move(targets), now + kMaxRuleLifetime,
-                                            kMinCloseRetryDelay, operator_close});
+void IncidentCloser::enqueue_withdrawal(Queue& queue, Withdrawal withdrawal) {
+  withdrawal.deadline = loop_.now() + kMaxRuleLifetime;
+  withdrawal.retry_delay = kMinCloseRetryDelay;
+  queue.withdrawals.emplace(loop_.now(), std::move(withdrawal));
   schedule_orders(queue, 0s);
 }
 
@@ -52,7 +54,17 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
   request.set_priority(wire::PRIORITY_ORDER);
   request.set_incident_id(withdrawal.incident_id);
   request.mutable_order()->set_incident_id(withdrawal.incident_id);
-  request.mutable_order()->set_close_incident(true);
+  // The first order for single leases only fetches a nonce.
+  const bool lacks_nonce = !withdrawal.lease_ids.empty() && withdrawal.nonce.empty();
+  if (withdrawal.lease_ids.empty()) {
+    request.mutable_order()->set_close_incident(true);
+  } else {
+    request.mutable_order()->set_target_asn(withdrawal.targets.front().value);
+    request.mutable_order()->set_nonce(withdrawal.nonce);
+  }
+  for (const std::string& id : withdrawal.lease_ids) {
+    if (!lacks_nonce) request.mutable_order()->add_withdrawn_lease_ids(id);
+  }
   const TimePoint now = loop_.now();
   if (const auto& close = withdrawal.operator_close) {
     wire::AgedFilter& message = *request.mutable_order()->mutable_operator_close();
@@ -62,18 +74,22 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
 
   const auto retry = std::make_shared<Withdrawal>(withdrawal);
   retry->targets.clear();
-  const auto on_answer = [this, retry](Asn responder, const wire::Answer& answer) {
-    if (std::ranges::count(answer.order().leases(), wire::LEASE_STATE_REFUSED,
-                           &wire::LeaseStatus::state) > 0) {
+  const auto on_answer = [this, retry, lacks_nonce](Asn responder, const wire::Answer& answer) {
+    if (is_valid_nonce(answer.order().nonce())) retry->nonce = answer.order().nonce();
+    if (lacks_nonce || std::ranges::count(answer.order().leases(), wire::LEASE_STATE_REFUSED,
+                                          &wire::LeaseStatus::state) > 0) {
       retry->targets.push_back(responder);
     } else {
       on_withdrawn_(retry->incident_id, responder);
     }
   };
-  const auto on_done = [this, retry, &queue](const std::vector<MemberFailure>& failures) {
+  const auto on_done = [this, retry, lacks_nonce,
+                        &queue](const std::vector<MemberFailure>& failures) {
     --queue.in_flight_count;
     for (const MemberFailure& failure : failures) retry->targets.push_back(failure.asn);
-    if (!retry->targets.empty()) {
+    if (lacks_nonce && !retry->nonce.empty() && !retry->targets.empty()) {
+      queue.withdrawals.emplace(loop_.now(), std::move(*retry));
+    } else if (!retry->targets.empty()) {
       schedule_retry(&queue == &primary_queue_ ? background_queue_ : queue, std::move(*retry));
     }
     send_due_orders(queue);

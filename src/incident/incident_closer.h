@@ -26,7 +26,9 @@ class IncidentCloser {
                        const std::optional<TimedFilter>& operator_close);
   // Orders only `asn`, which has reported a lease of `incident_id`. Each member has its own queue,
   // so that the ids which one reports, and its silence, delay no order to another.
-  void withdraw_member_leases(const std::string& incident_id, Asn asn);
+  // With `lease_ids`, it withdraws only those and leaves `incident_id` open.
+  void withdraw_member_leases(const std::string& incident_id, Asn asn,
+                              std::vector<std::string> lease_ids);
 
  private:
   struct Withdrawal {
@@ -35,6 +37,8 @@ class IncidentCloser {
     TimePoint deadline;
     Duration retry_delay;
     std::optional<TimedFilter> operator_close;
+    std::vector<std::string> lease_ids;
+    std::string nonce;  // For `lease_ids`, from the member's latest answer.
   };
 
   // Sends its orders in the order of their due times, a few at a time.
@@ -44,8 +48,7 @@ class IncidentCloser {
     Timer timer;
   };
 
-  void enqueue_withdrawal(Queue& queue, const std::string& incident_id, std::vector<Asn> targets,
-                          const std::optional<TimedFilter>& operator_close);
+  void enqueue_withdrawal(Queue& queue, Withdrawal withdrawal);
   void schedule_orders(Queue& queue, Duration delay);
   void send_due_orders(Queue& queue);
   void send_order(Queue& queue, const Withdrawal& withdrawal);

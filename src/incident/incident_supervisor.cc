@@ -208,19 +208,22 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
     operator_close = {primary->filter, *operator_close_time};
   }
   closer_.withdraw_leases(id, false, operator_close);
-  std::set<std::pair<Asn, std::string>> holders;
+  std::map<std::pair<Asn, std::string>, std::vector<std::string>> holders;
   const auto stop_replica = [&](const std::string& closed_id) {
     if (!replicas_.contains(closed_id)) return;
     IncidentReplica& closed = get_replica(closed_id);
     closed.stop_driving();
     for (const auto& lease : closed.get_reported_findings().limits()) {
       const std::string& lease_incident_id = lease.status().incident_id();
-      // Only the reporting member is told about an id that no record has, because it may be
-      // invented. It may also be of an incident that was opened after a close which arrives late.
       const IncidentRecord* record = catalog_.find_record(lease_incident_id);
-      if (!lease_incident_id.empty() &&
-          (record == nullptr ? operator_close_time.has_value() : record->closure.has_value())) {
-        holders.emplace(Asn{lease.asn()}, lease_incident_id);
+      if (record != nullptr && record->closure) {
+        holders.try_emplace({Asn{lease.asn()}, lease_incident_id});
+      }
+      // An unknown id may be invented, or of a wider incident, so only its leases are withdrawn.
+      // After a close that arrives late, they may be those of a newer incident.
+      if (record == nullptr && operator_close_time && !lease_incident_id.empty() &&
+          !lease.status().lease_id().empty()) {
+        holders[{Asn{lease.asn()}, lease_incident_id}].push_back(lease.status().lease_id());
       }
     }
   };
@@ -229,8 +232,8 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
     stop_replica(merged_id);
     closer_.withdraw_leases(merged_id, true, std::nullopt);
   }
-  for (const auto& [asn, lease_incident_id] : holders) {
-    closer_.withdraw_member_leases(lease_incident_id, asn);
+  for (auto& [holder, lease_ids] : holders) {
+    closer_.withdraw_member_leases(holder.second, holder.first, std::move(lease_ids));
   }
 }
 

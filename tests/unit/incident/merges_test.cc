@@ -475,6 +475,22 @@ TEST_F(MergeTest, CloseOfPrefixSparesAlertWithoutVectorAcrossPartition) {
   EXPECT_EQ(list_rules(), Names{"d-edge 198.18.0.1/32"});
 }
 
+TEST_F(MergeTest, CloseSparesUnknownIncidentOfAllVectorsWhoseLeaseWasAdopted) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  open_incident(make_alert(kSubnet));
+  connect_replicas(false);
+  const std::string host_id = submit_alert(make_alert_without_vector(), 1)->incident.id;
+  for (int step = 0; step < 200 && get_view().findings.limits_size() < 3; ++step) run_for(50ms);
+  ASSERT_TRUE(close_incident());
+  run_for(5s);
+  connect_replicas(true);
+  run_for(10s);
+  EXPECT_TRUE(get_service().get_incident(host_id)->is_open());
+  EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.1/32"});
+}
+
 TEST_F(MergeTest, HostKeepsToleratedRateThatEqualedThatOfItsPrefix) {
   start_alliance();
   add_flow(kFromC, 3000);
