@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/packet_rate.h"
 #include "packet/traffic_filter.h"
@@ -19,9 +20,8 @@ inline bool is_detector(const std::string& actor) {
 
 struct Alert {
   TrafficFilter filter;
-  bool infers_vector = false;  // The alert names no vector; `filter.vector` is VECTOR_ANY.
-  // From the detector: a narrower vector than `filter.vector` that nearly all packets have.
-  std::optional<Vector> dominant_vector;
+  bool infers_vector = false;         // The alert names no vector; `filter.vector` is VECTOR_ANY.
+  std::vector<int> dominant_vectors;  // From the detector: see wire::FloodAlert.
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
   std::string actor;  // The token name or the component, for the audit log.

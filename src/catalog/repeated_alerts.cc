@@ -15,7 +15,8 @@ std::optional<Alert> decode_alert(const wire::IncidentEvent::Opened& message,
   const auto filter = from_wire(message.filter());
   if (!filter) return std::nullopt;
   Alert alert{.filter = *filter, .infers_vector = message.infers_vector(), .actor = actor};
-  if (message.has_dominant_vector()) alert.dominant_vector = message.dominant_vector();
+  alert.dominant_vectors.assign(message.dominant_vectors().begin(),
+                                message.dominant_vectors().end());
   if (message.has_observed_pps()) alert.observed_rate = PacketRate{message.observed_pps()};
   if (message.has_tolerated_pps()) alert.tolerated_rate = PacketRate{message.tolerated_pps()};
   return alert;
@@ -25,7 +26,8 @@ wire::IncidentEvent::Opened encode_alert(const Alert& alert) {
   wire::IncidentEvent::Opened message;
   *message.mutable_filter() = to_wire(alert.filter);
   message.set_infers_vector(alert.infers_vector);
-  if (alert.dominant_vector) message.set_dominant_vector(*alert.dominant_vector);
+  message.mutable_dominant_vectors()->Assign(alert.dominant_vectors.begin(),
+                                             alert.dominant_vectors.end());
   if (alert.observed_rate) message.set_observed_pps(alert.observed_rate->pps);
   if (alert.tolerated_rate) message.set_tolerated_pps(alert.tolerated_rate->pps);
   if (alert.succession) *message.mutable_succession() = *alert.succession;

@@ -11,11 +11,13 @@ constexpr Duration kDetectorSilenceTimeout = 65s;
 // A probe may never return.
 constexpr Duration kDisconnectedDetectorTimeout = 15min;
 
-// A flood's VECTOR_ANY stands for the protocols that have no vector.
-bool is_same_flood(const TrafficFilter& flood, const Alert& report) {
+// True if `report` has packets of `flood`, whose VECTOR_ANY stands for the protocols without a
+// vector.
+bool includes_flood(const Alert& report, const TrafficFilter& flood) {
   return flood.destination.contains(report.filter.destination) &&
-         (flood.vector == report.filter.vector || flood.vector == report.dominant_vector ||
-          (report.filter.vector == wire::VECTOR_ANY && !report.dominant_vector));
+         (flood.vector == report.filter.vector ||
+          std::ranges::count(report.dominant_vectors, flood.vector) > 0 ||
+          (report.filter.vector == wire::VECTOR_ANY && report.dominant_vectors.empty()));
 }
 
 // True if the samples or rules of `findings` show a flood of `vector`.
@@ -40,10 +42,12 @@ void add_held_floods(const Prefix& destination, const wire::IncidentFindings& fi
                      wire::IncidentEvent::Closed& closed) {
   if (!findings.is_flooded()) return;
   std::set<int> vectors(findings.vectors().begin(), findings.vectors().end());
+  const bool may_overlap = vectors.contains(wire::VECTOR_UDP) ||
+                           vectors.contains(wire::VECTOR_DNS_RESPONSE) ||
+                           vectors.contains(wire::VECTOR_FRAGMENT);
   // The detector reports these parts of a UDP flood under their own vectors.
   for (const Vector vector : {wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT}) {
-    if (vectors.contains(wire::VECTOR_UDP) && shows_vector(findings, vector))
-      vectors.insert(vector);
+    if (may_overlap && shows_vector(findings, vector)) vectors.insert(vector);
   }
   for (const int vector : vectors) {
     *closed.add_held_floods() = to_wire(TrafficFilter{destination, static_cast<Vector>(vector)});
@@ -75,26 +79,40 @@ void DetectorHolds::apply_event(const wire::Event& event) {
   }
 }
 
-const std::string* DetectorHolds::extend_matching_hold(const Alert& alert) {
-  for (auto& [id, holds] : holds_) {
-    for (Hold& hold : holds) {
-      if (!is_same_flood(hold.flood, alert)) continue;
-      hold.silence_start_time = hold.report_time = clock_.now();
-      hold.detector_name = alert.actor;
-      return &id;
+bool DetectorHolds::is_held(const Alert& report) const {
+  std::set<int> vectors;
+  for (const auto& [id, holds] : holds_) {
+    for (const Hold& hold : holds) {
+      if (includes_flood(report, hold.flood)) vectors.insert(hold.flood.vector);
     }
   }
-  return nullptr;
+  const auto is_held_vector = [&](int vector) { return vectors.contains(vector); };
+  return (report.filter.vector != wire::VECTOR_ANY && is_held_vector(report.filter.vector)) ||
+         (!vectors.empty() && std::ranges::all_of(report.dominant_vectors, is_held_vector));
+}
+
+const std::string* DetectorHolds::extend_matching_hold(const Alert& alert) {
+  if (!is_held(alert)) return nullptr;
+  const std::string* closed_id = nullptr;
+  for (auto& [id, holds] : holds_) {
+    for (Hold& hold : holds) {
+      if (!includes_flood(alert, hold.flood)) continue;
+      hold.silence_start_time = hold.report_time = clock_.now();
+      hold.detector_name = alert.actor;
+      closed_id = &id;
+    }
+  }
+  return closed_id;
 }
 
 bool DetectorHolds::forbids_record(const IncidentRecord& record) const {
   if (!is_detector(record.alert->value.actor) || !record.repeated_alerts.empty() ||
-      !record.link_overrides.empty() || record.tolerated_rate) {
+      !record.link_overrides.empty() || record.tolerated_rate || !is_held(record.alert->value)) {
     return false;
   }
   const auto forbids = [&](const Hold& hold) {
     const Duration delay = record.opened_at - from_unix_ms(hold.close_time_us / 1000);
-    return is_same_flood(hold.flood, record.alert->value) && delay > 0s &&
+    return includes_flood(record.alert->value, hold.flood) && delay > 0s &&
            delay < kDetectorSilenceTimeout;
   };
   return std::ranges::any_of(

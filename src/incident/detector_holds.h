@@ -45,6 +45,8 @@ class DetectorHolds {
     std::string detector_name;  // The actor of the latest report; empty before the first.
   };
 
+  // True if the vector of `report`, or each of its dominant ones, has a hold.
+  bool is_held(const Alert& report) const;
   // Without a name, any detector counts.
   bool is_detector_connected(const std::string& name) const;
 

@@ -75,7 +75,8 @@ void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& mes
   Alert alert{.filter = *filter,
               .observed_rate = PacketRate{message.observed_pps()},
               .actor = kDetectorActorPrefix + link.value};
-  if (message.has_dominant_vector()) alert.dominant_vector = message.dominant_vector();
+  alert.dominant_vectors.assign(message.dominant_vectors().begin(),
+                                message.dominant_vectors().end());
   incidents_.submit_alert(alert, [log_error](const Result<IncidentChange>& change) {
     if (!change) log_error(change.error());
   });

@@ -43,18 +43,32 @@ PacketRate measure_rate(std::span<const RateSlice> slices, const TrafficFilter& 
   return {packet_count / get_arrival_seconds(slices, min_duration)};
 }
 
-std::optional<Vector> find_dominant_vector(std::span<const RateSlice> slices,
-                                           const TrafficFilter& filter, PacketRate rate) {
-  if (filter.vector != wire::VECTOR_UDP && filter.vector != wire::VECTOR_ANY) return std::nullopt;
-  for (const Vector vector :
-       {wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT, wire::VECTOR_UDP, wire::VECTOR_TCP_SYN,
-        wire::VECTOR_TCP_SYN_ACK, wire::VECTOR_TCP_ACK, wire::VECTOR_TCP_RST, wire::VECTOR_ICMP}) {
-    if (vector == filter.vector) break;
-    const PacketRate part =
-        measure_rate(slices, {filter.destination, vector}, kMinLabelledDuration);
-    if (part >= rate * kDominantShare) return vector;
+std::vector<Vector> find_dominant_vectors(std::span<const RateSlice> slices,
+                                          const TrafficFilter& filter) {
+  if (filter.vector != wire::VECTOR_UDP && filter.vector != wire::VECTOR_ANY) return {};
+  // A packet counts toward the first one that it has.
+  std::vector<Vector> vectors = {
+      wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT,    wire::VECTOR_UDP,
+      wire::VECTOR_TCP_SYN,      wire::VECTOR_TCP_SYN_ACK, wire::VECTOR_TCP_ACK,
+      wire::VECTOR_TCP_RST,      wire::VECTOR_ICMP,        wire::VECTOR_ANY};
+  std::array<double, wire::Vector_ARRAYSIZE> packet_counts{};
+  double total_count = 0;
+  for (const RateSlice& slice : slices) {
+    for (const RateEntry& entry : slice.sample.find_entries(filter.destination)) {
+      if (!entry.has_vector(filter.vector)) continue;
+      const auto has_vector = [&](Vector vector) { return entry.has_vector(vector); };
+      packet_counts[*std::ranges::find_if(vectors, has_vector)] += entry.packet_count;
+      total_count += entry.packet_count;
+    }
   }
-  return std::nullopt;
+  std::ranges::stable_sort(vectors, std::greater(),
+                           [&](Vector vector) { return packet_counts[vector]; });
+  size_t vector_count = 0;
+  for (double count = 0; count < kDominantShare * total_count; ++vector_count) {
+    count += packet_counts[vectors[vector_count]];
+  }
+  vectors.resize(vector_count);
+  return vectors;
 }
 
 std::map<Prefix, Aggregate> aggregate_hosts(std::span<const RateSlice> slices,
@@ -157,9 +171,8 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
     if (const auto reason = judge_candidate(filter, rate, table, age)) {
       // The slice in which the rate passed the threshold began before the flood.
       const auto flooded = table.get_recent_slices(std::clamp(age, 1ns, kMinSecondDuration));
-      const PacketRate flood_rate = measure_rate(flooded, filter, kMinLabelledDuration);
-      alerts.push_back(
-          {filter, flood_rate, *reason, find_dominant_vector(flooded, filter, flood_rate)});
+      alerts.push_back({filter, measure_rate(flooded, filter, kMinLabelledDuration), *reason,
+                        find_dominant_vectors(flooded, filter)});
       candidate.next_check_time = now + kRepeatInterval - kTimerTolerance;
     } else if (age > kNewCandidateDuration) {
       candidate.next_check_time = now + kCheckInterval;

@@ -44,7 +44,7 @@ struct DetectedFlood {
   TrafficFilter filter;
   PacketRate rate;
   std::string_view reason;
-  std::optional<Vector> dominant_vector;  // Narrower than that of `filter`, with most of `rate`.
+  std::vector<Vector> dominant_vectors;  // See wire::FloodAlert.
 };
 
 class FloodDetector {

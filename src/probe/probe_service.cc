@@ -375,8 +375,8 @@ void ProbeService::send_flood_alerts(Direction direction) {
     Envelope message;
     *message.mutable_flood_alert()->mutable_filter() = to_wire(flood.filter);
     message.mutable_flood_alert()->set_observed_pps(flood.rate.pps);
-    if (flood.dominant_vector) {
-      message.mutable_flood_alert()->set_dominant_vector(*flood.dominant_vector);
+    for (const Vector vector : flood.dominant_vectors) {
+      message.mutable_flood_alert()->add_dominant_vectors(vector);
     }
     send_to_managers(message);
   }

@@ -594,12 +594,28 @@ TEST_F(AcknowledgedChangeTest, CloseOfDnsFloodDoesNotHoldAgainstOtherUdpFlood) {
   run_for(3s);
   ASSERT_TRUE(close_incident());
   alert.filter.vector = wire::VECTOR_UDP;
-  alert.dominant_vector = wire::VECTOR_DNS_RESPONSE;
+  alert.dominant_vectors = {wire::VECTOR_DNS_RESPONSE};
   EXPECT_FALSE(submit_detector_alert(0, alert));
-  alert.dominant_vector.reset();
+  alert.dominant_vectors.push_back(wire::VECTOR_UDP);
   ASSERT_TRUE(submit_detector_alert(0, alert));
   run_for(1s);
   EXPECT_EQ(count_open_incidents(), 1);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseOfDnsAndFragmentFloodHoldsAgainstUdpReport) {
+  start_alliance();
+  add_flow(kFromC, 2000).spec.vector = wire::VECTOR_DNS_RESPONSE;
+  add_flow(kFromC, 2000).spec.vector = wire::VECTOR_FRAGMENT;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  open_incident(alert);
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  alert.dominant_vectors = {wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT};
+  for (const Vector vector : {wire::VECTOR_UDP, wire::VECTOR_ANY}) {
+    alert.filter.vector = vector;
+    EXPECT_FALSE(submit_detector_alert(0, alert));
+  }
 }
 
 TEST_F(AcknowledgedChangeTest, CloseOfNtpFloodDoesNotHoldAgainstDnsFlood) {

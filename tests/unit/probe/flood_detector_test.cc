@@ -67,17 +67,15 @@ TEST_F(FloodDetectorTest, NamesTheHostAndRepeatsUntilTheFloodEnds) {
   EXPECT_THAT(collect_alerts(20s), IsEmpty());
 }
 
-TEST_F(FloodDetectorTest, UdpAlertNamesItsDominantVector) {
+TEST_F(FloodDetectorTest, UdpAlertNamesItsDominantVectors) {
   options_.detector.vectors = {wire::VECTOR_UDP};
-  for (const uint16_t source_port : {53, 123}) {
-    restart_and_learn();
-    received_.clear();
-    Flow& flood = add_flow(make_udp_flow(3000, source_port, 1000));
-    ASSERT_LT(wait_for_alert(), 10s);
-    EXPECT_EQ(received_[wire::Envelope::kFloodAlert].back().flood_alert().dominant_vector(),
-              source_port == 53 ? wire::VECTOR_DNS_RESPONSE : wire::VECTOR_ANY);
-    flood.pps = 0;
-  }
+  restart_and_learn();
+  add_flow(make_udp_flow(3000, 53, 1000));
+  add_flow({make_spec(kVictim, wire::VECTOR_FRAGMENT), 2000});
+  add_flow(make_udp_flow(300, 123, 1000));
+  ASSERT_LT(wait_for_alert(), 10s);
+  EXPECT_THAT(received_[wire::Envelope::kFloodAlert].back().flood_alert().dominant_vectors(),
+              ElementsAre(wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT));
 }
 
 TEST_F(FloodDetectorTest, FindsFloodsSpreadOverASubnetOrAPrefix) {
