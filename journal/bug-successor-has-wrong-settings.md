@@ -8,8 +8,9 @@ lacked a rate that an alert had set, and its own alert's rate replaced a newer o
 successor got copies of only some changes, and its alert was dated by its opening.
 
 **Fix.** Both kinds of alert have the same margin. Both read the changes that their closed predecessors received after
-the close, in place of copies. A successor's rate has the time of its alert.
+the close, in place of copies. A successor's rate has the time of its alert. If several replicas open it, the earliest
+opening counts at each of them.
 
 **Cost.** None. A close still ends a host's alert that the replicas' measured clocks show to be earlier, within 3 s too.
 
-**Test.** `MissedCloseTest`.
+**Test.** `MissedCloseTest`, `CatalogTest.RecordThatTwoReplicasOpenedHasTheEarlierTime`.

@@ -129,10 +129,13 @@ void IncidentCatalog::apply_opened(const wire::Event& event, EventRank order,
   keep_earliest(record.alert, order, std::move(*alert));
   add_position(event, record.opening_positions);
   update_filter(record);
-  record.opened_at = from_unix_ms(event.unix_ms());
-  record.opener_clock = event.incident().writer_clock();
-  if (opened.has_latest_close_unix_ms()) {
-    record.latest_close_time = from_unix_ms(opened.latest_close_unix_ms());
+  // Every replica may have opened a successor.
+  if (record.alert->order == order) {
+    record.opened_at = from_unix_ms(event.unix_ms());
+    record.opener_clock = event.incident().writer_clock();
+    if (opened.has_latest_close_unix_ms()) {
+      record.latest_close_time = from_unix_ms(opened.latest_close_unix_ms());
+    }
   }
   record.is_aggregate = opened.is_aggregate();
   if (opened.sole_member_asn() != 0) record.sole_member = Asn{opened.sole_member_asn()};

@@ -100,6 +100,19 @@ TEST_F(CatalogTest, MergesSiblingOfEarlierReleaseAndClosesItWithItsParent) {
   EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())).size(), 1);
 }
 
+TEST_F(CatalogTest, RecordThatTwoReplicasOpenedHasTheEarlierTime) {
+  for (const int64_t unix_ms : {1000, 2000}) {
+    add_opening("successor", "10.0.0.1");
+    events_.back().set_unix_ms(unix_ms);
+  }
+  for (int trial = 0; trial < 2; ++trial) {
+    IncidentCatalog catalog;
+    for (const wire::Event& event : events_) catalog.apply_event(event);
+    EXPECT_EQ(catalog.find_record("successor")->opened_at, from_unix_ms(1000));
+    std::ranges::reverse(events_);
+  }
+}
+
 TEST_F(CatalogTest, MergedRecordStaysInItsIncidentAfterOverlappingAlert) {
   add_opening("host", "10.0.0.1");
   add_opening("subnet", "10.0.0.0/24", wire::VECTOR_ANY);

@@ -529,11 +529,13 @@ TEST_F(AcknowledgedChangeTest, AlertGetsSuccessorOfCloseThatArrivesDuringCatchUp
   const IncidentChange change =
       wait_for_change([&](const auto& on_done) {
         get_service(1).submit_alert(make_alert(), on_done);
-        // The catch-up lasts until its timeout, because no message confirms replica 1's.
+        // The catch-up lasts until its timeout, because replica 0 claims further events.
         network_.set_interceptor(
             [](const NodeId& sender, const NodeId& receiver, wire::Envelope& message) {
               if (sender == get_node(0) && message.has_replica_sync()) {
-                message.mutable_replica_sync()->clear_echoed_sync_number();
+                auto& position = *message.mutable_replica_sync()->add_positions();
+                position.set_writer_id(1);
+                position.set_sequence(1);
               }
               return receiver.asn != get_asn('a') || receiver.role != Role::kEnforcer;
             });
