@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "catalog/alert_aggregation.h"
-#include "evidence/limit_decision.h"
+#include "common/protocol_limits.h"
 
 namespace bifrost {
 namespace {

@@ -5,6 +5,7 @@
 #include "common/protocol_limits.h"
 #include "incident/driver_report.h"
 #include "incident/merged_findings.h"
+#include "incident/stored_findings.h"
 
 namespace bifrost {
 namespace {
