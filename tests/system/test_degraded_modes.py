@@ -11,6 +11,7 @@ import time
 import tomllib
 from pathlib import Path
 
+import pytest
 from support.lab import run_program, wait_until
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain
 
@@ -109,8 +110,8 @@ def test_manager_with_old_roster_and_empty_disk_drops_revoked_member(start_lab):
     assert "applying only the revocations of version 2" in manager.read_log()
 
 
-def test_removed_manager_fetches_the_roster_from_its_replica(start_lab):
-    lab = start_lab(make_chain())
+def remove_first_manager(lab, is_stopped):
+    """Returns a running manager that every other manager's roster file lacks."""
     removed, remaining = lab.get_manager(VICTIM_ASN, 0), lab.get_manager(VICTIM_ASN, 1)
     state_directory = lab.directory / "state"
     roster_file = state_directory / "roster.toml"
@@ -120,6 +121,8 @@ def test_removed_manager_fetches_the_roster_from_its_replica(start_lab):
     removed.restart()
     for manager in removed, remaining:
         manager.wait_until_ready()
+    if is_stopped:
+        removed.kill()
 
     text = roster_file.read_text().replace("version = 1", "version = 2", 1)
     text, removed_count = re.subn(r'\{ *name = "0"[^}]*\},', "", text, count=1)
@@ -127,7 +130,29 @@ def test_removed_manager_fetches_the_roster_from_its_replica(start_lab):
     roster_file.write_text(text)
     result = run_program("bifrost", "roster", "sign", "--key", "alliance.key", cwd=state_directory)
     assert result.returncode == 0, result.stderr
+    if is_stopped:
+        for manager in remaining, *(lab.get_manager(VICTIM_ASN + 1, index) for index in (0, 1)):
+            wait_for_metric(manager, "roster_version", lambda version: version == 2)
+        removed.restart()
+    return removed
 
+
+class ChangeAcceptedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ChangeAcceptedError, reason="no peer serves it the roster")
+def test_manager_that_was_stopped_during_its_removal_accepts_no_change(start_lab):
+    removed = remove_first_manager(start_lab(make_chain()), is_stopped=True)
+    wait_until(lambda: removed.get("/v1/status")["history"] != "catching_up")
+    status = removed.request("POST", "/v1/incidents", ALERT).status
+    if status == 201:
+        raise ChangeAcceptedError
+    assert status == 503
+
+
+def test_removed_manager_fetches_the_roster_from_its_replica(start_lab):
+    removed = remove_first_manager(start_lab(make_chain()), is_stopped=False)
     wait_for_metric(removed, "roster_newest_version", lambda version: version == 2)
     wait_until(lambda: removed.get("/v1/connections")["connections"] == [])
     assert removed.request("POST", "/v1/incidents", ALERT).status == 503

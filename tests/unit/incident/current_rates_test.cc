@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -49,6 +51,26 @@ TEST_F(CurrentRatesTest, DeliveredRateIsUnknownIfOnlyIdleProbesAnswer) {
   for (const char* end : {"a-victim@a", "a-b@a", "a-d@a"}) start_probe(end);
   run_for(20s);
   EXPECT_FALSE(get_view().findings.is_delivered_unknown());
+}
+
+TEST_F(CurrentRatesTest, KnownIssueChartShowsUnknownRateAsZero) {
+  start_floods();
+  for (const char* end : {"a-victim@a", "a-b@a", "a-d@a"}) kill_probe(end);
+  run_for(20s);
+  const IncidentView view = get_view();
+  ASSERT_TRUE(view.findings.is_delivered_unknown());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(view.rate_history.back().delivered.pps, 0), "actual: 0 vs 0");
+}
+
+TEST_F(CurrentRatesTest, KnownIssueToleratedRateFallsAfterALift) {
+  start_floods();
+  run_for(70s);
+  const double initial_pps = get_view().findings.tolerated_pps();
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(20s);
+  const double tolerated_pps = get_view().findings.tolerated_pps();
+  EXPECT_GT(tolerated_pps, initial_pps / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(tolerated_pps, 0.9 * initial_pps), "tolerated_pps");
 }
 
 TEST_F(CurrentRatesTest, RatesOfAnInferredVectorOmitOtherTraffic) {
