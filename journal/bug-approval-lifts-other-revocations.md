@@ -9,8 +9,13 @@ returned when its incident merged with one that had an approved lease.
 **Fix.** Each revocation is judged alone. An approval lifts it only under the same identifier, and only if its
 destination has all the addresses that the lease shares with that revocation.
 
-**Cost.** A lease that another target's revocation ended is approved for its filter only. If its signature widens, it
-needs another approval, or that of the target that was revoked.
+**Regression.** Another tester (a model) approved a /24 that only a host's revocation had ended, and its later UDP
+flood stayed revoked. An approval now keeps the state of its lease. If that was revoked without a revocation under its
+own identifier, the approval lifts those of the merged incidents
+(`ApprovalTest.ApprovalLiftsTheOtherTargetsRevocationThatEndedTheLease`).
+
+**Cost.** Such an approval also lifts the earlier revocation of a third incident that merges later. If a host and its
+prefix were both revoked, a new filter for the prefix needs both approvals.
 
 **Test.** `ApprovalTest.ApprovalOfOneHostLiftsNoRevocationOfOtherAddresses`,
 `ApprovalTest.MergeWithAnApprovedIncidentLiftsNoRevocation`.

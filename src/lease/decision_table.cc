@@ -28,15 +28,18 @@ bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subj
                                               : is_same_incident || overlaps;
 }
 
-// True if the approval of `approved` undoes what the revocation of `revoked` means for `lease`.
-bool lifts_revocation(const Lease& approved, wire::LeaseAction action, const Lease& revoked,
-                      const Lease& lease) {
-  const Prefix& destination = approved.match.filter.destination;
-  return approved.incident_id == revoked.incident_id &&
-         (destination.contains(lease.match.filter.destination) ||
-          (action == wire::LEASE_ACTION_REVOKED &&
-           destination.contains(revoked.match.filter.destination)));
-}
+struct LaterApproval {
+  const Lease* lease = nullptr;
+  bool lifts_merged_incidents = false;
+
+  // True if it undoes what the revocation of `revoked` means for `subject`.
+  bool lifts_revocation(const Lease& revoked, const Lease& subject) const {
+    const Prefix& destination = lease->match.filter.destination;
+    return (lifts_merged_incidents || lease->incident_id == revoked.incident_id) &&
+           (destination.contains(subject.match.filter.destination) ||
+            destination.contains(revoked.match.filter.destination));
+  }
+};
 
 }  // namespace
 
@@ -56,7 +59,9 @@ bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) 
   if (!lease) return false;
   const Key key{lease->requester, decision.logical_time(), action, lease->id};
   const Scope scope{*lease, now + std::chrono::milliseconds(decision.hold_ms()), decision.actor(),
-                    decision.unix_ms()};
+                    decision.unix_ms(),
+                    action == wire::LEASE_ACTION_APPROVED &&
+                        decision.lease().state() == wire::LEASE_STATE_REVOKED};
   if (!operator_decisions_.emplace(key, scope).second) return false;
   latest_logical_time_ = std::max(latest_logical_time_, key.logical_time);
   if (operator_decisions_.size() > kMaxOperatorDecisionCount) evict_decision();
@@ -109,11 +114,33 @@ DecisionTable::find_decisions(Asn requester) const {
           operator_decisions_.upper_bound({requester})};
 }
 
+bool DecisionTable::has_own_revocation(const Key& approval) const {
+  const Lease& approved = operator_decisions_.at(approval).lease;
+  const std::ranges::subrange earlier(operator_decisions_.upper_bound(approval),
+                                      find_decisions(approval.requester).end());
+  for (const auto& [key, scope] : earlier) {
+    if (scope.lease.incident_id == approved.incident_id &&
+        is_in_scope(approved, key.action, scope.lease)) {
+      return key.action != wire::LEASE_ACTION_APPROVED;
+    }
+  }
+  return false;
+}
+
+std::vector<std::string> DecisionTable::list_overlapping_incidents(const Lease& lease) const {
+  std::set<std::string> ids;
+  for (const auto& [key, scope] : find_decisions(lease.requester)) {
+    if (is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease))
+      ids.insert(scope.lease.incident_id);
+  }
+  return {ids.begin(), ids.end()};
+}
+
 LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const {
   if (is_closed(lease.requester, lease.incident_id)) return LeaseVerdict::kIncidentClosed;
   bool needs_approval = false;
   bool was_revoked = false;
-  std::vector<const Lease*> later_approvals;
+  std::vector<LaterApproval> later_approvals;
   for (const auto& [key, scope] : find_decisions(lease.requester)) {
     const bool is_same_incident = has_incident_id(lease, scope.lease.incident_id);
     const bool is_approval = key.action == wire::LEASE_ACTION_APPROVED;
@@ -122,15 +149,15 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
       continue;
     }
     if (is_approval && is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease)) {
-      later_approvals.push_back(&scope.lease);
+      later_approvals.push_back({&scope.lease, scope.was_revoked && !has_own_revocation(key)});
     }
     if (!is_in_scope(lease, key.action, scope.lease)) continue;
     if (is_approval) {
       if (needs_approval || was_revoked) break;
       return LeaseVerdict::kApproved;
     }
-    const auto is_lifted_by = [&](const Lease* approved) {
-      return lifts_revocation(*approved, key.action, scope.lease, lease);
+    const auto is_lifted_by = [&](const LaterApproval& approval) {
+      return approval.lifts_revocation(scope.lease, lease);
     };
     if (is_same_incident && std::ranges::none_of(later_approvals, is_lifted_by)) {
       return LeaseVerdict::kRevoked;
@@ -211,6 +238,7 @@ std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {
     wire::Decision& decision = decisions.emplace_back();
     decision.set_action(key.action);
     *decision.mutable_lease() = to_wire(scope.lease, {});
+    if (scope.was_revoked) decision.mutable_lease()->set_state(wire::LEASE_STATE_REVOKED);
     decision.set_logical_time(key.logical_time);
     decision.set_actor(scope.actor);
     decision.set_unix_ms(scope.unix_ms);

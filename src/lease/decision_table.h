@@ -9,7 +9,8 @@
 //
 // The latest operator decision whose scope contains a lease governs it, in whatever order the
 // decisions were added. An approval also lifts the earlier revocations of its own incident_id for
-// every filter, but only on its link and for the addresses of its destination. It restores no
+// every filter, but only on its link and for the addresses of its destination. If the lease
+// was revoked under a merged identifier only, it lifts the merged incidents' too. It restores no
 // approval from before them. Otherwise an incident is the same under each of a lease's merged
 // identifiers, except for a close.
 //
@@ -54,6 +55,8 @@ class DecisionTable {
   // True if `lease` itself was approved, and only before its latest revocation.
   bool has_revoked_approval(const Lease& lease) const;
   size_t count_revocations(const Lease& lease) const;  // Of those that cover it.
+  // Returns, sorted, the incidents with a decision on the link and destination of `lease`.
+  std::vector<std::string> list_overlapping_incidents(const Lease& lease) const;
   // Returns, sorted, those of `incident_ids` that an operator decision on `requester` names.
   std::vector<std::string> select_decided_incidents(
       Asn requester, const google::protobuf::RepeatedPtrField<std::string>& incident_ids) const;
@@ -74,6 +77,7 @@ class DecisionTable {
     TimePoint hold_end;
     std::string actor;
     int64_t unix_ms = 0;
+    bool was_revoked = false;  // For an approval: the state of its lease.
   };
   using Incident = std::pair<Asn, std::string>;
 
@@ -81,6 +85,8 @@ class DecisionTable {
 
   // Newest first.
   std::ranges::subrange<OperatorDecisions::const_iterator> find_decisions(Asn requester) const;
+  // True if the latest earlier decision on the approved lease's own incident_id is a revocation.
+  bool has_own_revocation(const Key& approval) const;
   void evict_decision();
   bool add_closed_incident(const Incident& incident,
                            const std::optional<TimedFilter>& operator_close);

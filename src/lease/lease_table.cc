@@ -414,6 +414,15 @@ void LeaseTable::shorten_leases(Duration duration) {
   }
 }
 
+// An annotation has no merged identifiers. A rule that is in force despite a hold was allowed by a
+// merged incident's approval, if there is one. The next renewal brings the real identifiers.
+void LeaseTable::infer_merged_ids(Lease& lease, TimePoint now) const {
+  if (decisions_.get_verdict(lease, now) != LeaseVerdict::kNeedsApproval) return;
+  lease.merged_incident_ids = decisions_.list_overlapping_incidents(lease);
+  if (decisions_.get_verdict(lease, now) == LeaseVerdict::kRevoked)
+    lease.merged_incident_ids.clear();
+}
+
 void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
   for (const std::string& annotation : rule.annotations) {
     const Result<AnnotatedLease> annotated = parse_annotation(annotation, rule.match);
@@ -430,6 +439,7 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
       continue;
     }
     Entry entry{.lease = lease, .expiry = expiry};
+    infer_merged_ids(entry.lease, now);
     if (rule.classes) {
       entry.verified_sources =
           std::make_shared<std::vector<Prefix>>(rule.classes->verified_sources);

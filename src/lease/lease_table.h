@@ -117,6 +117,7 @@ class LeaseTable {
   bool has_requester(const std::set<std::string>& lease_ids, Asn requester) const;
   // Adds the lease's incident_id to the leases of the incidents that it lists as merged.
   void propagate_incident_id(const std::string& lease_id);
+  void infer_merged_ids(Lease& lease, TimePoint now) const;
   static RateGroup get_rate_group(const Lease& lease);
   void share_min_rate(const RateGroup& group);
   // Stores `entry` in the state that the decisions and its mode give it, or else ends it and

@@ -485,12 +485,16 @@ wire::DecisionHistory OrderService::get_history() const {
 }
 
 void OrderService::set_policy(Policy policy) {
-  const Policy previous = std::exchange(policy_, std::move(policy));
-  apply_policy(*enforcers_, *roster_.get(), links_, policy_, previous);
+  replaced_policies_.push_back(std::exchange(policy_, std::move(policy)));
+  terminate_forbidden_leases();
 }
 
 void OrderService::terminate_forbidden_leases() {
-  apply_policy(*enforcers_, *roster_.get(), links_, policy_, policy_);
+  apply_policy(*enforcers_, *roster_.get(), links_, policy_, replaced_policies_);
+  const auto has_listed_leases = [](const EnforcerView& enforcer) {
+    return enforcer.is_connected && !enforcer.is_restoring;
+  };
+  if (std::ranges::all_of(list_enforcers(), has_listed_leases)) replaced_policies_.clear();
 }
 
 // No order accompanies the rule that an approval installs.
@@ -518,9 +522,28 @@ void OrderService::audit_lease_end(wire::LeaseStatus status) {
   audit_->record_outcome(status);
 }
 
+// A grant can take effect after its command's timeout. The delay of one interval leaves an ordinary
+// grant's record to the replica that received the order.
+void OrderService::audit_unanswered_grants() {
+  const std::set<std::string> earlier_ids = std::exchange(unrecorded_lease_ids_, {});
+  const std::vector<EnforcerView> enforcers = list_enforcers();
+  if (enforcers.empty() || !enforcers.front().is_auditor || !enforcers.front().is_connected ||
+      event_log_.get_state() != HistoryState::kCurrent) {
+    return;
+  }
+  const auto lacks_record = [this](const Lease& lease, wire::LeaseState state) {
+    return is_live(state) && audit_->find_status(lease.id) == nullptr;
+  };
+  for (const wire::LeaseStatus& status : enforcers_->list_leases(lacks_record)) {
+    if (earlier_ids.contains(status.lease_id())) audit_->record_outcome(status);
+    unrecorded_lease_ids_.insert(status.lease_id());
+  }
+}
+
 // A lease can end while no manager is connected to its enforcer, or the auditor is about to fail.
 void OrderService::audit_lost_leases() {
   audit_timer_ = loop_.schedule(kLostLeaseAuditInterval, [this] { audit_lost_leases(); });
+  audit_unanswered_grants();
   std::vector<wire::LeaseStatus> leases = audit_->list_live_leases();
   std::erase_if(leases, [this](const wire::LeaseStatus& status) {
     return enforcers_->find_live_lease(status.lease_id()).has_value();

@@ -85,6 +85,7 @@ class OrderService {
   wire::DecisionHistory get_history() const;
   void audit_rule_change(const wire::LeaseStatus& status);
   void audit_lease_end(wire::LeaseStatus status);
+  void audit_unanswered_grants();
   void audit_lost_leases();
   void terminate_forbidden_leases();
 
@@ -94,11 +95,13 @@ class OrderService {
   RosterHolder& roster_;
   const std::vector<Link>& links_;
   Policy policy_;
+  std::vector<Policy> replaced_policies_;  // Some enforcer may still hold leases under these.
   std::unique_ptr<EvidenceChecker> evidence_;
   std::unique_ptr<LeaseAudit> audit_;
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<DecisionService> decisions_;
   Timer audit_timer_;
+  std::set<std::string> unrecorded_lease_ids_;  // Live at the previous audit.
   // Final statuses that another replica should record, by lease id, until it has.
   std::map<std::string, wire::LeaseStatus> unaudited_ends_;
   // Orders wait for the event log's first catch-up, because it may lack a revocation.

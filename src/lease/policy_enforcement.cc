@@ -29,7 +29,7 @@ void send_termination(EnforcerPool& enforcers, const std::string& enforcer_name,
 }  // namespace
 
 void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vector<Link>& links,
-                  const Policy& policy, const Policy& previous_policy) {
+                  const Policy& policy, const std::vector<Policy>& previous_policies) {
   for (const EnforcerView& enforcer : enforcers.list_enforcers()) {
     std::vector<wire::LeaseStatus> leases = enforcers.list_leases(
         [](const Lease&, wire::LeaseState state) { return is_live(state); }, enforcer.name);
@@ -39,8 +39,9 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
       const Result<Lease> lease = from_wire(status);
       if (!lease) continue;
       const RequesterPolicy& requester = policy.get_requester_policy(lease->requester);
-      const bool has_new_mode =
-          requester.mode != previous_policy.get_requester_policy(lease->requester).mode;
+      const bool has_new_mode = std::ranges::any_of(previous_policies, [&](const Policy& previous) {
+        return previous.get_requester_policy(lease->requester).mode != requester.mode;
+      });
       if (const auto refusal = check_limit(*lease, roster, links, policy)) {
         send_termination(enforcers, enforcer.name, *lease, refusal->detail());
       } else if (enforcers.find_enforcer("", lease->match.link.value) != enforcer.name) {

@@ -15,6 +15,15 @@ class ApprovalTest : public MemberFixture {
     return place_order(order);
   }
 
+  wire::LeaseStatus order_for_prefix(Vector vector) {
+    wire::Order order = make_order();
+    *get_limit(order).mutable_filter() =
+        to_wire(TrafficFilter{*parse_prefix("198.18.0.0/24"), vector});
+    order.set_incident_id("prefix");
+    order.add_merged_incident_ids(incident_id_);
+    return place_order(order);
+  }
+
   wire::LeaseState order_as_duplicate() {
     wire::Order order = make_order();
     order.set_incident_id("duplicate");
@@ -162,6 +171,44 @@ TEST_F(ApprovalTest, LiftingTheOnlyRevokedHostRestoresItsPrefix) {
   EXPECT_EQ(place_order(make_order("198.18.0.0/24")).state(), wire::LEASE_STATE_REVOKED);
   ASSERT_TRUE(approve_lease(host));
   EXPECT_EQ(place_order(make_order("198.18.0.0/24")).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(ApprovalTest, ApprovalLiftsTheOtherTargetsRevocationThatEndedTheLease) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  const wire::LeaseStatus prefix = order_for_prefix(wire::VECTOR_TCP_SYN);
+  ASSERT_EQ(prefix.state(), wire::LEASE_STATE_REVOKED);
+  ASSERT_TRUE(approve_lease(prefix));
+  kill_enforcer();
+  start_enforcer();
+  EXPECT_EQ(order_for_prefix(wire::VECTOR_UDP).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(ApprovalTest, MergeWithARestoredIncidentLiftsNoRevocation) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  place_order(make_order());
+  incident_id_ = "second";
+  const wire::LeaseStatus second = order_filter(wire::VECTOR_DNS_RESPONSE);
+  ASSERT_TRUE(revoke_all_leases());
+  ASSERT_TRUE(approve_lease(second));
+  wire::Order order = make_order();
+  order.set_incident_id("first");
+  order.add_merged_incident_ids("second");
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(ApprovalTest, EnforcerRestartKeepsRuleThatAnotherTargetsApprovalAllowed) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  const wire::LeaseStatus host = place_order(make_order());
+  ASSERT_TRUE(revoke_lease(host));
+  ASSERT_TRUE(approve_lease(host));
+  ASSERT_EQ(order_for_prefix(wire::VECTOR_TCP_SYN).state(), wire::LEASE_STATE_ACTIVE);
+  kill_enforcer();
+  start_enforcer();
+  EXPECT_EQ(count_rules(), 1);
 }
 
 TEST_F(ApprovalTest, MergeWithAnApprovedIncidentLiftsNoRevocation) {

@@ -1,4 +1,6 @@
 // A changed policy applies to existing leases, and requesters share an enforcer fairly.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -47,6 +49,27 @@ TEST_F(ReloadTest, AuditLogHasTheDropsOfARuleWhoseLeaseRemains) {
     EXPECT_FALSE(has_rule(record.state()));
     EXPECT_EQ(record.dropped_packet_count(), 150);
   }
+}
+
+TEST_F(ReloadTest, ManualModeAppliesWhenTheEnforcerReturns) {
+  start_member();
+  ASSERT_EQ(order_hosts(1, 1), 1);
+  kill_enforcer();
+  policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
+  reload_policy();
+  reload_policy();
+  start_enforcer();
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(ReloadTest, KnownIssueRunningHoldKeepsItsDuration) {
+  start_member();
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  policy_.revocation_hold = 0s;
+  reload_policy();
+  incident_id_ = "second";
+  const wire::LeaseStatus lease = place_order(make_order());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "active"), "awaiting_approval");
 }
 
 TEST_F(ReloadTest, DryRunRemovesRulesAndRefusesApprovals) {

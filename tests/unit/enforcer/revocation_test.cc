@@ -216,6 +216,20 @@ TEST_F(RevocationTest, ManagerThatRosterRemovedAcceptsNoDecision) {
   EXPECT_EQ(count_rules(), 0);
 }
 
+TEST_F(RevocationTest, GrantWithoutAnAnswerGetsItsRecord) {
+  start_member();
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (message.has_enforcer_response()) message.mutable_enforcer_response()->clear_results();
+    return true;
+  });
+  ASSERT_EQ(place_order(make_order()).refusal(), wire::REFUSAL_UNAVAILABLE);
+  network_.set_interceptor(nullptr);
+  ASSERT_EQ(count_rules(), 1);
+  loop_.run_for(11s);
+  ASSERT_EQ(replicas_[0].log.events.size(), 1);
+  EXPECT_EQ(replicas_[0].log.events[0].lease().action(), wire::LEASE_ACTION_ACCEPTED);
+}
+
 TEST_F(RevocationTest, RecordHasTheDropsUpToTheRemoval) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
