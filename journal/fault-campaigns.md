@@ -703,3 +703,9 @@ The longer wait for ACKs and the end of reinstalling an expiring rule followed t
 new schedules failed: `deadline` 62, L1 24, `rate` 19, L2 15, L3 5, P2 5, `stored` 3, `release`, `unreached` and `clients` 2 each,
 `gap` and `scope` 1 each. Two of the `stored` schedules fail at `f172565` too. All 200 new schedules on running daemons passed.
 The partitions, the written scenarios and the separate script were not repeated.
+
+## Partitions on one machine
+
+At `9011973`, the [scenario with real partitions](#real-partitions-1) ran once per seed in four network namespaces, with the three
+partitions and without the clock steps. Seeds 9001 and 52001 had the first partition from 5.5 to 16.7 s, just after the floods
+began, and 12101 from 2 to 14.2 s. None had a violation, and `small` 51064 passed too.
