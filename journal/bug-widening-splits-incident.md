@@ -11,7 +11,11 @@ copies had new order times and omitted resets, and the prefix lost the originals
 reads the overrides, and if it has none the rate, that other open incidents have for the alerts that it also covers. A
 close ends only the alerts that the closed incident covers.
 
-**Cost.** Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
+A second tester found that a lift or rate on the new incident did not reach the merged record. Settings are now read in
+both directions (`MergeTest.SettingsOfIncidentWithoutVectorApplyToMergedHost`).
+
+**Cost.** A rate on the new incident does not raise the prefix's own rule, nor replace a rate that the prefix's incident
+has for the host. Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
 
 **Test.** In `MergeTest`: `AlertWithoutVectorDoesNotRestoreRemovedLift`,
 `PrefixRuleSparesLiftOfHostAfterAlertWithoutVector`, `PrefixRuleSparesLiftOfHostThatWasWidenedBefore`,

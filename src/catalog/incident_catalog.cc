@@ -267,8 +267,10 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
         continue;
       }
       groups.foreign_records[other->id].push_back({record, &alert_filter});
-      // The record would have joined that incident, had the history been verified.
-      if (!is_verified(*other) && is_verified(*record)) {
+      // The record would be in that incident, had the history been verified or had no prefix
+      // merged it first.
+      if ((!is_verified(*other) && is_verified(*record)) ||
+          other->filter.destination == record->filter.destination) {
         groups.foreign_records[own_primary->id].push_back({other, &alert_filter});
       }
     }

@@ -422,6 +422,20 @@ TEST_F(MergeTest, PrefixRuleSparesLiftOfHostAfterAlertWithoutVector) {
   expect_limits_throughout({}, 15s);
 }
 
+TEST_F(MergeTest, SettingsOfIncidentWithoutVectorApplyToMergedHost) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  open_incident(make_alert(kSubnet));
+  open_incident(make_alert_without_vector());
+  set_tolerated_pps(900);
+  run_for(8s);
+  EXPECT_NEAR(get_rule_pps(kHost), 900, 270);
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(2s);
+  expect_limits_throughout({}, 10s);
+}
+
 TEST_F(MergeTest, PrefixRuleSparesLiftOfHostThatWasWidenedBefore) {
   start_alliance();
   add_flow(kFromC, 2000);
