@@ -3,8 +3,8 @@
 One entry per design decision: the problem, the options with their numbers, and what failed. An entry describes the code
 at its time; [docs/](../docs/architecture.md) describes the present. A superseded entry names its successor at the top.
 
-Each `bug-*.md` records one fixed bug: its finder, symptom, cause, fix, cost and test.
-[open-bugs](open-bugs.md) has the causes of open ones.
+Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attempts, cost and test.
+[open-bugs](open-bugs.md) has the causes of open ones without a test.
 
 ## Which links are limited
 

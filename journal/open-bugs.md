@@ -5,7 +5,5 @@ otherwise, no fix has been tried.
 
 | Trigger and effect | Cause |
 |---|---|
-| A roster removes the prefix of an open incident. The victim lists its limit as `active` for 56 s | Only a query's report ends a held lease, because `record_order_result` ignores a refused renewal |
-| A manager is stopped, isolated or alone while a roster removes it, and then accepts changes | Only its member's other replicas give it that roster |
 | The victim's upgrade changes an incident's identifier, and an ingress of 0.4.0 installs a revoked rule (one run) | That release keeps a revocation by identifier. Upgrading the ingress fixes it |
 | Managers are upgraded before 0.3.0 probes, and an innocent link is limited | [Not reproduced in five runs](bug-managers-before-old-probes.md) |
