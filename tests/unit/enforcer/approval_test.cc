@@ -1,4 +1,6 @@
 // What an approval covers, and how it is ordered against revocations.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -209,6 +211,18 @@ TEST_F(ApprovalTest, EnforcerRestartKeepsRuleThatAnotherTargetsApprovalAllowed) 
   kill_enforcer();
   start_enforcer();
   EXPECT_EQ(count_rules(), 1);
+}
+
+TEST_F(ApprovalTest, KnownIssueRevocationMissesOtherTargetAfterEnforcerRestart) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  const wire::LeaseStatus host = place_order(make_order());
+  const wire::LeaseStatus prefix = order_for_prefix(wire::VECTOR_TCP_SYN);
+  kill_enforcer();
+  start_enforcer();
+  ASSERT_TRUE(revoke_lease(host));
+  approve_lease(prefix, wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 0), "Which is: 1");
 }
 
 TEST_F(ApprovalTest, MergeWithAnApprovedIncidentLiftsNoRevocation) {
