@@ -310,6 +310,29 @@ TEST_F(SplitPathTest, SplitAppliesToHandshakesFromBeforeItWasKnown) {
   EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count);
 }
 
+// A manager keeps every outcome that it has polled, also from a probe's first seconds.
+TEST_F(SplitPathTest, KnownIssueSplitIsUnknownAfterAProbeStarts) {
+  const Outcomes outcomes = record_clients(true, 0, 2s);
+  ASSERT_GT(outcomes.completed_count, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count),
+                          "completed_count");
+}
+
+// Each answer takes its SYN's link, so the link has no answer for an ACK that changed links.
+TEST_F(SplitPathTest, KnownIssueAnswersOnTheSynsLinkHideASplit) {
+  for (int index = 0; index < 2000; ++index) {
+    ++syn_.source_port;
+    const PacketSpec answer =
+        index % 2 == 0 ? record_answered_syn() : make_answer(build_digest_input(syn_), index);
+    if (index % 4 < 2) record_spec(make_ack(answer));
+    loop_.run_for(10ms);
+  }
+  const Outcomes outcomes = count_outcomes(request_report(8s));
+  ASSERT_GT(outcomes.completed_count, 160);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count),
+                          "completed_count");
+}
+
 // The probe has one fraction for all clients, because it does not know their entries.
 TEST_F(SplitPathTest, KnownIssueOtherClientsHideASplit) {
   const Outcomes outcomes = record_clients(true, 0, 20s, 3);
