@@ -8,6 +8,8 @@ incident had none of its settings.
 
 **Fix.** The new incident reads the overrides and the rate of the stored one for as long as that is open.
 
-**Cost.** The two are still listed separately until the other replica returns.
+**Cost.** The two are still listed separately until the other replica returns
+(`MergeTest.KnownIssueAlertAfterRestartWithStandbyDownOpensSecondIncident`). An alert that joined the stored incident
+would get an identifier that may be closed.
 
 **Test.** `MergeTest.AlertAfterRestartWithStandbyDownKeepsSettingsOfStoredIncident`.

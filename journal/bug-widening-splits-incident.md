@@ -14,8 +14,11 @@ close ends only the alerts that the closed incident covers.
 A second tester found that a lift or rate on the new incident did not reach the merged record. Settings are now read in
 both directions (`MergeTest.SettingsOfIncidentWithoutVectorApplyToMergedHost`).
 
-**Cost.** A rate on the new incident does not raise the prefix's own rule, nor replace a rate that the prefix's incident
-has for the host. Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
+That still omitted a reset, and read a rate only for a host without one, so the prefix's incident kept its lower or pinned
+rate. The new incident's later rate now replaces the host's and is a lower bound for the prefix, and its reset applies in
+both (`SplitHostTest`, `MergeTest.ResetOnIncidentWithoutVectorEndsPinOfMergedHost`).
+
+**Cost.** Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
 
 **Test.** In `MergeTest`: `AlertWithoutVectorDoesNotRestoreRemovedLift`,
 `PrefixRuleSparesLiftOfHostAfterAlertWithoutVector`, `PrefixRuleSparesLiftOfHostThatWasWidenedBefore`,

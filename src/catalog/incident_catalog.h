@@ -248,8 +248,8 @@ class IncidentCatalog {
   void assign_targets(Groups& groups) const;
   static void index_overlapping_records(Groups& groups);
   std::optional<Ordered<PacketRate>> get_updated_rate(const IncidentRecord& record) const;
-  std::optional<PacketRate> find_rate_in_incident(const IncidentRecord& record) const;
-  std::optional<PacketRate> sum_aggregated_rates(const IncidentRecord& aggregate) const;
+  std::optional<Ordered<PacketRate>> find_rate_in_incident(const IncidentRecord& record) const;
+  std::optional<Ordered<PacketRate>> sum_aggregated_rates(const IncidentRecord& aggregate) const;
   // By link and then oldest first, without those that a later choice for an enclosing destination
   // has replaced.
   std::vector<ScopedOverride> list_effective_overrides(const IncidentRecord& primary) const;

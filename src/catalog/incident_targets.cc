@@ -13,6 +13,15 @@ auto get_link_key(const LinkOverride& choice) {
   return std::tuple(choice.asn(), choice.link(), choice.direction());
 }
 
+std::optional<PacketRate> get_value(const std::optional<Ordered<PacketRate>>& rate) {
+  return rate ? std::optional(rate->value) : std::nullopt;
+}
+
+// True if `record` has the destination of `filter`, and more of its traffic.
+bool is_wider_at_destination(const IncidentRecord& record, const TrafficFilter& filter) {
+  return record.filter.destination == filter.destination && record.filter != filter;
+}
+
 bool is_alerted_after_burst(const IncidentRecord& record, const IncidentRecord& aggregate) {
   return std::ranges::any_of(record.repeated_alerts | std::views::values, [&](const auto& repeat) {
     return repeat.value.time > aggregate.opened_at + kAggregatedBurstDuration;
@@ -220,17 +229,29 @@ std::optional<Ordered<PacketRate>> IncidentCatalog::get_own_rate(
 }
 
 std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentRecord& record) const {
-  const std::optional<PacketRate> rate = find_rate_in_incident(record);
+  std::optional<Ordered<PacketRate>> rate = find_rate_in_incident(record);
   const auto foreign = get_groups().foreign_records.find(find_primary(record.id)->id);
-  if (rate || foreign == get_groups().foreign_records.end()) return rate;
+  if (foreign == get_groups().foreign_records.end()) return get_value(rate);
+  const Prefix& destination = record.filter.destination;
+  std::optional<PacketRate> min_rate;
   for (const auto& [other, filter] : foreign->second) {
-    if (filter->destination != record.filter.destination) continue;
-    if (const auto other_rate = find_rate_in_incident(*other)) return other_rate;
+    if (!destination.contains(filter->destination)) continue;
+    const bool is_same_destination = filter->destination == destination;
+    if (!rate && is_same_destination) rate = find_rate_in_incident(*other);
+    if (!is_wider_at_destination(*other, *filter)) continue;
+    const auto other_rate = get_own_rate(*other);
+    if (!other_rate || (rate && other_rate->order < rate->order)) continue;
+    if (is_same_destination) {
+      rate = other_rate;
+    } else if (!record.is_aggregate) {
+      min_rate = std::max(min_rate, get_value(other_rate));
+    }
   }
-  return std::nullopt;
+  return std::max(get_value(rate), min_rate);
 }
 
-std::optional<PacketRate> IncidentCatalog::find_rate_in_incident(
+// A sum of rates has the earliest order.
+std::optional<Ordered<PacketRate>> IncidentCatalog::find_rate_in_incident(
     const IncidentRecord& record) const {
   const Groups& groups = get_groups();
   const IncidentRecord& primary = *find_primary(record.id);
@@ -260,13 +281,14 @@ std::optional<PacketRate> IncidentCatalog::find_rate_in_incident(
       inner_pps[other_destination] = rate->value.pps;
     }
   }
-  if (latest || enclosing) return (latest ? latest : enclosing)->value;
+  if (latest || enclosing) return latest ? latest : enclosing;
   if (record.is_aggregate) return sum_aggregated_rates(record);
-  return inner_pps.empty() ? std::nullopt : std::optional(PacketRate{sum_rates(inner_pps)});
+  if (inner_pps.empty()) return std::nullopt;
+  return Ordered<PacketRate>{{}, PacketRate{sum_rates(inner_pps)}};
 }
 
 // A destination without a rate counts with the mean of the others.
-std::optional<PacketRate> IncidentCatalog::sum_aggregated_rates(
+std::optional<Ordered<PacketRate>> IncidentCatalog::sum_aggregated_rates(
     const IncidentRecord& aggregate) const {
   std::set<Prefix> destinations;
   std::map<Prefix, double> rates_pps;
@@ -278,7 +300,8 @@ std::optional<PacketRate> IncidentCatalog::sum_aggregated_rates(
       rates_pps[record->filter.destination] = rate->value.pps;
   }
   if (rates_pps.empty()) return std::nullopt;
-  return PacketRate{sum_rates(rates_pps) * destinations.size() / rates_pps.size()};
+  return Ordered<PacketRate>{
+      {}, PacketRate{sum_rates(rates_pps) * destinations.size() / rates_pps.size()}};
 }
 
 std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_own_overrides(
@@ -315,7 +338,10 @@ std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_effective_ove
     const auto [entry, is_new] = overrides_by_primary.try_emplace(find_primary(record->id));
     if (is_new) entry->second = list_own_overrides(*entry->first);
     for (const auto& [scope, choice, order] : entry->second) {
-      if (choice.mode() != LinkOverride::MODE_AUTOMATIC && includes_filter(scope, *filter)) {
+      // A reset for a part of the traffic must not end a choice for all of it.
+      const bool is_partial_reset = choice.mode() == LinkOverride::MODE_AUTOMATIC &&
+                                    !is_wider_at_destination(*record, *filter);
+      if (!is_partial_reset && includes_filter(scope, *filter)) {
         changes.push_back({*filter, choice, order});
       }
     }

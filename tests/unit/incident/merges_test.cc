@@ -436,6 +436,56 @@ TEST_F(MergeTest, SettingsOfIncidentWithoutVectorApplyToMergedHost) {
   expect_limits_throughout({}, 10s);
 }
 
+// The host's tcp_syn record is merged into its prefix's incident; `id_` is its incident without a
+// vector.
+class SplitHostTest : public MergeTest {
+ protected:
+  void open_incidents(std::optional<double> prefix_pps) {
+    start_alliance();
+    add_flow(kFromC, 2000);
+    open_with_rate(kHost, 20);
+    open_with_rate(kSubnet, prefix_pps);
+    prefix_id_ = id_;
+    open_incident(make_alert_without_vector());
+    run_for(3s);
+  }
+
+  std::string prefix_id_;
+};
+
+TEST_F(SplitHostTest, LatestRateAppliesToRulesOfPrefixIncident) {
+  open_incidents(50);
+  set_tolerated_pps(900);
+  run_for(8s);
+  ASSERT_FALSE(get_rules().empty());
+  for (const Rule& rule : get_rules()) EXPECT_NEAR(rule.rate.pps, 900, 270);
+  id_ = prefix_id_;
+  set_tolerated_pps(200);
+  run_for(8s);
+  EXPECT_NEAR(get_rule_pps(kSubnet), 200, 60);
+}
+
+TEST_F(MergeTest, ResetOnIncidentWithoutVectorEndsPinOfMergedHost) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  override_link("c-edge", LinkOverride::MODE_PINNED, 700);
+  open_incident(make_alert(kSubnet));
+  open_incident(make_alert_without_vector());
+  run_for(5s);
+  override_link("c-edge", LinkOverride::MODE_AUTOMATIC);
+  run_for(15s);
+  ASSERT_FALSE(get_rules().empty());
+  for (const Rule& rule : get_rules()) EXPECT_LT(rule.rate.pps, 100);
+}
+
+TEST_F(SplitHostTest, RateOfHostDoesNotLowerThatOfPrefixIncident) {
+  open_incidents(1200);
+  set_tolerated_pps(100);
+  id_ = prefix_id_;
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 1200);
+}
+
 TEST_F(MergeTest, PrefixRuleSparesLiftOfHostThatWasWidenedBefore) {
   start_alliance();
   add_flow(kFromC, 2000);
@@ -806,6 +856,20 @@ TEST_F(MergeTest, AlertAfterRestartWithStandbyDownKeepsSettingsOfStoredIncident)
   open_incident();
   expect_limits_throughout({}, 10s);
   EXPECT_EQ(get_view().findings.tolerated_pps(), 700);
+}
+
+TEST_F(MergeTest, KnownIssueAlertAfterRestartWithStandbyDownOpensSecondIncident) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident(make_alert_without_vector());
+  kill_managers('a');
+  start_manager('a', 0);
+  run_for(15s);
+  open_incident();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_service().list_incidents().size(), 1), "Which is: 2");
+  start_manager('a', 1);
+  run_for(5s);
+  EXPECT_EQ(get_service().list_incidents().size(), 1);
 }
 
 TEST_F(MergeTest, LiftedFloodKeepsIncidentOpen) {
