@@ -14,7 +14,9 @@ flood stayed revoked. An approval now keeps the state of its lease. If that was 
 own identifier, the approval lifts those of the merged incidents
 (`ApprovalTest.ApprovalLiftsTheOtherTargetsRevocationThatEndedTheLease`).
 
-**Cost.** Such an approval also lifts the earlier revocation of a third incident that merges later. If a host and its
+**Cost.** Such an approval also lifts the earlier revocation of a third incident that merges later
+(`ApprovalTest.KnownIssueApprovalLiftsRevocationOfIncidentThatMergesLater`). A fix was not tried: each approval would have
+to store its lease's merged identifiers, which neither a decision nor a revoked lease's record has. If a host and its
 prefix were both revoked, a new filter for the prefix needs both approvals.
 
 **Test.** `ApprovalTest.ApprovalOfOneHostLiftsNoRevocationOfOtherAddresses`,

@@ -24,6 +24,8 @@ constexpr Duration kCatchUpPollInterval = 20ms;
 constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kBusyRetryDelay = 500ms;
 constexpr Duration kLostLeaseAuditInterval = 5s;
+// Leaves an answered grant's record to the replica that received the order.
+constexpr Duration kUnansweredGrantAuditDelay = 1s;
 
 using CommandResult = EnforcerPool::CommandResult;
 
@@ -88,8 +90,9 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
           .on_change =
               [this](const wire::LeaseStatus& status, bool is_auditor) {
                 if (is_live(status.state())) {
-                  if (is_auditor) audit_rule_change(status);
-                  return;
+                  if (!is_auditor) return;
+                  audit_rule_change(status);
+                  return expect_grant_record(status);
                 }
                 if (is_auditor) return audit_lease_end(status);
                 unaudited_ends_[status.lease_id()] = status;
@@ -281,7 +284,8 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
   grant.set_max_requester_rules(policy.max_rules);
   enforcers_->send_command(
       enforcers_->find_enforcer("", lease.match.link.value), std::move(command),
-      [lease, on_done = std::move(on_done)](const CommandResult& result) {
+      [this, lease, on_done = std::move(on_done)](const CommandResult& result) {
+        if (!result) unanswered_grant_time_ = loop_.now();
         on_done(result ? result->lease()
                        : make_refusal(lease, get_refusal(result.error()), result.error().message));
       });
@@ -348,6 +352,7 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   auto leases = enforcers_->list_leases([&](const Lease& lease, wire::LeaseState state) {
     return lease.requester == request.origin && lease.incident_id == incident_id && is_live(state);
   });
+  for (const wire::LeaseStatus& status : leases) audit_grant_before_end(status);
   set_final_state(leases, LeaseVerdict::kIncidentClosed);
 
   wire::Decision decision;
@@ -510,6 +515,9 @@ void OrderService::audit_rule_change(const wire::LeaseStatus& status) {
 
 // A replica that was disconnected from the enforcer takes every missing lease for expired.
 void OrderService::audit_lease_end(wire::LeaseStatus status) {
+  if (const auto grant = unrecorded_grants_.extract(status.lease_id())) {
+    audit_grant_before_end(grant.mapped().status);
+  }
   const wire::LeaseStatus* recorded = audit_->find_status(status.lease_id());
   const Result<Lease> lease = from_wire(status);
   if (lease && status.state() == wire::LEASE_STATE_EXPIRED) {
@@ -522,21 +530,53 @@ void OrderService::audit_lease_end(wire::LeaseStatus status) {
   audit_->record_outcome(status);
 }
 
-// A grant can take effect after its command's timeout. The delay of one interval leaves an ordinary
-// grant's record to the replica that received the order.
-void OrderService::audit_unanswered_grants() {
-  const std::set<std::string> earlier_ids = std::exchange(unrecorded_lease_ids_, {});
-  const std::vector<EnforcerView> enforcers = list_enforcers();
-  if (enforcers.empty() || !enforcers.front().is_auditor || !enforcers.front().is_connected ||
-      event_log_.get_state() != HistoryState::kCurrent) {
-    return;
+// A log that may be stale lacks the records of the other replica's answered grants.
+bool OrderService::may_audit_grants() const {
+  const HistoryState state = event_log_.get_state();
+  return state == HistoryState::kCurrent ||
+         (state == HistoryState::kPossiblyStale && unanswered_grant_time_ &&
+          loop_.now() < *unanswered_grant_time_ + kMaxRuleLifetime);
+}
+
+bool OrderService::has_grant_record(const std::string& lease_id) const {
+  const wire::LeaseStatus* recorded = audit_->find_status(lease_id);
+  return recorded != nullptr && is_live(recorded->state());
+}
+
+// A grant can take effect after its command's timeout, or after its connection has closed.
+void OrderService::expect_grant_record(const wire::LeaseStatus& status) {
+  const std::string& id = status.lease_id();
+  if (has_grant_record(id) || unrecorded_grants_.contains(id)) return;
+  unrecorded_grants_[id] = {
+      status, loop_.schedule(kUnansweredGrantAuditDelay, [this, id] { audit_grant(id); })};
+}
+
+void OrderService::audit_grant(const std::string& lease_id) {
+  const auto grant = unrecorded_grants_.extract(lease_id);
+  const auto status = enforcers_->find_live_lease(lease_id);
+  if (!status || has_grant_record(lease_id) || !may_audit_grants()) return;
+  // The enforcer may not have applied a recorded revocation or close yet.
+  const Result<Lease> lease = from_wire(*status);
+  if (!lease || get_final_status(*lease, enforcers_->get_verdict(*lease))) return;
+  // A disconnected enforcer may have ended the lease.
+  if (get_link_enforcer(lease->match.link).is_connected) audit_->record_outcome(*status);
+}
+
+void OrderService::audit_grant_before_end(const wire::LeaseStatus& status) {
+  if (audit_->find_status(status.lease_id()) == nullptr && may_audit_grants()) {
+    audit_->record_outcome(status);
   }
+}
+
+// The auditor or the state of its log may have changed since the enforcer reported a lease.
+void OrderService::audit_unanswered_grants() {
+  const std::vector<EnforcerView> enforcers = list_enforcers();
+  if (enforcers.empty() || !enforcers.front().is_auditor) return;
   const auto lacks_record = [this](const Lease& lease, wire::LeaseState state) {
     return is_live(state) && audit_->find_status(lease.id) == nullptr;
   };
   for (const wire::LeaseStatus& status : enforcers_->list_leases(lacks_record)) {
-    if (earlier_ids.contains(status.lease_id())) audit_->record_outcome(status);
-    unrecorded_lease_ids_.insert(status.lease_id());
+    expect_grant_record(status);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -85,6 +86,11 @@ class OrderService {
   wire::DecisionHistory get_history() const;
   void audit_rule_change(const wire::LeaseStatus& status);
   void audit_lease_end(wire::LeaseStatus status);
+  bool may_audit_grants() const;
+  bool has_grant_record(const std::string& lease_id) const;
+  void expect_grant_record(const wire::LeaseStatus& status);
+  void audit_grant(const std::string& lease_id);
+  void audit_grant_before_end(const wire::LeaseStatus& status);
   void audit_unanswered_grants();
   void audit_lost_leases();
   void terminate_forbidden_leases();
@@ -101,7 +107,12 @@ class OrderService {
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<DecisionService> decisions_;
   Timer audit_timer_;
-  std::set<std::string> unrecorded_lease_ids_;  // Live at the previous audit.
+  struct UnrecordedGrant {
+    wire::LeaseStatus status;
+    Timer audit_timer;
+  };
+  std::map<std::string, UnrecordedGrant> unrecorded_grants_;  // By lease id.
+  std::optional<TimePoint> unanswered_grant_time_;  // Of this replica's latest failed command.
   // Final statuses that another replica should record, by lease id, until it has.
   std::map<std::string, wire::LeaseStatus> unaudited_ends_;
   // Orders wait for the event log's first catch-up, because it may lack a revocation.

@@ -187,6 +187,21 @@ TEST_F(ApprovalTest, ApprovalLiftsTheOtherTargetsRevocationThatEndedTheLease) {
   EXPECT_EQ(order_for_prefix(wire::VECTOR_UDP).state(), wire::LEASE_STATE_ACTIVE);
 }
 
+TEST_F(ApprovalTest, KnownIssueApprovalLiftsRevocationOfIncidentThatMergesLater) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  start_member();
+  wire::Order third = make_order("198.18.0.2/32");
+  third.set_incident_id("third");
+  ASSERT_TRUE(revoke_lease(place_order(third)));
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  ASSERT_TRUE(approve_lease(order_for_prefix(wire::VECTOR_TCP_SYN), wire::LEASE_STATE_REVOKED));
+  ASSERT_EQ(place_order(third).state(), wire::LEASE_STATE_REVOKED);
+  third.add_merged_incident_ids("prefix");
+  get_limit(third).mutable_filter()->set_vector(wire::VECTOR_UDP);
+  const wire::LeaseStatus lease = place_order(third);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "revoked"), "active");
+}
+
 TEST_F(ApprovalTest, MergeWithARestoredIncidentLiftsNoRevocation) {
   policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
   start_member();

@@ -216,18 +216,56 @@ TEST_F(RevocationTest, ManagerThatRosterRemovedAcceptsNoDecision) {
   EXPECT_EQ(count_rules(), 0);
 }
 
-TEST_F(RevocationTest, GrantWithoutAnAnswerGetsItsRecord) {
+// The enforcer grants a lease, but the command's result is lost.
+class UnansweredGrantTest : public RevocationTest {
+ protected:
+  void start_unanswered_order() {
+    network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+      if (message.has_enforcer_response()) message.mutable_enforcer_response()->clear_results();
+      return true;
+    });
+    const auto request = std::make_shared<wire::Request>();
+    *request->mutable_order() = make_order();
+    get_service().handle_order({requester_, request, {loop_.now()}, loop_.now() + 3s},
+                               [](const wire::Answer&) {});
+    loop_.run_for(300ms);
+    network_.set_interceptor(nullptr);
+    ASSERT_EQ(count_rules(), 1);
+  }
+
+  std::vector<wire::LeaseAction> list_actions() const {
+    std::vector<wire::LeaseAction> actions;
+    for (const wire::Event& event : replicas_[0].log.events) {
+      actions.push_back(event.lease().action());
+    }
+    return actions;
+  }
+};
+
+TEST_F(UnansweredGrantTest, GetsOneRecordAfterOneSecond) {
   start_member();
-  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
-    if (message.has_enforcer_response()) message.mutable_enforcer_response()->clear_results();
-    return true;
-  });
-  ASSERT_EQ(place_order(make_order()).refusal(), wire::REFUSAL_UNAVAILABLE);
-  network_.set_interceptor(nullptr);
-  ASSERT_EQ(count_rules(), 1);
+  start_unanswered_order();
+  loop_.run_for(1s);
+  EXPECT_EQ(list_actions(), std::vector{wire::LEASE_ACTION_ACCEPTED});
   loop_.run_for(11s);
-  ASSERT_EQ(replicas_[0].log.events.size(), 1);
-  EXPECT_EQ(replicas_[0].log.events[0].lease().action(), wire::LEASE_ACTION_ACCEPTED);
+  EXPECT_EQ(list_actions(), std::vector{wire::LEASE_ACTION_ACCEPTED});
+}
+
+TEST_F(UnansweredGrantTest, RecordPrecedesThatOfAnImmediateClose) {
+  start_member();
+  start_unanswered_order();
+  send_order(make_close());
+  loop_.run_for(11s);
+  EXPECT_EQ(list_actions(),
+            (std::vector{wire::LEASE_ACTION_ACCEPTED, wire::LEASE_ACTION_INCIDENT_CLOSED}));
+}
+
+TEST_F(UnansweredGrantTest, RecordPrecedesThatOfAnImmediateWithdrawal) {
+  start_member();
+  start_unanswered_order();
+  send_order(make_withdrawal(fetch_leases().first.at(0)));
+  loop_.run_for(11s);
+  EXPECT_EQ(list_actions(), (std::vector{wire::LEASE_ACTION_ACCEPTED, wire::LEASE_ACTION_ENDED}));
 }
 
 TEST_F(RevocationTest, RecordHasTheDropsUpToTheRemoval) {
