@@ -20,8 +20,7 @@ tester (a model) showed that the clean entry was limited again.
 **Cost:** On such links the victim's answer rate is understated, and a flood must be about as large as its link's clients
 (two links), or ten times as large (eight links, or fragmented SYNs).
 
-**Left,** both shown by the second tester, with no fix tried: the fraction is one figure for the link, so other clients can hide the split
-of one entry's. And the clients' rate counts only handshakes that pass one probe whole, so with four links the class for verified
-clients dropped 24 to 32% of first SYNs. Both need handshakes to be joined across probes.
+**Left,** shown by the second tester: the clients' rate counts only handshakes whose SYN and answer pass one probe, so with four links the
+class for verified clients dropped 24 to 32% of first SYNs. That other clients could hide a split is [fixed](bug-undetected-split-limits-clients.md).
 
-**Test:** `SplitPathTest`, with an expected failure for each of these.
+**Test:** `SplitPathTest`, with an expected failure for the clients' rate.

@@ -39,6 +39,7 @@ struct SampleDetail {
   double handshake_weight = 0;
   // The weight if only uniformly drawn samples are counted. Answered SYNs are older than those.
   double uniform_weight = weight;
+  std::optional<uint32_t> ack_number;  // Would complete an incomplete handshake.
 };
 
 struct WeightedSamples : SampleSet {

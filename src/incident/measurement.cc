@@ -101,6 +101,10 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
                                                                    : Handshake::kIncomplete,
          .handshake_weight = answered_weight / static_cast<double>(answered_indexes.size()),
          .uniform_weight = 0});
+    if (const auto& numbers = response.handshakes().ack_numbers();
+        std::cmp_less(index, numbers.size())) {
+      output.details.back().ack_number = numbers[static_cast<int>(index)];
+    }
     AnsweredInput& input = answered_inputs[output.samples.back().input];
     input = {input.count + 1, output.samples.size() - 1};
   }

@@ -191,6 +191,11 @@ std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction di
 
 void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
                                   SurveyCallback on_done) {
+  send_requests(points, build_request(max_sample_count), std::move(on_done));
+}
+
+void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
+                                  wire::SampleRequest request, SurveyCallback on_done) {
   const auto survey = std::make_shared<Survey>();
   survey->point_count = points.size();
   survey->on_done = std::move(on_done);
@@ -214,10 +219,10 @@ void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points, size
         loop_.schedule(kMinStragglerDelay + 2 * (loop_.now() - start_time),
                        guard_.wrap_callback([pending = survey.get()] { pending->finish(); }));
   };
-  wire::SampleRequest request = build_request(max_sample_count);
+  const bool is_poll = request.max_count() == 0 && !request.has_awaited_acks();
   for (const SamplingPoint& point : points) {
     request.set_direction(point.second);
-    if (max_sample_count == 0) {
+    if (is_poll) {
       const bool has_rules =
           point.second == wire::DIRECTION_IN && request_.inbound_rules.contains(point.first);
       request.set_max_count(has_rules ? kPolledSampleCount : 0);
@@ -310,7 +315,42 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
     }
   }
   has_measured_ = true;
-  std::exchange(on_done_, nullptr)(std::move(measurement));
+  join_handshakes(std::move(measurement));
+}
+
+// With per-packet load balancing, a client's ACK may take another link than its SYN. To each probe
+// alone, that handshake is a flood's.
+void VictimMonitor::join_handshakes(Measurement measurement) {
+  std::vector<size_t> indexes;
+  std::vector<Sample> syns;
+  wire::AwaitedAcks awaited;
+  for (size_t index = 0; index < measurement.samples.details.size(); ++index) {
+    const SampleDetail& detail = measurement.samples.details[index];
+    if (detail.handshake != Handshake::kIncomplete || !detail.ack_number) continue;
+    indexes.push_back(index);
+    syns.push_back(measurement.samples.samples[index]);
+    awaited.add_ack_numbers(*detail.ack_number);
+  }
+  if (active_points_.size() < 2 || syns.empty()) {
+    return std::exchange(on_done_, nullptr)(std::move(measurement));
+  }
+  *awaited.mutable_syns() = encode_sample_batch(syns, end_time_, 0s, 0s);
+  wire::SampleRequest request = build_request(0);
+  *request.mutable_awaited_acks() = std::move(awaited);
+  request.set_handshakes_after_ns(
+      std::ranges::min(syns, {}, &Sample::time).time.time_since_epoch().count());
+  send_requests(
+      active_points_, std::move(request),
+      [this, indexes, measurement = std::move(measurement)](const Survey& survey) mutable {
+        for (const wire::SampleResponse& response : survey.responses | std::views::values) {
+          const auto found = decode_index_set(response.found_acks(), indexes.size());
+          if (!found) continue;
+          for (const uint32_t index : *found) {
+            measurement.samples.details[indexes[index]].handshake = Handshake::kComplete;
+          }
+        }
+        std::exchange(on_done_, nullptr)(std::move(measurement));
+      });
 }
 
 }  // namespace bifrost

@@ -54,12 +54,15 @@ class VictimMonitor {
   std::vector<SamplingPoint> get_points(Direction direction) const;
   void survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
                      SurveyCallback on_done);
+  void send_requests(const std::vector<SamplingPoint>& points, wire::SampleRequest request,
+                     SurveyCallback on_done);
   void finish_outbound_measurement(const Survey& outbound);
   bool covers_history(const Survey& outbound) const;
   bool prefers_inbound(const Survey& inbound, const Survey& outbound) const;
   bool has_active_customer(const Survey& survey) const;
   bool is_complete(const Survey& survey) const;
   void finish_measurement(const Survey& survey);
+  void join_handshakes(Measurement measurement);
 
   EventLoop& loop_;
   ProbeClient& probes_;

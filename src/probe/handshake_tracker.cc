@@ -52,6 +52,7 @@ void HandshakeTracker::add_input(HandshakeInput input) {
     if (max_rank != UINT32_MAX) rank_limits_.push_back({input.now, max_rank});
     for (const AnswerRecord& answer : std::exchange(segments.answers, {})) add_answer(answer);
     if (segments.syns.empty() && segments.acks.empty()) continue;
+    ack_history_.add_acks(segments.acks, input.now);
     batches_.push_back({settled_through_, input.now, std::move(segments)});
   }
   // An ACK may have been read before its SYN-ACK, so those of earlier batches are tried again.
@@ -87,6 +88,18 @@ void HandshakeTracker::add_input(HandshakeInput input) {
   }
   archive_handshakes();
   history_.expire_samples(input.now, retention_);
+  ack_history_.remove_acks_before(input.now - retention_);
+}
+
+std::vector<uint32_t> HandshakeTracker::find_acks(std::span<const DigestInput> syns,
+                                                  std::span<const uint32_t> ack_numbers,
+                                                  TimePoint start) const {
+  std::vector<SegmentKey> keys(syns.size());
+  std::ranges::transform(syns, ack_numbers, keys.begin(),
+                         [&](const DigestInput& syn, uint32_t ack_number) {
+                           return hash_.get_key(syn, true, ack_number);
+                         });
+  return ack_history_.find_acks(keys, start);
 }
 
 void HandshakeTracker::add_gaps(const HandshakeInput& input) {
@@ -243,6 +256,8 @@ bool HandshakeTracker::join_syn(const RetainedSample& syn, uint32_t max_rank,
   JoinedSyn& handshake = recent_.emplace_back(
       JoinedSyn{syn, syn_key, std::max(syn.sample.time, connection.answer_time),
                 ack_random_.generate_fraction()});
+  handshake.syn.ack_number =
+      uint32_t(connection.ack_key - hash_.get_key(syn.sample.input, true, 0));
   handshake.syn.probability *= float((max_rank + 1.0) * 0x1p-32);
   handshake.syn.rank = float(random_.generate_fraction() * handshake.syn.probability);
   return true;

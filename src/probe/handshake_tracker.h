@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "digest/coverage.h"
+#include "probe/ack_history.h"
 #include "probe/handshake_recorder.h"
 
 namespace bifrost {
@@ -60,6 +61,10 @@ class HandshakeTracker {
   void visit_joined_syns(const auto& visit) const {
     for (const JoinedSyn& handshake : recent_) visit(handshake.syn);
   }
+  // Returns the indexes of the `syns` whose ACK, with the number at the same index of
+  // `ack_numbers`, was read at `start` or later. The SYNs may have taken any link.
+  std::vector<uint32_t> find_acks(std::span<const DigestInput> syns,
+                                  std::span<const uint32_t> ack_numbers, TimePoint start) const;
   // The outcomes of later SYNs are not known yet.
   TimePoint get_known_through() const { return settled_through_ - timeout_; }
   Duration get_ack_timeout() const { return timeout_; }
@@ -140,6 +145,7 @@ class HandshakeTracker {
   std::vector<RetainedSample> unanswered_;  // A slow server may still answer these.
   std::vector<JoinedSyn> recent_;           // An ACK may still complete these.
   SampleHistory history_;
+  AckHistory ack_history_;
   std::vector<VerifiedClient> clients_;
   // Recent completions, and those of them whose SYN took another link.
   uint32_t completion_count_ = 0;

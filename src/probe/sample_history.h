@@ -31,6 +31,7 @@ struct RetainedSample {
   uint32_t max_read_delay_ms = 0;  // The packet arrived at most this long before sample.time.
   uint8_t ttl = 0;
   bool is_completed = false;  // For an answered SYN.
+  uint32_t ack_number = 0;    // For an answered SYN: the number that completes it.
 
   bool matches(const TrafficFilter& filter) const {
     return filter.matches_with_ttl(sample.input, ttl);

@@ -23,6 +23,11 @@ void SampleResponder::encode_samples(std::span<const RetainedSample> samples,
 
 Result<> SampleResponder::handle_request(const wire::SampleRequest& request,
                                          const PeerStatus& manager, Callback on_done) {
+  if (request.has_awaited_acks()) {
+    BIFROST_ASSIGN(wire::SampleResponse response, find_awaited_acks(request, manager));
+    on_done(std::move(response));
+    return {};
+  }
   BIFROST_ASSIGN(const TrafficFilter filter, from_wire(request.filter()));
   SampleQuery query{.filter = filter,
                     .direction = request.direction(),
@@ -82,6 +87,7 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
   std::vector<uint32_t> completed_indexes;
   for (uint32_t index = 0; index < samples.size(); ++index) {
     if (samples[index].is_completed) completed_indexes.push_back(index);
+    report.add_ack_numbers(samples[index].is_completed ? 0 : samples[index].ack_number);
   }
   *report.mutable_completed() = encode_index_set(completed_indexes);
 
@@ -99,6 +105,27 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
     report.set_usual_completed_pps(profile.get_completed_pps(destination));
   }
   return report;
+}
+
+Result<wire::SampleResponse> SampleResponder::find_awaited_acks(const wire::SampleRequest& request,
+                                                                const PeerStatus& manager) {
+  // The SYNs' times are another probe's, whose mirror delay and clock error are unknown here.
+  constexpr Duration kMaxSynTimeError = 2s;
+  const wire::AwaitedAcks& awaited = request.awaited_acks();
+  BIFROST_ASSIGN(const SampleBatchView syns, SampleBatchView::create(awaited.syns()));
+  if (std::cmp_not_equal(awaited.ack_numbers_size(), syns.size())) {
+    return make_input_error("awaited_acks has {} ack_numbers for {} syns",
+                            awaited.ack_numbers_size(), syns.size());
+  }
+  HandshakeMonitor& handshakes = sampler_.get_handshakes();
+  handshakes.update_trackers();
+  const TimePoint start = manager.to_local_time(request.handshakes_after_ns()) - kMaxSynTimeError;
+  wire::SampleResponse response;
+  response.set_request_id(request.request_id());
+  *response.mutable_found_acks() = encode_index_set(
+      handshakes.get_tracker(request.direction())
+          .find_acks(syns.get_inputs(), {awaited.ack_numbers().data(), syns.size()}, start));
+  return response;
 }
 
 void SampleResponder::add_request_reports(const Prefix& clients, Direction direction,

@@ -32,6 +32,8 @@ class SampleResponder {
                       auto& message) const;
   wire::HandshakeReport build_handshake_report(const TrafficFilter& filter, Direction direction,
                                                TimePoint start, TimePoint end, size_t max_count);
+  Result<wire::SampleResponse> find_awaited_acks(const wire::SampleRequest& request,
+                                                 const PeerStatus& manager);
   void add_request_reports(const Prefix& clients, Direction direction, const DrawnSamples& drawn,
                            wire::SampleResponse& response) const;
   wire::NormalProfile build_profile(const Prefix& destination, Direction direction,

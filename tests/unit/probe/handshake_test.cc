@@ -264,7 +264,7 @@ class SplitPathTest : public HandshakeTest {
   // Half of the clients' SYNs take another link. With `is_per_packet`, their ACKs choose
   // a link independently. Otherwise the ACKs follow the SYNs, and half of the clients send none.
   Outcomes record_clients(bool is_per_packet, int forged_syns_per_client = 0,
-                          Duration duration = 20s, int other_connections_per_client = 0) {
+                          Duration duration = 20s) {
     for (int index = 0; index < duration / 10ms; ++index) {
       ++syn_.source_port;
       const bool has_syn = index % 2 == 0;
@@ -276,15 +276,6 @@ class SplitPathTest : public HandshakeTest {
       for (int count = 0; count < forged_syns_per_client; ++count) {
         ++syn_.tcp_sequence;
         record_answered_syn();
-      }
-      for (int count = 0; count < other_connections_per_client; ++count) {
-        PacketSpec other = syn_;
-        other.destination = *parse_address("198.18.0.2");
-        other.destination_port += count;
-        const PacketSpec other_answer = make_answer(build_digest_input(other), index);
-        record_spec(other);
-        record_spec(other_answer, kIn);
-        record_spec(make_ack(other_answer));
       }
       loop_.run_for(10ms);
     }
@@ -310,37 +301,6 @@ TEST_F(SplitPathTest, SplitAppliesToHandshakesFromBeforeItWasKnown) {
   EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count);
 }
 
-// A manager keeps every outcome that it has polled, also from a probe's first seconds.
-TEST_F(SplitPathTest, KnownIssueSplitIsUnknownAfterAProbeStarts) {
-  const Outcomes outcomes = record_clients(true, 0, 2s);
-  ASSERT_GT(outcomes.completed_count, 30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count),
-                          "completed_count");
-}
-
-// Each answer takes its SYN's link, so the link has no answer for an ACK that changed links.
-TEST_F(SplitPathTest, KnownIssueAnswersOnTheSynsLinkHideASplit) {
-  for (int index = 0; index < 2000; ++index) {
-    ++syn_.source_port;
-    const PacketSpec answer =
-        index % 2 == 0 ? record_answered_syn() : make_answer(build_digest_input(syn_), index);
-    if (index % 4 < 2) record_spec(make_ack(answer));
-    loop_.run_for(10ms);
-  }
-  const Outcomes outcomes = count_outcomes(request_report(8s));
-  ASSERT_GT(outcomes.completed_count, 160);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count),
-                          "completed_count");
-}
-
-// The probe has one fraction for all clients, because it does not know their entries.
-TEST_F(SplitPathTest, KnownIssueOtherClientsHideASplit) {
-  const Outcomes outcomes = record_clients(true, 0, 20s, 3);
-  ASSERT_GT(outcomes.completed_count, 160);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count),
-                          "completed_count");
-}
-
 // The link has 50 clients' SYNs per second. A rule's class for verified clients rests on this rate.
 TEST_F(SplitPathTest, KnownIssueClientRateOmitsHandshakesAcrossLinks) {
   record_clients(true);
@@ -353,6 +313,29 @@ TEST_F(SplitPathTest, ClientsDoNotVouchForAFlood) {
   const Outcomes outcomes = record_clients(true, 5);
   EXPECT_GT(outcomes.completed_count, 0);
   EXPECT_LT(outcomes.completed_count, 0.5 * outcomes.answered_count);
+}
+
+TEST(AckHistoryTest, RetainsTheNewestAcksWithinItsCapacity) {
+  AckHistory history;
+  const TimePoint start;
+  const std::array<SegmentKey, 4> keys = {1, 2, 3, 4};
+  history.add_acks(std::span(keys).first(1), start);
+  history.add_acks(std::span(keys).subspan(1, 1), start + 1s);
+  EXPECT_EQ(history.find_acks(keys, start), (std::vector<uint32_t>{0, 1}));
+  EXPECT_EQ(history.find_acks(keys, start + 1s), (std::vector<uint32_t>{1}));
+  history.add_acks(std::vector<SegmentKey>(AckHistory::kMaxAckCount - 1, keys[2]), start + 2s);
+  EXPECT_EQ(history.find_acks(keys, start), (std::vector<uint32_t>{1, 2}));
+  history.remove_acks_before(start + 2s);
+  EXPECT_EQ(history.find_acks(keys, start), (std::vector<uint32_t>{2}));
+}
+
+TEST_F(HandshakeTest, AwaitedAcksWithoutTheirNumbersAreRefused) {
+  wire::SampleRequest request = make_sample_request(make_filter(kVictim), 1s);
+  *request.mutable_awaited_acks()->mutable_syns() = encode_sample_batch(
+      std::array{Sample{build_digest_input(syn_), loop_.now()}}, loop_.now(), 0s, 0s);
+  EXPECT_TRUE(call_sampler(request).is_busy());
+  request.mutable_awaited_acks()->add_ack_numbers(1);
+  EXPECT_TRUE(call_sampler(request).has_found_acks());
 }
 
 TEST_F(HandshakeTest, MirrorMayDeliverInBatchesWithinItsMaxDelay) {

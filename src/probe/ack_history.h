@@ -1,0 +1,35 @@
+// Retains a link's recent ACKs, which may complete the handshakes that another link's probe saw.
+#pragma once
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "probe/handshake_recorder.h"
+
+namespace bifrost {
+
+class AckHistory {
+ public:
+  // Takes 8 MiB. A key that was never added is found with a probability of at most 2^-11.
+  static constexpr size_t kMaxAckCount = 1 << 21;
+
+  // `time` is when `acks` had been read. It must not decrease.
+  void add_acks(std::span<const SegmentKey> acks, TimePoint time);
+  void remove_acks_before(TimePoint time);
+  // Returns the ascending indexes of the `keys` that were added at `start` or later.
+  std::vector<uint32_t> find_acks(std::span<const SegmentKey> keys, TimePoint start) const;
+
+ private:
+  struct Slice {
+    TimePoint time;
+    std::vector<uint32_t> fingerprints;
+  };
+
+  void remove_oldest_slice();
+
+  std::deque<Slice> slices_;
+  size_t ack_count_ = 0;
+};
+
+}  // namespace bifrost

@@ -1,0 +1,155 @@
+// A VictimMonitor with the real probes of two links to one victim.
+#include <gtest/gtest.h>
+
+#include "incident/victim_monitor.h"
+#include "tests/unit/probe/probe_fixture.h"
+
+namespace bifrost {
+namespace {
+
+// Each probe has its own loop.
+class LinkProbe : public ProbeTest {
+ public:
+  using ProbeTest::call_sampler;
+  using ProbeTest::kIn;
+  using ProbeTest::kOut;
+  using ProbeTest::loop_;
+  using ProbeTest::make_ack;
+  using ProbeTest::make_answer;
+  using ProbeTest::start_probe;
+
+  void record_spec(const PacketSpec& spec, Direction direction) {
+    record_samples(std::array{Sample{build_digest_input(spec)}}, direction);
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+class SplitHandshakeTest : public testing::Test, private ProbeClient {
+ protected:
+  struct Outcomes {
+    size_t complete_count = 0;
+    size_t incomplete_count = 0;
+  };
+  // The indexes of the links that a handshake's segments take.
+  struct Path {
+    int syn_link = 0;
+    int answer_link = 0;
+    int ack_link = 0;
+  };
+
+  void SetUp() override { start_probes(); }
+
+  void start_probes() {
+    for (LinkProbe& probe : probes_) probe.start_probe();
+    advance_clocks(0s);
+  }
+
+  void record_handshake(const Path& path, uint32_t ack_error = 0) {
+    ++syn_.source_port;
+    const PacketSpec answer = LinkProbe::make_answer(build_digest_input(syn_), sequence_ += 7919);
+    PacketSpec ack = LinkProbe::make_ack(answer);
+    ack.tcp_acknowledgment += ack_error;
+    probes_[path.syn_link].record_spec(syn_, LinkProbe::kOut);
+    probes_[path.answer_link].record_spec(answer, LinkProbe::kIn);
+    probes_[path.ack_link].record_spec(ack, LinkProbe::kOut);
+    advance_clocks(5ms);
+  }
+
+  // Each answer takes its SYN's link, and each ACK either link.
+  void record_last_hop_handshakes(uint32_t ack_error = 0) {
+    for (int index = 0; index < 1200; ++index) {
+      record_handshake({index % 2, index % 2, index / 2 % 2}, ack_error);
+    }
+  }
+
+  Outcomes measure_outcomes() {
+    std::optional<Measurement> result;
+    monitor_.measure_traffic({.filter = {{syn_.destination, syn_.destination.get_bit_count()}},
+                              .max_sample_count = 2048},
+                             [&](Measurement measurement) { result = std::move(measurement); });
+    advance_clocks(250ms);
+    const auto count_samples = [&](Handshake handshake) -> size_t {
+      return std::ranges::count(result.value().samples.details, handshake,
+                                &SampleDetail::handshake);
+    };
+    return {count_samples(Handshake::kComplete), count_samples(Handshake::kIncomplete)};
+  }
+
+  PacketSpec syn_ = make_spec("198.18.0.1");
+
+ private:
+  void advance_clocks(Duration duration) {
+    const TimePoint end =
+        std::max({loop_.now(), probes_[0].loop_.now(), probes_[1].loop_.now()}) + duration;
+    for (SimulatedLoop* loop : {&loop_, &probes_[0].loop_, &probes_[1].loop_}) {
+      if (loop->now() < end) loop->run_for(end - loop->now());
+    }
+  }
+
+  const std::vector<Link>& get_links() const override { return links_; }
+  void request_samples(const LinkId& link, wire::SampleRequest request, Duration /*timeout*/,
+                       Callback<wire::SampleResponse> on_done) override {
+    loop_.post([response = probes_[link == links_[0].id ? 0 : 1].call_sampler(request),
+                on_done = std::move(on_done)] { on_done(response); });
+  }
+  void request_lookup(const LinkId& /*link*/, wire::LookupRequest /*request*/, Duration /*timeout*/,
+                      Callback<wire::LookupResponse> /*on_done*/) override {
+    ADD_FAILURE();
+  }
+  void request_evidence(const LinkId& /*link*/, wire::EvidenceRequest /*request*/,
+                        Duration /*timeout*/,
+                        Callback<wire::EvidenceResponse> /*on_done*/) override {
+    ADD_FAILURE();
+  }
+
+  std::vector<Link> links_ = {
+      {.id = {"first"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}},
+      {.id = {"second"}, .kind = wire::LINK_KIND_CUSTOMER, .probe = Endpoint{}}};
+  std::array<LinkProbe, 2> probes_;
+  uint32_t sequence_ = 0;
+  SimulatedLoop loop_;
+  VictimMonitor monitor_{loop_, *this};
+};
+
+TEST_F(SplitHandshakeTest, AckOnAnotherLinkCompletesAHandshake) {
+  for (const char* victim : {"198.18.0.1", "2001:db8::1"}) {
+    syn_ = make_spec(victim);
+    ++syn_.source.bytes[1];
+    record_last_hop_handshakes();
+    const Outcomes outcomes = measure_outcomes();
+    EXPECT_GT(outcomes.complete_count, 400) << victim;
+    EXPECT_EQ(outcomes.incomplete_count, 0) << victim;
+  }
+}
+
+TEST_F(SplitHandshakeTest, AckWithAWrongNumberCompletesNothing) {
+  record_last_hop_handshakes(1);
+  const Outcomes outcomes = measure_outcomes();
+  EXPECT_EQ(outcomes.complete_count, 0);
+  EXPECT_GT(outcomes.incomplete_count, 400);
+}
+
+TEST_F(SplitHandshakeTest, ClientsCompleteRightAfterBothProbesRestart) {
+  start_probes();
+  for (int index = 0; index < 400; ++index) {
+    record_handshake({index % 2, index / 2 % 2, index / 4 % 2});
+  }
+  const Outcomes outcomes = measure_outcomes();
+  EXPECT_GT(outcomes.complete_count, 70);
+  EXPECT_EQ(outcomes.incomplete_count, 0);
+}
+
+TEST_F(SplitHandshakeTest, ClientsWithOnePathDoNotHideASplit) {
+  for (int index = 0; index < 400; ++index) {
+    record_handshake({index % 2, index / 2 % 2, index / 4 % 2});
+    for (int count = 0; count < 3; ++count) record_handshake({index % 2, index % 2, index % 2});
+  }
+  const Outcomes outcomes = measure_outcomes();
+  EXPECT_GT(outcomes.complete_count, 400);
+  EXPECT_EQ(outcomes.incomplete_count, 0);
+}
+
+}  // namespace
+}  // namespace bifrost
