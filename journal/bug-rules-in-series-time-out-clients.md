@@ -1,0 +1,27 @@
+# Two schedules that the stricter checker rejects
+
+**Found by** the simulator: `overrides` 88133 (`clients`) and `focused` 990100192 (`rate`). Both were taken for regressions.
+
+Both first fail at the commit that [removed the checker's exemptions](bug-checker-exemptions.md), which changes no product code.
+Their histories before and after it are byte for byte the same. The violations are real, and older.
+
+## 88133: each rule with classes costs a new client one retransmission
+
+**Cause:** A rule remembers only the SYNs that earlier rules passed. Alerts for a /22 and for a /24 in it put two rules on the victim's
+link, behind one at the ingress. A client from an unverified network then needs a fourth SYN, and 45% time out.
+
+**Attempt:** With a lab router whose rules on one link all record a SYN before any drops it, three timings of three pass.
+That confirms the cause, but was not kept: nftables, XDP and the [socket protocol](../docs/socket-protocol.md) would have to
+change too, or the simulator would test a router that does not exist. Rules on different links would still add up.
+
+**Test:** The seed, and `KnownIssueNewClientsBehindTwoRulesTimeOut`, as expected failures.
+
+## 990100192: a rule is raised for 19 s after a partition
+
+A manager returns from a partition and drives the incident for about a second. It raises a signature's rule from 3 pps to 40 pps plus 38
+retransmitted, and a flood of five repeated packets fills both. That is 78 to 92 pps, against bounds of 78 to 84, in three timings of six.
+
+**Cause:** The rate comes from the layer for plain rules. Probably the manager had no profile, so that it took the leased signature for a
+plain rule's match. That was not traced, and no fix was tried.
+
+**Test:** The seed, as an expected failure.
