@@ -17,7 +17,8 @@ own identifier, the approval lifts those of the merged incidents
 **Cost.** Such an approval also lifts the earlier revocation of a third incident that merges later
 (`ApprovalTest.KnownIssueApprovalLiftsRevocationOfIncidentThatMergesLater`). A fix was not tried: each approval would have
 to store its lease's merged identifiers, which neither a decision nor a revoked lease's record has. If a host and its
-prefix were both revoked, a new filter for the prefix needs both approvals.
+prefix were both revoked, a new filter for the prefix needs both approvals, also after `lease revoke --all`
+(`ApprovalTest.KnownIssueApprovalAfterRevokeAllCoversOneVector`).
 
 **Test.** `ApprovalTest.ApprovalOfOneHostLiftsNoRevocationOfOtherAddresses`,
 `ApprovalTest.MergeWithAnApprovedIncidentLiftsNoRevocation`.

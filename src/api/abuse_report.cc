@@ -4,6 +4,7 @@
 
 #include <map>
 #include <ranges>
+#include <tuple>
 
 #include "api/incident_report.h"
 #include "api/resources.h"
@@ -49,6 +50,41 @@ class LeaseHistory {
   std::optional<double> ended_unix_s_;
 };
 
+// Concurrent leases with the same match share one rule, and each of them reports its counter.
+class DropTotal {
+ public:
+  void add_status(const wire::LeaseStatus& status) {
+    const std::string& id = status.lease_id();
+    const wire::Limit& limit = status.limit();
+    std::set<std::string>& holder_ids =
+        holder_ids_[{limit.link(), limit.direction(), limit.filter().SerializeAsString()}];
+    if (!counter_indexes_.contains(id) || (has_rule(status.state()) && !holder_ids.contains(id))) {
+      counter_indexes_[id] =
+          holder_ids.empty() ? next_counter_index_++ : counter_indexes_.at(*holder_ids.begin());
+    }
+    if (has_rule(status.state())) {
+      holder_ids.insert(id);
+    } else {
+      holder_ids.erase(id);
+    }
+    if (!status.has_dropped_packet_count()) return;
+    uint64_t& count = counts_[counter_indexes_.at(id)];
+    count = std::max(count, status.dropped_packet_count());
+  }
+
+  std::optional<uint64_t> sum_counts() const {
+    std::optional<uint64_t> total;
+    for (const uint64_t count : counts_ | std::views::values) total = total.value_or(0) + count;
+    return total;
+  }
+
+ private:
+  std::map<std::tuple<std::string, int, std::string>, std::set<std::string>> holder_ids_;
+  std::map<std::string, size_t> counter_indexes_;  // By lease id.
+  std::map<size_t, uint64_t> counts_;              // One for each installation of a rule.
+  size_t next_counter_index_ = 0;
+};
+
 Json convert_member_or_asn(const Roster& roster, Asn asn) {
   const Member* member = roster.find_member(asn);
   return convert_member(member ? *member : Member{.asn = asn});
@@ -81,7 +117,10 @@ Json build_abuse_report(const wire::LeaseStatus& subject, const std::set<std::st
            incident_ids.contains(status.incident_id()) && status.has_limit();
   };
   std::map<std::string, LeaseHistory> histories;
+  DropTotal drop_total;
   std::map<std::string, const wire::LeaseSamples*> samples;
+  // A replica that was partitioned has repeated the other's decisions.
+  std::set<std::pair<uint64_t, std::string>> decisions;
   for (const wire::Event& event : std::views::reverse(events)) {
     if (event.has_lease_samples()) {
       samples.emplace(event.lease_samples().lease_id(), &event.lease_samples());
@@ -89,12 +128,17 @@ Json build_abuse_report(const wire::LeaseStatus& subject, const std::set<std::st
     // An approval holds the status from before the decision.
     if (event.lease().action() == wire::LEASE_ACTION_APPROVED) continue;
     for (const wire::LeaseStatus& status : event.lease().leases()) {
-      if (!is_covered(status)) continue;
+      const bool is_repeated = event.decision_time() != 0 &&
+                               !decisions.emplace(event.decision_time(), status.lease_id()).second;
+      if (!is_covered(status) || is_repeated) continue;
       histories[status.lease_id()].add_status(status, event.unix_ms() / 1e3);
+      drop_total.add_status(status);
     }
   }
   for (const wire::LeaseStatus& status : live_leases) {
-    if (is_covered(status)) histories[status.lease_id()].add_status(status, std::nullopt);
+    if (!is_covered(status)) continue;
+    histories[status.lease_id()].add_status(status, std::nullopt);
+    drop_total.add_status(status);
   }
 
   Json report = {{"incident_id", subject.incident_id()},
@@ -105,12 +149,9 @@ Json build_abuse_report(const wire::LeaseStatus& subject, const std::set<std::st
     Json lease = history.convert();
     lease["sample_headers"] =
         samples.contains(id) ? convert_sample_headers(samples.at(id)->inputs()) : Json::array();
-    if (lease.contains("dropped_packet_count")) {
-      report["dropped_packet_count"] = report.value("dropped_packet_count", uint64_t{0}) +
-                                       lease.at("dropped_packet_count").get<uint64_t>();
-    }
     report["leases"].push_back(std::move(lease));
   }
+  if (const auto count = drop_total.sum_counts()) report["dropped_packet_count"] = *count;
   return report;
 }
 

@@ -181,7 +181,10 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
 // A rule that outlasted the enforcer's restart is renewed as usual.
 void EnforcerService::hold_grant(LeaseGrant& grant) {
   const std::string& lease_id = grant.lease.id;
-  if (keeper_.is_complete() || grant.mode != wire::POLICY_MODE_AUTOMATIC) return;
+  if (keeper_.is_complete() || grant.mode == wire::POLICY_MODE_DRY_RUN) return;
+  const bool is_approved =
+      table_.get_decisions().get_verdict(grant.lease, loop_.now()) == LeaseVerdict::kApproved;
+  if (grant.mode != wire::POLICY_MODE_AUTOMATIC && !is_approved) return;
   const auto status = table_.find_status(lease_id, loop_.now());
   if (status && has_rule(status->state())) return;
   static FaultCounter counter("held_leases_total",
@@ -189,6 +192,7 @@ void EnforcerService::hold_grant(LeaseGrant& grant) {
   counter.record(loop_, "{} needs approval: {}", grant.lease, kMissingDecisionsDetail);
   held_grants_.insert_or_assign(lease_id, grant);
   grant.mode = wire::POLICY_MODE_MANUAL;
+  grant.needs_new_approval = is_approved;
 }
 
 // A grant whose nonce has expired is refused here, and takes effect with its next renewal.

@@ -96,10 +96,13 @@ const std::string* DetectorHolds::extend_matching_hold(const Alert& alert) {
   const std::string* closed_id = nullptr;
   for (auto& [id, holds] : holds_) {
     for (Hold& hold : holds) {
-      if (!includes_flood(alert, hold.flood)) continue;
+      // A report of all vectors does not name the minor ones.
+      const bool may_be_minor = alert.filter.vector == wire::VECTOR_ANY &&
+                                hold.flood.destination.contains(alert.filter.destination);
+      if (!may_be_minor && !includes_flood(alert, hold.flood)) continue;
       hold.silence_start_time = hold.report_time = clock_.now();
       hold.detector_name = alert.actor;
-      closed_id = &id;
+      if (includes_flood(alert, hold.flood)) closed_id = &id;
     }
   }
   return closed_id;

@@ -48,7 +48,12 @@ void DecisionLog::append_missing_decisions() {
     event.set_actor(decision.actor());
     event.set_decision_time(decision.logical_time());
     event.mutable_lease()->set_action(decision.action());
-    *event.mutable_lease()->add_leases() = decision.lease();
+    wire::LeaseStatus& status = *event.mutable_lease()->add_leases() = decision.lease();
+    // An enforcer's table keeps no state for a revocation.
+    if (decision.action() == wire::LEASE_ACTION_REVOKED ||
+        decision.action() == wire::LEASE_ACTION_REVOKED_ALL) {
+      status.set_state(wire::LEASE_STATE_REVOKED);
+    }
     append_decisions({decision}, std::move(event), nullptr);
   }
   if (missing_.empty()) return;

@@ -86,7 +86,7 @@ void DecisionService::approve_lease(const std::string& lease_id, const ApprovalC
     const bool is_conditional = condition.state || condition.revocation_id || !refresh;
     const DecisionTable& decisions = enforcers_.get_decisions();
     const uint64_t decision_time =
-        is_conditional ? decisions.find_revocation_time(lease) + 1 : create_decision_time();
+        is_conditional ? create_conditional_approval_time(*status) : create_decision_time();
     record_decision(
         wire::LEASE_ACTION_APPROVED, {*status}, decision_time, actor,
         [=, &decisions](Result<DecisionOutcome> outcome) {
@@ -186,6 +186,23 @@ void DecisionService::revoke_all_leases(const std::string& actor, const Callback
     record_decision(wire::LEASE_ACTION_REVOKED_ALL, list_revocable_leases(), create_decision_time(),
                     actor, on_recorded);
   });
+}
+
+// Follows only the known revocations. An enforcer that may lack one ignores the approvals that it
+// already has, so it needs another.
+uint64_t DecisionService::create_conditional_approval_time(const wire::LeaseStatus& status) const {
+  const DecisionTable& decisions = enforcers_.get_decisions();
+  const Lease lease = *from_wire(status);
+  wire::Decision approval;
+  approval.set_action(wire::LEASE_ACTION_APPROVED);
+  *approval.mutable_lease() = status;
+  approval.set_logical_time(decisions.find_revocation_time(lease) + 1);
+  const bool is_held = status.state() == wire::LEASE_STATE_AWAITING_APPROVAL &&
+                       enforcers_.get_link_enforcer(lease.match.link).may_lack_decisions;
+  while (is_held && decisions.contains(approval)) {
+    approval.set_logical_time(approval.logical_time() + 1);
+  }
+  return approval.logical_time();
 }
 
 // The wall clock orders decisions of replicas that do not know of each other.

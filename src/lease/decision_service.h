@@ -73,6 +73,7 @@ class DecisionService {
                           const ApprovalCondition& condition) const;
   void record_revocation(const wire::LeaseStatus& status, const std::string& actor,
                          const Callback& on_done);
+  uint64_t create_conditional_approval_time(const wire::LeaseStatus& status) const;
   uint64_t create_decision_time() const;
   void record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,
                        uint64_t decision_time, const std::string& actor, const Callback& on_done);

@@ -57,12 +57,12 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
 }
 
 void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status) {
-  std::map<std::string, LeaseCopy> lost_leases;
   const bool is_whole_table = status.nonce_key().size() == enforcer.nonce_key.size();
   if (is_whole_table) {
     std::ranges::copy(status.nonce_key(), enforcer.nonce_key.begin());
     enforcer.view.is_connected = true;
-    lost_leases = std::exchange(enforcer.leases, {});
+    enforcer.leases.merge(enforcer.unlisted_leases);
+    enforcer.unlisted_leases = std::exchange(enforcer.leases, {});
     enforcer.needs_all_decisions = true;
     schedule_send(enforcer, 0s);
   }
@@ -98,7 +98,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
       lease_status.set_dropped_packet_count(std::max(lease_status.dropped_packet_count(),
                                                      copy->second.status.dropped_packet_count()));
     }
-    lost_leases.erase(lease->id);
+    enforcer.unlisted_leases.erase(lease->id);
     if (is_live(lease_status.state())) {
       LeaseCopy& copy = enforcer.leases[lease->id] = {
           *lease, lease_status,
@@ -114,9 +114,11 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   std::erase_if(enforcer.leases, [&](const auto& entry) {
     return entry.second.expiry <= now && !is_live(entry.second.status.state());
   });
-  for (const auto& [lease_id, copy] : lost_leases) {
-    if (!is_live(copy.status.state())) continue;
-    callbacks_.on_change(make_lost_status(copy.status), status.is_auditor());
+  if (is_whole_table && !status.is_restoring()) {
+    for (const auto& [lease_id, copy] : std::exchange(enforcer.unlisted_leases, {})) {
+      if (!is_live(copy.status.state())) continue;
+      callbacks_.on_change(make_lost_status(copy.status), status.is_auditor());
+    }
   }
   if (is_whole_table) callbacks_.on_connected();
 }

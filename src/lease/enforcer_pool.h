@@ -91,6 +91,8 @@ class EnforcerPool {
     EnforcerView view;
     NonceKey nonce_key{};
     std::map<std::string, LeaseCopy> leases;
+    // Missing from the whole table of an enforcer that has not read its router's rules yet.
+    std::map<std::string, LeaseCopy> unlisted_leases;
     std::map<uint64_t, PendingCommand> pending_commands;
     wire::EnforcerRequest unsent_request;
     size_t unsent_command_bytes = 0;

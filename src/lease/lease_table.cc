@@ -25,8 +25,10 @@ PacketRate get_shared_rate(PacketRate requested, PacketRate unshared, size_t rul
   return std::max(requested, PacketRate{unshared.pps / divisor});
 }
 
-wire::LeaseState select_state(wire::PolicyMode mode, LeaseVerdict verdict) {
+wire::LeaseState select_state(wire::PolicyMode mode, LeaseVerdict verdict,
+                              bool needs_new_approval) {
   if (mode == wire::POLICY_MODE_DRY_RUN) return wire::LEASE_STATE_DRY_RUN;
+  if (needs_new_approval) return wire::LEASE_STATE_AWAITING_APPROVAL;
   const bool is_allowed =
       verdict == LeaseVerdict::kApproved ||
       (verdict == LeaseVerdict::kUndecided && mode == wire::POLICY_MODE_AUTOMATIC);
@@ -55,8 +57,8 @@ std::vector<Prefix> merge_source_lists(const std::vector<const std::vector<Prefi
 std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant, TimePoint now) {
   std::optional<wire::LeaseStatus> rejection = apply_grant(grant, now);
   const Asn requester = grant.lease.requester;
-  const bool may_get_rule =
-      has_rule(select_state(grant.mode, decisions_.get_verdict(grant.lease, now)));
+  const bool may_get_rule = has_rule(
+      select_state(grant.mode, decisions_.get_verdict(grant.lease, now), grant.needs_new_approval));
   std::vector<Entry> replaced;
   for (const std::string& lease_id : grant.replaceable_lease_ids) {
     if (!may_get_rule || !rejection || rejection->refusal() != wire::REFUSAL_CAPACITY) break;
@@ -90,6 +92,7 @@ std::optional<wire::LeaseStatus> LeaseTable::apply_grant(const LeaseGrant& grant
 
   Entry entry{lease, grant.mode, {}, nonce_time, nonce_time, nonce_time + lifetime};
   entry.requested_rate = grant.requested_rate.value_or(lease.rate);
+  entry.needs_new_approval = grant.needs_new_approval;
   if (const auto existing = entries_.find(lease.id); existing != entries_.end()) {
     if (nonce_time < existing->second.last_nonce_time) return std::nullopt;
     entry.first_nonce_time = existing->second.first_nonce_time;
@@ -241,7 +244,7 @@ void LeaseTable::share_min_rate(const RateGroup& group) {
 
 std::optional<wire::LeaseStatus> LeaseTable::admit_entry(Entry entry, TimePoint now) {
   const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
-  entry.state = select_state(entry.mode, verdict);
+  entry.state = select_state(entry.mode, verdict, entry.needs_new_approval);
   auto final_status = get_final_status(entry.lease, verdict);
   if (!final_status) final_status = reserve_capacity(entry);
   if (final_status) {
@@ -382,6 +385,10 @@ bool LeaseTable::apply_decisions(
     if (decision.action() == wire::LEASE_ACTION_REVOKED) {
       propagate_incident_id(decision.lease().lease_id());
     }
+    if (const auto entry = entries_.find(decision.lease().lease_id());
+        entry != entries_.end() && decision.action() == wire::LEASE_ACTION_APPROVED) {
+      entry->second.needs_new_approval = false;
+    }
     needs_storing |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED;
   }
   if (!has_new_decision) return false;
@@ -390,7 +397,7 @@ bool LeaseTable::apply_decisions(
     const Entry& entry = entries_.at(lease_id);
     const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
     if (get_final_status(entry.lease, verdict) ||
-        select_state(entry.mode, verdict) != entry.state) {
+        select_state(entry.mode, verdict, entry.needs_new_approval) != entry.state) {
       needs_storing |= verdict == LeaseVerdict::kIncidentClosed;
       admit_entry(entry, now);
     }

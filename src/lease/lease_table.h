@@ -40,6 +40,8 @@ struct LeaseGrant {
   std::optional<std::vector<Prefix>> verified_sources;  // Absent: the lease keeps its list.
   std::optional<PacketRate> requested_rate;        // Present if the policy raised `lease.rate`.
   std::vector<std::string> replaceable_lease_ids;  // See wire::LimitOrder.
+  // A missing revocation may have replaced the approvals that the table has.
+  bool needs_new_approval = false;
 };
 
 struct LeaseChange {
@@ -102,6 +104,7 @@ class LeaseTable {
     PacketRate unshared_rate = lease.rate;
 
     PacketRate get_total_rate() const { return bifrost::get_total_rate(lease.rate, lease.classes); }
+    bool needs_new_approval = false;  // See LeaseGrant.
   };
   using RateGroup = std::tuple<Asn, std::string, LinkId, Direction, Prefix>;
   using TombstoneKey = std::pair<Asn, std::string>;

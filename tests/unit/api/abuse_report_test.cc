@@ -16,6 +16,7 @@ class AbuseReportTest : public testing::Test {
     status.set_requester_asn(asn);
     status.set_incident_id("i");
     status.set_state(state);
+    status.mutable_limit()->set_link(id);
     *status.mutable_limit()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1")});
     if (drop_count) status.set_dropped_packet_count(*drop_count);
     return status;
@@ -59,6 +60,36 @@ TEST_F(AbuseReportTest, SumsDropsOfALeaseThatAwaitedApprovalBetweenTwoRules) {
   add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
   add_record(make_status("a", wire::LEASE_STATE_WITHDRAWN, 20));
   EXPECT_EQ(build_report()["dropped_packet_count"], 120);
+}
+
+TEST_F(AbuseReportTest, IgnoresTheRepeatedRecordOfARevocation) {
+  const auto add_revocation = [&] {
+    add_record(make_status("a", wire::LEASE_STATE_REVOKED, 100));
+    events_.front().set_decision_time(7);
+    events_.front().mutable_lease()->set_action(wire::LEASE_ACTION_REVOKED);
+  };
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
+  add_revocation();
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
+  add_revocation();
+  EXPECT_EQ(build_report({make_status("a", wire::LEASE_STATE_ACTIVE, 20)})["dropped_packet_count"],
+            120);
+}
+
+TEST_F(AbuseReportTest, CountsTheDropsOfASharedRuleOnce) {
+  const auto add_shared_record = [&](const char* id, wire::LeaseState state, uint64_t drop_count) {
+    wire::LeaseStatus status = make_status(id, state, drop_count);
+    status.mutable_limit()->set_link("edge");
+    add_record(status);
+  };
+  add_shared_record("a", wire::LEASE_STATE_ACTIVE, 0);
+  add_shared_record("b", wire::LEASE_STATE_ACTIVE, 40);
+  add_shared_record("a", wire::LEASE_STATE_WITHDRAWN, 90);
+  add_shared_record("b", wire::LEASE_STATE_WITHDRAWN, 100);
+  add_shared_record("c", wire::LEASE_STATE_ACTIVE, 0);
+  add_shared_record("b", wire::LEASE_STATE_WITHDRAWN, 105);
+  add_shared_record("c", wire::LEASE_STATE_WITHDRAWN, 20);
+  EXPECT_EQ(build_report()["dropped_packet_count"], 125);
 }
 
 TEST_F(AbuseReportTest, ShowsValidSamplesAndClaimsNoDropsWithoutCounter) {

@@ -1,5 +1,6 @@
 #include "app/decision_file.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
@@ -42,6 +43,15 @@ TEST(DecisionFileTest, RestoredCopyIsIncomplete) {
   EXPECT_FALSE(DecisionFile(path).read_decisions().value().is_incomplete());
   std::filesystem::rename(backup_path, path);
   EXPECT_TRUE(DecisionFile(path).read_decisions().value().is_incomplete());
+}
+
+TEST(DecisionFileTest, KnownIssueBackupOfRelease040IsTrusted) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "decisions";
+  DecisionFile(path).write_decisions({});
+  ASSERT_TRUE(write_file_atomically(path, format_decision_file({})));  // Has no file_id.
+  const wire::StoredDecisions restored = DecisionFile(path).read_decisions().value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(restored.is_incomplete()), "is_incomplete");
 }
 
 TEST(DecisionFileTest, RejectsEveryTruncationAndBitFlip) {

@@ -72,6 +72,16 @@ TEST_F(ReloadTest, KnownIssueRunningHoldKeepsItsDuration) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "active"), "awaiting_approval");
 }
 
+TEST_F(ReloadTest, KnownIssueHigherMinRateWaitsForTheNextRenewal) {
+  start_member();
+  place_order(make_order());
+  policy_.defaults.min_rate = {900};
+  reload_policy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_only_rule().rate.pps, 900), "Which is: 500");
+  place_order(make_renewal());
+  EXPECT_EQ(get_only_rule().rate.pps, 900);
+}
+
 TEST_F(ReloadTest, DryRunRemovesRulesAndRefusesApprovals) {
   policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
   start_member();

@@ -99,6 +99,7 @@ TEST_F(RevocationTest, RecordIsRecoveredFromEnforcersFile) {
   loop_.run_for(4s);
   EXPECT_EQ(restarted_log_.events.at(0).actor(), "noc");
   EXPECT_EQ(restarted_log_.events.at(0).lease().action(), wire::LEASE_ACTION_REVOKED);
+  EXPECT_EQ(restarted_log_.events.at(0).lease().leases(0).state(), wire::LEASE_STATE_REVOKED);
 }
 
 TEST_F(RevocationTest, LeaseThatExpiresWithoutManagersIsRecordedAsEnded) {
@@ -158,6 +159,106 @@ TEST_F(RevocationTest, ReplicaThatOnceCaughtUpIsNoQuorumForAWipedEnforcer) {
   start_enforcer({1});
   replica_index_ = 1;
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
+// The enforcer has lost its disk, and its only manager has the approval but not the revocation.
+class LostRevocationTest : public RevocationTest {
+ protected:
+  void SetUp() override {
+    policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
+    start_member();
+    lease_ = place_order(make_order());
+    ASSERT_TRUE(approve_lease(lease_, wire::LEASE_STATE_AWAITING_APPROVAL));
+    network_.disconnect(replicas_[1].node, enforcer_node_);
+    replicas_[1].log.state = HistoryState::kPossiblyStale;
+    ASSERT_TRUE(revoke_lease(lease_));
+    kill_enforcer();
+    stored_decisions_.reset();
+    start_enforcer({1});
+    replica_index_ = 1;
+  }
+
+  wire::LeaseStatus lease_;
+};
+
+TEST_F(LostRevocationTest, EarlierApprovalInstallsNoRule) {
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  place_order(make_renewal());
+  EXPECT_EQ(count_rules(), 0);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(LostRevocationTest, NewConditionalApprovalAppliesUntilTheRevocationReturns) {
+  place_order(make_order());
+  ASSERT_TRUE(approve_lease(lease_, wire::LEASE_STATE_AWAITING_APPROVAL));
+  place_order(make_renewal());
+  EXPECT_EQ(count_rules(), 1);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(RevocationTest, EarlierApprovalAppliesOnceTheDecisionsAreComplete) {
+  policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
+  start_member();
+  ASSERT_TRUE(approve_lease(place_order(make_order())));
+  for (Replica& replica : replicas_) replica.log.state = HistoryState::kPossiblyStale;
+  kill_enforcer();
+  router_.get_rules().clear();
+  stored_decisions_.reset();
+  start_enforcer({0});
+  place_order(make_order());
+  EXPECT_EQ(count_rules(), 0);
+  network_.connect(replicas_[1].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 1);
+}
+
+TEST_F(RevocationTest, LeaseIsNotRecordedAsExpiredBeforeItsRuleIsRead) {
+  start_member();
+  place_order(make_order());
+  place_order(make_order("198.18.0.2"));
+  kill_enforcer();
+  router_.get_rules().erase(router_.get_rules().begin());
+  router_.set_available(false);
+  start_enforcer();
+  loop_.run_for(4s);
+  EXPECT_EQ(replicas_[0].log.events.size(), 2);
+  router_.set_available(true);
+  loop_.run_for(2s);
+  EXPECT_EQ(replicas_[0].log.events.size(), 3);
+  EXPECT_EQ(get_last_record(0).state(), wire::LEASE_STATE_EXPIRED);
+}
+
+TEST_F(RevocationTest, KnownIssuePartitionedReplicaRepeatsTheRecordOfADecision) {
+  start_member();
+  for (Replica& replica : replicas_) replica.log.state = HistoryState::kPossiblyStale;
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  loop_.run_for(7s);
+  int record_count = 0;
+  for (const Replica& replica : replicas_) {
+    for (const wire::Event& event : replica.log.events) {
+      if (event.lease().action() == wire::LEASE_ACTION_REVOKED) ++record_count;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 1), "Which is: 2");
+}
+
+TEST_F(RevocationTest, KnownIssueRecoveredRecordHasTheTimeOfItsRecovery) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  const std::vector<wire::Event> backup = replicas_[0].log.events;
+  const int64_t revocation_ms = to_unix_ms(loop_.wall_now());
+  ASSERT_TRUE(revoke_lease(lease));
+  loop_.run_for(30s);
+  restart_manager(0, restarted_log_, backup);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(4s);
+  const wire::Event& record = restarted_log_.events.back();
+  ASSERT_EQ(record.lease().action(), wire::LEASE_ACTION_REVOKED);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ((record.unix_ms() - revocation_ms) / 1000, 0), "Which is: 33");
 }
 
 TEST_F(RevocationTest, PartitionedReplicasTogetherAreAQuorum) {

@@ -1,6 +1,7 @@
 // An acknowledged change is stored with all that it depends on, and the later of two changes wins.
 #include <gtest/gtest-spi.h>
 
+#include "incident/limit_history.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -672,6 +673,92 @@ TEST_F(AcknowledgedChangeTest, LearnedCloseWithoutLeaseHoldsAgainstDetector) {
 TEST_F(AcknowledgedChangeTest, KnownIssueCloseLearnedAtStartDoesNotHoldAgainstDetector) {
   close_flood_and_restart_partitioned_replica();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(1)), "submit_detector_alert");
+}
+
+TEST_F(AcknowledgedChangeTest, HoldOfMinorVectorLastsWhileDetectorReportsAllVectors) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  add_flow(kFromC, 500).spec.vector = wire::VECTOR_UDP;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  open_incident(alert);
+  run_for(10s);
+  ASSERT_TRUE(close_incident());
+  alert.dominant_vectors = {wire::VECTOR_TCP_SYN};
+  for (int repeat = 0; repeat < 16; ++repeat) {
+    ASSERT_FALSE(submit_detector_alert(0, alert));
+    run_for(5s);
+  }
+  alert.dominant_vectors.push_back(wire::VECTOR_UDP);
+  EXPECT_FALSE(submit_detector_alert(0, alert));
+}
+
+TEST_F(AcknowledgedChangeTest, KnownIssueCloseOfAggregateDoesNotHoldAgainstWiderReport) {
+  start_alliance();
+  add_flow(kFromC, 8000, "198.18.0.0").host_count = 16;
+  run_for(3s);
+  for (int index = 0; index < 16; ++index) {
+    id_ = submit_detector_alert(0, make_alert(fmt::format("198.18.0.{}", index)))->incident.id;
+  }
+  run_for(10s);
+  ASSERT_TRUE(close_incident());
+  ASSERT_FALSE(submit_detector_alert());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(0, make_alert("198.18.0.0/24"))),
+                          "submit_detector_alert");
+}
+
+TEST(LimitHistoryTest, KnownIssueOutdatedReportAfterRevocationDoublesDropTotal) {
+  LimitHistory history;
+  wire::IncidentFindings findings;
+  wire::LeaseStatus& status = *findings.add_limits()->mutable_status();
+  *status.mutable_limit()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1")});
+  for (const auto& [state, drop_count] :
+       {std::pair(wire::LEASE_STATE_REVOKED, 1000), std::pair(wire::LEASE_STATE_ACTIVE, 900)}) {
+    status.set_state(state);
+    status.set_dropped_packet_count(drop_count);
+    history.record_limits(findings, TimePoint());
+  }
+  history.write_totals(findings);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings.limits(0).status().dropped_packet_count(), 1000),
+                          "Which is: 1900");
+}
+
+// Each side of a partition has an incident for the flood, and the second one is closed.
+class PartitionedDuplicateTest : public AcknowledgedChangeTest {
+ protected:
+  void close_second_incident(const char* actor) {
+    start_alliance();
+    connect_replicas(false);
+    add_flow(kFromC, 2000);
+    run_for(4s);
+    Alert alert = make_alert();
+    alert.actor = actor;
+    ASSERT_TRUE(submit_alert(alert, 0));
+    run_for(3s);
+    id_ = submit_alert(alert, 1)->incident.id;
+    run_for(12s);
+    ASSERT_TRUE(close_incident(1));
+    run_for(2s);
+    ASSERT_EQ(get_limited_links(), Names{});
+  }
+};
+
+TEST_F(PartitionedDuplicateTest, KnownIssueRestartOfOtherReplicaReinstallsClosedRule) {
+  close_second_incident("test");
+  kill_manager('a', 0);
+  start_manager('a', 0);
+  connect_replicas(false);
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), "c-edge");
+}
+
+TEST_F(PartitionedDuplicateTest, KnownIssueDetectorAtOtherReplicaReinstallsClosedRule) {
+  close_second_incident("detector:a-victim");
+  for (int repeat = 0; repeat < 4; ++repeat) {
+    std::ignore = submit_detector_alert(0);
+    run_for(5s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), "c-edge");
 }
 
 TEST_F(AcknowledgedChangeTest, KnownIssueOverrideWithOneCopyIsLostWithItsDisk) {

@@ -727,6 +727,86 @@ TEST_F(MergeTest, AggregateOutlastsPausesOfItsOtherHostsFloods) {
   EXPECT_THAT(list_rules(), Contains("c-edge 198.18.0.0/28"));
 }
 
+TEST_F(MergeTest, KnownIssueAggregateWithABusyHostPassesItsFloods) {
+  add_udp_flow(kFromC, 4000, format_host(31));
+  start_alliance();
+  run_for(12s);
+  Flow& flood = add_udp_flow(kFromC, 4500, format_host(0));
+  flood.host_count = 30;
+  run_for(3s);
+  alert_hosts(30, make_udp_alert(kHost));
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 450), "measure_delivered");
+}
+
+TEST_F(MergeTest, KnownIssueAggregateEndsWithAGapIfOneHostHasMostOfTheFlood) {
+  start_alliance();
+  Flow& floods = add_flow(kFromC, 960, format_host(0));
+  floods.host_count = 16;
+  run_for(3s);
+  alert_hosts(16);
+  run_for(10s);
+  add_flow(kFromC, 12'000, format_host(0));
+  run_for(5s);
+  double peak_pps = 0;
+  for (int step = 0; step < 200; ++step) {
+    peak_pps = std::max(peak_pps, measure_delivered_pps(floods, 500ms));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_pps, 200), "peak_pps");
+}
+
+TEST_F(MergeTest, KnownIssueCrowdOfAnAggregatedHostIsLimited) {
+  Flow& clients = add_udp_flow(kFromD, 100, format_host(0));
+  start_alliance();
+  run_for(12s);
+  Flow& flood = add_udp_flow(kFromC, 4800, format_host(0));
+  flood.host_count = 16;
+  flood.spec.source_port = 123;
+  run_for(3s);
+  alert_hosts(16, make_udp_alert(kHost));
+  run_for(75s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  clients.pps = 500;
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}), "d-edge");
+}
+
+TEST_F(MergeTest, KnownIssueLaterHostOfACapacityAggregateIsNotLimited) {
+  max_rules_ = 3;
+  add_udp_flow(kFromC, 3000, format_host(30));
+  start_alliance();
+  run_for(12s);
+  const std::array hosts = {"198.18.0.1", "198.18.0.70", "198.18.0.140", "198.18.1.200"};
+  std::vector<Flow*> floods;
+  for (const char* host : hosts) {
+    floods.push_back(&add_udp_flow(kFromC, 500, host));
+    floods.back()->spec.source_port = 123;
+  }
+  run_for(3s);
+  for (const char* host : hosts) open_incident(make_udp_alert(host));
+  run_for(10s);
+  floods[2]->pps = floods[3]->pps = 0;
+  run_for(75s);
+  ASSERT_LT(get_rules().size(), 3);
+  const Flow& flood = add_udp_flow(kFromC, 1000, format_host(20));
+  run_for(3s);
+  open_incident(make_udp_alert(format_host(20)));
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 300), "measure_delivered");
+}
+
+TEST_F(MergeTest, KnownIssueOfferedRateCountsAHostInsideAPrefixTwice) {
+  start_alliance();
+  add_flow(kFromC, 3000);
+  open_incident(make_alert(kSubnet));
+  run_for(10s);
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(20s);
+  const double offered_pps = get_view().findings.offered_pps();
+  EXPECT_GT(offered_pps, 2700);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(offered_pps, 3600), "offered_pps");
+}
+
 TEST_F(MergeTest, FullTargetTableDoesNotEvictPrefixOfOpenIncident) {
   start_alliance();
   open_incident(make_alert(kSubnet));
