@@ -30,12 +30,18 @@ bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subj
 
 struct LaterApproval {
   const Lease* lease = nullptr;
-  bool lifts_merged_incidents = false;
+  bool was_revoked = false;
+  std::optional<uint64_t> own_revocation_time;
 
   // True if it undoes what the revocation of `revoked` means for `subject`.
-  bool lifts_revocation(const Lease& revoked, const Lease& subject) const {
+  bool lifts_revocation(const Lease& revoked, uint64_t time, const Lease& subject) const {
     const Prefix& destination = lease->match.filter.destination;
-    return (lifts_merged_incidents || lease->incident_id == revoked.incident_id) &&
+    // Revoking all leases adds one decision for each target of an incident.
+    const bool is_same_decision = own_revocation_time == time &&
+                                  subject.incident_id == lease->incident_id &&
+                                  revoked.match.filter.destination != destination;
+    return ((was_revoked && (!own_revocation_time || is_same_decision)) ||
+            lease->incident_id == revoked.incident_id) &&
            (destination.contains(subject.match.filter.destination) ||
             destination.contains(revoked.match.filter.destination));
   }
@@ -114,17 +120,18 @@ DecisionTable::find_decisions(Asn requester) const {
           operator_decisions_.upper_bound({requester})};
 }
 
-bool DecisionTable::has_own_revocation(const Key& approval) const {
+std::optional<uint64_t> DecisionTable::find_own_revocation_time(const Key& approval) const {
   const Lease& approved = operator_decisions_.at(approval).lease;
   const std::ranges::subrange earlier(operator_decisions_.upper_bound(approval),
                                       find_decisions(approval.requester).end());
   for (const auto& [key, scope] : earlier) {
     if (scope.lease.incident_id == approved.incident_id &&
         is_in_scope(approved, key.action, scope.lease)) {
-      return key.action != wire::LEASE_ACTION_APPROVED;
+      if (key.action == wire::LEASE_ACTION_APPROVED) break;
+      return key.logical_time;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 std::vector<std::string> DecisionTable::list_overlapping_incidents(const Lease& lease) const {
@@ -149,7 +156,8 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
       continue;
     }
     if (is_approval && is_in_scope(lease, wire::LEASE_ACTION_REVOKED, scope.lease)) {
-      later_approvals.push_back({&scope.lease, scope.was_revoked && !has_own_revocation(key)});
+      later_approvals.push_back({&scope.lease, scope.was_revoked,
+                                 scope.was_revoked ? find_own_revocation_time(key) : std::nullopt});
     }
     if (!is_in_scope(lease, key.action, scope.lease)) continue;
     if (is_approval) {
@@ -157,7 +165,7 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
       return LeaseVerdict::kApproved;
     }
     const auto is_lifted_by = [&](const LaterApproval& approval) {
-      return approval.lifts_revocation(scope.lease, lease);
+      return approval.lifts_revocation(scope.lease, key.logical_time, lease);
     };
     if (is_same_incident && std::ranges::none_of(later_approvals, is_lifted_by)) {
       return LeaseVerdict::kRevoked;

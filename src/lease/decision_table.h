@@ -10,9 +10,9 @@
 // The latest operator decision whose scope contains a lease governs it, in whatever order the
 // decisions were added. An approval also lifts the earlier revocations of its own incident_id for
 // every filter, but only on its link and for the addresses of its destination. If the lease
-// was revoked under a merged identifier only, it lifts the merged incidents' too. It restores no
-// approval from before them. Otherwise an incident is the same under each of a lease's merged
-// identifiers, except for a close.
+// was revoked under a merged identifier only, it lifts the merged incidents' too, and for its own
+// target those that the same command gave the others. It restores no approval from before them.
+// Otherwise an incident is the same under each of a lease's merged identifiers, except for a close.
 //
 // The table is bounded. It evicts the oldest operator decision, and the oldest close of the
 // requester that has the most.
@@ -85,8 +85,8 @@ class DecisionTable {
 
   // Newest first.
   std::ranges::subrange<OperatorDecisions::const_iterator> find_decisions(Asn requester) const;
-  // True if the latest earlier decision on the approved lease's own incident_id is a revocation.
-  bool has_own_revocation(const Key& approval) const;
+  // Absent unless the latest earlier decision on the approved lease's incident_id is a revocation.
+  std::optional<uint64_t> find_own_revocation_time(const Key& approval) const;
   void evict_decision();
   bool add_closed_incident(const Incident& incident,
                            const std::optional<TimedFilter>& operator_close);

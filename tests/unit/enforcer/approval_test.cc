@@ -202,15 +202,15 @@ TEST_F(ApprovalTest, KnownIssueApprovalLiftsRevocationOfIncidentThatMergesLater)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "revoked"), "active");
 }
 
-TEST_F(ApprovalTest, KnownIssueApprovalAfterRevokeAllCoversOneVector) {
+TEST_F(ApprovalTest, ApprovalAfterRevokeAllCoversEveryVectorOfItsTarget) {
   policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
   start_member();
   place_order(make_order());
   const wire::LeaseStatus prefix = order_for_prefix(wire::VECTOR_TCP_SYN);
   ASSERT_TRUE(revoke_all_leases());
   ASSERT_TRUE(approve_lease(prefix, wire::LEASE_STATE_REVOKED));
-  const wire::LeaseStatus lease = order_for_prefix(wire::VECTOR_UDP);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "active"), "revoked");
+  EXPECT_EQ(order_for_prefix(wire::VECTOR_UDP).state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
 }
 
 TEST_F(ApprovalTest, MergeWithARestoredIncidentLiftsNoRevocation) {

@@ -712,6 +712,7 @@ TEST(LimitHistoryTest, KnownIssueOutdatedReportAfterRevocationDoublesDropTotal) 
   wire::IncidentFindings findings;
   wire::LeaseStatus& status = *findings.add_limits()->mutable_status();
   *status.mutable_limit()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1")});
+  status.set_expires_in_ms(30'000);
   for (const auto& [state, drop_count] :
        {std::pair(wire::LEASE_STATE_REVOKED, 1000), std::pair(wire::LEASE_STATE_ACTIVE, 900)}) {
     status.set_state(state);
