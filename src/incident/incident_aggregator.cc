@@ -1,10 +1,12 @@
 #include "incident/incident_aggregator.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/protocol_limits.h"
 #include "incident/limit_planner.h"
 #include "lease/lease.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -19,8 +21,9 @@ constexpr Duration kMinAggregateLifetime = 60s;
 
 // Host rules may again exceed a member's capacity, so another attempt to use them waits this long.
 constexpr Duration kHostRuleRetryDelay = 10min;
-// The error of the difference between two rules' counts, relative to the larger one.
-constexpr double kMaxCountErrorFraction = 0.1;
+// Two drivers count at different times, so the difference of their counts is averaged for this
+// long.
+constexpr Duration kCountAveragingWindow = 5s;
 
 bool is_in_force(const wire::IncidentFindings::Lease& lease) {
   return has_rule(lease.status().state());
@@ -130,12 +133,11 @@ std::vector<wire::IncidentEvent> IncidentAggregator::find_outlier_hosts() {
         replica == nullptr || replica->get_driver() == nullptr) {
       continue;
     }
-    previous_states.try_emplace(aggregate->id, AggregateState{.required_time = clock_.now()});
+    previous_states.try_emplace(aggregate->id, AggregateState{.window_start_time = clock_.now()});
     AggregateState& state =
         aggregate_states_.insert(previous_states.extract(aggregate->id)).position->second;
-    if (!is_replaced_by_host_rules(*aggregate, replica->get_reported_findings())) {
-      state.required_time = clock_.now();
-    }
+    update_covered_duration(measure_uncovered_pps(*aggregate, replica->get_reported_findings()),
+                            state);
     if (state.outliers.has_new_round(replica->get_driver()->get_victim_stream())) {
       add_outlier_events(*aggregate, *replica, state.outliers, events);
     }
@@ -171,29 +173,53 @@ void IncidentAggregator::add_outlier_events(const IncidentRecord& aggregate,
   }
 }
 
-bool IncidentAggregator::is_replaced_by_host_rules(const IncidentRecord& aggregate,
-                                                   const wire::IncidentFindings& findings) const {
-  std::map<DirectedLink, double> host_rates_pps;
+double IncidentAggregator::sum_host_rule_pps(const IncidentRecord& aggregate,
+                                             const wire::IncidentFindings::Lease& lease) const {
+  const auto rule = from_wire(lease.status().limit().filter());
+  if (!rule) return 0;
+  // The rules of one destination may match the same packets, so only the largest count is added.
+  std::map<Prefix, double> host_rates_pps;
   for (const IncidentRecord* host : catalog_.get_targets()) {
     if (host->is_aggregate || !aggregate.covers(*host)) continue;
     const IncidentReplica* replica = supervisor_.find_replica(host->id);
     if (replica == nullptr) continue;
-    for (const auto& lease : replica->get_reported_findings().limits()) {
-      if (is_in_force(lease)) host_rates_pps[get_lease_link(lease)] += lease.matched_pps();
+    for (const auto& host_lease : replica->get_reported_findings().limits()) {
+      if (!is_in_force(host_lease) || get_lease_link(host_lease) != get_lease_link(lease)) continue;
+      const auto host_rule = from_wire(host_lease.status().limit().filter());
+      if (!host_rule || !includes_filter(*rule, *host_rule)) continue;
+      double& pps = host_rates_pps[host_rule->destination];
+      pps = std::max(pps, host_lease.matched_pps());
     }
   }
-  const auto is_replaced = [&](const wire::IncidentFindings::Lease& lease) {
-    if (!is_in_force(lease) || 1ms * lease.flood_age_ms() > 2 * kEvidenceWindow) return true;
-    const DirectedLink link = get_lease_link(lease);
-    if (!lease.has_matched_pps() || !host_rates_pps.contains(link)) return false;
-    const auto entry = std::ranges::find(findings.ingress(), link,
+  double sum_pps = 0;
+  for (const auto& [destination, pps] : host_rates_pps) sum_pps += pps;
+  return sum_pps;
+}
+
+double IncidentAggregator::measure_uncovered_pps(const IncidentRecord& aggregate,
+                                                 const wire::IncidentFindings& findings) const {
+  std::optional<double> max_pps;
+  for (const auto& lease : findings.limits()) {
+    if (!is_in_force(lease) || 1ms * lease.flood_age_ms() > 2 * kEvidenceWindow) continue;
+    const double host_pps = sum_host_rule_pps(aggregate, lease);
+    if (!lease.has_matched_pps() || host_pps == 0) return INFINITY;
+    const auto entry = std::ranges::find(findings.ingress(), get_lease_link(lease),
                                          get_directed_link<wire::IncidentFindings::Entry>);
     const double normal_pps = entry == findings.ingress().end() ? 0 : entry->ceiling_pps();
-    return lease.matched_pps() * (1 - kMaxCountErrorFraction) <=
-           host_rates_pps.at(link) + normal_pps;
-  };
-  return !host_rates_pps.empty() && std::ranges::any_of(findings.limits(), is_in_force) &&
-         std::ranges::all_of(findings.limits(), is_replaced);
+    const double pps = lease.matched_pps() - host_pps - normal_pps;
+    max_pps = std::max(pps, max_pps.value_or(pps));
+  }
+  return max_pps.value_or(INFINITY);
+}
+
+void IncidentAggregator::update_covered_duration(double uncovered_pps,
+                                                 AggregateState& state) const {
+  const TimePoint now = clock_.now();
+  state.uncovered_sum_pps += uncovered_pps;
+  if (now - state.window_start_time < kCountAveragingWindow) return;
+  const Duration window = now - std::exchange(state.window_start_time, now);
+  const bool is_covered = std::exchange(state.uncovered_sum_pps, 0) <= 0;
+  state.covered_duration = is_covered ? state.covered_duration + window : Duration{};
 }
 
 bool IncidentAggregator::has_retired_predecessor(const IncidentRecord& aggregate) const {
@@ -252,8 +278,7 @@ bool IncidentAggregator::is_obsolete(const IncidentRecord& target,
     return true;
   }
   const auto state = aggregate_states_.find(target.id);
-  if (state != aggregate_states_.end() &&
-      clock_.now() - state->second.required_time > kLimitHoldTime &&
+  if (state != aggregate_states_.end() && state->second.covered_duration >= kLimitHoldTime &&
       !(target.is_newer_than(kHostRuleRetryDelay, clock_) && has_retired_predecessor(target))) {
     return true;
   }

@@ -43,15 +43,22 @@ class IncidentAggregator {
   // Of an aggregate of all members that this replica drives.
   struct AggregateState {
     HostOutlierFinder outliers;
-    TimePoint required_time;  // When a rule last limited a flood that has no host rule.
+    TimePoint window_start_time;
+    double uncovered_sum_pps = 0;  // Of measure_uncovered_pps() since `window_start_time`.
+    Duration covered_duration{};   // Of the latest consecutive windows without a positive sum.
   };
 
   void add_outlier_events(const IncidentRecord& aggregate, const IncidentReplica& replica,
                           HostOutlierFinder& finder,
                           std::vector<wire::IncidentEvent>& events) const;
-  // True if hosts have rules of their own for all floods that the rules of `aggregate` limit.
-  bool is_replaced_by_host_rules(const IncidentRecord& aggregate,
-                                 const wire::IncidentFindings& findings) const;
+  // Returns the rate that the host rules within the filter of `lease` match on its link.
+  double sum_host_rule_pps(const IncidentRecord& aggregate,
+                           const wire::IncidentFindings::Lease& lease) const;
+  // Returns the highest rate that a flooded rule of `aggregate` matches beyond its host rules and
+  // its link's ceiling. It is infinite if that is unknown, or if no rule is flooded.
+  double measure_uncovered_pps(const IncidentRecord& aggregate,
+                               const wire::IncidentFindings& findings) const;
+  void update_covered_duration(double uncovered_pps, AggregateState& state) const;
   bool has_retired_predecessor(const IncidentRecord& aggregate) const;
   std::vector<const IncidentRecord*> find_candidates() const;
   std::vector<TrafficFilter> fit_member_capacity(

@@ -452,7 +452,8 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
 // While a flood pauses, only the history can tell whether it has a signature.
 bool IncidentDriver::may_follow_flood(const SampleStream& stream) const {
   const bool is_paused = leases_.get_leases().empty() && victim_.offered_pps < victim_.peak_pps / 2;
-  return signature_time_ > loop_.now() - kRetentionWindow - kEvidenceWindow ||
+  return settings_.has_aggregated_signature ||
+         signature_time_ > loop_.now() - kRetentionWindow - kEvidenceWindow ||
          (is_paused && &stream != &history_stream_ && !history_.is_empty());
 }
 

@@ -44,6 +44,8 @@ struct IncidentSettings {
   // At most one per directed link and vector. With MODE_AUTOMATIC, `rate_pps` is a lower bound.
   std::vector<wire::IncidentEvent::LinkOverride> link_overrides;
   bool may_lack_override = false;  // Another replica may have acknowledged one.
+  // A signature rule of an aggregate hides this target's flood from its samples.
+  bool has_aggregated_signature = false;
   // From the manager's settings for the longest prefix that contains the destination.
   std::optional<PacketRate> capacity;
   std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the destination's family.

@@ -2,10 +2,13 @@
 
 #include <ranges>
 
+#include "catalog/alert_aggregation.h"
 #include "common/protocol_limits.h"
 #include "incident/driver_report.h"
 #include "incident/merged_findings.h"
 #include "incident/stored_findings.h"
+#include "lease/lease.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -324,6 +327,31 @@ const IncidentReplica* IncidentSupervisor::find_replica(const std::string& id) c
   return replica == replicas_.end() ? nullptr : replica->second.get();
 }
 
+// A host of the aggregate's burst shares its flood. One that is first alerted later may not.
+bool IncidentSupervisor::has_aggregated_signature(const IncidentRecord& target) const {
+  if (target.is_aggregate) return false;
+  return std::ranges::any_of(catalog_.get_open_aggregates(), [&](const IncidentRecord* aggregate) {
+    if (aggregate->sole_member || aggregate->is_retired || !aggregate->covers(target) ||
+        target.opened_at > aggregate->opened_at + kAggregatedBurstDuration) {
+      return false;
+    }
+    const IncidentReplica* replica = find_replica(aggregate->id);
+    const auto is_signature_rule = [&](const wire::IncidentFindings::Lease& lease) {
+      const auto rule = from_wire(lease.status().limit().filter());
+      if (!rule || !has_rule(lease.status().state())) return false;
+      TrafficFilter plain = aggregate->filter;
+      if (plain.vector == wire::VECTOR_ANY) plain.vector = rule->vector;
+      // A rule that rests on rates alone may have these conditions too.
+      plain.pattern.protocol = rule->pattern.protocol;
+      plain.pattern.sources = rule->pattern.sources;
+      plain.pattern.excluded_sources = rule->pattern.excluded_sources;
+      return rule->destination == plain.destination && !includes_filter(*rule, plain);
+    };
+    return replica != nullptr &&
+           std::ranges::any_of(replica->get_reported_findings().limits(), is_signature_rule);
+  });
+}
+
 IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incident) const {
   PrefixSettings prefix = resolve_prefix_settings(prefix_settings_, incident.filter.destination);
   MemberScope members{incident.sole_member};
@@ -346,6 +374,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .latest_alert_time = find_latest_alert_time(incident),
           .link_overrides = catalog_.get_target_overrides(incident),
           .may_lack_override = log_.get_state() != HistoryState::kCurrent,
+          .has_aggregated_signature = has_aggregated_signature(incident),
           .capacity = prefix.capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
           .members = std::move(members),

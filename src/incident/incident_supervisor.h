@@ -60,6 +60,7 @@ class IncidentSupervisor {
   void resume_incident(const std::string& id) { suspended_ids_.erase(id); }
 
  private:
+  bool has_aggregated_signature(const IncidentRecord& target) const;
   IncidentSettings build_settings(const IncidentRecord& incident) const;
   std::optional<TimePoint> find_latest_alert_time(const IncidentRecord& incident) const;
   DriverCallbacks build_callbacks(const std::string& id);

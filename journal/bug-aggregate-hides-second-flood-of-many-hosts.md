@@ -1,0 +1,11 @@
+# A second flood of a third of an aggregate's hosts is misjudged
+
+**How it shows.** Found by an independent tester (a model). 6 or 7 of 16 aggregated hosts get a second flood on a link that
+carries the other hosts' clients. Below the prefix's ceiling, it is never limited. Above it, the prefix's rule drops 87% of
+those clients' packets.
+
+**Cause.** An outlier needs three times the hosts' mean, which a third of the hosts cannot all have.
+
+**Not tried.** Hosts could be compared with the median instead.
+
+**Test.** `AggregatedHostsTest.KnownIssueSecondFloodOfManyHostsIsNotLimited` is an expected failure.

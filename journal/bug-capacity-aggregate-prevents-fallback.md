@@ -1,0 +1,11 @@
+# A member's aggregate prevents the fallback
+
+**How it shows.** Found by an independent tester (a model). An ingress has room for one rule, and two hosts are flooded
+through two of its links. The aggregate is refused on the second link, and no fallback follows.
+
+**Cause.** The hosts' drivers exclude the full member, so they see no refusal. The aggregate's driver sees it, but may order
+only at that member.
+
+**Not tried.** The hosts' drivers would have to read the aggregate's refusals.
+
+**Test.** `AggregatedHostsTest.KnownIssueCapacityAggregatePreventsFallback` is an expected failure.
