@@ -18,7 +18,11 @@ That still omitted a reset, and read a rate only for a host without one, so the 
 rate. The new incident's later rate now replaces the host's and is a lower bound for the prefix, and its reset applies in
 both (`SplitHostTest`, `MergeTest.ResetOnIncidentWithoutVectorEndsPinOfMergedHost`).
 
-**Cost.** Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
+That bound also replaced a prefix's higher automatic rate, as a further tester found, so it now applies only to a prefix
+with a rate (`MergeTest.RateOfHostDoesNotLowerAutomaticRateOfPrefixIncident`).
+
+**Cost.** A prefix without a rate keeps its automatic one, also for that host
+(`MergeTest.KnownIssueRateOfHostDoesNotRaiseAutomaticRateOfPrefixIncident`). Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
 
 **Test.** In `MergeTest`: `AlertWithoutVectorDoesNotRestoreRemovedLift`,
 `PrefixRuleSparesLiftOfHostAfterAlertWithoutVector`, `PrefixRuleSparesLiftOfHostThatWasWidenedBefore`,

@@ -247,7 +247,8 @@ std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentReco
       min_rate = std::max(min_rate, get_value(other_rate));
     }
   }
-  return std::max(get_value(rate), min_rate);
+  // The automatic rate may exceed `min_rate`.
+  return rate ? std::max(get_value(rate), min_rate) : std::nullopt;
 }
 
 // A sum of rates has the earliest order.

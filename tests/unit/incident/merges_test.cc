@@ -479,6 +479,29 @@ TEST_F(MergeTest, ResetOnIncidentWithoutVectorEndsPinOfMergedHost) {
   for (const Rule& rule : get_rules()) EXPECT_LT(rule.rate.pps, 100);
 }
 
+TEST_F(MergeTest, RateOfHostDoesNotLowerAutomaticRateOfPrefixIncident) {
+  start_alliance();
+  add_flow(kFromC, 20'000, format_host(2));
+  open_incident();
+  open_incident(make_alert(kSubnet));
+  open_incident(make_alert_without_vector());
+  set_tolerated_pps(5);
+  run_for(10s);
+  EXPECT_NEAR(get_rule_pps(kSubnet), 100, 30);
+}
+
+TEST_F(MergeTest, KnownIssueRateOfHostDoesNotRaiseAutomaticRateOfPrefixIncident) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  open_incident(make_alert(kSubnet));
+  open_incident(make_alert_without_vector());
+  set_tolerated_pps(900);
+  run_for(10s);
+  ASSERT_GT(get_rule_pps(kSubnet), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_rule_pps(kSubnet), 630), "get_rule_pps");
+}
+
 TEST_F(SplitHostTest, RateOfHostDoesNotLowerThatOfPrefixIncident) {
   open_incidents(1200);
   set_tolerated_pps(100);
