@@ -23,6 +23,6 @@ traced through its verdicts. Other listed seeds may have further causes.
 | `varied` 241104732, 201102362 | A short flood is averaged over a whole step of the history, and stays below 4 ceilings | None. A shorter mean would take a stalled router's burst for a flood |
 | `degraded` 210508181 | About a third of the handshakes fail, in too few samples for 3 standard deviations | None |
 | `degraded` 7600014, 200504882, 220506321, 220507698, 250503581 | A manager that runs 5 to 50 ms in 900 misses its timeouts | None |
-| `varied` 221107451, 231111097, `floods` 250100519 | The first round lacks one of the victim's probes, so its shares are those of a part | None |
+| `varied` 221107451, 231111097, `floods` 250100519 | The first round lacks one of the victim's probes, so its shares are those of a part. Real daemons under ThreadSanitizer showed it at a load average of 100 on 32 cores: a replica took over, its request to a probe timed out, and `test_generated_scenario_is_limited_and_leaves_no_process` saw a share of 0.97 for 0.18 | None |
 | `varied` 251113102 | An ended flood of one packet is a signature that too few buckets confirm, and turns the rate test off. It came with the signatures for copies | None |
 | `varied` 231102098 | An ACK flood stays `outside_signature` for 60 s beside repeated SYNs. Probably, as it was not traced: with few handshakes and no SYN in the profile, `estimate_client_growth` is large although none completes | None |
