@@ -74,6 +74,7 @@ struct TrackedLease {
   std::optional<LinkCount> count;
   FloodPause pause;
   double max_offered_pps = 0;  // Of all counts.
+  std::optional<double> min_peak_pps;
   std::optional<double> legitimate_loss;
 
   bool is_in_force() const;

@@ -35,6 +35,8 @@ constexpr Duration kMaxAckDelay = 4s;
 // by less than this factor.
 constexpr Duration kMaxLabellingDelay = 3 * kEvidenceWindow;
 constexpr double kMaxTransferRateRatio = 4;
+// Rates of replies that differ by less than this fraction are equal within their errors.
+constexpr double kReplyMarginFraction = 0.2;
 // A flood that has left this many signatures behind on a link will leave the next one too.
 constexpr int kMaxAbandonedSignatureCount = 3;
 
@@ -629,11 +631,19 @@ class LimitPlanner {
     return is_superseded;
   }
 
+  // True if requests explain all of the vector's replies, including the dropped ones, and the count
+  // of `lease` has them: it is above the margin of that comparison, and has not been constant.
+  static bool explains_count(const TrafficGroup& solicited, const TrackedLease& lease) {
+    return solicited.requested_pps > 0 && solicited.filter.pattern.sources.empty() && lease.count &&
+           lease.count->offered_pps > kReplyMarginFraction * solicited.requested_pps &&
+           lease.min_peak_pps < (1 - kReplyMarginFraction) * lease.max_offered_pps;
+  }
+
   // Returns the highest rate that the packets of `solicited` can offer to the rule of `lease`. A
   // flood may forge their sources, but it does not slow down under the rule as a transfer does.
   static double bound_solicited_pps(const TrafficGroup& solicited, const TrackedLease& lease) {
-    // A count that has neither paused nor fallen is still the flood's.
-    if (lease.pause.time == TimePoint::min() &&
+    // Otherwise, a count that has neither paused nor halved is still the flood's.
+    if (!explains_count(solicited, lease) && lease.pause.time == TimePoint::min() &&
         (!lease.count || lease.count->offered_pps > lease.max_offered_pps / 2)) {
       return 0;
     }

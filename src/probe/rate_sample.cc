@@ -73,6 +73,15 @@ std::optional<Vector> find_reply_vector(const RateEntry& entry) {
   return std::nullopt;
 }
 
+// True if the payload of `udp` starts with a standard query that has one question and no answer.
+bool has_dns_query_header(const DigestInput& udp) {
+  constexpr size_t kPayloadOffset = DigestInput::kUpperLayerOffset + 8;
+  // Omits the ID and the flags RD, AD and CD.
+  constexpr uint64_t kHeaderMask = 0x0000'fecf'ffff'ffff;
+  constexpr uint64_t kQueryHeader = 0x0000'0000'0001'0000;
+  return (load_big_u64(&udp.bytes[kPayloadOffset]) & kHeaderMask) == kQueryHeader;
+}
+
 bool matches_entry(const TrafficFilter& filter, const RateEntry& entry) {
   const auto matches_port = [&](std::optional<uint16_t> expected, uint16_t actual) {
     return !expected || (entry.has_ports && expected == actual);
@@ -195,7 +204,8 @@ void RateSampler::add_packets(const PacketBatch& batch) {
                            entries_.back().destination,
                            *vector,
                            {weight_, weight_ * weight_},
-                           entries_.back().source_port});
+                           entries_.back().source_port,
+                           has_dns_query_header(batch.inputs[index])});
     }
     if (entries_.size() == kMaxSampledCount) halve_sample();
   }

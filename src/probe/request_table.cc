@@ -26,7 +26,7 @@ void RequestSlice::remove_service_answers() {
     servers.insert(entry.server);
   }
   std::erase_if(entries, [&](const RequestEntry& entry) {
-    if (entry.reply_vector != wire::VECTOR_DNS_RESPONSE) return false;
+    if (entry.reply_vector != wire::VECTOR_DNS_RESPONSE || entry.has_query_header) return false;
     const auto& [count, servers] = sockets.at({entry.client, entry.client_port});
     return entry.client_port < kMinClientPort || servers.size() > kMaxStubServerCount ||
            (entry.client_port < kMinEphemeralPort && count >= kMinServiceAnswerCount);
@@ -43,7 +43,8 @@ void RequestSlice::count_requests(const Prefix& clients, TimePoint from, TimePoi
     if (!range.contains({entry.client, entry.client})) continue;
     const RequestCount requests{fraction * entry.requests.count,
                                 fraction * entry.requests.variance};
-    output[{entry.reply_vector, to_address(entry.server)}] += requests;
+    output[{entry.reply_vector, to_address(entry.server)}] +=
+        {requests.count, requests.variance + fraction * entry.thinning_variance};
     output[{entry.reply_vector, std::nullopt}] += requests;
   }
 }
@@ -66,14 +67,20 @@ void RequestTable::add_slice(RequestSlice slice, const PrefixIndex* clients) {
   const double min_count =
       sums.size() > kMaxRequestEntryCount ? total_count / kMaxRequestEntryCount : 0;
   for (auto [key, requests] : sums) {
+    double thinning_variance = 0;
     if (requests.count < min_count) {
       thinning_credit_ += requests.count / min_count;
       if (thinning_credit_ < 1) continue;
       --thinning_credit_;
+      thinning_variance = min_count * (min_count - requests.count);
       requests = {min_count, requests.variance * min_count / requests.count};
     }
     const auto& [client, reply_vector, server] = key;
-    slice.entries.push_back({client, server, reply_vector, requests});
+    slice.entries.push_back({.client = client,
+                             .server = server,
+                             .reply_vector = reply_vector,
+                             .requests = requests,
+                             .thinning_variance = thinning_variance});
   }
   if (!slice.entries.empty()) slices_.push_back(std::move(slice));
 }

@@ -17,6 +17,9 @@ struct RequestEntry {
   Vector reply_vector = wire::VECTOR_ANY;
   RequestCount requests;
   uint16_t client_port = 0;
+  bool has_query_header = false;  // The payload starts like a DNS query.
+  // Thinning preserves the client's sum, so this applies only to the server's count.
+  double thinning_variance = 0;
 };
 
 struct RequestSlice {
@@ -24,8 +27,8 @@ struct RequestSlice {
   TimePoint end;
   std::vector<RequestEntry> entries;
 
-  // A UDP service's answers to packets from port 53 have the destination port of queries. Requires
-  // one entry per sampled packet.
+  // A UDP service's answers to packets from port 53 have the destination port of queries, but not
+  // their header. Requires one entry per sampled packet.
   void remove_service_answers();
   // Adds the requests from `clients` in (from, to] to `output`, assuming a constant rate.
   void count_requests(const Prefix& clients, TimePoint from, TimePoint to,

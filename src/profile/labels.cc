@@ -84,9 +84,17 @@ bool consists_of_copies(const PacketPointers& packets) {
   return repeat_weight > kMinCopiedFraction * sum_weights(packets);
 }
 
-// A transfer has few sources, and its packets differ.
+// A UDP client's constant polls are copies if they have no IP identification, as in IPv6.
+bool may_be_polls(const PacketPointers& packets) {
+  return std::ranges::all_of(packets, [](const ObservedPacket* packet) {
+    return packet->input.get_protocol() == kProtocolUdp &&
+           packet->input.get_source_port() >= kMinClientPort;
+  });
+}
+
+// A transfer has few sources, and its packets differ unless they are polls.
 bool resembles_transfer(const PacketPointers& packets) {
-  return !has_many_sources(packets) && !consists_of_copies(packets);
+  return !has_many_sources(packets) && (may_be_polls(packets) || !consists_of_copies(packets));
 }
 
 // A flood that repeats a set of packets would otherwise get one signature for each.
@@ -514,8 +522,11 @@ class VectorLabeller {
     const double fraction = sum_weights(matched) / sum_weights(rest_);
     // New clients come from new prefixes, so the profile's lack of a source proves nothing. A flood
     // from the clients' prefixes has a minority of sources that no client has used yet.
-    if (may_be_new_clients)
-      return (exceeds_crowd || is_forged || consists_of_copies(matched)) && fraction >= 0.5;
+    if (may_be_new_clients) {
+      const bool is_repeated_flood =
+          consists_of_copies(matched) && (!may_be_polls(matched) || exceeds_ceiling(matched, 1));
+      return (exceeds_crowd || is_forged || is_repeated_flood) && fraction >= 0.5;
+    }
     // A plain limit keeps a flood below the ceiling. Most of what it drops is like what it passes.
     const double dropped_pps = fraction >= 0.5 ? fraction * dropped_pps_ : 0;
     if (!is_forged && resembles_transfer(matched) && !exceeds_ceiling(matched, 1, dropped_pps))

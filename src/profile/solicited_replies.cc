@@ -26,7 +26,10 @@ double estimate_unanswered_pps(const ReceivedReplies& replies, Vector vector,
                                const SentRequests& request_rates) {
   double request_pps = 0;
   for (const auto& [key, rate] : request_rates) {
-    if (key.first == vector && key.second) request_pps += std::max(0.0, rate.count);
+    // Probes report the servers with the highest estimates, which are too high by about one
+    // standard error. That is all of a single sample, whose weight stands for other servers.
+    if (key.first == vector && key.second)
+      request_pps += std::max(0.0, rate.count - std::sqrt(rate.variance));
   }
   PacketPointers answers = replies.packets;
   std::erase_if(answers, [&](const ObservedPacket* packet) {

@@ -117,7 +117,10 @@ void IncidentTraffic::generate_packets(Sender& sender,
   flow.spec.pps = mean_count > 0 ? std::poisson_distribution(mean_count)(random) : 0;
   std::vector<lab::Packet> generated;
   sender.source->generate_packets(0, 1, loop_.now(), generated);
-  for (const lab::Packet& packet : generated) packets.emplace_back(&sender, packet);
+  for (lab::Packet& packet : generated) {
+    if (flow.payload_prefix) packet.spec.payload_prefix = *flow.payload_prefix;
+    packets.emplace_back(&sender, packet);
+  }
   const lab::ConnectionCounts counts = sender.source->take_connection_counts();
   flow.connections.total += counts.total;
   flow.connections.completed += counts.completed;

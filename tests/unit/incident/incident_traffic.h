@@ -33,7 +33,8 @@ class IncidentTraffic {
     // Set these two before the flow's first packet. Equal seeds give copies of the same packet.
     bool has_identical_packets = false;
     uint64_t packet_seed = 0;
-    bool has_ip_options = false;  // Routers count them in the length, and probes do not.
+    bool has_ip_options = false;             // Routers count them in the length, and probes do not.
+    std::optional<uint64_t> payload_prefix;  // The first 8 bytes after a UDP header.
     size_t delivered_count = 0;
     size_t dropped_count = 0;
     lab::ConnectionCounts connections;

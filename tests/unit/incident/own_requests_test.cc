@@ -145,6 +145,81 @@ TEST_F(OwnRequestTest, UnansweredQueriesExcuseNoOtherSource) {
   expect_limits_throughout({"c-edge"}, 90s);
 }
 
+// Probes report at most 63 servers, whose queries are a small fraction of these.
+TEST_F(OwnRequestTest, KnownIssueUnansweredQueriesToManyServersExcuseAFlood) {
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  add_requests(wire::VECTOR_UDP, 1500, 4096);
+  add_flow(kFromC, 1000).spec.vector = wire::VECTOR_DNS_RESPONSE;
+  run_for(2s);
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}), "Which is: {}");
+}
+
+// The rule's count equals that of a constant flood beside replies on another link.
+TEST_F(OwnRequestTest, KnownIssueRepliesThatReplaceAFloodAtItsRateKeepItsRule) {
+  play_flood(kFromD, wire::VECTOR_DNS_RESPONSE, wire::VECTOR_ANY);
+  add_exchange({.reply_vector = wire::VECTOR_DNS_RESPONSE}, 2000);
+  run_for(80s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), R"({ "d-edge" })");
+}
+
+TEST_F(OwnRequestTest, SampledQueriesToManyServersCountAsAnswered) {
+  play_flood(kFromB, wire::VECTOR_ICMP, wire::VECTOR_ANY);
+  Flow& background = add_flow({"a-victim", "a-edge"}, 60'000, "192.0.2.1");
+  background.spec.vector = wire::VECTOR_UDP;
+  background.spec.destination_port = 443;
+  run_for(2s);
+  add_exchange({.reply_vector = wire::VECTOR_DNS_RESPONSE, .server_count = 256}, 400);
+  expect_limits_throughout({"b-edge"}, 12s);
+}
+
+// The parameter is the time by which the replies overlap the flood, and their number of servers.
+class EndedReflectionTest : public OwnRequestTest,
+                            public testing::WithParamInterface<std::pair<int, uint32_t>> {};
+
+TEST_P(EndedReflectionTest, RepliesAboveHalfThePeakDoNotKeepRule) {
+  const auto [overlap_s, server_count] = GetParam();
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 600);
+  flood.spec.vector = wire::VECTOR_DNS_RESPONSE;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(5s);
+  add_exchange({.reply_vector = wire::VECTOR_DNS_RESPONSE, .server_count = server_count}, 1000);
+  run_for(std::chrono::seconds(overlap_s));
+  ASSERT_EQ(get_limited_links(), Names{"d-edge"});
+  flood.pps = 0;
+  run_for(80s);
+  expect_limits_throughout({}, 5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Replies, EndedReflectionTest,
+    testing::ValuesIn<std::vector<EndedReflectionTest::ParamType>>({{10, 1}, {10, 256}, {0, 1}}));
+
+// The parameter is the flood's rate before and after the replies start.
+class RepliesOnOtherLinkTest : public OwnRequestTest,
+                               public testing::WithParamInterface<std::pair<double, double>> {};
+
+TEST_P(RepliesOnOtherLinkTest, RuleOfFloodWithTheServersAddressStays) {
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  Flow& flood = add_replies(wire::VECTOR_DNS_RESPONSE, GetParam().first);
+  flood.path = kFromC;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(10s);
+  add_exchange({.reply_vector = wire::VECTOR_DNS_RESPONSE}, 2500);
+  flood.pps = GetParam().second;
+  for (int second = 0; second < 90; ++second)
+    ASSERT_LT(measure_delivered_pps(flood, 1s), 150) << second << " s";
+}
+
+INSTANTIATE_TEST_SUITE_P(Floods, RepliesOnOtherLinkTest,
+                         testing::ValuesIn<std::vector<RepliesOnOtherLinkTest::ParamType>>(
+                             {{1000, 1000}, {1500, 1000}, {350, 250}}));
+
 // The parameter is the flood's vector and rate.
 class ForgedServerTest : public OwnRequestTest,
                          public testing::WithParamInterface<std::pair<Vector, double>> {};
@@ -189,6 +264,36 @@ TEST_F(OwnRequestTest, StubResolverWithOneSocketIsNotLimited) {
   add_requests(wire::VECTOR_UDP, 250).spec.source_port = 50000;
   add_replies(wire::VECTOR_DNS_RESPONSE, 250).spec.destination_port = 50000;
   expect_limits_throughout({}, 20s);
+}
+
+// The parameter is the socket's port and its number of servers.
+class ResolverSocketTest : public AnsweredFloodTest {};
+
+TEST_P(ResolverSocketTest, RepliesToQueriesWithDnsHeaderAreNotLimited) {
+  const auto [port, server_count] = GetParam();
+  play_flood(kFromB, wire::VECTOR_ICMP, wire::VECTOR_ANY);
+  Flow& queries = add_requests(wire::VECTOR_UDP, 400, server_count);
+  queries.spec.source_port = port;
+  queries.spec.headers.payload_size = 40;
+  queries.payload_prefix = 0x1234'0100'0001'0000;
+  add_replies(wire::VECTOR_DNS_RESPONSE, 400, server_count).spec.destination_port = port;
+  expect_limits_throughout({"b-edge"}, 20s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sockets, ResolverSocketTest,
+                         testing::ValuesIn<std::vector<ResolverSocketTest::ParamType>>(
+                             {{53, 1}, {5353, 1}, {45353, 256}}));
+
+TEST_F(OwnRequestTest, DnsResponsesToPort53AreNoQueries) {
+  add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+  start_alliance();
+  Flow& responses = add_requests(wire::VECTOR_UDP, 2000);
+  responses.spec.source_port = 53;
+  responses.payload_prefix = 0x1234'8100'0001'0000;
+  add_replies(wire::VECTOR_DNS_RESPONSE, 2000).spec.destination_port = 53;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(1s);
+  expect_limits_throughout({"d-edge"}, 10s);
 }
 
 // The parameter says whether the victim's link has a probe.

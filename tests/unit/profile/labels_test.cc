@@ -150,6 +150,22 @@ TEST_F(LabelsTest, CopiesOfOnePacketAreNoTransfer) {
   EXPECT_THAT(describe_groups(), ElementsAre("udp, source port 19"));
 }
 
+TEST_F(LabelsTest, ConstantPollsOfOneClientAreNoSignature) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_UDP, 100);
+  for (const uint8_t network : {23, 77}) {
+    samples_.clear();
+    add_packets(samples_, wire::VECTOR_UDP, 0.1, 1, [&](PacketSpec& spec) {
+      spec.source.bytes[0] = network;
+      spec.source_port = 54968;
+    });
+    const ObservedPacket packet = samples_.back();
+    samples_.insert(samples_.end(), 199, packet);
+    add_packets(samples_, wire::VECTOR_UDP, 8, 80);
+    EXPECT_THAT(describe_groups(), IsEmpty());
+  }
+}
+
 TEST_F(LabelsTest, KnownIssueLengthOfASynWithDataIncludesTheInsertedMssOption) {
   add_clients(wire::VECTOR_TCP_SYN, 100);
   add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.payload_size = 100; });

@@ -1,0 +1,17 @@
+# Replies kept the rule of an ended reflection flood
+
+Found by an independent tester (a model), after the fix in [bug-solicited-traffic-hides-flood.md](bug-solicited-traffic-hides-flood.md).
+After a DNS flood of 600 pps had ended, its rule stayed and dropped 88% of the replies to the victim's 1,000 queries a second.
+
+**Cause.** Solicited packets were removed from a rule's count only after it had paused or halved. Replies above the flood's rate
+prevent both.
+
+**Fix.** They are also removed if the requests explain all of the vector's replies, including the dropped ones. The count must
+exceed the margin of that comparison and must have varied, because the replies may arrive on another link.
+
+**Cost.** A flood within that margin loses its rule if the replies share its link.
+
+**Open.** Replies that start as the flood ends, within a fifth of its rate, leave the count constant and keep the rule.
+
+**Test.** `EndedReflectionTest`, and `RepliesOnOtherLinkTest` for the rules that must stay. The open case is
+`KnownIssueRepliesThatReplaceAFloodAtItsRateKeepItsRule`.
