@@ -27,10 +27,10 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
     recording.surge_packet_count = UINT64_MAX;
     on_surge_();
   }
-  recording.rate_sampler.add_packets(batch);
+  const TimePoint now = clock_.now();
+  recording.rate_sampler.add_packets(batch, now);
   recording.filter_counter.add_packets(batch);
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
-  const TimePoint now = clock_.now();
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
   const PacketColumns columns(batch);
   if (recording.sample_ring.is_sampling()) {

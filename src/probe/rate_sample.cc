@@ -195,7 +195,7 @@ TrafficCount RateSample::count_packets(const TrafficFilter& filter) const {
   return count;
 }
 
-void RateSampler::add_packets(const PacketBatch& batch) {
+void RateSampler::add_packets(const PacketBatch& batch, TimePoint now) {
   size_t index = skip_count_;
   for (; index < batch.packet_count; index += 1 + random_.generate_skip_count(1 / weight_)) {
     entries_.push_back(make_entry(batch.inputs[index], batch.ttls[index], weight_));
@@ -204,6 +204,7 @@ void RateSampler::add_packets(const PacketBatch& batch) {
                            entries_.back().destination,
                            *vector,
                            {weight_, weight_ * weight_},
+                           {now, now, now},
                            entries_.back().source_port,
                            has_dns_query_header(batch.inputs[index])});
     }

@@ -101,7 +101,7 @@ class RateSampler {
  public:
   explicit RateSampler(uint64_t seed) : random_(seed) {}
 
-  void add_packets(const PacketBatch& batch);
+  void add_packets(const PacketBatch& batch, TimePoint now);
   // Returns the sample of the packets since the last call, not compacted.
   RateSample take_sample();
   // The requests among the packets that were chosen since the last take_requests().

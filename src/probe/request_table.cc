@@ -15,7 +15,20 @@ constexpr size_t kMaxRequestEntryCount = 256;  // Per slice.
 constexpr size_t kMinServiceAnswerCount = 3;
 constexpr size_t kMaxStubServerCount = 3;
 
+struct RequestSum {
+  RequestCount requests;
+  std::vector<TimePoint> times;  // Of the samples.
+};
+
 }  // namespace
+
+double RequestTimes::estimate_fraction(TimePoint time) const {
+  const auto interpolate = [&](TimePoint start, TimePoint end) {
+    if (time >= end) return 1.0;
+    return time <= start ? 0.0 : to_seconds(time - start) / to_seconds(end - start);
+  };
+  return (interpolate(first, median) + interpolate(median, last)) / 2;
+}
 
 void RequestSlice::remove_service_answers() {
   std::map<std::pair<AddressKey, uint16_t>, std::pair<size_t, std::set<AddressKey>>> sockets;
@@ -35,12 +48,12 @@ void RequestSlice::remove_service_answers() {
 
 void RequestSlice::count_requests(const Prefix& clients, TimePoint from, TimePoint to,
                                   SentRequests& output) const {
-  if (std::min(to, end) <= std::max(from, start)) return;
-  const double fraction =
-      to_seconds(std::min(to, end) - std::max(from, start)) / to_seconds(end - start);
+  if (end <= from || start > to) return;
   const AddressRange range = to_address_range(clients);
   for (const RequestEntry& entry : entries) {
     if (!range.contains({entry.client, entry.client})) continue;
+    const double fraction = entry.times.estimate_fraction(to) - entry.times.estimate_fraction(from);
+    if (fraction <= 0) continue;
     const RequestCount requests{fraction * entry.requests.count,
                                 fraction * entry.requests.variance};
     output[{entry.reply_vector, to_address(entry.server)}] +=
@@ -57,16 +70,19 @@ void RequestTable::add_slice(RequestSlice slice, const PrefixIndex* clients) {
                   [&](const auto& entry) { return !clients->contains(entry.client); });
   }
   slice.remove_service_answers();
-  std::map<std::tuple<AddressKey, Vector, AddressKey>, RequestCount> sums;
+  std::map<std::tuple<AddressKey, Vector, AddressKey>, RequestSum> sums;
   double total_count = 0;
   for (const RequestEntry& entry : std::exchange(slice.entries, {})) {
-    sums[{entry.client, entry.reply_vector, entry.server}] += entry.requests;
+    RequestSum& sum = sums[{entry.client, entry.reply_vector, entry.server}];
+    sum.requests += entry.requests;
+    sum.times.push_back(entry.times.first);
     total_count += entry.requests.count;
   }
   // Systematic sampling in this order preserves each client's sum, and the large entries.
   const double min_count =
       sums.size() > kMaxRequestEntryCount ? total_count / kMaxRequestEntryCount : 0;
-  for (auto [key, requests] : sums) {
+  for (auto& [key, sum] : sums) {
+    auto& [requests, times] = sum;
     double thinning_variance = 0;
     if (requests.count < min_count) {
       thinning_credit_ += requests.count / min_count;
@@ -76,10 +92,12 @@ void RequestTable::add_slice(RequestSlice slice, const PrefixIndex* clients) {
       requests = {min_count, requests.variance * min_count / requests.count};
     }
     const auto& [client, reply_vector, server] = key;
+    std::ranges::sort(times);
     slice.entries.push_back({.client = client,
                              .server = server,
                              .reply_vector = reply_vector,
                              .requests = requests,
+                             .times = {times.front(), times[times.size() / 2], times.back()},
                              .thinning_variance = thinning_variance});
   }
   if (!slice.entries.empty()) slices_.push_back(std::move(slice));

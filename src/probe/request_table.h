@@ -11,11 +11,22 @@
 
 namespace bifrost {
 
+// The times of an entry's first, median and last request.
+struct RequestTimes {
+  TimePoint first;
+  TimePoint median;
+  TimePoint last;
+
+  // Returns the fraction of the requests up to `time`, assuming a constant rate in each half.
+  double estimate_fraction(TimePoint time) const;
+};
+
 struct RequestEntry {
   AddressKey client = 0;
   AddressKey server = 0;
   Vector reply_vector = wire::VECTOR_ANY;
   RequestCount requests;
+  RequestTimes times;
   uint16_t client_port = 0;
   bool has_query_header = false;  // The payload starts like a DNS query.
   // Thinning preserves the client's sum, so this applies only to the server's count.
@@ -30,7 +41,7 @@ struct RequestSlice {
   // A UDP service's answers to packets from port 53 have the destination port of queries, but not
   // their header. Requires one entry per sampled packet.
   void remove_service_answers();
-  // Adds the requests from `clients` in (from, to] to `output`, assuming a constant rate.
+  // Adds the requests from `clients` in (from, to] to `output`.
   void count_requests(const Prefix& clients, TimePoint from, TimePoint to,
                       SentRequests& output) const;
 };

@@ -175,6 +175,24 @@ TEST_F(OwnRequestTest, SampledQueriesToManyServersCountAsAnswered) {
   expect_limits_throughout({"b-edge"}, 12s);
 }
 
+// The parameters are the earlier rate of queries, and the rise's delay in steps of 140 ms.
+class QueryOnsetTest : public OwnRequestTest,
+                       public testing::WithParamInterface<std::tuple<double, int>> {};
+
+TEST_P(QueryOnsetTest, RiseWithinATimeSliceIsNotLimited) {
+  const auto [earlier_pps, step_count] = GetParam();
+  const ReplyCase exchange{.reply_vector = wire::VECTOR_DNS_RESPONSE};
+  add_exchange(exchange, earlier_pps);
+  play_flood(kFromB, wire::VECTOR_ICMP, wire::VECTOR_ANY);
+  add_flow(kFromB, 2000).spec.vector = wire::VECTOR_ICMP;
+  run_for(step_count * 140ms);
+  add_exchange(exchange, 1000);
+  expect_limits_throughout({"b-edge"}, 8s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, QueryOnsetTest,
+                         testing::Combine(testing::Values(0.0, 30.0), testing::Range(0, 40)));
+
 // The parameter is the time by which the replies overlap the flood, and their number of servers.
 class EndedReflectionTest : public OwnRequestTest,
                             public testing::WithParamInterface<std::pair<int, uint32_t>> {};
