@@ -7,8 +7,10 @@ UDP request 20 times a second. Its clean link was named and limited, although it
 **Cause.** Copies of one packet counted as a flood at any rate. UDP over IPv6 has no field that changes between equal requests,
 and the client's port or prefix became the signature.
 
-**Fix.** UDP copies from ports of 1024 or more must exceed the ceiling, like other traffic from a few sources.
+**Fix.** UDP copies from ports of 32768 or more must exceed the ceiling, like other traffic from a few sources.
 
 **Cost.** A flood of such copies from fewer than 8 sources has no signature within the ceiling. It equals those clients.
 
-**Test.** `LabelsTest.ConstantPollsOfOneClientAreNoSignature`.
+**Open.** Polls from a lower port equal the flood of `irregular` 230811258, which missed its deadline when ports from 1024 on were included.
+
+**Test.** `LabelsTest.ConstantPollsOfOneClientAreNoSignature`. The open case is `KnownIssueConstantPollsFromALowPortAreASignature`.

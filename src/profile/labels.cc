@@ -88,7 +88,7 @@ bool consists_of_copies(const PacketPointers& packets) {
 bool may_be_polls(const PacketPointers& packets) {
   return std::ranges::all_of(packets, [](const ObservedPacket* packet) {
     return packet->input.get_protocol() == kProtocolUdp &&
-           packet->input.get_source_port() >= kMinClientPort;
+           packet->input.get_source_port() >= kMinEphemeralPort;
   });
 }
 

@@ -166,6 +166,14 @@ TEST_F(LabelsTest, ConstantPollsOfOneClientAreNoSignature) {
   }
 }
 
+TEST_F(LabelsTest, KnownIssueConstantPollsFromALowPortAreASignature) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 400);
+  add_packets(samples_, wire::VECTOR_UDP, 4, 1, [](PacketSpec& spec) { spec.source_port = 20000; });
+  samples_.insert(samples_.end(), 31, ObservedPacket(samples_.back()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_groups(), IsEmpty()), "source port 20000");
+}
+
 TEST_F(LabelsTest, KnownIssueLengthOfASynWithDataIncludesTheInsertedMssOption) {
   add_clients(wire::VECTOR_TCP_SYN, 100);
   add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.payload_size = 100; });
