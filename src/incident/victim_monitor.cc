@@ -34,6 +34,10 @@ bool has_surplus(double inbound_pps, double outbound_pps) {
   return inbound_pps > kMinInboundRateRatio * outbound_pps + kMinMissedPps;
 }
 
+bool has_traffic(const wire::SampleResponse& response) {
+  return response.rates().peak_pps() > 0 || response.offered_count() > 0;
+}
+
 }  // namespace
 
 struct VictimMonitor::Survey {
@@ -81,6 +85,10 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
         const bool has_unprobed_edge = std::ranges::any_of(
             probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
         if (outbound.failure_count > 0) failure_time_ = loop_.now();
+        victim_links_.clear();
+        for (const auto& [point, response] : outbound.responses) {
+          if (has_traffic(response)) victim_links_.insert(point.first);
+        }
         if (!has_unprobed_edge && !has_inbound_surplus_ &&
             (request_.end_time ? covers_history(outbound)
                                : failure_time_ < end_time_ && outbound.offered_pps > 0)) {
@@ -263,11 +271,13 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   bool precedes_limit = false;
   SentRequests requests;
   for (const auto& [point, response] : survey.responses) {
-    const bool is_active = response.rates().peak_pps() > 0 || response.offered_count() > 0;
+    const bool is_active = has_traffic(response);
     // After a failover, only the idle link has a profile of the traffic.
     if (is_active || response.profile().weights_pps_size() > 0) responses.push_back(&response);
     // Requests that enter on a link other than the victim's are forged.
-    if (is_active || point.second == wire::DIRECTION_IN) add_reported_requests(response, requests);
+    if (point.second == wire::DIRECTION_IN ? is_active || !victim_links_.contains(point.first)
+                                           : is_active)
+      add_reported_requests(response, requests);
     if (!is_active) continue;
     active_points_.push_back(point);
     precedes_limit |= request_.limited_outbound_links.contains(point.first);

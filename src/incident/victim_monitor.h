@@ -83,6 +83,7 @@ class VictimMonitor {
   double checked_outbound_pps_ = 0;
   TimePoint next_inbound_check_time_ = TimePoint::min();
   std::vector<SamplingPoint> active_points_;
+  std::set<LinkId> victim_links_;  // The edge links on which the victim's traffic leaves.
   CallbackGuard guard_;
 };
 
