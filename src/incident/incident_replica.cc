@@ -82,6 +82,11 @@ void IncidentReplica::update_role(IncidentSettings settings, bool takes_preceden
   const TimePoint now = loop_.now();
   const bool was_frozen = now - std::exchange(update_time_, now) > kReportTimeout / 2;
   if (was_frozen) earliest_takeover_time_ = now + kResumeSettleTime;
+  // Any unresponsive replica may have closed a duplicate, also before this process started.
+  if (stored_alert_time_ && replicas_.has_unresponsive_replica()) {
+    settings.latest_alert_time = std::min(settings.latest_alert_time.value_or(now),
+                                          std::max(*stored_alert_time_, alert_time_));
+  }
   if (driver_) {
     driver_->update_settings(std::move(settings));
   } else if (takes_precedence || is_takeover_due()) {

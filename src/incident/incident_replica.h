@@ -41,6 +41,8 @@ class IncidentReplica {
   // Records that `asn` has withdrawn the leases of `incident_id` after the incident was closed.
   void mark_limits_withdrawn(const std::string& incident_id, Asn asn);
   void record_alert(Duration age = 0s) { alert_time_ = std::max(alert_time_, loop_.now() - age); }
+  // An upper bound for the alerts in the history, which record_alert() may have missed.
+  void set_stored_alert_time(std::optional<TimePoint> time) { stored_alert_time_ = time; }
   // This process opened the incident while another replica may have held a duplicate, and has
   // received all of its alerts since.
   void set_unshared_opening(bool is_unshared) { has_unshared_opening_ = is_unshared; }
@@ -119,6 +121,7 @@ class IncidentReplica {
   TimePoint driver_start_time_;
   bool has_replaced_slow_driver_ = false;  // At `driver_start_time_`.
   TimePoint alert_time_ = TimePoint::min();
+  std::optional<TimePoint> stored_alert_time_;
   TimePoint flood_time_ = TimePoint::min();
   TimePoint lease_time_ = TimePoint::min();
   TimePoint activity_time_ = report_time_;

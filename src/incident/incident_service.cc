@@ -7,6 +7,7 @@
 
 #include "common/fault_counter.h"
 #include "common/metrics.h"
+#include "common/protocol_limits.h"
 #include "common/text.h"
 #include "incident/stored_findings.h"
 
@@ -611,9 +612,18 @@ void IncidentService::handle_event(const wire::Event& event) {
   catalog_.apply_event(event);
   detector_holds_.apply_event(event);
   const wire::IncidentEvent& change = event.incident();
-  if ((change.has_opened() || change.has_repeated_alert()) &&
-      change.writer_clock().replica_name() != transport_.get_local_node().name) {
-    remote_alert_times_[change.incident_id()] = from_unix_ms(event.unix_ms());
+  if (change.has_opened() || change.has_repeated_alert()) {
+    const WallTime time = from_unix_ms(event.unix_ms());
+    // Another replica's wall clock may be wrong, so only the arrival bounds its alert's time.
+    Duration min_age = 0s;
+    if (change.writer_clock().replica_name() != transport_.get_local_node().name) {
+      remote_alert_times_[change.incident_id()] = time;
+    } else {
+      min_age = std::max<Duration>(loop_.wall_now() - time - kMaxClockSkew, 0s);
+    }
+    TimePoint& bound =
+        stored_alert_times_.try_emplace(change.incident_id(), TimePoint::min()).first->second;
+    bound = std::max(bound, loop_.now() - min_age);
   }
   if (event.incident().has_closed()) {
     const auto pending = pending_closes_.extract(event.incident().incident_id());
@@ -634,6 +644,21 @@ void IncidentService::record_remote_alerts() {
   }
 }
 
+void IncidentService::update_stored_alert_times() {
+  std::erase_if(stored_alert_times_, [&](const auto& element) {
+    const IncidentRecord* primary = catalog_.find_primary(element.first);
+    return primary == nullptr || primary->closure;
+  });
+  for (const IncidentRecord* target : catalog_.get_targets()) {
+    const auto bound = stored_alert_times_.find(target->id);
+    // The bound omits the alerts of the other records that a target serves.
+    const bool is_complete = bound != stored_alert_times_.end() && !target->is_aggregate &&
+                             catalog_.get_served_ids(*target).empty();
+    supervisor_.get_replica(target->id)
+        .set_stored_alert_time(is_complete ? std::optional(bound->second) : std::nullopt);
+  }
+}
+
 void IncidentService::schedule_update(Duration delay) {
   const TimePoint time = loop_.now() + delay;
   if (update_time_ && *update_time_ <= time) return;
@@ -648,6 +673,7 @@ void IncidentService::update_incidents() {
   update_history();
   close_duplicates();
   record_remote_alerts();
+  update_stored_alert_times();
   for (wire::IncidentEvent& snapshot : supervisor_.collect_snapshots()) {
     log_.append(make_event(std::move(snapshot), kSystemActor), nullptr);
   }

@@ -120,6 +120,7 @@ class IncidentService {
   void schedule_update(Duration delay);
   void update_incidents();
   void record_remote_alerts();
+  void update_stored_alert_times();
   void end_detector_holds();
   void close_if_idle(const IncidentRecord& incident);
   void offer_samples(const IncidentRecord& incident, const SampleSet& samples);
@@ -142,6 +143,8 @@ class IncidentService {
   std::map<std::pair<std::string, TrafficFilter>, std::pair<TimePoint, std::string>>
       recent_repeats_;
   std::map<std::string, WallTime> remote_alert_times_;  // Since the last update, by id.
+  // An upper bound for the time of each open record's latest stored alert, by id.
+  std::map<std::string, TimePoint> stored_alert_times_;
   std::vector<PendingAlert> pending_alerts_;
   // Operators' closes that are being stored and have not taken effect, with their times, by id.
   std::map<std::string, std::pair<TimePoint, wire::Event>> pending_closes_;

@@ -744,13 +744,16 @@ class PartitionedDuplicateTest : public AcknowledgedChangeTest {
   }
 };
 
-TEST_F(PartitionedDuplicateTest, KnownIssueRestartOfOtherReplicaReinstallsClosedRule) {
+TEST_F(PartitionedDuplicateTest, RestartOfOtherReplicaDoesNotReinstallClosedRule) {
   close_second_incident("test");
   kill_manager('a', 0);
   start_manager('a', 0);
   connect_replicas(false);
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), "c-edge");
+  EXPECT_EQ(get_limited_links(), Names{});
+  ASSERT_TRUE(submit_alert(make_alert(), 0));
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(PartitionedDuplicateTest, KnownIssueDetectorAtOtherReplicaReinstallsClosedRule) {

@@ -1,0 +1,22 @@
+# A duplicate incident restored a closed rule
+
+**How it showed.** Found by an independent tester (a model). Each side of a partition had an incident for one flood, and
+the operator closed the side that had adopted the other's lease. The rule returned after the other side's manager
+restarted. With three managers it also returned after a takeover or a repeated alert. Release 0.4.0 is not affected.
+
+**Cause.** Since e52d466 a close leaves an adopted identifier open, so a member rejects the duplicate's orders only if they
+state an alert time before the close. They stated none if any replica responded, and otherwise the time of the process's
+start or of its last contact with a replica.
+
+**Fix.** While any replica is unresponsive, orders state an upper bound for the incident's latest stored alert: the arrival
+time of another replica's alert, and the wall clock time plus 2 s of a local one that is read from the disk. Undoing
+e52d466 would again let a close end a wider incident whose alert was acknowledged.
+
+**Cost.** A repeated alert that only an unresponsive replica has stored does not outrank a close. A forward step of the
+wall clock across a restart can make an alert appear older than a close. New leases are then rejected until the next alert.
+
+**Not fixed.** An aggregate, a target with merged records, and a restarted replica that reads another replica's alert from
+its disk keep the earlier behavior. After a takeover the duplicate has no rule, but was still open 30 s after the partition.
+
+**Test.** `PartitionedDuplicateTest.RestartOfOtherReplicaDoesNotReinstallClosedRule`. The cases with three managers were
+checked on real daemons only.
