@@ -43,8 +43,10 @@ class KernelRouter {
   bool recreate_core_interface() {
     output_ = FileDescriptor();
     output_ = create_device("core");
+    // A qdisc may defer a packet to another CPU, until after forward_packet has read the device.
     return output_ && run_command(
-                          "ip link set core up && ip route add 198.18.0.0/15 dev core"
+                          "tc qdisc replace dev core root noqueue"
+                          " && ip link set core up && ip route add 198.18.0.0/15 dev core"
                           " && ip route add 2001:db8::/64 dev core");
   }
 
