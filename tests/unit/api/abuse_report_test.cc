@@ -1,6 +1,7 @@
 #include "api/abuse_report.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "packet/traffic_filter.h"
 
@@ -90,6 +91,24 @@ TEST_F(AbuseReportTest, CountsTheDropsOfASharedRuleOnce) {
   add_shared_record("b", wire::LEASE_STATE_WITHDRAWN, 105);
   add_shared_record("c", wire::LEASE_STATE_WITHDRAWN, 20);
   EXPECT_EQ(build_report()["dropped_packet_count"], 125);
+}
+
+// An isolated replica revoked the lease, and the other one then recorded a new rate.
+TEST_F(AbuseReportTest, KnownIssueRateChangeAfterARevocationCountsDropsTwice) {
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
+  add_record(make_status("a", wire::LEASE_STATE_REVOKED, 100));
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 150));
+  add_record(make_status("a", wire::LEASE_STATE_REVOKED, 200));
+  const uint64_t drop_count = build_report()["dropped_packet_count"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 200), "Which is: 300");
+}
+
+TEST_F(AbuseReportTest, KnownIssueRouterRestartLosesEarlierDrops) {
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
+  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 100));
+  const Json report = build_report({make_status("a", wire::LEASE_STATE_ACTIVE, 20)});
+  const uint64_t drop_count = report["dropped_packet_count"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 120), "Which is: 100");
 }
 
 TEST_F(AbuseReportTest, ShowsValidSamplesAndClaimsNoDropsWithoutCounter) {

@@ -1,4 +1,6 @@
 // What an operator's rates and exemptions do to the rules in force.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -82,6 +84,15 @@ TEST_F(OperatorSettingsTest, NewSignatureOnPinnedLinkHasThePinnedRateFromTheStar
     for (const Rule& rule : get_rules()) ASSERT_EQ(rule.rate.pps, 700);
   }
   EXPECT_EQ(get_rules().size(), 2);
+}
+
+TEST_F(OperatorSettingsTest, KnownIssueNewExemptionWaitsForTheEntrysProbe) {
+  kill_probe("c-edge@c");
+  set_exempt_sources();
+  run_for(70s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  const size_t exempt_count = get_rule("c-edge").match.filter.pattern.excluded_sources.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_count, 1), "Which is: 0");
 }
 
 TEST_F(OperatorSettingsTest, PinOutlastsNewExemptionAfterItsFlood) {
