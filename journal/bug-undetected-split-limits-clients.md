@@ -16,11 +16,16 @@ before it uses a measurement.
 **Rejected:** Counting ACKs without an answer as evidence of a split. One probe cannot tell them from those of established connections,
 or from forged ones.
 
-**Cost:** One more request to each of those probes per round, up to 8 MiB per probe and direction, and 8 bytes per retained sample.
-A forged SYN is taken for complete with a probability of at most 2^-11 per link. Three optional fields on the wire, between a member's own
+**Failed attempt:** 32-bit hashes of the ACKs. An independent tester (a model) showed that 250,000 unrelated ACKs a second then complete
+one or two forged SYNs per round, which raised a rule from 11 to 16,800 pps for up to 14 s. The history now has all 64 bits.
+
+**Cost:** One more request to each of those probes per round, up to 16 MiB per probe and direction, and 8 bytes per retained sample.
+Three optional fields on the wire, between a member's own
 managers and probes. With older ones, the outcomes are as before.
 
 **Left:** An ACK is still missing if its link has no working probe or carries nothing that the incident's filter matches, or if
 that probe samples its ACKs (above 524,000 per second) or has had 2 million since. A probe's detector, profile and verified sources use only its own link.
+The tester also showed that split clients are still limited if the other link's mirror writes only every 2.5 s, because the answer
+does not say through which time the probe has read.
 
 **Test:** `SplitHandshakeTest`, `AckHistoryTest`, `HandshakeTest.AwaitedAcksWithoutTheirNumbersAreRefused`.

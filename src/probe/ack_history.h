@@ -11,7 +11,7 @@ namespace bifrost {
 
 class AckHistory {
  public:
-  // Takes 8 MiB. A key that was never added is found with a probability of at most 2^-11.
+  // Takes 16 MiB. Keys are stored whole, because one false completion can raise a rule's rate.
   static constexpr size_t kMaxAckCount = 1 << 21;
 
   // `time` is when `acks` had been read. It must not decrease.
@@ -23,7 +23,7 @@ class AckHistory {
  private:
   struct Slice {
     TimePoint time;
-    std::vector<uint32_t> fingerprints;
+    std::vector<SegmentKey> acks;
   };
 
   void remove_oldest_slice();

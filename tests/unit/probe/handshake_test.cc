@@ -2,6 +2,9 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "tests/unit/probe/probe_fixture.h"
 
 namespace bifrost {
@@ -327,6 +330,17 @@ TEST(AckHistoryTest, RetainsTheNewestAcksWithinItsCapacity) {
   EXPECT_EQ(history.find_acks(keys, start), (std::vector<uint32_t>{1, 2}));
   history.remove_acks_before(start + 2s);
   EXPECT_EQ(history.find_acks(keys, start), (std::vector<uint32_t>{2}));
+}
+
+TEST(AckHistoryTest, UnrelatedAcksCompleteNoHandshake) {
+  const auto generate_keys = [](uint32_t seed, size_t count) {
+    std::vector<SegmentKey> keys(count);
+    std::ranges::generate(keys, std::mt19937_64(seed));
+    return keys;
+  };
+  AckHistory history;
+  history.add_acks(generate_keys(1, AckHistory::kMaxAckCount), TimePoint());
+  EXPECT_EQ(history.find_acks(generate_keys(2, 50'000), TimePoint()), std::vector<uint32_t>{});
 }
 
 TEST_F(HandshakeTest, AwaitedAcksWithoutTheirNumbersAreRefused) {
