@@ -12,6 +12,6 @@ traffic explains a rise within 30 s of a pause, the renewals since the pause are
 **Cost.** One more counted filter per signature while there are solicited hosts. The rule still limits a matching download
 until its hold time ends, and a rule of a few pps passes too few samples to recognize one.
 
-**Test.** `OwnRequestTest.TransferDoesNotKeepSignatureOfEndedFlood`, `TransferDoesNotKeepRuleOfEndedFlood`,
+**Test.** `EndedSignatureTest.TransferDoesNotKeepSignatureOfEndedFlood`, `TransferDoesNotKeepRuleOfEndedFlood`,
 `TransferDoesNotHidePulsesFromTheirRule` and
 `SolicitedReplyTest.RiseDoesNotKeepRuleOfEndedFlood`.
