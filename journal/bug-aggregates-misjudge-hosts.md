@@ -1,6 +1,7 @@
 # Aggregates misjudge their hosts (open)
 
-Found by an independent tester (a model), without faults. No fix was tried. The tests are in `MergeTest`.
+Found by an independent tester (a model), without faults. The tests are in `MergeTest`. The third and fourth rows have a partial fix, which
+passes the tester's cases on real daemons but not these tests. No fix was tried for the others.
 
 | Symptom | Cause, by reading | Test |
 |---|---|---|
