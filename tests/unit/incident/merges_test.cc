@@ -762,7 +762,7 @@ TEST_F(MergeTest, KnownIssueAggregateWithABusyHostPassesItsFloods) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 450), "measure_delivered");
 }
 
-TEST_F(MergeTest, KnownIssueAggregateEndsWithAGapIfOneHostHasMostOfTheFlood) {
+TEST_F(MergeTest, AggregateLeavesNoGapIfOneHostHasMostOfTheFlood) {
   start_alliance();
   Flow& floods = add_flow(kFromC, 960, format_host(0));
   floods.host_count = 16;
@@ -775,10 +775,10 @@ TEST_F(MergeTest, KnownIssueAggregateEndsWithAGapIfOneHostHasMostOfTheFlood) {
   for (int step = 0; step < 200; ++step) {
     peak_pps = std::max(peak_pps, measure_delivered_pps(floods, 500ms));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_pps, 200), "peak_pps");
+  EXPECT_LT(peak_pps, 200);
 }
 
-TEST_F(MergeTest, KnownIssueCrowdOfAnAggregatedHostIsLimited) {
+TEST_F(MergeTest, CrowdOfAnAggregatedHostIsNotLimited) {
   Flow& clients = add_udp_flow(kFromD, 100, format_host(0));
   start_alliance();
   run_for(12s);
@@ -791,7 +791,7 @@ TEST_F(MergeTest, KnownIssueCrowdOfAnAggregatedHostIsLimited) {
   ASSERT_EQ(get_limited_links(), Names{"c-edge"});
   clients.pps = 500;
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}), "d-edge");
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(MergeTest, KnownIssueLaterHostOfACapacityAggregateIsNotLimited) {
