@@ -127,13 +127,16 @@ class ThreadedApiServer final : public ApiServer {
                  std::move(request.body),
                  std::move(token),
                  create_reply(route, std::move(respond))};
-    queue_.push({.run =
-                     [this, &route, call = std::move(call)](Result<> result) {
-                       if (result) result = route.handle(manager_, call);
-                       if (!result) call.reply.send_error(result.error());
-                     },
-                 .is_bulk = route.is_bulk,
-                 .needs_history = route.needs_history});
+    queue_.push(
+        {.run =
+             [this, &route, call = std::move(call)](Result<> result) {
+               if (result) result = route.handle(manager_, call);
+               if (!result) call.reply.send_error(result.error());
+             },
+         .is_bulk = route.is_bulk,
+         .needs_history = route.needs_history,
+         // A change takes effect even if its client no longer waits for the response.
+         .cancellation = request.method == "GET" ? request.disconnection : std::stop_token()});
   }
 
   // The manager's services may keep a reply for longer than this server exists, so the reply

@@ -37,6 +37,10 @@ void CallQueue::run_next_call() {
 }
 
 void CallQueue::run_or_defer_call(QueuedCall call) {
+  if (call.cancellation.stop_requested()) {
+    return call.run(
+        make_error(ErrorCode::kBusy, "the client closed its connection while the request waited"));
+  }
   if (!call.needs_history || log_.get_state() != HistoryState::kCatchingUp) return call.run({});
   if (deferred_calls_.size() >= kMaxCallCount || loop_.now() - call.queued_at > kMaxHistoryDelay) {
     return call.run(make_error(ErrorCode::kBusy, "this replica is catching up with the others"));

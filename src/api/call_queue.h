@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <stop_token>
 
 #include "common/event_log.h"
 #include "common/event_loop.h"
@@ -17,7 +18,8 @@ struct QueuedCall {
   std::function<void(Result<> admission)> run;
   bool is_bulk = false;
   bool needs_history = false;
-  TimePoint queued_at;  // Set by the queue.
+  std::stop_token cancellation;  // Makes the queue refuse the call unless it has started.
+  TimePoint queued_at;           // Set by the queue.
 };
 
 // Destroy it on the loop's thread, after the loop has stopped. The methods are thread-safe.

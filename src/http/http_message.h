@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,8 @@ struct HttpRequest {
   std::string target = "/";  // The path and the optional query string.
   std::string body;
   HttpHeaders headers;
+  // A server requests a stop when the response is overdue and the client has closed its end.
+  std::stop_token disconnection;
 
   std::string_view get_path() const;
 };

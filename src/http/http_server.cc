@@ -1,6 +1,7 @@
 #include "http/http_server.h"
 
 #include <fmt/chrono.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/co_spawn.hpp>
@@ -31,6 +32,9 @@ constexpr size_t kMinReadSizeBytes = 4 << 10;
 constexpr uint64_t kUnlimitedBytes = std::numeric_limits<uint64_t>::max();
 constexpr Duration kMinIdleTimeForEviction = 1s;
 constexpr Duration kRetryInterval = 20ms;
+// A client may close its end after the request and still read, so a prompt response is always sent.
+constexpr Duration kFirstDisconnectionCheckDelay = 1s;
+constexpr Duration kDisconnectionCheckInterval = 100ms;
 
 class Connection;
 
@@ -308,15 +312,29 @@ class Connection : public std::enable_shared_from_this<Connection> {
   awaitable<HttpResponse> run_handler(HttpRequest request) {
     // The handler's owner may be gone once the server has closed the socket.
     if (stream_.socket.is_open()) {
+      const std::stop_source disconnection;
+      request.disconnection = disconnection.get_token();
       server_->handler(std::move(request), make_responder());
-      if (!response_) {
-        response_timer_.expires_after(server_->options.handler_timeout);
-        co_await response_timer_.async_wait(kAwaitTuple);
-      }
+      co_await wait_for_response(disconnection);
     }
     if (response_) co_return *std::exchange(response_, std::nullopt);
     mark_closing();  // A late response must not be taken for the next request's.
     co_return make_refusal(503, "unavailable", "timed out while processing the request").value();
+  }
+
+  awaitable<void> wait_for_response(std::stop_source disconnection) {
+    const TimePoint deadline = std::chrono::steady_clock::now() + server_->options.handler_timeout;
+    for (Duration delay = kFirstDisconnectionCheckDelay; !response_ && stream_.socket.is_open();
+         delay = kDisconnectionCheckInterval) {
+      response_timer_.expires_at(std::min(deadline, std::chrono::steady_clock::now() + delay));
+      co_await response_timer_.async_wait(kAwaitTuple);
+      if (response_ || response_timer_.expiry() == deadline) break;
+      pollfd descriptor{.fd = stream_.socket.native_handle(), .events = POLLRDHUP};
+      if (poll(&descriptor, 1, 0) > 0) {
+        disconnection.request_stop();
+        mark_closing();
+      }
+    }
   }
 
   HttpResponder make_responder() {

@@ -43,6 +43,15 @@ TEST_F(CallQueueTest, AnswersEveryCallWhenFull) {
   EXPECT_EQ(outcomes_.size(), CallQueue::kMaxCallCount + 2);
 }
 
+TEST_F(CallQueueTest, RefusesCallThatWasCancelledWhileItWaited) {
+  const std::stop_source disconnection;
+  push_call("abandoned list", {.cancellation = disconnection.get_token()});
+  push_call("list");
+  disconnection.request_stop();
+  loop_.run_for(1s);
+  EXPECT_THAT(outcomes_, ElementsAre("abandoned list refused", "list"));
+}
+
 TEST_F(CallQueueTest, WaitsForHistoryUntilTimeout) {
   log_.state = HistoryState::kCatchingUp;
   push_call("early list", {.needs_history = true});

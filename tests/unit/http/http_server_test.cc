@@ -38,6 +38,8 @@ class RawConnection {
     return *this;
   }
 
+  void close_output() { EXPECT_EQ(shutdown(socket_.get(), SHUT_WR), 0); }
+
   // Reads until the input ends with `suffix` or, by default, until the server closes.
   std::string read_text(std::string_view suffix = "") {
     std::string text;
@@ -63,7 +65,10 @@ class HttpServerTest : public testing::Test {
 
   void start_server() {
     auto handle_request = [this](HttpRequest request, const HttpResponder& respond) {
-      if (request.target == "/deferred") return deferred_responder_.set_value(respond);
+      if (request.target == "/deferred") {
+        deferred_disconnection_ = request.disconnection;
+        return deferred_responder_.set_value(respond);
+      }
       if (request.target == "/throw") throw std::length_error("test");
       respond({200, std::move(request.body)});
     };
@@ -97,6 +102,7 @@ class HttpServerTest : public testing::Test {
   HttpServerOptions options_{.listen = {"127.0.0.1", 0}};
   AsioLoop loop_;
   std::promise<HttpResponder> deferred_responder_;
+  std::stop_token deferred_disconnection_;
   std::unique_ptr<HttpServer> server_;
   std::thread thread_;
 };
@@ -231,6 +237,23 @@ TEST_F(HttpServerTest, AnswersBusyAtConnectionLimit) {
   }
   respond({200, "done"});
   EXPECT_THAT(active.read_text("done"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, DisconnectedClientCancelsItsRequestAndExcludesNoOther) {
+  options_.max_connection_count = 1;
+  start_server();
+  RawConnection connection = open_connection();
+  connection.send_text("GET /deferred HTTP/1.1\r\n\r\n");
+  const HttpResponder respond = deferred_responder_.get_future().get();
+  EXPECT_FALSE(deferred_disconnection_.stop_requested());
+
+  std::promise<void> cancellation;
+  const std::stop_callback callback(deferred_disconnection_, [&] { cancellation.set_value(); });
+  connection.close_output();
+  ASSERT_EQ(cancellation.get_future().wait_for(30s), std::future_status::ready);
+  EXPECT_EQ(create_client()->send({}).value().status, 200);
+  respond({200, "done"});
+  EXPECT_THAT(connection.read_text("done"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, IdleConnectionDoesNotExcludeNewOnes) {
