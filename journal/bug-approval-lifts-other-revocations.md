@@ -17,9 +17,10 @@ own identifier, the approval lifts those of the merged incidents
 A further tester found the same after `lease revoke --all`, which adds a decision for each target. An approval now lifts
 that command's other decisions for its own target (`ApprovalTest.ApprovalAfterRevokeAllCoversEveryVectorOfItsTarget`).
 
-**Cost.** Such an approval also lifts the earlier revocation of a third incident that merges later
-(`ApprovalTest.KnownIssueApprovalLiftsRevocationOfIncidentThatMergesLater`). A fix was not tried: each approval would have
-to store its lease's merged identifiers, which neither a decision nor a revoked lease's record has. If a host and its
+Such an approval also lifted the earlier revocation of a third incident that merged later. It now stores the identifiers
+that its lease had, and lifts only their revocations (`ApprovalTest.ApprovalLiftsNoRevocationOfIncidentThatMergesLater`).
+
+**Cost.** If a host and its
 prefix were revoked separately, a new filter for the prefix needs both approvals.
 
 **Test.** `ApprovalTest.ApprovalOfOneHostLiftsNoRevocationOfOtherAddresses`,

@@ -4,8 +4,6 @@ Reviewers and an independent tester (all models) listed these.
 
 | Limit | Why it remains | Expected failure |
 |---|---|---|
-| Snapshots of the enforcer's and one manager's disks undo a revocation while the other manager is down | Both nodes are then bit for bit as after a reboot. Distrusting every reboot would stop all new limits while one manager is down | `RevocationTest.KnownIssueSnapshotsOfTwoDisksUndoRevocation` |
 | An upgrade from 0.3.0 ends outbound nftables limits for about a second | The rule moves to another table. Adopting it needs the old layout in every script; that was not tried | `NftablesKernelTest.KnownIssueUpgradeRemovesLegacyOutboundRule` |
-| A manager that has just started grants 5 leases a second on one link, so 195 limits took 39 s while its replica was down | The false match bound counts evaluations, so a budget starts empty and is divided among the roster's managers. Dividing it among the connected ones was not built | `LifetimeTest.KnownIssueRestartedLoneReplicaGrantsSlowly` |
 | A lying victim limits traffic to a prefix that a second member lists too | The roster authorizes both, and only a victim can label its traffic. List the prefix for one member, or use manual mode | `OrderChecksTest.KnownIssueMemberLimitsPrefixThatAnotherAlsoLists` |
 | A lying ingress claims matches and gets the verified sources, which relays can read too | Bucket keys stay on the probe, so no other member can check a match. Hiding the list from relays needs encryption keys in the roster | None: the answer equals an honest one |

@@ -1,9 +1,9 @@
-# A reloaded `min_rate_pps` waits for the next renewal (open)
+# A reloaded `min_rate_pps` waited for the next renewal
 
 **How it showed.** Found by an independent tester (a model). A rule kept its lower rate for up to 20 s.
 
-**Cause.** A reload sends only terminations and stricter modes to the enforcers.
+**Cause.** A reload sent only terminations and stricter modes to the enforcers.
 
-**Fix.** Not tried.
+**Fix.** It also sends the lowest rate. An enforcer of 0.4.0 ignores that command.
 
-**Test.** `ReloadTest.KnownIssueHigherMinRateWaitsForTheNextRenewal`.
+**Test.** `ReloadTest.MinRateAppliesAtOnce`.

@@ -9,6 +9,7 @@
 #include "api/incident_report.h"
 #include "api/resources.h"
 #include "api/sample_header.h"
+#include "lease/decision_service.h"
 #include "lease/lease.h"
 
 namespace bifrost {
@@ -131,7 +132,7 @@ Json build_abuse_report(const wire::LeaseStatus& subject, const std::set<std::st
       const bool is_repeated = event.decision_time() != 0 &&
                                !decisions.emplace(event.decision_time(), status.lease_id()).second;
       if (!is_covered(status) || is_repeated) continue;
-      histories[status.lease_id()].add_status(status, event.unix_ms() / 1e3);
+      histories[status.lease_id()].add_status(status, get_record_unix_ms(event) / 1e3);
       drop_total.add_status(status);
     }
   }

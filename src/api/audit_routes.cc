@@ -60,9 +60,10 @@ std::set<std::string> list_incident_ids(const IncidentService& incidents, const 
 // The query parameters that select records. An empty value selects every record.
 class AuditFilter {
  public:
-  static Result<AuditFilter> create(QueryParameters query, const IncidentService& incidents) {
+  static Result<AuditFilter> create(QueryParameters query, Manager& manager) {
     AuditFilter filter;
-    filter.incident_ids_ = list_incident_ids(incidents, query["incident"]);
+    filter.redundant_copies_ = manager.get_orders().get_decisions().get_redundant_copies();
+    filter.incident_ids_ = list_incident_ids(manager.get_incidents(), query["incident"]);
     filter.actor_ = normalize_text(query["actor"]);
     filter.action_ = normalize_text(query["action"]);
     if (!filter.action_.empty() && std::ranges::count(kAuditActions, filter.action_) == 0) {
@@ -91,6 +92,8 @@ class AuditFilter {
 
   bool operator()(const wire::Event& event) const {
     return !event.has_lease_samples() && !event.incident().has_snapshot() &&
+           !event.has_incident_merge() &&
+           !redundant_copies_.contains({event.writer_id(), event.sequence()}) &&
            (incident_ids_.empty() || concerns_incident(event, incident_ids_)) &&
            (actor_.empty() || normalize_text(event.actor()) == actor_) &&
            (!destination_ || concerns_destination(event)) &&
@@ -113,6 +116,7 @@ class AuditFilter {
 
   std::set<std::string> incident_ids_;
   std::set<std::string> destination_incident_ids_;
+  std::set<EventId> redundant_copies_;
   std::string actor_;
   std::string action_;
   std::optional<Prefix> destination_;
@@ -148,8 +152,7 @@ void send_audit_page(Manager& manager, const AuditFilter& is_selected, EventOrde
 Result<> list_audit_records(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const EventOrder end, read_cursor(call.query));
   BIFROST_ASSIGN(const size_t page_size, read_page_size(call.query));
-  BIFROST_ASSIGN(const AuditFilter is_selected,
-                 AuditFilter::create(call.query, manager.get_incidents()));
+  BIFROST_ASSIGN(const AuditFilter is_selected, AuditFilter::create(call.query, manager));
   const auto id = call.query.find("incident");
   if (id == call.query.end() || id->second.empty() ||
       manager.get_incidents().get_incident(id->second)) {

@@ -268,7 +268,7 @@ Json convert_audit_record(const wire::Event& event) {
     json["action"] = "lease_" + get_audited_action(event.lease());
     json["leases"] = convert_all(event.lease().leases(), convert_lease);
   }
-  json["unix_s"] = event.unix_ms() / 1e3;
+  json["unix_s"] = get_record_unix_ms(event) / 1e3;
   json["actor"] = event.actor();
   return json;
 }

@@ -1,6 +1,7 @@
 #include "app/decision_file.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <boost/crc.hpp>
 #include <functional>
@@ -13,6 +14,8 @@ namespace {
 
 // The file is a hexadecimal CRC-32 followed by the serialized message.
 constexpr size_t kChecksumSize = 8;
+// A slower write only makes the file incomplete until the enforcer has caught up.
+constexpr int64_t kMaxWriteDurationMs = 2000;
 
 std::string prepend_checksum(std::string_view payload) {
   boost::crc_32_type checksum;
@@ -24,6 +27,16 @@ void report_failure(std::string_view cause) {
   spdlog::error("only the managers hold the operator decisions: {}", cause);
   get_counter("decision_file_errors_total", "Failed reads and writes of an enforcer's decisions")
       .Increment();
+}
+
+// Releases up to 0.4.0 store no file_id. Restoring a file sets its inode's change time, which for
+// an original is the time in its content.
+bool is_restored_copy(const std::filesystem::path& path, const wire::StoredDecisions& content) {
+  if (content.file_id() != 0) return get_file_id(path) != content.file_id();
+  struct stat status = {};
+  if (stat(path.c_str(), &status) != 0) return true;
+  const int64_t change_unix_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000;
+  return change_unix_ms - kMaxWriteDurationMs > content.unix_ms();
 }
 
 }  // namespace
@@ -47,7 +60,7 @@ std::optional<wire::StoredDecisions> DecisionFile::read_decisions() const {
   }
   auto decisions = parse_decision_file(*content);
   if (!decisions) report_failure(path_.native() + " is corrupt");
-  if (decisions && decisions->file_id() != 0 && get_file_id(path_) != decisions->file_id()) {
+  if (decisions && is_restored_copy(path_, *decisions)) {
     spdlog::warn("{} is a copy, so it may lack later decisions", path_.native());
     decisions->set_is_incomplete(true);
   }

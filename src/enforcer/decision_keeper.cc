@@ -22,6 +22,7 @@ void DecisionKeeper::attach_storage(const std::optional<wire::StoredDecisions>& 
   auto decisions = stored->decisions();
   for (wire::Decision& decision : decisions) {
     decision.set_hold_ms(std::max<int64_t>(0, decision.hold_ms() - age_ms));
+    if (decision.has_age_ms()) decision.set_age_ms(decision.age_ms() + age_ms);
   }
   table_.apply_decisions(decisions, loop_.now());
 }
@@ -33,7 +34,10 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
     if (!is_shared(decision) || table_.get_decisions().contains(decision)) continue;
     new_decisions.emplace_back(decision).clear_operator_close();
   }
-  bool has_changed = table_.apply_decisions(request.decisions(), loop_.now());
+  bool has_changed = request.has_revocation_hold_ms() &&
+                     table_.set_hold_duration(
+                         std::chrono::milliseconds(request.revocation_hold_ms()), loop_.now());
+  has_changed |= table_.apply_decisions(request.decisions(), loop_.now());
   // A full table rejects a decision that is older than all others.
   std::erase_if(new_decisions, [&](const wire::Decision& decision) {
     return !table_.get_decisions().contains(decision);
@@ -42,9 +46,12 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
 
   const wire::DecisionHistory history = request.history();
   reported_managers_.insert(manager_name);
-  const bool has_quorum =
+  has_all_histories_ |=
       history == wire::DECISION_HISTORY_COMPLETE ||
-      (request.replica_count() > 0 && reported_managers_.size() >= request.replica_count()) ||
+      (request.replica_count() > 0 && reported_managers_.size() >= request.replica_count());
+  if (has_all_histories_) requesters_with_missing_revocation_.clear();
+  const bool has_quorum =
+      has_all_histories_ ||
       (has_complete_file_ && (history == wire::DECISION_HISTORY_STORED || !has_granted_lease_));
   if (has_quorum && !std::exchange(is_complete_, true)) {
     has_changed |= !std::exchange(has_complete_file_, true);
@@ -52,6 +59,16 @@ std::vector<wire::Decision> DecisionKeeper::apply_request(const std::string& man
   is_dirty_ |= has_changed;
   if (has_changed) start_write();
   return new_decisions;
+}
+
+void DecisionKeeper::check_reported_revocation(Asn requester, uint64_t revocation_id) {
+  if (revocation_id == 0 || has_all_histories_ ||
+      table_.get_decisions().has_revocation(requester, revocation_id)) {
+    return;
+  }
+  if (requesters_with_missing_revocation_.insert(requester).second) {
+    spdlog::warn("{} reports revocation {}, which this enforcer lacks", requester, revocation_id);
+  }
 }
 
 bool DecisionKeeper::is_shared(const wire::Decision& decision) const {

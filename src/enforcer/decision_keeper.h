@@ -3,6 +3,8 @@
 //
 // A revocation is acknowledged once this enforcer or every manager has stored it. So the decisions
 // are complete once every manager's are combined, or this enforcer's file and one manager's disk.
+// Snapshots of those two disks look intact, so the requester is a further witness: if it names a
+// revocation that is missing, its decisions are complete only with every manager's.
 #pragma once
 
 #include <functional>
@@ -33,6 +35,11 @@ class DecisionKeeper {
   // The operators' decisions and the local member's closed incidents.
   std::vector<wire::Decision> list_shared_decisions() const;
   bool is_complete() const { return is_complete_; }
+  bool is_complete(Asn requester) const {
+    return is_complete_ && !requesters_with_missing_revocation_.contains(requester);
+  }
+  // `revocation_id` is that of an order of `requester`; see wire::Order.
+  void check_reported_revocation(Asn requester, uint64_t revocation_id);
   // Until the first lease there is nothing to revoke, so a manager's empty disk proves no loss.
   void record_lease();
   // `on_done` runs when every decision so far is durable or the write has failed, possibly during
@@ -48,6 +55,8 @@ class DecisionKeeper {
   LeaseTable& table_;
   StoreFunction store_;
   std::set<std::string> reported_managers_;
+  std::set<Asn> requesters_with_missing_revocation_;
+  bool has_all_histories_ = false;
   bool is_complete_ = false;
   bool has_complete_file_ = false;
   bool has_granted_lease_ = false;

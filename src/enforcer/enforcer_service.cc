@@ -85,7 +85,8 @@ void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerR
       continue;
     }
     CommandOutcome outcome = execute_command(command, now);
-    PendingUpdate::WaitingCommand waiting{sender, command.command_id(), std::move(outcome.status)};
+    PendingUpdate::WaitingCommand waiting{sender, command.command_id(), std::move(outcome.status),
+                                          outcome.is_new_lease};
     if (outcome.rule_match) {
       get_pending_update(*outcome.rule_match).commands.push_back(std::move(waiting));
     } else {
@@ -136,6 +137,15 @@ EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::Lea
     table_.set_mode(command.mode_change().lease_id(), command.mode_change().mode(), now);
     return {};
   }
+  if (command.has_min_rate_change()) {
+    const auto& change = command.min_rate_change();
+    table_.set_min_rate(change.lease_id(), {change.min_rate_pps()}, now);
+    return {};
+  }
+  if (command.has_restoration()) {
+    table_.restore_merged_ids(command.restoration(), now);
+    return {};
+  }
   const Result<Lease> lease = from_wire(command.inspection());
   if (!lease) return {make_refusal("", wire::REFUSAL_INVALID, "unknown command")};
   if (!is_live(command.inspection().state())) {
@@ -157,9 +167,7 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
                        .mode = grant.mode(),
                        .max_requester_rules = grant.max_requester_rules(),
                        .latest_alert = from_wire(grant.latest_alert())};
-  std::vector<std::string>& merged_ids = validated.lease.merged_incident_ids;
-  merged_ids.assign(grant.merged_incident_ids().begin(), grant.merged_incident_ids().end());
-  std::ranges::sort(merged_ids);
+  add_merged_ids(validated.lease, grant.merged_incident_ids());
   validated.replaceable_lease_ids.assign(grant.replaceable_lease_ids().begin(),
                                          grant.replaceable_lease_ids().end());
   if (grant.requested_pps() >= kMinRuleRate.pps) {
@@ -171,17 +179,19 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
     validated.verified_sources = std::move(*sources);
   }
   const bool is_new = table_.find_lease(lease->id) == nullptr;
+  keeper_.check_reported_revocation(lease->requester, grant.revocation_id());
   hold_grant(validated);
   if (auto final_status = table_.grant_lease(validated, now)) return {std::move(*final_status)};
   keeper_.record_lease();
   if (is_new) spdlog::info("granted {}", *lease);
-  return {to_wire(*lease, wire::LEASE_STATE_EXPIRED), table_.get_rule_match(*lease)};
+  return {to_wire(*lease, wire::LEASE_STATE_EXPIRED), table_.get_rule_match(*lease),
+          is_new && synchronizer_.has_restored_leases()};
 }
 
 // A rule that outlasted the enforcer's restart is renewed as usual.
 void EnforcerService::hold_grant(LeaseGrant& grant) {
   const std::string& lease_id = grant.lease.id;
-  if (keeper_.is_complete() || grant.mode == wire::POLICY_MODE_DRY_RUN) return;
+  if (keeper_.is_complete(grant.lease.requester) || grant.mode == wire::POLICY_MODE_DRY_RUN) return;
   const bool is_approved =
       table_.get_decisions().get_verdict(grant.lease, loop_.now()) == LeaseVerdict::kApproved;
   if (grant.mode != wire::POLICY_MODE_AUTOMATIC && !is_approved) return;
@@ -199,8 +209,9 @@ void EnforcerService::hold_grant(LeaseGrant& grant) {
 void EnforcerService::release_held_grants(TimePoint now) {
   std::erase_if(held_grants_, [&](auto& entry) {
     if (table_.find_lease(entry.first) == nullptr) return true;
-    if (keeper_.is_complete()) table_.grant_lease(entry.second, now);
-    return keeper_.is_complete();
+    const bool is_complete = keeper_.is_complete(entry.second.lease.requester);
+    if (is_complete) table_.grant_lease(entry.second, now);
+    return is_complete;
   });
 }
 
@@ -291,6 +302,7 @@ void EnforcerService::add_result(const PendingUpdate::WaitingCommand& command, b
   result.set_command_id(command.command_id);
   *result.mutable_lease() = command.status;
   result.set_is_applied(is_applied);
+  result.set_is_new_lease(command.is_new_lease);
 }
 
 void EnforcerService::send_to_managers(const wire::EnforcerStatus& changes, TimePoint now) {

@@ -43,6 +43,7 @@ class EnforcerService {
       NodeId manager;
       uint64_t command_id = 0;
       wire::LeaseStatus status;
+      bool is_new_lease = false;
     };
 
     TimePoint deadline;
@@ -52,6 +53,7 @@ class EnforcerService {
   struct CommandOutcome {
     wire::LeaseStatus status;
     std::optional<RuleMatch> rule_match;  // The result waits for this rule.
+    bool is_new_lease = false;
   };
 
   void handle_request(const NodeId& sender, const wire::EnforcerRequest& request);

@@ -438,6 +438,7 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
     *request.limit_request->mutable_merged_incident_ids() =
         leases_.list_other_ids(request.incident_id);
+    leases_.add_revocations(*request.limit_request);
     if (const auto alert = leases_.encode_latest_alert()) {
       *request.limit_request->mutable_latest_alert() = *alert;
     }

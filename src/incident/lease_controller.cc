@@ -168,6 +168,15 @@ google::protobuf::RepeatedPtrField<std::string> LeaseController::list_other_ids(
   return ids;
 }
 
+void LeaseController::add_revocations(wire::LimitRequest& request) const {
+  for (const auto& [asn, member] : members_) {
+    if (member.revocation_id == 0) continue;
+    wire::LimitRequest::Revocation& revocation = *request.add_revocations();
+    revocation.set_asn(asn.value);
+    revocation.set_revocation_id(member.revocation_id);
+  }
+}
+
 TrackedLease& LeaseController::track_lease(const LeaseKey& key) {
   return leases_.try_emplace(key, TrackedLease{.state_time = loop_.now()}).first->second;
 }
@@ -218,6 +227,10 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   }
   const bool is_new = !leases_.contains(key);
   if (is_new && !has_room_for(key)) return;
+  if (status.revocation_id() != 0) {
+    uint64_t& revocation_id = members_[key.link.asn].revocation_id;
+    revocation_id = std::max(revocation_id, status.revocation_id());
+  }
   TrackedLease& lease = track_lease(key);
   if (is_new && status.limit().lacks_flood()) {
     lease.flood_time -= kMaxRuleLifetime;
@@ -421,6 +434,7 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   wire::Order& order = *request.mutable_order();
   order.set_incident_id(incident_id);
   order.set_target_asn(asn.value);
+  order.set_revocation_id(members_[asn].revocation_id);
   order.set_nonce(members_[asn].nonce);
   *order.mutable_merged_incident_ids() = list_other_ids(incident_id);
   if (const auto alert = encode_latest_alert()) *order.mutable_latest_alert() = *alert;

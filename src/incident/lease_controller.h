@@ -105,6 +105,8 @@ class LeaseController {
   // With these, members apply their operators' decisions to a lease of `incident_id`.
   google::protobuf::RepeatedPtrField<std::string> list_other_ids(
       const std::string& incident_id) const;
+  // With these, a member that was restored from old disks detects that it lacks a revocation.
+  void add_revocations(wire::LimitRequest& request) const;
 
   // Extends the timeout of later orders, for an alliance that answers slowly.
   void set_min_order_timeout(Duration timeout) { min_order_timeout_ = timeout; }
@@ -150,6 +152,7 @@ class LeaseController {
     wire::EnforcementReport report;  // Without the leases.
     int timeout_count = 0;           // Of consecutive orders.
     bool has_order_in_flight = false;
+    uint64_t revocation_id = 0;  // See wire::Order.
   };
 
   // One order: all of its leases have the same member and incident.

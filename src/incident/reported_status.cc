@@ -32,6 +32,7 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   result.set_match_count(status.match_count());
   result.set_required_match_count(status.required_match_count());
   result.set_false_match_bound(status.false_match_bound());
+  result.set_revocation_id(status.revocation_id());
   if (status.has_is_partly_revoked()) result.set_is_partly_revoked(status.is_partly_revoked());
   if (status.has_dropped_packet_count()) {
     result.set_dropped_packet_count(status.dropped_packet_count());

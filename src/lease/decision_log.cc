@@ -32,6 +32,17 @@ void DecisionLog::expect_decision(const wire::Decision& decision, bool is_new) {
   missing_.try_emplace(get_key(decision), decision, loop_.now() + kDecisionRetryDelay, is_new);
 }
 
+void DecisionLog::confirm_decision(const wire::Decision& decision, const wire::Event& event) {
+  missing_.erase(get_key(decision));
+  if (decision.action() == wire::LEASE_ACTION_INCIDENT_CLOSED) return;
+  Record record{
+      event.has_original_unix_ms(), event.logical_time(), {event.writer_id(), event.sequence()}};
+  Record& listed = records_.try_emplace(get_key(decision), record).first->second;
+  if (record < listed) std::swap(record, listed);
+  if (record.is_copy && record != listed) redundant_copies_.insert(record.event_id);
+  if (records_.size() > kMaxOperatorDecisionCount) records_.erase(records_.begin());
+}
+
 void DecisionLog::append_missing_decisions() {
   static FaultCounter counter("decision_rewrites_total",
                               "Writes of operator decisions that the event log lacked.");
@@ -47,7 +58,10 @@ void DecisionLog::append_missing_decisions() {
     wire::Event event;
     event.set_actor(decision.actor());
     event.set_decision_time(decision.logical_time());
+    event.set_original_unix_ms(decision.unix_ms() != 0 ? decision.unix_ms()
+                                                       : to_unix_ms(loop_.wall_now()));
     event.mutable_lease()->set_action(decision.action());
+    *event.mutable_lease()->mutable_merged_incident_ids() = decision.merged_incident_ids();
     wire::LeaseStatus& status = *event.mutable_lease()->add_leases() = decision.lease();
     // An enforcer's table keeps no state for a revocation.
     if (decision.action() == wire::LEASE_ACTION_REVOKED ||

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -12,6 +13,8 @@
 #include "proto/enforcer.pb.h"
 
 namespace bifrost {
+
+using EventId = std::pair<uint64_t, uint64_t>;  // Writer id and sequence.
 
 class DecisionLog {
  public:
@@ -24,10 +27,18 @@ class DecisionLog {
   // Any replica's log may hold one that is not `is_new`, so it waits until the history is current.
   void expect_decision(const wire::Decision& decision, bool is_new);
   // For a decision that the log has delivered.
-  void confirm_decision(const wire::Decision& decision) { missing_.erase(get_key(decision)); }
+  void confirm_decision(const wire::Decision& decision, const wire::Event& event);
+  // The copies of decisions that have another record in the log.
+  const std::set<EventId>& get_redundant_copies() const { return redundant_copies_; }
 
  private:
   using Key = std::tuple<uint64_t, wire::LeaseAction, std::string>;
+  struct Record {
+    bool is_copy = false;
+    uint64_t logical_time = 0;
+    EventId event_id;
+    auto operator<=>(const Record&) const = default;
+  };
   struct MissingDecision {
     wire::Decision decision;
     TimePoint retry_time;
@@ -42,6 +53,9 @@ class DecisionLog {
   EventLoop& loop_;
   EventLog& event_log_;
   std::map<Key, MissingDecision> missing_;
+  // The record of each decision: its original, or else its first copy.
+  std::map<Key, Record> records_;
+  std::set<EventId> redundant_copies_;
   Timer retry_timer_;
 };
 

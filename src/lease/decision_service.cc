@@ -10,6 +10,7 @@
 #include "lease/collect_results.h"
 #include "lease/enforcer_pool.h"
 #include "lease/lease_audit.h"
+#include "lease/merge_index.h"
 
 namespace bifrost {
 namespace {
@@ -24,12 +25,13 @@ auto make_unknown_lease_error(const std::string& lease_id, const Result<>& refre
 }  // namespace
 
 DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerPool& enforcers,
-                                 const LeaseAudit& audit, const Policy& policy,
-                                 std::function<size_t()> get_replica_count,
+                                 const LeaseAudit& audit, const MergeIndex& merges,
+                                 const Policy& policy, std::function<size_t()> get_replica_count,
                                  std::function<Result<>()> check_membership)
     : loop_(loop),
       enforcers_(enforcers),
       audit_(audit),
+      merges_(merges),
       policy_(policy),
       get_replica_count_(std::move(get_replica_count)),
       check_membership_(std::move(check_membership)),
@@ -37,21 +39,23 @@ DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerP
   event_log.subscribe([this](const wire::Event& event) {
     for (const wire::Decision& decision : list_decisions(event)) {
       enforcers_.add_decision(decision);
-      log_.confirm_decision(decision);
+      log_.confirm_decision(decision, event);
     }
   });
 }
 
 // The enforcer may be disconnected or may not have confirmed a revocation yet, and the log may not
 // have stored it.
-std::optional<wire::LeaseStatus> DecisionService::find_lease(const std::string& lease_id) const {
+std::optional<wire::LeaseStatus> DecisionService::find_lease(const std::string& lease_id,
+                                                             bool is_refreshed) const {
   auto leases = enforcers_.list_leases(
       [&](const Lease& lease, wire::LeaseState /*state*/) { return lease.id == lease_id; });
   const wire::LeaseStatus* recorded = audit_.find_status(lease_id);
   if (recorded != nullptr) leases.push_back(*recorded);
   if (leases.empty()) return std::nullopt;
-  const Result<Lease> lease = from_wire(leases.front());
+  Result<Lease> lease = from_wire(leases.front());
   if (!lease) return std::nullopt;
+  if (!is_refreshed) lease->merged_incident_ids = merges_.list_merged_ids(*lease);
   if (enforcers_.get_verdict(*lease) == LeaseVerdict::kRevoked) {
     set_final_state(leases, LeaseVerdict::kRevoked);
   }
@@ -77,7 +81,7 @@ std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
 void DecisionService::approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
                                     const std::string& actor, const Callback& on_done) {
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
-    const auto status = find_lease(lease_id);
+    const auto status = find_lease(lease_id, refresh.has_value());
     if (!status) return on_done(make_unknown_lease_error(lease_id, refresh));
     const Lease lease = *from_wire(*status);
     if (const Result<> result = check_approval(lease, status->state(), condition); !result) {
@@ -138,7 +142,8 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
 
 void DecisionService::revoke_lease(const std::string& lease_id, const std::string& actor,
                                    const Callback& on_done) {
-  if (const auto status = find_lease(lease_id)) return record_revocation(*status, actor, on_done);
+  if (const auto status = find_lease(lease_id, false))
+    return record_revocation(*status, actor, on_done);
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
     const std::vector<wire::LeaseStatus> leases = list_revocable_leases();
     const auto status = std::ranges::find(leases, lease_id, &wire::LeaseStatus::lease_id);
@@ -223,6 +228,14 @@ void DecisionService::record_decision(wire::LeaseAction action,
   wire::Event event = make_lease_event(action, leases, actor);
   event.set_unix_ms(to_unix_ms(loop_.wall_now()));
   event.set_decision_time(decision_time);
+  if (action == wire::LEASE_ACTION_APPROVED) {
+    const std::vector<std::string> ids = merges_.list_merged_ids(*from_wire(leases.front()));
+    // Only an earlier decision can be lifted, and each identifier is stored with the approval.
+    for (std::string& id : enforcers_.get_decisions().select_decided_incidents(
+             Asn{leases.front().requester_asn()}, {ids.begin(), ids.end()})) {
+      event.mutable_lease()->add_merged_incident_ids(std::move(id));
+    }
+  }
   std::vector<wire::Decision> decisions = list_decisions(event);
   std::set<std::string> holders;
   for (wire::Decision& decision : decisions) {
@@ -309,13 +322,16 @@ std::vector<wire::Decision> DecisionService::list_decisions(const wire::Event& e
   // A stored event has only a wall-clock time. From here on the hold runs on the monotonic clock.
   const int64_t hold_ms = to_milliseconds(policy_.revocation_hold);
   const int64_t now_ms = to_milliseconds(loop_.wall_now().time_since_epoch());
-  const int64_t age_ms = now_ms - std::clamp(event.unix_ms(), now_ms - hold_ms, now_ms);
+  const int64_t unix_ms = get_record_unix_ms(event);
+  const int64_t age_ms = now_ms - std::clamp(unix_ms, now_ms - UINT32_MAX, now_ms);
   wire::Decision decision;
   decision.set_action(event.lease().action());
   decision.set_logical_time(event.decision_time() != 0 ? event.decision_time()
                                                        : event.logical_time());
-  decision.set_hold_ms(hold_ms - age_ms);
-  decision.set_unix_ms(event.unix_ms());
+  decision.set_hold_ms(std::max<int64_t>(0, hold_ms - age_ms));
+  decision.set_age_ms(age_ms);
+  decision.set_unix_ms(unix_ms);
+  *decision.mutable_merged_incident_ids() = event.lease().merged_incident_ids();
   std::vector<wire::Decision> decisions;
   for (const wire::LeaseStatus& status : event.lease().leases()) {
     *decisions.emplace_back(decision).mutable_lease() = status;
@@ -341,6 +357,10 @@ wire::Event make_lease_event(wire::LeaseAction action, const std::vector<wire::L
   event.mutable_lease()->set_action(action);
   event.mutable_lease()->mutable_leases()->Assign(leases.begin(), leases.end());
   return event;
+}
+
+int64_t get_record_unix_ms(const wire::Event& event) {
+  return event.has_original_unix_ms() ? event.original_unix_ms() : event.unix_ms();
 }
 
 std::string get_action_name(wire::LeaseAction action) {

@@ -20,6 +20,7 @@ namespace bifrost {
 
 class EnforcerPool;
 class LeaseAudit;
+class MergeIndex;
 
 struct DecisionOutcome {
   std::vector<wire::LeaseStatus> leases;  // The affected leases, after the decision.
@@ -43,7 +44,7 @@ class DecisionService {
 
   // Construct before the loop runs.
   DecisionService(EventLoop& loop, EventLog& event_log, EnforcerPool& enforcers,
-                  const LeaseAudit& audit, const Policy& policy,
+                  const LeaseAudit& audit, const MergeIndex& merges, const Policy& policy,
                   std::function<size_t()> get_replica_count,
                   std::function<Result<>()> check_membership);
 
@@ -65,9 +66,10 @@ class DecisionService {
   void expect_decision(const wire::Decision& decision, bool is_new) {
     log_.expect_decision(decision, is_new);
   }
+  const std::set<EventId>& get_redundant_copies() const { return log_.get_redundant_copies(); }
 
  private:
-  std::optional<wire::LeaseStatus> find_lease(const std::string& lease_id) const;
+  std::optional<wire::LeaseStatus> find_lease(const std::string& lease_id, bool is_refreshed) const;
   std::vector<wire::LeaseStatus> list_revocable_leases() const;
   Result<> check_approval(const Lease& lease, wire::LeaseState state,
                           const ApprovalCondition& condition) const;
@@ -83,6 +85,7 @@ class DecisionService {
   EventLoop& loop_;
   EnforcerPool& enforcers_;
   const LeaseAudit& audit_;
+  const MergeIndex& merges_;
   const Policy& policy_;
   std::function<size_t()> get_replica_count_;
   std::function<Result<>()> check_membership_;
@@ -93,6 +96,8 @@ class DecisionService {
 void set_final_state(std::vector<wire::LeaseStatus>& leases, LeaseVerdict verdict);
 wire::Event make_lease_event(wire::LeaseAction action, const std::vector<wire::LeaseStatus>& leases,
                              const std::string& actor);
+// Returns the time of what `event` records, which for a copy of a decision precedes its unix_ms.
+int64_t get_record_unix_ms(const wire::Event& event);
 // "accepted", "revoked_all" and so on.
 std::string get_action_name(wire::LeaseAction action);
 

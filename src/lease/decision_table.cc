@@ -10,6 +10,7 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxClosedIncidentCount = 16'384;
+constexpr uint64_t kMaxDecisionAgeMs = UINT32_MAX;  // No hold is longer.
 
 bool has_incident_id(const Lease& lease, const std::string& incident_id) {
   return lease.incident_id == incident_id ||
@@ -40,7 +41,9 @@ struct LaterApproval {
     const bool is_same_decision = own_revocation_time == time &&
                                   subject.incident_id == lease->incident_id &&
                                   revoked.match.filter.destination != destination;
-    return ((was_revoked && (!own_revocation_time || is_same_decision)) ||
+    const bool has_ended_lease =
+        !own_revocation_time && has_incident_id(*lease, revoked.incident_id);
+    return ((was_revoked && (has_ended_lease || is_same_decision)) ||
             lease->incident_id == revoked.incident_id) &&
            (destination.contains(subject.match.filter.destination) ||
             destination.contains(revoked.match.filter.destination));
@@ -61,17 +64,37 @@ bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) 
       action != wire::LEASE_ACTION_REVOKED_ALL) {
     return false;
   }
-  const Result<Lease> lease = from_wire(decision.lease());
+  Result<Lease> lease = from_wire(decision.lease());
   if (!lease) return false;
+  add_merged_ids(*lease, decision.merged_incident_ids());
   const Key key{lease->requester, decision.logical_time(), action, lease->id};
   const Scope scope{*lease, now + std::chrono::milliseconds(decision.hold_ms()), decision.actor(),
                     decision.unix_ms(),
                     action == wire::LEASE_ACTION_APPROVED &&
                         decision.lease().state() == wire::LEASE_STATE_REVOKED};
-  if (!operator_decisions_.emplace(key, scope).second) return false;
+  const auto [entry, is_new] = operator_decisions_.emplace(key, scope);
+  if (decision.has_age_ms() && !entry->second.hold_start) {
+    entry->second.hold_start =
+        now - std::chrono::milliseconds(std::min(decision.age_ms(), kMaxDecisionAgeMs));
+    update_hold(entry->second);
+  }
+  if (!is_new) return false;
   latest_logical_time_ = std::max(latest_logical_time_, key.logical_time);
   if (operator_decisions_.size() > kMaxOperatorDecisionCount) evict_decision();
   return operator_decisions_.contains(key);
+}
+
+bool DecisionTable::set_hold_duration(Duration duration) {
+  hold_duration_ = duration;
+  bool has_changed = false;
+  for (auto& [key, scope] : operator_decisions_) has_changed |= update_hold(scope);
+  return has_changed;
+}
+
+bool DecisionTable::update_hold(Scope& scope) const {
+  if (!scope.hold_start || !hold_duration_) return false;
+  const TimePoint hold_end = *scope.hold_start + *hold_duration_;
+  return std::exchange(scope.hold_end, hold_end) != hold_end;
 }
 
 // Revoking all leases adds one decision per lease, so a requester controls the number of its own.
@@ -93,6 +116,12 @@ bool DecisionTable::contains(const wire::Decision& decision) const {
   }
   return operator_decisions_.contains(
       {requester, decision.logical_time(), decision.action(), decision.lease().lease_id()});
+}
+
+bool DecisionTable::has_revocation(Asn requester, uint64_t logical_time) const {
+  return std::ranges::any_of(find_decisions(requester) | std::views::keys, [&](const Key& key) {
+    return key.logical_time == logical_time && key.action != wire::LEASE_ACTION_APPROVED;
+  });
 }
 
 bool DecisionTable::add_closed_incident(const Incident& incident,
@@ -143,6 +172,24 @@ std::vector<std::string> DecisionTable::list_overlapping_incidents(const Lease& 
   return {ids.begin(), ids.end()};
 }
 
+std::vector<std::string> DecisionTable::list_deciding_incidents(const Lease& lease) const {
+  std::set<std::string> ids;
+  for (const auto& [key, scope] : find_decisions(lease.requester)) {
+    if (is_in_scope(lease, std::max(key.action, wire::LEASE_ACTION_REVOKED), scope.lease)) {
+      ids.insert(scope.lease.incident_id);
+    }
+  }
+  return {ids.begin(), ids.end()};
+}
+
+bool DecisionTable::has_unrelated_revocation(const Lease& lease, const Lease& approved,
+                                             TimePoint now) const {
+  if (has_incident_id(approved, lease.incident_id)) return false;
+  Lease unmerged = lease;
+  unmerged.merged_incident_ids.clear();
+  return get_verdict(unmerged, now) == LeaseVerdict::kRevoked;
+}
+
 LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const {
   if (is_closed(lease.requester, lease.incident_id)) return LeaseVerdict::kIncidentClosed;
   bool needs_approval = false;
@@ -161,6 +208,7 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
     }
     if (!is_in_scope(lease, key.action, scope.lease)) continue;
     if (is_approval) {
+      if (has_unrelated_revocation(lease, scope.lease, now)) continue;
       if (needs_approval || was_revoked) break;
       return LeaseVerdict::kApproved;
     }
@@ -251,6 +299,9 @@ std::vector<wire::Decision> DecisionTable::list_decisions(TimePoint now) const {
     decision.set_actor(scope.actor);
     decision.set_unix_ms(scope.unix_ms);
     decision.set_hold_ms(std::max<int64_t>(0, to_milliseconds(scope.hold_end - now)));
+    if (scope.hold_start) decision.set_age_ms(to_milliseconds(now - *scope.hold_start));
+    const std::vector<std::string>& merged_ids = scope.lease.merged_incident_ids;
+    decision.mutable_merged_incident_ids()->Assign(merged_ids.begin(), merged_ids.end());
   }
   for (const auto& [requester, incident_ids] : closing_orders_) {
     for (const std::string& incident_id : incident_ids) {

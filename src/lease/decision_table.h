@@ -9,9 +9,10 @@
 //
 // The latest operator decision whose scope contains a lease governs it, in whatever order the
 // decisions were added. An approval also lifts the earlier revocations of its own incident_id for
-// every filter, but only on its link and for the addresses of its destination. If the lease
-// was revoked under a merged identifier only, it lifts the merged incidents' too, and for its own
-// target those that the same command gave the others. It restores no approval from before them.
+// every filter, but only on its link and for the addresses of its destination. If the lease was
+// revoked under a merged identifier only, it also lifts those of the incidents that were merged
+// then, and for its own target those that the same command gave the others. It restores no approval
+// from before them.
 // Otherwise an incident is the same under each of a lease's merged identifiers, except for a close.
 //
 // The table is bounded. It evicts the oldest operator decision, and the oldest close of the
@@ -41,7 +42,10 @@ class DecisionTable {
  public:
   // Ignores a decision that is malformed or already present, and then returns false.
   bool add_decision(const wire::Decision& decision, TimePoint now);
+  // Sets the duration of every hold, earlier ones included. Returns true if one has changed.
+  bool set_hold_duration(Duration duration);
   bool contains(const wire::Decision& decision) const;
+  bool has_revocation(Asn requester, uint64_t logical_time) const;
   bool is_closed(Asn requester, const std::string& incident_id) const {
     return closed_incidents_.contains({requester, incident_id});
   }
@@ -57,6 +61,8 @@ class DecisionTable {
   size_t count_revocations(const Lease& lease) const;  // Of those that cover it.
   // Returns, sorted, the incidents with a decision on the link and destination of `lease`.
   std::vector<std::string> list_overlapping_incidents(const Lease& lease) const;
+  // Likewise, with the incidents whose revocation of all leases covers `lease`.
+  std::vector<std::string> list_deciding_incidents(const Lease& lease) const;
   // Returns, sorted, those of `incident_ids` that an operator decision on `requester` names.
   std::vector<std::string> select_decided_incidents(
       Asn requester, const google::protobuf::RepeatedPtrField<std::string>& incident_ids) const;
@@ -78,6 +84,7 @@ class DecisionTable {
     std::string actor;
     int64_t unix_ms = 0;
     bool was_revoked = false;  // For an approval: the state of its lease.
+    std::optional<TimePoint> hold_start;
   };
   using Incident = std::pair<Asn, std::string>;
 
@@ -87,6 +94,9 @@ class DecisionTable {
   std::ranges::subrange<OperatorDecisions::const_iterator> find_decisions(Asn requester) const;
   // Absent unless the latest earlier decision on the approved lease's incident_id is a revocation.
   std::optional<uint64_t> find_own_revocation_time(const Key& approval) const;
+  // True if `lease` is revoked under its own identifier, which `approved` did not have.
+  bool has_unrelated_revocation(const Lease& lease, const Lease& approved, TimePoint now) const;
+  bool update_hold(Scope& scope) const;
   void evict_decision();
   bool add_closed_incident(const Incident& incident,
                            const std::optional<TimedFilter>& operator_close);
@@ -95,6 +105,7 @@ class DecisionTable {
   std::map<Incident, std::optional<TimedFilter>> closed_incidents_;  // With the operator's close.
   std::map<Asn, std::deque<std::string>> closing_orders_;
   uint64_t latest_logical_time_ = 0;
+  std::optional<Duration> hold_duration_;  // Absent: each decision has its own.
 };
 
 // Returns the final status of `lease` if `verdict` ends it.

@@ -207,6 +207,16 @@ bool EnforcerPool::add_decision(const wire::Decision& decision) {
   return true;
 }
 
+void EnforcerPool::set_hold_duration(Duration duration) {
+  hold_duration_ = duration;
+  decisions_.set_hold_duration(duration);
+  for (auto& [name, enforcer] : enforcers_) {
+    if (!enforcer.view.is_connected) continue;
+    enforcer.unsent_request.set_revocation_hold_ms(to_milliseconds(duration));
+    schedule_send(enforcer, 0s);
+  }
+}
+
 void EnforcerPool::confirm_decisions(std::function<void(bool is_confirmed)> on_done) {
   wire::LeaseCommand command;
   command.set_is_barrier(true);
@@ -280,9 +290,10 @@ void EnforcerPool::send_request(Enforcer& enforcer) {
   if (std::exchange(enforcer.needs_all_decisions, false)) {
     const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
     request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
+    request.set_revocation_hold_ms(to_milliseconds(hold_duration_));
   }
-  if (request.decisions().empty() && request.commands().empty() &&
-      !enforcer.view.may_lack_decisions) {
+  const bool changes_decisions = !request.decisions().empty() || request.has_revocation_hold_ms();
+  if (!changes_decisions && request.commands().empty() && !enforcer.view.may_lack_decisions) {
     return;
   }
   request.set_history(callbacks_.get_history());
@@ -293,7 +304,7 @@ void EnforcerPool::send_request(Enforcer& enforcer) {
   if (transport_.send(enforcer.node, message)) return;
 
   spdlog::warn("the send queue to {} is full", enforcer.node);
-  enforcer.needs_all_decisions = !request.decisions().empty();
+  enforcer.needs_all_decisions = changes_decisions;
   schedule_send(enforcer, kSendRetryInterval);
   for (const wire::LeaseCommand& command : request.commands()) {
     complete_command(enforcer, command.command_id(),

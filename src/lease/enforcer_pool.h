@@ -42,6 +42,8 @@ class EnforcerPool {
                     CommandCallback on_done);
   // Returns false if `decision` is known already, or is only an audit record.
   bool add_decision(const wire::Decision& decision);
+  // Applies to earlier revocations too, here and at the enforcers.
+  void set_hold_duration(Duration duration);
   // Passes true to `on_done` if every enforcer has applied all decisions that were added so far.
   void confirm_decisions(std::function<void(bool is_confirmed)> on_done);
   // Succeeds if every enforcer has answered and has restored its leases, so that the copies of the
@@ -123,6 +125,7 @@ class EnforcerPool {
   const std::vector<Link>& links_;
   Callbacks callbacks_;
   DecisionTable decisions_;
+  Duration hold_duration_{};
   std::map<std::string, Enforcer> enforcers_;
   uint64_t next_command_id_;
 };

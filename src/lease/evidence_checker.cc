@@ -1,6 +1,5 @@
 #include "lease/evidence_checker.h"
 
-#include "evidence/false_match_bound.h"
 #include "lease/collect_results.h"
 #include "packet/sample_batch.h"
 
@@ -11,6 +10,11 @@ constexpr Duration kLookupTimeout = 1s;
 constexpr Duration kProbeTimeout = 1500ms;
 // The part of the hourly evaluations that may be used at once.
 constexpr double kBurstFraction = 1.0 / 30;
+// A new process has one burst of stricter tests. This part of the false match bound covers them,
+// even if every replica restarts all the time and so keeps up their rate.
+constexpr double kStartupFraction = 1.0 / 1000;
+constexpr double kStartupEvaluationsPerSecond = 1000;
+constexpr Duration kStartupDuration = 2min;  // The regular budget fills in this time.
 
 using LookupResult = Result<wire::LookupResponse>;
 
@@ -65,19 +69,38 @@ Result<wire::SampleBatch> select_unseen_samples(
 
 }  // namespace
 
+// The key has no incident id, because the requester chooses that. Both buckets are empty at the
+// start of the process, so that no number of restarts adds to them.
+std::optional<EvidenceTest> EvidenceChecker::reserve_evaluation(const Lease& lease,
+                                                                size_t replica_count) {
+  const double hourly_count = (1 - kStartupFraction) * kMaxEvaluationsPerHour / replica_count;
+  const double burst = hourly_count * kBurstFraction;
+  const TokenBucket empty_bucket(burst, 0, start_time_);
+  EvaluationBudget& budget =
+      evaluation_budgets_
+          .try_emplace({lease.requester, lease.match.link, lease.match.direction}, empty_bucket,
+                       empty_bucket)
+          .first->second;
+  EvidenceTest test;
+  if (budget.regular.take_token((hourly_count - burst) / to_seconds(1h), clock_.now())) return test;
+  if (clock_.now() >= start_time_ + kStartupDuration || budget.startup_evaluation_count >= burst ||
+      !budget.startup.take_token(kStartupEvaluationsPerSecond, clock_.now())) {
+    return std::nullopt;
+  }
+  ++budget.startup_evaluation_count;
+  test.max_error_probability *= kStartupFraction;
+  test.evaluation_count = kStartupEvaluationsPerSecond * to_seconds(1h) * replica_count;
+  return test;
+}
+
 void EvidenceChecker::check_evidence(const Lease& lease, const wire::SampleBatch& samples,
                                      const TimeEstimate& reference, size_t replica_count,
                                      Callback on_done) {
   if (const auto view = SampleBatchView::create(samples); !view) {
     return on_done(refuse_lease(lease, wire::REFUSAL_INVALID, view.error().message));
   }
-  // The key has no incident id, because the requester chooses that. A budget is empty at the
-  // start of the process, so that no number of restarts adds to it.
-  const double hourly_count = kMaxEvaluationsPerHour / replica_count;
-  const double burst = hourly_count * kBurstFraction;
-  const auto budget = evaluation_budgets_.try_emplace(
-      {lease.requester, lease.match.link, lease.match.direction}, burst, 0, start_time_);
-  if (!budget.first->second.take_token((hourly_count - burst) / to_seconds(1h), clock_.now())) {
+  const std::optional<EvidenceTest> test = reserve_evaluation(lease, replica_count);
+  if (!test) {
     return on_done(refuse_lease(lease, wire::REFUSAL_BUSY,
                                 "the requester has used its evidence evaluations for this link"));
   }
@@ -88,14 +111,14 @@ void EvidenceChecker::check_evidence(const Lease& lease, const wire::SampleBatch
   *request.mutable_filter() = to_wire(lease.match.filter);
   request.set_direction(lease.match.direction);
   if (lease.match.direction == wire::DIRECTION_OUT) {
-    exclude_inbound_samples(lease, std::move(request), std::move(on_done));
+    exclude_inbound_samples(lease, *test, std::move(request), std::move(on_done));
   } else {
-    evaluate_samples(lease, std::move(request), std::move(on_done));
+    evaluate_samples(lease, *test, std::move(request), std::move(on_done));
   }
 }
 
-void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::EvidenceRequest request,
-                                              Callback on_done) {
+void EvidenceChecker::exclude_inbound_samples(const Lease& lease, const EvidenceTest& test,
+                                              wire::EvidenceRequest request, Callback on_done) {
   std::vector<LinkId> probed_links;
   for (const Link& link : probes_.get_links()) {
     if (link.probe) probed_links.push_back(link.id);
@@ -109,7 +132,7 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::Evidence
       [&](size_t index, auto on_response) {
         probes_.request_lookup(probed_links[index], lookup, kProbeTimeout, std::move(on_response));
       },
-      [this, lease, probed_links, request = std::move(request),
+      [this, lease, test, probed_links, request = std::move(request),
        on_done = std::move(on_done)](const std::vector<LookupResult>& results) mutable {
         std::map<LinkId, wire::LookupResponse> responses;
         for (size_t index = 0; index < results.size(); ++index) {
@@ -123,18 +146,17 @@ void EvidenceChecker::exclude_inbound_samples(const Lease& lease, wire::Evidence
                                       "every sample is seen or unknown on an inbound link"));
         }
         *request.mutable_samples() = std::move(*unseen);
-        evaluate_samples(lease, std::move(request), std::move(on_done));
+        evaluate_samples(lease, test, std::move(request), std::move(on_done));
       });
 }
 
-void EvidenceChecker::evaluate_samples(const Lease& lease, wire::EvidenceRequest request,
-                                       Callback on_done) {
+void EvidenceChecker::evaluate_samples(const Lease& lease, const EvidenceTest& test,
+                                       wire::EvidenceRequest request, Callback on_done) {
   probes_.request_evidence(
       lease.match.link, std::move(request), kProbeTimeout,
-      [lease = lease,
+      [lease = lease, test,
        on_done = std::move(on_done)](const Result<wire::EvidenceResponse>& response) mutable {
         if (!response) return on_done(refuse_lease(lease, response.error()));
-        const EvidenceTest test;
         const uint32_t match_count = response->match_count();
         const double expected_false_matches = response->expected_false_matches();
         lease.evidence = {match_count, test.get_required_match_count(expected_false_matches),

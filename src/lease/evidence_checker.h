@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "common/token_bucket.h"
+#include "evidence/false_match_bound.h"
 #include "lease/lease.h"
 #include "trace/probe_client.h"
 
@@ -26,13 +27,23 @@ class EvidenceChecker {
                       const TimeEstimate& reference, size_t replica_count, Callback on_done);
 
  private:
-  void exclude_inbound_samples(const Lease& lease, wire::EvidenceRequest request, Callback on_done);
-  void evaluate_samples(const Lease& lease, wire::EvidenceRequest request, Callback on_done);
+  struct EvaluationBudget {
+    TokenBucket regular;
+    TokenBucket startup;
+    int startup_evaluation_count = 0;
+  };
+
+  // Returns the test that the next evaluation for `lease` must pass, or nullopt if none is left.
+  std::optional<EvidenceTest> reserve_evaluation(const Lease& lease, size_t replica_count);
+  void exclude_inbound_samples(const Lease& lease, const EvidenceTest& test,
+                               wire::EvidenceRequest request, Callback on_done);
+  void evaluate_samples(const Lease& lease, const EvidenceTest& test, wire::EvidenceRequest request,
+                        Callback on_done);
 
   const Clock& clock_;
   ProbeClient& probes_;
   const TimePoint start_time_ = clock_.now();
-  std::map<std::tuple<Asn, LinkId, Direction>, TokenBucket> evaluation_budgets_;
+  std::map<std::tuple<Asn, LinkId, Direction>, EvaluationBudget> evaluation_budgets_;
 };
 
 }  // namespace bifrost

@@ -49,6 +49,13 @@ Result<std::optional<ClientClasses>> read_classes(const wire::ClassRates& rates,
 
 }  // namespace
 
+void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::string>& ids) {
+  std::vector<std::string>& merged_ids = lease.merged_incident_ids;
+  merged_ids.insert(merged_ids.end(), ids.begin(), ids.end());
+  std::ranges::sort(merged_ids);
+  merged_ids.erase(std::unique(merged_ids.begin(), merged_ids.end()), merged_ids.end());
+}
+
 const wire::Limit& get_ordered_limit(const wire::LimitOrder& order) {
   return order.has_classified_limit() ? order.classified_limit() : order.limit();
 }

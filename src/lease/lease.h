@@ -35,6 +35,8 @@ struct Lease {
   std::vector<std::string> merged_incident_ids;
 };
 
+void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::string>& ids);
+
 // A limit with classes is in a field of its own, which older nodes refuse instead of misreading.
 const wire::Limit& get_ordered_limit(const wire::LimitOrder& order);
 void set_ordered_limit(wire::LimitOrder& order, wire::Limit limit);

@@ -78,9 +78,7 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status,
   spdlog::info("{} is {}{}{}", *lease, to_string(status.state()),
                status.detail().empty() ? "" : ": ", status.detail());
 
-  // Suppresses duplicates until the event, whose version is higher, comes back from the log.
-  store_record(record_order_.empty() ? Version{} : record_order_.rbegin()->first, status,
-               to_unix_ms(clock_.wall_now()));
+  expect_record(status);
   wire::Event event;
   const bool is_local_cause =
       action == wire::LEASE_ACTION_ENDED && status.state() != wire::LEASE_STATE_WITHDRAWN;
@@ -98,6 +96,12 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status,
   });
 }
 
+// Suppresses duplicates until the event, whose version is higher, comes from the log.
+void LeaseAudit::expect_record(const wire::LeaseStatus& status) {
+  store_record(record_order_.empty() ? Version{} : record_order_.rbegin()->first, status,
+               to_unix_ms(clock_.wall_now()));
+}
+
 bool LeaseAudit::is_over_grant_quota(Asn requester) const {
   const auto entry = quota_refill_times_.find(requester);
   return entry != quota_refill_times_.end() &&
@@ -106,8 +110,10 @@ bool LeaseAudit::is_over_grant_quota(Asn requester) const {
 
 void LeaseAudit::apply_event(const wire::Event& event) {
   if (!event.has_lease() || event.lease().action() == wire::LEASE_ACTION_APPROVED) return;
+  // The copy of a decision must not replace the records that followed the decision.
+  const uint64_t time = event.has_original_unix_ms() ? event.decision_time() : event.logical_time();
   for (const wire::LeaseStatus& status : event.lease().leases()) {
-    store_record({event.logical_time(), event.writer_id()}, status, event.unix_ms());
+    store_record({time, event.writer_id()}, status, event.unix_ms());
   }
 }
 

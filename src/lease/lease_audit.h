@@ -21,6 +21,8 @@ class LeaseAudit {
 
   void record_outcome(const wire::LeaseStatus& status,
                       std::span<const std::string> merged_incident_ids = {});
+  // Makes `status` the lease's last one without a write, for a record that is still on its way.
+  void expect_record(const wire::LeaseStatus& status);
   // True while `requester` has had more grants recorded than its share of the log allows.
   bool is_over_grant_quota(Asn requester) const;
 

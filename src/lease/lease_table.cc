@@ -359,6 +359,19 @@ void LeaseTable::set_mode(const std::string& lease_id, wire::PolicyMode mode, Ti
   admit_entry(entry->second, now);
 }
 
+void LeaseTable::set_min_rate(const std::string& lease_id, PacketRate min_rate, TimePoint now) {
+  const auto entry = entries_.find(lease_id);
+  if (entry == entries_.end()) return;
+  const PacketRate rate = std::min(kMaxRuleRate, std::max(entry->second.requested_rate, min_rate));
+  if (std::exchange(entry->second.unshared_rate, rate) != rate) admit_entry(entry->second, now);
+}
+
+bool LeaseTable::set_hold_duration(Duration duration, TimePoint now) {
+  if (!decisions_.set_hold_duration(duration)) return false;
+  apply_verdicts(now);
+  return true;
+}
+
 // The order of an earlier lease cannot list an identifier that joined its incident afterwards.
 void LeaseTable::propagate_incident_id(const std::string& lease_id) {
   const Lease* source = find_lease(lease_id);
@@ -391,18 +404,22 @@ bool LeaseTable::apply_decisions(
     }
     needs_storing |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED;
   }
-  if (!has_new_decision) return false;
+  return has_new_decision && (apply_verdicts(now) || needs_storing);
+}
+
+bool LeaseTable::apply_verdicts(TimePoint now) {
+  bool has_closed_lease = false;
   for (const std::string& lease_id : list_lease_ids()) {
     if (!entries_.contains(lease_id)) continue;  // An approved lease has preempted it.
     const Entry& entry = entries_.at(lease_id);
     const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
     if (get_final_status(entry.lease, verdict) ||
         select_state(entry.mode, verdict, entry.needs_new_approval) != entry.state) {
-      needs_storing |= verdict == LeaseVerdict::kIncidentClosed;
+      has_closed_lease |= verdict == LeaseVerdict::kIncidentClosed;
       admit_entry(entry, now);
     }
   }
-  return needs_storing;
+  return has_closed_lease;
 }
 
 void LeaseTable::expire_leases(TimePoint now) {
@@ -422,7 +439,7 @@ void LeaseTable::shorten_leases(Duration duration) {
 }
 
 // An annotation has no merged identifiers. A rule that is in force despite a hold was allowed by a
-// merged incident's approval, if there is one. The next renewal brings the real identifiers.
+// merged incident's approval, if there is one. The managers supply the real identifiers.
 void LeaseTable::infer_merged_ids(Lease& lease, TimePoint now) const {
   if (decisions_.get_verdict(lease, now) != LeaseVerdict::kNeedsApproval) return;
   lease.merged_incident_ids = decisions_.list_overlapping_incidents(lease);
@@ -453,6 +470,14 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
     }
     if (!admit_entry(std::move(entry), now)) spdlog::info("restored {}", lease);
   }
+}
+
+void LeaseTable::restore_merged_ids(const wire::LeaseCommand::Restoration& restoration,
+                                    TimePoint now) {
+  const auto entry = entries_.find(restoration.lease_id());
+  if (entry == entries_.end() || entry->second.last_nonce_time != TimePoint::min()) return;
+  add_merged_ids(entry->second.lease, restoration.merged_incident_ids());
+  admit_entry(entry->second, now);
 }
 
 std::optional<wire::LeaseStatus> LeaseTable::find_status(const std::string& lease_id,

@@ -60,6 +60,9 @@ class LeaseTable {
                       TimePoint now);
   void terminate_lease(const std::string& lease_id, const std::string& detail);
   void set_mode(const std::string& lease_id, wire::PolicyMode mode, TimePoint now);
+  void set_min_rate(const std::string& lease_id, PacketRate min_rate, TimePoint now);
+  // Returns true if the hold of a revocation has changed.
+  bool set_hold_duration(Duration duration, TimePoint now);
   // Returns true if an operator's decision was new, or if a close ended a lease. Every close in the
   // alliance reaches every enforcer, so the other closes do not justify a disk write.
   bool apply_decisions(const google::protobuf::RepeatedPtrField<wire::Decision>& decisions,
@@ -68,6 +71,8 @@ class LeaseTable {
   void shorten_leases(Duration duration);
   // After a restart: adds the leases in the annotations of a rule that is in force.
   void restore_leases(const Rule& rule, TimePoint now);
+  // Has no effect once an order has renewed the restored lease.
+  void restore_merged_ids(const wire::LeaseCommand::Restoration& restoration, TimePoint now);
 
   // Returns the changes since the last call, oldest first.
   std::vector<LeaseChange> take_changes() { return std::exchange(changes_, {}); }
@@ -126,6 +131,8 @@ class LeaseTable {
   // Stores `entry` in the state that the decisions and its mode give it, or else ends it and
   // returns its final status.
   std::optional<wire::LeaseStatus> admit_entry(Entry entry, TimePoint now);
+  // Applies each lease's current verdict. Returns true if a close ended a lease.
+  bool apply_verdicts(TimePoint now);
   void insert_entry(const Entry& entry);
   void erase_entry(const std::string& lease_id);
   void end_lease(const wire::LeaseStatus& final_status);

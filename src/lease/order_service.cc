@@ -83,6 +83,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
       policy_(std::move(policy)),
       evidence_(std::make_unique<EvidenceChecker>(loop, probes)),
       audit_(std::make_unique<LeaseAudit>(loop, event_log)),
+      merges_(loop, event_log),
       audit_timer_(loop.schedule(kLostLeaseAuditInterval, [this] { audit_lost_leases(); })) {
   enforcers_ = std::make_unique<EnforcerPool>(
       loop, transport, links_,
@@ -97,13 +98,19 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
                 if (is_auditor) return audit_lease_end(status);
                 unaudited_ends_[status.lease_id()] = status;
               },
-          .on_connected = [this] { terminate_forbidden_leases(); },
+          .on_connected =
+              [this] {
+                restore_merged_ids();
+                terminate_forbidden_leases();
+              },
           .on_decision = [this](const wire::Decision& decision,
                                 bool is_new) { decisions_->expect_decision(decision, is_new); },
           .get_replica_count = [this] { return get_replica_count(); },
           .get_history = [this] { return get_history(); }});
+  enforcers_->set_hold_duration(policy_.revocation_hold);
   decisions_ = std::make_unique<DecisionService>(
-      loop, event_log, *enforcers_, *audit_, policy_, [this] { return get_replica_count(); },
+      loop, event_log, *enforcers_, *audit_, merges_, policy_,
+      [this] { return get_replica_count(); },
       [this, node = transport.get_local_node()] { return roster_.get()->check_membership(node); });
   roster_.subscribe([this] { terminate_forbidden_leases(); });
 }
@@ -156,7 +163,10 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
                      [this, on_done, lease](wire::LeaseStatus status) {
                        record_outcome(
                            status, lease ? lease->merged_incident_ids : std::vector<std::string>());
-                       if (lease) mark_partial_revocation(*lease, status);
+                       if (lease && status.state() != wire::LEASE_STATE_REFUSED) {
+                         record_merges(*lease);
+                         describe_revocation(*lease, status);
+                       }
                        on_done(std::move(status));
                      });
       },
@@ -198,6 +208,7 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   wire::LeaseCommand command;
   command.mutable_grant()->set_nonce(order.nonce());
   command.mutable_grant()->set_lifetime_ms(limit.lifetime_ms());
+  command.mutable_grant()->set_revocation_id(order.revocation_id());
   *command.mutable_grant()->mutable_replaceable_lease_ids() = limit.replaceable_lease_ids();
   if (order.has_verified_sources() && lease->classes) {
     *command.mutable_grant()->mutable_verified_sources() = order.verified_sources();
@@ -252,6 +263,35 @@ std::vector<Result<Lease>> OrderService::create_ordered_leases(
   return leases;
 }
 
+// An incident without a lease or a decision lists the identifier of `lease` in its own first order.
+void OrderService::record_merges(const Lease& lease) {
+  const std::vector<std::string>& merged_ids = lease.merged_incident_ids;
+  if (merged_ids.empty()) return;
+  std::vector<std::string> ids = enforcers_->get_decisions().list_deciding_incidents(lease);
+  const auto overlaps = [&](const Lease& other, wire::LeaseState /*state*/) {
+    return other.requester == lease.requester && other.incident_id != lease.incident_id &&
+           other.match.filter.destination.overlaps(lease.match.filter.destination);
+  };
+  for (const wire::LeaseStatus& status : enforcers_->list_leases(overlaps)) {
+    ids.push_back(status.incident_id());
+  }
+  std::erase_if(ids, [&](const auto& id) { return !std::ranges::binary_search(merged_ids, id); });
+  merges_.record_merges(lease, ids);
+}
+
+void OrderService::restore_merged_ids() {
+  for (const wire::LeaseStatus& status : list_leases()) {
+    const std::vector<std::string> ids = merges_.list_merged_ids(*from_wire(status));
+    if (ids.empty()) continue;
+    wire::LeaseCommand command;
+    command.mutable_restoration()->set_lease_id(status.lease_id());
+    command.mutable_restoration()->mutable_merged_incident_ids()->Assign(ids.begin(), ids.end());
+    // A command that a broken connection loses is repeated on the next one.
+    enforcers_->send_command(enforcers_->find_enforcer(status.lease_id(), ""), std::move(command),
+                             [](const CommandResult& /*result*/) {});
+  }
+}
+
 bool OrderService::lacks_rule_capacity(const Lease& lease) const {
   EnforcerView enforcer = get_link_enforcer(lease.match.link);
   const auto may_share_rule = [&](const Lease& other, wire::LeaseState state) {
@@ -282,10 +322,12 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
                                               lease.merged_incident_ids.end());
   grant.set_mode(policy.mode);
   grant.set_max_requester_rules(policy.max_rules);
+  const bool was_recorded = has_grant_record(lease.id);
   enforcers_->send_command(
       enforcers_->find_enforcer("", lease.match.link.value), std::move(command),
-      [this, lease, on_done = std::move(on_done)](const CommandResult& result) {
+      [this, lease, was_recorded, on_done = std::move(on_done)](const CommandResult& result) {
         if (!result) unanswered_grant_time_ = loop_.now();
+        if (result && result->is_new_lease() && was_recorded) audit_previous_lease_end(lease);
         on_done(result ? result->lease()
                        : make_refusal(lease, get_refusal(result.error()), result.error().message));
       });
@@ -383,9 +425,10 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   });
 }
 
-void OrderService::mark_partial_revocation(const Lease& lease, wire::LeaseStatus& status) const {
+void OrderService::describe_revocation(const Lease& lease, wire::LeaseStatus& status) const {
   const bool is_revoked = status.state() == wire::LEASE_STATE_REVOKED;
   if (!is_revoked && status.state() != wire::LEASE_STATE_AWAITING_APPROVAL) return;
+  status.set_revocation_id(enforcers_->get_decisions().find_revocation_time(lease));
   // In manual mode, the leases of the other parts would wait too.
   const bool is_automatic =
       policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_AUTOMATIC;
@@ -428,7 +471,7 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   };
   for (wire::LeaseStatus& status : enforcers_->list_leases(is_reported)) {
     if (const auto lease = blocked_leases.find(status.lease_id()); lease != blocked_leases.end()) {
-      mark_partial_revocation(lease->second, status);
+      describe_revocation(lease->second, status);
     }
     *report.add_leases() = std::move(status);
   }
@@ -491,6 +534,7 @@ wire::DecisionHistory OrderService::get_history() const {
 
 void OrderService::set_policy(Policy policy) {
   replaced_policies_.push_back(std::exchange(policy_, std::move(policy)));
+  enforcers_->set_hold_duration(policy_.revocation_hold);
   terminate_forbidden_leases();
 }
 
@@ -528,6 +572,16 @@ void OrderService::audit_lease_end(wire::LeaseStatus status) {
     }
   }
   audit_->record_outcome(status);
+}
+
+// An order can create a lease again before the end of the previous one with its id is recorded.
+void OrderService::audit_previous_lease_end(const Lease& lease) {
+  if (!has_grant_record(lease.id)) return;
+  const auto end = unaudited_ends_.extract(lease.id);
+  if (end && !get_link_enforcer(lease.match.link).is_auditor) {
+    return audit_->expect_record(end.mapped());
+  }
+  audit_->record_outcome(end ? end.mapped() : make_lost_status(*audit_->find_status(lease.id)));
 }
 
 // A log that may be stale lacks the records of the other replica's answered grants.

@@ -16,6 +16,7 @@
 #include "common/transport.h"
 #include "lease/decision_service.h"
 #include "lease/enforcer_view.h"
+#include "lease/merge_index.h"
 #include "lease/policy.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
@@ -60,7 +61,7 @@ class OrderService {
 
   DecisionService& get_decisions() { return *decisions_; }
 
-  // For a reload. A changed rate, or the mode automatic, applies from a lease's next renewal.
+  // For a reload. The mode automatic applies from a lease's next renewal.
   void set_policy(Policy policy);
 
  private:
@@ -72,6 +73,8 @@ class OrderService {
                     const Result<Lease>& lease, const StatusCallback& on_done);
   std::vector<std::string> select_merged_ids(const IncomingRequest& request) const;
   std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
+  void record_merges(const Lease& lease);
+  void restore_merged_ids();
   bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
   void record_outcome(const wire::LeaseStatus& status, const std::vector<std::string>& merged_ids);
@@ -80,12 +83,13 @@ class OrderService {
   std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
                                                      const std::string& incident_id) const;
   void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
-  void mark_partial_revocation(const Lease& lease, wire::LeaseStatus& status) const;
+  void describe_revocation(const Lease& lease, wire::LeaseStatus& status) const;
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;
   size_t get_replica_count() const;
   wire::DecisionHistory get_history() const;
   void audit_rule_change(const wire::LeaseStatus& status);
   void audit_lease_end(wire::LeaseStatus status);
+  void audit_previous_lease_end(const Lease& lease);
   bool may_audit_grants() const;
   bool has_grant_record(const std::string& lease_id) const;
   void expect_grant_record(const wire::LeaseStatus& status);
@@ -104,6 +108,7 @@ class OrderService {
   std::vector<Policy> replaced_policies_;  // Some enforcer may still hold leases under these.
   std::unique_ptr<EvidenceChecker> evidence_;
   std::unique_ptr<LeaseAudit> audit_;
+  MergeIndex merges_;
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<DecisionService> decisions_;
   Timer audit_timer_;

@@ -14,7 +14,7 @@ void send_policy_command(EnforcerPool& enforcers, const std::string& enforcer_na
   enforcers.send_command(
       enforcer_name, std::move(command), [lease](const EnforcerPool::CommandResult& result) {
         if (result) return;
-        spdlog::warn("{} is forbidden but remains for now: {}", lease, result.error().message);
+        spdlog::warn("cannot apply the policy to {} yet: {}", lease, result.error().message);
       });
 }
 
@@ -24,6 +24,28 @@ void send_termination(EnforcerPool& enforcers, const std::string& enforcer_name,
   command.mutable_termination()->set_lease_id(lease.id);
   command.mutable_termination()->set_detail(detail);
   send_policy_command(enforcers, enforcer_name, lease, std::move(command));
+}
+
+void update_lease(EnforcerPool& enforcers, const std::string& enforcer_name, const Lease& lease,
+                  const RequesterPolicy& policy, const std::vector<Policy>& previous_policies) {
+  const auto has_changed = [&](auto setting) {
+    return std::ranges::any_of(previous_policies, [&](const Policy& previous) {
+      return previous.get_requester_policy(lease.requester).*setting != policy.*setting;
+    });
+  };
+  if (policy.mode == wire::POLICY_MODE_DRY_RUN ||
+      (policy.mode == wire::POLICY_MODE_MANUAL && has_changed(&RequesterPolicy::mode))) {
+    wire::LeaseCommand command;
+    command.mutable_mode_change()->set_lease_id(lease.id);
+    command.mutable_mode_change()->set_mode(policy.mode);
+    send_policy_command(enforcers, enforcer_name, lease, std::move(command));
+  }
+  if (lease.rate < policy.min_rate || has_changed(&RequesterPolicy::min_rate)) {
+    wire::LeaseCommand command;
+    command.mutable_min_rate_change()->set_lease_id(lease.id);
+    command.mutable_min_rate_change()->set_min_rate_pps(policy.min_rate.pps);
+    send_policy_command(enforcers, enforcer_name, lease, std::move(command));
+  }
 }
 
 }  // namespace
@@ -39,9 +61,6 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
       const Result<Lease> lease = from_wire(status);
       if (!lease) continue;
       const RequesterPolicy& requester = policy.get_requester_policy(lease->requester);
-      const bool has_new_mode = std::ranges::any_of(previous_policies, [&](const Policy& previous) {
-        return previous.get_requester_policy(lease->requester).mode != requester.mode;
-      });
       if (const auto refusal = check_limit(*lease, roster, links, policy)) {
         send_termination(enforcers, enforcer.name, *lease, refusal->detail());
       } else if (enforcers.find_enforcer("", lease->match.link.value) != enforcer.name) {
@@ -50,12 +69,8 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
         send_termination(
             enforcers, enforcer.name, *lease,
             fmt::format("the requester exceeds its max_rules of {}", requester.max_rules));
-      } else if (requester.mode == wire::POLICY_MODE_DRY_RUN ||
-                 (requester.mode == wire::POLICY_MODE_MANUAL && has_new_mode)) {
-        wire::LeaseCommand command;
-        command.mutable_mode_change()->set_lease_id(lease->id);
-        command.mutable_mode_change()->set_mode(requester.mode);
-        send_policy_command(enforcers, enforcer.name, *lease, std::move(command));
+      } else {
+        update_lease(enforcers, enforcer.name, *lease, requester, previous_policies);
       }
     }
   }

@@ -10,8 +10,8 @@
 namespace bifrost {
 
 // Ends the leases that are forbidden, exceed their requester's max_rules or are at the wrong
-// enforcer, and applies a mode that is stricter than in one of `previous_policies`. Every replica
-// selects the same leases.
+// enforcer, and applies the lowest rate, and a mode that is stricter than in one of
+// `previous_policies`. Every replica selects the same leases.
 void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vector<Link>& links,
                   const Policy& policy, const std::vector<Policy>& previous_policies);
 

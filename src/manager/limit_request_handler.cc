@@ -73,6 +73,9 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
     *order.mutable_latest_alert() = query.limit_request().latest_alert();
   }
   *order.mutable_merged_incident_ids() = query.limit_request().merged_incident_ids();
+  for (const auto& revocation : query.limit_request().revocations()) {
+    if (revocation.asn() == local_asn_.value) order.set_revocation_id(revocation.revocation_id());
+  }
   orders_.handle_order(
       {request.origin, message, request.reference, request.deadline},
       [on_done = std::move(on_done)](const wire::Answer& /*answer*/) { on_done(); });

@@ -178,7 +178,12 @@ Result<FileChanges> install_roster(const path& directory, const path& roster_fil
   for (const ManagerAddress& manager : member.managers) {
     // A manager on another host has no file here.
     if (const auto root = read_toml_file(directory / get_manager_config_file(manager.name))) {
-      BIFROST_TRY(check_received_roster(membership, roster_file, root->get_path("data_directory")));
+      const path data_directory = root->get_path("data_directory");
+      // The caller may lack the permission to read the manager's directory.
+      const auto version = check_accepted_version(*membership.roster, roster_file, data_directory);
+      if (!version && version.error().code != ErrorCode::kIo)
+        return tl::unexpected(version.error());
+      BIFROST_TRY(check_received_roster(membership, roster_file, data_directory));
     }
   }
   FileChanges changes;

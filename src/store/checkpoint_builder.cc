@@ -12,6 +12,14 @@
 namespace bifrost {
 namespace {
 
+// The list of ended leases has 1,000, and a lease has a few records.
+constexpr size_t kMaxLeaseRecordCount = 8192;
+
+void append_bounded(std::deque<wire::Event>& events, const wire::Event& event, size_t max_count) {
+  events.push_back(event);
+  if (events.size() > max_count) events.pop_front();
+}
+
 std::string get_change_key(const wire::Event& event) {
   const wire::IncidentEvent& change = event.incident();
   switch (change.change_case()) {
@@ -49,8 +57,11 @@ void CheckpointBuilder::fold_event(const wire::Event& event) {
   const wire::LeaseAction action = event.lease().action();
   if (action == wire::LEASE_ACTION_APPROVED || action == wire::LEASE_ACTION_REVOKED ||
       action == wire::LEASE_ACTION_REVOKED_ALL) {
-    decisions_.push_back(event);
-    if (decisions_.size() > kMaxOperatorDecisionCount) decisions_.pop_front();
+    append_bounded(decisions_, event, kMaxOperatorDecisionCount);
+  } else if (!event.lease().leases().empty()) {
+    append_bounded(lease_records_, event, kMaxLeaseRecordCount);
+  } else if (event.has_incident_merge()) {
+    append_bounded(merges_, event, kMaxMergedIncidentIdCount);
   } else if (event.has_incident()) {
     add_change(event);
     if (event.incident().has_closed()) close_incident(event.incident());
@@ -120,6 +131,8 @@ void CheckpointBuilder::close_incident(const wire::IncidentEvent& close) {
 
 wire::LogCheckpoint CheckpointBuilder::build_checkpoint(uint64_t logical_time) const {
   std::vector<wire::Event> events(decisions_.begin(), decisions_.end());
+  std::ranges::copy(lease_records_, std::back_inserter(events));
+  std::ranges::copy(merges_, std::back_inserter(events));
   for (const auto& [id, incident] : incidents_) {
     if (!incident.is_opened && !incident.is_closed) continue;
     std::ranges::copy(incident.events | std::views::values, std::back_inserter(events));

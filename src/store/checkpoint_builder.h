@@ -1,7 +1,7 @@
 // The event log is also the audit log, so no event is deleted. A checkpoint lets a start skip the
 // old events that no longer affect any state: replaced changes, those of incidents that the catalog
-// has removed, and lease audit records. It holds copies of the others, so subscribers need no
-// stored format of their own.
+// has removed, and all but the latest lease audit records. It holds copies of the others, so
+// subscribers need no stored format of their own.
 #pragma once
 
 #include <deque>
@@ -40,6 +40,8 @@ class CheckpointBuilder {
   std::deque<std::vector<std::string>> closed_ids_;  // Of each close, oldest first.
   size_t closed_id_count_ = 0;
   std::deque<wire::Event> decisions_;
+  std::deque<wire::Event> lease_records_;
+  std::deque<wire::Event> merges_;
 };
 
 }  // namespace bifrost

@@ -113,6 +113,13 @@ def test_install_and_check_refuse_other_roster_of_received_version(workspace):
     workspace.run("config check a")
 
 
+def test_install_refuses_roster_below_the_version_that_the_manager_accepted(workspace):
+    version_file = workspace.directory / "a/data/manager-0/roster_version.toml"
+    version_file.parent.mkdir(parents=True, exist_ok=True)
+    version_file.write_text('version = 2\nhash = "AAAA"\n')
+    workspace.assert_refused("roster install -d a", "version 1 is refused")
+
+
 def test_edited_roster_is_signed_again_with_its_comments(workspace):
     workspace.replace_text("roster.toml", "version = 1", "version = 2  # A comment.")
     workspace.replace_text("roster.toml", "neighbors", "# neighbors")

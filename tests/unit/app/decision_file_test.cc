@@ -1,9 +1,9 @@
 #include "app/decision_file.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include "common/clock.h"
 #include "common/files.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/support/temporary_directory.h"
@@ -45,13 +45,16 @@ TEST(DecisionFileTest, RestoredCopyIsIncomplete) {
   EXPECT_TRUE(DecisionFile(path).read_decisions().value().is_incomplete());
 }
 
-TEST(DecisionFileTest, KnownIssueBackupOfRelease040IsTrusted) {
+TEST(DecisionFileTest, FileOfRelease040IsIncompleteIfItIsNewerThanItsContent) {
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "decisions";
-  DecisionFile(path).write_decisions({});
-  ASSERT_TRUE(write_file_atomically(path, format_decision_file({})));  // Has no file_id.
-  const wire::StoredDecisions restored = DecisionFile(path).read_decisions().value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(restored.is_incomplete()), "is_incomplete");
+  const int64_t now_ms = to_milliseconds(std::chrono::system_clock::now().time_since_epoch());
+  for (const bool is_restored : {false, true}) {
+    wire::StoredDecisions content;  // Has no file_id.
+    content.set_unix_ms(now_ms + (is_restored ? -5000 : 600'000));
+    ASSERT_TRUE(write_file_atomically(path, format_decision_file(content)));
+    EXPECT_EQ(DecisionFile(path).read_decisions().value().is_incomplete(), is_restored);
+  }
 }
 
 TEST(DecisionFileTest, RejectsEveryTruncationAndBitFlip) {

@@ -1,6 +1,4 @@
 // What an approval covers, and how it is ordered against revocations.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -187,7 +185,7 @@ TEST_F(ApprovalTest, ApprovalLiftsTheOtherTargetsRevocationThatEndedTheLease) {
   EXPECT_EQ(order_for_prefix(wire::VECTOR_UDP).state(), wire::LEASE_STATE_ACTIVE);
 }
 
-TEST_F(ApprovalTest, KnownIssueApprovalLiftsRevocationOfIncidentThatMergesLater) {
+TEST_F(ApprovalTest, ApprovalLiftsNoRevocationOfIncidentThatMergesLater) {
   policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
   start_member();
   wire::Order third = make_order("198.18.0.2/32");
@@ -197,9 +195,10 @@ TEST_F(ApprovalTest, KnownIssueApprovalLiftsRevocationOfIncidentThatMergesLater)
   ASSERT_TRUE(approve_lease(order_for_prefix(wire::VECTOR_TCP_SYN), wire::LEASE_STATE_REVOKED));
   ASSERT_EQ(place_order(third).state(), wire::LEASE_STATE_REVOKED);
   third.add_merged_incident_ids("prefix");
-  get_limit(third).mutable_filter()->set_vector(wire::VECTOR_UDP);
-  const wire::LeaseStatus lease = place_order(third);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "revoked"), "active");
+  for (const Vector vector : {wire::VECTOR_TCP_SYN, wire::VECTOR_UDP}) {
+    get_limit(third).mutable_filter()->set_vector(vector);
+    EXPECT_EQ(to_string(place_order(third).state()), "revoked") << to_string(vector);
+  }
 }
 
 TEST_F(ApprovalTest, ApprovalAfterRevokeAllCoversEveryVectorOfItsTarget) {
@@ -239,7 +238,7 @@ TEST_F(ApprovalTest, EnforcerRestartKeepsRuleThatAnotherTargetsApprovalAllowed) 
   EXPECT_EQ(count_rules(), 1);
 }
 
-TEST_F(ApprovalTest, KnownIssueRevocationMissesOtherTargetAfterEnforcerRestart) {
+TEST_F(ApprovalTest, RevocationCoversOtherTargetAfterEnforcerRestart) {
   policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
   start_member();
   const wire::LeaseStatus host = place_order(make_order());
@@ -247,8 +246,28 @@ TEST_F(ApprovalTest, KnownIssueRevocationMissesOtherTargetAfterEnforcerRestart) 
   kill_enforcer();
   start_enforcer();
   ASSERT_TRUE(revoke_lease(host));
-  approve_lease(prefix, wire::LEASE_STATE_AWAITING_APPROVAL);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 0), "Which is: 1");
+  EXPECT_FALSE(approve_lease(prefix, wire::LEASE_STATE_AWAITING_APPROVAL));
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_F(ApprovalTest, RevocationCoversOtherTargetWhileEnforcerIsDown) {
+  policy_.defaults.mode = wire::POLICY_MODE_AUTOMATIC;
+  policy_.revocation_hold = 0s;
+  start_member();
+  const wire::LeaseStatus host = place_order(make_order());
+  incident_id_ = "prefix";
+  const wire::LeaseStatus prefix = place_order(make_order("198.18.0.0/24"));
+  incident_id_ = "first";
+  order_for_prefix(wire::VECTOR_TCP_SYN);  // Only this renewal lists the host's identifier.
+  kill_enforcer();
+  MemoryEventLog log(loop_);
+  log.copy_count = 2;
+  restart_manager(0, log, replicas_[0].log.events);
+  EXPECT_TRUE(revoke_lease(host));
+  EXPECT_FALSE(approve_lease(prefix, wire::LEASE_STATE_AWAITING_APPROVAL));
+  start_enforcer({0});
+  EXPECT_EQ(count_rules(), 0);
+  replicas_[0].service.reset();
 }
 
 TEST_F(ApprovalTest, MergeWithAnApprovedIncidentLiftsNoRevocation) {

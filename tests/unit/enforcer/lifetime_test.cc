@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
@@ -434,14 +432,15 @@ TEST_F(LifetimeTest, RequesterThatCyclesLeasesExhaustsOnlyItsOwnQuota) {
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
 }
 
-TEST_F(LifetimeTest, KnownIssueRestartedLoneReplicaGrantsSlowly) {
+TEST_F(LifetimeTest, RestartedLoneReplicaFillsItsEnforcerAtOnce) {
   max_rules_ = 200;
   start_member(0s);
-  for (const TimePoint deadline = loop_.now() + 30s; loop_.now() < deadline; loop_.run_for(50ms)) {
-    place_order(make_order(fmt::format("198.18.0.{}", count_rules())));
+  const TimePoint start_time = loop_.now();
+  for (size_t host = 0; host < max_rules_; ++host) {
+    place_order(make_order(fmt::format("198.18.0.{}", host)));
   }
-  EXPECT_GT(count_rules(), 140);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), max_rules_), "count_rules()");
+  EXPECT_EQ(count_rules(), max_rules_);
+  EXPECT_LT(loop_.now() - start_time, 5s);
 }
 
 }  // namespace

@@ -212,14 +212,20 @@ TEST_F(OrderChecksTest, WaitsForTheEventLogToCatchUp) {
   EXPECT_EQ(replicas_[0].log.state, HistoryState::kCurrent);
 }
 
-TEST_F(OrderChecksTest, ManagerStartGivesNoEvaluationBurst) {
+TEST_F(OrderChecksTest, ManagerStartGivesABurstOfStricterEvaluationsOnly) {
+  probes_.expected_false_matches = 5;
+  // A thousandth of the bound, for two replicas that each keep up 1,000 evaluations a second.
+  const EvidenceTest startup_test{.max_error_probability = 1e-12, .evaluation_count = 7.2e6};
   start_member(0s);
-  const TimePoint end = loop_.now() + 2s;
-  while (loop_.now() < end) {
-    place_order(make_order("198.18.0.1", 1));
-    loop_.run_for(1ms);
+  int regular_count = 0;
+  for (const TimePoint end = loop_.now() + 2s; loop_.now() < end; loop_.run_for(1ms)) {
+    const uint32_t required_count = place_order(make_order("198.18.0.1", 1)).required_match_count();
+    if (required_count > 0 && required_count < startup_test.get_required_match_count(5)) {
+      ++regular_count;
+    }
   }
-  EXPECT_EQ(probes_.evaluation_count, 9);  // One of two replicas gains 4.83 per second.
+  EXPECT_EQ(regular_count, 9);  // One of two replicas gains 4.83 per second.
+  EXPECT_EQ(probes_.evaluation_count - regular_count, 600);
 }
 
 TEST_F(OrderChecksTest, LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster) {

@@ -1,6 +1,4 @@
 // A changed policy applies to existing leases, and requesters share an enforcer fairly.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -62,24 +60,37 @@ TEST_F(ReloadTest, ManualModeAppliesWhenTheEnforcerReturns) {
   EXPECT_EQ(count_rules(), 0);
 }
 
-TEST_F(ReloadTest, KnownIssueRunningHoldKeepsItsDuration) {
+TEST_F(ReloadTest, HoldDurationAppliesToEarlierRevocations) {
   start_member();
   ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  incident_id_ = "second";
+  ASSERT_EQ(order_hosts(1, 1), 0);
   policy_.revocation_hold = 0s;
   reload_policy();
-  incident_id_ = "second";
-  const wire::LeaseStatus lease = place_order(make_order());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "active"), "awaiting_approval");
+  EXPECT_EQ(count_rules(), 1);
+
+  policy_.revocation_hold = 2h;
+  reload_policy();
+  EXPECT_EQ(count_rules(), 0);
+  kill_enforcer();
+  loop_.run_for(119min);
+  start_enforcer();
+  EXPECT_EQ(order_hosts(1, 1), 0);
+  loop_.run_for(2min);
+  EXPECT_EQ(order_hosts(1, 1), 1);
 }
 
-TEST_F(ReloadTest, KnownIssueHigherMinRateWaitsForTheNextRenewal) {
+TEST_F(ReloadTest, MinRateAppliesAtOnce) {
   start_member();
   place_order(make_order());
+  const TimePoint expiry = get_only_rule().expiry;
   policy_.defaults.min_rate = {900};
   reload_policy();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_only_rule().rate.pps, 900), "Which is: 500");
-  place_order(make_renewal());
   EXPECT_EQ(get_only_rule().rate.pps, 900);
+  policy_.defaults.min_rate = {50};
+  reload_policy();
+  EXPECT_EQ(get_only_rule().rate.pps, 500);
+  EXPECT_EQ(get_only_rule().expiry, expiry);
 }
 
 TEST_F(ReloadTest, DryRunRemovesRulesAndRefusesApprovals) {

@@ -114,6 +114,23 @@ TEST_F(RevocationTest, LeaseThatExpiresWithoutManagersIsRecordedAsEnded) {
   EXPECT_EQ(restarted_log_.events[0].lease().leases(0).state(), wire::LEASE_STATE_EXPIRED);
 }
 
+TEST_F(RevocationTest, LeaseThatExpiresWithoutManagersAndReturnsHasBothRecords) {
+  start_member();
+  place_order(make_order());
+  network_.disconnect(replicas_[1].node, enforcer_node_);
+  restarted_log_.events = replicas_[0].log.events;
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  loop_.run_for(71s);
+  reconnect_manager(0);
+  place_order(make_order());
+  loop_.run_for(20s);
+  std::vector<std::string> states;
+  for (const wire::Event& event : restarted_log_.events) {
+    for (const auto& lease : event.lease().leases()) states.push_back(to_string(lease.state()));
+  }
+  EXPECT_EQ(states, (std::vector<std::string>{"active", "expired", "active"}));
+}
+
 TEST_F(RevocationTest, LostLeaseKeepsItsDropCount) {
   start_member();
   place_order(make_order());
@@ -232,21 +249,22 @@ TEST_F(RevocationTest, LeaseIsNotRecordedAsExpiredBeforeItsRuleIsRead) {
   EXPECT_EQ(get_last_record(0).state(), wire::LEASE_STATE_EXPIRED);
 }
 
-TEST_F(RevocationTest, KnownIssuePartitionedReplicaRepeatsTheRecordOfADecision) {
+TEST_F(RevocationTest, CopyOfADecisionIsRedundantOnceTheReplicasMeet) {
   start_member();
   for (Replica& replica : replicas_) replica.log.state = HistoryState::kPossiblyStale;
   ASSERT_TRUE(revoke_lease(place_order(make_order())));
   loop_.run_for(7s);
-  int record_count = 0;
-  for (const Replica& replica : replicas_) {
-    for (const wire::Event& event : replica.log.events) {
-      if (event.lease().action() == wire::LEASE_ACTION_REVOKED) ++record_count;
-    }
+  ASSERT_EQ(replicas_[1].log.events.size(), 1);
+  const wire::Event copy = replicas_[1].log.events[0];
+  EXPECT_TRUE(replicas_[1].service->get_decisions().get_redundant_copies().empty());
+  for (const size_t index : {0, 1}) {
+    replicas_[index].log.replay(replicas_[1 - index].log.events);
+    EXPECT_EQ(replicas_[index].service->get_decisions().get_redundant_copies(),
+              (std::set{EventId{copy.writer_id(), copy.sequence()}}));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 1), "Which is: 2");
 }
 
-TEST_F(RevocationTest, KnownIssueRecoveredRecordHasTheTimeOfItsRecovery) {
+TEST_F(RevocationTest, RecoveredRecordHasTheTimeOfItsDecision) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
   const std::vector<wire::Event> backup = replicas_[0].log.events;
@@ -258,7 +276,7 @@ TEST_F(RevocationTest, KnownIssueRecoveredRecordHasTheTimeOfItsRecovery) {
   loop_.run_for(4s);
   const wire::Event& record = restarted_log_.events.back();
   ASSERT_EQ(record.lease().action(), wire::LEASE_ACTION_REVOKED);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ((record.unix_ms() - revocation_ms) / 1000, 0), "Which is: 33");
+  EXPECT_EQ(get_record_unix_ms(record), revocation_ms);
 }
 
 TEST_F(RevocationTest, PartitionedReplicasTogetherAreAQuorum) {
@@ -268,17 +286,42 @@ TEST_F(RevocationTest, PartitionedReplicasTogetherAreAQuorum) {
 }
 
 // A snapshot keeps each file's identity, so both nodes take their disks for intact.
-TEST_F(RevocationTest, KnownIssueSnapshotsOfTwoDisksUndoRevocation) {
-  start_member();
-  const wire::LeaseStatus lease = place_order(make_order());
-  const auto snapshot = stored_decisions_;
-  network_.disconnect(replicas_[1].node, enforcer_node_);
-  replicas_[1].log.state = HistoryState::kPossiblyStale;
-  ASSERT_TRUE(revoke_lease(lease));
-  kill_enforcer();
-  stored_decisions_ = snapshot;
-  start_enforcer({1});
-  replica_index_ = 1;
+class SnapshotTest : public RevocationTest {
+ protected:
+  void SetUp() override {
+    start_member();
+    const wire::LeaseStatus lease = place_order(make_order());
+    const auto snapshot = stored_decisions_;
+    network_.disconnect(replicas_[1].node, enforcer_node_);
+    replicas_[1].log.state = HistoryState::kPossiblyStale;
+    ASSERT_TRUE(revoke_lease(lease));
+    revocation_id_ = get_report().leases().at(0).revocation_id();
+    ASSERT_EQ(place_order(make_order()).revocation_id(), revocation_id_);
+    kill_enforcer();
+    stored_decisions_ = snapshot;
+    start_enforcer({1});
+    replica_index_ = 1;
+  }
+
+  uint64_t revocation_id_ = 0;
+};
+
+TEST_F(SnapshotTest, RequesterThatKnowsTheRevocationWaitsForTheOtherReplica) {
+  wire::Order order = make_order();
+  order.set_revocation_id(revocation_id_);
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_EQ(place_order(make_order("198.18.0.2")).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  requester_ = kOtherVictim;
+  EXPECT_EQ(place_order(make_order("198.18.0.3")).state(), wire::LEASE_STATE_ACTIVE);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 2);
+  requester_ = kVictim;
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_REVOKED);
+}
+
+// No running node has any trace of the revocation.
+TEST_F(SnapshotTest, KnownIssueSnapshotsUndoRevocationThatTheRequesterLacks) {
   place_order(make_order());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 0), "Which is: 1");
   network_.connect(replicas_[0].node, enforcer_node_);

@@ -71,6 +71,18 @@ TEST_F(CheckpointTest, ReplaysIncidentsAndDecisionsAndKeepsAuditRecords) {
   EXPECT_EQ(stored_count, event_count_);
 }
 
+TEST_F(CheckpointTest, KeepsLatestLeaseRecordsAndMerges) {
+  for (int index = 0; index < 9000; ++index) add_event("accept").mutable_lease()->add_leases();
+  add_event("merge").mutable_incident_merge();
+  add_event("end").mutable_lease()->add_leases();
+  add_event("recent");
+  for (int start = 0; start < 2; ++start) {
+    const std::vector<std::string> actors = restart_log();
+    ASSERT_EQ(actors.size(), 8192 + 2);
+    EXPECT_THAT(std::vector(actors.end() - 3, actors.end()), ElementsAre("merge", "end", "recent"));
+  }
+}
+
 TEST_F(CheckpointTest, KeepsRateUpdateBesideLaterRateOfAlert) {
   add_change("a", "open").mutable_opened();
   add_change("a", "update").set_tolerated_pps(900);
