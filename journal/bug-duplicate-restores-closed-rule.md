@@ -9,14 +9,16 @@ state an alert time before the close. They stated none if any replica responded,
 start or of its last contact with a replica.
 
 **Fix.** While any replica is unresponsive, orders state an upper bound for the incident's latest stored alert: the arrival
-time of another replica's alert, and the wall clock time plus 2 s of a local one that is read from the disk. Undoing
+time of another replica's alert, and the wall clock time plus 2 s of a local one that is read from the disk. A target
+states the latest bound of all records that it serves, and an aggregate's own opening does not count. Undoing
 e52d466 would again let a close end a wider incident whose alert was acknowledged.
 
 **Cost.** A repeated alert that only an unresponsive replica has stored does not outrank a close. A forward step of the
 wall clock across a restart can make an alert appear older than a close. New leases are then rejected until the next alert.
 
-**Not fixed.** An aggregate, a target with merged records, and a restarted replica that reads another replica's alert from
-its disk keep the earlier behavior. After a takeover the duplicate has no rule, but was still open 30 s after the partition.
+**Not fixed.** With three managers, a restarted replica that reads another replica's alert from
+its disk keeps the earlier behavior. After a takeover the duplicate has no rule, but was still open 30 s after the partition.
 
-**Test.** `PartitionedDuplicateTest.RestartOfOtherReplicaDoesNotReinstallClosedRule`. The cases with three managers were
+**Test.** `PartitionedDuplicateTest.RestartOfOtherReplicaDoesNotReinstallClosedRule`, and the test of that name in
+`PartitionedMergeTest`. The cases with three managers were
 checked on real daemons only.

@@ -52,6 +52,7 @@ IncidentService::ChangeCallback make_change_callback(Manager& manager, const Api
 Result<> submit_alert(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(Alert alert, parse_alert_request(call.body));
   alert.actor = call.token.name;
+  alert.arrival_time = call.arrival_time;
   manager.get_incidents().submit_alert(alert, make_change_callback(manager, call));
   return {};
 }
@@ -216,6 +217,7 @@ Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call)
                                  alert.filter.destination, fmt::join(ignored_fields, "; ")));
     }
     alert.actor = call.token.name;
+    alert.arrival_time = call.arrival_time;
     manager.get_incidents().submit_alert(
         alert, [reply](const Result<IncidentChange>& change) { reply->add_outcome(change); });
   }

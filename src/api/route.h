@@ -39,6 +39,7 @@ struct ApiCall {
   std::string body;
   TokenConfig token;
   ApiReply reply;
+  std::optional<TimePoint> arrival_time;  // See HttpRequest.
 
   // Returns the query parameter's value, which must be one of `choices`; by default the first.
   Result<std::string_view> get_choice(const std::string& name,

@@ -5,9 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/packet_rate.h"
 #include "packet/traffic_filter.h"
 #include "proto/incident_event.pb.h"
+#include "proto/probe.pb.h"
 
 namespace bifrost {
 
@@ -22,9 +24,11 @@ struct Alert {
   TrafficFilter filter;
   bool infers_vector = false;         // The alert names no vector; `filter.vector` is VECTOR_ANY.
   std::vector<int> dominant_vectors;  // From the detector: see wire::FloodAlert.
+  std::vector<wire::DetectorHold> holds;  // Likewise. Not stored.
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
-  std::string actor;  // The token name or the component, for the audit log.
+  std::string actor;                      // The token name or the component, for the audit log.
+  std::optional<TimePoint> arrival_time;  // At this host; by default, the current time. Not stored.
   // Present if the alert had joined an incident that was closed.
   std::optional<wire::IncidentEvent::Succession> succession;
 };

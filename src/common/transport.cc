@@ -23,6 +23,7 @@ bool is_authorized(const NodeId& sender, Asn local_asn, wire::Envelope::BodyCase
     case Envelope::kReplicaSync:
     case Envelope::kIncidentSync:
     case Envelope::kProbeSetup:
+    case Envelope::kDetectorHolds:
     case Envelope::kLookupRequest:
     case Envelope::kSummaryRequest:
     case Envelope::kSampleRequest:

@@ -57,6 +57,12 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
 }
 
 void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
+  if (!delayed_alerts_.needs_history(alert)) return process_alert(alert, std::move(on_done));
+  delayed_alerts_.wait_for_history(
+      std::bind_front(&IncidentService::process_alert, this, alert, std::move(on_done)));
+}
+
+void IncidentService::process_alert(const Alert& alert, ChangeCallback on_done) {
   update_history();
   if (const Result<> validity = validate_alert(alert); !validity) {
     return post_result(std::move(on_done), tl::unexpected(validity.error()));
@@ -64,7 +70,8 @@ void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
   // While catching up, the covering incident may already be closed, so the alert needs a record.
   const IncidentRecord* covering =
       is_catching_up() ? nullptr : catalog_.find_covering_incident(alert);
-  if (covering == nullptr && is_detector(alert.actor)) {
+  if (is_detector(alert.actor)) {
+    if (!alert.holds.empty()) schedule_update(kUpdateInterval);
     if (const std::string* id = detector_holds_.extend_matching_hold(alert)) {
       return post_result(std::move(on_done),
                          make_error(ErrorCode::kConflict,
@@ -192,7 +199,7 @@ Result<> IncidentService::validate_alert(const Alert& alert) const {
     return make_error(ErrorCode::kForbidden, "the roster does not let {} protect {}", local_asn_,
                       alert.filter.destination);
   }
-  return {};
+  return delayed_alerts_.check_alert(alert);
 }
 
 std::string IncidentService::generate_id() {
@@ -352,7 +359,7 @@ void IncidentService::update_history() {
     if (const IncidentReplica* replica = supervisor_.find_replica(id);
         replica != nullptr && (replica->get_lease_time() > loop_.now() - kMaxHeldCloseAge ||
                                close_learner_.is_recently_closed(id, kMaxHeldCloseAge))) {
-      add_held_floods(record.filter.destination, replica->get_reported_findings(), closed);
+      detector_holds_.add_held_floods(record, replica, closed);
     }
     closed.set_known_alert_time_us(close_learner_.find_superseded_alert_time_us(record));
     record_system_change(std::move(change));
@@ -424,10 +431,8 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
   wire::IncidentEvent change = build_close(**incident);
   if (actor != kSystemActor) {
     for (const IncidentRecord* target : catalog_.get_targets(**incident)) {
-      if (const IncidentReplica* replica = supervisor_.find_replica(target->id)) {
-        add_held_floods(target->filter.destination, replica->get_reported_findings(),
-                        *change.mutable_closed());
-      }
+      detector_holds_.add_held_floods(*target, supervisor_.find_replica(target->id),
+                                      *change.mutable_closed());
     }
   }
   const wire::Event event = make_event(std::move(change), actor);
@@ -650,12 +655,17 @@ void IncidentService::update_stored_alert_times() {
     return primary == nullptr || primary->closure;
   });
   for (const IncidentRecord* target : catalog_.get_targets()) {
-    const auto bound = stored_alert_times_.find(target->id);
-    // The bound omits the alerts of the other records that a target serves.
-    const bool is_complete = bound != stored_alert_times_.end() && !target->is_aggregate &&
-                             catalog_.get_served_ids(*target).empty();
-    supervisor_.get_replica(target->id)
-        .set_stored_alert_time(is_complete ? std::optional(bound->second) : std::nullopt);
+    std::set<std::string> ids = catalog_.get_served_ids(*target);
+    ids.insert(target->id);
+    std::optional<TimePoint> latest_time;
+    for (const std::string& id : ids) {
+      // The opening of an aggregate is no alert.
+      if (catalog_.find_record(id)->is_aggregate) continue;
+      const auto bound = stored_alert_times_.find(id);
+      const TimePoint time = bound == stored_alert_times_.end() ? loop_.now() : bound->second;
+      latest_time = std::max(latest_time.value_or(time), time);
+    }
+    supervisor_.get_replica(target->id).set_stored_alert_time(latest_time);
   }
 }
 
@@ -695,6 +705,7 @@ void IncidentService::update_incidents() {
     open_aggregate(aggregate);
   }
   end_detector_holds();
+  detector_holds_.send_changed_holds();
   std::erase_if(recent_repeats_, [&](const auto& element) {
     return loop_.now() - element.second.first >= kRepeatedAlertInterval;
   });

@@ -9,6 +9,7 @@
 #include "common/event_loop.h"
 #include "common/transport.h"
 #include "incident/close_learner.h"
+#include "incident/delayed_alerts.h"
 #include "incident/detector_holds.h"
 #include "incident/incident_aggregator.h"
 #include "incident/incident_supervisor.h"
@@ -29,9 +30,9 @@ class IncidentService {
                   Requester& requester, ProbeClient& probes, EnforcerCloses enforcer_closes);
 
   // Idempotent. Errors: kInvalidArgument, kForbidden (a prefix that this member may not protect),
-  // kBusy (too many active incidents), kConflict (the detector reports a flood that an operator
-  // has closed) and those of the log. `on_done` may be null. Every change fails with kUnavailable
-  // at a replica that the roster does not list.
+  // kBusy (too many active incidents), kConflict (the detector or a delayed alert reports a flood
+  // that an operator has closed) and those of the log. `on_done` may be null. Every change fails
+  // with kUnavailable at a replica that the roster does not list.
   void submit_alert(const Alert& alert, ChangeCallback on_done);
 
   // Each of these fails with kNotFound for an unknown `id`.
@@ -80,6 +81,7 @@ class IncidentService {
   size_t get_replica_count() const;
   Result<> check_membership() const;
   Result<> validate_alert(const Alert& alert) const;
+  void process_alert(const Alert& alert, ChangeCallback on_done);
   bool is_stored(const std::vector<EventPosition>& positions) const;
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
   Result<const IncidentRecord*> find_open_incident(const std::string& id) const;
@@ -138,6 +140,7 @@ class IncidentService {
   std::set<NodeId> known_replicas_;
   CloseLearner close_learner_;
   DetectorHolds detector_holds_;
+  DelayedAlerts delayed_alerts_{loop_, log_, catalog_};
   std::set<std::string> unacknowledged_ids_;  // Openings whose first write has not ended.
   // The time and successor id of the latest repeat that this process stored, by id and filter.
   std::map<std::pair<std::string, TrafficFilter>, std::pair<TimePoint, std::string>>

@@ -77,6 +77,10 @@ void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& mes
               .actor = kDetectorActorPrefix + link.value};
   alert.dominant_vectors.assign(message.dominant_vectors().begin(),
                                 message.dominant_vectors().end());
+  alert.holds.assign(message.holds().begin(), message.holds().end());
+  const auto probe = get_transport().get_peer_status(
+      {get_transport().get_local_node().asn, Role::kProbe, link.value});
+  if (probe && message.has_time_ns()) alert.arrival_time = probe->to_local_time(message.time_ns());
   incidents_.submit_alert(alert, [log_error](const Result<IncidentChange>& change) {
     if (!change) log_error(change.error());
   });

@@ -43,8 +43,8 @@ PacketRate measure_rate(std::span<const RateSlice> slices, const TrafficFilter& 
   return {packet_count / get_arrival_seconds(slices, min_duration)};
 }
 
-std::vector<Vector> find_dominant_vectors(std::span<const RateSlice> slices,
-                                          const TrafficFilter& filter) {
+std::vector<int> find_dominant_vectors(std::span<const RateSlice> slices,
+                                       const TrafficFilter& filter) {
   if (filter.vector != wire::VECTOR_UDP && filter.vector != wire::VECTOR_ANY) return {};
   // A packet counts toward the first one that it has.
   std::vector<Vector> vectors = {
@@ -68,7 +68,7 @@ std::vector<Vector> find_dominant_vectors(std::span<const RateSlice> slices,
     count += packet_counts[vectors[vector_count]];
   }
   vectors.resize(vector_count);
-  return vectors;
+  return {vectors.begin(), vectors.end()};
 }
 
 std::map<Prefix, Aggregate> aggregate_hosts(std::span<const RateSlice> slices,
@@ -147,7 +147,8 @@ FloodDetector::FloodDetector(const DetectorOptions& options, const FloodEvidence
 }
 
 std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
-                                                        std::span<const Prefix> own_prefixes) {
+                                                        std::span<const Prefix> own_prefixes,
+                                                        const HoldTable& holds) {
   const std::span<const RateSlice> slices = table.get_recent_slices(kMinSecondDuration);
   if (slices.empty()) return {};
   const TimePoint now = slices.back().end;
@@ -178,7 +179,59 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
       candidate.next_check_time = now + kCheckInterval;
     }
   }
+  for (const DetectedFlood& flood : std::exchange(alerts, {})) {
+    std::ranges::move(narrow_to_held_floods(flood, slices, holds), std::back_inserter(alerts));
+  }
   return alerts;
+}
+
+std::vector<DetectedFlood> FloodDetector::narrow_to_held_floods(const DetectedFlood& flood,
+                                                                std::span<const RateSlice> slices,
+                                                                const HoldTable& holds) const {
+  const Prefix& destination = flood.filter.destination;
+  const Vector vector = flood.filter.vector;
+  if (destination.length == destination.address.get_bit_count()) return {flood};
+  const std::set<TrafficFilter> held_floods = holds.list_held_floods();
+  std::map<Prefix, PacketRate> held_rates;
+  std::set<int> lengths;
+  for (const TrafficFilter& held : held_floods) {
+    if (!destination.overlaps(held.destination) ||
+        !FloodReport{{held.destination, vector}, flood.dominant_vectors}.consists_of(held_floods)) {
+      continue;
+    }
+    if (held.destination.contains(destination)) return {flood};
+    held_rates.try_emplace(held.destination);
+    lengths.insert(held.destination.length);
+  }
+  if (held_rates.empty()) return {flood};
+  for (const auto& [filter, candidate] : candidates_) {
+    if (filter.destination.length > destination.length) lengths.insert(filter.destination.length);
+  }
+
+  PacketRate held_rate;
+  PacketRate other_rate;
+  for (const auto& [host, aggregate] : aggregate_hosts(slices, destination, vector)) {
+    auto part = held_rates.end();
+    bool has_own_candidate = false;
+    for (const int length : lengths) {
+      const Prefix prefix = make_prefix(host.address, length);
+      has_own_candidate |= candidates_.contains({prefix, vector});
+      if (part == held_rates.end()) part = held_rates.find(prefix);
+    }
+    if (has_own_candidate) continue;
+    (part == held_rates.end() ? other_rate : held_rate) += aggregate.rate;
+    if (part != held_rates.end()) part->second += aggregate.rate;
+  }
+  const bool is_explained =
+      held_rate.pps > kDominantShare * (held_rate.pps + other_rate.pps) ||
+      other_rate < std::min(held_rate, find_threshold(destination, vector)->rate);
+  if (!is_explained) return {flood};
+  std::vector<DetectedFlood> parts;
+  for (const auto& [prefix, rate] : held_rates) {
+    if (rate.pps > 0)
+      parts.push_back({{prefix, vector}, rate, flood.reason, flood.dominant_vectors});
+  }
+  return parts;
 }
 
 bool FloodDetector::has_new_candidate(TimePoint now) const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "probe/flood_evidence.h"
+#include "probe/hold_table.h"
 #include "probe/rate_table.h"
 
 namespace bifrost {
@@ -44,7 +45,7 @@ struct DetectedFlood {
   TrafficFilter filter;
   PacketRate rate;
   std::string_view reason;
-  std::vector<Vector> dominant_vectors;  // See wire::FloodAlert.
+  std::vector<int> dominant_vectors;  // See wire::FloodAlert.
 };
 
 class FloodDetector {
@@ -55,7 +56,8 @@ class FloodDetector {
 
   // Call after each slice of `table`. Returns the floods for which an alert is due.
   std::vector<DetectedFlood> detect_floods(const RateTable& table,
-                                           std::span<const Prefix> own_prefixes);
+                                           std::span<const Prefix> own_prefixes,
+                                           const HoldTable& holds);
   // True while a rate has just passed its threshold, so that frequent slices speed up the alert.
   bool has_new_candidate(TimePoint now) const;
   PacketRate get_min_threshold() const { return min_threshold_; }
@@ -69,6 +71,10 @@ class FloodDetector {
   // Returns the reason for an alert, or nullopt.
   std::optional<std::string_view> judge_candidate(const TrafficFilter& filter, PacketRate rate,
                                                   const RateTable& table, Duration age) const;
+  // Returns the held floods inside the destination of `flood` if they explain it, or else `flood`.
+  std::vector<DetectedFlood> narrow_to_held_floods(const DetectedFlood& flood,
+                                                   std::span<const RateSlice> slices,
+                                                   const HoldTable& holds) const;
   const DetectorThreshold* find_threshold(const Prefix& destination, Vector vector) const;
   // Adds the prefixes within `scope` whose rate exceeds their threshold.
   void find_candidates(std::span<const RateSlice> slices, const TrafficFilter& scope,

@@ -101,6 +101,9 @@ ProbeService::ProbeService(EventLoop& loop, Transport& transport, DigestStore& s
   transport.set_handler(Envelope::kProbeSetup, [this](const NodeId&, Envelope& message) {
     handle_setup(message.probe_setup());
   });
+  transport.set_handler(Envelope::kDetectorHolds, [this](const NodeId&, Envelope& message) {
+    holds_.add_holds(message.detector_holds());
+  });
   transport.set_handler(Envelope::kLookupRequest, [this](const NodeId& sender, Envelope& message) {
     wire::LookupRequest& request = *message.mutable_lookup_request();
     refuse_on_error(handle_lookup(sender, request), sender, request.request_id(),
@@ -294,6 +297,7 @@ void ProbeService::run_tick() {
     profiles_.learn_seconds(direction, monitor_.take_seconds(direction));
   }
   profiles_.write_if_due();
+  holds_.remove_expired_holds();
   run_detectors();
   send_status_if_coverage_changed();
   const TimePoint now = loop_.now();
@@ -365,19 +369,21 @@ Duration ProbeService::get_tick_interval() const {
 }
 
 void ProbeService::send_flood_alerts(Direction direction) {
-  for (const DetectedFlood& flood :
-       detectors_[direction]->detect_floods(monitor_.get_rate_table(direction), own_prefixes_)) {
+  for (const DetectedFlood& flood : detectors_[direction]->detect_floods(
+           monitor_.get_rate_table(direction), own_prefixes_, holds_)) {
     spdlog::warn("detected a flood of {:.0f} packets/s ({}): {}", flood.rate.pps, flood.reason,
                  flood.filter);
     get_counter("probe_flood_alerts_total", "Alerts from the built-in detector.",
                 {{"reason", std::string(flood.reason)}})
         .Increment();
     Envelope message;
-    *message.mutable_flood_alert()->mutable_filter() = to_wire(flood.filter);
-    message.mutable_flood_alert()->set_observed_pps(flood.rate.pps);
-    for (const Vector vector : flood.dominant_vectors) {
-      message.mutable_flood_alert()->add_dominant_vectors(vector);
-    }
+    wire::FloodAlert& alert = *message.mutable_flood_alert();
+    *alert.mutable_filter() = to_wire(flood.filter);
+    alert.set_observed_pps(flood.rate.pps);
+    alert.mutable_dominant_vectors()->Assign(flood.dominant_vectors.begin(),
+                                             flood.dominant_vectors.end());
+    alert.set_time_ns(loop_.now().time_since_epoch().count());
+    holds_.attach_holds({flood.filter, flood.dominant_vectors}, alert);
     send_to_managers(message);
   }
 }

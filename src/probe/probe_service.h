@@ -82,6 +82,7 @@ class ProbeService {
   ProfileKeeper profiles_;
   SampleResponder sample_responder_;
   const bool learns_profiles_;
+  HoldTable holds_{loop_};
   std::array<std::optional<FloodDetector>, 2> detectors_;  // These arrays are indexed by Direction.
   std::array<std::optional<TimePoint>, 2> fast_rotation_ends_;
   std::array<Timer, 2> fast_rotation_timers_;

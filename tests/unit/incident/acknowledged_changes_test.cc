@@ -55,6 +55,8 @@ class AcknowledgedChangeTest : public IncidentTest {
     run_for(5s);
   }
 
+  void enable_detector() { detector_options_ = {.default_threshold = {1500}}; }
+
   size_t count_open_incidents(int index = 0) {
     return std::ranges::count_if(get_service(index).list_incidents(), &IncidentView::is_open);
   }
@@ -670,9 +672,65 @@ TEST_F(AcknowledgedChangeTest, LearnedCloseWithoutLeaseHoldsAgainstDetector) {
   EXPECT_FALSE(submit_detector_alert(1));
 }
 
-TEST_F(AcknowledgedChangeTest, KnownIssueCloseLearnedAtStartDoesNotHoldAgainstDetector) {
+TEST_F(AcknowledgedChangeTest, CloseLearnedAtStartHoldsAgainstDetectorUntilFloodEnds) {
+  enable_detector();
   close_flood_and_restart_partitioned_replica();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(1)), "submit_detector_alert");
+  expect_limits_throughout({}, 20s);
+  EXPECT_EQ(count_open_incidents(1), 0);
+  kill_manager('a', 0);
+  flood_->pps = 0;
+  run_for(70s);
+  flood_->pps = 2000;
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(AcknowledgedChangeTest, AlertEndsHoldAtPartitionedReplica) {
+  enable_detector();
+  close_flood_and_restart_partitioned_replica();
+  ASSERT_FALSE(submit_detector_alert(1));
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    return sender != get_node(0) || !message.has_delegation();
+  });
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(10ms);
+  kill_manager('a', 0);
+  run_for(8s);
+  EXPECT_EQ(count_open_incidents(1), 1);
+}
+
+TEST_F(AcknowledgedChangeTest, AlertThatWaitedAtPausedReplicaDoesNotUndoLaterClose) {
+  start_limited_flood();
+  connect_replicas(false);
+  get_manager_loop('a', 1).pause_for(10s);
+  Alert alert = make_alert();
+  alert.arrival_time = loop_.now();
+  run_for(5s);
+  ASSERT_TRUE(close_incident());
+  run_for(*alert.arrival_time + 9999ms - loop_.now());
+  connect_replicas(true);
+  const Result<IncidentChange> change = submit_alert(alert, 1);
+  ASSERT_FALSE(change);
+  EXPECT_EQ(change.error().code, ErrorCode::kConflict);
+  alert.arrival_time = loop_.now() - 4s;
+  EXPECT_TRUE(submit_alert(alert, 1)->is_new);
+}
+
+TEST_F(AcknowledgedChangeTest, DetectorAlertThatOutlastedRetentionOpensNoIncident) {
+  enable_detector();
+  start_alliance();
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (!message.has_flood_alert()) return true;
+    wire::FloodAlert& alert = *message.mutable_flood_alert();
+    alert.set_time_ns(alert.time_ns() - Duration(70s).count());
+    return true;
+  });
+  add_flow(kFromC, 2000);
+  run_for(8s);
+  EXPECT_EQ(count_open_incidents(), 0);
+  network_.set_interceptor(nullptr);
+  run_for(6s);
+  EXPECT_EQ(count_open_incidents(), 1);
 }
 
 TEST_F(AcknowledgedChangeTest, HoldOfMinorVectorLastsWhileDetectorReportsAllVectors) {
@@ -693,18 +751,25 @@ TEST_F(AcknowledgedChangeTest, HoldOfMinorVectorLastsWhileDetectorReportsAllVect
   EXPECT_FALSE(submit_detector_alert(0, alert));
 }
 
-TEST_F(AcknowledgedChangeTest, KnownIssueCloseOfAggregateDoesNotHoldAgainstWiderReport) {
+TEST_F(AcknowledgedChangeTest, CloseOfAggregateHoldsUntilOtherHostsOfItsSubnetAreFlooded) {
+  enable_detector();
   start_alliance();
-  add_flow(kFromC, 8000, "198.18.0.0").host_count = 16;
+  Flow& flood = add_flow(kFromC, 1000, "198.18.0.0");
+  flood.host_count = 16;
   run_for(3s);
   for (int index = 0; index < 16; ++index) {
-    id_ = submit_detector_alert(0, make_alert(fmt::format("198.18.0.{}", index)))->incident.id;
+    id_ = submit_alert(make_alert(fmt::format("198.18.0.{}", index)))->incident.id;
   }
   run_for(10s);
+  // No host exceeds the threshold, and no 15 hosts dominate, so the detector finds the /24.
+  flood.pps = 4000;
   ASSERT_TRUE(close_incident());
-  ASSERT_FALSE(submit_detector_alert());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(0, make_alert("198.18.0.0/24"))),
-                          "submit_detector_alert");
+  run_for(500ms);
+  expect_limits_throughout({}, 15s);
+  EXPECT_EQ(count_open_incidents(), 0);
+  add_flow(kFromD, 4000, "198.18.0.64").host_count = 64;
+  run_for(10s);
+  EXPECT_THAT(get_limited_links(), testing::Contains("d-edge"));
 }
 
 TEST(LimitHistoryTest, KnownIssueOutdatedReportAfterRevocationDoublesDropTotal) {
@@ -756,14 +821,43 @@ TEST_F(PartitionedDuplicateTest, RestartOfOtherReplicaDoesNotReinstallClosedRule
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(PartitionedDuplicateTest, KnownIssueDetectorAtOtherReplicaReinstallsClosedRule) {
+TEST_F(PartitionedDuplicateTest, DetectorAtOtherReplicaDoesNotReinstallClosedRule) {
+  enable_detector();
   close_second_incident("detector:a-victim");
-  for (int repeat = 0; repeat < 4; ++repeat) {
-    std::ignore = submit_detector_alert(0);
-    run_for(5s);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), "c-edge");
+  expect_limits_throughout({}, 20s);
 }
+
+// The parameter is the number of hosts. One host gets two merged records, and 16 get an aggregate.
+class PartitionedMergeTest : public AcknowledgedChangeTest,
+                             public testing::WithParamInterface<int> {};
+
+TEST_P(PartitionedMergeTest, RestartOfOtherReplicaDoesNotReinstallClosedRule) {
+  start_alliance();
+  connect_replicas(false);
+  add_flow(kFromC, 4000, "198.18.0.0").host_count = GetParam();
+  run_for(4s);
+  for (const int replica_index : {0, 1}) {
+    for (int host_index = 0; host_index < GetParam(); ++host_index) {
+      Alert alert = make_alert(fmt::format("198.18.0.{}", host_index));
+      id_ = submit_alert(alert, replica_index)->incident.id;
+      alert.filter.vector = wire::VECTOR_ANY;
+      if (GetParam() == 1) id_ = submit_alert(alert, replica_index)->incident.id;
+    }
+    run_for(10s);
+  }
+  ASSERT_TRUE(close_incident(1));
+  run_for(2s);
+  ASSERT_EQ(get_limited_links(), Names{});
+  kill_manager('a', 0);
+  start_manager('a', 0);
+  connect_replicas(false);
+  expect_limits_throughout({}, 20s);
+  ASSERT_TRUE(submit_alert(make_alert("198.18.0.0"), 0));
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+INSTANTIATE_TEST_SUITE_P(HostCounts, PartitionedMergeTest, testing::Values(1, 16));
 
 TEST_F(AcknowledgedChangeTest, KnownIssueOverrideWithOneCopyIsLostWithItsDisk) {
   start_limited_flood();
@@ -796,10 +890,49 @@ TEST_F(AcknowledgedChangeTest, ReplicaThatHearsNoDetectorDoesNotEndHoldOfOtherRe
   }
 }
 
+TEST_F(AcknowledgedChangeTest, CloseBetweenTwoPulsesHoldsAgainstDetector) {
+  start_limited_flood();
+  flood_->pps = 0;
+  run_for(25s);
+  ASSERT_TRUE(close_incident());
+  run_for(20s);
+  EXPECT_FALSE(submit_detector_alert());
+}
+
+TEST_F(AcknowledgedChangeTest, PauseBeforeCloseCountsTowardTheEndOfItsHold) {
+  enable_detector();
+  start_limited_flood();
+  flood_->pps = 0;
+  run_for(40s);
+  ASSERT_TRUE(close_incident());
+  run_for(40s);
+  flood_->pps = 2000;
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(AcknowledgedChangeTest, CloseWhileIngressManagersAreDownHoldsAgainstDetector) {
+  enable_detector();
+  start_limited_flood();
+  kill_managers('c');
+  run_for(20s);
+  ASSERT_TRUE(close_incident());
+  run_for(50s);
+  EXPECT_EQ(count_open_incidents(), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseRightAfterRestartHoldsAgainstDetector) {
+  start_limited_flood();
+  kill_managers('a');
+  start_managers('a');
+  ASSERT_TRUE(close_incident());
+  EXPECT_FALSE(submit_detector_alert());
+}
+
 TEST_F(AcknowledgedChangeTest, CloseAfterFloodDoesNotHoldAgainstDetector) {
   start_limited_flood();
   flood_->pps = 0;
-  run_for(20s);
+  run_for(80s);
   ASSERT_TRUE(close_incident());
   EXPECT_TRUE(submit_detector_alert());
 }
@@ -807,10 +940,8 @@ TEST_F(AcknowledgedChangeTest, CloseAfterFloodDoesNotHoldAgainstDetector) {
 TEST_F(AcknowledgedChangeTest, NewAlertEndsHoldAgainstDetector) {
   start_limited_flood();
   ASSERT_TRUE(close_incident());
-  flood_->pps = 0;
+  ASSERT_FALSE(submit_detector_alert());
   open_incident();
-  run_for(20s);
-  ASSERT_TRUE(close_incident());
   EXPECT_TRUE(submit_detector_alert());
 }
 

@@ -164,7 +164,7 @@ void IncidentTest::start_probe(const std::string& end) {
                     .value();
   probe.service.emplace(
       probe.loop, network_.get_transport(node), *probe.store,
-      ProbeOptions{.detector = {.is_enabled = false}, .rate_file_system = rate_disks_[end]});
+      ProbeOptions{.detector = detector_options_, .rate_file_system = rate_disks_[end]});
   RecorderGroup& recorders = probe.service->get_recorders();
   probe.sink = &recorders.add_recorder(kDirections);
   traffic_.set_mirror(end, probe.sink);

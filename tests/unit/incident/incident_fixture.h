@@ -108,6 +108,7 @@ class IncidentTest : public testing::Test {
   uint32_t offline_member_count_ = 0;  // Further members of the roster, which never run.
   std::map<char, Policy> policies_;
   std::map<char, DataPlaneTraits> data_plane_traits_;  // By default, all rule features.
+  DetectorOptions detector_options_{.is_enabled = false};
   PacketRate min_rate_{1};
   size_t max_rules_ = 200;
   std::map<NodeId, MemoryEventStorage> disks_;
