@@ -126,7 +126,8 @@ class ThreadedApiServer final : public ApiServer {
                  std::move(match.query),
                  std::move(request.body),
                  std::move(token),
-                 create_reply(route, std::move(respond))};
+                 create_reply(route, std::move(respond)),
+                 request.arrival_time};
     queue_.push(
         {.run =
              [this, &route, call = std::move(call)](Result<> result) {

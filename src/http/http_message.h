@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/clock.h"
 #include "common/result.h"
 
 namespace bifrost {
@@ -23,6 +24,7 @@ struct HttpRequest {
   HttpHeaders headers;
   // A server requests a stop when the response is overdue and the client has closed its end.
   std::stop_token disconnection;
+  std::optional<TimePoint> arrival_time;  // At a server: when its kernel received the last byte.
 
   std::string_view get_path() const;
 };

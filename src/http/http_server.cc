@@ -1,6 +1,7 @@
 #include "http/http_server.h"
 
 #include <fmt/chrono.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -93,6 +94,15 @@ std::string to_origin_form(std::string_view target) {
   if (!target.starts_with("http://") && !target.starts_with("https://")) return std::string(target);
   target.remove_prefix(std::min(target.find_first_of("/?", target.find("//") + 2), target.size()));
   return fmt::format("{}{}", target.starts_with('/') ? "" : "/", target);
+}
+
+// Returns when the kernel last received data, which it also does while the process is paused.
+std::optional<TimePoint> find_receive_time(tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+    return std::nullopt;
+  return std::chrono::steady_clock::now() - 1ms * info.tcpi_last_data_recv;
 }
 
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -236,6 +246,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Admission<> body_result = co_await read_body(parser, limit->max_bytes);
     if (!body_result) co_return tl::unexpected(std::move(body_result.error()));
     request.body = std::move(parser.get().body());
+    request.arrival_time = find_receive_time(stream_.socket);
     co_return request;
   }
 

@@ -69,6 +69,9 @@ class HttpServerTest : public testing::Test {
         deferred_disconnection_ = request.disconnection;
         return deferred_responder_.set_value(respond);
       }
+      if (request.target == "/age") {
+        request.body = std::to_string(to_milliseconds(loop_.now() - request.arrival_time.value()));
+      }
       if (request.target == "/throw") throw std::length_error("test");
       respond({200, std::move(request.body)});
     };
@@ -106,6 +109,18 @@ class HttpServerTest : public testing::Test {
   std::unique_ptr<HttpServer> server_;
   std::thread thread_;
 };
+
+TEST_F(HttpServerTest, RequestThatWaitedHasTheTimeOfItsArrival) {
+  start_server();
+  RawConnection connection = open_connection();
+  connection.send_text(
+      "GET /deferred HTTP/1.1\r\n\r\nGET /age HTTP/1.1\r\nConnection: close\r\n\r\n");
+  const HttpResponder respond = deferred_responder_.get_future().get();
+  std::this_thread::sleep_for(300ms);
+  respond({200, ""});
+  const std::string text = connection.read_text();
+  EXPECT_GE(std::stoi(text.substr(text.rfind('\n') + 1)), 200);
+}
 
 TEST_F(HttpServerTest, AcceptsBodyUpToLimitAndRefusesLargerOne) {
   start_server();
