@@ -90,6 +90,18 @@ double sum_upstream_pps(const EvidenceWindow::Round& round, const DirectedLink& 
   return pps;
 }
 
+// Returns the counts of the inbound edge links that too few samples of `round` have matched.
+std::map<DirectedLink, double> get_unsampled_rates(const RoundResult& round) {
+  std::map<DirectedLink, double> rates;
+  for (const MemberObservation& member : round.get_members() | std::views::values) {
+    for (const LinkObservation& link : member.links) {
+      if (link.is_edge() && link.is_inbound() && link.matched_samples.size() < kMinGroupSampleCount)
+        rates[link.link] = link.get_offered_pps();
+    }
+  }
+  return rates;
+}
+
 }  // namespace
 
 void EntryRates::Tally::scale_weight(double factor) {
@@ -116,11 +128,12 @@ void EntryRates::Tally::add_later_tally(const Tally& later) {
 }
 
 void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& outcome,
-                           const std::map<DirectedLink, double>& counted_pps) {
+                           std::map<DirectedLink, double> counted_pps) {
   const auto round =
       std::ranges::find(window.get_rounds(), outcome.result, &EvidenceWindow::Round::result);
   if (round == window.get_rounds().end()) return;
   const WeightedSamples& samples = outcome.result->get_samples();
+  if (samples.is_partial) counted_pps.merge(get_unsampled_rates(*outcome.result));
   const std::vector<double> weights = get_packet_weights(*outcome.result);
   const auto sum_weights = [&](const std::vector<uint32_t>& indexes) {
     double weight = 0;
@@ -222,8 +235,8 @@ void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rat
   // The rate also applies to the time in which the link's member or probe was silent.
   const double unobserved_s = duration_s - sum_link_tallies(link).second;
   LinkTally& tally = past_.links[link];
+  past_.packet_count += rate.first_entry_pps * duration_s - tally.first_entry_count;
   tally = {rate.pps * duration_s, rate.first_entry_pps * duration_s, tally.extra_s + unobserved_s};
-  past_.packet_count += rate.first_entry_pps * duration_s;
 }
 
 void EntryRates::raise_packet_count(const DirectedLink& link, double packet_count,

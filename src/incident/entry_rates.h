@@ -18,8 +18,9 @@ class EntryRates {
  public:
   // Adds the round of `outcome`, which `window` holds. A later outcome of that round replaces it.
   // `counted_pps` replaces the samples' weights on its links, whose packets a limit may drop.
+  // The members' counts supply the entries that partial samples lack.
   void add_round(const EvidenceWindow& window, const RoundOutcome& outcome,
-                 const std::map<DirectedLink, double>& counted_pps);
+                 std::map<DirectedLink, double> counted_pps);
   // Adds the entries of a stream that is not the victim's own. `flood_pps` is the scale of relative
   // weights if no entry has a count.
   void add_stream(const SampleStream& stream, const CountFinder& find_count, double flood_pps);

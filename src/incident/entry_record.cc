@@ -55,27 +55,18 @@ JudgedEntry decode_named_entry(const EntryMessage& message, EntryKind kind) {
           .normal_count = message.normal_count()};
 }
 
-// A limit hides its entry from a driver that did not order it.
-void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
-                         std::map<DirectedLink, JudgedEntry>& entries, EntryRates& rates) {
-  for (const auto& [key, lease] : leases.get_leases()) {
-    const auto desired = plan.limits.find({key.link, key.rule});
-    if (!lease.is_held() || desired == plan.limits.end() || desired->second.is_manual ||
-        lease.requested.placement() == wire::PLACEMENT_FALLBACK) {
-      continue;
-    }
-    JudgedEntry& entry = entries[key.link];
-    if (is_named(entry)) continue;
-    entry = {.kind = lease.requested.placement() == wire::PLACEMENT_REENTRY ? EntryKind::kReentry
-                                                                            : EntryKind::kIngress,
-             .confirmation = {lease.status->match_count(), lease.status->false_match_bound()},
-             .verdict = wire::VERDICT_FLOOD,
-             .reason = wire::VERDICT_REASON_LIMIT_EXCEEDED,
-             .ceiling_pps = entry.ceiling_pps};
-    if (plan.entries.contains(key.link)) continue;
-    const double pps = std::max(desired->second.get_peak_pps(), lease.requested.rate_pps());
-    rates.add_hidden_entry(key.link, {pps, entry.kind == EntryKind::kReentry ? 0 : pps});
+// True if the traffic that leaves the victim's member has fallen, as it does behind a limit.
+bool has_fallen(const RoundResult& round) {
+  const MemberObservation* origin = round.find_member(round.get_origin());
+  if (origin == nullptr) return false;
+  double offered_pps = 0;
+  double peak_pps = 0;
+  for (const LinkObservation& link : origin->links) {
+    if (!link.is_edge() || link.is_inbound() || link.rates.empty()) continue;
+    offered_pps += link.get_offered_pps();
+    peak_pps += link.rates.front().peak_pps();
   }
+  return offered_pps < kMinCountedFraction * peak_pps;
 }
 
 void report_verdict(const std::string& incident_id, const DirectedLink& link,
@@ -123,6 +114,41 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
   sample_inputs_.assign(findings.sample_inputs().begin(), findings.sample_inputs().end());
 }
 
+// A limit hides its entry from a driver that did not order it.
+void EntryRecord::add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
+                                      std::map<DirectedLink, JudgedEntry>& entries) {
+  for (const auto& [key, lease] : leases.get_leases()) {
+    const auto desired = plan.limits.find({key.link, key.rule});
+    if (!lease.is_held() || desired == plan.limits.end() || desired->second.is_manual ||
+        lease.requested.placement() == wire::PLACEMENT_FALLBACK) {
+      continue;
+    }
+    JudgedEntry& entry = entries[key.link];
+    if (is_named(entry)) continue;
+    entry = {.kind = lease.requested.placement() == wire::PLACEMENT_REENTRY ? EntryKind::kReentry
+                                                                            : EntryKind::kIngress,
+             .confirmation = {lease.status->match_count(), lease.status->false_match_bound()},
+             .verdict = wire::VERDICT_FLOOD,
+             .reason = wire::VERDICT_REASON_LIMIT_EXCEEDED,
+             .ceiling_pps = entry.ceiling_pps};
+    if (plan.entries.contains(key.link)) continue;
+    const double pps = std::max(desired->second.get_peak_pps(), lease.requested.rate_pps());
+    rates_.add_hidden_entry(key.link, {pps, entry.kind == EntryKind::kReentry ? 0 : pps});
+    uncounted_links_.insert(key.link);
+    first_name_time_ = TimePoint::min();
+  }
+}
+
+// The filter of another driver's rule has no count yet, but the incident's filter does.
+void EntryRecord::add_hidden_rates(const CountFinder& find_count) {
+  std::erase_if(uncounted_links_, [&](const DirectedLink& link) {
+    const double pps = find_count(link).value_or(LinkCount{}).offered_pps;
+    const EntryRate rate = rates_.get_rate(link);
+    if (pps > rate.pps) rates_.add_hidden_entry(link, {pps, rate.first_entry_pps > 0 ? pps : 0});
+    return pps > 0;
+  });
+}
+
 bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& plan,
                               const LeaseController& leases) {
   flooded_links_.clear();
@@ -135,7 +161,7 @@ bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& p
     if (!is_named(previous) || !has_capacity_for(entries, link)) continue;
     if (JudgedEntry& entry = entries[link]; !is_named(entry)) entry = previous;
   }
-  add_limited_entries(plan, leases, entries, rates_);
+  add_limited_entries(plan, leases, entries);
   bool has_new_name = false;
   for (const auto& [link, entry] : entries) {
     const auto previous = entries_.find(link);
@@ -178,6 +204,7 @@ void EntryRecord::record_path(const SampleStream& stream) {
 
 void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& outcome,
                                const CountFinder& find_count, const FloodState& flood) {
+  add_hidden_rates(find_count);
   if (has_named_entry()) first_name_time_ = std::min(first_name_time_, outcome.start_time);
   const bool may_be_limited = first_name_time_ < outcome.start_time;
   // The traffic before and after a flood does not dilute its entries' shares.
@@ -188,7 +215,10 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
     return entry != entries_.end() && is_named(entry->second) &&
            entry->second.reason != wire::VERDICT_REASON_LIMIT_EXCEEDED;
   };
-  if (flood.is_current && may_be_limited &&
+  const bool needs_counts =
+      may_be_limited || (stream.source == SampleSource::kVictim &&
+                         (has_fallen(*outcome.result) || outcome.result->get_samples().is_partial));
+  if (flood.is_current && needs_counts &&
       (stream.source == SampleSource::kVictim || needs_uploads)) {
     std::map<DirectedLink, double> counted_pps;
     double total_pps = 0;
@@ -199,7 +229,7 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
       if (entry.kind != EntryKind::kReentry) total_pps += count->offered_pps;
     }
     // The samples from before the limits give better shares than counts that lag behind the flood.
-    const bool are_counts_late = outcome.start_time < first_name_time_ + kCountSettlingTime &&
+    const bool are_counts_late = outcome.start_time - kCountSettlingTime < first_name_time_ &&
                                  total_pps < kMinCountedFraction * flood.pps;
     if (flood.has_new_name || !are_counts_late)
       rates_.add_round(stream.window, outcome, counted_pps);

@@ -31,11 +31,15 @@ class EntryRecord {
   void add_to_findings(const CountFinder& find_count, wire::IncidentFindings& findings) const;
 
  private:
+  void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
+                           std::map<DirectedLink, JudgedEntry>& entries);
+  void add_hidden_rates(const CountFinder& find_count);
   void add_missing_rates(const SampleStream& stream, const CountFinder& find_count,
                          double flood_pps);
 
   std::map<DirectedLink, JudgedEntry> entries_;
-  std::set<DirectedLink> flooded_links_;  // Those that the latest plan names or limits.
+  std::set<DirectedLink> flooded_links_;    // Those that the latest plan names or limits.
+  std::set<DirectedLink> uncounted_links_;  // Only their limits have shown them so far.
   EntryRates rates_;
   TimePoint first_name_time_ = TimePoint::max();  // The start of that round.
   std::map<DirectedLink, wire::IncidentFindings::PathLink> path_;

@@ -46,6 +46,15 @@ void remove_outdated_findings(IncidentView& view) {
   view.driver_name.clear();
 }
 
+// Returns the rate to which the shares of `findings` refer.
+double get_total_pps(const Findings& findings) {
+  double total_pps = 0;
+  for (const Findings::Entry& entry : findings.ingress()) {
+    if (entry.share() > 0) total_pps = std::max(total_pps, entry.unlimited_pps() / entry.share());
+  }
+  return total_pps;
+}
+
 // Moves the entries of `findings` to `entries`.
 void take_entries(Findings& findings, double UnitedEntry::* rate,
                   std::map<DirectedLink, UnitedEntry>& entries) {
@@ -64,7 +73,9 @@ void take_entries(Findings& findings, double UnitedEntry::* rate,
   }
 }
 
-void list_entries(std::map<DirectedLink, UnitedEntry> entries, Findings& findings) {
+// `min_total_pps` also covers the traffic that has no listed entry.
+void list_entries(std::map<DirectedLink, UnitedEntry> entries, double min_total_pps,
+                  Findings& findings) {
   std::vector<UnitedEntry*> sorted;
   double total_pps = 0;
   for (UnitedEntry& united : entries | std::views::values) {
@@ -77,7 +88,7 @@ void list_entries(std::map<DirectedLink, UnitedEntry> entries, Findings& finding
                            [](const UnitedEntry* united) { return united->entry.unlimited_pps(); });
   for (UnitedEntry* united : sorted) {
     const double pps = united->entry.unlimited_pps();
-    united->entry.set_share(pps > 0 ? pps / std::max(pps, total_pps) : 0);
+    united->entry.set_share(pps > 0 ? pps / std::max({pps, total_pps, min_total_pps}) : 0);
     *(findings.*kEntryLists[united->list_index])()->Add() = std::move(united->entry);
   }
 }
@@ -154,10 +165,11 @@ void add_missing_names(const Findings& earlier, Findings& findings) {
     }
   }
   if (!has_named_entry(missing)) return;
+  const double total_pps = std::max(get_total_pps(earlier), get_total_pps(findings));
   std::map<DirectedLink, UnitedEntry> entries;
   take_entries(findings, &UnitedEntry::primary_pps, entries);
   take_entries(missing, &UnitedEntry::part_pps, entries);
-  list_entries(std::move(entries), findings);
+  list_entries(std::move(entries), total_pps, findings);
 }
 
 }  // namespace
@@ -188,11 +200,14 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
   if (parts.empty()) return;
   if (!is_primary_current) remove_outdated_findings(view);
   Findings& findings = view.findings;
+  const double primary_total_pps = get_total_pps(findings);
+  double part_total_pps = 0;
   std::map<DirectedLink, UnitedEntry> entries;
   take_entries(findings, &UnitedEntry::primary_pps, entries);
   for (auto& [part_view, is_current] : parts) {
     if (!is_current) remove_outdated_findings(part_view);
     Findings& part = part_view.findings;
+    part_total_pps += get_total_pps(part);
     take_entries(part, &UnitedEntry::part_pps, entries);
     add_missing_details(part, findings);
     findings.mutable_limits()->MergeFrom(part.limits());
@@ -217,7 +232,7 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     view.peak_rate = std::max(view.peak_rate, part_view.peak_rate);
     extend_rate_history(part_view.rate_history, view.rate_history);
   }
-  list_entries(std::move(entries), findings);
+  list_entries(std::move(entries), std::max(primary_total_pps, part_total_pps), findings);
   if (findings.offered_pps() > view.peak_rate.value_or(PacketRate{}).pps) {
     view.peak_rate = PacketRate{findings.offered_pps()};
   }

@@ -9,8 +9,6 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kProbeTimeout = 1s;
-// The first measurement waits this long for further probes, plus twice the first response's time.
-constexpr Duration kMinStragglerDelay = 30ms;
 // Inbound samples are used if the outbound probes miss more than a fifth of the traffic.
 constexpr double kMinInboundRateRatio = 1.25;
 // They take turns if it is at least the smallest entry that must be found.
@@ -48,7 +46,6 @@ struct VictimMonitor::Survey {
   double peak_pps = 0;
   double packet_count = 0;  // In the sampled interval.
   SurveyCallback on_done;
-  Timer straggler_timer;
 
   void add_response(const SamplingPoint& point, Result<wire::SampleResponse> response) {
     if (!response) {
@@ -61,10 +58,7 @@ struct VictimMonitor::Survey {
     responses.emplace(point, std::move(*response));
   }
 
-  void finish() {
-    straggler_timer.cancel();
-    if (on_done) std::exchange(on_done, nullptr)(*this);
-  }
+  void finish() { std::exchange(on_done, nullptr)(*this); }
 };
 
 void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done) {
@@ -95,6 +89,7 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
           return finish_outbound_measurement(outbound);
         }
         const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,
+                                                          .failure_count = outbound.failure_count,
                                                           .offered_pps = outbound.offered_pps,
                                                           .peak_pps = outbound.peak_pps,
                                                           .packet_count = outbound.packet_count});
@@ -208,24 +203,15 @@ void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
   survey->point_count = points.size();
   survey->on_done = std::move(on_done);
   if (points.empty()) return loop_.post(guard_.wrap_callback([survey] { survey->finish(); }));
-  const auto handle_response = [this, survey, start_time = loop_.now()](
-                                   const SamplingPoint& point,
-                                   Result<wire::SampleResponse> result) {
-    const bool had_traffic = survey->peak_pps > 0;
+  const auto handle_response = [this, survey](const SamplingPoint& point,
+                                              Result<wire::SampleResponse> result) {
     if (result && !is_valid_response(*result)) result = make_input_error("invalid sample response");
     if (const auto rules = request_.inbound_rules.find(point.first);
         result && point.second == wire::DIRECTION_IN && rules != request_.inbound_rules.end()) {
       remove_limited_traffic(rules->second, *result);
     }
     survey->add_response(point, std::move(result));
-    if (survey->responses.size() + survey->failure_count == survey->point_count) {
-      return survey->finish();
-    }
-    // A frozen probe on another link must not delay the first round. Later rounds wait for it.
-    if (has_measured_ || had_traffic || survey->peak_pps == 0) return;
-    survey->straggler_timer =
-        loop_.schedule(kMinStragglerDelay + 2 * (loop_.now() - start_time),
-                       guard_.wrap_callback([pending = survey.get()] { pending->finish(); }));
+    if (survey->responses.size() + survey->failure_count == survey->point_count) survey->finish();
   };
   const bool is_poll = request.max_count() == 0 && !request.has_awaited_acks();
   for (const SamplingPoint& point : points) {
@@ -298,6 +284,7 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
   }
   WeightedSamples& samples = measurement.samples;
   samples.requests = std::move(requests);
+  samples.is_partial = survey.failure_count > 0;
   if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
     samples.widen_errors({.error_after = kMaxForwardingDelay});
   }
@@ -324,7 +311,6 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
       handshakes_through_ = std::max(handshakes_through_, samples.samples[index].time);
     }
   }
-  has_measured_ = true;
   join_handshakes(std::move(measurement));
 }
 

@@ -76,7 +76,6 @@ class VictimMonitor {
   Duration ack_timeout_{};    // That delay, at the slowest probe of the latest samples.
   bool is_complete_ = false;  // Of the latest measurement.
   TimePoint failure_time_ = TimePoint::min();  // An outbound probe may lack the earlier samples.
-  bool has_measured_ = false;
   bool is_inbound_turn_ = true;
   bool has_inbound_surplus_ = false;  // Far more traffic enters the member than leaves it.
   bool had_inbound_surplus_ = false;  // The same, of the peaks in the retention window.

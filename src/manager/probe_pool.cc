@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/fault_counter.h"
-#include "trace/surveying_requester.h"
 
 namespace bifrost {
 namespace {
@@ -13,8 +12,9 @@ namespace {
 // A probe that has answered none of its requests for this long is taken for frozen.
 constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kSilencePollInterval = 20ms;
-// All limits of an incident wait for its samples, and the inbound probes have them too.
-constexpr Duration kSamplePingMargin = 90ms;
+constexpr Duration kProbePingMargin = 160ms;  // Allows for a long lookup.
+// A probe that has answered after a timeout is slow, not frozen, for this long.
+constexpr Duration kLateResponseMemory = 60s;
 
 // The downcast is safe because a call accepts only its own response type.
 template <typename Response>
@@ -32,6 +32,7 @@ void ProbePool::set_response_handler(wire::Envelope::BodyCase type,
   transport_.set_handler(type, [this, get_response](const NodeId& sender, wire::Envelope& message) {
     const auto probe = probes_.find({sender.name});
     if (probe == probes_.end()) return;
+    if (probe->second.has_timed_out) probe->second.late_response_time = loop_.now();
     probe->second.record_response();
     Response& response = *(message.*get_response)();
     const auto call = calls_.find(response.request_id());
@@ -105,7 +106,8 @@ bool ProbePool::is_available(const LinkId& link) const {
                                       kSilenceTimeout + status->overload_allowance;
 }
 
-bool ProbePool::detect_silence(const LinkId& link, Duration margin) {
+bool ProbePool::detect_silence(const LinkId& link) {
+  if (probes_.at(link).late_response_time > loop_.now() - kLateResponseMemory) return false;
   const NodeId node = get_node(link);
   const auto status = transport_.get_peer_status(node);
   if (!status) return false;
@@ -114,7 +116,7 @@ bool ProbePool::detect_silence(const LinkId& link, Duration margin) {
                           status->round_trip + kSilencePollInterval + status->overload_allowance) {
     transport_.send_ping(node);
   }
-  return status->is_silent(margin);
+  return status->is_silent(kProbePingMargin);
 }
 
 void ProbePool::poll_silence(Timer& timer, std::function<void()> check) {
@@ -192,15 +194,8 @@ void ProbePool::request_samples(const LinkId& link, wire::SampleRequest request,
     }
     on_translated(std::move(response));
   };
-  const uint64_t id = next_call_id_;
   start_call(&wire::Envelope::mutable_sample_request, std::move(request), timeout,
              {link, wire::Envelope::kSampleResponse, make_response_handler(std::move(on_done))});
-  // An incident cannot start without samples, and another probe may have them. In a large alliance,
-  // taking a slow probe for frozen would cost a round of all members that places no limit.
-  if (roster_.get()->get_members().size() >= kMinSurveyMemberCount) return;
-  poll_silence(calls_.at(id).silence_timer, [this, id, link] {
-    if (detect_silence(link, kSamplePingMargin)) fail_call(id, ErrorCode::kTimeout);
-  });
 }
 
 void ProbePool::request_evidence(const LinkId& link, wire::EvidenceRequest request,

@@ -47,9 +47,9 @@ class ProbePool final : public ProbeClient {
 
   // False when a call would fail at once with kUnavailable.
   bool is_available(const LinkId& link) const;
-  // Pings a probe that has been slow to respond. Returns true once the reply to that is overdue by
-  // `margin`, whose default allows for a long lookup. Call it from poll_silence().
-  bool detect_silence(const LinkId& link, Duration margin = 160ms);
+  // Pings a probe that has been slow to respond. Returns true once the reply to that is overdue,
+  // unless the probe has recently answered after a timeout. Call it from poll_silence().
+  bool detect_silence(const LinkId& link);
   // Runs `check` periodically until `timer` is canceled or destroyed.
   void poll_silence(Timer& timer, std::function<void()> check);
   // For a caller that stops waiting before its call's timeout. Returns the error to report.
@@ -65,6 +65,7 @@ class ProbePool final : public ProbeClient {
     std::optional<TimePoint> sealed_through;
     LookupBudget lookup_budget;
     bool is_connected = false;  // False also for a connection that predates the pool.
+    TimePoint late_response_time = TimePoint::min();
     // These describe the time since the probe's latest response.
     std::optional<TimePoint> first_request_time;
     bool has_timed_out = false;
@@ -85,7 +86,6 @@ class ProbePool final : public ProbeClient {
     Timer timer;
     size_t charged_byte_count = 0;  // Against the probe's LookupBudget.
     Asn requester;
-    Timer silence_timer;
   };
 
   NodeId get_node(const LinkId& link) const;

@@ -14,5 +14,18 @@ TEST(MergedFindings, ChartWithABackwardClockStepKeepsEachPointOnce) {
   EXPECT_EQ(view.rate_history.size(), 4);
 }
 
+TEST(MergedFindings, ShareKeepsTrafficWithoutANamedEntry) {
+  std::array<TargetView, 1> parts;
+  wire::IncidentFindings::Entry& entry = *parts[0].view.findings.add_ingress();
+  entry.set_unlimited_pps(500);
+  entry.set_share(0.25);
+  IncidentView continued;
+  add_earlier_findings(parts[0].view, continued);
+  EXPECT_EQ(continued.findings.ingress(0).share(), 0.25);
+  IncidentView merged;
+  merge_target_views(parts, false, merged);
+  EXPECT_EQ(merged.findings.ingress(0).share(), 0.25);
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -28,6 +28,11 @@ class ShareTest : public IncidentTest {
     }
     return 0;
   }
+
+  void run_until(const std::function<bool()>& condition) {
+    const TimePoint deadline = loop_.now() + 10s;
+    while (!condition() && loop_.now() < deadline) run_for(2ms);
+  }
 };
 
 TEST_F(ShareTest, MovingFloodDoesNotDiluteConstantEntry) {
@@ -113,6 +118,47 @@ TEST_F(ShareTest, OutageOfMemberDoesNotLowerItsShare) {
   start_managers('c');
   run_for(10s);
   EXPECT_NEAR(get_share("c-edge"), 0.75, 0.05);
+}
+
+TEST_F(ShareTest, ProbesThatSendNoSamplesDoNotInflateOtherEntries) {
+  start_alliance();
+  add_flow(kFromC, 4000);
+  add_flow(kFromD, 1000);
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    return !message.has_sample_response() || (sender.name != "a-victim" && sender.name != "a-b");
+  });
+  open_incident();
+  run_for(3s);
+  EXPECT_NEAR(get_share("d-edge"), 0.2, 0.03);
+}
+
+TEST_F(ShareTest, FirstRoundAwaitsAllProbesOfTheVictim) {
+  has_second_victim_link_ = true;
+  start_alliance();
+  const NodeId manager{get_asn('a'), Role::kManager, "0"};
+  const NodeId probe{get_asn('a'), Role::kProbe, "a-victim"};
+  network_.disconnect(manager, probe);
+  network_.connect(manager, probe, 80ms);
+  add_flow(kFromC, 4000);
+  add_flow({"d-edge", "a-d", "a-victim2"}, 1000);
+  open_incident();
+  run_until([&] { return !get_named_links().empty(); });
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
+  EXPECT_NEAR(get_share("d-edge"), 0.2, 0.03);
+}
+
+TEST_F(ShareTest, LimitOfAnEarlierDriverDoesNotInflateOtherEntries) {
+  policies_['d'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  start_alliance();
+  add_flow(kFromC, 4000);
+  add_flow(kFromD, 1000);
+  open_incident();
+  run_until([&] { return !get_limited_links().empty(); });
+  kill_managers('a');
+  run_for(2s);
+  start_managers('a');
+  run_until([&] { return get_share("d-edge") > 0; });
+  EXPECT_NEAR(get_share("d-edge"), 0.2, 0.03);
 }
 
 }  // namespace

@@ -192,6 +192,20 @@ TEST_F(QueryResponderTest, RoundSkipsProbeThatIgnoresPings) {
   EXPECT_EQ(get_unreached_reason(), "probe_down");
 }
 
+TEST_F(QueryResponderTest, RoundAwaitsProbeThatHasAnsweredLate) {
+  network_.set_interceptor([](const NodeId& sender, auto&&...) { return sender == kProbe; });
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(300ms);
+  ASSERT_EQ(answers_.size(), 1);
+  wire::Envelope late_response;
+  late_response.mutable_summary_response();
+  network_.get_transport(kProbe).send(kManager, late_response);
+  loop_.run_for(10ms);
+  start_query(0s, "10.1.0.1");
+  loop_.run_for(600ms);
+  EXPECT_EQ(answers_.size(), 1);
+}
+
 TEST_F(QueryResponderTest, RoundAwaitsProbeThatAnswersPings) {
   network_.set_interceptor([](auto&&, auto&&, const wire::Envelope& message) {
     return !message.has_summary_response();
@@ -201,11 +215,13 @@ TEST_F(QueryResponderTest, RoundAwaitsProbeThatAnswersPings) {
   EXPECT_TRUE(answers_.empty());
 }
 
-TEST_F(QueryResponderTest, SampleRequestFailsWhenProbeIgnoresPings) {
+TEST_F(QueryResponderTest, SampleRequestAwaitsProbeThatIgnoresPingsUntilItsTimeout) {
   network_.set_interceptor([](auto&&...) { return false; });
   bool has_failed = false;
   probes_.request_samples({"edge"}, {}, 1s, [&](const auto& response) { has_failed = !response; });
-  loop_.run_for(140ms);
+  loop_.run_for(990ms);
+  EXPECT_FALSE(has_failed);
+  loop_.run_for(20ms);
   EXPECT_TRUE(has_failed);
 }
 
