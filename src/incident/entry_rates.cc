@@ -127,6 +127,16 @@ void EntryRates::Tally::add_later_tally(const Tally& later) {
   for (const auto& [asn, seconds] : later.silent_s) silent_s[asn] += seconds;
 }
 
+void EntryRates::Tally::exclude_unreached(std::span<const UnreachedMember> unreached) {
+  for (const UnreachedMember& member : unreached) {
+    if (!member.is_partial()) silent_s[member.asn] = duration_s;
+    for (const LinkGap& gap : member.gaps) {
+      LinkTally& counts = links[{member.asn, gap.link, gap.direction}];
+      if (counts.packet_count == 0) counts.extra_s = -duration_s;
+    }
+  }
+}
+
 void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& outcome,
                            std::map<DirectedLink, double> counted_pps) {
   const auto round =
@@ -170,13 +180,7 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
   tally.packet_count = counted_pps.empty()
                            ? delivered_count
                            : tally.packet_count + count_untraced_packets(*round, weights);
-  for (const UnreachedMember& member : outcome.unreached) {
-    if (!member.is_partial()) tally.silent_s[member.asn] = tally.duration_s;
-    for (const LinkGap& gap : member.gaps) {
-      LinkTally& counts = tally.links[{member.asn, gap.link, gap.direction}];
-      if (counts.packet_count == 0) counts.extra_s = -tally.duration_s;
-    }
-  }
+  tally.exclude_unreached(outcome.unreached);
   std::erase_if(rounds_, [&](const auto& element) {
     if (element.first.expired()) past_.add_later_tally(element.second);
     return element.first.expired() || element.first.lock() == outcome.result;
@@ -185,7 +189,7 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
 }
 
 void EntryRates::add_stream(const SampleStream& stream, const CountFinder& find_count,
-                            double flood_pps) {
+                            double flood_pps, std::span<const UnreachedMember> unreached) {
   double counted_pps = 0;
   double counted_fraction = 0;
   for (const ConfirmedEntry& entry : stream.found.entries) {
@@ -202,24 +206,34 @@ void EntryRates::add_stream(const SampleStream& stream, const CountFinder& find_
       counted_fraction > 0 ? counted_pps / counted_fraction : std::max(flood_pps, 1.0);
   std::map<DirectedLink, EntryRate> rates;
   Duration duration{};
+  double sampled_pps = 0;
   for (const ConfirmedEntry& entry : stream.found.entries) {
     if (entry.key.kind == EntryKind::kAdjacent) continue;
     const double pps =
         entry.delivered_pps > 0 ? entry.delivered_pps : entry.sample_fraction * total_pps;
     rates[entry.key.link].pps += pps;
     rates[entry.key.link].first_entry_pps += pps * (1 - entry.reentry_fraction);
+    if (entry.sample_fraction > 0) sampled_pps = pps / entry.sample_fraction;
     duration = std::max(duration, entry.newest_time - entry.oldest_time);
   }
-  add_rates(rates, duration);
+  Tally tally = build_tally(rates, duration);
+  if (!unreached.empty()) {
+    tally.packet_count = std::max(tally.packet_count, sampled_pps * tally.duration_s);
+    tally.exclude_unreached(unreached);
+    // These members have answered an earlier round of the stream.
+    for (const DirectedLink& link : rates | std::views::keys) tally.silent_s.erase(link.asn);
+  }
+  past_.add_later_tally(tally);
 }
 
-void EntryRates::add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration) {
+EntryRates::Tally EntryRates::build_tally(const std::map<DirectedLink, EntryRate>& rates,
+                                          Duration duration) {
   Tally tally{std::max(to_seconds(duration), kMinTallySeconds)};
   for (const auto& [link, rate] : rates) {
     tally.links[link] = {rate.pps * tally.duration_s, rate.first_entry_pps * tally.duration_s};
     tally.packet_count += rate.first_entry_pps * tally.duration_s;
   }
-  past_.add_later_tally(tally);
+  return tally;
 }
 
 void EntryRates::inherit_rates(const std::map<DirectedLink, EntryRate>& rates, double total_pps) {
@@ -231,7 +245,7 @@ void EntryRates::inherit_rates(const std::map<DirectedLink, EntryRate>& rates, d
 
 void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rate) {
   const double duration_s = sum_tallies().duration_s;
-  if (duration_s == 0) return add_rates({{link, rate}}, {});
+  if (duration_s == 0) return past_.add_later_tally(build_tally({{link, rate}}, {}));
   // The rate also applies to the time in which the link's member or probe was silent.
   const double unobserved_s = duration_s - sum_link_tallies(link).second;
   LinkTally& tally = past_.links[link];

@@ -23,7 +23,8 @@ class EntryRates {
                  std::map<DirectedLink, double> counted_pps);
   // Adds the entries of a stream that is not the victim's own. `flood_pps` is the scale of relative
   // weights if no entry has a count.
-  void add_stream(const SampleStream& stream, const CountFinder& find_count, double flood_pps);
+  void add_stream(const SampleStream& stream, const CountFinder& find_count, double flood_pps,
+                  std::span<const UnreachedMember> unreached = {});
   // Continues from another driver's `rates`, which say nothing about further links.
   void inherit_rates(const std::map<DirectedLink, EntryRate>& rates, double total_pps);
   // Adds an entry that a limit has hidden from all rounds so far.
@@ -51,10 +52,11 @@ class EntryRates {
     std::map<Asn, double> silent_s;
 
     void scale_weight(double factor);
+    void exclude_unreached(std::span<const UnreachedMember> unreached);
     void add_later_tally(const Tally& later);
   };
 
-  void add_rates(const std::map<DirectedLink, EntryRate>& rates, Duration duration);
+  static Tally build_tally(const std::map<DirectedLink, EntryRate>& rates, Duration duration);
   Tally sum_tallies() const;  // Without the links and members.
   // Also returns the seconds for which `link` was observed.
   std::pair<LinkTally, double> sum_link_tallies(const DirectedLink& link) const;

@@ -239,14 +239,14 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
   } else if (flood.has_new_name && (stream.source == SampleSource::kHistory || needs_uploads) &&
              std::ranges::any_of(stream.found.entries, shows_flood)) {
     if (!may_be_limited) rates_.discount_rounds();
-    rates_.add_stream(stream, find_count, flood.pps);
+    rates_.add_stream(stream, find_count, flood.pps, outcome.unreached);
   }
-  add_missing_rates(stream, find_count, flood.pps);
+  add_missing_rates(stream, outcome, find_count, flood.pps);
 }
 
 // The other entries' rates stay, because `stream` may lack them or the answers that locate them.
-void EntryRecord::add_missing_rates(const SampleStream& stream, const CountFinder& find_count,
-                                    double flood_pps) {
+void EntryRecord::add_missing_rates(const SampleStream& stream, const RoundOutcome& outcome,
+                                    const CountFinder& find_count, double flood_pps) {
   for (const ConfirmedEntry& entry : stream.found.entries) {
     const DirectedLink& link = entry.key.link;
     if (entry.key.kind == EntryKind::kAdjacent || !entries_.contains(link)) continue;
@@ -259,11 +259,13 @@ void EntryRecord::add_missing_rates(const SampleStream& stream, const CountFinde
       if (is_counted && is_named(entries_.at(link)))
         rates_.raise_packet_count(link, entry.confirmation.match_count, first_entry_fraction);
     } else if (is_counted || rates_.get_total_pps() > 0) {
-      const double pps =
-          is_counted ? count->offered_pps : entry.sample_fraction * rates_.get_total_pps();
+      double pps = is_counted ? count->offered_pps : entry.sample_fraction * rates_.get_total_pps();
+      // The window may have rounds in which the link was unobserved or limited.
+      if (count && link.direction == wire::DIRECTION_IN && entry.key.kind == EntryKind::kIngress)
+        pps = std::max(pps, count->offered_pps);
       rates_.add_hidden_entry(link, {pps, first_entry_fraction * pps});
     } else {
-      rates_.add_stream(stream, find_count, flood_pps);
+      rates_.add_stream(stream, find_count, flood_pps, outcome.unreached);
     }
   }
 }

@@ -34,8 +34,8 @@ class EntryRecord {
   void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
                            std::map<DirectedLink, JudgedEntry>& entries);
   void add_hidden_rates(const CountFinder& find_count);
-  void add_missing_rates(const SampleStream& stream, const CountFinder& find_count,
-                         double flood_pps);
+  void add_missing_rates(const SampleStream& stream, const RoundOutcome& outcome,
+                         const CountFinder& find_count, double flood_pps);
 
   std::map<DirectedLink, JudgedEntry> entries_;
   std::set<DirectedLink> flooded_links_;    // Those that the latest plan names or limits.

@@ -257,7 +257,9 @@ void IncidentReplica::send_report() {
     replicas_.send_message(name, envelope);
   store_report(replicas_.get_local_name(), std::move(*message.mutable_report()));
   next_report_time_.reset();
-  schedule_report(kReportInterval);
+  // A report without a point of the chart must not postpone the next point.
+  const Duration point_delay = next_rate_point_time_ - loop_.now();
+  schedule_report(point_delay > 0s ? point_delay + kReportInterval / 10 : kReportInterval);
 }
 
 void IncidentReplica::store_report(std::string driver_name, wire::DriverReport report) {

@@ -19,6 +19,21 @@ TEST(EntryRatesTest, InheritedRatesDoNotDiluteFurtherEntry) {
   EXPECT_NEAR(rates.get_rate(further).pps, 800, 1e-6);
 }
 
+TEST(EntryRatesTest, SilentMemberKeepsItsPartOfAStream) {
+  const DirectedLink reached{Asn{1}, LinkId{"reached"}};
+  const DirectedLink silent{Asn{2}, LinkId{"silent"}};
+  const auto find_count = [](const DirectedLink&) { return std::nullopt; };
+  EntryRates rates;
+  SampleStream stream{SampleSource::kOffered};
+  stream.found.entries = {{.key = {reached}, .sample_fraction = 0.25}};
+  rates.add_stream(stream, find_count, 1000,
+                   std::array{UnreachedMember{.asn = silent.asn, .failure = MemberFailure{}}});
+  EXPECT_NEAR(rates.get_total_pps(), 1000, 1e-6);
+  stream.found.entries.push_back({.key = {silent}, .sample_fraction = 0.75});
+  rates.add_stream(stream, find_count, 1000);
+  EXPECT_NEAR(rates.get_rate(silent).pps, 750, 1e-6);
+}
+
 class ShareTest : public IncidentTest {
  protected:
   double get_share(const std::string& link) {
@@ -159,6 +174,18 @@ TEST_F(ShareTest, LimitOfAnEarlierDriverDoesNotInflateOtherEntries) {
   start_managers('a');
   run_until([&] { return get_share("d-edge") > 0; });
   EXPECT_NEAR(get_share("d-edge"), 0.2, 0.03);
+}
+
+TEST_F(ShareTest, FailedLookupsDoNotLowerShareOfTheirLink) {
+  start_alliance();
+  add_flow(kFromC, 3000);
+  add_flow(kFromD, 1000);
+  network_.set_interceptor([](const NodeId& sender, auto&&...) { return sender.name != "c-edge"; });
+  open_incident();
+  run_until([&] { return get_share("d-edge") > 0; });
+  network_.set_interceptor(nullptr);
+  run_until([&] { return get_share("c-edge") > 0; });
+  EXPECT_NEAR(get_share("c-edge"), 0.75, 0.08);
 }
 
 }  // namespace
