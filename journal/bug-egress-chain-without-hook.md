@@ -9,7 +9,9 @@ recreated while the enforcer was down, its lease was `active` and limited nothin
 no such kernel was available.
 
 **What remains.** Inbound rules miss bridged, label-switched and flowtable packets, which bypass the prerouting hook.
-The XDP back end limits them. Moving the rules to each port's ingress hook was not tried.
+The XDP back end limits them. The enforcer now detects such an interface, and its leases are not `active` until they drop
+packets (`LifetimeTest.RuleThatPacketsCanBypassIsActiveOnlyOnceItDrops`). Moving the rules to each port's ingress hook
+was not tried, because that hook also sees the VLANs of other links.
 
 **Test.** `NftablesKernelTest.RestartAdoptsNoRuleWhoseEgressChainLostItsInterface`, and the expected failure
 `NftablesKernelTest.KnownIssueBridgedPacketsPassTheRule`.

@@ -13,8 +13,9 @@ roster does not count. The host notes the version with which the peer joined, an
 versions as before.
 
 **Cost:** A requester that claims a lower version can still have that link limited, for its own prefixes, until the
-host's manager restarts. The version is not stored, so a restart during the rollout ends the limits of the requesters
-that have not installed the roster (`QueryResponderTest.KnownIssueRestartLosesPeerJoinVersion`).
+host's manager restarts at least 7 days later. The version is stored for that long, because a restart during the rollout
+used to end the limits too (`RosterLoaderTest.JoinVersionOutlastsRestartsForSevenDays`,
+`QueryResponderTest.RestartKeepsPeerJoinVersion`).
 
 **Test:** `QueryResponderTest.LinkToJoiningMemberIsEdgeUntilHostAndRequesterInstallRoster` and
 `OrderChecksTest.LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster`.

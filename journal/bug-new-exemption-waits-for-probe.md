@@ -1,9 +1,10 @@
-# A reloaded `never_limit_sources` is not applied while the entry's probe is down (open)
+# A reloaded `never_limit_sources` was not applied while the entry's probe was down
 
 **How it showed.** Found by an independent tester (a model). The old rule still dropped the exempt packets after 70 s.
 
 **Cause.** A rule stays until its replacement has evidence, which needs the probe.
 
-**Fix.** Not tried.
+**Fix.** A lease that only adds exempt sources to a live one needs no evidence, because the requester could renew the wider one
+without any. An ingress of 0.4.0 still needs its probe, and so does the removal of an exemption.
 
-**Test.** `OperatorSettingsTest.KnownIssueNewExemptionWaitsForTheEntrysProbe`.
+**Test.** `OperatorSettingsTest.NewExemptionAppliesWithoutTheEntrysProbe`.

@@ -38,6 +38,8 @@ class DataPlane {
   // Describes the parts that do not work although the back end is available. When the result
   // changes, the back end reports its availability again.
   virtual std::vector<std::string> list_warnings() const { return {}; }
+  // Names the matching packets that may bypass the rule for `match`. Empty if none can.
+  virtual std::string describe_bypass(const RuleMatch& /*match*/) const { return {}; }
 
   // Replaces the rule with the same match without a gap.
   virtual void set_rule(const Rule& rule, Callback on_done) = 0;

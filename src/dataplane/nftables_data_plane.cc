@@ -79,7 +79,16 @@ std::set<LinkDirection> NftablesDataPlane::resolve_interfaces() {
   const auto is_link_interface = [&](const std::string& name) {
     return link_interface_names.contains(name);
   };
+  // A kernel without flowtables refuses the request.
+  const auto flowtable_interfaces = list_flowtable_interfaces().value_or(std::set<std::string>());
+  inbound_bypasses_.clear();
   for (const auto& [link, interface] : current_interfaces) {
+    if (const auto packets =
+            interface ? find_prerouting_bypass(*interface, flowtable_interfaces) : "";
+        !packets.empty()) {
+      inbound_bypasses_[link] =
+          fmt::format("{} bypass the inbound rules of interface {}", packets, interface->name);
+    }
     std::string& name = config_.interfaces.at(link);
     const bool is_renamed = interface && interfaces_.contains(link) && interface->name != name;
     // Some kernels keep the egress chain of a deleted interface and do not attach it to a new one
@@ -110,7 +119,16 @@ std::vector<std::string> NftablesDataPlane::list_warnings() const {
     warnings.push_back(
         fmt::format("link {} cannot be limited: {}", link, interface.error().message));
   }
+  for (const auto& [link, bypass] : inbound_bypasses_) {
+    warnings.push_back(fmt::format("link {}: {}", link, bypass));
+  }
   return warnings;
+}
+
+std::string NftablesDataPlane::describe_bypass(const RuleMatch& match) const {
+  const auto bypass = inbound_bypasses_.find(match.link);
+  return match.direction == wire::DIRECTION_IN && bypass != inbound_bypasses_.end() ? bypass->second
+                                                                                    : "";
 }
 
 Result<> NftablesDataPlane::check_interface(const LinkId& link) const {

@@ -29,6 +29,7 @@ class NftablesDataPlane final : public DataPlane {
   DataPlaneTraits get_traits() const override;
   void start(AvailabilityHandler on_change) override;
   std::vector<std::string> list_warnings() const override;
+  std::string describe_bypass(const RuleMatch& match) const override;
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
@@ -63,6 +64,7 @@ class NftablesDataPlane final : public DataPlane {
   bool are_rules_known_ = false;       // False until the first listing after a start or a failure.
   std::vector<Operation> operations_;  // The running ones come first.
   std::map<LinkId, Result<RoutedInterface>> interfaces_;  // At the last listing.
+  std::map<LinkId, std::string> inbound_bypasses_;        // Likewise.
   std::set<LinkDirection> stale_links_;  // Until a listing has deleted their rules.
   Timer timer_;
 };

@@ -157,12 +157,16 @@ bool has_reference(const NftablesTables& tables, const NftablesObject& chain,
 
 bool is_in_force(const NftablesConfig& config, const NftablesTables& tables,
                  const NftablesRule& entry) {
-  const NftablesObject base = get_base_chain(config, entry.rule.match);
+  const NftablesObject base = get_base_chain(config, entry);
+  const std::string& interface = config.interfaces.at(entry.rule.match.link);
+  if (const auto keys = tables.gate_keys.find({"set", base.table, entry.gate});
+      keys != tables.gate_keys.end() && !keys->second.contains(interface)) {
+    return false;
+  }
   // Some kernels keep the egress chain of a deleted interface, without its hook.
   if (const auto device = tables.devices.find(base);
-      entry.rule.match.direction == wire::DIRECTION_OUT &&
-      (device == tables.devices.end() ||
-       device->second != config.interfaces.at(entry.rule.match.link))) {
+      entry.rule.match.direction == wire::DIRECTION_OUT && !entry.is_legacy_outbound &&
+      (device == tables.devices.end() || device->second != interface)) {
     return false;
   }
   const std::string chain = entry.get_object_name("rule");
@@ -198,7 +202,10 @@ Result<std::vector<NftablesRule>> read_unknown_gates(const NftablesConfig& confi
           const json output,
           run_list_command(run_script, fmt::format("list set {} {}", chain.table, gate)));
       if (auto rule = parse_gate(config, output, now)) {
-        entries.push_back({std::move(*rule), id, gate, true});
+        const bool is_legacy_outbound =
+            rule->match.direction == wire::DIRECTION_OUT &&
+            chain.table == get_nftables_table(config, wire::DIRECTION_IN);
+        entries.push_back({std::move(*rule), id, gate, true, is_legacy_outbound});
       }
     }
   }
@@ -250,7 +257,7 @@ Result<NftablesListing> build_nftables_listing(const NftablesConfig& config,
     const RuleMatch match = entry.rule.match;
     if (stale_links.contains({match.link, match.direction})) continue;
     entry.rule.dropped_packet_count = contents.packet_counts.at(
-        {"counter", get_nftables_table(config, match.direction), entry.get_object_name("rule")});
+        {"counter", get_nftables_table(config, entry), entry.get_object_name("rule")});
     listing.rules.try_emplace(match, std::move(entry));
   }
   listing.cleanup_script = build_cleanup_script(config, listing.rules, contents.objects);

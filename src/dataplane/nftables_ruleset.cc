@@ -1,6 +1,7 @@
 #include "dataplane/nftables_ruleset.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/text.h"
 #include "dataplane/nftables_statements.h"
@@ -86,7 +87,7 @@ std::string build_jump_script(const NftablesConfig& config, const NftablesRules&
   NftablesObjects base_chains;
   for (const NftablesRule* entry : entries) {
     const RuleMatch& match = entry->rule.match;
-    const NftablesObject base = get_base_chain(config, match);
+    const NftablesObject base = get_base_chain(config, *entry);
     const std::string name = fmt::format("{} {}", base.table, base.name);
     if (base_chains.insert(base).second) {
       // Priority -450 precedes defragmentation (-400) and connection tracking (-200).
@@ -157,15 +158,22 @@ std::string get_nftables_table(const NftablesConfig& config, Direction direction
   return get_nftables_family(direction) + " " + config.table;
 }
 
-NftablesObject get_base_chain(const NftablesConfig& config, const RuleMatch& match) {
+std::string get_nftables_table(const NftablesConfig& config, const NftablesRule& entry) {
+  return get_nftables_table(
+      config, entry.is_legacy_outbound ? wire::DIRECTION_IN : entry.rule.match.direction);
+}
+
+NftablesObject get_base_chain(const NftablesConfig& config, const NftablesRule& entry) {
+  if (entry.is_legacy_outbound) return {"chain", get_nftables_table(config, entry), "outbound"};
+  const RuleMatch& match = entry.rule.match;
   return {"chain", get_nftables_table(config, match.direction),
           match.direction == wire::DIRECTION_IN ? "inbound"
                                                 : "outbound_" + config.interfaces.at(match.link)};
 }
 
 NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRule& entry) {
-  const std::string table = get_nftables_table(config, entry.rule.match.direction);
-  NftablesObjects objects = {get_base_chain(config, entry.rule.match),
+  const std::string table = get_nftables_table(config, entry);
+  NftablesObjects objects = {get_base_chain(config, entry),
                              {"chain", table, entry.get_object_name("rule")},
                              {"chain", table, entry.get_object_name("limit")},
                              {"counter", table, entry.get_object_name("rule")},
@@ -195,8 +203,10 @@ std::string build_update_script(const NftablesConfig& config, const NftablesRule
     if (previous != nullptr && previous->is_adopted) previous = nullptr;
     script += build_rule_script(config, entry, previous, existing);
   }
-  const auto get_match = &NftablesRules::value_type::first;
-  if (!std::ranges::equal(old_rules, new_rules, {}, get_match, get_match)) {
+  const auto get_jump = [](const NftablesRules::value_type& element) {
+    return std::tie(element.first, element.second.is_legacy_outbound);
+  };
+  if (!std::ranges::equal(old_rules, new_rules, {}, get_jump, get_jump)) {
     script += build_jump_script(config, new_rules, existing);
   }
   return script + build_deletion_script(existing, list_used_objects(config, new_rules));

@@ -38,6 +38,8 @@ struct NftablesRule {
   std::string gate;
   // Installed by an earlier process, so the limit chain and the verified sources are unknown.
   bool is_adopted = false;
+  // An outbound rule of release 0.3.0, which stays in the inet table until its renewal.
+  bool is_legacy_outbound = false;
 
   std::string get_object_name(std::string_view prefix) const {
     return fmt::format("{}_{:016x}", prefix, id);
@@ -63,8 +65,9 @@ Result<std::string> parse_table_name(std::string_view text);
 
 std::string get_nftables_family(Direction direction);
 std::string get_nftables_table(const NftablesConfig& config, Direction direction);
+std::string get_nftables_table(const NftablesConfig& config, const NftablesRule& entry);
 // These two require that the rule's link has an interface.
-NftablesObject get_base_chain(const NftablesConfig& config, const RuleMatch& match);
+NftablesObject get_base_chain(const NftablesConfig& config, const NftablesRule& entry);
 NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRule& entry);
 
 // Each script is one transaction.

@@ -12,6 +12,9 @@ namespace {
 // A set, because nftables 1.0.6 wrongly merges != comparisons of adjacent header fields into one.
 constexpr std::string_view kIpv6ExtensionHeaders = "{ 0, 43, 44, 60 }";
 
+constexpr int kMaxPayloadOffset = 255;  // Older kernels reject a larger one.
+constexpr int kMaxShortExtensionSize = 128;
+
 std::string_view get_ip_header_name(const TrafficFilter& filter) {
   return filter.destination.address.is_ipv6 ? "ip6" : "ip";
 }
@@ -22,8 +25,22 @@ std::string format_nftables_range(FieldRange range, int offset = 0) {
   return min == max ? std::to_string(min) : fmt::format("{}-{}", min, max);
 }
 
-// nftables cannot subtract the size of IPv6 extension headers other than a fragment header. A
-// packet that has them is never exempt, so that adding them does not evade the limit.
+// nftables cannot subtract the size of IPv6 extension headers. A packet that has them is exempt
+// only if its length is certainly outside `lengths`, so that adding them does not evade the limit.
+void add_extension_length_exemptions(FieldRange lengths, std::vector<std::string>& exemptions) {
+  if (lengths.min > 0) exemptions.push_back(fmt::format("ip6 length < {}", lengths.min));
+  if (lengths.max <= kMaxPayloadOffset) {
+    // Holds if the upper layer has a byte at this offset.
+    exemptions.push_back(fmt::format("exthdr frag missing @th,{},8 <= 255", 8 * lengths.max));
+  } else if (lengths.max + kMaxShortExtensionSize < UINT16_MAX) {
+    for (const auto& [protocol, name] : {std::pair(0, "hbh"), {43, "rt"}, {60, "dst"}}) {
+      exemptions.push_back(fmt::format(
+          "ip6 nexthdr {0} {1} hdrlength < {2} {1} nexthdr != {3} ip6 length > {4}", protocol, name,
+          kMaxShortExtensionSize / 8, kIpv6ExtensionHeaders, lengths.max + kMaxShortExtensionSize));
+    }
+  }
+}
+
 void add_length_exemptions(const TrafficFilter& filter, FieldRange lengths,
                            std::vector<std::string>& exemptions) {
   const auto add_exemption = [&](std::string_view headers, int header_size) {
@@ -33,6 +50,7 @@ void add_length_exemptions(const TrafficFilter& filter, FieldRange lengths,
   if (filter.destination.address.is_ipv6) {
     add_exemption(fmt::format("ip6 nexthdr != {}", kIpv6ExtensionHeaders), 0);
     add_exemption(fmt::format("ip6 nexthdr 44 frag nexthdr != {}", kIpv6ExtensionHeaders), 8);
+    add_extension_length_exemptions(lengths, exemptions);
   } else {
     for (int word_count = 5; word_count <= 15; ++word_count) {
       add_exemption(fmt::format("ip hdrlength {}", word_count), 4 * word_count);

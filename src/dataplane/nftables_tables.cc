@@ -19,6 +19,8 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxObjectNameLength = 64;
+// The kernel searches all sets for each gate that is read. A renewal replaces the others anyway.
+constexpr size_t kMaxReadGateCount = 1024;
 constexpr std::array<std::string_view, 8> kObjectPrefixes = {
     "inbound", "outbound", "rule_", "limit_", "gate_", "verified_", "seen_", "recent_"};
 
@@ -44,6 +46,15 @@ std::string get_rule_comment(const nftnl_rule* rule) {
     attributes.remove_prefix(kHeaderSize + value.size());
   }
   return {};
+}
+
+int add_element_key(nftnl_set_elem* element, void* keys) {
+  uint32_t size = 0;
+  if (const void* data = nftnl_set_elem_get(element, NFTNL_SET_ELEM_KEY, &size)) {
+    const std::string_view key(static_cast<const char*>(data), size);
+    static_cast<std::set<std::string>*>(keys)->emplace(key.substr(0, key.find('\0')));
+  }
+  return 0;
 }
 
 class TableReader {
@@ -77,6 +88,7 @@ class TableReader {
     BIFROST_TRY(dump_objects(
         NFT_MSG_GETSET, nftnl_set_alloc, nftnl_set_free, nftnl_set_nlmsg_parse,
         [&](nftnl_set* set) { add_object("set", nftnl_set_get_str(set, NFTNL_SET_NAME)); }));
+    BIFROST_TRY(read_gates());
     BIFROST_TRY(dump_objects(NFT_MSG_GETOBJ, nftnl_obj_alloc, nftnl_obj_free, nftnl_obj_nlmsg_parse,
                              [&](nftnl_obj* object) {
                                if (nftnl_obj_get_u32(object, NFTNL_OBJ_TYPE) != NFT_OBJECT_COUNTER)
@@ -99,6 +111,19 @@ class TableReader {
   // Every message type has its table's name in this attribute.
   static constexpr uint16_t kTableAttribute = NFTA_TABLE_NAME;
 
+  Result<> read_gates() {
+    size_t gate_count = 0;
+    for (const NftablesObject& gate : tables_.objects) {
+      if (gate.type != "set" || gate.table != table_ || !gate.name.starts_with("gate_")) continue;
+      if (++gate_count > kMaxReadGateCount) break;
+      std::set<std::string>& keys = tables_.gate_keys[gate];
+      BIFROST_TRY(dump_objects(
+          NFT_MSG_GETSETELEM, nftnl_set_alloc, nftnl_set_free, nftnl_set_elems_nlmsg_parse,
+          [&](nftnl_set* set) { nftnl_set_elem_foreach(set, add_element_key, &keys); }, gate.name));
+    }
+    return {};
+  }
+
   // The kernel ignores the requested table for some message types.
   bool is_in_table(const nlmsghdr* message) const {
     const auto check_attribute = [](const nlattr* attribute, void* name) -> int {
@@ -113,12 +138,15 @@ class TableReader {
   template <typename Object, typename Handler>
   Result<> dump_objects(uint16_t message_type, Object* (*allocate)(),
                         void (*release)(const Object*), int (*parse)(const nlmsghdr*, Object*),
-                        Handler on_object) const {
+                        Handler on_object, const std::string& set_name = "") const {
     return dump_messages_(
         NETLINK_NETFILTER,
         [&](nlmsghdr* request) {
           nftnl_nlmsg_build_hdr(reinterpret_cast<char*>(request), message_type, family_, 0, 0);
           mnl_attr_put_strz(request, kTableAttribute, name_.c_str());
+          if (!set_name.empty()) {
+            mnl_attr_put_strz(request, NFTA_SET_ELEM_LIST_SET, set_name.c_str());
+          }
         },
         [&](const nlmsghdr* message) {
           if (!is_in_table(message)) return;

@@ -15,6 +15,8 @@ struct NftablesTables {
   std::map<NftablesObject, std::set<std::string>> references;
   std::map<NftablesObject, std::string> devices;     // Of each chain that has exactly one.
   std::map<NftablesObject, uint64_t> packet_counts;  // Of each counter.
+  // The keys in the gates that were read. Of very many, only those with the lowest names are.
+  std::map<NftablesObject, std::set<std::string>> gate_keys;
 };
 
 using NetlinkDumper = std::function<decltype(dump_netlink_objects)>;

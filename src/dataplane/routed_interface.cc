@@ -1,6 +1,8 @@
 #include "dataplane/routed_interface.h"
 
 #include <libmnl/libmnl.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <sys/socket.h>
@@ -32,6 +34,14 @@ std::string_view find_attribute(std::string_view attributes, uint16_t type) {
 std::string_view find_text_attribute(std::string_view attributes, uint16_t type) {
   const std::string_view text = find_attribute(attributes, type);
   return text.substr(0, text.find('\0'));
+}
+
+std::string_view find_link_kind(std::string_view attributes) {
+  return find_text_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_KIND);
+}
+
+bool is_sysctl_enabled(const std::string& name) {
+  return read_file("/proc/sys/net/" + name).value_or("").starts_with('1');
 }
 
 // Returns the kernel's reply to RTM_GETLINK.
@@ -77,7 +87,49 @@ Result<RoutedInterface> find_routed_interface(const std::string& name) {
   BIFROST_ASSIGN(std::string primary_name,
                  parse_interface_name(find_text_attribute(
                      std::string_view(reply).substr(kAttributesOffset), IFLA_IFNAME)));
-  return RoutedInterface{static_cast<uint32_t>(link.ifi_index), std::move(primary_name)};
+  return RoutedInterface{
+      static_cast<uint32_t>(link.ifi_index), std::move(primary_name),
+      find_link_kind(std::string_view(reply).substr(kAttributesOffset)) == "bridge"};
+}
+
+std::string find_prerouting_bypass(const RoutedInterface& interface,
+                                   const std::set<std::string>& flowtable_interfaces) {
+  if (interface.is_bridge && !(is_sysctl_enabled("bridge/bridge-nf-call-iptables") &&
+                               is_sysctl_enabled("bridge/bridge-nf-call-ip6tables"))) {
+    return "bridged packets";
+  }
+  if (is_sysctl_enabled(fmt::format("mpls/conf/{}/input", interface.name)))
+    return "label-switched packets";
+  return flowtable_interfaces.contains(interface.name) ? "flows that are offloaded to a flowtable"
+                                                       : "";
+}
+
+std::set<std::string> parse_flowtable_interfaces(std::string_view message) {
+  message.remove_prefix(std::min(message.size(), sizeof(nlmsghdr) + sizeof(nfgenmsg)));
+  std::string_view devices =
+      find_attribute(find_attribute(message, NFTA_FLOWTABLE_HOOK), NFTA_FLOWTABLE_HOOK_DEVS);
+  std::set<std::string> names;
+  while (!devices.empty()) {
+    names.emplace(find_text_attribute(devices, NFTA_DEVICE_NAME));
+    const size_t size = RTA_SPACE(find_attribute(devices, NFTA_DEVICE_NAME).size());
+    devices.remove_prefix(std::min(size, devices.size()));
+  }
+  return names;
+}
+
+Result<std::set<std::string>> list_flowtable_interfaces() {
+  std::set<std::string> names;
+  BIFROST_TRY(dump_netlink_objects(
+      NETLINK_NETFILTER,
+      [](nlmsghdr* request) {
+        request->nlmsg_type = NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETFLOWTABLE;
+        mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg));
+      },
+      [&](const nlmsghdr* message) {
+        names.merge(parse_flowtable_interfaces(
+            {reinterpret_cast<const char*>(message), message->nlmsg_len}));
+      }));
+  return names;
 }
 
 Result<std::map<uint32_t, std::set<std::string>>> list_child_interfaces() {
@@ -92,8 +144,7 @@ Result<std::map<uint32_t, std::set<std::string>>> list_child_interfaces() {
         const auto attributes =
             std::string_view(reinterpret_cast<const char*>(message), message->nlmsg_len)
                 .substr(kAttributesOffset);
-        const std::string_view kind =
-            find_text_attribute(find_attribute(attributes, IFLA_LINKINFO), IFLA_INFO_KIND);
+        const std::string_view kind = find_link_kind(attributes);
         const std::string_view parent = find_attribute(attributes, IFLA_LINK);
         uint32_t parent_index = 0;
         if ((kind != "macvlan" && kind != "ipvlan") || parent.size() != sizeof(parent_index) ||

@@ -377,8 +377,12 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
       get_total_rate(rule->rate, rule->classes) > get_total_rate(lease.rate, lease.classes)) {
     return status;
   }
-  status->set_state(traits_.confirms_rules ? wire::LEASE_STATE_ACTIVE
-                                           : wire::LEASE_STATE_ANNOUNCED);
+  // Where packets can bypass a rule, only its drops show that it applies to the flood.
+  const std::string bypass = synchronizer_.describe_bypass(match);
+  if (status->detail().empty()) status->set_detail(bypass);
+  const bool is_confirmed =
+      traits_.confirms_rules && (bypass.empty() || rule->dropped_packet_count.value_or(0) > 0);
+  status->set_state(is_confirmed ? wire::LEASE_STATE_ACTIVE : wire::LEASE_STATE_ANNOUNCED);
   if (rule->dropped_packet_count) status->set_dropped_packet_count(*rule->dropped_packet_count);
   return status;
 }

@@ -31,6 +31,9 @@ class RuleSynchronizer {
   bool has_restored_leases() const { return has_restored_leases_; }
   RuleFeatures get_features() const { return data_plane_.get_traits().features; }
   std::vector<std::string> list_warnings() const { return data_plane_.list_warnings(); }
+  std::string describe_bypass(const RuleMatch& match) const {
+    return data_plane_.describe_bypass(match);
+  }
   bool is_in_flight(const RuleMatch& match) const { return in_flight_matches_.contains(match); }
   // Returns null unless the data plane has confirmed a rule for `match`.
   const Rule* find_installed_rule(const RuleMatch& match) const;

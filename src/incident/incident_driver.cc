@@ -577,6 +577,11 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   for (const auto& [asn, report] : outcome.reports) {
     leases_.record_report(asn, report, outcome.query_time);
   }
+  for (const UnreachedMember& member : outcome.unreached) {
+    if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED) {
+      leases_.record_query_refusal(member.asn);
+    }
+  }
   counts_.record_outcome(outcome);
   const auto restart_stream = [&](SampleStream& stream) {
     stream.schedule.request_round();

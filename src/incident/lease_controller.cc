@@ -13,6 +13,7 @@
 #include "incident/reported_status.h"
 #include "lease/lease.h"
 #include "lease/lease_table.h"
+#include "lease/limit_checks.h"
 #include "packet/filter_inclusion.h"
 
 namespace bifrost {
@@ -268,6 +269,7 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   if (member.nonce_time > query_time) return;
   if (is_valid_nonce(report.nonce())) member.nonce = report.nonce();
   member.nonce_time = query_time;
+  member.has_refused_query = false;
   if (!report.rule_support().empty()) {
     member.rule_support_time = query_time;
   } else if (member.rule_support_time > query_time - kRuleSupportHoldTime) {
@@ -301,6 +303,14 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   }
 }
 
+void LeaseController::record_query_refusal(Asn asn) {
+  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+    if (!lease.is_held()) continue;
+    members_[asn].has_refused_query = true;
+    lease.next_order_time = std::min(lease.next_order_time, lease.last_order_time + kMaxRetryDelay);
+  }
+}
+
 void LeaseController::inherit_lease(const wire::IncidentFindings::Lease& lease,
                                     TimePoint report_time) {
   if (const auto key = parse_key(Asn{lease.asn()}, lease.status())) {
@@ -330,7 +340,8 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
     if (!scope_.includes(key.link.asn)) continue;
     const bool is_held =
         std::ranges::any_of(find_link_leases(key.link), [&key = key](const auto& element) {
-          return element.first.rule == key.rule && element.second.is_held();
+          return element.second.is_held() && (element.first.rule == key.rule ||
+                                              adds_only_exemptions(element.first.rule, key.rule));
         });
     if (is_held || (may_create && limit.evidence != nullptr)) {
       primary_keys.emplace(key, select_primary_lease(key));
@@ -371,7 +382,8 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   }
   for (auto& [target, plan] : plans) {
     const MemberState& member = members_[target.first];
-    if (member.has_order_in_flight || member.nonce_time < loop_.now() - kMaxNonceAge) continue;
+    if (member.has_order_in_flight) continue;
+    if (member.nonce_time < loop_.now() - kMaxNonceAge && !member.has_refused_query) continue;
     if (loop_.now() < member.next_order_time) continue;
     send_order(target.first, target.second, std::move(plan), desired);
   }
@@ -435,7 +447,9 @@ void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderP
   order.set_incident_id(incident_id);
   order.set_target_asn(asn.value);
   order.set_revocation_id(members_[asn].revocation_id);
-  order.set_nonce(members_[asn].nonce);
+  // Without a nonce, the order only asks for the state of its leases.
+  if (members_[asn].nonce_time >= now - kMaxNonceAge) order.set_nonce(members_[asn].nonce);
+  members_[asn].has_refused_query = false;
   *order.mutable_merged_incident_ids() = list_other_ids(incident_id);
   if (const auto alert = encode_latest_alert()) *order.mutable_latest_alert() = *alert;
   for (const LeaseKey& key : plan.limits) {
@@ -523,7 +537,10 @@ void LeaseController::record_order_result(const LeaseKey& key, wire::LeaseStatus
   }
   const bool is_refused = status.state() == wire::LEASE_STATE_REFUSED;
   // A refused renewal leaves the lease as it was, unless the member no longer knows it.
-  if (!is_refused || !lease.is_held() || status.refusal() == wire::REFUSAL_INSUFFICIENT_EVIDENCE) {
+  const bool is_unknown =
+      status.refusal() == wire::REFUSAL_INSUFFICIENT_EVIDENCE ||
+      (status.refusal() == wire::REFUSAL_FORBIDDEN && status.expires_in_ms() == 0);
+  if (!is_refused || !lease.is_held() || is_unknown) {
     record_status(key, status, order_time);
   }
   if (lease.is_held() && !is_refused) {

@@ -113,6 +113,8 @@ class LeaseController {
 
   // `report` answers a query that was sent at `query_time`.
   void record_report(Asn asn, const wire::EnforcementReport& report, TimePoint query_time);
+  // The member has refused a query, so only the answer to an order can report a lease's end.
+  void record_query_refusal(Asn asn);
   // Takes over a lease that the previous driver reported at `report_time`.
   void inherit_lease(const wire::IncidentFindings::Lease& lease, TimePoint report_time);
 
@@ -152,7 +154,8 @@ class LeaseController {
     wire::EnforcementReport report;  // Without the leases.
     int timeout_count = 0;           // Of consecutive orders.
     bool has_order_in_flight = false;
-    uint64_t revocation_id = 0;  // See wire::Order.
+    bool has_refused_query = false;  // Since its latest report or order.
+    uint64_t revocation_id = 0;      // See wire::Order.
   };
 
   // One order: all of its leases have the same member and incident.

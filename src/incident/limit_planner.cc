@@ -57,6 +57,15 @@ TrafficFilter update_exemptions(TrafficFilter rule, const IncidentSettings& sett
   return rule;
 }
 
+// Keeps the sources that are no longer exempt, if the rule has room for both.
+TrafficFilter add_exemptions(TrafficFilter rule, const IncidentSettings& settings) {
+  std::vector<Prefix> sources = update_exemptions(rule, settings).pattern.excluded_sources;
+  std::ranges::copy(rule.pattern.excluded_sources, std::back_inserter(sources));
+  sources = normalize_prefixes(std::move(sources));
+  if (sources.size() <= HeaderPattern::kMaxSourceCount) rule.pattern.excluded_sources = sources;
+  return rule;
+}
+
 int get_rank(wire::Verdict verdict) {
   return verdict == wire::VERDICT_FLOOD ? 2 : verdict == wire::VERDICT_UNDECIDED ? 1 : 0;
 }
@@ -811,10 +820,12 @@ class LimitPlanner {
     return limit != plan_.limits.end() && limit->first.link == link;
   }
 
-  // A rule with other exempt sources stays until its replacement is in force, which needs evidence.
-  // It ends earlier if it keeps dropping packets that are now exempt.
+  // A rule with other exempt sources stays until its replacement is in force. It ends earlier if it
+  // keeps dropping packets that are now exempt. Removing an exemption needs the probe's evidence.
   void replace_outdated_limit(const LimitKey& key, const TrackedLease& lease) {
-    const LimitKey new_key{key.link, update_exemptions(key.rule, input_.settings)};
+    const bool has_probe = input_.counts.find_count(key.link, key.rule, now_).has_value();
+    const LimitKey new_key{
+        key.link, (has_probe ? update_exemptions : add_exemptions)(key.rule, input_.settings)};
     const auto outdated = plan_.limits.find(key);
     if (new_key == key || outdated == plan_.limits.end()) return;
     const std::optional<LinkCount> old_count = outdated->second.count;
@@ -827,10 +838,10 @@ class LimitPlanner {
           new_count->counted_duration >= (has_rest ? kEvidenceWindow : kMinComparableDuration);
     }
     const auto judgement = judgements_.find(new_key);
-    if (!is_obsolete && judgement != judgements_.end()) {
+    if (!is_obsolete && (judgement != judgements_.end() || !has_probe)) {
       DesiredLimit desired = outdated->second;
       *desired.limit.mutable_filter() = to_wire(new_key.rule);
-      desired.evidence = judgement->second.evidence;
+      if (judgement != judgements_.end()) desired.evidence = judgement->second.evidence;
       plan_.limits.try_emplace(new_key, std::move(desired));
     }
     is_obsolete |=

@@ -12,11 +12,6 @@ namespace {
 constexpr size_t kMaxClosedIncidentCount = 16'384;
 constexpr uint64_t kMaxDecisionAgeMs = UINT32_MAX;  // No hold is longer.
 
-bool has_incident_id(const Lease& lease, const std::string& incident_id) {
-  return lease.incident_id == incident_id ||
-         std::ranges::binary_search(lease.merged_incident_ids, incident_id);
-}
-
 bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subject) {
   const bool is_same_incident = has_incident_id(lease, subject.incident_id);
   const bool is_same_link = lease.match.link == subject.match.link;

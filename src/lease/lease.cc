@@ -49,6 +49,11 @@ Result<std::optional<ClientClasses>> read_classes(const wire::ClassRates& rates,
 
 }  // namespace
 
+bool has_incident_id(const Lease& lease, const std::string& incident_id) {
+  return lease.incident_id == incident_id ||
+         std::ranges::binary_search(lease.merged_incident_ids, incident_id);
+}
+
 void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::string>& ids) {
   std::vector<std::string>& merged_ids = lease.merged_incident_ids;
   merged_ids.insert(merged_ids.end(), ids.begin(), ids.end());

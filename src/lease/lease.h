@@ -35,6 +35,7 @@ struct Lease {
   std::vector<std::string> merged_incident_ids;
 };
 
+bool has_incident_id(const Lease& lease, const std::string& incident_id);  // Own or merged.
 void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::string>& ids);
 
 // A limit with classes is in a field of its own, which older nodes refuse instead of misreading.

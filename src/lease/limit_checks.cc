@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/filter_inclusion.h"
+
 namespace bifrost {
 namespace {
 
@@ -77,6 +79,12 @@ std::optional<wire::LeaseStatus> check_support(const Lease& lease, const Enforce
   }
   return make_refusal(lease, wire::REFUSAL_UNAVAILABLE,
                       "the data plane has not reported its features");
+}
+
+bool adds_only_exemptions(const TrafficFilter& wider, const TrafficFilter& filter) {
+  TrafficFilter exempted = wider;
+  exempted.pattern.excluded_sources = filter.pattern.excluded_sources;
+  return exempted == filter && wider != filter && includes_filter(wider, filter);
 }
 
 }  // namespace bifrost

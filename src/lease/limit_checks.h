@@ -21,4 +21,8 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
 // Returns a refusal if the lease's rule needs a feature that the enforcer's data plane lacks.
 std::optional<wire::LeaseStatus> check_support(const Lease& lease, const EnforcerView& enforcer);
 
+// True if `filter` is `wider` with more exempt sources. Its lease needs no evidence while the
+// incident has a lease for `wider` on the link, which it could renew without any.
+bool adds_only_exemptions(const TrafficFilter& wider, const TrafficFilter& filter);
+
 }  // namespace bifrost

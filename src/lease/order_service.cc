@@ -184,6 +184,9 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   const auto roster = roster_.get();
   auto final_status =
       check_limit(*lease, *roster, links_, policy_, request.request->roster_version());
+  if (const auto live = final_status ? enforcers_->find_live_lease(lease->id) : std::nullopt) {
+    final_status->set_expires_in_ms(live->expires_in_ms());
+  }
   if (!final_status) final_status = get_final_status(*lease, enforcers_->get_verdict(*lease));
   if (!final_status) final_status = check_support(*lease, get_link_enforcer(lease->match.link));
   if (final_status) return on_done(std::move(*final_status));
@@ -217,7 +220,15 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
     *command.mutable_grant()->mutable_latest_alert() =
         translate_time(order.latest_alert(), request.reference, TimeBound::kUpper);
   }
-  if (limit.evidence().ages_ms().empty() || enforcers_->find_live_lease(lease->id, enforcer)) {
+  const bool is_renewal = enforcers_->find_live_lease(lease->id, enforcer).has_value();
+  if (const auto wider = is_renewal ? std::nullopt : find_lease_with_fewer_exemptions(*lease)) {
+    Lease confirmed = *lease;
+    confirmed.evidence = wider->evidence;
+    command.mutable_grant()->set_has_evidence(true);
+    command.mutable_grant()->add_replaceable_lease_ids(wider->id);
+    return grant_lease(confirmed, std::move(command), on_done);
+  }
+  if (limit.evidence().ages_ms().empty() || is_renewal) {
     return grant_lease(*lease, std::move(command), on_done);
   }
   // A burst of orders that cannot succeed must not use up the evaluations.
@@ -290,6 +301,17 @@ void OrderService::restore_merged_ids() {
     enforcers_->send_command(enforcers_->find_enforcer(status.lease_id(), ""), std::move(command),
                              [](const CommandResult& /*result*/) {});
   }
+}
+
+std::optional<Lease> OrderService::find_lease_with_fewer_exemptions(const Lease& lease) const {
+  if (lease.match.filter.pattern.excluded_sources.empty()) return std::nullopt;
+  const auto leases = enforcers_->list_leases([&](const Lease& other, wire::LeaseState state) {
+    return is_live(state) && other.requester == lease.requester &&
+           has_incident_id(lease, other.incident_id) && other.match.link == lease.match.link &&
+           other.match.direction == lease.match.direction &&
+           adds_only_exemptions(other.match.filter, lease.match.filter);
+  });
+  return leases.empty() ? std::nullopt : std::optional(*from_wire(leases.front()));
 }
 
 bool OrderService::lacks_rule_capacity(const Lease& lease) const {

@@ -75,6 +75,7 @@ class OrderService {
   std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
   void record_merges(const Lease& lease);
   void restore_merged_ids();
+  std::optional<Lease> find_lease_with_fewer_exemptions(const Lease& lease) const;
   bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
   void record_outcome(const wire::LeaseStatus& status, const std::vector<std::string>& merged_ids);

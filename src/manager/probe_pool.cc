@@ -266,8 +266,9 @@ void ProbePool::update_link_kinds() {
     const Link& configured = configured_links_[index];
     if (configured.is_edge()) continue;
     const bool is_member = roster->find_member(configured.peer_asn) != nullptr;
-    if (is_member && links_[index].is_edge())
-      links_[index].peer_join_version = roster->get_version();
+    uint64_t& join_version = links_[index].peer_join_version;
+    if (join_version == 0) join_version = roster_.get_stored_join_version(configured.peer_asn);
+    if (is_member && links_[index].is_edge()) join_version = roster->get_version();
     links_[index].kind = is_member ? configured.kind : wire::LINK_KIND_EXTERNAL;
     links_[index].peer_asn = is_member ? configured.peer_asn : Asn{};
   }

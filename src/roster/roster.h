@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -70,12 +71,19 @@ class Roster {
   std::vector<Asn> pending_asns_;
 };
 
+using JoinVersions = std::map<Asn, uint64_t>;  // The roster version that added each member.
+
 // The roster in force, which a reload replaces. Single-threaded.
 class RosterHolder {
  public:
-  explicit RosterHolder(std::shared_ptr<const Roster> roster) : roster_(std::move(roster)) {}
+  explicit RosterHolder(std::shared_ptr<const Roster> roster, JoinVersions stored_joins = {})
+      : roster_(std::move(roster)), stored_joins_(std::move(stored_joins)) {}
 
   std::shared_ptr<const Roster> get() const { return roster_; }
+  // Returns 0 unless `asn` joined shortly before this process started.
+  uint64_t get_stored_join_version(Asn asn) const {
+    return stored_joins_.contains(asn) ? stored_joins_.at(asn) : 0;
+  }
 
   void set(std::shared_ptr<const Roster> roster) {
     roster_ = std::move(roster);
@@ -87,6 +95,7 @@ class RosterHolder {
 
  private:
   std::shared_ptr<const Roster> roster_;
+  JoinVersions stored_joins_;
   std::vector<std::function<void()>> handlers_;
 };
 

@@ -8,6 +8,7 @@
 #include "common/fault_counter.h"
 #include "common/files.h"
 #include "common/metrics.h"
+#include "roster/join_history.h"
 #include "roster/revocations.h"
 
 namespace bifrost {
@@ -63,6 +64,12 @@ Result<> store_accepted_version(const Roster& roster, const std::filesystem::pat
   return write_file_atomically(data_directory / kVersionFile,
                                fmt::format("version = {}\nhash = \"{}\"\n", roster.get_version(),
                                            encode_base64(hash_roster(roster))));
+}
+
+Result<> store_roster_history(const Roster& roster, const std::filesystem::path& data_directory,
+                              int64_t now_unix_ms) {
+  BIFROST_TRY(store_accepted_version(roster, data_directory));
+  return store_member_joins(roster, data_directory, now_unix_ms);
 }
 
 void report_loaded_roster(const Roster& roster) {
@@ -155,11 +162,13 @@ Result<std::unique_ptr<RosterLoader>> RosterLoader::create(
   });
   BIFROST_ASSIGN(const Membership membership, accept_membership(config, local_asn, data_directory,
                                                                 received ? &*received : nullptr));
+  const Result<> write_result =
+      store_roster_history(*membership.roster, data_directory, to_unix_ms(loop.wall_now()));
   std::unique_ptr<RosterLoader> loader(
       new RosterLoader(loop, config, local_asn, data_directory, membership));
   loader->file_fingerprint_ = std::move(fingerprint);
   report_loaded_roster(*membership.roster);
-  loader->handle_version_write(store_accepted_version(*membership.roster, data_directory));
+  loader->handle_version_write(write_result);
   if (received || received.error().code != ErrorCode::kNotFound) {
     loader->keep_if_newest(std::move(received));
   }
@@ -176,7 +185,7 @@ RosterLoader::RosterLoader(EventLoop& loop, RosterConfig config, Asn local_asn,
       data_directory_(std::move(data_directory)),
       installed_(membership),
       newest_(membership.signed_roster),
-      holder_(membership.roster),
+      holder_(membership.roster, read_recent_joins(data_directory_, to_unix_ms(loop.wall_now()))),
       signer_(local_asn, membership.signing_key) {
   // Exported from 0, so that the first failure is an increase.
   get_failure_counter();
@@ -187,10 +196,10 @@ void RosterLoader::reload() {
   const auto membership = std::make_shared<Result<Membership>>();
   const auto write_result = std::make_shared<Result<>>();
   loop_.run_blocking(
-      [this, membership, write_result, newest = newest_] {
+      [this, membership, write_result, newest = newest_, now_ms = to_unix_ms(loop_.wall_now())] {
         *membership = accept_membership(config_, local_asn_, data_directory_, newest.get());
         if (*membership)
-          *write_result = store_accepted_version(*(*membership)->roster, data_directory_);
+          *write_result = store_roster_history(*(*membership)->roster, data_directory_, now_ms);
       },
       [this, membership, write_result] {
         apply_membership(*membership);

@@ -17,6 +17,7 @@ class MemoryDataPlane final : public DataPlane {
     on_change_ = std::move(on_change);
     set_available(is_available_);
   }
+  std::string describe_bypass(const RuleMatch& /*match*/) const override { return bypass; }
   void set_rule(const Rule& rule, Callback on_done) override {
     ++set_count;
     Result<> result;
@@ -59,6 +60,7 @@ class MemoryDataPlane final : public DataPlane {
     ++connection_number_;
   }
 
+  std::string bypass;
   DataPlaneTraits traits{.features = kAllRuleFeatures};
   Duration reply_delay = 1ms;
   size_t capacity = SIZE_MAX;

@@ -106,7 +106,6 @@ def test_each_vector_limits_exactly_its_packets(namespace, start_lab):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nftables cannot subtract")
 def test_length_condition_spares_other_packets_with_extension_headers(namespace, start_lab):
     destination = "2001:db8::1"
     flood = make_flood(destination=destination, vector="udp")
@@ -118,8 +117,7 @@ def test_length_condition_spares_other_packets_with_extension_headers(namespace,
     wait_for_leases(lab.get_manager(INGRESS_ASN), state="active", upper_layer_length=64)
     payload = bytes([17, 0, 1, 4, 0, 0, 0, 0]) + bytes([9, 9, 0, 80]).ljust(200, b"\0")
     frame = build_routable_frame("2001:db8:ffff::1", destination, 60, payload)
-    if is_limited(namespace, "edge-peer", frame):
-        pytest.fail("a packet of another length is limited")
+    assert not is_limited(namespace, "edge-peer", frame)
 
 
 def test_restart_and_flush_keep_the_rules_and_closing_deletes_them(namespace, start_lab):

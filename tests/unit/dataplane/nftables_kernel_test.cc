@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <libnftnl/flowtable.h>
 #include <netpacket/packet.h>
 
 #include <atomic>
@@ -57,17 +58,20 @@ class NftablesKernelTest : public testing::TestWithParam<std::tuple<std::string,
 
   // In the layout of release 0.3.0.
   void install_legacy_rule(const Rule& rule) {
-    ASSERT_TRUE(run_script_(fmt::format(R"(table inet bifrost {{
+    const bool is_inbound = rule.match.direction == wire::DIRECTION_IN;
+    ASSERT_TRUE(run_script_(
+        fmt::format(R"(table inet bifrost {{
       counter rule_000000000000000a {{ }}
       set gate_b {{ type ifname; timeout 60s; elements = {{ "{0}", "/0" comment "{0}",
           "/1" comment "{1}", "/2" comment "{2}", "/3" comment "tcp_syn", "/4" comment "any",
           "/5" comment "any", "/6" comment "any", "/7" comment "1", "/8" comment "lease" }}; }}
-      chain rule_000000000000000a {{ iifname @gate_b counter name rule_000000000000000a drop comment "gate_b"; }}
-      chain {1}bound {{ type filter hook prerouting priority -450;
+      chain rule_000000000000000a {{ {3} @gate_b counter name rule_000000000000000a drop comment "gate_b"; }}
+      chain {1}bound {{ type filter hook {4};
           jump rule_000000000000000a comment "rule_000000000000000a"; }}
     }})",
-                                        rule.match.link, to_string(rule.match.direction),
-                                        rule.match.filter.destination)));
+                    rule.match.link, to_string(rule.match.direction), rule.match.filter.destination,
+                    is_inbound ? "iifname" : "oifname",
+                    is_inbound ? "prerouting priority -450" : "postrouting priority 450")));
   }
 
   static bool is_ipv6() { return std::get<0>(GetParam()).find(':') != std::string::npos; }
@@ -417,11 +421,39 @@ TEST_P(NftablesKernelTest, KnownIssueBridgedPacketsPassTheRule) {
                      reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
               0);
   }
+  EXPECT_THAT(data_plane_->describe_bypass(rule.match), testing::StartsWith("bridged packets"));
+  EXPECT_EQ(data_plane_->list_warnings().size(), 1);
   const uint64_t drop_count = list_rules().at(0).dropped_packet_count.value();
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(drop_count, 0), "drop_count");
 }
 
-using NftablesIpv6Test = NftablesKernelTest;
+class NftablesIpv6Test : public NftablesKernelTest {
+ protected:
+  bool is_limited(uint8_t next_header, const std::vector<uint8_t>& payload) {
+    std::string frame = build_frame(make_syn(), LinkType::kRawIp).substr(0, 40);
+    frame[4] = static_cast<char>(payload.size() >> 8);
+    frame[5] = static_cast<char>(payload.size());
+    frame[6] = static_cast<char>(next_header);
+    frame.append(payload.begin(), payload.end());
+    const uint64_t previous_count = list_rules().at(0).dropped_packet_count.value();
+    for (int index = 0; index < 2 * kBurstSize; ++index) EXPECT_TRUE(router_.send_frame(frame));
+    return list_rules().at(0).dropped_packet_count.value() > previous_count;
+  }
+
+  // Sends UDP packets of `length` behind a destination options header of `header_size`.
+  bool is_length_limited(uint16_t rule_length, int header_size, int length) {
+    Rule rule = make_strict_rule();
+    rule.match.filter.vector = wire::VECTOR_UDP;
+    rule.match.filter.upper_layer_length = rule_length;
+    set_rule(rule);
+    std::vector<uint8_t> payload = {17, static_cast<uint8_t>(header_size / 8 - 1)};
+    payload.resize(header_size + length);
+    const bool result = is_limited(60, payload);
+    remove_rule(rule);
+    return result;
+  }
+};
+
 INSTANTIATE_TEST_SUITE_P(Directions, NftablesIpv6Test,
                          testing::Combine(testing::Values("2001:db8::1"),
                                           testing::Values(wire::DIRECTION_IN,
@@ -448,17 +480,25 @@ TEST_P(NftablesIpv6Test, SparesOnlyTheRoutersOwnNeighborDiscovery) {
   EXPECT_EQ(list_rules().at(0).dropped_packet_count, 100 - kBurstSize);
 }
 
+TEST_P(NftablesIpv6Test, LengthConditionAppliesBehindExtensionHeaders) {
+  for (const int rule_length : {64, 255, 256, 468}) {
+    for (const int header_size : {8, 128, 136, 512}) {
+      EXPECT_TRUE(is_length_limited(rule_length, header_size, rule_length))
+          << rule_length << " behind " << header_size;
+    }
+    EXPECT_FALSE(is_length_limited(rule_length, 8, rule_length - 9)) << rule_length;
+    EXPECT_FALSE(is_length_limited(rule_length, 8, rule_length < 256 ? rule_length + 1 : 600))
+        << rule_length;
+  }
+}
+
+TEST_P(NftablesIpv6Test, KnownIssueNearbyLengthIsLimitedBehindExtensionHeaders) {
+  const bool is_dropped = is_length_limited(64, 8, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
+}
+
 TEST_P(NftablesIpv6Test, LimitsUnusualExtensionHeadersAsTheProbeReadsThem) {
   Rule rule = make_strict_rule();
-  const auto is_limited = [&](uint8_t next_header, const std::vector<uint8_t>& payload) {
-    std::string frame = build_frame(make_syn(), LinkType::kRawIp).substr(0, 40);
-    frame[5] = static_cast<char>(payload.size());
-    frame[6] = static_cast<char>(next_header);
-    frame.append(payload.begin(), payload.end());
-    const uint64_t previous_count = list_rules().at(0).dropped_packet_count.value();
-    for (int index = 0; index < 2 * kBurstSize; ++index) EXPECT_TRUE(router_.send_frame(frame));
-    return list_rules().at(0).dropped_packet_count.value() > previous_count;
-  };
   const std::vector<uint8_t> atomic_fragment = {17, 0, 0, 0, 0, 0, 0, 1, 9, 9, 0, 80, 0, 8, 0, 0};
   rule.match.filter.vector = wire::VECTOR_FRAGMENT;
   set_rule(rule);
@@ -544,21 +584,18 @@ TEST_P(NftablesKernelTest, DormantOwnTableIsAnOutageUntilItIsActivated) {
   EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
 }
 
-TEST_P(NftablesKernelTest, AdoptsInboundRuleOfThePreviousRelease) {
+TEST_P(NftablesKernelTest, AdoptsRuleOfRelease030) {
   const Rule rule = make_strict_rule();
-  const bool is_inbound = rule.match.direction == wire::DIRECTION_IN;
   install_legacy_rule(rule);
-  EXPECT_EQ(restart_data_plane().size(), is_inbound ? 1 : 0);
+  EXPECT_EQ(restart_data_plane().size(), 1);
+  Rule other = rule;
+  other.match.filter.vector = wire::VECTOR_UDP;
+  set_rule(other);
+  EXPECT_EQ(forward_packets(make_syn(), 10), 0);
   is_ipv6() ? set_rule(rule) : remove_rule(rule);
   EXPECT_EQ(forward_packets(make_syn(), 10), is_ipv6() ? kBurstSize : 10);
-}
-
-TEST_P(NftablesKernelTest, KnownIssueUpgradeRemovesLegacyOutboundRule) {
-  Rule rule = make_strict_rule();
-  rule.match.direction = wire::DIRECTION_OUT;
-  install_legacy_rule(rule);
-  const size_t adopted_count = restart_data_plane().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(adopted_count, 0), "adopted_count");
+  EXPECT_EQ(list_rules().size(), is_ipv6() ? 2 : 1);
+  EXPECT_THAT(run_script_("list ruleset").value(), testing::Not(testing::HasSubstr("postrouting")));
 }
 
 INSTANTIATE_TEST_SUITE_P(FamiliesAndDirections, NftablesKernelTest,
@@ -580,13 +617,31 @@ TEST_P(NftablesKernelTest, GateOmitsMacvlanOfAnotherLink) {
   EXPECT_FALSE(KernelRouter::run_command("nft list ruleset | grep -q '\"tenant\"'"));
 }
 
-TEST_P(NftablesKernelTest, KnownIssueRuleWithFlushedGateIsListed) {
+TEST_P(NftablesKernelTest, RuleWithFlushedGateIsNotListed) {
   const Rule rule = make_strict_rule();
   set_rule(rule);
   ASSERT_TRUE(KernelRouter::run_command(
       fmt::format("nft flush set {} $(nft list ruleset | grep -om1 'gate_[0-9a-f]*')",
                   get_nftables_table(config_, rule.match.direction))));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_rules().size(), 0), "Which is: 1");
+  EXPECT_EQ(list_rules().size(), 0);
+  set_rule(rule);
+  EXPECT_EQ(forward_packets(make_syn(), 10), kBurstSize);
+}
+
+TEST(RoutedInterfaceTest, InterfaceOfAFlowtableHasABypass) {
+  const std::unique_ptr<nftnl_flowtable, decltype(&nftnl_flowtable_free)> flowtable(
+      nftnl_flowtable_alloc(), nftnl_flowtable_free);
+  const std::array<const char*, 4> devices = {"lo", "eth", "uplink-100", nullptr};
+  nftnl_flowtable_set_data(flowtable.get(), NFTNL_FLOWTABLE_DEVICES,
+                           static_cast<const void*>(devices.data()), 0);
+  alignas(8) std::array<char, 256> message{};
+  nftnl_flowtable_nlmsg_build_payload(nftnl_nlmsg_build_hdr(message.data(), 0, 0, 0, 0),
+                                      flowtable.get());
+  const std::set<std::string> names = parse_flowtable_interfaces({message.data(), message.size()});
+  EXPECT_THAT(names, testing::ElementsAre("eth", "lo", "uplink-100"));
+  EXPECT_THAT(find_prerouting_bypass({.name = "uplink-100"}, names),
+              testing::HasSubstr("flowtable"));
+  EXPECT_EQ(find_prerouting_bypass({.name = "uplink-200"}, names), "");
 }
 
 }  // namespace

@@ -432,6 +432,17 @@ TEST_F(LifetimeTest, RequesterThatCyclesLeasesExhaustsOnlyItsOwnQuota) {
   EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
 }
 
+TEST_F(LifetimeTest, RuleThatPacketsCanBypassIsActiveOnlyOnceItDrops) {
+  router_.bypass = "bridged packets bypass the rule";
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  EXPECT_EQ(lease.state(), wire::LEASE_STATE_ANNOUNCED);
+  EXPECT_EQ(lease.detail(), router_.bypass);
+  router_.get_rules().begin()->second.dropped_packet_count = 1;
+  loop_.run_for(6s);
+  EXPECT_EQ(fetch_leases().first.at(0).state(), wire::LEASE_STATE_ACTIVE);
+}
+
 TEST_F(LifetimeTest, RestartedLoneReplicaFillsItsEnforcerAtOnce) {
   max_rules_ = 200;
   start_member(0s);

@@ -29,6 +29,27 @@ TEST_F(IngressDecisionTest, RevocationOutlastsMergeAndTakeover) {
   expect_limits_throughout({}, 90s);
 }
 
+TEST_F(IngressDecisionTest, QueriesNameTheRevocationAlsoAfterATakeover) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(3s);
+  revoke_lease('c');
+  run_for(5s);
+  kill_manager('a', 0);
+  std::set<uint64_t> named_ids;
+  edit_answers(
+      'c', [](wire::QueryAnswer&, size_t) {},
+      [&](wire::Query& query) {
+        if (!query.has_limit_request()) return;
+        const auto& revocations = query.limit_request().revocations();
+        named_ids.insert(revocations.empty() ? 0 : revocations[0].revocation_id());
+      });
+  run_for(20s);
+  EXPECT_EQ(named_ids,
+            std::set{get_manager('c').get_orders().list_ended_leases().at(0).revocation_id()});
+}
+
 TEST_F(IngressDecisionTest, UpgradedReplicaGetsTheRequests) {
   start_alliance();
   const NodeId old_replica{get_asn('a'), Role::kManager, "1"};

@@ -1,6 +1,4 @@
 // What an operator's rates and exemptions do to the rules in force.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -17,10 +15,10 @@ class OperatorSettingsTest : public IncidentTest {
     ASSERT_EQ(get_limited_links(), Names{"c-edge"});
   }
 
-  void set_exempt_sources() {
+  void set_exempt_sources(const char* source = "192.0.2.0/24") {
     for (const int index : {0, 1}) {
-      get_service(index).set_prefix_settings({{.prefix = make_alert().filter.destination,
-                                               .exempt_sources = {*parse_prefix("192.0.2.0/24")}}});
+      get_service(index).set_prefix_settings(
+          {{.prefix = make_alert().filter.destination, .exempt_sources = {*parse_prefix(source)}}});
     }
   }
 
@@ -86,13 +84,19 @@ TEST_F(OperatorSettingsTest, NewSignatureOnPinnedLinkHasThePinnedRateFromTheStar
   EXPECT_EQ(get_rules().size(), 2);
 }
 
-TEST_F(OperatorSettingsTest, KnownIssueNewExemptionWaitsForTheEntrysProbe) {
+TEST_F(OperatorSettingsTest, NewExemptionAppliesWithoutTheEntrysProbe) {
   kill_probe("c-edge@c");
-  set_exempt_sources();
-  run_for(70s);
-  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
-  const size_t exempt_count = get_rule("c-edge").match.filter.pattern.excluded_sources.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_count, 1), "Which is: 0");
+  for (const char* source : {"192.0.2.0/24", "203.0.113.0/24"}) {
+    set_exempt_sources(source);
+    expect_limits_throughout({"c-edge"}, 5s);
+    EXPECT_EQ(std::ranges::count(get_rule("c-edge").match.filter.pattern.excluded_sources,
+                                 *parse_prefix(source)),
+              1);
+    expect_limits_throughout({"c-edge"}, 80s);
+  }
+  start_probe("c-edge@c");
+  expect_limits_throughout({"c-edge"}, 40s);
+  EXPECT_EQ(get_rule("c-edge").match.filter.pattern.excluded_sources.size(), 1);
 }
 
 TEST_F(OperatorSettingsTest, PinOutlastsNewExemptionAfterItsFlood) {

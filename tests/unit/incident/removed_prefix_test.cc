@@ -1,6 +1,4 @@
 // A roster removes the prefix of an open incident.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -8,7 +6,7 @@ namespace {
 
 using RemovedPrefixTest = IncidentTest;
 
-TEST_F(RemovedPrefixTest, KnownIssueForbiddenLimitIsListedAsActive) {
+TEST_F(RemovedPrefixTest, ForbiddenLimitIsNotListedAsActive) {
   start_alliance();
   add_flow(kFromC, 2000);
   open_incident();
@@ -19,7 +17,7 @@ TEST_F(RemovedPrefixTest, KnownIssueForbiddenLimitIsListedAsActive) {
     members.front().prefixes.clear();
     roster.set(std::make_shared<Roster>(roster.get()->get_version() + 1, members));
   }
-  run_for(25s);
+  run_for(5s);
   ASSERT_EQ(get_limited_links(), Names{});
   const auto count_active_limits = [&] {
     const wire::IncidentFindings findings = get_view().findings;
@@ -27,7 +25,7 @@ TEST_F(RemovedPrefixTest, KnownIssueForbiddenLimitIsListedAsActive) {
       return limit.status().state() == wire::LEASE_STATE_ACTIVE;
     });
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_active_limits(), 0), "Which is: 1");
+  EXPECT_EQ(count_active_limits(), 0);
   run_for(40s);
   EXPECT_EQ(count_active_limits(), 0);
 }

@@ -1,7 +1,6 @@
 #include "manager/query_responder.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
@@ -454,17 +453,16 @@ TEST_F(QueryResponderTest, LinkToJoiningMemberIsEdgeUntilHostAndRequesterInstall
   }
 }
 
-TEST_F(QueryResponderTest, KnownIssueRestartLosesPeerJoinVersion) {
+TEST_F(QueryResponderTest, RestartKeepsPeerJoinVersion) {
   const std::vector<Member> members = roster_.get()->get_members();
   roster_.set(make_test_roster({members[0], members[1]}));
   roster_.set(make_test_roster(members, 2));
   ASSERT_EQ(probes_.get_links().back().peer_join_version, 2);
   SimulatedNetwork restarted_network(loop_);
-  RosterHolder restarted_roster(roster_.get());
+  RosterHolder restarted_roster(roster_.get(), {{members[2].asn, 2}});
   const ProbePool restarted_probes(loop_, restarted_network.get_transport(kManager),
                                    restarted_roster, {make_member_link("3b", 3, "")});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted_probes.get_links().back().peer_join_version, 2),
-                          "Which is: 0");
+  EXPECT_EQ(restarted_probes.get_links().back().peer_join_version, 2);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/files.h"
+#include "roster/join_history.h"
 #include "roster/roster_file.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_loop.h"
@@ -24,8 +25,9 @@ class RosterLoaderTest : public testing::Test {
     loader_ = create_loader().value();
   }
 
-  void write_roster(uint64_t version) {
-    const Roster roster(version, {member_});
+  void write_roster(uint64_t version, std::vector<Member> members = {}) {
+    members.push_back(member_);
+    const Roster roster(version, members);
     ASSERT_TRUE(
         write_file_atomically(config_.file, format_roster({roster, {sign_roster(roster, key_)}})));
     loop_.run_for(3s);
@@ -62,6 +64,18 @@ class RosterLoaderTest : public testing::Test {
   SimulatedLoop loop_;
   std::unique_ptr<RosterLoader> loader_;
 };
+
+TEST_F(RosterLoaderTest, JoinVersionOutlastsRestartsForSevenDays) {
+  Member joined = make_test_member(Asn{64513}, {});
+  joined.ca_certificates = {{"other"}};
+  write_roster(6, {joined});
+  write_roster(7, {joined});
+  const auto restarted = create_loader().value();
+  EXPECT_EQ(restarted->get_holder().get_stored_join_version(joined.asn), 6);
+  EXPECT_EQ(restarted->get_holder().get_stored_join_version(kAsn), 0);
+  EXPECT_THAT(read_recent_joins(directory_.get_path(), to_unix_ms(loop_.wall_now() + 7 * 24h)),
+              testing::IsEmpty());
+}
 
 TEST_F(RosterLoaderTest, NotifiesOnceWhenFileChanges) {
   int change_count = 0;
