@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "common/result.h"
@@ -17,6 +18,8 @@ struct DataPlaneTraits {
   RuleFeatures features = 0;  // A rule that needs any other is refused, never widened.
   // How much of the enforcer's `max_rules` the rule for a filter uses. Null: 1.
   std::function<size_t(const TrafficFilter&)> get_rule_cost;
+  // The directions in which a rule drops packets before a probe on the router can count them.
+  std::set<Direction> hidden_drop_directions;
 };
 
 // Operations are allowed only while the back end is available. They take effect in call order, and

@@ -32,7 +32,9 @@ NftablesRunner create_libnftables_runner() {
 }
 
 DataPlaneTraits NftablesDataPlane::get_traits() const {
-  return {.removal_delay = kMaxGateDelay, .features = kAllRuleFeatures};
+  return {.removal_delay = kMaxGateDelay,
+          .features = kAllRuleFeatures,
+          .hidden_drop_directions = {wire::DIRECTION_OUT}};
 }
 
 void NftablesDataPlane::start(AvailabilityHandler on_change) {

@@ -10,7 +10,11 @@ constexpr Duration kXdpRemovalDelay = 100ms;
 }  // namespace
 
 DataPlaneTraits XdpDataPlane::get_traits() const {
-  return {.removal_delay = kXdpRemovalDelay, .features = kAllRuleFeatures};
+  DataPlaneTraits traits{.removal_delay = kXdpRemovalDelay,
+                         .features = kAllRuleFeatures,
+                         .hidden_drop_directions = {wire::DIRECTION_OUT}};
+  if (!config_.uses_tc_ingress) traits.hidden_drop_directions.insert(wire::DIRECTION_IN);
+  return traits;
 }
 
 void XdpDataPlane::start(AvailabilityHandler on_change) {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kListingInterval = 5s;
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kMinDropRateInterval = 1s;
 // After a listing for final drop counts, none follows for this many times its duration.
 constexpr int kFinalCountBackoffFactor = 10;
 // A listed expiry is a lower bound that includes the listing's latency and rounding.
@@ -106,6 +107,28 @@ std::optional<uint64_t> RuleSynchronizer::take_final_drop_count(const RuleMatch&
   return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
+void RuleSynchronizer::measure_drop_rates() {
+  std::erase_if(drop_rates_,
+                [&](const auto& entry) { return !installed_rules_.contains(entry.first); });
+  const std::set<Direction> directions = data_plane_.get_traits().hidden_drop_directions;
+  for (const auto& [match, rule] : installed_rules_) {
+    if (!directions.contains(match.direction) || !rule.dropped_packet_count) continue;
+    DropRate current{*rule.dropped_packet_count, loop_.now()};
+    DropRate& previous = drop_rates_.try_emplace(match, current).first->second;
+    if (current.time < previous.time + kMinDropRateInterval) continue;
+    if (current.packet_count >= previous.packet_count) {
+      current.pps = static_cast<double>(current.packet_count - previous.packet_count) /
+                    to_seconds(current.time - previous.time);
+    }
+    if (std::exchange(previous, current).pps != current.pps) updated_matches_.insert(match);
+  }
+}
+
+std::optional<double> RuleSynchronizer::find_drop_pps(const RuleMatch& match) const {
+  const auto rate = drop_rates_.find(match);
+  return rate == drop_rates_.end() ? std::nullopt : rate->second.pps;
+}
+
 void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   if (!readiness_) spdlog::info("the data plane is ready and has {} rules", rules.size());
   readiness_ = {};
@@ -129,6 +152,7 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
     mark_dirty(rule.match);
   }
   has_restored_leases_ = true;
+  measure_drop_rates();
   for (const RuleMatch& match : table_.list_rule_matches()) {
     const bool is_missing = missing_rules.contains(match);
     // The data plane's timer has ended the rule just before its lease.
@@ -206,6 +230,7 @@ void RuleSynchronizer::handle_result(const RuleMatch& match, const std::optional
   const auto previous = installed_rules_.extract(match);
   if (rule) {
     Rule& installed = installed_rules_[match] = *rule;
+    if (!previous) drop_rates_[match] = {.time = loop_.now()};
     if (previous) installed.dropped_packet_count = previous.mapped().dropped_packet_count;
   }
   on_event_();

@@ -34,6 +34,8 @@ class RuleSynchronizer {
   std::string describe_bypass(const RuleMatch& match) const {
     return data_plane_.describe_bypass(match);
   }
+  // Absent until the counter of the installed rule has been read after a long enough interval.
+  std::optional<double> find_drop_pps(const RuleMatch& match) const;
   bool is_in_flight(const RuleMatch& match) const { return in_flight_matches_.contains(match); }
   // Returns null unless the data plane has confirmed a rule for `match`.
   const Rule* find_installed_rule(const RuleMatch& match) const;
@@ -43,6 +45,13 @@ class RuleSynchronizer {
   bool has_removed_lease(const std::string& lease_id) const;
 
  private:
+  struct DropRate {
+    uint64_t packet_count = 0;
+    TimePoint time;
+    std::optional<double> pps;
+  };
+
+  void measure_drop_rates();
   void handle_availability(const Result<>& availability);
   void request_listing();
   void schedule_listing();
@@ -58,6 +67,7 @@ class RuleSynchronizer {
   std::function<void()> on_event_;
   Result<> readiness_;
   bool has_restored_leases_ = false;
+  std::map<RuleMatch, DropRate> drop_rates_;  // Of the rules whose drops a probe may miss.
   std::map<RuleMatch, Rule> installed_rules_;
   std::map<RuleMatch, std::string> errors_;
   std::set<RuleMatch> dirty_matches_;

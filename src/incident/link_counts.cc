@@ -3,7 +3,9 @@
 #include <ranges>
 
 #include "common/protocol_limits.h"
+#include "evidence/limit_decision.h"
 #include "evidence/link_map.h"
+#include "lease/rule.h"
 #include "packet/filter_inclusion.h"
 
 namespace bifrost {
@@ -15,6 +17,10 @@ constexpr Duration kMinDropInterval = kEvidenceWindow;
 // The enforcer reads a counter every 5 s, or later if it stalls, so a rate of drops can be too high
 // by up to this factor.
 constexpr double kMaxDropRateError = 3;
+// Behind a rule that is dropping, a second's count is within this factor of the rule's rates.
+constexpr double kMaxPassedRateError = 1.5;
+constexpr Duration kMaxCountLag =
+    3s;  // Until then, a count may include packets from before a limit.
 
 std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> filters,
                                                  std::span<const wire::RateReport> reports,
@@ -46,6 +52,7 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
     if (member.time > outcome.query_time) continue;
     const TimePoint time = outcome.query_time;
     auto previous_links = std::move(member.links);
+    const HidingRules previous_hiding_rules = std::move(member.hiding_rules);
     member = {time, outcome.filters, {}, measure_drops(asn, report, member.drops, time)};
     for (const wire::LeaseStatus& lease : report.leases()) {
       const auto filter = from_wire(lease.limit().filter());
@@ -76,6 +83,7 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
       }
       member.links[link] = std::move(counts);
     }
+    member.hiding_rules = estimate_hidden_drops(asn, report, member, previous_hiding_rules);
   }
 }
 
@@ -104,11 +112,62 @@ LinkCounts::DropsByRule LinkCounts::measure_drops(Asn asn, const wire::Enforceme
   return rules;
 }
 
+LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
+                                                          const wire::EnforcementReport& report,
+                                                          const MemberCounts& member,
+                                                          const HidingRules& previous) {
+  HidingRules rules;
+  for (const wire::LeaseStatus& lease : report.leases()) {
+    if (!lease.has_hidden_drops()) continue;
+    const wire::Limit& limit = lease.limit();
+    const DirectedLink link{asn, LinkId{limit.link()}, limit.direction()};
+    const auto filter = from_wire(limit.filter());
+    const auto count = filter ? find_probe_count(member, link, *filter) : std::nullopt;
+    if (!count) continue;
+    const auto known = previous.find({link, *filter});
+    HidingRule& rule = rules[{link, *filter}] =
+        known == previous.end() ? HidingRule{.limit_time = member.time} : known->second;
+    const double total_pps =
+        limit.rate_pps() + limit.classes().verified_pps() + limit.classes().retransmitted_pps();
+    if (total_pps < std::exchange(rule.max_passed_pps, total_pps)) rule.limit_time = member.time;
+    const bool has_excess = count->offered_pps > kMaxPassedRateError * total_pps + kMinFloodPps;
+    if (has_excess && member.time > rule.limit_time + kMaxCountLag) rule.excess_time = member.time;
+    // Until the counter is read, the flood is assumed to keep the rate from before its limit.
+    const double dropped_pps = lease.hidden_drops().has_rate_pps()
+                                   ? lease.hidden_drops().rate_pps()
+                                   : count->peak_pps - count->offered_pps;
+    const bool is_dropping =
+        kMaxPassedRateError * count->offered_pps >= limit.rate_pps() && dropped_pps > 0;
+    const bool is_hiding = is_dropping && !(has_excess && lease.hidden_drops().has_rate_pps()) &&
+                           rule.excess_time < member.time - kRetentionWindow;
+    rule.hidden_pps = is_hiding ? std::min(dropped_pps, kMaxRuleRate.pps) : 0;
+  }
+  return rules;
+}
+
+double LinkCounts::sum_hidden_pps(const MemberCounts& member, const DirectedLink& link,
+                                  const TrafficFilter& filter) {
+  double pps = 0;
+  for (const auto& [key, rule] : member.hiding_rules) {
+    if (key.first == link && includes_filter(filter, key.second)) pps += rule.hidden_pps;
+  }
+  return pps;
+}
+
 std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
                                                 const TrafficFilter& filter, TimePoint now) const {
   const auto found = members_.find(link.asn);
   if (found == members_.end() || found->second.time < now - kMaxCountAge) return std::nullopt;
   std::optional<LinkCount> count = find_probe_count(found->second, link, filter);
+  if (const double hidden_pps = sum_hidden_pps(found->second, link, filter);
+      count && hidden_pps > 0) {
+    count->offered_pps += hidden_pps;
+    if (count->offered_pps > count->peak_pps) {
+      count->peak_pps = count->offered_pps;
+      count->peak_time = count->time;
+    }
+    return count;
+  }
   const auto drops = found->second.drops.find({link, filter});
   if (count && drops != found->second.drops.end() &&
       drops->second.pps > kMaxDropRateError * count->peak_pps) {
@@ -125,7 +184,7 @@ std::optional<LinkCount> LinkCounts::find_narrowed_count(const DirectedLink& lin
   const std::optional<LinkCount> count = find_count(link, filter, now);
   if (!count) return std::nullopt;
   const MemberCounts& member = members_.at(link.asn);
-  if (count->peak_pps > find_probe_count(member, link, filter)->peak_pps) return std::nullopt;
+  if (count->offered_pps > find_probe_count(member, link, filter)->offered_pps) return std::nullopt;
   for (const TrafficFilter& narrowed : *member.filters | std::views::reverse) {
     TrafficFilter widened = narrowed;
     widened.pattern.excluded_sources = filter.pattern.excluded_sources;

@@ -1,5 +1,5 @@
-// The members' latest packet counts for an incident's filters. Probes count before any limit, so
-// these show whether a flood lasts while its limit hides it from the victim.
+// The members' latest packet counts for an incident's filters. They include what a limit drops, so
+// they show whether a flood lasts while its limit hides it from the victim.
 #pragma once
 
 #include <map>
@@ -36,13 +36,23 @@ class LinkCounts {
   std::vector<std::pair<DirectedLink, TrafficFilter>> list_rules() const;
 
  private:
-  // XDP drops a packet before a probe on the same router sees it, so a count is at least the drops.
+  // Any router may drop a packet before its probe sees it, so a count is at least the drops.
   struct RuleDrops {
     uint64_t packet_count = 0;
     TimePoint change_time;
     double pps = 0;
   };
   using DropsByRule = std::map<std::pair<DirectedLink, TrafficFilter>, RuleDrops>;
+
+  // A rule that may precede its probe, according to its enforcer.
+  struct HidingRule {
+    double max_passed_pps = 0;
+    TimePoint limit_time;  // When `max_passed_pps` was first reported or last lowered.
+    // When the probe last counted more than the rule passes, as one on a tap does.
+    TimePoint excess_time = TimePoint::min();
+    double hidden_pps = 0;
+  };
+  using HidingRules = std::map<std::pair<DirectedLink, TrafficFilter>, HidingRule>;
 
   struct MemberCounts {
     TimePoint time = TimePoint::min();
@@ -51,10 +61,15 @@ class LinkCounts {
     std::map<DirectedLink, std::map<TrafficFilter, LinkCount>> links;
     DropsByRule drops;
     std::vector<std::pair<DirectedLink, TrafficFilter>> rules;
+    HidingRules hiding_rules;
   };
 
   static DropsByRule measure_drops(Asn asn, const wire::EnforcementReport& report,
                                    const DropsByRule& previous, TimePoint time);
+  static HidingRules estimate_hidden_drops(Asn asn, const wire::EnforcementReport& report,
+                                           const MemberCounts& member, const HidingRules& previous);
+  static double sum_hidden_pps(const MemberCounts& member, const DirectedLink& link,
+                               const TrafficFilter& filter);
   static std::optional<LinkCount> find_probe_count(const MemberCounts& member,
                                                    const DirectedLink& link,
                                                    const TrafficFilter& filter);

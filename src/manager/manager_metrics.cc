@@ -99,8 +99,10 @@ size_t count_unlimited_entries(const IncidentView& incident) {
   MemberLinks links;
   for (const auto* entries : {&findings.ingress(), &findings.reentries()}) {
     for (const auto& entry : *entries) {
-      if (!entry.has_flood_ended() &&
-          !is_fully_limited(ordered_traffic[{entry.asn(), entry.link()}])) {
+      // Without its count, an entry may still carry the flood that the victim receives.
+      const bool may_be_flooded =
+          !entry.has_flood_ended() || (entry.is_offered_unknown() && findings.is_flooded());
+      if (may_be_flooded && !is_fully_limited(ordered_traffic[{entry.asn(), entry.link()}])) {
         links.emplace(entry.asn(), entry.link());
       }
     }

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "manager/manager_metrics.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -23,6 +24,49 @@ TEST_F(CurrentRatesTest, OfferedRateIncludesALiftedLink) {
   override_link("c-edge", LinkOverride::MODE_LIFTED);
   run_for(20s);
   EXPECT_NEAR(get_view().findings.offered_pps(), 3400, 300);
+}
+
+// The parameter is true if the probes are on taps, and so precede the rules anyway.
+class HiddenDropsTest : public CurrentRatesTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Probes, HiddenDropsTest, testing::Bool());
+
+TEST_P(HiddenDropsTest, RatesAndSharesIncludeTheDropsOnce) {
+  traffic_.counts_drops = true;
+  traffic_.are_answers_visible = true;
+  traffic_.mirrors_dropped_packets = GetParam();
+  for (const char member : {'c', 'd'}) {
+    data_plane_traits_[member] = {.features = kAllRuleFeatures,
+                                  .hidden_drop_directions = {wire::DIRECTION_IN}};
+  }
+  start_alliance();
+  Flow& large_flood = add_flow(kFromC, 1500);
+  Flow& small_flood = add_flow(kFromD, 500);
+  open_incident();
+  for (int step = 0; step < 14; ++step) {
+    run_for(5s);
+    const wire::IncidentFindings findings = get_view().findings;
+    EXPECT_NEAR(findings.offered_pps(), 2000, 300) << "step " << step;
+    ASSERT_EQ(findings.ingress_size(), 2);
+    EXPECT_NEAR(findings.ingress(0).offered_pps(), 1500, 225) << "step " << step;
+    EXPECT_NEAR(findings.ingress(0).share(), 0.75, 0.05) << "step " << step;
+  }
+  large_flood.pps = small_flood.pps = 0;
+  run_for(75s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
+TEST_F(CurrentRatesTest, EntryOfUnreachableMemberCountsAsUnlimitedWhileTheFloodLasts) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 1000);
+  open_incident();
+  run_for(5s);
+  kill_managers('c');
+  run_for(90s);
+  ASSERT_EQ(get_limited_links(), Names{});
+  EXPECT_EQ(count_unlimited_entries(get_view()), 1);
+  flood.pps = 0;
+  run_for(75s);
+  EXPECT_EQ(count_unlimited_entries(get_view()), 0);
 }
 
 TEST_F(CurrentRatesTest, RateWithoutItsProbeIsUnknown) {

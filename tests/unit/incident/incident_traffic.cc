@@ -152,13 +152,15 @@ void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
 }
 
 bool IncidentTraffic::cross_links(std::span<const Crossing> crossings, PacketSpec spec,
-                                  const DigestInput& input) {
+                                  const DigestInput& input) const {
   for (const Crossing& crossing : crossings) {
     if (crossing.direction == wire::DIRECTION_OUT) --spec.ttl;
-    crossing.mirror->add_packet(crossing.direction, input, spec.ttl);
-    if (!crossing.router->table.admit_packet(crossing.rule_link, crossing.direction, spec)) {
-      return false;
+    const bool is_admitted =
+        crossing.router->table.admit_packet(crossing.rule_link, crossing.direction, spec);
+    if (is_admitted || mirrors_dropped_packets) {
+      crossing.mirror->add_packet(crossing.direction, input, spec.ttl);
     }
+    if (!is_admitted) return false;
   }
   return true;
 }

@@ -53,6 +53,7 @@ class IncidentTraffic {
   bool are_answers_visible = false;  // Otherwise SYN-ACKs bypass all probes and rules.
   double victim_answer_pps = 1e6;
   std::mt19937_64 random{1};
+  bool mirrors_dropped_packets = true;
   bool counts_drops = false;         // The data planes list their rules with drop counts.
   std::optional<SampleSet> capture;  // If present, receives the flows' delivered packets.
 
@@ -92,8 +93,8 @@ class IncidentTraffic {
   void generate_packets(Sender& sender, std::vector<std::pair<Sender*, lab::Packet>>& packets);
   void forward_packet(Sender& sender, lab::Packet packet);
   // Returns false if a rule drops the packet.
-  static bool cross_links(std::span<const Crossing> crossings, PacketSpec spec,
-                          const DigestInput& input);
+  bool cross_links(std::span<const Crossing> crossings, PacketSpec spec,
+                   const DigestInput& input) const;
 
   SimulatedLoop& loop_;
   std::map<std::string, Mirror> mirrors_;
