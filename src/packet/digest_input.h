@@ -41,6 +41,7 @@ struct DigestInput {
   static constexpr size_t kIpv6Size = 64;
   static constexpr size_t kProtocolOffset = 1;
   static constexpr size_t kLengthOffset = 2;
+  static constexpr size_t kIpv4IdentificationOffset = 4;
   static constexpr size_t kFragmentFieldOffset = 6;
   static constexpr size_t kIpv4SourceOffset = 8;
   static constexpr size_t kIpv6IdentificationOffset = 8;
@@ -92,6 +93,10 @@ struct DigestInput {
   uint8_t get_protocol() const { return bytes[kProtocolOffset]; }
   // Bytes after the IP header, its options and its extension headers.
   uint16_t get_upper_layer_length() const { return load_big_u16(&bytes[kLengthOffset]); }
+  // 0 for IPv6.
+  uint16_t get_ipv4_identification() const {
+    return load_big_u16(&bytes[kIpv4IdentificationOffset]);
+  }
   uint16_t get_fragment_offset() const { return get_fragment_field() & kFragmentOffsetMask; }
   bool is_fragment() const {
     return (get_fragment_field() & (kMoreFragmentsFlag | kFragmentOffsetMask)) != 0;
@@ -100,6 +105,8 @@ struct DigestInput {
   // Absent unless the packet holds that field of a TCP or UDP header.
   std::optional<uint16_t> get_source_port() const { return get_port(0); }
   std::optional<uint16_t> get_destination_port() const { return get_port(2); }
+  // With the options. Requires a TCP header.
+  int get_tcp_header_size() const { return bytes[kUpperLayerOffset + 12] / 16 * 4; }
   std::optional<uint8_t> get_tcp_flags() const {
     if (get_protocol() != kProtocolTcp || !has_upper_layer_header(14)) return std::nullopt;
     return bytes[kUpperLayerOffset + 13];

@@ -42,11 +42,15 @@ constexpr int kMaxEntryHopCount = 31;
 
 // A router that clamps the MSS inserts the option if a SYN has none, so the victim may see the
 // second length where the entry sees the first.
-constexpr FieldRange kShortSynLengths{20, 24};
+constexpr uint16_t kMssOptionSize = 4;
+constexpr FieldRange kShortSynLengths{20, 20 + kMssOptionSize};
+
+bool is_syn(const DigestInput& input) {
+  return (input.get_tcp_flags().value_or(0) & kTcpFlagSyn) != 0;
+}
 
 bool is_short_syn(const DigestInput& input) {
-  return (input.get_tcp_flags().value_or(0) & kTcpFlagSyn) != 0 &&
-         kShortSynLengths.contains(input.get_upper_layer_length());
+  return is_syn(input) && kShortSynLengths.contains(input.get_upper_layer_length());
 }
 
 FieldRange get_entry_ttls(size_t band_index) {
@@ -176,6 +180,8 @@ class HeaderSearch {
     return is_precise() ? std::optional(filter) : std::nullopt;
   }
 
+  const PacketPointers& get_matched_traffic() const { return traffic_; }
+
  private:
   bool is_precise() const { return normal_scale_.count_packets(normal_) <= max_normal_count_; }
 
@@ -239,6 +245,24 @@ class HeaderSearch {
   const NormalScale normal_scale_;
   const double max_normal_count_;
 };
+
+// Adds the length that the `matched` SYNs have without their only option, unless that adds matches
+// in `normal`.
+void allow_for_inserted_mss(TrafficFilter& signature, const PacketPointers& matched,
+                            const PacketPointers& normal) {
+  const auto has_one_option = [](const ObservedPacket* packet) {
+    return is_syn(packet->input) && packet->input.get_tcp_header_size() == kShortSynLengths.max;
+  };
+  const uint16_t length = signature.upper_layer_length.value_or(0);
+  if (length < kShortSynLengths.max ||
+      2 * std::ranges::count_if(matched, has_one_option) <= std::ssize(matched))
+    return;
+  TrafficFilter widened = signature;
+  widened.upper_layer_length.reset();
+  widened.pattern.upper_layer_lengths = {uint16_t(length - kMssOptionSize), length};
+  if (select_packets(normal, widened).size() == select_packets(normal, signature).size())
+    signature = std::move(widened);
+}
 
 struct WeightedSource {
   IpAddress address;
@@ -358,7 +382,11 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
                                                    const PacketPointers& traffic,
                                                    const PacketPointers& normal,
                                                    double max_normal_fraction) {
-  return HeaderSearch(traffic, normal, max_normal_fraction).narrow_filter(base);
+  HeaderSearch search(traffic, normal, max_normal_fraction);
+  std::optional<TrafficFilter> signature = search.narrow_filter(base);
+  if (signature && !base.upper_layer_length)
+    allow_for_inserted_mss(*signature, search.get_matched_traffic(), normal);
+  return signature;
 }
 
 std::optional<TrafficFilter> find_source_signature(const TrafficFilter& base,
