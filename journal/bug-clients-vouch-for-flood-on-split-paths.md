@@ -20,7 +20,7 @@ tester (a model) showed that the clean entry was limited again.
 **Cost:** On such links the victim's answer rate is understated, and a flood must be about as large as its link's clients
 (two links), or ten times as large (eight links, or fragmented SYNs).
 
-**Left,** shown by the second tester: the clients' rate counts only handshakes whose SYN and answer pass one probe, so with four links the
+**[Fixed later](bug-client-rate-omits-other-links.md),** shown by the second tester: the clients' rate counts only handshakes whose SYN and answer pass one probe, so with four links the
 class for verified clients dropped 24 to 32% of first SYNs. That other clients could hide a split is [fixed](bug-undetected-split-limits-clients.md).
 
-**Test:** `SplitPathTest`, with an expected failure for the clients' rate.
+**Test:** `SplitPathTest`.

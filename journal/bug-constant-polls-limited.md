@@ -11,6 +11,7 @@ and the client's port or prefix became the signature.
 
 **Cost.** A flood of such copies from fewer than 8 sources has no signature within the ceiling. It equals those clients.
 
-**Open.** Polls from a lower port equal the flood of `irregular` 230811258, which missed its deadline when ports from 1024 on were included.
+**Failed attempt.** Including ports from 1024 on made `irregular` 230811258 miss its deadline. The IP identification
+[replaced the port](bug-port-decides-between-polls-and-flood.md) as the test.
 
-**Test.** `LabelsTest.ConstantPollsOfOneClientAreNoSignature`. The open case is `KnownIssueConstantPollsFromALowPortAreASignature`.
+**Test.** `LabelsTest.ConstantPollsOfOneClientAreNoSignature`.

@@ -11,7 +11,8 @@ exceed the margin of that comparison and must have varied, because the replies m
 
 **Cost.** A flood within that margin loses its rule if the replies share its link.
 
-**Open.** Replies that start as the flood ends, within a fifth of its rate, leave the count constant and keep the rule.
+**Second fix.** Replies that started as the flood ended, within a fifth of its rate, left the count constant and kept the rule. A count
+above half of the requests' rate now needs no variation: beside the replies, a flood of that size would exceed the requests.
 
-**Test.** `EndedReflectionTest`, and `RepliesOnOtherLinkTest` for the rules that must stay. The open case is
-`KnownIssueRepliesThatReplaceAFloodAtItsRateKeepItsRule`.
+**Test.** `EndedReflectionTest`, and `RepliesOnOtherLinkTest` for the rules that must stay. The second fix has
+`OwnRequestTest.RepliesThatReplaceAFloodAtItsRateDoNotKeepItsRule`.

@@ -11,7 +11,6 @@ sample. A server's variance includes the thinning.
 
 **Cost.** Unanswered queries excuse other replies up to that error.
 
-**Open.** Probes report 63 servers at most, so unanswered queries to many more still excuse a reflection flood of their rate.
+**[Fixed later](bug-unanswered-queries-excuse-flood.md).** Unanswered queries to over 63 servers still excused a reflection flood of their rate.
 
-**Test.** `OwnRequestTest.SampledQueriesToManyServersCountAsAnswered`. The open case is
-`KnownIssueUnansweredQueriesToManyServersExcuseAFlood`.
+**Test.** `OwnRequestTest.SampledQueriesToManyServersCountAsAnswered`.

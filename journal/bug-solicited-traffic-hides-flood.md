@@ -14,5 +14,5 @@ server count only as far as it answers.
 **Cost.** A transfer that ignores the loss of three quarters of its packets keeps a matching rule in force again. It equals a
 flood that resumes with the server's address. The tests' transfer therefore has 300 instead of 1,000 pps under a rule of 100.
 
-**Test.** `ForgedServerTest` and `OwnRequestTest.UnansweredQueriesExcuseNoOtherSource`. The cost is
-`KnownIssueTransferThatIgnoresLossKeepsRuleOfEndedFlood`.
+**Test.** `ForgedServerTest` and `OwnRequestTest.UnansweredQueriesExcuseNoOtherSource`. The cost was
+[removed later](bug-transfer-that-ignores-loss-keeps-rule.md).

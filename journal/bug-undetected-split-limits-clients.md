@@ -25,7 +25,6 @@ managers and probes. With older ones, the outcomes are as before.
 
 **Left:** An ACK is still missing if its link has no working probe or carries nothing that the incident's filter matches, or if
 that probe samples its ACKs (above 524,000 per second) or has had 2 million since. A probe's detector, profile and verified sources use only its own link.
-The tester also showed that split clients are still limited if the other link's mirror writes only every 2.5 s, because the answer
-does not say through which time the probe has read.
+A late mirror on the other link is [fixed](bug-late-mirror-limits-split-clients.md).
 
 **Test:** `SplitHandshakeTest`, `AckHistoryTest`, `HandshakeTest.AwaitedAcksWithoutTheirNumbersAreRefused`.

@@ -237,6 +237,43 @@ struct EntryCandidate {
   size_t unique_count = 0;  // Of the samples that have no copies.
 };
 
+// A victim with several links may answer on only one. The handshakes of that link then also
+// represent the SYNs that reach the same host over the others.
+class HandshakeScale {
+ public:
+  HandshakeScale(const WeightedSamples& samples, std::span<const uint32_t> indexes)
+      : samples_(samples) {
+    for (const uint32_t index : indexes) {
+      const SampleDetail& detail = samples.details[index];
+      if (detail.lacks_link_outcomes) hosts_[get_host(index)].unrepresented_weight += detail.weight;
+    }
+    if (hosts_.empty()) return;
+    for (const uint32_t index : indexes) {
+      hosts_[get_host(index)].handshake_weight += samples.details[index].handshake_weight;
+    }
+  }
+
+  double get_handshake_weight(uint32_t index) const {
+    const double weight = samples_.details[index].handshake_weight;
+    if (weight == 0 || hosts_.empty()) return weight;
+    const HostWeights& host = hosts_.at(get_host(index));
+    return weight * (1 + host.unrepresented_weight / host.handshake_weight);
+  }
+
+ private:
+  struct HostWeights {
+    double handshake_weight = 0;
+    double unrepresented_weight = 0;
+  };
+
+  IpAddress get_host(uint32_t index) const {
+    return samples_.samples[index].input.get_destination();
+  }
+
+  const WeightedSamples& samples_;
+  std::map<IpAddress, HostWeights> hosts_;
+};
+
 void add_attribution(const Round& round, const Attribution& attribution, bool is_reentry,
                      std::span<const std::optional<size_t>> group_indexes, double pps_per_packet,
                      const HandshakeCoverage& handshakes, EntryCandidate& candidate) {
@@ -244,6 +281,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   if (is_reentry) candidate.reentry_count += attribution.samples.size();
   candidate.entry.upstream_asn = attribution.upstream_asn;
   for (GroupEvidence& group : candidate.entry.groups) group.samples.widen_errors(samples);
+  const HandshakeScale scale(samples, attribution.samples);
   for (const uint32_t index : attribution.samples) {
     const SampleDetail& detail = samples.details[index];
     candidate.input_hashes.push_back(round.result->get_input_hashes()[index]);
@@ -257,7 +295,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     GroupEvidence& group = candidate.entry.groups[*group_index];
     LinkTraffic& traffic = candidate.entry.traffic[*group_index];
     traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
-                       detail.handshake_weight * pps_per_packet);
+                       scale.get_handshake_weight(index) * pps_per_packet);
     if (!is_reentry)
       candidate.entry.own_traffic[*group_index].add_sample(detail.handshake,
                                                            detail.weight * pps_per_packet, 0);
@@ -271,13 +309,14 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   // A rule on a link with transit must leave room for the clients among it too.
   const LinkObservation* link = round.result->find_link(candidate.entry.key.link);
   if (link->is_edge() && link->is_inbound()) return;
+  const HandshakeScale transit_scale(samples, link->matched_samples);
   for (const uint32_t index : link->matched_samples) {
     const SampleDetail& detail = samples.details[index];
     const std::optional<size_t> group_index = group_indexes[index];
     if (detail.handshake == Handshake::kComplete && group_index &&
         !std::ranges::binary_search(attribution.samples, index)) {
       candidate.entry.traffic[*group_index].transit_client_pps +=
-          detail.handshake_weight * pps_per_packet;
+          transit_scale.get_handshake_weight(index) * pps_per_packet;
     }
   }
 }

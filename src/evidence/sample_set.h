@@ -40,6 +40,7 @@ struct SampleDetail {
   // The weight if only uniformly drawn samples are counted. Answered SYNs are older than those.
   double uniform_weight = weight;
   std::optional<uint32_t> ack_number;  // Would complete an incomplete handshake.
+  bool lacks_link_outcomes = false;    // A SYN from a probe that gave no handshake in this batch.
 };
 
 struct WeightedSamples : SampleSet {

@@ -218,9 +218,12 @@ void ConnectedHostTracker::conclude_check(Vector vector, Host& host) {
   if (check.has_response && check.sample_count >= kMinCheckedSampleCount) {
     double received_count = 0;
     double answered_count = 0;
+    host.answered_ports.clear();
     for (const double count : check.received_counts | std::views::values) received_count += count;
     for (const auto& [ports, count] : check.received_counts) {
       answered_count += std::min(count, kMaxPacketsPerReply * check.reply_counts[ports]);
+      if (count <= kMaxPacketsPerReply * check.reply_counts[ports])
+        host.answered_ports.push_back(ports);
       const double sample_count = static_cast<double>(check.sample_count) * count / received_count;
       const double max_count = count * (1 + kReplyRatioDeviations / std::sqrt(sample_count));
       if (vector == wire::VECTOR_UDP && ports.second < kMinEphemeralPort &&
@@ -282,7 +285,10 @@ ConnectedHosts ConnectedHostTracker::list_hosts() const {
   ConnectedHosts connected;
   for (const auto& [key, host] : hosts_) {
     const auto& [vector, address] = key;
-    if (host.is_connected) connected[vector].push_back({address, address.get_bit_count()});
+    if (!host.is_connected) continue;
+    connected[vector].hosts.push_back({address, address.get_bit_count()});
+    for (const Ports& ports : host.answered_ports)
+      connected[vector].answered_keys.emplace(address, ports.first, ports.second);
   }
   return connected;
 }

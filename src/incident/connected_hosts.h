@@ -53,6 +53,7 @@ class ConnectedHostTracker {
 
   struct Host {
     bool is_connected = false;
+    std::vector<Ports> answered_ports;  // In the latest conclusive check.
     TimePoint sample_time;
     uint16_t port = 0;  // The victim's, in the latest sample.
     TimePoint decision_time = TimePoint::min();

@@ -351,7 +351,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
     normal.is_partial = !is_complete;
   }
   leases_.set_verified_sources(normal.verified_sources);
-  profile.was_saturated |= profile_.was_saturated;
+  profile.update_saturation(profile_.saturation_pps);
   profile_ = std::move(profile);
 }
 

@@ -641,16 +641,38 @@ class LimitPlanner {
   }
 
   // True if requests explain all of the vector's replies, including the dropped ones, and the count
-  // of `lease` has them: it is above the margin of that comparison, and has not been constant.
+  // of `lease` has them: it is most of them, or it is above the margin of that comparison and has
+  // not been constant.
   static bool explains_count(const TrafficGroup& solicited, const TrackedLease& lease) {
     return solicited.requested_pps > 0 && solicited.filter.pattern.sources.empty() && lease.count &&
            lease.count->offered_pps > kReplyMarginFraction * solicited.requested_pps &&
-           lease.min_peak_pps < (1 - kReplyMarginFraction) * lease.max_offered_pps;
+           (lease.count->offered_pps > solicited.requested_pps / 2 ||
+            lease.min_peak_pps < (1 - kReplyMarginFraction) * lease.max_offered_pps);
+  }
+
+  // True if all samples of the hosts of `solicited` on `link` belong to connections that the victim
+  // answers. A flood that forges such a host's address has other ports.
+  bool carries_only_connections(const DirectedLink& link, const TrafficGroup& solicited) const {
+    const SampleStream& stream = *input_.streams.front();
+    const auto group =
+        std::ranges::find(stream.found_groups, solicited.filter, &TrafficGroup::filter);
+    const auto entry =
+        std::ranges::find(stream.found.entries, EntryKey{link}, &ConfirmedEntry::key);
+    if (group == stream.found_groups.end() || entry == stream.found.entries.end()) return false;
+    const auto is_answered = [&](const Sample& sample) {
+      const DigestInput& input = sample.input;
+      return solicited.answered_keys.contains(
+          {input.get_source(), input.get_source_port(), input.get_destination_port()});
+    };
+    const GroupEvidence& evidence = entry->groups[group - stream.found_groups.begin()];
+    return evidence.is_confirmed && std::ranges::all_of(evidence.samples.samples, is_answered);
   }
 
   // Returns the highest rate that the packets of `solicited` can offer to the rule of `lease`. A
   // flood may forge their sources, but it does not slow down under the rule as a transfer does.
-  static double bound_solicited_pps(const TrafficGroup& solicited, const TrackedLease& lease) {
+  double bound_solicited_pps(const DirectedLink& link, const TrafficGroup& solicited,
+                             const TrackedLease& lease) const {
+    if (carries_only_connections(link, solicited)) return INFINITY;
     // Otherwise, a count that has neither paused nor halved is still the flood's.
     if (!explains_count(solicited, lease) && lease.pause.time == TimePoint::min() &&
         (!lease.count || lease.count->offered_pps > lease.max_offered_pps / 2)) {
@@ -667,7 +689,7 @@ class LimitPlanner {
     double max_host_pps = 0;
     for (const TrafficGroup& solicited : input_.streams.front()->groups) {
       if (!solicited.is_solicited || !may_overlap(group.filter, solicited.filter)) continue;
-      const double max_pps = bound_solicited_pps(solicited, lease);
+      const double max_pps = bound_solicited_pps(link, solicited, lease);
       if (solicited.filter.pattern.sources.empty()) {
         count.offered_pps -= std::min(solicited.requested_pps, max_pps);
         count.peak_pps -= std::min(solicited.requested_pps, max_pps);

@@ -50,7 +50,7 @@ void widen_errors(const SampleBatchView& batch, Duration clock_error, SampleSet&
 
 // The answered SYNs take the place of as many uniformly sampled ones, and share their weight.
 void add_samples(const wire::SampleResponse& response, size_t max_count,
-                 const SampleSelection& selection, WeightedSamples& output) {
+                 const SampleSelection& selection, Duration ack_lag, WeightedSamples& output) {
   const TimePoint reference_time(Duration(response.reference().time_ns()));
   const SampleBatchView batch = *SampleBatchView::create(response.samples());
   const SampleBatchView answered = *SampleBatchView::create(response.handshakes().samples());
@@ -79,9 +79,10 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
       selection.precedes_limit ? get_answered_count(response, selection) : syn_weight;
   const size_t syn_budget = max_count - (indexes.size() - syn_indexes.size());
   std::vector<size_t> answered_indexes = select_indexes(answered.size(), answered.size());
-  std::erase_if(answered_indexes, [&](size_t index) {
-    return reference_time - answered.get_age(index) > selection.handshake_end_time;
-  });
+  const Duration min_age = std::max<Duration>(
+      reference_time - selection.handshake_end_time,
+      ack_lag > 0s ? ack_lag + 1ms * response.handshakes().ack_timeout_ms() : 0s);
+  std::erase_if(answered_indexes, [&](size_t index) { return answered.get_age(index) < min_age; });
   answered_indexes =
       select_evenly(answered_indexes,
                     static_cast<size_t>(kMaxHandshakeFraction * static_cast<double>(syn_budget)));
@@ -126,6 +127,7 @@ void add_samples(const wire::SampleResponse& response, size_t max_count,
   const auto syn_details = std::span(output.details).subspan(first_syn_index);
   for (SampleDetail& detail : syn_details) {
     detail.weight = syn_weight / static_cast<double>(syn_details.size());
+    detail.lacks_link_outcomes = answered_indexes.empty();
   }
 }
 
@@ -223,16 +225,22 @@ VictimProfile combine_profiles(std::span<const wire::SampleResponse* const> resp
 
 }  // namespace
 
+void VictimProfile::update_saturation(std::optional<double> previous_saturation_pps) {
+  saturation_pps = was_saturated ? peak_answered_pps : previous_saturation_pps;
+  if (saturation_pps) saturation_pps = std::max(saturation_pps, peak_answered_pps);
+}
+
 std::optional<double> VictimProfile::estimate_capacity_pps() const {
-  if (!peak_answered_pps || was_saturated) return peak_answered_pps;
-  return kUnsaturatedCapacityFactor * *peak_answered_pps;
+  if (!peak_answered_pps) return std::nullopt;
+  return std::min(kUnsaturatedCapacityFactor * *peak_answered_pps,
+                  saturation_pps.value_or(INFINITY));
 }
 
 bool is_valid_response(const wire::SampleResponse& response) {
   const auto is_rate = [](double value) { return std::isfinite(value) && value >= 0; };
   const auto is_valid_report = [&](const wire::RequestReport& report) {
     return std::isfinite(report.count()) && is_rate(report.variance()) &&
-           (!report.has_server() || from_wire(report.server()));
+           is_rate(report.drawn_count()) && (!report.has_server() || from_wire(report.server()));
   };
   const wire::HandshakeReport& handshakes = response.handshakes();
   const wire::NormalProfile& profile = response.profile();
@@ -282,8 +290,20 @@ void add_reported_requests(const wire::SampleResponse& response, SentRequests& r
   for (const wire::RequestReport& report : response.requests()) {
     std::optional<IpAddress> server;
     if (report.has_server()) server = from_wire(report.server())->address;
-    requests[{report.reply_vector(), server}] += {report.count(), report.variance()};
+    requests[{report.reply_vector(), server}] +=
+        {report.count(), report.variance(), report.drawn_count()};
   }
+}
+
+Duration get_max_ack_lag(std::span<const wire::SampleResponse* const> responses) {
+  size_t active_count = 0;
+  Duration lag{};
+  for (const wire::SampleResponse* response : responses) {
+    if (response->rates().peak_pps() + get_packet_count(*response) == 0) continue;
+    ++active_count;
+    lag = std::max<Duration>(lag, 1ms * response->handshakes().ack_lag_ms());
+  }
+  return active_count > 1 ? lag : Duration{};
 }
 
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
@@ -305,7 +325,7 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
   for (const wire::SampleResponse* response : responses) {
     const double fraction = get_count(response) / total_packet_count;
     add_samples(*response, std::ceil(fraction * static_cast<double>(selection.max_count)),
-                selection, measurement.samples);
+                selection, get_max_ack_lag(responses), measurement.samples);
   }
   measurement.profile = combine_profiles(responses);
   for (const wire::SampleResponse* response : responses) {

@@ -13,8 +13,11 @@ struct VictimProfile {
   std::optional<double> peak_answered_pps;
   std::optional<double> completed_pps;
   std::optional<double> usual_completed_pps;
-  bool was_saturated = false;  // The victim has left SYNs unanswered.
+  bool was_saturated = false;  // The victim has left SYNs unanswered in this measurement.
+  // The highest `peak_answered_pps` since the latest measurement that had `was_saturated`.
+  std::optional<double> saturation_pps;
 
+  void update_saturation(std::optional<double> previous_saturation_pps);
   // The rate of SYNs that the victim is assumed to serve.
   std::optional<double> estimate_capacity_pps() const;
 };
@@ -37,6 +40,10 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
 
 // Adds the requests that the valid `response` reports to `requests`.
 void add_reported_requests(const wire::SampleResponse& response, SentRequests& requests);
+
+// Returns the time whose ACKs some link's probe may not have read. Handshakes that await them are
+// left to a later measurement. 0 if one link has all traffic, because its probe allows for that.
+Duration get_max_ack_lag(std::span<const wire::SampleResponse* const> responses);
 
 struct SampleSelection {
   size_t max_count = 0;

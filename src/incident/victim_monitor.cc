@@ -301,8 +301,8 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
     }
     ack_timeout_ = {};
     for (const wire::SampleResponse* response : responses) {
-      ack_timeout_ =
-          std::max<Duration>(ack_timeout_, 1ms * response->handshakes().ack_timeout_ms());
+      ack_timeout_ = std::max<Duration>(
+          ack_timeout_, get_max_ack_lag(responses) + 1ms * response->handshakes().ack_timeout_ms());
     }
     // A silence stays in the next interval, because a backlog may follow it.
     if (!samples.samples.empty()) sampled_through_ = end_time_;

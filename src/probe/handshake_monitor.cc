@@ -92,7 +92,7 @@ HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Dire
         }
         if (syn.sample.time <= start || syn.sample.time > end) return;
         if (syn.matches(filter)) rates.answered_pps += weight;
-        if (syn.is_completed) rates.completed_pps += weight;
+        if (syn.is_completed) rates.completed_pps += weight * tracker.get_completion_factor();
       });
   rates.known_time = tracker.get_known_time(start, end);
   const double known_s = to_seconds(rates.known_time);

@@ -96,6 +96,7 @@ void HandshakeRecorder::add_packets(const PacketBatch& batch, const PacketColumn
                                columns.select_handshake_flags(kTcpFlagRst | kTcpFlagAck)));
   if (!has_any_input(acks)) return;
   if (segments_.acks.empty()) segments_.first_ack_time = now;
+  segments_.last_ack_time = now;
   add_acks(batch, intersect_inputs(
                       acks, columns.select_flows(hash_.get_flow_hash(), segments_.max_ack_rank)));
 }

@@ -25,8 +25,7 @@ inline uint32_t get_flow_rank(SegmentKey key) {
 }
 
 inline uint32_t get_tcp_data_size(const DigestInput& segment) {
-  const int header_size = segment.bytes[DigestInput::kUpperLayerOffset + 12] / 16 * 4;
-  return std::max(segment.get_upper_layer_length() - header_size, 0);
+  return std::max(segment.get_upper_layer_length() - segment.get_tcp_header_size(), 0);
 }
 
 class SegmentHash {
@@ -68,6 +67,7 @@ struct HandshakeSegments {
   uint32_t max_answer_rank = UINT32_MAX;  // Flows with a higher rank are omitted.
   uint32_t max_ack_rank = UINT32_MAX;
   TimePoint first_ack_time;  // When the first of `acks` was read.
+  TimePoint last_ack_time;
 };
 
 class HandshakeRecorder {

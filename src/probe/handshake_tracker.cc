@@ -53,6 +53,7 @@ void HandshakeTracker::add_input(HandshakeInput input) {
     for (const AnswerRecord& answer : std::exchange(segments.answers, {})) add_answer(answer);
     if (segments.syns.empty() && segments.acks.empty()) continue;
     ack_history_.add_acks(segments.acks, input.now);
+    stall_detector_.add_segments(segments);
     batches_.push_back({settled_through_, input.now, std::move(segments)});
   }
   // An ACK may have been read before its SYN-ACK, so those of earlier batches are tried again.
@@ -100,6 +101,12 @@ std::vector<uint32_t> HandshakeTracker::find_acks(std::span<const DigestInput> s
                            return hash_.get_key(syn, true, ack_number);
                          });
   return ack_history_.find_acks(keys, start);
+}
+
+TimePoint HandshakeTracker::get_acks_read_through() const {
+  const std::optional<TimePoint> stall_start =
+      stall_detector_.find_stall_start(settled_through_, gaps_);
+  return std::min(settled_through_, stall_start.value_or(TimePoint::max())) - max_mirror_delay_;
 }
 
 void HandshakeTracker::add_gaps(const HandshakeInput& input) {
@@ -316,6 +323,11 @@ double HandshakeTracker::get_expected_ack_fraction() const {
   const double whole_count = completion_count_ - split_completion_count_;
   return std::clamp(kMaxClientIncompleteRatio * whole_count / split_completion_count_,
                     kMinExpectedAckFraction, 1.0);
+}
+
+double HandshakeTracker::get_completion_factor() const {
+  if (split_completion_count_ < kMinSplitCompletionCount) return 1;
+  return completion_count_ / std::max<double>(1, completion_count_ - split_completion_count_);
 }
 
 bool HandshakeTracker::is_known(const JoinedSyn& handshake) const {

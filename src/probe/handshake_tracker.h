@@ -11,6 +11,7 @@
 #include "digest/coverage.h"
 #include "probe/ack_history.h"
 #include "probe/handshake_recorder.h"
+#include "probe/stall_detector.h"
 
 namespace bifrost {
 
@@ -68,6 +69,10 @@ class HandshakeTracker {
   // The outcomes of later SYNs are not known yet.
   TimePoint get_known_through() const { return settled_through_ - timeout_; }
   Duration get_ack_timeout() const { return timeout_; }
+  // ACKs that crossed the link later may not have been read yet.
+  TimePoint get_acks_read_through() const;
+  // Returns the ratio of the recent completions to those whose SYN also took this link.
+  double get_completion_factor() const;
   // Returns the part of [start, end] whose outcomes are known and retained.
   Duration get_known_time(TimePoint start, TimePoint end) const;
 
@@ -146,6 +151,7 @@ class HandshakeTracker {
   std::vector<JoinedSyn> recent_;           // An ACK may still complete these.
   SampleHistory history_;
   AckHistory ack_history_;
+  StallDetector stall_detector_;
   std::vector<VerifiedClient> clients_;
   // Recent completions, and those of them whose SYN took another link.
   uint32_t completion_count_ = 0;

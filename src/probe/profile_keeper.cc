@@ -87,6 +87,7 @@ void ProfileKeeper::learn_second(Direction direction, std::span<const RecordedSe
     }
   });
   const HandshakeTracker& tracker = handshakes_.get_tracker(direction);
+  second.completion_factor = tracker.get_completion_factor();
   second.are_answers_known = tracker.get_known_time(start, end) == second.duration;
   tracker.visit_handshakes(start, end,
                            [&](const RetainedSample& syn) { second.handshakes.push_back(syn); });

@@ -144,7 +144,7 @@ void ProfileTable::add_second(const ProfileSecond& second) {
     mark_answering(get_destination_key(handshake.sample.input));
     Host* host = find_learning_host(handshake);
     if (host == nullptr || !handshake.is_completed) continue;
-    host->completed_count += 1 / handshake.probability;
+    host->completed_count += second.completion_factor / handshake.probability;
     add_packet(*host, handshake);
   }
   for (RetainedSample packet : second.packets) {

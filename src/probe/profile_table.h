@@ -30,6 +30,7 @@ struct ProfileSecond {
   Duration duration{};
   std::vector<RetainedSample> packets;
   std::vector<RetainedSample> handshakes;
+  double completion_factor = 1;    // See HandshakeTracker::get_completion_factor().
   bool are_answers_known = false;  // `handshakes` would show any port that answers.
   RangeSet excluded_ranges;        // Their profiles do not change, and do not count this time.
 };

@@ -95,6 +95,8 @@ wire::HandshakeReport SampleResponder::build_handshake_report(const TrafficFilte
   const HandshakeRates rates = handshakes.measure_rates(filter, direction, start, end);
   report.set_known_ms(to_milliseconds(rates.known_time));
   report.set_ack_timeout_ms(to_milliseconds(handshakes.get_tracker(direction).get_ack_timeout()));
+  const TimePoint read_through = handshakes.get_tracker(direction).get_acks_read_through();
+  report.set_ack_lag_ms(to_milliseconds(end - std::min(end, read_through)));
   report.set_answered_pps(rates.answered_pps);
   report.set_completed_pps(rates.completed_pps);
   report.set_peak_answered_pps(rates.peak_answered_pps);
@@ -132,6 +134,7 @@ void SampleResponder::add_request_reports(const Prefix& clients, Direction direc
                                           const DrawnSamples& drawn,
                                           wire::SampleResponse& response) const {
   constexpr size_t kMaxReportCount = 64;
+  constexpr size_t kMaxDrawnServerCount = 256;
   SentRequests requests =
       monitor_.count_requests(clients, kDirections[1 - direction], drawn.start, drawn.end);
   add_requests(monitor_.count_requests(clients, direction, drawn.start, drawn.end), -1, requests);
@@ -140,13 +143,26 @@ void SampleResponder::add_request_reports(const Prefix& clients, Direction direc
   std::ranges::stable_sort(largest, std::greater{}, [](const auto& element) {
     return std::pair(!element.first.second, std::abs(element.second.count));
   });
-  for (const auto& [key, each] : largest | std::views::take(kMaxReportCount)) {
+  const auto add_report = [&](const SentRequests::key_type& key) -> wire::RequestReport& {
     const auto& [vector, server] = key;
     wire::RequestReport& report = *response.add_requests();
     report.set_reply_vector(vector);
     if (server) *report.mutable_server() = to_wire(Prefix{*server, server->get_bit_count()});
+    return report;
+  };
+  for (const auto& [key, each] : largest | std::views::take(kMaxReportCount)) {
+    wire::RequestReport& report = add_report(key);
     report.set_count(each.count);
     report.set_variance(each.variance);
+  }
+  const auto others = std::span(largest).subspan(std::min(largest.size(), kMaxReportCount));
+  const size_t drawn_count = std::min(others.size(), kMaxDrawnServerCount);
+  for (size_t index = 0; index < drawn_count; ++index) {
+    const auto& [key, each] = others[index * others.size() / drawn_count];
+    if (each.count <= 0) continue;
+    // A sampled request's weight represents other servers too.
+    add_report(key).set_drawn_count(
+        std::max(std::min(1.0, each.count), each.count - std::sqrt(each.variance)));
   }
 }
 

@@ -84,11 +84,13 @@ bool consists_of_copies(const PacketPointers& packets) {
   return repeat_weight > kMinCopiedFraction * sum_weights(packets);
 }
 
-// A UDP client's constant polls are copies if they have no IP identification, as in IPv6.
+// A UDP client's constant polls are copies if they have no IP identification: in IPv6, or with
+// the value 0 that some stacks give unfragmentable packets. Any other value changes between polls.
 bool may_be_polls(const PacketPointers& packets) {
   return std::ranges::all_of(packets, [](const ObservedPacket* packet) {
     return packet->input.get_protocol() == kProtocolUdp &&
-           packet->input.get_source_port() >= kMinEphemeralPort;
+           packet->input.get_ipv4_identification() == 0 &&
+           packet->input.get_source_port() >= kMinClientPort;
   });
 }
 
@@ -203,8 +205,9 @@ class VectorLabeller {
     if (const auto hosts = normal.connected_hosts.find(filter.vector);
         hosts != normal.connected_hosts.end()) {
       TrafficFilter connections = filter;
-      connections.pattern.sources = hosts->second;
+      connections.pattern.sources = hosts->second.hosts;
       add_solicited_traffic(connections);
+      solicited_.back().answered_keys = hosts->second.answered_keys;
     }
   }
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -19,8 +20,15 @@ namespace bifrost {
 inline constexpr size_t kMinGroupSampleCount = 16;
 inline constexpr size_t kMaxGroupCount = 24;
 
-// By vector: the hosts with which the destination has connections of a high rate.
-using ConnectedHosts = std::map<Vector, std::vector<Prefix>>;
+// A packet's source address, source port and destination port.
+using ConnectionKey = std::tuple<IpAddress, std::optional<uint16_t>, std::optional<uint16_t>>;
+
+// The destination's connections of a high rate.
+struct Connections {
+  std::vector<Prefix> hosts;
+  std::set<ConnectionKey> answered_keys;  // Those with replies in their host's latest check.
+};
+using ConnectedHosts = std::map<Vector, Connections>;
 
 // What the destination's probes know about its traffic without a flood.
 struct NormalTraffic {
@@ -70,6 +78,7 @@ struct TrafficGroup {
   bool accepts_rise = false;
   bool is_solicited = false;  // The packets answer the destination's own, so they are no flood.
   double requested_pps = 0;   // For solicited replies: SolicitedReplies::max_pps.
+  std::set<ConnectionKey> answered_keys;  // For connected hosts: Connections::answered_keys.
   // With `is_outside_flood`: the part of the destination's rate that rerouting cannot explain, if
   // no signature shows the flood.
   double surplus_pps = 0;

@@ -18,10 +18,14 @@ inline constexpr uint16_t kMinEphemeralPort = 32768;
 struct RequestCount {
   double count = 0;
   double variance = 0;
+  // For a server that is not among the busiest: its requests, if the probe drew it as a sample of
+  // such servers. They are not part of `count`.
+  double drawn_count = 0;
 
   RequestCount& operator+=(const RequestCount& other) {
     count += other.count;
     variance += other.variance;
+    drawn_count += other.drawn_count;
     return *this;
   }
 };

@@ -28,7 +28,7 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
       tracker_.add_samples(samples, {packet_.destination, 32}, profile_, is_current);
     }
     return std::ranges::any_of(tracker_.list_hosts(), [&](const auto& element) {
-      return std::ranges::count(element.second, Prefix{packet_.source, 32}) > 0;
+      return std::ranges::count(element.second.hosts, Prefix{packet_.source, 32}) > 0;
     });
   }
 

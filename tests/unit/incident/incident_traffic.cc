@@ -9,6 +9,11 @@ constexpr Duration kTickInterval = 20ms;
 constexpr Duration kVictimWindow = 200ms;
 constexpr uint16_t kIpOptionsSize = 4;
 
+IncidentTraffic::Path replace_last_link(IncidentTraffic::Path path, const std::string& link) {
+  if (!link.empty()) path.back() = link;
+  return path;
+}
+
 }  // namespace
 
 void IncidentTraffic::Mirror::add_packet(Direction direction, const DigestInput& input,
@@ -21,7 +26,16 @@ void IncidentTraffic::Mirror::add_packet(Direction direction, const DigestInput&
 }
 
 void IncidentTraffic::Mirror::flush_batch(Direction direction) {
-  if (batches[direction].packet_count > 0) sink->record_packets(direction, batches[direction]);
+  if (!is_held && sink != nullptr) {
+    for (auto& [held_direction, batch] : std::exchange(held_batches, {}))
+      sink->record_packets(held_direction, batch);
+  }
+  if (batches[direction].packet_count == 0) return;
+  if (is_held) {
+    held_batches.emplace_back(direction, batches[direction]);
+  } else {
+    sink->record_packets(direction, batches[direction]);
+  }
   batches[direction].clear();
 }
 
@@ -111,7 +125,12 @@ void IncidentTraffic::generate_packets(Sender& sender,
     sender.source.emplace(sender.scenario, 0, 0);
   }
   sender.forward = list_crossings(flow.path);
-  if (are_answers_visible) sender.reverse = list_crossings({flow.path.rbegin(), flow.path.rend()});
+  if (!flow.ack_link.empty())
+    sender.ack_crossings = list_crossings(replace_last_link(flow.path, flow.ack_link));
+  if (are_answers_visible) {
+    const Path path = replace_last_link(flow.path, flow.answer_link);
+    sender.reverse = list_crossings({path.rbegin(), path.rend()});
+  }
   // Each tick plays the only second of `flow.spec`, whose rate is therefore the tick's count.
   const double mean_count = flow.pps * to_seconds(kTickInterval);
   flow.spec.pps = mean_count > 0 ? std::poisson_distribution(mean_count)(random) : 0;
@@ -136,7 +155,9 @@ void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
   }
   const DigestInput input = build_digest_input(spec);
   if (flow.has_ip_options) spec.payload_size += kIpOptionsSize;
-  const bool is_delivered = cross_links(sender.forward, spec, input);
+  const bool is_delivered = cross_links(
+      is_flow_packet || sender.ack_crossings.empty() ? sender.forward : sender.ack_crossings, spec,
+      input);
   if (!is_flow_packet) return;
   ++(is_delivered ? flow.delivered_count : flow.dropped_count);
   if (!is_delivered) return;

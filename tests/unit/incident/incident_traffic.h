@@ -35,6 +35,8 @@ class IncidentTraffic {
     uint64_t packet_seed = 0;
     bool has_ip_options = false;             // Routers count them in the length, and probes do not.
     std::optional<uint64_t> payload_prefix;  // The first 8 bytes after a UDP header.
+    std::string ack_link;     // If not empty, replaces the last link of `path` for clients' ACKs.
+    std::string answer_link;  // The same for the victim's SYN-ACKs.
     size_t delivered_count = 0;
     size_t dropped_count = 0;
     lab::ConnectionCounts connections;
@@ -45,6 +47,8 @@ class IncidentTraffic {
   void add_router(char member, MemoryDataPlane& data_plane);
   // `end` is "LINK@MEMBER". A null `sink` disconnects the mirror port.
   void set_mirror(const std::string& end, PacketSink* sink) { mirrors_[end].sink = sink; }
+  // While `is_held`, the mirror buffers its packets. It delivers them in the first tick afterwards.
+  void hold_mirror(const std::string& end, bool is_held) { mirrors_[end].is_held = is_held; }
   PacketSink& get_mirror(const std::string& end) const { return *mirrors_.at(end).sink; }
   Flow& add_flow(const Path& path, double pps, const Prefix& destination);
   void start_flows();
@@ -64,6 +68,8 @@ class IncidentTraffic {
 
     PacketSink* sink = nullptr;
     std::array<PacketBatch, 2> batches;  // Indexed by Direction.
+    bool is_held = false;
+    std::vector<std::pair<Direction, PacketBatch>> held_batches;
   };
   struct Router {
     void copy_rules(TimePoint now);
@@ -86,6 +92,7 @@ class IncidentTraffic {
     std::optional<lab::FlowSource> source;
     std::vector<Crossing> forward;
     std::vector<Crossing> reverse;
+    std::vector<Crossing> ack_crossings;  // Empty: as `forward`.
   };
 
   void run_tick();

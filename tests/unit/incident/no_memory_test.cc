@@ -1,6 +1,4 @@
 // L5: verdicts and rules depend on the current traffic and settings, not on an incident's history.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -150,9 +148,7 @@ TEST_P(NoMemoryTest, EarlierPeakOfFloodIsForgotten) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NoMemoryTest, testing::Range(0, 8));
 
-// The driver remembers that the victim was saturated, and takes its recent answers for its
-// capacity.
-TEST(SaturationMemoryTest, KnownIssueEarlierSaturationLowersClassRate) {
+TEST(SaturationMemoryTest, EarlierSaturationDoesNotLowerClassRate) {
   const auto get_rate_pps = [](double short_flood_pps) {
     SteadyFlood incident(1, 4000);
     incident.add_short_flood(short_flood_pps);
@@ -160,8 +156,7 @@ TEST(SaturationMemoryTest, KnownIssueEarlierSaturationLowersClassRate) {
     return incident.settle_decisions({}).total_rates.at("c-edge: tcp_syn to 198.18.0.1/32").pps;
   };
   const double rate_ratio = get_rate_pps(20'000) / get_rate_pps(0);
-  ASSERT_GT(rate_ratio, 0.125);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rate_ratio, 0.75), "rate_ratio");
+  EXPECT_NEAR(rate_ratio, 1, 0.25);
 }
 
 using ToleratedRateTest = NoMemoryTest;

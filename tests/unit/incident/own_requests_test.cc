@@ -1,6 +1,4 @@
 // Replies to the victim's own requests are no flood, and hide none.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -145,24 +143,29 @@ TEST_F(OwnRequestTest, UnansweredQueriesExcuseNoOtherSource) {
   expect_limits_throughout({"c-edge"}, 90s);
 }
 
-// Probes report at most 63 servers, whose queries are a small fraction of these.
-TEST_F(OwnRequestTest, KnownIssueUnansweredQueriesToManyServersExcuseAFlood) {
+TEST_F(OwnRequestTest, UnansweredQueriesToManyServersExcuseNoFlood) {
   add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
   start_alliance();
   add_requests(wire::VECTOR_UDP, 1500, 4096);
   add_flow(kFromC, 1000).spec.vector = wire::VECTOR_DNS_RESPONSE;
   run_for(2s);
   open_incident_for(wire::VECTOR_ANY);
-  run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}), "Which is: {}");
+  run_for(10s);
+  expect_limits_throughout({"c-edge"}, 90s);
 }
 
-// The rule's count equals that of a constant flood beside replies on another link.
-TEST_F(OwnRequestTest, KnownIssueRepliesThatReplaceAFloodAtItsRateKeepItsRule) {
+TEST_F(OwnRequestTest, OtherServersRepliesAreNotLimitedWhileTheBusiestServersFail) {
+  play_flood(kFromB, wire::VECTOR_ICMP, wire::VECTOR_ANY);
+  add_requests(wire::VECTOR_UDP, 1500, 100).spec.destination = *parse_prefix("192.0.2.0");
+  add_exchange({.reply_vector = wire::VECTOR_DNS_RESPONSE, .server_count = 256}, 400);
+  expect_limits_throughout({"b-edge"}, 30s);
+}
+
+TEST_F(OwnRequestTest, RepliesThatReplaceAFloodAtItsRateDoNotKeepItsRule) {
   play_flood(kFromD, wire::VECTOR_DNS_RESPONSE, wire::VECTOR_ANY);
   add_exchange({.reply_vector = wire::VECTOR_DNS_RESPONSE}, 2000);
   run_for(80s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), R"({ "d-edge" })");
+  expect_limits_throughout({}, 5s);
 }
 
 TEST_F(OwnRequestTest, SampledQueriesToManyServersCountAsAnswered) {
@@ -267,13 +270,12 @@ INSTANTIATE_TEST_SUITE_P(
                                                                  {wire::VECTOR_DNS_RESPONSE, 1000},
                                                                  {wire::VECTOR_UDP, 3000}}));
 
-// Equals a transfer beside a flood that resumes with the server's address.
-TEST_F(OwnRequestTest, KnownIssueTransferThatIgnoresLossKeepsRuleOfEndedFlood) {
+TEST_F(OwnRequestTest, TransferThatIgnoresLossDoesNotKeepRuleOfEndedFlood) {
   play_flood(kFromD, wire::VECTOR_UDP, wire::VECTOR_ANY);
   run_for(20s);
   add_transfer(1000);
   run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), R"({ "d-edge" })");
+  expect_limits_throughout({}, 5s);
 }
 
 TEST_F(OwnRequestTest, StubResolverWithOneSocketIsNotLimited) {
@@ -368,10 +370,10 @@ TEST_F(EndedSignatureTest, TransferDoesNotKeepSignatureOfEndedFlood) {
   expect_limits_throughout({}, 5s);
 }
 
-TEST_F(EndedSignatureTest, KnownIssueTransferThatIgnoresLossKeepsSignatureOfEndedFlood) {
+TEST_F(EndedSignatureTest, TransferThatIgnoresLossDoesNotKeepSignatureOfEndedFlood) {
   play_transfer_after_flood(1000);
   run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), R"({ "d-edge" })");
+  expect_limits_throughout({}, 5s);
 }
 
 TEST_F(OwnRequestTest, TransferDoesNotKeepRuleOfEndedFlood) {

@@ -1,7 +1,8 @@
-// A VictimMonitor with the real probes of two links to one victim.
+// Handshakes whose segments take two links to one victim, with the real probes of both.
 #include <gtest/gtest.h>
 
 #include "incident/victim_monitor.h"
+#include "tests/unit/incident/incident_fixture.h"
 #include "tests/unit/probe/probe_fixture.h"
 
 namespace bifrost {
@@ -150,6 +151,91 @@ TEST_F(SplitHandshakeTest, ClientsWithOnePathDoNotHideASplit) {
   EXPECT_GT(outcomes.complete_count, 400);
   EXPECT_EQ(outcomes.incomplete_count, 0);
 }
+
+class TwoVictimLinksTest : public IncidentTest {
+ protected:
+  static constexpr std::array kVictimLinks = {"a-victim", "a-victim2"};
+
+  TwoVictimLinksTest() { has_second_victim_link_ = traffic_.are_answers_visible = true; }
+
+  // Each SYN and each ACK takes either link to the victim.
+  void add_split_clients(Path path, double pps, const std::string& answer_link = "") {
+    for (const char* syn_link : kVictimLinks) {
+      path.back() = syn_link;
+      for (const char* ack_link : kVictimLinks) {
+        Flow& clients = add_clients(path, pps / 4);
+        clients.ack_link = ack_link;
+        clients.answer_link = answer_link;
+      }
+    }
+  }
+
+  void add_split_flood(Path path, double pps, const std::string& answer_link = "") {
+    for (const char* link : kVictimLinks) {
+      path.back() = link;
+      add_flow(path, pps / 2).answer_link = answer_link;
+    }
+  }
+};
+
+TEST_F(TwoVictimLinksTest, ClientRateIncludesTheLinkWithoutAnswers) {
+  add_split_clients(kFromC, 400, "a-victim");
+  start_alliance();
+  add_split_flood(kFromC, 4000, "a-victim");
+  open_incident();
+  run_for(45s);
+  const Rule rule = get_rule("c-edge");
+  EXPECT_NEAR(rule.classes.value().verified_rate.pps, 800, 200);
+}
+
+TEST_F(TwoVictimLinksTest, FloodThatStartsAsALinkFailsIsNamedInTime) {
+  Flow& clients = add_clients({"d-edge", "a-d", "a-victim2"}, 200);
+  add_clients(kFromC, 1000);
+  start_alliance();
+  clients.path = kFromD;
+  add_flow(kFromC, 800);
+  id_ = submit_alert(make_alert()).value().incident.id;
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+// The parameters are the interval in ms at which the second link's mirror delivers its packets, and
+// whether its input recognizes that they are late.
+class LateMirrorTest : public TwoVictimLinksTest,
+                       public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  void start_batch() {
+    traffic_.hold_mirror(kLateEnd, true);
+    timer_ = loop_.schedule(1ms * std::get<0>(GetParam()), [this, start = loop_.now()] {
+      traffic_.hold_mirror(kLateEnd, false);
+      timer_ = loop_.schedule(21ms, [this] { start_batch(); });
+      if (!std::get<1>(GetParam())) return;
+      for (const Direction direction : kDirections) {
+        traffic_.get_mirror(kLateEnd).report_gap(
+            direction, {wire::GAP_REASON_STALLED, start + 50ms, loop_.now()});
+      }
+    });
+  }
+
+ private:
+  static constexpr const char* kLateEnd = "a-victim2@a";
+
+  Timer timer_;
+};
+
+TEST_P(LateMirrorTest, OnlyTheFloodIsLimited) {
+  add_split_clients(kFromD, 200);
+  start_alliance();
+  start_batch();
+  add_split_flood(kFromC, 2000);
+  open_incident();
+  run_for(10s);
+  expect_limits_throughout({"c-edge"}, 40s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Intervals, LateMirrorTest,
+                         testing::Combine(testing::Values(2500, 5000), testing::Bool()));
 
 }  // namespace
 }  // namespace bifrost

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -304,12 +303,10 @@ TEST_F(SplitPathTest, SplitAppliesToHandshakesFromBeforeItWasKnown) {
   EXPECT_GT(outcomes.completed_count, 0.8 * outcomes.answered_count);
 }
 
-// The link has 50 clients' SYNs per second. A rule's class for verified clients rests on this rate.
-TEST_F(SplitPathTest, KnownIssueClientRateOmitsHandshakesAcrossLinks) {
+// The link has 50 clients' SYNs per second.
+TEST_F(SplitPathTest, ClientRateIncludesHandshakesAcrossLinks) {
   record_clients(true);
-  const double completed_pps = request_report(8s).completed_pps();
-  ASSERT_GT(completed_pps, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(completed_pps, 45), "completed_pps");
+  EXPECT_NEAR(request_report(8s).completed_pps(), 50, 5);
 }
 
 TEST_F(SplitPathTest, ClientsDoNotVouchForAFlood) {

@@ -1,7 +1,6 @@
 #include "profile/labels.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <random>
@@ -166,15 +165,23 @@ TEST_F(LabelsTest, ConstantPollsOfOneClientAreNoSignature) {
   }
 }
 
-TEST_F(LabelsTest, KnownIssueConstantPollsFromALowPortAreASignature) {
+TEST_F(LabelsTest, CopiesFromAClientPortArePollsUnlessTheyRepeatAnIdentification) {
   filter_.vector = wire::VECTOR_UDP;
-  add_clients(wire::VECTOR_UDP, 400);
-  add_packets(samples_, wire::VECTOR_UDP, 4, 1, [](PacketSpec& spec) { spec.source_port = 20000; });
-  samples_.insert(samples_.end(), 31, ObservedPacket(samples_.back()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_groups(), IsEmpty()), "source port 20000");
+  for (const uint16_t port : {20000, 54968}) {
+    for (const uint16_t identification : {0, 4711}) {
+      reset_traffic();
+      add_clients(wire::VECTOR_UDP, 400);
+      add_packets(samples_, wire::VECTOR_UDP, 4, 1, [&](PacketSpec& spec) {
+        spec.source_port = port;
+        spec.identification = identification;
+      });
+      samples_.insert(samples_.end(), 31, ObservedPacket(samples_.back()));
+      EXPECT_EQ(get_groups().front().is_signature, identification != 0) << port;
+    }
+  }
 }
 
-TEST_F(LabelsTest, KnownIssueLengthOfASynWithDataIncludesTheInsertedMssOption) {
+TEST_F(LabelsTest, LengthOfASynWithDataAllowsForAnInsertedMssOption) {
   add_clients(wire::VECTOR_TCP_SYN, 100);
   add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.payload_size = 100; });
   const TrafficGroup group = get_groups().front();
@@ -182,7 +189,7 @@ TEST_F(LabelsTest, KnownIssueLengthOfASynWithDataIncludesTheInsertedMssOption) {
   spec.payload_size = 100;
   ASSERT_TRUE(group.filter.matches(build_digest_input(spec)));
   spec.tcp_mss = 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.filter.matches(build_digest_input(spec))), "matches");
+  EXPECT_TRUE(group.filter.matches(build_digest_input(spec)));
 }
 
 TEST_F(LabelsTest, PortErrorsAreSolicitedUpToTheRateOfForgedRequests) {
@@ -260,7 +267,7 @@ TEST_F(LabelsTest, DownloadFromConnectedHostIsNoFloodAndHidesNone) {
     spec.source_port = 443;
   });
   EXPECT_THAT(describe_groups(), ElementsAre("tcp_ack, source port 443"));
-  normal_.connected_hosts[wire::VECTOR_TCP_ACK] = {*parse_prefix("192.0.2.1")};
+  normal_.connected_hosts[wire::VECTOR_TCP_ACK].hosts = {*parse_prefix("192.0.2.1")};
   EXPECT_THAT(describe_groups(), IsEmpty());
   add_flood(wire::VECTOR_TCP_ACK, 2000, [](PacketSpec& spec) { spec.tcp_window = 512; });
   EXPECT_THAT(describe_groups(), ElementsAre("tcp_ack, window 512"));

@@ -1,0 +1,41 @@
+#include "probe/stall_detector.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace bifrost {
+namespace {
+
+// A Poisson process pauses for longer than its last 16 events took with a probability of 2^-15.
+constexpr size_t kReadTimeCount = 16;
+
+}  // namespace
+
+void StallDetector::add_segments(const HandshakeSegments& segments) {
+  for (const RetainedSample& syn :
+       segments.syns | std::views::reverse | std::views::take(kReadTimeCount)) {
+    read_times_.push_back(syn.sample.time);
+  }
+  // The ACKs are assumed to be evenly spaced.
+  const int64_t ack_count = std::ssize(segments.acks);
+  const Duration ack_interval =
+      (segments.last_ack_time - segments.first_ack_time) / std::max<int64_t>(1, ack_count - 1);
+  for (int64_t index = 0; index < std::min<int64_t>(ack_count, kReadTimeCount); ++index) {
+    read_times_.push_back(segments.last_ack_time - index * ack_interval);
+  }
+  std::ranges::sort(read_times_, std::greater{});
+  read_times_.resize(std::min(read_times_.size(), kReadTimeCount));
+}
+
+std::optional<TimePoint> StallDetector::find_stall_start(TimePoint now,
+                                                         const Coverage& gaps) const {
+  if (read_times_.empty() || now - read_times_.front() > kMaxStallDuration) return std::nullopt;
+  const TimePoint start = read_times_.front();
+  const bool was_busy =
+      read_times_.size() == kReadTimeCount && start - read_times_.back() < now - start;
+  const bool was_late = std::ranges::count(gaps.get_gaps(start - 1ms, now),
+                                           wire::GAP_REASON_STALLED, &CoverageGap::reason) > 0;
+  return was_busy || was_late ? std::optional(start) : std::nullopt;
+}
+
+}  // namespace bifrost
