@@ -254,6 +254,16 @@ bool RuleSynchronizer::has_removed_lease(const std::string& lease_id) const {
                               [&](const auto& error) { return carries_lease(error.first); });
 }
 
+std::vector<std::string> RuleSynchronizer::list_warnings() const {
+  std::vector<std::string> warnings = data_plane_.list_warnings();
+  if (errors_.empty()) return warnings;
+  const std::string& cause = errors_.begin()->second;
+  if (std::ranges::none_of(warnings, [&](const auto& text) { return text.ends_with(cause); })) {
+    warnings.push_back("the data plane refuses a rule change: " + cause);
+  }
+  return warnings;
+}
+
 std::string RuleSynchronizer::get_error(const RuleMatch& match) const {
   if (!readiness_) return readiness_.error().message;
   if (const auto error = errors_.find(match); error != errors_.end()) return error->second;

@@ -30,7 +30,8 @@ class RuleSynchronizer {
   const Result<>& get_readiness() const { return readiness_; }
   bool has_restored_leases() const { return has_restored_leases_; }
   RuleFeatures get_features() const { return data_plane_.get_traits().features; }
-  std::vector<std::string> list_warnings() const { return data_plane_.list_warnings(); }
+  // The data plane's, and the cause for one of the rule changes that it refuses.
+  std::vector<std::string> list_warnings() const;
   std::string describe_bypass(const RuleMatch& match) const {
     return data_plane_.describe_bypass(match);
   }

@@ -375,6 +375,7 @@ class LimitPlanner {
     return std::ranges::any_of(input_.counts.list_rules(), [&](const auto& element) {
       const auto& [rule_link, rule] = element;
       TrafficFilter plain{rule.destination, wire::VECTOR_TCP_ACK};
+      if (rule.vector == wire::VECTOR_ANY) plain.vector = rule.vector;
       plain.pattern.excluded_sources = rule.pattern.excluded_sources;
       return rule_link == link && rule == plain;
     });
@@ -799,9 +800,23 @@ class LimitPlanner {
       apply_operator_rate(key, desired.limit);
     }
     if (!desired.is_manual && is_superseded_fallback(key.link, lease)) return;
+    if (!desired.is_manual && !judgement && is_replaced_by_vector_rules(key)) return;
     if (flood_time > now_ - kLimitHoldTime || is_ordered(mode, desired, lease)) {
       plan_.limits.insert_or_assign(key, std::move(desired));
     }
+  }
+
+  // Release 0.3.0 ordered one rule for all vectors. Its count includes the clients and what the
+  // vectors' own rules drop, so it would never end.
+  bool is_replaced_by_vector_rules(const LimitKey& key) const {
+    if (key.rule.vector != wire::VECTOR_ANY || key.rule.pattern.protocol) return false;
+    bool has_vector_rule = false;
+    for (const auto& [other, lease] : input_.leases.find_link_leases(key.link)) {
+      if (other.rule == key.rule || !includes_filter(key.rule, other.rule)) continue;
+      if (!lease.is_in_force() || lease.state_time > now_ - kMinComparableDuration) return false;
+      has_vector_rule = true;
+    }
+    return has_vector_rule;
   }
 
   // True if the operator's `mode` keeps `lease`, with or without a flood.

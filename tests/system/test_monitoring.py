@@ -63,6 +63,7 @@ def test_daemons_export_valid_metrics_that_fire_expected_alerts(start_lab, tmp_p
             {"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_alerts
         ],
     }
+    metrics["bifrost_offered_packets_per_second"] = 0  # As at a member that has only sFlow.
     inputs = [{"series": series, "values": f"{value:f}+0x3"} for series, value in metrics.items()]
     tests = [{"interval": "1m", "input_series": inputs, "promql_expr_test": [expectation]}]
     test_file = tmp_path / "rules_test.yml"

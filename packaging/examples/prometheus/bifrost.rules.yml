@@ -24,7 +24,7 @@ groups:
         labels: {severity: info}
         annotations: {summary: "{{ $value }} limits are in force in this member's network"}
       - alert: BifrostEntryNotLimited
-        expr: max without (instance) (bifrost_unlimited_entries > 0 and bifrost_offered_packets_per_second > 0)
+        expr: max without (instance) (bifrost_unlimited_entries > 0)
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} entries of a flood have no limit in force"}

@@ -4,6 +4,8 @@
 #include <random>
 
 #include "common/protocol_limits.h"
+#include "common/recent_warnings.h"
+#include "digest/degraded_mode.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/digest/store_fixture.h"
 
@@ -143,6 +145,13 @@ TEST_F(DurabilityTest, KeepsAnUnreadableSegmentUntilItMustHaveExpired) {
     EXPECT_EQ(get_verdict(group), rotation_count == 5 ? "seen" : "expired");
   }
   EXPECT_FALSE(disk->files.contains(name));
+}
+
+TEST(DegradedModeTest, DiskErrorBecomesAWarning) {
+  report_degraded_mode("write_failed", "no space for segment 7");
+  EXPECT_EQ(std::ranges::count(list_recent_warnings(),
+                               "the digest store has a disk error: no space for segment 7"),
+            1);
 }
 
 TEST_F(DurabilityTest, FullFailingOrStalledDiskDelaysOnlyTheAcknowledgment) {

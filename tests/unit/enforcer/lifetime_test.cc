@@ -443,6 +443,17 @@ TEST_F(LifetimeTest, RuleThatPacketsCanBypassIsActiveOnlyOnceItDrops) {
   EXPECT_EQ(fetch_leases().first.at(0).state(), wire::LEASE_STATE_ACTIVE);
 }
 
+TEST_F(LifetimeTest, RefusedRuleIsAWarningUntilItIsInstalled) {
+  start_member();
+  router_.capacity = 0;
+  place_order(make_order());
+  EXPECT_EQ(get_service().list_enforcers().at(0).warnings,
+            std::vector<std::string>{"the data plane refuses a rule change: the router is full"});
+  router_.capacity = 1;
+  loop_.run_for(2s);
+  EXPECT_TRUE(get_service().list_enforcers().at(0).warnings.empty());
+}
+
 TEST_F(LifetimeTest, RestartedLoneReplicaFillsItsEnforcerAtOnce) {
   max_rules_ = 200;
   start_member(0s);
