@@ -1,7 +1,10 @@
+#include <spdlog/spdlog.h>
+
 #include "app/daemon_commands.h"
 #include "app/decision_file.h"
 #include "app/enforcer_config.h"
 #include "app/node_runtime.h"
+#include "app/previous_nftables_table.h"
 #include "dataplane/nftables_data_plane.h"
 #include "dataplane/socket_data_plane.h"
 #include "dataplane/xdp_data_plane.h"
@@ -36,6 +39,13 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
                  read_toml_file(config_path).and_then(read_enforcer_config));
   BIFROST_ASSIGN(const auto runtime, NodeRuntime::create(config.node));
   AsioLoop& loop = runtime->get_loop();
+  const auto* nftables = std::get_if<NftablesConfig>(&config.data_plane);
+  if (const Result<> result = delete_previous_nftables_table(
+          config.node.data_directory, nftables != nullptr ? nftables->table : "");
+      !result) {
+    spdlog::warn("rules of a previous nftables table may last until they expire: {}",
+                 result.error().message);
+  }
   const std::unique_ptr<DataPlane> data_plane = std::visit(
       [&](const auto& settings) { return create_data_plane(loop, settings); }, config.data_plane);
   DecisionFile decision_file(config.node.data_directory / "decisions");

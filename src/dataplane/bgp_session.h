@@ -28,6 +28,7 @@ class BgpSession {
   BgpSession(EventLoop& loop, BgpOpen local_open, std::chrono::seconds max_hold_time,
              BgpRouter router, StreamFactory create_stream, StateHandler on_change);
 
+  const Endpoint& get_router_address() const { return router_.address; }
   bool is_established() const { return state_ == State::kEstablished; }
   // Requires that the session is not established.
   std::string describe_failure() const;

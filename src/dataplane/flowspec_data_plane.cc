@@ -67,7 +67,16 @@ void FlowSpecDataPlane::handle_session_change(BgpSession& session, const Result<
 std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
   std::vector<std::string> warnings;
   for (const BgpSession& session : sessions_) {
-    if (!session.is_established()) warnings.push_back(session.describe_failure());
+    const auto is_unannounced = [&](const auto& entry) {
+      return !session.can_announce(entry.first.filter.destination.address.is_ipv6);
+    };
+    if (!session.is_established()) {
+      warnings.push_back(session.describe_failure());
+    } else if (std::ranges::any_of(rules_, is_unannounced)) {
+      warnings.push_back(
+          fmt::format("router {} lacks limits, because its session has no {} FlowSpec",
+                      session.get_router_address(), session.can_announce(false) ? "IPv6" : "IPv4"));
+    }
   }
   return warnings;
 }

@@ -193,6 +193,12 @@ std::string build_setup_script(const NftablesConfig& config) {
                      get_nftables_table(config, wire::DIRECTION_OUT));
 }
 
+std::string build_teardown_script(const NftablesConfig& config) {
+  return build_setup_script(config) + fmt::format("delete table {}\ndelete table {}\n",
+                                                  get_nftables_table(config, wire::DIRECTION_IN),
+                                                  get_nftables_table(config, wire::DIRECTION_OUT));
+}
+
 std::string build_update_script(const NftablesConfig& config, const NftablesRules& old_rules,
                                 const NftablesRules& new_rules) {
   const NftablesObjects existing = list_used_objects(config, old_rules);

@@ -72,6 +72,7 @@ NftablesObjects list_rule_objects(const NftablesConfig& config, const NftablesRu
 
 // Each script is one transaction.
 std::string build_setup_script(const NftablesConfig& config);
+std::string build_teardown_script(const NftablesConfig& config);  // The tables need not exist.
 // Requires that the gates of `new_rules` exist.
 std::string build_update_script(const NftablesConfig& config, const NftablesRules& old_rules,
                                 const NftablesRules& new_rules);

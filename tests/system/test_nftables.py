@@ -145,6 +145,14 @@ def test_restart_and_flush_keep_the_rules_and_closing_deletes_them(namespace, st
     assert namespace.run("nft list table inet filter") == foreign_table
 
 
+def test_changed_data_plane_deletes_the_previous_tables(namespace, start_lab):
+    enforcer = start_lab(make_chain()).get_enforcer(INGRESS_ASN)
+    for table in ("bifrost_old", "bifrost_new"):
+        replace_data_plane(enforcer, f'{SETTINGS}\ntable = "{table}"')
+        wait_until(lambda: table in namespace.run("nft list tables"))
+    assert "bifrost_old" not in namespace.run("nft list tables")
+
+
 def test_outbound_limit_applies_to_the_output_interface(namespace, start_lab):
     scenario = make_chain(flows=[make_flood(vector="any")], alerts=[make_alert(vector="any")])
     find_link_end(scenario, INGRESS_ASN, "b-edge")["probe"] = False

@@ -191,6 +191,17 @@ TEST_F(FlowSpecTest, FailsRuleOfFamilyThatNoRouterAccepts) {
   EXPECT_EQ(routers_[0].take_received_bytes(), "");
 }
 
+TEST_F(FlowSpecTest, WarnsOfRouterThatLacksTheFamilyOfARule) {
+  BgpOpen open = kRouterOpen;
+  open.has_ipv6_flowspec = false;
+  establish_session(routers_[0], kRouterOpen);
+  establish_session(routers_[1], open);
+  ASSERT_TRUE(set_rule(make_rule("198.18.0.1", loop_.now() + 60s)));
+  EXPECT_TRUE(data_plane_.list_warnings().empty());
+  ASSERT_TRUE(set_rule(make_rule("2001:db8::1", loop_.now() + 60s)));
+  EXPECT_TRUE(data_plane_.list_warnings().at(0).ends_with("has no IPv6 FlowSpec"));
+}
+
 TEST_F(FlowSpecTest, AnswersProtocolErrorsWithTheirNotification) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {encode_bgp_open({kAsn, 0s, 2, true, true}), "02 06"},
