@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/protocol_limits.h"
+#include "packet/packet_identity.h"
 
 namespace bifrost {
 namespace {
@@ -332,6 +333,49 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
     measurement.profile->was_saturated |= shows_saturation(*response, selection.duration);
   }
   return measurement;
+}
+
+double estimate_incomplete_pps(const wire::SampleResponse& response) {
+  const wire::HandshakeReport& handshakes = response.handshakes();
+  const int count = handshakes.samples().ages_ms_size();
+  if (count == 0) return 0;
+  const auto completed_count =
+      static_cast<double>(decode_index_set(handshakes.completed(), count)->size());
+  return handshakes.answered_pps() * (1 - completed_count / count);
+}
+
+void replace_handshakes(const Measurement& source, Measurement& measurement) {
+  WeightedSamples& output = measurement.samples;
+  boost::unordered_flat_map<DigestInput, size_t, std::hash<DigestInput>> output_indexes;
+  for (size_t index = 0; index < output.samples.size(); ++index) {
+    SampleDetail& detail = output.details[index];
+    detail = {.weight = detail.weight, .ttl = detail.ttl, .uniform_weight = detail.uniform_weight};
+    output_indexes[get_packet_identity(output.samples[index].input)] = index;
+  }
+  output.widen_errors(source.samples);
+  for (size_t index = 0; index < source.samples.samples.size(); ++index) {
+    const Sample& sample = source.samples.samples[index];
+    const SampleDetail& answered = source.samples.details[index];
+    if (answered.handshake == Handshake::kUnknown) continue;
+    size_t output_index = output.samples.size();
+    if (const auto duplicate = output_indexes.find(get_packet_identity(sample.input));
+        duplicate != output_indexes.end()) {
+      output_index = duplicate->second;
+      output_indexes.erase(duplicate);
+    } else {
+      output.add_sample(sample, {.weight = 0, .ttl = answered.ttl});
+    }
+    SampleDetail& detail = output.details[output_index];
+    detail.handshake = answered.handshake;
+    detail.handshake_weight = answered.handshake_weight;
+    detail.ack_number = answered.ack_number;
+  }
+  if (!source.profile || !measurement.profile) return;
+  NormalTraffic normal = std::move(measurement.profile->normal);
+  normal.are_answers_visible = true;
+  normal.verified_sources = source.profile->normal.verified_sources;
+  measurement.profile = source.profile;
+  measurement.profile->normal = std::move(normal);
 }
 
 }  // namespace bifrost

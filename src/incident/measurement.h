@@ -58,4 +58,11 @@ struct SampleSelection {
 Measurement combine_responses(std::span<const wire::SampleResponse* const> responses,
                               const SampleSelection& selection);
 
+// Returns the rate of the SYNs that the valid `response` shows as answered and not acknowledged.
+double estimate_incomplete_pps(const wire::SampleResponse& response);
+
+// Replaces the handshakes of `measurement` with those of `source`, which is from a later point on
+// the same packets' path. The added samples represent no further packets.
+void replace_handshakes(const Measurement& source, Measurement& measurement);
+
 }  // namespace bifrost

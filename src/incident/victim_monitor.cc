@@ -58,6 +58,30 @@ struct VictimMonitor::Survey {
     responses.emplace(point, std::move(*response));
   }
 
+  double sum_incomplete_pps() const {
+    double pps = 0;
+    for (const auto& [point, response] : responses) pps += estimate_incomplete_pps(response);
+    return pps;
+  }
+
+  // After a failover, only the idle link has a profile of the traffic.
+  std::vector<const wire::SampleResponse*> list_useful_responses() const {
+    std::vector<const wire::SampleResponse*> useful;
+    for (const auto& [point, response] : responses) {
+      if (has_traffic(response) || response.profile().weights_pps_size() > 0)
+        useful.push_back(&response);
+    }
+    return useful;
+  }
+
+  std::vector<SamplingPoint> list_active_points() const {
+    std::vector<SamplingPoint> points;
+    for (const auto& [point, response] : responses) {
+      if (has_traffic(response)) points.push_back(point);
+    }
+    return points;
+  }
+
   void finish() { std::exchange(on_done, nullptr)(*this); }
 };
 
@@ -98,7 +122,13 @@ void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done
                         has_inbound_surplus_ &= inbound.failure_count > 0 ||
                                                 has_surplus(inbound.offered_pps, kept->offered_pps);
                         is_inbound_turn_ ^= request_.max_sample_count > 0 && !request_.end_time;
-                        finish_measurement(prefers_inbound(inbound, *kept) ? inbound : *kept);
+                        if (!prefers_inbound(inbound, *kept)) return finish_measurement(*kept);
+                        // Answers to forged sources may leave on another link than their SYNs
+                        // entered.
+                        const bool lacks_answers =
+                            kept->sum_incomplete_pps() >
+                            kMinInboundRateRatio * inbound.sum_incomplete_pps();
+                        combine_surveys(inbound, lacks_answers ? *kept : inbound);
                       });
       });
 }
@@ -251,28 +281,35 @@ bool VictimMonitor::is_complete(const Survey& survey) const {
 }
 
 void VictimMonitor::finish_measurement(const Survey& survey) {
-  std::vector<const wire::SampleResponse*> responses;
+  combine_surveys(survey, survey);
+}
+
+void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answering) {
   const bool is_poll = request_.max_sample_count == 0 && !active_points_.empty();
-  active_points_.clear();
-  bool precedes_limit = false;
+  active_points_ = survey.list_active_points();
+  const std::vector<SamplingPoint> answering_points = answering.list_active_points();
+  const bool precedes_limit =
+      std::ranges::any_of(answering_points, [&](const SamplingPoint& point) {
+        return request_.limited_outbound_links.contains(point.first);
+      });
   SentRequests requests;
   for (const auto& [point, response] : survey.responses) {
     const bool is_active = has_traffic(response);
-    // After a failover, only the idle link has a profile of the traffic.
-    if (is_active || response.profile().weights_pps_size() > 0) responses.push_back(&response);
     // Requests that enter on a link other than the victim's are forged.
     if (point.second == wire::DIRECTION_IN ? is_active || !victim_links_.contains(point.first)
                                            : is_active)
       add_reported_requests(response, requests);
-    if (!is_active) continue;
-    active_points_.push_back(point);
-    precedes_limit |= request_.limited_outbound_links.contains(point.first);
   }
   const TimePoint now = loop_.now();
   const bool is_first = sampled_through_ == TimePoint::min();
-  Measurement measurement = combine_responses(
-      responses, {request_.max_sample_count, std::max<Duration>(end_time_ - start_time_, 1ms),
-                  is_first ? end_time_ : now - kMinLaterHandshakeAge, precedes_limit});
+  const bool has_two_surveys = &answering != &survey;
+  const SampleSelection selection{request_.max_sample_count / (has_two_surveys ? 2 : 1),
+                                  std::max<Duration>(end_time_ - start_time_, 1ms),
+                                  is_first ? end_time_ : now - kMinLaterHandshakeAge,
+                                  precedes_limit};
+  Measurement measurement = combine_responses(survey.list_useful_responses(), selection);
+  const std::vector<const wire::SampleResponse*> responses = answering.list_useful_responses();
+  if (has_two_surveys) replace_handshakes(combine_responses(responses, selection), measurement);
   measurement.is_available = !survey.responses.empty();
   // A poll omits the links without traffic, which does not make them unobserved.
   is_complete_ = is_complete(survey) ||
@@ -311,12 +348,13 @@ void VictimMonitor::finish_measurement(const Survey& survey) {
       handshakes_through_ = std::max(handshakes_through_, samples.samples[index].time);
     }
   }
-  join_handshakes(std::move(measurement));
+  join_handshakes(answering_points, std::move(measurement));
 }
 
 // With per-packet load balancing, a client's ACK may take another link than its SYN. To each probe
 // alone, that handshake is a flood's.
-void VictimMonitor::join_handshakes(Measurement measurement) {
+void VictimMonitor::join_handshakes(const std::vector<SamplingPoint>& points,
+                                    Measurement measurement) {
   std::vector<size_t> indexes;
   std::vector<Sample> syns;
   wire::AwaitedAcks awaited;
@@ -327,7 +365,7 @@ void VictimMonitor::join_handshakes(Measurement measurement) {
     syns.push_back(measurement.samples.samples[index]);
     awaited.add_ack_numbers(*detail.ack_number);
   }
-  if (active_points_.size() < 2 || syns.empty()) {
+  if (points.size() < 2 || syns.empty()) {
     return std::exchange(on_done_, nullptr)(std::move(measurement));
   }
   *awaited.mutable_syns() = encode_sample_batch(syns, end_time_, 0s, 0s);
@@ -336,7 +374,7 @@ void VictimMonitor::join_handshakes(Measurement measurement) {
   request.set_handshakes_after_ns(
       std::ranges::min(syns, {}, &Sample::time).time.time_since_epoch().count());
   send_requests(
-      active_points_, std::move(request),
+      points, std::move(request),
       [this, indexes, measurement = std::move(measurement)](const Survey& survey) mutable {
         for (const wire::SampleResponse& response : survey.responses | std::views::values) {
           const auto found = decode_index_set(response.found_acks(), indexes.size());

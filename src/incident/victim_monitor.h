@@ -62,7 +62,9 @@ class VictimMonitor {
   bool has_active_customer(const Survey& survey) const;
   bool is_complete(const Survey& survey) const;
   void finish_measurement(const Survey& survey);
-  void join_handshakes(Measurement measurement);
+  // `answering` supplies the handshakes, and may be `survey`.
+  void combine_surveys(const Survey& survey, const Survey& answering);
+  void join_handshakes(const std::vector<SamplingPoint>& points, Measurement measurement);
 
   EventLoop& loop_;
   ProbeClient& probes_;

@@ -10,7 +10,7 @@ constexpr Duration kVictimWindow = 200ms;
 constexpr uint16_t kIpOptionsSize = 4;
 
 IncidentTraffic::Path replace_last_link(IncidentTraffic::Path path, const std::string& link) {
-  if (!link.empty()) path.back() = link;
+  path.back() = link;
   return path;
 }
 
@@ -128,7 +128,7 @@ void IncidentTraffic::generate_packets(Sender& sender,
   if (!flow.ack_link.empty())
     sender.ack_crossings = list_crossings(replace_last_link(flow.path, flow.ack_link));
   if (are_answers_visible) {
-    const Path path = replace_last_link(flow.path, flow.answer_link);
+    const Path& path = flow.answer_path.empty() ? flow.path : flow.answer_path;
     sender.reverse = list_crossings({path.rbegin(), path.rend()});
   }
   // Each tick plays the only second of `flow.spec`, whose rate is therefore the tick's count.

@@ -35,8 +35,8 @@ class IncidentTraffic {
     uint64_t packet_seed = 0;
     bool has_ip_options = false;             // Routers count them in the length, and probes do not.
     std::optional<uint64_t> payload_prefix;  // The first 8 bytes after a UDP header.
-    std::string ack_link;     // If not empty, replaces the last link of `path` for clients' ACKs.
-    std::string answer_link;  // The same for the victim's SYN-ACKs.
+    std::string ack_link;  // If not empty, replaces the last link of `path` for clients' ACKs.
+    Path answer_path;      // If not empty, the SYN-ACKs cross it in reverse instead of `path`.
     size_t delivered_count = 0;
     size_t dropped_count = 0;
     lab::ConnectionCounts connections;

@@ -159,29 +159,29 @@ class TwoVictimLinksTest : public IncidentTest {
   TwoVictimLinksTest() { has_second_victim_link_ = traffic_.are_answers_visible = true; }
 
   // Each SYN and each ACK takes either link to the victim.
-  void add_split_clients(Path path, double pps, const std::string& answer_link = "") {
+  void add_split_clients(Path path, double pps, const Path& answer_path = {}) {
     for (const char* syn_link : kVictimLinks) {
       path.back() = syn_link;
       for (const char* ack_link : kVictimLinks) {
         Flow& clients = add_clients(path, pps / 4);
         clients.ack_link = ack_link;
-        clients.answer_link = answer_link;
+        clients.answer_path = answer_path;
       }
     }
   }
 
-  void add_split_flood(Path path, double pps, const std::string& answer_link = "") {
+  void add_split_flood(Path path, double pps, const Path& answer_path = {}) {
     for (const char* link : kVictimLinks) {
       path.back() = link;
-      add_flow(path, pps / 2).answer_link = answer_link;
+      add_flow(path, pps / 2).answer_path = answer_path;
     }
   }
 };
 
 TEST_F(TwoVictimLinksTest, ClientRateIncludesTheLinkWithoutAnswers) {
-  add_split_clients(kFromC, 400, "a-victim");
+  add_split_clients(kFromC, 400, kFromC);
   start_alliance();
-  add_split_flood(kFromC, 4000, "a-victim");
+  add_split_flood(kFromC, 4000, kFromC);
   open_incident();
   run_for(45s);
   const Rule rule = get_rule("c-edge");
@@ -196,6 +196,22 @@ TEST_F(TwoVictimLinksTest, FloodThatStartsAsALinkFailsIsNamedInTime) {
   add_flow(kFromC, 800);
   id_ = submit_alert(make_alert()).value().incident.id;
   run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+// The member drops most of the flood before the victim's link, so it samples its inbound links.
+// There, only the clients have handshakes, because answers to forged sources take the default
+// route.
+TEST_F(IncidentTest, FloodThatSaturatesTheVictimsLinkIsJudgedByThatLinksHandshakes) {
+  traffic_.are_answers_visible = true;
+  for (const Path& path : {kFromB, kFromC, kFromD}) add_clients(path, 20);
+  start_alliance();
+  open_incident();
+  add_flow({"c-edge", "b-c", "a-b"}, 2500);
+  run_for(3s);
+  add_flow(kFromC, 1500).answer_path = {"a-edge", "a-victim"};
+  run_for(10s);
+  expect_limits_throughout({"c-edge"}, 20s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
