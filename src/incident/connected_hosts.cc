@@ -11,6 +11,8 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMinHostSampleCount = 8;
+// Hosts of similar rates do not replace each other, because each new list restarts its count.
+constexpr double kMinEvictionRateRatio = 2;
 // Successive samples of a connection are this close in both numbers. Random ones are in 0.1%.
 constexpr uint32_t kMaxSequenceStep = 1U << 26;
 // A probe samples a foreign destination only from the first request on.
@@ -112,14 +114,19 @@ void ConnectedHostTracker::add_samples(const WeightedSamples& samples, const Pre
     }
   }
   find_shared_ports(packets_by_host);
-  add_hosts(packets_by_host, samples.requests, is_current);
   for (auto& [key, host] : hosts_) {
     const auto packets = packets_by_host.find(key);
     if (packets != packets_by_host.end()) {
-      host.sample_time = now;
+      const double age_s = to_seconds(now - std::exchange(host.sample_time, now));
+      host.pps = std::max(measure_pps(packets->second, samples),
+                          host.pps * std::exp(-age_s / to_seconds(kEvidenceWindow)));
       host.port = packets->second.back().ports.second;
     }
-    if (!is_current) continue;
+  }
+  add_hosts(packets_by_host, samples, is_current);
+  for (auto& [key, host] : hosts_) {
+    if (!is_current) break;
+    const auto packets = packets_by_host.find(key);
     if (packets != packets_by_host.end()) add_packets(key, packets->second, destination);
     if (host.check && host.check->is_done) conclude_check(key.first, host);
   }
@@ -143,7 +150,8 @@ void ConnectedHostTracker::find_shared_ports(const PacketsByHost& packets_by_hos
 }
 
 void ConnectedHostTracker::add_hosts(const PacketsByHost& packets_by_host,
-                                     const SentRequests& requests, bool is_current) {
+                                     const WeightedSamples& samples, bool is_current) {
+  const SentRequests& requests = samples.requests;
   const TimePoint now = loop_.now();
   std::vector<std::pair<size_t, HostKey>> new_hosts;
   for (const auto& [key, packets] : packets_by_host) {
@@ -162,19 +170,34 @@ void ConnectedHostTracker::add_hosts(const PacketsByHost& packets_by_host,
   }
   std::ranges::sort(new_hosts, std::greater{});
   for (const HostKey& key : new_hosts | std::views::values) {
-    if (hosts_.size() == HeaderPattern::kMaxSourceCount) {
-      // A host that no longer has samples in the evidence window yields to an active one.
-      const auto oldest = std::ranges::min_element(hosts_, {}, [&](const auto& each) {
-        return packets_by_host.contains(each.first) ? now : each.second.sample_time;
-      });
-      if (packets_by_host.contains(oldest->first) ||
-          oldest->second.sample_time >= now - kEvidenceWindow) {
-        return;
-      }
-      hosts_.erase(oldest);
-    }
-    hosts_[key].is_connected = refutation_time_ < now - kRetentionWindow;
+    const std::vector<HostPacket>& packets = packets_by_host.at(key);
+    const double pps = measure_pps(packets, samples);
+    if (hosts_.size() == HeaderPattern::kMaxSourceCount && !evict_host(pps)) return;
+    hosts_[key] = {.is_connected = refutation_time_ < now - kRetentionWindow,
+                   .sample_time = now,
+                   .pps = pps,
+                   .port = packets.back().ports.second};
   }
+}
+
+double ConnectedHostTracker::measure_pps(std::span<const HostPacket> packets,
+                                         const WeightedSamples& samples) {
+  if (samples.duration == 0s) return 0;
+  double count = 0;
+  for (const HostPacket& packet : packets) count += packet.weight;
+  return count / to_seconds(samples.duration);
+}
+
+// A host yields if it has no samples in the evidence window, or else if it is much slower.
+bool ConnectedHostTracker::evict_host(double pps) {
+  auto host = std::ranges::min_element(hosts_, {},
+                                       [](const auto& each) { return each.second.sample_time; });
+  if (host->second.sample_time >= loop_.now() - kEvidenceWindow) {
+    host = std::ranges::min_element(hosts_, {}, [](const auto& each) { return each.second.pps; });
+    if (pps <= kMinEvictionRateRatio * host->second.pps) return false;
+  }
+  hosts_.erase(host);
+  return true;
 }
 
 void ConnectedHostTracker::add_packets(const HostKey& key, std::span<const HostPacket> packets,

@@ -55,6 +55,7 @@ class ConnectedHostTracker {
     bool is_connected = false;
     std::vector<Ports> answered_ports;  // In the latest conclusive check.
     TimePoint sample_time;
+    double pps = 0;     // Its peak, which decays over the evidence window.
     uint16_t port = 0;  // The victim's, in the latest sample.
     TimePoint decision_time = TimePoint::min();
     TimePoint inconclusive_time = TimePoint::min();  // The end of the last check without packets.
@@ -64,8 +65,12 @@ class ConnectedHostTracker {
   using PacketsByHost = std::map<HostKey, std::vector<HostPacket>>;
 
   void find_shared_ports(const PacketsByHost& packets_by_host);
-  void add_hosts(const PacketsByHost& packets_by_host, const SentRequests& requests,
+  void add_hosts(const PacketsByHost& packets_by_host, const WeightedSamples& samples,
                  bool is_current);
+  // Returns 0 if the weights of `samples` are only relative.
+  static double measure_pps(std::span<const HostPacket> packets, const WeightedSamples& samples);
+  // Returns false if no host yields to a new one with the rate `pps`.
+  bool evict_host(double pps);
   static bool resembles_connections(Vector vector, std::vector<HostPacket> packets);
   void add_packets(const HostKey& key, std::span<const HostPacket> packets,
                    const Prefix& destination);

@@ -76,10 +76,10 @@ bool is_narrower_vector(const TrafficFilter& rule, const TrafficFilter& filter) 
          rule.destination == filter.destination && may_overlap(filter, rule);
 }
 
-// Returns the count of `group` on `link`, without the packets of the earlier groups.
-std::optional<LinkCount> count_group(const LinkCounts& counts, const DirectedLink& link,
-                                     std::span<const TrafficGroup> groups,
-                                     const TrafficGroup& group, TimePoint now) {
+// Returns the count of the filter of `group` on `link`, with the packets of the earlier groups.
+std::optional<LinkCount> count_filter(const LinkCounts& counts, const DirectedLink& link,
+                                      std::span<const TrafficGroup> groups,
+                                      const TrafficGroup& group, TimePoint now) {
   std::optional<LinkCount> count = counts.find_count(link, group.filter, now);
   if (!count) return count;
   // Another incident's rule drops a part of the count, and is no group yet.
@@ -91,7 +91,15 @@ std::optional<LinkCount> count_group(const LinkCounts& counts, const DirectedLin
       }
     }
   }
-  if (!group.is_overlapped) return count;
+  return count;
+}
+
+// The same without the packets of the earlier groups.
+std::optional<LinkCount> count_group(const LinkCounts& counts, const DirectedLink& link,
+                                     std::span<const TrafficGroup> groups,
+                                     const TrafficGroup& group, TimePoint now) {
+  std::optional<LinkCount> count = count_filter(counts, link, groups, group, now);
+  if (!count || !group.is_overlapped) return count;
   for (const TrafficGroup& earlier : groups.first(&group - groups.data())) {
     if (!may_overlap(group.filter, earlier.filter)) continue;
     const std::optional<LinkCount> part = counts.find_count(link, earlier.filter, now);
@@ -651,29 +659,34 @@ class LimitPlanner {
             lease.min_peak_pps < (1 - kReplyMarginFraction) * lease.max_offered_pps);
   }
 
-  // True if all samples of the hosts of `solicited` on `link` belong to connections that the victim
-  // answers. A flood that forges such a host's address has other ports.
-  bool carries_only_connections(const DirectedLink& link, const TrafficGroup& solicited) const {
+  // What the victim's samples show about the hosts of a solicited group on one link.
+  struct SampledHosts {
+    double delivered_pps = 0;
+    // The victim answers all their ports. A flood that forges such a host's address has others.
+    bool are_all_answered = false;
+  };
+
+  SampledHosts find_sampled_hosts(const DirectedLink& link, const TrafficGroup& solicited) const {
     const SampleStream& stream = *input_.streams.front();
     const auto group =
         std::ranges::find(stream.found_groups, solicited.filter, &TrafficGroup::filter);
     const auto entry =
         std::ranges::find(stream.found.entries, EntryKey{link}, &ConfirmedEntry::key);
-    if (group == stream.found_groups.end() || entry == stream.found.entries.end()) return false;
+    if (group == stream.found_groups.end() || entry == stream.found.entries.end()) return {};
     const auto is_answered = [&](const Sample& sample) {
       const DigestInput& input = sample.input;
       return solicited.answered_keys.contains(
           {input.get_source(), input.get_source_port(), input.get_destination_port()});
     };
-    const GroupEvidence& evidence = entry->groups[group - stream.found_groups.begin()];
-    return evidence.is_confirmed && std::ranges::all_of(evidence.samples.samples, is_answered);
+    const size_t index = group - stream.found_groups.begin();
+    const GroupEvidence& evidence = entry->groups[index];
+    return {entry->traffic[index].delivered_pps,
+            evidence.is_confirmed && std::ranges::all_of(evidence.samples.samples, is_answered)};
   }
 
   // Returns the highest rate that the packets of `solicited` can offer to the rule of `lease`. A
   // flood may forge their sources, but it does not slow down under the rule as a transfer does.
-  double bound_solicited_pps(const DirectedLink& link, const TrafficGroup& solicited,
-                             const TrackedLease& lease) const {
-    if (carries_only_connections(link, solicited)) return INFINITY;
+  static double bound_solicited_pps(const TrafficGroup& solicited, const TrackedLease& lease) {
     // Otherwise, a count that has neither paused nor halved is still the flood's.
     if (!explains_count(solicited, lease) && lease.pause.time == TimePoint::min() &&
         (!lease.count || lease.count->offered_pps > lease.max_offered_pps / 2)) {
@@ -684,24 +697,72 @@ class LimitPlanner {
            std::max(lease.get_total_pps(), lease.status->limit().rate_pps());
   }
 
+  // Returns upper bounds on the parts of the rate and the peak of `total` that are from `earlier`.
+  std::pair<double, double> bound_earlier_group(const DirectedLink& link, const TrackedLease& lease,
+                                                const TrafficGroup& earlier,
+                                                const LinkCount& total) const {
+    const std::optional<LinkCount> part = input_.counts.find_count(link, earlier.filter, now_);
+    const bool is_comparable = part && part->counted_duration >= kMinComparableDuration;
+    const bool covers_peak = is_comparable && part->time - part->counted_duration <
+                                                  total.peak_time - kMinComparableDuration;
+    double offered_pps = is_comparable ? part->offered_pps : INFINITY;
+    double peak_pps = covers_peak ? part->peak_pps : INFINITY;
+    if (!earlier.is_solicited || earlier.filter.pattern.sources.empty())
+      return {offered_pps, peak_pps};
+
+    // The count of a list of hosts restarts with each change, which ordinary clients cause often.
+    const SampledHosts hosts = find_sampled_hosts(link, earlier);
+    const double rule_pps = std::max(lease.get_total_pps(), lease.status->limit().rate_pps());
+    // A rule drops all sources alike, so they have the same fraction of its input and its output.
+    const bool are_minority = hosts.delivered_pps < rule_pps / 2;
+    if (are_minority && !is_comparable) offered_pps = total.offered_pps / 2;
+    if (!hosts.are_all_answered || are_minority)
+      offered_pps = std::min(offered_pps, bound_solicited_pps(earlier, lease));
+    if (is_comparable || are_minority)
+      peak_pps = std::max(part ? part->peak_pps : 0, kMaxTransferRateRatio / 2 * rule_pps);
+    return {offered_pps, peak_pps};
+  }
+
+  // For a new limit, count_group() takes an uncertain difference for 0. That would end the limit of
+  // `lease` during its flood, so this returns a lower bound. Absent if `group` overlaps no other.
+  std::optional<LinkCount> bound_overlapped_count(const DirectedLink& link,
+                                                  const TrackedLease& lease,
+                                                  const TrafficGroup& group) const {
+    const std::vector<TrafficGroup>& groups = input_.streams.front()->groups;
+    const auto own = std::ranges::find_if(groups, [&](const TrafficGroup& each) {
+      return each.filter == group.filter && each.is_overlapped;
+    });
+    const std::optional<LinkCount> total = count_filter(input_.counts, link, groups, group, now_);
+    if (!group.is_overlapped || own == groups.end() || !total) return std::nullopt;
+    LinkCount rest = *total;
+    for (const TrafficGroup& earlier : std::ranges::subrange(groups.begin(), own)) {
+      if (!may_overlap(group.filter, earlier.filter)) continue;
+      const auto [offered_pps, peak_pps] = bound_earlier_group(link, lease, earlier, *total);
+      rest.offered_pps = std::max(0.0, rest.offered_pps - offered_pps);
+      rest.peak_pps -= peak_pps;
+    }
+    // A small difference between two peaks may be their error.
+    if (rest.peak_pps <= std::max(rest.offered_pps, total->peak_pps / 2)) {
+      rest.peak_pps = rest.offered_pps;
+      rest.peak_time = rest.time;
+    }
+    return rest;
+  }
+
   // Returns the part of `count` that can be the flood of the judged group.
   LinkCount remove_solicited_traffic(const DirectedLink& link, const TrackedLease& lease,
                                      const TrafficGroup& group, LinkCount count) const {
+    if (const auto rest = bound_overlapped_count(link, lease, group)) count = *rest;
     double max_host_pps = 0;
     for (const TrafficGroup& solicited : input_.streams.front()->groups) {
       if (!solicited.is_solicited || !may_overlap(group.filter, solicited.filter)) continue;
-      const double max_pps = bound_solicited_pps(link, solicited, lease);
+      const double max_pps = bound_solicited_pps(solicited, lease);
       if (solicited.filter.pattern.sources.empty()) {
         count.offered_pps -= std::min(solicited.requested_pps, max_pps);
         count.peak_pps -= std::min(solicited.requested_pps, max_pps);
         continue;
       }
-      max_host_pps += max_pps;
-      // count_group() has subtracted all of these hosts' packets.
-      const auto hosts = input_.counts.find_count(link, solicited.filter, now_);
-      if (!hosts || !group.is_overlapped) continue;
-      count.offered_pps += std::max(0.0, hosts->offered_pps - max_pps);
-      count.peak_pps = count.offered_pps;
+      max_host_pps += find_sampled_hosts(link, solicited).are_all_answered ? INFINITY : max_pps;
     }
     const auto narrowed = input_.counts.find_narrowed_count(link, group.filter, now_);
     if (narrowed && group.is_signature &&

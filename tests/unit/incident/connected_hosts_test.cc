@@ -23,7 +23,12 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
         if (is_paused_) continue;
         PacketSpec packet = packet_;
         packet.source.bytes[2] += index % source_count_;
-        samples.add_sample({build_digest_input(packet), loop_.now()}, {.weight = 10});
+        if (!has_only_other_hosts_)
+          samples.add_sample({build_digest_input(packet), loop_.now()}, {.weight = 10});
+        for (packet.source.bytes[1] = 1; packet.source.bytes[1] <= other_host_count_;
+             ++packet.source.bytes[1])
+          samples.add_sample({build_digest_input(packet), loop_.now()},
+                             {.weight = other_host_weight_});
       }
       tracker_.add_samples(samples, {packet_.destination, 32}, profile_, is_current);
     }
@@ -42,7 +47,10 @@ class ConnectedHostsTest : public testing::Test, private ProbeClient {
   uint16_t reply_port_ = 50000;
   bool is_probe_up_ = true;
   bool is_paused_ = false;
+  bool has_only_other_hosts_ = false;
   int source_count_ = 1;
+  int other_host_count_ = 0;
+  double other_host_weight_ = 1;  // Per sample. That of `packet_` is 10.
   SentRequests requests_;
   std::vector<ObservedPacket> profile_;
 
@@ -175,6 +183,28 @@ TEST_F(ConnectedHostsTest, EndedDownloadsYieldToNewOnes) {
     ++packet_.source.bytes[3];
     ASSERT_TRUE(receive_for(2s)) << index;
   }
+}
+
+class FullHostTableTest : public ConnectedHostsTest {
+ protected:
+  // Returns whether a new host counts as connected beside 16 that have `weight` per sample.
+  bool add_host_to_full_table(double weight) {
+    is_probe_up_ = false;  // No check refutes a host.
+    other_host_count_ = 16;
+    other_host_weight_ = weight;
+    has_only_other_hosts_ = true;
+    receive_for(2s);
+    has_only_other_hosts_ = false;
+    return receive_for(250ms) && receive_for(20s);
+  }
+};
+
+TEST_F(FullHostTableTest, SlowClientYieldsToADownload) {
+  EXPECT_TRUE(add_host_to_full_table(1));
+}
+
+TEST_F(FullHostTableTest, KnownIssueSeventeenthDownloadIsNotConnected) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(add_host_to_full_table(10)), "add_host_to_full_table");
 }
 
 TEST_F(ConnectedHostsTest, PulsesAreCheckedForReplies) {

@@ -346,6 +346,40 @@ TEST_F(OwnRequestTest, TransferDoesNotHidePulsesFromTheirRule) {
   }
 }
 
+// The parameters are the flood's pause in s, and whether a new host connects every second.
+class ConnectedClientsTest : public OwnRequestTest,
+                             public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(ConnectedClientsTest, PlainRuleStaysWhileItsFloodLasts) {
+  const auto [pause_s, has_new_hosts] = GetParam();
+  add_flow(kFromD, 100).spec.vector = wire::VECTOR_UDP;
+  Flow& acknowledgments = add_requests(wire::VECTOR_UDP, 2000);
+  Flow& transfer = add_replies(wire::VECTOR_UDP, 40);
+  transfer.path = kFromD2;
+  acknowledgments.spec.destination_port = transfer.spec.source_port = 443;
+  acknowledgments.spec.source_port = transfer.spec.destination_port = 50000;
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 4000);
+  flood.spec.vector = wire::VECTOR_UDP;
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(2s);
+  for (int second = 1; second < 130; ++second) {
+    if (has_new_hosts) {
+      acknowledgments.spec.destination.address.bytes[3] = second;
+      transfer.spec.source_prefixes = {acknowledgments.spec.destination};
+      acknowledgments.spec.source_port = transfer.spec.destination_port = 50000 + second;
+    }
+    flood.pps = second % (pause_s + 1) == 0 ? 4000 : 0;
+    run_for(500ms);
+    if (pause_s > 0) flood.pps = 0;
+    run_for(500ms);
+    ASSERT_EQ(get_limited_links(), Names{"d-edge"}) << second << " s";
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Floods, ConnectedClientsTest,
+                         testing::Combine(testing::Values(0, 40), testing::Bool()));
+
 class EndedSignatureTest : public OwnRequestTest {
  protected:
   // Ends a flood that has a signature, and then plays a transfer with its headers for 55 s.
