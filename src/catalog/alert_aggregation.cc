@@ -10,11 +10,6 @@
 namespace bifrost {
 namespace {
 
-TrafficFilter replace_destination(TrafficFilter filter, const Prefix& destination) {
-  filter.destination = destination;
-  return filter;
-}
-
 // Equal for the filters that one rule can replace without matching another service.
 auto get_conditions(const TrafficFilter& filter) {
   return std::tuple(filter.vector, filter.destination.address.is_ipv6, filter.source_port,
@@ -23,10 +18,6 @@ auto get_conditions(const TrafficFilter& filter) {
 
 auto get_vector_and_family(const TrafficFilter& filter) {
   return std::tuple(filter.vector, filter.destination.address.is_ipv6);
-}
-
-double count_addresses(const Prefix& prefix) {
-  return std::ldexp(1, (prefix.address.is_ipv6 ? 128 : 32) - prefix.length);
 }
 
 // Joins the closest filters with equal `get_key`, until at most `max_count` remain. Replaces the
@@ -65,6 +56,10 @@ void join_closest_filters(std::vector<TrafficFilter>& filters, size_t max_count,
 }
 
 }  // namespace
+
+double count_addresses(const Prefix& prefix) {
+  return std::ldexp(1, (prefix.address.is_ipv6 ? 128 : 32) - prefix.length);
+}
 
 std::optional<TrafficFilter> find_dense_aggregate(const TrafficFilter& filter,
                                                   std::span<const FloodedTarget> targets,

@@ -21,6 +21,8 @@ struct FloodedTarget {
   bool is_aggregate = false;
 };
 
+double count_addresses(const Prefix& prefix);
+
 using PrefixPredicate = std::function<bool(const Prefix&)>;
 
 // Returns the filter for the shortest allowed prefix around `filter` in which `targets` with its

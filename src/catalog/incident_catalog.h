@@ -159,6 +159,10 @@ class IncidentCatalog {
   // Of all open incidents, sorted by destination.
   const std::vector<const IncidentRecord*>& get_targets() const { return get_groups().targets; }
   std::vector<const IncidentRecord*> get_targets(const IncidentRecord& primary) const;
+  // The targets whose destinations have more than one address.
+  const std::vector<const IncidentRecord*>& get_prefix_targets() const {
+    return get_groups().prefix_targets;
+  }
   // Returns the target that serves `id`, or null if that record is unknown, closed or retired.
   const IncidentRecord* find_target(const std::string& id) const;
   // True if `target` is an alerted destination that covers another target of its incident.
@@ -194,7 +198,13 @@ class IncidentCatalog {
 
   // The latest rate that was set for the destination of `record`, for its whole incident, or by an
   // alert that joined it. An aggregate has the sum of its alerts' rates.
-  std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& record) const;
+  std::optional<PacketRate> get_tolerated_rate(const IncidentRecord& record) const {
+    return find_tolerated_rates(record).operator_rate;
+  }
+  // Without such a rate: the highest one of the hosts that `record` shares with another incident.
+  std::optional<PacketRate> get_min_automatic_rate(const IncidentRecord& record) const {
+    return find_tolerated_rates(record).min_automatic_rate;
+  }
   // The latest rate that was set on `record` itself.
   std::optional<Ordered<PacketRate>> get_own_rate(const IncidentRecord& record) const;
   // The choices that are in effect in the incident, without those whose mode is automatic.
@@ -210,6 +220,11 @@ class IncidentCatalog {
   const wire::IncidentEvent::Closed* find_final_state(const IncidentRecord& primary) const;
 
  private:
+  struct ToleratedRates {
+    std::optional<PacketRate> operator_rate;
+    std::optional<PacketRate> min_automatic_rate;
+  };
+
   // A record of another incident whose alert has the traffic of `filter` in common with a primary.
   struct ForeignRecord {
     const IncidentRecord* record = nullptr;
@@ -221,6 +236,7 @@ class IncidentCatalog {
         records;  // The open ones; a filter precedes those it covers.
     std::vector<const IncidentRecord*> primaries;
     std::vector<const IncidentRecord*> targets;
+    std::vector<const IncidentRecord*> prefix_targets;
     std::vector<const IncidentRecord*> aggregates;
     std::vector<const IncidentRecord*> member_aggregates;  // The targets with a sole member.
     std::vector<const IncidentRecord*> records_with_overrides;
@@ -267,6 +283,7 @@ class IncidentCatalog {
   // True if `record` is a successor, and its predecessor's close has turned out to be later.
   bool has_superseded_alerts(const IncidentRecord& record) const;
   void supersede_alerts(const wire::Event& event, IncidentRecord& record);
+  ToleratedRates find_tolerated_rates(const IncidentRecord& record) const;
   void apply_closed(const wire::Event& event, EventRank order, IncidentRecord& primary);
   // True if an incident that covers `primary` was closed, and its opener did not know of that
   // close.

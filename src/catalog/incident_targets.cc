@@ -34,7 +34,8 @@ bool serves_record(const IncidentRecord& server, const IncidentRecord& record,
   if (!server.covers(record)) return false;
   if (server.sole_member == record.sole_member &&
       (server.sole_member || server.filter.destination == record.filter.destination)) {
-    return true;
+    // A wider aggregate may serve `server`.
+    return !record.leaves_aggregates || !server.is_aggregate || server.leaves_aggregates;
   }
   return server.is_aggregate && !record.leaves_aggregates &&
          record.opened_at <= server.opened_at + kAggregatedBurstDuration &&
@@ -83,15 +84,17 @@ void IncidentCatalog::assign_targets(Groups& groups) const {
     std::erase_if(servers, [&](const IncidentRecord* server) {
       return !server->filter.destination.contains(record->filter.destination);
     });
-    const auto server = std::ranges::find_if(servers, [&](const IncidentRecord* candidate) {
+    // The innermost server is the one whose ceilings fit the record best.
+    const auto server = std::find_if(servers.rbegin(), servers.rend(), [&](const auto* candidate) {
       return groups.primaries_by_id.at(candidate->id) == primary &&
              serves_record(*candidate, *record, repeated_aggregates.contains(candidate));
     });
     const IncidentRecord* target =
-        server == servers.end() ? record : groups.targets_by_id.at((*server)->id);
+        server == servers.rend() ? record : groups.targets_by_id.at((*server)->id);
     groups.targets_by_id[record->id] = target;
     if (target == record) {
       groups.targets.push_back(record);
+      if (count_addresses(record->filter.destination) > 1) groups.prefix_targets.push_back(record);
       if (record->sole_member) groups.member_aggregates.push_back(record);
     } else {
       groups.served_ids[target->id].insert(record->id);
@@ -228,10 +231,11 @@ std::optional<Ordered<PacketRate>> IncidentCatalog::get_own_rate(
   return rate;
 }
 
-std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentRecord& record) const {
+IncidentCatalog::ToleratedRates IncidentCatalog::find_tolerated_rates(
+    const IncidentRecord& record) const {
   std::optional<Ordered<PacketRate>> rate = find_rate_in_incident(record);
   const auto foreign = get_groups().foreign_records.find(find_primary(record.id)->id);
-  if (foreign == get_groups().foreign_records.end()) return get_value(rate);
+  if (foreign == get_groups().foreign_records.end()) return {get_value(rate)};
   const Prefix& destination = record.filter.destination;
   std::optional<PacketRate> min_rate;
   for (const auto& [other, filter] : foreign->second) {
@@ -247,8 +251,8 @@ std::optional<PacketRate> IncidentCatalog::get_tolerated_rate(const IncidentReco
       min_rate = std::max(min_rate, get_value(other_rate));
     }
   }
-  // The automatic rate may exceed `min_rate`.
-  return rate ? std::max(get_value(rate), min_rate) : std::nullopt;
+  if (!rate) return {.min_automatic_rate = min_rate};
+  return {std::max(get_value(rate), min_rate)};
 }
 
 // A sum of rates has the earliest order.

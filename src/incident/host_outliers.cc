@@ -1,7 +1,6 @@
 #include "incident/host_outliers.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "catalog/alert_aggregation.h"
 #include "common/protocol_limits.h"
@@ -9,19 +8,13 @@
 namespace bifrost {
 namespace {
 
-// An outlier has this multiple of the hosts' mean, and a rise this multiple of the host's normal
-// rate.
+// An outlier has this multiple of the hosts' mean.
 constexpr double kMinOutlierFactor = 3;
 constexpr size_t kMinOutlierSampleCount = 16;
 // A rule may pass only a few samples per round, so they are counted for this long.
 constexpr Duration kLimitedSampleCountDuration = 30s;
-
-// Returns null if no destination contains that of `input`.
-const Prefix* find_destination(std::span<const Prefix> destinations, const DigestInput& input) {
-  const Prefix host{input.get_destination(), input.get_destination().get_bit_count()};
-  const auto next = std::ranges::upper_bound(destinations, host);
-  return next != destinations.begin() && next[-1].contains(host) ? &next[-1] : nullptr;
-}
+// A minority of hosts with this fraction of those samples may be all that is still flooded.
+constexpr double kMinDominantFraction = 0.9;
 
 }  // namespace
 
@@ -40,6 +33,12 @@ std::vector<Prefix> HostOutlierFinder::find_outliers(const Input& input, TimePoi
     const size_t host_count = input.destinations.size();
     std::ranges::copy(select_outliers(limited_samples_, host_count, 0),
                       std::back_inserter(outliers));
+    double limited_weight = 0;
+    for (const auto& [host, traffic] : limited_samples_) limited_weight += traffic.weight;
+    if (const auto hosts = find_dominant_hosts(limited_samples_, host_count,
+                                               kMinDominantFraction * limited_weight)) {
+      std::ranges::copy(*hosts, std::back_inserter(outliers));
+    }
     std::ranges::copy(select_outliers(measure_excess_rates(input, round.result->get_samples()),
                                       host_count, kCeilingMarginPps),
                       std::back_inserter(outliers));
@@ -54,9 +53,7 @@ std::vector<Prefix> HostOutlierFinder::select_outliers(const TrafficByHost& host
   min_weight = std::max(min_weight, kMinOutlierFactor * total_weight / double(host_count));
   std::vector<Prefix> outliers;
   for (const auto& [destination, traffic] : hosts) {
-    // One standard deviation of the count must not make an outlier.
-    const double error = traffic.weight / std::sqrt(std::max<double>(1, traffic.sample_count));
-    if (traffic.sample_count >= kMinOutlierSampleCount && traffic.weight - error > min_weight) {
+    if (traffic.sample_count >= kMinOutlierSampleCount && traffic.get_min_weight() > min_weight) {
       outliers.push_back(destination);
     }
   }
@@ -65,21 +62,21 @@ std::vector<Prefix> HostOutlierFinder::select_outliers(const TrafficByHost& host
   return outliers;
 }
 
-HostOutlierFinder::TrafficByHost HostOutlierFinder::measure_excess_rates(
-    const Input& input, const WeightedSamples& samples) {
+TrafficByHost HostOutlierFinder::measure_excess_rates(const Input& input,
+                                                      const WeightedSamples& samples) {
   TrafficByHost hosts;
   const double pps_per_packet = get_pps_per_packet(std::array{&samples});
   for (size_t index = 0; index < samples.samples.size(); ++index) {
     const ObservedPacket packet = samples.get_packet(index, pps_per_packet);
-    if (const Prefix* destination = find_destination(input.destinations, packet.input)) {
+    if (const Prefix* destination = find_host(input.destinations, packet.input)) {
       hosts[*destination].weight += packet.weight_pps;
       ++hosts[*destination].sample_count;
     }
   }
   for (const ObservedPacket& packet : input.normal.packets) {
-    const Prefix* destination = find_destination(input.destinations, packet.input);
-    if (destination != nullptr && !packet.is_provisional && packet.fits(input.filter)) {
-      hosts[*destination].weight -= kMinOutlierFactor * packet.weight_pps;
+    const Prefix* destination = find_host(input.destinations, packet.input);
+    if (destination != nullptr && !packet.is_provisional && packet.fits(input.settings.filter)) {
+      hosts[*destination].weight -= kMaxNormalRateFactor * packet.weight_pps;
     }
   }
   return hosts;
@@ -96,15 +93,13 @@ void HostOutlierFinder::count_limited_samples(const Input& input,
     const auto leases = input.leases.find_link_leases(key.link);
     for (const uint32_t index : attribution.samples) {
       const ObservedPacket packet = round.result->get_samples().get_packet(index);
-      const bool may_be_client = input.normal.are_answers_visible &&
-                                 matches_vector(packet.input, wire::VECTOR_TCP_SYN) &&
-                                 packet.handshake != Handshake::kIncomplete;
       const auto is_limited_by = [&](const auto& element) {
         return element.second.is_in_force() && packet.fits(element.first.rule) &&
-               element.first.rule.destination == input.filter.destination;
+               element.first.rule.destination == input.settings.filter.destination;
       };
-      const Prefix* destination = find_destination(input.destinations, packet.input);
-      if (destination == nullptr || may_be_client || std::ranges::none_of(leases, is_limited_by)) {
+      const Prefix* destination = find_host(input.destinations, packet.input);
+      if (destination == nullptr || may_be_client_syn(packet, input.normal) ||
+          std::ranges::none_of(leases, is_limited_by)) {
         continue;
       }
       ++limited_samples_[*destination].weight;

@@ -3,23 +3,24 @@
 // rule. An outlier only gets its own driver, which then decides, so a false one limits nothing.
 #pragma once
 
-#include <map>
-
+#include "incident/host_traffic.h"
 #include "incident/lease_controller.h"
 #include "incident/sample_stream.h"
 
 namespace bifrost {
 
+struct AggregateObservations {
+  const SampleStream& stream;  // The victim's own samples.
+  const NormalTraffic& normal;
+  const LeaseController& leases;
+  const IncidentSettings& settings;
+  // The destinations of the records that the aggregate serves, sorted.
+  std::span<const Prefix> destinations;
+};
+
 class HostOutlierFinder {
  public:
-  struct Input {
-    const SampleStream& stream;  // The victim's own samples.
-    const NormalTraffic& normal;
-    const LeaseController& leases;
-    const TrafficFilter& filter;  // The aggregate's.
-    // The destinations of the records that the aggregate serves, sorted.
-    std::span<const Prefix> destinations;
-  };
+  using Input = AggregateObservations;
 
   // Returns some of `input.destinations`. Ignores the samples up to `start_time`, and those that an
   // earlier call has used.
@@ -27,12 +28,6 @@ class HostOutlierFinder {
   bool has_new_round(const SampleStream& stream) const;
 
  private:
-  struct HostTraffic {
-    double weight = 0;
-    size_t sample_count = 0;
-  };
-  using TrafficByHost = std::map<Prefix, HostTraffic>;
-
   static std::vector<Prefix> select_outliers(const TrafficByHost& hosts, size_t host_count,
                                              double min_weight);
   static TrafficByHost measure_excess_rates(const Input& input, const WeightedSamples& samples);

@@ -1,11 +1,7 @@
 #include "incident/incident_aggregator.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include "common/protocol_limits.h"
-#include "incident/limit_planner.h"
-#include "lease/lease.h"
 #include "packet/filter_inclusion.h"
 
 namespace bifrost {
@@ -14,25 +10,12 @@ namespace {
 // Time for an aggregate's rules to replace those of its hosts, and for refused orders to be
 // repeated.
 constexpr Duration kAggregateSettleTime = 4s;
+// The same if the replacement must wait for the counts of the host rules.
+constexpr Duration kMaxReplacementDuration = 20s;
 // Time for the findings of concurrent orders to arrive, and for replaced rules to be withdrawn.
 constexpr Duration kMinRefusalDuration = 1s;
 // Time for an aggregate's driver to find its flood, pulses included.
 constexpr Duration kMinAggregateLifetime = 60s;
-
-// Host rules may again exceed a member's capacity, so another attempt to use them waits this long.
-constexpr Duration kHostRuleRetryDelay = 10min;
-// Two drivers count at different times, so the difference of their counts is averaged for this
-// long.
-constexpr Duration kCountAveragingWindow = 5s;
-
-bool is_in_force(const wire::IncidentFindings::Lease& lease) {
-  return has_rule(lease.status().state());
-}
-
-DirectedLink get_lease_link(const wire::IncidentFindings::Lease& lease) {
-  const wire::Limit& limit = lease.status().limit();
-  return {Asn{lease.asn()}, LinkId{limit.link()}, limit.direction()};
-}
 
 bool lacks_capacity(const wire::IncidentFindings::Lease& lease) {
   return lease.status().refusal() == wire::REFUSAL_CAPACITY;
@@ -61,25 +44,41 @@ std::optional<TrafficFilter> IncidentAggregator::find_dense_aggregate(
 std::vector<Aggregate> IncidentAggregator::find_capacity_aggregates() {
   const TimePoint now = clock_.now();
   auto previous_times = std::exchange(refusal_times_, {});
-  std::set<Asn> full_members;
+  // With the result of find_enclosing_id() for the refused target.
+  std::set<std::pair<Asn, std::string>> full_members;
   for (const IncidentRecord* incident : catalog_.get_targets()) {
     const IncidentReplica* replica = supervisor_.find_replica(incident->id);
     if (replica == nullptr || replica->get_driver() == nullptr) continue;
     for (const auto& lease : replica->get_reported_findings().limits()) {
-      if (!lacks_capacity(lease) || !supervisor_.is_flooded(*incident)) continue;
-      const auto refusal = previous_times.try_emplace(incident->id, now).first;
+      if (!lacks_capacity(lease) || !supervisor_.is_flooded(*incident) ||
+          is_aggregated_at(*incident, Asn{lease.asn()})) {
+        continue;
+      }
+      const auto refusal =
+          previous_times
+              .try_emplace(incident->id,
+                           now + (may_free_rules(Asn{lease.asn()}) ? kAggregateSettleTime : 0s))
+              .first;
       refusal_times_.insert(*refusal);
-      if (now - refusal->second >= kMinRefusalDuration) full_members.insert(Asn{lease.asn()});
+      if (now - refusal->second >= kMinRefusalDuration) {
+        full_members.emplace(Asn{lease.asn()}, find_enclosing_id(*incident));
+      }
     }
   }
   if (now < next_capacity_check_time_) return {};
   // In a flood of many hosts, a driver for each host and for each member's aggregates would
   // overload the alliance, so the aggregates replace the hosts' incidents at every member.
-  const bool is_mass_refusal = refusal_times_.size() >= kMinAggregatedAlertCount;
+  const auto may_be_served = [&](const auto& element) {
+    return !catalog_.find_record(element.first)->leaves_aggregates;
+  };
+  const bool is_mass_refusal = std::cmp_greater_equal(
+      std::ranges::count_if(refusal_times_, may_be_served), kMinAggregatedAlertCount);
   std::vector<Aggregate> aggregates;
-  for (const Asn asn : full_members) {
-    for (TrafficFilter& filter : fit_member_capacity(asn, find_candidates())) {
-      const bool is_global = is_mass_refusal && !is_refused(filter.destination, std::nullopt);
+  for (const auto& [asn, enclosing_id] : full_members) {
+    if (!aggregates.empty() && aggregates.back().sole_member == asn) continue;
+    for (TrafficFilter& filter : fit_member_capacity(asn, catalog_.find_record(enclosing_id))) {
+      const bool is_global =
+          is_mass_refusal && enclosing_id.empty() && !is_refused(filter.destination, std::nullopt);
       aggregates.push_back({std::move(filter), is_global ? std::nullopt : std::optional(asn)});
     }
     if (is_mass_refusal && !aggregates.empty()) break;
@@ -89,12 +88,15 @@ std::vector<Aggregate> IncidentAggregator::find_capacity_aggregates() {
 }
 
 std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
-    Asn asn, const std::vector<const IncidentRecord*>& candidates) const {
+    Asn asn, const IncidentRecord* enclosing) const {
   std::vector<TrafficFilter> filters;
   // The incidents that hold all of their rules. An aggregate takes over those of its merged ones.
   size_t served_count = 0;
   bool holds_rule = false;
-  for (const IncidentRecord* incident : candidates) {
+  for (const IncidentRecord* incident : find_candidates()) {
+    const std::string enclosing_id = find_enclosing_id(*incident);
+    if (is_aggregated_at(*incident, asn) || (enclosing != nullptr && enclosing->id != enclosing_id))
+      continue;
     const IncidentReplica* replica = supervisor_.find_replica(incident->id);
     const bool has_findings = replica != nullptr && replica->has_completed_round();
     // The rules that it replaces are not listed yet.
@@ -107,6 +109,7 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
       lacks_rule |= lacks_capacity(lease);
       if (lease.status().expires_in_ms() > 0) holder_ids.insert(lease.status().incident_id());
     }
+    if (lacks_rule && enclosing == nullptr && !enclosing_id.empty()) continue;
     // It withdraws the rules that it replaces, and then orders again.
     if (lacks_rule && incident->is_aggregate &&
         incident->is_newer_than(kAggregateSettleTime, clock_)) {
@@ -115,40 +118,74 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
     if (lacks_rule || !holder_ids.empty()) filters.push_back(incident->filter);
     holds_rule |= !holder_ids.empty();
     if (lacks_rule) holder_ids.erase(incident->id);
-    served_count += holder_ids.size();
+    // The host rules that an aggregate has not replaced by now stay beside its own.
+    const bool frees_rules = incident->is_newer_than(kMaxReplacementDuration, clock_);
+    served_count += incident->is_aggregate && !frees_rules
+                        ? std::min<size_t>(holder_ids.size(), lacks_rule ? 0 : 1)
+                        : holder_ids.size();
   }
   // If other requesters hold all of the capacity, an aggregate would be refused too.
   if (!holds_rule) return {};
   return bifrost::find_capacity_aggregates(
-      std::move(filters), std::max<size_t>(served_count, 1),
-      [&](const Prefix& prefix) { return is_allowed(prefix) && !is_refused(prefix, asn); });
+      std::move(filters), std::max<size_t>(served_count, 1), [&](const Prefix& prefix) {
+        return is_allowed(prefix) && !is_refused(prefix, asn) &&
+               (enclosing == nullptr || prefix != enclosing->filter.destination);
+      });
 }
 
-std::vector<wire::IncidentEvent> IncidentAggregator::find_outlier_hosts() {
+std::string IncidentAggregator::find_enclosing_id(const IncidentRecord& target) const {
+  if (!target.leaves_aggregates && !target.sole_member) return {};
+  for (const IncidentRecord* wider : catalog_.get_prefix_targets()) {
+    if (wider->is_aggregate && !wider->sole_member && wider->covers(target) &&
+        wider->filter.destination != target.filter.destination) {
+      return wider->id;
+    }
+  }
+  return {};
+}
+
+bool IncidentAggregator::may_free_rules(Asn asn) const {
+  const auto is_host_rule = [&](const wire::IncidentFindings::Lease& lease) {
+    const std::optional<LimitKey> key = parse_limit_key(lease);
+    return key && key->link.asn == asn && count_addresses(key->rule.destination) == 1;
+  };
+  return std::ranges::any_of(catalog_.get_prefix_targets(), [&](const IncidentRecord* target) {
+    const IncidentReplica* replica = supervisor_.find_replica(target->id);
+    return target->is_aggregate && !target->sole_member && replica != nullptr &&
+           !target->is_newer_than(kAggregateSettleTime, clock_) &&
+           std::ranges::any_of(replica->get_reported_findings().limits(), is_host_rule);
+  });
+}
+
+bool IncidentAggregator::is_aggregated_at(const IncidentRecord& target, Asn asn) const {
+  return std::ranges::count(catalog_.find_member_aggregates(target), asn,
+                            &IncidentRecord::sole_member) > 0;
+}
+
+AggregateSplit IncidentAggregator::split_aggregates() {
   auto previous_states = std::exchange(aggregate_states_, {});
-  std::vector<wire::IncidentEvent> events;
+  AggregateSplit split;
   for (const IncidentRecord* aggregate : catalog_.get_open_aggregates()) {
     const IncidentReplica* replica = supervisor_.find_replica(aggregate->id);
     if (aggregate->sole_member || catalog_.find_target(aggregate->id) != aggregate ||
         replica == nullptr || replica->get_driver() == nullptr) {
       continue;
     }
-    previous_states.try_emplace(aggregate->id, AggregateState{.window_start_time = clock_.now()});
+    previous_states.try_emplace(aggregate->id);
     AggregateState& state =
         aggregate_states_.insert(previous_states.extract(aggregate->id)).position->second;
-    update_covered_duration(measure_uncovered_pps(*aggregate, replica->get_reported_findings()),
-                            state);
-    if (state.outliers.has_new_round(replica->get_driver()->get_victim_stream())) {
-      add_outlier_events(*aggregate, *replica, state.outliers, events);
-    }
+    split_aggregate(*aggregate, *replica, state, split);
   }
-  return events;
+  return split;
 }
 
-void IncidentAggregator::add_outlier_events(const IncidentRecord& aggregate,
-                                            const IncidentReplica& replica,
-                                            HostOutlierFinder& finder,
-                                            std::vector<wire::IncidentEvent>& events) const {
+void IncidentAggregator::split_aggregate(const IncidentRecord& aggregate,
+                                         const IncidentReplica& replica, AggregateState& state,
+                                         AggregateSplit& split) const {
+  const IncidentDriver& driver = *replica.get_driver();
+  const std::set<Prefix>& dominant_hosts = driver.get_aggregate_scope().get_dominant_hosts();
+  const bool has_new_round = state.outliers.has_new_round(driver.get_victim_stream());
+  if (!has_new_round && dominant_hosts.empty()) return;
   std::multimap<Prefix, std::string> host_ids;
   std::vector<Prefix> destinations;
   for (const IncidentRecord* record : catalog_.get_open_records()) {
@@ -158,76 +195,29 @@ void IncidentAggregator::add_outlier_events(const IncidentRecord& aggregate,
     }
     host_ids.emplace(record->filter.destination, record->id);
   }
-  const IncidentDriver& driver = *replica.get_driver();
-  // Earlier samples show the flood for which the aggregate was opened, before its limits.
-  const TimePoint start_time = replica.get_driver_start_time() + kAggregateSettleTime;
-  for (const Prefix& destination :
-       finder.find_outliers({driver.get_victim_stream(), driver.get_normal_traffic(),
-                             driver.get_leases(), aggregate.filter, destinations},
-                            start_time)) {
-    if (catalog_.get_targets().size() + events.size() >= kMaxTargetCountForMerge) return;
-    while (const auto host = host_ids.extract(destination)) {
-      events.emplace_back().set_incident_id(host.mapped());
-      events.back().set_leaves_aggregates(true);
+  const auto has_free_target = [&] {
+    return catalog_.get_targets().size() + split.host_ids.size() + split.aggregates.size() <
+           kMaxTargetCountForMerge;
+  };
+  std::vector<Prefix> hosts(dominant_hosts.begin(), dominant_hosts.end());
+  if (has_new_round) {
+    const AggregateObservations input{driver.get_victim_stream(), driver.get_normal_traffic(),
+                                      driver.get_leases(), driver.get_settings(), destinations};
+    // Earlier samples show the flood for which the aggregate was opened, before its limits.
+    const TimePoint start_time = replica.get_driver_start_time() + kAggregateSettleTime;
+    std::ranges::copy(state.outliers.find_outliers(input, start_time), std::back_inserter(hosts));
+    const UnlimitedHosts unlimited = state.unlimited_hosts.find_hosts(input);
+    std::ranges::copy(unlimited.hosts, std::back_inserter(hosts));
+    for (const Prefix& prefix : unlimited.dense_prefixes) {
+      if (!has_free_target()) return;
+      split.aggregates.push_back(
+          {.filter = replace_destination(aggregate.filter, prefix), .is_part = true});
     }
   }
-}
-
-double IncidentAggregator::sum_host_rule_pps(const IncidentRecord& aggregate,
-                                             const wire::IncidentFindings::Lease& lease) const {
-  const auto rule = from_wire(lease.status().limit().filter());
-  if (!rule) return 0;
-  // The rules of one destination may match the same packets, so only the largest count is added.
-  std::map<Prefix, double> host_rates_pps;
-  for (const IncidentRecord* host : catalog_.get_targets()) {
-    if (host->is_aggregate || !aggregate.covers(*host)) continue;
-    const IncidentReplica* replica = supervisor_.find_replica(host->id);
-    if (replica == nullptr) continue;
-    for (const auto& host_lease : replica->get_reported_findings().limits()) {
-      if (!is_in_force(host_lease) || get_lease_link(host_lease) != get_lease_link(lease)) continue;
-      const auto host_rule = from_wire(host_lease.status().limit().filter());
-      if (!host_rule || !includes_filter(*rule, *host_rule)) continue;
-      double& pps = host_rates_pps[host_rule->destination];
-      pps = std::max(pps, host_lease.matched_pps());
-    }
+  for (const Prefix& destination : hosts) {
+    if (!has_free_target()) return;
+    while (const auto host = host_ids.extract(destination)) split.host_ids.push_back(host.mapped());
   }
-  double sum_pps = 0;
-  for (const auto& [destination, pps] : host_rates_pps) sum_pps += pps;
-  return sum_pps;
-}
-
-double IncidentAggregator::measure_uncovered_pps(const IncidentRecord& aggregate,
-                                                 const wire::IncidentFindings& findings) const {
-  std::optional<double> max_pps;
-  for (const auto& lease : findings.limits()) {
-    if (!is_in_force(lease) || 1ms * lease.flood_age_ms() > 2 * kEvidenceWindow) continue;
-    const double host_pps = sum_host_rule_pps(aggregate, lease);
-    if (!lease.has_matched_pps() || host_pps == 0) return INFINITY;
-    const auto entry = std::ranges::find(findings.ingress(), get_lease_link(lease),
-                                         get_directed_link<wire::IncidentFindings::Entry>);
-    const double normal_pps = entry == findings.ingress().end() ? 0 : entry->ceiling_pps();
-    const double pps = lease.matched_pps() - host_pps - normal_pps;
-    max_pps = std::max(pps, max_pps.value_or(pps));
-  }
-  return max_pps.value_or(INFINITY);
-}
-
-void IncidentAggregator::update_covered_duration(double uncovered_pps,
-                                                 AggregateState& state) const {
-  const TimePoint now = clock_.now();
-  state.uncovered_sum_pps += uncovered_pps;
-  if (now - state.window_start_time < kCountAveragingWindow) return;
-  const Duration window = now - std::exchange(state.window_start_time, now);
-  const bool is_covered = std::exchange(state.uncovered_sum_pps, 0) <= 0;
-  state.covered_duration = is_covered ? state.covered_duration + window : Duration{};
-}
-
-bool IncidentAggregator::has_retired_predecessor(const IncidentRecord& aggregate) const {
-  return std::ranges::any_of(catalog_.get_open_aggregates(), [&](const IncidentRecord* other) {
-    return other->is_retired && other->refusing_members.empty() &&
-           other->opened_at > aggregate.opened_at - 2 * kHostRuleRetryDelay &&
-           other->covers_filter(aggregate.filter);
-  });
 }
 
 std::vector<wire::IncidentEvent> IncidentAggregator::find_retirements() const {
@@ -277,13 +267,9 @@ bool IncidentAggregator::is_obsolete(const IncidentRecord& target,
       std::ranges::none_of(find_candidates(), is_covered)) {
     return true;
   }
-  const auto state = aggregate_states_.find(target.id);
-  if (state != aggregate_states_.end() && state->second.covered_duration >= kLimitHoldTime &&
-      !(target.is_newer_than(kHostRuleRetryDelay, clock_) && has_retired_predecessor(target))) {
-    return true;
-  }
   // Its hosts are other incidents, which would not get its overrides.
   if (target.sole_member && !target.link_overrides.empty()) return false;
+  if (replica.get_driver()->get_aggregate_scope().is_superseded()) return true;
   return replica.has_healthy_driver() && supervisor_.is_idle(target) &&
          clock_.now() - replica.get_driver_start_time() > kMinAggregateLifetime;
 }

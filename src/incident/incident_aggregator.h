@@ -3,14 +3,21 @@
 #pragma once
 
 #include "catalog/alert_aggregation.h"
-#include "incident/host_outliers.h"
 #include "incident/incident_supervisor.h"
+#include "incident/unlimited_hosts.h"
 
 namespace bifrost {
 
 struct Aggregate {
   TrafficFilter filter;
   std::optional<Asn> sole_member;
+  bool is_part = false;  // It keeps its own driver within a wider aggregate.
+};
+
+// The parts of aggregates that need their own drivers.
+struct AggregateSplit {
+  std::vector<std::string> host_ids;
+  std::vector<Aggregate> aggregates;
 };
 
 class IncidentAggregator {
@@ -29,9 +36,8 @@ class IncidentAggregator {
   // Returns the aggregates that make room at a member that refused a rule of an incident
   // that this replica drives.
   std::vector<Aggregate> find_capacity_aggregates();
-  // Call periodically. Returns the events that give the outliers among the hosts of the locally
-  // driven aggregates their own drivers.
-  std::vector<wire::IncidentEvent> find_outlier_hosts();
+  // Call periodically. Returns the hosts that a locally driven aggregate misjudges.
+  AggregateSplit split_aggregates();
   // Returns the events that retire the aggregates which have ended, which a member's policy
   // refuses, or which would limit what the operator has exempted.
   std::vector<wire::IncidentEvent> find_retirements() const;
@@ -43,26 +49,20 @@ class IncidentAggregator {
   // Of an aggregate of all members that this replica drives.
   struct AggregateState {
     HostOutlierFinder outliers;
-    TimePoint window_start_time;
-    double uncovered_sum_pps = 0;  // Of measure_uncovered_pps() since `window_start_time`.
-    Duration covered_duration{};   // Of the latest consecutive windows without a positive sum.
+    UnlimitedHostFinder unlimited_hosts;
   };
 
-  void add_outlier_events(const IncidentRecord& aggregate, const IncidentReplica& replica,
-                          HostOutlierFinder& finder,
-                          std::vector<wire::IncidentEvent>& events) const;
-  // Returns the rate that the host rules within the filter of `lease` match on its link.
-  double sum_host_rule_pps(const IncidentRecord& aggregate,
-                           const wire::IncidentFindings::Lease& lease) const;
-  // Returns the highest rate that a flooded rule of `aggregate` matches beyond its host rules and
-  // its link's ceiling. It is infinite if that is unknown, or if no rule is flooded.
-  double measure_uncovered_pps(const IncidentRecord& aggregate,
-                               const wire::IncidentFindings& findings) const;
-  void update_covered_duration(double uncovered_pps, AggregateState& state) const;
-  bool has_retired_predecessor(const IncidentRecord& aggregate) const;
+  void split_aggregate(const IncidentRecord& aggregate, const IncidentReplica& replica,
+                       AggregateState& state, AggregateSplit& split) const;
+  // True if an aggregate with the sole member `asn` covers `target`.
+  bool is_aggregated_at(const IncidentRecord& target, Asn asn) const;
   std::vector<const IncidentRecord*> find_candidates() const;
-  std::vector<TrafficFilter> fit_member_capacity(
-      Asn asn, const std::vector<const IncidentRecord*>& candidates) const;
+  // Returns the widest aggregate of all members that `target` has left, or an empty string.
+  std::string find_enclosing_id(const IncidentRecord& target) const;
+  // True if an aggregate has kept host rules at `asn`. See IncidentSettings::full_members.
+  bool may_free_rules(Asn asn) const;
+  // With `enclosing`, joins only the targets that have left it, to prefixes within it.
+  std::vector<TrafficFilter> fit_member_capacity(Asn asn, const IncidentRecord* enclosing) const;
   bool is_allowed(const Prefix& prefix) const;
   // True if the policy of `asn`, or of any member, has refused `prefix` or a part of it.
   bool is_refused(const Prefix& prefix, std::optional<Asn> asn) const;

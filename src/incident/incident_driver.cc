@@ -88,6 +88,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   wire::IncidentFindings findings;
   record_.add_to_findings(make_count_finder(), findings);
   leases_.add_limits(findings);
+  aggregate_scope_.add_to_findings(findings);
   const FloodFigures figures = get_figures();
   const bool has_local_gap =
       std::ranges::count(get_unreached(), environment_.local_asn, &UnreachedMember::asn) > 0;
@@ -453,15 +454,16 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
 // While a flood pauses, only the history can tell whether it has a signature.
 bool IncidentDriver::may_follow_flood(const SampleStream& stream) const {
   const bool is_paused = leases_.get_leases().empty() && victim_.offered_pps < victim_.peak_pps / 2;
-  return settings_.has_aggregated_signature ||
+  return enclosing_rules_.may_hide_signature() ||
          signature_time_ > loop_.now() - kRetentionWindow - kEvidenceWindow ||
          (is_paused && &stream != &history_stream_ && !history_.is_empty());
 }
 
-// A member that decides by itself knows neither a close nor the operator's choices.
+// A member that decides by itself knows neither a close, the operator's choices nor an aggregate's
+// hosts.
 bool IncidentDriver::may_send_limit_request() const {
   if (!settings_.members.is_whole_alliance() || !settings_.legacy_vector_ids.empty()) return false;
-  return !callbacks_.may_lack_close() &&
+  return !callbacks_.may_lack_close() && settings_.hosts.empty() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {
            return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED &&
                   !choice.has_rate_pps();
@@ -515,6 +517,8 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
   for (const TrafficGroup& group : own_stream_.groups) {
     if (group.is_signature) add_filter(exclude_solicited_hosts(own_stream_.groups, group.filter));
   }
+  std::ranges::for_each(enclosing_rules_.list_counted_filters(), add_filter);
+  std::ranges::for_each(aggregate_scope_.list_counted_filters(), add_filter);
   return {.incident_id = leases_.get_incident_id(),
           .priority = has_priority ? wire::PRIORITY_FIRST_ROUND : wire::PRIORITY_LATER_ROUND,
           .filters = std::move(filters)};
@@ -583,6 +587,7 @@ void IncidentDriver::record_reports(const RoundOutcome& outcome) {
     }
   }
   counts_.record_outcome(outcome);
+  enclosing_rules_.update_signature_matches(loop_.now());
   const auto restart_stream = [&](SampleStream& stream) {
     stream.schedule.request_round();
     if (!rounds_.get_pacer().is_congested()) stream.schedule.reset_backoff();
@@ -641,7 +646,8 @@ bool IncidentDriver::reconcile_limits() {
   }
   offered_stream_.adopt_handshakes(own_stream_);
   const FloodFigures figures = get_figures();
-  const LimitPlan plan = plan_limits({settings_, streams_, counts_, leases_, figures, now});
+  LimitPlan plan = plan_limits({settings_, streams_, counts_, leases_, figures, now,
+                                aggregate_scope_.list_narrowed_rules()});
   // The samples' mean rates understate a young flood, so that some of its vectors look normal.
   double sampled_pps = 0;
   for (const LinkTraffic& total : own_stream_.found.totals) sampled_pps += total.delivered_pps;
@@ -652,6 +658,8 @@ bool IncidentDriver::reconcile_limits() {
   }
   verdict_time_ = std::max(verdict_time_, plan.flood_time);
   const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);
+  aggregate_scope_.remove_unneeded_limits(plan.limits, now);
+  enclosing_rules_.remove_covered_limits(plan.limits);
   if (!callbacks_.is_suspended()) leases_.send_orders(plan.limits, !callbacks_.may_lack_close());
   return has_new_name;
 }

@@ -7,7 +7,9 @@
 #include <functional>
 
 #include "common/token_bucket.h"
+#include "incident/aggregate_scope.h"
 #include "incident/connected_hosts.h"
+#include "incident/enclosing_rules.h"
 #include "incident/entry_record.h"
 #include "incident/incident_view.h"
 #include "incident/offered_sample_queue.h"
@@ -51,6 +53,7 @@ class IncidentDriver {
   const SampleStream& get_victim_stream() const { return own_stream_; }
   const NormalTraffic& get_normal_traffic() const { return profile_.normal; }
   const LeaseController& get_leases() const { return leases_; }
+  const AggregateScope& get_aggregate_scope() const { return aggregate_scope_; }
   wire::IncidentFindings get_findings() const;
   const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_unreached(); }
   // Absent until the first round. True if this replica reaches no probe or a minority of members.
@@ -122,6 +125,8 @@ class IncidentDriver {
   LinkCounts counts_;
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
   LeaseController leases_;
+  AggregateScope aggregate_scope_{settings_, counts_, leases_};
+  EnclosingRules enclosing_rules_{settings_, counts_, leases_};
   EntryRecord record_;
 
   // When to send what.

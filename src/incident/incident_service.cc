@@ -233,6 +233,7 @@ void IncidentService::open_incident(const std::string& id, const Alert& alert,
     if (on_stored) on_stored(copy_count);
     schedule_replies();
   });
+  if (aggregate != nullptr && aggregate->is_part) return separate_from_aggregates(id);
   const IncidentRecord& incident = *catalog_.find_target(id);
   if (incident.id != id) return;
   if (const auto filter = aggregator_.find_dense_aggregate(incident)) {
@@ -273,6 +274,14 @@ void IncidentService::open_aggregate(const Aggregate& aggregate) {
       generate_id(),
       {.filter = filter, .infers_vector = filter.vector == wire::VECTOR_ANY, .actor = kSystemActor},
       &aggregate, nullptr);
+}
+
+void IncidentService::separate_from_aggregates(const std::string& id) {
+  spdlog::info("incident {}: its traffic differs from that of its aggregate", id);
+  wire::IncidentEvent change;
+  change.set_incident_id(id);
+  change.set_leaves_aggregates(true);
+  record_system_change(std::move(change));
 }
 
 void IncidentService::schedule_replies() {
@@ -553,7 +562,7 @@ IncidentView IncidentService::build_view(const IncidentRecord& incident,
     IncidentView aggregate_view;
     if (const IncidentReplica* replica = supervisor_.find_replica(aggregate->id))
       replica->fill_view(aggregate_view, false);
-    view.findings.mutable_limits()->MergeFrom(aggregate_view.findings.limits());
+    add_missing_limits(aggregate_view.findings, view.findings);
   }
   if (incident.closure && !is_stored(incident.closing_positions)) {
     view.is_closing = true;
@@ -692,11 +701,9 @@ void IncidentService::update_incidents() {
   for (const IncidentRecord* incident : std::vector(catalog_.get_open_primaries())) {
     close_if_idle(*incident);
   }
-  for (wire::IncidentEvent& change : aggregator_.find_outlier_hosts()) {
-    spdlog::info("incident {}: its traffic differs from that of its aggregate",
-                 change.incident_id());
-    record_system_change(std::move(change));
-  }
+  const AggregateSplit split = aggregator_.split_aggregates();
+  for (const std::string& id : split.host_ids) separate_from_aggregates(id);
+  for (const Aggregate& aggregate : split.aggregates) open_aggregate(aggregate);
   for (wire::IncidentEvent& retirement : aggregator_.find_retirements()) {
     spdlog::info("incident {}: retiring the aggregate", retirement.incident_id());
     record_system_change(std::move(retirement));

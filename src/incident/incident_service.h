@@ -92,6 +92,7 @@ class IncidentService {
   // Closes the oldest idle incident if the table is full. False if none is idle.
   bool reserve_incident_slot();
   void open_aggregate(const Aggregate& aggregate);
+  void separate_from_aggregates(const std::string& id);
   Result<> validate_override(const IncidentRecord& incident, const LinkOverride& choice) const;
   // Returns a callback that stores the changes of `alert` to `covering` and then runs `on_done`.
   ChangeCallback chain_alert_changes(const Alert& alert, const IncidentRecord& covering,

@@ -11,22 +11,24 @@
 #include "common/identifiers.h"
 #include "common/packet_rate.h"
 #include "packet/traffic_filter.h"
+#include "proto/incident.pb.h"
 #include "proto/incident_event.pb.h"
 
 namespace bifrost {
 
 // The members at which an incident orders, renews and withdraws leases. At a member that lacks the
-// capacity for host rules, an aggregate does that in place of the hosts' incidents.
+// capacity for host rules, an aggregate's rules replace those that they make redundant.
 struct MemberScope {
   std::optional<Asn> sole_member;
-  std::set<Asn> excluded_members;
-  bool only_withdraws = false;  // The record is retired.
+  std::set<Asn> aggregating_members;  // They have such an aggregate for this destination.
+  std::set<Asn> excluded_members;     // Those of them whose aggregate has an operator's settings.
+  bool only_withdraws = false;        // The record is retired.
 
   bool includes(Asn asn) const {
     return sole_member.value_or(asn) == asn && !excluded_members.contains(asn);
   }
   bool is_whole_alliance() const {
-    return !sole_member && excluded_members.empty() && !only_withdraws;
+    return !sole_member && aggregating_members.empty() && !only_withdraws;
   }
 };
 
@@ -39,13 +41,20 @@ struct IncidentSettings {
   std::map<Vector, std::string> legacy_vector_ids;
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
+  std::optional<PacketRate> min_automatic_rate;  // Applies without `tolerated_rate`.
   // An upper bound. Absent while another replica responds, because that one sends its closes.
   std::optional<TimePoint> latest_alert_time;
   // At most one per directed link and vector. With MODE_AUTOMATIC, `rate_pps` is a lower bound.
   std::vector<wire::IncidentEvent::LinkOverride> link_overrides;
   bool may_lack_override = false;  // Another replica may have acknowledged one.
-  // A signature rule of an aggregate hides this target's flood from its samples.
-  bool has_aggregated_signature = false;
+  // For an aggregate: the sorted destinations of the alerts to whose drivers it may leave a flood.
+  std::vector<Prefix> hosts;
+  // For an aggregate of all members: those that lack the capacity for another target's rule.
+  std::set<Asn> full_members;
+  // The prefix rules in force of the aggregates at `members.aggregating_members`.
+  std::vector<wire::IncidentFindings::Lease> aggregate_leases;
+  // The signature rules in force of wider targets, which may hide this target's flood.
+  std::vector<wire::IncidentFindings::Lease> enclosing_signatures;
   // From the manager's settings for the longest prefix that contains the destination.
   std::optional<PacketRate> capacity;
   std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the destination's family.

@@ -25,8 +25,30 @@ constexpr Duration kAlertValidity = 10s;
 constexpr Duration kReplicaSettleTime = 2s;
 // Longer than the interval between the rounds that show a flood without a limit.
 constexpr Duration kMinIdleDuration = 40s;
+// The alerts of an aggregate justify the prefix rules of its first rounds.
+constexpr Duration kNewAggregateAge = 4s;
 // Time for the hosts' drivers to order their rules at the members that accepted their aggregate.
 constexpr Duration kHandoverDuration = 10s;
+
+// The hosts of an aggregate with a sole member are other incidents, which lack these settings.
+bool has_operator_settings(const IncidentRecord& aggregate) {
+  return aggregate.tolerated_rate ||
+         std::ranges::any_of(aggregate.link_overrides | std::views::values, [](const auto& choice) {
+           return choice.value.mode() != LinkOverride::MODE_AUTOMATIC;
+         });
+}
+
+// True if the rule of `lease` selects a part of the traffic of `filter` by its headers.
+bool has_header_signature(const wire::IncidentFindings::Lease& lease, TrafficFilter filter) {
+  const auto rule = from_wire(lease.status().limit().filter());
+  if (!rule) return false;
+  if (filter.vector == wire::VECTOR_ANY) filter.vector = rule->vector;
+  // A rule that rests on rates alone may have these conditions too.
+  filter.pattern.protocol = rule->pattern.protocol;
+  filter.pattern.sources = rule->pattern.sources;
+  filter.pattern.excluded_sources = rule->pattern.excluded_sources;
+  return !includes_filter(*rule, filter);
+}
 
 }  // namespace
 
@@ -327,36 +349,85 @@ const IncidentReplica* IncidentSupervisor::find_replica(const std::string& id) c
   return replica == replicas_.end() ? nullptr : replica->second.get();
 }
 
-// A host of the aggregate's burst shares its flood. One that is first alerted later may not.
-bool IncidentSupervisor::has_aggregated_signature(const IncidentRecord& target) const {
-  if (target.is_aggregate) return false;
-  return std::ranges::any_of(catalog_.get_open_aggregates(), [&](const IncidentRecord* aggregate) {
-    if (aggregate->sole_member || aggregate->is_retired || !aggregate->covers(target) ||
-        target.opened_at > aggregate->opened_at + kAggregatedBurstDuration) {
-      return false;
+// Returns the leases in force for the whole destination of `target`.
+std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_prefix_rules(
+    const IncidentRecord& target) const {
+  std::vector<wire::IncidentFindings::Lease> leases;
+  const IncidentReplica* replica = find_replica(target.id);
+  if (replica == nullptr) return leases;
+  for (const auto& lease : replica->get_reported_findings().limits()) {
+    const std::optional<LimitKey> key = parse_limit_key(lease);
+    if (key && has_rule(lease.status().state()) && lease.status().expires_in_ms() > 0 &&
+        key->rule.destination == target.filter.destination) {
+      leases.push_back(lease);
     }
-    const IncidentReplica* replica = find_replica(aggregate->id);
-    const auto is_signature_rule = [&](const wire::IncidentFindings::Lease& lease) {
-      const auto rule = from_wire(lease.status().limit().filter());
-      if (!rule || !has_rule(lease.status().state())) return false;
-      TrafficFilter plain = aggregate->filter;
-      if (plain.vector == wire::VECTOR_ANY) plain.vector = rule->vector;
-      // A rule that rests on rates alone may have these conditions too.
-      plain.pattern.protocol = rule->pattern.protocol;
-      plain.pattern.sources = rule->pattern.sources;
-      plain.pattern.excluded_sources = rule->pattern.excluded_sources;
-      return rule->destination == plain.destination && !includes_filter(*rule, plain);
-    };
-    return replica != nullptr &&
-           std::ranges::any_of(replica->get_reported_findings().limits(), is_signature_rule);
-  });
+  }
+  return leases;
+}
+
+std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_enclosing_signatures(
+    const IncidentRecord& target) const {
+  const Prefix& destination = target.filter.destination;
+  std::vector<wire::IncidentFindings::Lease> leases;
+  for (const IncidentRecord* wider : catalog_.get_prefix_targets()) {
+    if (wider->filter.destination == destination || !wider->covers_filter(target.filter)) continue;
+    for (auto& lease : list_prefix_rules(*wider)) {
+      if (has_header_signature(lease, wider->filter)) leases.push_back(std::move(lease));
+    }
+  }
+  return leases;
+}
+
+std::set<Asn> IncidentSupervisor::list_full_members(const IncidentRecord& target) const {
+  std::set<Asn> members;
+  if (!target.is_aggregate || target.sole_member) return members;
+  for (const IncidentRecord* other : catalog_.get_targets()) {
+    const IncidentReplica* replica = find_replica(other->id);
+    if (other == &target || replica == nullptr) continue;
+    for (const auto& lease : replica->get_reported_findings().limits()) {
+      if (lease.status().refusal() == wire::REFUSAL_CAPACITY) members.insert(Asn{lease.asn()});
+    }
+  }
+  return members;
+}
+
+std::vector<Prefix> IncidentSupervisor::list_hosts(const IncidentRecord& target) const {
+  std::vector<Prefix> hosts;
+  // An operator's rate is for the whole prefix, so host rules would multiply it.
+  if (!target.is_aggregate || target.is_retired || target.is_newer_than(kNewAggregateAge, loop_) ||
+      (target.sole_member
+           ? has_operator_settings(target)
+           : target.tolerated_rate || catalog_.get_targets().size() >= kMaxTargetCountForMerge)) {
+    return hosts;
+  }
+  const auto floods_sole_member = [&](const IncidentRecord& host) {
+    const IncidentReplica* replica = find_replica(host.id);
+    return replica != nullptr && catalog_.find_target(host.id) == &host &&
+           std::ranges::any_of(replica->get_reported_findings().ingress(), [&](const auto& entry) {
+             return Asn{entry.asn()} == target.sole_member &&
+                    entry.offered_pps() > entry.ceiling_pps();
+           });
+  };
+  for (const IncidentRecord* record : catalog_.get_open_records()) {
+    const Prefix& host = record->filter.destination;
+    if (!record->is_aggregate && !record->is_retired && host != target.filter.destination &&
+        target.covers_filter(record->filter) && (hosts.empty() || hosts.back() != host) &&
+        (target.sole_member ? floods_sole_member(*record)
+                            : record->filter == replace_destination(target.filter, host))) {
+      hosts.push_back(host);
+    }
+  }
+  return hosts;
 }
 
 IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incident) const {
   PrefixSettings prefix = resolve_prefix_settings(prefix_settings_, incident.filter.destination);
   MemberScope members{incident.sole_member};
+  std::vector<wire::IncidentFindings::Lease> aggregate_leases;
   for (const IncidentRecord* aggregate : catalog_.find_member_aggregates(incident)) {
-    members.excluded_members.insert(*aggregate->sole_member);
+    members.aggregating_members.insert(*aggregate->sole_member);
+    if (has_operator_settings(*aggregate)) members.excluded_members.insert(*aggregate->sole_member);
+    std::ranges::move(list_prefix_rules(*aggregate), std::back_inserter(aggregate_leases));
   }
   std::set<std::string> served_ids = catalog_.get_served_ids(incident);
   std::map<Vector, std::string> legacy_vector_ids;
@@ -371,10 +442,14 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .legacy_vector_ids = std::move(legacy_vector_ids),
           .observed_rate = incident.alert->value.observed_rate,
           .tolerated_rate = catalog_.get_tolerated_rate(incident),
+          .min_automatic_rate = catalog_.get_min_automatic_rate(incident),
           .latest_alert_time = find_latest_alert_time(incident),
           .link_overrides = catalog_.get_target_overrides(incident),
           .may_lack_override = log_.get_state() != HistoryState::kCurrent,
-          .has_aggregated_signature = has_aggregated_signature(incident),
+          .hosts = list_hosts(incident),
+          .full_members = list_full_members(incident),
+          .aggregate_leases = std::move(aggregate_leases),
+          .enclosing_signatures = list_enclosing_signatures(incident),
           .capacity = prefix.capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
           .members = std::move(members),

@@ -60,7 +60,11 @@ class IncidentSupervisor {
   void resume_incident(const std::string& id) { suspended_ids_.erase(id); }
 
  private:
-  bool has_aggregated_signature(const IncidentRecord& target) const;
+  std::vector<wire::IncidentFindings::Lease> list_prefix_rules(const IncidentRecord& target) const;
+  std::vector<wire::IncidentFindings::Lease> list_enclosing_signatures(
+      const IncidentRecord& target) const;
+  std::set<Asn> list_full_members(const IncidentRecord& target) const;
+  std::vector<Prefix> list_hosts(const IncidentRecord& target) const;
   IncidentSettings build_settings(const IncidentRecord& incident) const;
   std::optional<TimePoint> find_latest_alert_time(const IncidentRecord& incident) const;
   DriverCallbacks build_callbacks(const std::string& id);

@@ -103,6 +103,13 @@ double sum_link_maxima(const LeaseController::Leases& leases, Function get_pps) 
 
 }  // namespace
 
+std::optional<LimitKey> parse_limit_key(const wire::IncidentFindings::Lease& lease) {
+  const wire::Limit& limit = lease.status().limit();
+  const auto rule = from_wire(limit.filter());
+  if (!rule) return std::nullopt;
+  return LimitKey{{Asn{lease.asn()}, LinkId{limit.link()}, limit.direction()}, *rule};
+}
+
 bool TrackedLease::is_in_force() const {
   return status && (status->state() == wire::LEASE_STATE_ACTIVE ||
                     status->state() == wire::LEASE_STATE_ANNOUNCED);
@@ -126,6 +133,11 @@ bool TrackedLease::is_refused_for(wire::Refusal refusal) const {
 double TrackedLease::get_total_pps() const {
   return requested.rate_pps() + requested.classes().verified_pps() +
          requested.classes().retransmitted_pps();
+}
+
+double TrackedLease::get_passed_fraction() const {
+  const double pps = count ? std::max(count->peak_pps, count->offered_pps) : 0;
+  return pps > 0 ? std::min(1.0, requested.rate_pps() / pps) : 0;
 }
 
 void LeaseController::apply_settings(const IncidentSettings& settings) {
@@ -194,6 +206,11 @@ bool LeaseController::owns_lease(const LeaseKey& key) const {
           filter_ == TrafficFilter{key.rule.destination});
 }
 
+// The hosts of an aggregate with a sole member keep their drivers, which set their leases' rates.
+bool LeaseController::is_shared_with_host(const LeaseKey& key) const {
+  return scope_.sole_member && key.rule.destination != filter_.destination;
+}
+
 // A member can invent leases and ids, so each has its own bounds.
 bool LeaseController::has_room_for(const LeaseKey& key) const {
   size_t lease_count = 0;
@@ -254,7 +271,12 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   if (!lease.is_held()) return;
   const TimePoint renewal_time =
       lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
-  if (!was_held) {
+  if (is_shared_with_host(key)) {
+    // Renews only if that driver does not, as with release 0.4.0 or a smaller aggregate's lease.
+    lease.next_order_time = std::max(lease.expiry_time - kDefaultLeaseLifetime / 2,
+                                     lease.last_order_time + kMaxRetryDelay);
+    lease.requested = lease.status->limit();
+  } else if (!was_held) {
     lease.next_order_time = renewal_time;
     if (lease.last_order_time < time) lease.requested = lease.status->limit();
   } else if (lease.expiry_time < assumed_expiry_time - kOrderTimeout) {
@@ -589,6 +611,12 @@ const TrackedLease* LeaseController::find_enforced_lease(const LimitKey& limit_k
   return nullptr;
 }
 
+bool LeaseController::has_held_lease(const LimitKey& key) const {
+  return std::ranges::any_of(find_link_leases(key.link), [&](const auto& element) {
+    return element.first.rule == key.rule && element.second.is_held();
+  });
+}
+
 bool LeaseController::has_unenforced_limit(Asn asn, TimePoint time) const {
   return std::ranges::any_of(find_member_leases(leases_, asn), [&](const auto& element) {
     return !element.second.is_in_force() && element.second.state_time <= time;
@@ -639,6 +667,7 @@ void LeaseController::add_limits(wire::IncidentFindings& findings) const {
     limit.set_flood_age_ms(
         std::clamp<int64_t>(to_milliseconds(loop_.now() - lease.flood_time), 0, UINT32_MAX));
     if (lease.count) limit.set_matched_pps(lease.count->offered_pps);
+    if (scope_.sole_member) limit.set_passed_fraction(lease.get_passed_fraction());
     if (lease.legitimate_loss && lease.is_in_force()) {
       limit.set_legitimate_loss_fraction(*lease.legitimate_loss);
     }

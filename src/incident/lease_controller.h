@@ -23,6 +23,9 @@ struct LimitKey {
   auto operator<=>(const LimitKey&) const = default;
 };
 
+// Absent if the filter is invalid.
+std::optional<LimitKey> parse_limit_key(const wire::IncidentFindings::Lease& lease);
+
 // The latest count of a rule that showed no flood.
 struct FloodPause {
   TimePoint time = TimePoint::min();
@@ -35,6 +38,10 @@ struct DesiredLimit {
   const SampleSet* evidence = nullptr;      // Without it, an existing lease can only be renewed.
   TimePoint flood_time = TimePoint::min();  // The latest sign of the flood.
   std::optional<LinkCount> count;           // Of the rule's match.
+  // The judged traffic before any limit, and at the victim. 0 if unknown.
+  double flood_pps = 0;
+  double delivered_pps = 0;
+  double flood_threshold_pps = 0;  // See LimitDecision.
   FloodPause pause;
   bool corrects_flood_time = false;  // The signs after `pause` were solicited traffic.
   std::optional<double> legitimate_loss;
@@ -84,6 +91,8 @@ struct TrackedLease {
   bool is_declined() const;
   bool is_refused_for(wire::Refusal refusal) const;
   double get_total_pps() const;  // With the classes.
+  double get_passed_fraction()
+      const;  // Of the peak count, by the requested rate. 0 without a count.
 };
 
 class LeaseController {
@@ -129,6 +138,7 @@ class LeaseController {
   std::ranges::subrange<Leases::const_iterator> find_link_leases(const DirectedLink& link) const;
   // Returns null unless a lease with this rule is in force.
   const TrackedLease* find_enforced_lease(const LimitKey& key) const;
+  bool has_held_lease(const LimitKey& key) const;
   // True if a limit at `asn` has been desired but not in force since `time`.
   bool has_unenforced_limit(Asn asn, TimePoint time) const;
   // The member has at least one lease, and all are in force.
@@ -136,6 +146,7 @@ class LeaseController {
   bool allows_fallback(Asn asn) const { return get_report(asn).allows_fallback(); }
   bool shares_samples(Asn asn) const { return get_report(asn).shares_samples(); }
   bool replaces_leases(Asn asn) const { return get_report(asn).replaces_leases(); }
+  size_t get_free_rule_count(Asn asn) const { return get_report(asn).free_rule_count(); }
   const wire::RuleSupport& get_rule_support(const DirectedLink& link) const;
   // These sum over the links, of which each counts with its largest match.
   double sum_peak_pps() const;
@@ -170,6 +181,7 @@ class LeaseController {
   TrackedLease& track_lease(const LeaseKey& key);
   bool is_own_id(const std::string& incident_id) const;
   bool owns_lease(const LeaseKey& key) const;
+  bool is_shared_with_host(const LeaseKey& key) const;
   bool has_room_for(const LeaseKey& key) const;
   std::optional<LeaseKey> parse_key(Asn asn, const wire::LeaseStatus& status) const;
   void record_status(const LeaseKey& key, const wire::LeaseStatus& status, TimePoint time);

@@ -21,8 +21,8 @@ constexpr Duration kUnobservedHoldTime = 10min;
 constexpr Duration kMaxShortCountGap = 20s;
 // A limit downstream of other entries passes at least this, so that the victim can sample them.
 constexpr double kMinDownstreamLimitPps = 10;
-// Counts of different filters can be subtracted once they cover the same time.
-constexpr Duration kMinComparableDuration = 2s;
+// A prefix rule may pass this multiple of the rate of a host rule that it replaces.
+constexpr double kMaxEquivalentRateFactor = 1.5;
 // The victim receiving this multiple of a rule's rate shows that the flood evades the rule.
 constexpr double kMinEvasionFactor = 4;
 // Clients whose SYNs are dropped retransmit them, up to this multiple of their normal peak.
@@ -525,7 +525,16 @@ class LimitPlanner {
                                                    judgement.decision, judgement.placement),
                          .evidence = judgement.evidence,
                          .flood_time = judgement.flood_time,
+                         .flood_pps = judgement.traffic.get_rate_pps(),
+                         .delivered_pps = judgement.traffic.delivered_pps,
+                         .flood_threshold_pps = judgement.decision.flood_threshold_pps,
                          .is_manual = get_mode(key) != LinkOverride::MODE_AUTOMATIC};
+    if (const auto& min_rate = input_.settings.min_automatic_rate) {
+      const double link_fraction =
+          desired.flood_pps / std::max({input_.figures.flood_pps, desired.flood_pps, kMinFloodPps});
+      desired.limit.set_rate_pps(
+          std::max(desired.limit.rate_pps(), std::ceil(link_fraction * min_rate->pps)));
+    }
     if (has_transit(key.link, judgement.placement) ||
         judgement.placement == wire::PLACEMENT_REENTRY) {
       desired.limit.set_rate_pps(std::max(desired.limit.rate_pps(), kMinDownstreamLimitPps));
@@ -980,33 +989,88 @@ class LimitPlanner {
     return matched_count >= std::max(min_sample_count, kMinMatchedSampleRatio * missed_count);
   }
 
-  // A host's rule stays until a rule of its aggregate that matches its flood is in force. A member
-  // of release 0.4.0 cannot exchange the two, so there it also ends if that rule needs its
+  // Returns 0 if the rate of the rule's match is unknown.
+  double get_matched_pps(const LimitKey& key) const {
+    const std::optional<LinkCount> count = input_.counts.find_count(key.link, key.rule, now_);
+    const auto judgement = judgements_.find(key);
+    return std::max(count ? std::max(count->peak_pps, count->offered_pps) : 0,
+                    judgement == judgements_.end() ? 0 : judgement->second.traffic.get_rate_pps());
+  }
+
+  // A rule passes the same fraction of each host's packets, and a busy host raises that fraction.
+  bool passes_equivalent_rate(const LimitKey& wider, double rate_pps, const LimitKey& host) const {
+    const TrackedLease* lease = input_.leases.find_enforced_lease(host);
+    if (lease == nullptr || find_override(wider) != nullptr) return true;
+    const double wider_pps = std::max(rate_pps, get_matched_pps(wider));
+    double host_pps = get_matched_pps(host);
+    if (const auto count = input_.counts.find_count(host.link, host.rule, now_);
+        host_pps == 0 && (!count || count->counted_duration < kMinComparableDuration)) {
+      // An automatic rate is at least the default fraction of the flood.
+      host_pps = input_.figures.tolerated_pps
+                     ? wider_pps
+                     : lease->requested.rate_pps() / kDefaultToleratedFraction;
+    }
+    return rate_pps * std::min(host_pps, wider_pps) <=
+           get_max_equivalent_pps(lease->requested) * wider_pps;
+  }
+
+  // A host's rule stays until a rule of its aggregate that limits its flood as well is in force. A
+  // member of release 0.4.0 cannot exchange the two, so there it also ends if that rule needs its
   // capacity.
   bool is_replaced(const LimitKey& key) const {
     const Prefix& destination = input_.settings.filter.destination;
     if (key.rule.destination == destination) return false;
+    const bool is_capacity_needed =
+        input_.settings.full_members.contains(key.link.asn) &&
+        key.rule.destination.length == key.rule.destination.address.get_bit_count();
     return std::ranges::any_of(input_.leases.find_link_leases(key.link), [&](const auto& element) {
       const auto& [other, lease] = element;
-      const bool lacks_capacity = lease.is_refused_for(wire::REFUSAL_CAPACITY) &&
+      const LimitKey wider{other.link, other.rule};
+      if (other.rule.destination == key.rule.destination || input_.narrowed_rules.contains(wider))
+        return false;
+      const bool is_own = other.rule.destination == destination;
+      const bool lacks_capacity = is_own && lease.is_refused_for(wire::REFUSAL_CAPACITY) &&
                                   !input_.leases.replaces_leases(key.link.asn);
-      return other.rule.destination == destination && (lease.is_in_force() || lacks_capacity) &&
-             (includes_filter(other.rule, key.rule) ||
-              matches_limited_flood(other.rule, key, lacks_capacity ? 1 : kMinMatchedSampleRatio));
+      if ((!lease.is_in_force() && !lacks_capacity) ||
+          !(includes_filter(other.rule, key.rule) ||
+            (is_own && matches_limited_flood(other.rule, key,
+                                             lacks_capacity ? 1 : kMinMatchedSampleRatio)))) {
+        return false;
+      }
+      return lacks_capacity || is_capacity_needed ||
+             passes_equivalent_rate(wider, lease.requested.rate_pps(), key);
     });
   }
 
-  // The rules that `key` includes come first.
+  bool is_within_enforced_rule(const LeaseKey& host) const {
+    return std::ranges::any_of(input_.leases.find_link_leases(host.link), [&](const auto& element) {
+      return element.first.rule.destination == input_.settings.filter.destination &&
+             element.second.is_in_force() && includes_filter(element.first.rule, host.rule);
+    });
+  }
+
+  // The rules that `key` includes come first. None of them drops more than `desired` would.
   void list_replaceable_leases(const LimitKey& key, DesiredLimit& desired) const {
     const Prefix& destination = input_.settings.filter.destination;
-    if (key.rule.destination != destination || input_.leases.find_enforced_lease(key) != nullptr)
+    if (key.rule.destination != destination || input_.leases.find_enforced_lease(key) != nullptr ||
+        input_.narrowed_rules.contains(key)) {
       return;
+    }
+    const double matched_pps = get_matched_pps(key);
+    const double rate_pps = desired.limit.rate_pps();
     std::vector<std::string>& ids = desired.replaceable_lease_ids;
-    for (const auto& [host, lease] : input_.leases.find_link_leases(key.link)) {
-      if (host.rule.destination == destination || !lease.is_held()) continue;
-      if (includes_filter(key.rule, host.rule)) {
+    for (const auto& [host, lease] : input_.leases.get_leases()) {
+      if (host.link.asn != key.link.asn || host.rule.destination == destination || !lease.is_held())
+        continue;
+      const LimitKey host_key{host.link, host.rule};
+      if (get_matched_pps(host_key) - lease.requested.rate_pps() > matched_pps - rate_pps &&
+          !passes_equivalent_rate(key, rate_pps, host_key)) {
+        continue;
+      }
+      if (host.link == key.link && includes_filter(key.rule, host.rule)) {
         ids.insert(ids.begin(), lease.status->lease_id());
-      } else if (matches_limited_flood(key.rule, {host.link, host.rule}, 1)) {
+      } else if (host.link == key.link ? matches_limited_flood(key.rule, host_key, 1)
+                                       : is_within_enforced_rule(host)) {
         ids.push_back(lease.status->lease_id());
       }
     }
@@ -1052,6 +1116,10 @@ class LimitPlanner {
 };
 
 }  // namespace
+
+double get_max_equivalent_pps(const wire::Limit& host_limit) {
+  return kMaxEquivalentRateFactor * host_limit.rate_pps() + kCeilingMarginPps;
+}
 
 LimitPlan plan_limits(const PlanInput& input) {
   return LimitPlanner(input).plan_limits();

@@ -12,6 +12,8 @@ namespace bifrost {
 
 // A limit ends this long after its flood.
 inline constexpr Duration kLimitHoldTime = 65s;
+// Counts of different filters can be subtracted once they cover the same time.
+inline constexpr Duration kMinComparableDuration = 2s;
 
 struct JudgedEntry {
   EntryKind kind = EntryKind::kIngress;
@@ -40,10 +42,14 @@ struct PlanInput {
   const LeaseController& leases;
   FloodFigures figures;
   TimePoint now;
+  std::set<LimitKey> narrowed_rules;  // These replace no host rule.
 };
 
 // The limits point to samples in `input.streams`.
 LimitPlan plan_limits(const PlanInput& input);
+
+// A wider rule is equivalent to `host_limit` if it passes at most this much of the host's traffic.
+double get_max_equivalent_pps(const wire::Limit& host_limit);
 
 // Returns each filter that has a lease, with what its rules drop and the current exempt sources.
 std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& settings,

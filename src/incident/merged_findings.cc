@@ -6,7 +6,10 @@
 #include <set>
 
 #include "evidence/round_result.h"
+#include "incident/lease_controller.h"
 #include "incident/limit_history.h"
+#include "lease/lease.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -172,6 +175,37 @@ void add_missing_names(const Findings& earlier, Findings& findings) {
   list_entries(std::move(entries), total_pps, findings);
 }
 
+// Probes count before the limits, so two targets whose rules match one flood both count its drops.
+class SharedDropCounter {
+ public:
+  // Adds the rules of one target, after those of the wider targets. Returns the part of their drops
+  // that these have counted.
+  double add_target(const Findings& findings) {
+    const size_t earlier_count = drops_.size();
+    double shared_pps = 0;
+    for (const Findings::Lease& lease : findings.limits()) {
+      std::optional<LimitKey> key = parse_limit_key(lease);
+      if (!key || !has_rule(lease.status().state())) continue;
+      const double dropped_pps =
+          std::max(0.0, lease.matched_pps() - lease.status().limit().rate_pps());
+      double own_pps = dropped_pps;
+      for (auto& [earlier, unassigned_pps] :
+           drops_ | std::views::take(earlier_count) | std::views::reverse) {
+        if (earlier.link != key->link || !may_match_same_packets(earlier.rule, key->rule)) continue;
+        const double pps = std::min(own_pps, unassigned_pps);
+        unassigned_pps -= pps;
+        own_pps -= pps;
+      }
+      shared_pps += dropped_pps - own_pps;
+      drops_.emplace_back(std::move(*key), dropped_pps);
+    }
+    return shared_pps;
+  }
+
+ private:
+  std::vector<std::pair<LimitKey, double>> drops_;  // The pps that no later rule shares.
+};
+
 }  // namespace
 
 bool has_named_entry(const wire::IncidentFindings& findings) {
@@ -182,6 +216,20 @@ bool has_pending_or_held_limit(const wire::IncidentFindings& findings) {
   return std::ranges::any_of(findings.limits(), [](const Findings::Lease& lease) {
     return lease.status().state() < wire::LEASE_STATE_WITHDRAWN;
   });
+}
+
+void add_missing_limits(const wire::IncidentFindings& other, wire::IncidentFindings& findings) {
+  const int earlier_count = findings.limits_size();
+  for (const Findings::Lease& lease : other.limits()) {
+    const std::string& id = lease.status().lease_id();
+    const auto is_same_lease = [&](const Findings::Lease& listed) {
+      return listed.asn() == lease.asn() && listed.status().lease_id() == id;
+    };
+    if (id.empty() || std::none_of(findings.limits().begin(),
+                                   findings.limits().begin() + earlier_count, is_same_lease)) {
+      *findings.add_limits() = lease;
+    }
+  }
 }
 
 void add_earlier_findings(const IncidentView& earlier, IncidentView& view) {
@@ -204,13 +252,15 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
   double part_total_pps = 0;
   std::map<DirectedLink, UnitedEntry> entries;
   take_entries(findings, &UnitedEntry::primary_pps, entries);
+  SharedDropCounter shared_drops;
+  shared_drops.add_target(findings);
   for (auto& [part_view, is_current] : parts) {
     if (!is_current) remove_outdated_findings(part_view);
     Findings& part = part_view.findings;
     part_total_pps += get_total_pps(part);
     take_entries(part, &UnitedEntry::part_pps, entries);
     add_missing_details(part, findings);
-    findings.mutable_limits()->MergeFrom(part.limits());
+    add_missing_limits(part, findings);
     findings.mutable_limit_history()->MergeFrom(part.limit_history());
     findings.set_is_flooded(findings.is_flooded() || part.is_flooded());
     if (part.is_offered_unknown()) findings.set_is_offered_unknown(true);
@@ -219,8 +269,9 @@ void merge_target_views(std::span<TargetView> parts, bool is_primary_current, In
     findings.set_used_sample_count(findings.used_sample_count() + part.used_sample_count());
     // The primary's driver counts what a part receives, but not what the part's limits drop.
     const double counted_pps = is_primary_current ? part.delivered_pps() : 0;
-    findings.set_offered_pps(findings.offered_pps() +
-                             std::max(0.0, part.offered_pps() - counted_pps));
+    findings.set_offered_pps(
+        findings.offered_pps() +
+        std::max(0.0, part.offered_pps() - counted_pps - shared_drops.add_target(part)));
     findings.set_delivered_pps(findings.delivered_pps() + part.delivered_pps() - counted_pps);
 
     for (const UnreachedMember& member : part_view.unreached) {

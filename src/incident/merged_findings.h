@@ -17,6 +17,9 @@ bool has_named_entry(const wire::IncidentFindings& findings);
 // False if every limit has been withdrawn or has expired.
 bool has_pending_or_held_limit(const wire::IncidentFindings& findings);
 
+// A host and its aggregate may list the same lease.
+void add_missing_limits(const wire::IncidentFindings& other, wire::IncidentFindings& findings);
+
 // Adds the named entries, paths, limit history and chart of `earlier` as far as `view` lacks them.
 // Both describe the same traffic, so no rates are added up.
 void add_earlier_findings(const IncidentView& earlier, IncidentView& view);

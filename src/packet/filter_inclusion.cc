@@ -60,4 +60,15 @@ bool are_disjoint(const TrafficFilter& first, const TrafficFilter& second) {
          excludes_value(first.pattern.tcp_window, second.pattern.tcp_window);
 }
 
+bool may_match_same_packets(const TrafficFilter& first, const TrafficFilter& second) {
+  return !are_disjoint(first, second) &&
+         (first.vector == second.vector || first.vector == wire::VECTOR_ANY ||
+          second.vector == wire::VECTOR_ANY);
+}
+
+TrafficFilter replace_destination(TrafficFilter filter, const Prefix& destination) {
+  filter.destination = destination;
+  return filter;
+}
+
 }  // namespace bifrost

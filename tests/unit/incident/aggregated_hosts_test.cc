@@ -1,6 +1,4 @@
 // An aggregate protects each of its hosts as well as that host's own rules would.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -37,6 +35,23 @@ class AggregatedHostsTest : public IncidentTest {
     return std::ranges::any_of(get_rules(), [&](const Rule& rule) {
       return rule.match.filter.destination == parse_prefix(destination);
     });
+  }
+
+  Names list_destinations(const std::string& link) {
+    Names destinations;
+    for (const Rule& rule : get_rules()) {
+      if (fmt::format("{}", rule.match.link) == link)
+        destinations.insert(fmt::format("{}", rule.match.filter.destination));
+    }
+    return destinations;
+  }
+
+  void expect_unchanged_rules(const std::string& link, Duration duration) {
+    const Names expected = list_destinations(link);
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      run_for(100ms);
+      ASSERT_EQ(list_destinations(link), expected) << "after " << to_seconds(elapsed) << " s";
+    }
   }
 
   // Starts a SYN flood of 16 hosts, and runs until their aggregate limits it.
@@ -79,7 +94,7 @@ TEST_F(AggregatedHostsTest, HostRuleForOtherVectorDoesNotRetireAggregate) {
   expect_aggregate_beside_host_rule();
 }
 
-TEST_F(AggregatedHostsTest, KnownIssueAggregateStaysBesideLargeFloodOfOneHost) {
+TEST_F(AggregatedHostsTest, PrefixRuleEndsBesideLargeFloodOfOneHost) {
   start_alliance();
   Flow& others = add_flow(kFromC, 480, format_address(0));
   others.host_count = 16;
@@ -90,7 +105,7 @@ TEST_F(AggregatedHostsTest, KnownIssueAggregateStaysBesideLargeFloodOfOneHost) {
   ASSERT_TRUE(has_rule_for("198.18.0.0/28"));
   others.pps = 0;
   run_for(150s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_rule_for("198.18.0.0/28")), "198.18.0.0/28");
+  EXPECT_FALSE(has_rule_for("198.18.0.0/28"));
   EXPECT_TRUE(has_rule_for("198.18.0.0/32"));
 }
 
@@ -103,7 +118,7 @@ TEST_F(AggregatedHostsTest, CrowdOfAggregatedHostIsNotLimited) {
   expect_limits_throughout({"c-edge"}, 40s);
 }
 
-TEST_F(AggregatedHostsTest, KnownIssueCrowdOfHostWithinAlertedPrefixIsLimited) {
+TEST_F(AggregatedHostsTest, CrowdOfHostWithinAlertedPrefixIsNotLimited) {
   Flow& clients = start_reflection_beside_clients();
   Alert alert = make_alert("198.18.0.0/24");
   alert.filter.vector = wire::VECTOR_UDP;
@@ -114,56 +129,10 @@ TEST_F(AggregatedHostsTest, KnownIssueCrowdOfHostWithinAlertedPrefixIsLimited) {
   ASSERT_EQ(get_limited_links(), Names{"c-edge"});
   submit_host_alerts(0, 1);
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}),
-                          R"({ "c-edge", "d-edge" })");
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(AggregatedHostsTest, KnownIssueAggregateWithBusyHostPassesFloods) {
-  add_udp_traffic(kFromC, 4000, 31);
-  start_alliance();
-  run_for(12s);
-  const Flow& flood = add_udp_traffic(kFromC, 4500, 1, 30);
-  run_for(3s);
-  submit_host_alerts(1, 30);
-  run_for(30s);
-  ASSERT_TRUE(has_rule_for("198.18.0.0/27"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 2000), "vs 2000");
-}
-
-TEST_F(AggregatedHostsTest, KnownIssueLaterHostWithinCapacityAggregateIsNotLimited) {
-  policies_['c'].defaults.max_rules = 3;
-  add_udp_traffic(kFromC, 3000, 30);
-  start_alliance();
-  run_for(12s);
-  std::vector<Flow*> floods;
-  for (const int index : {1, 60, 130, 250}) floods.push_back(&add_reflection(500, index));
-  run_for(3s);
-  for (const int index : {1, 60, 130, 250}) submit_host_alerts(index, 1);
-  run_for(10s);
-  floods[2]->pps = floods[3]->pps = 0;
-  run_for(75s);
-  ASSERT_TRUE(has_rule_for("198.18.0.0/26"));
-  ASSERT_EQ(get_rules().size(), 1);
-  const Flow& flood = add_udp_traffic(kFromC, 1000, 20);
-  run_for(3s);
-  submit_host_alerts(20, 1);
-  run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 500), "vs 500");
-}
-
-TEST_F(AggregatedHostsTest, KnownIssueRulesOfPrefixAndHostDoubleOfferedRate) {
-  start_alliance();
-  add_flow(kFromC, 3000);
-  open_incident(make_alert("198.18.0.0/24"));
-  run_for(10s);
-  ASSERT_NEAR(get_view().findings.offered_pps(), 3000, 600);
-  ASSERT_TRUE(submit_alert(make_alert()));
-  run_for(30s);
-  ASSERT_LT(get_view().findings.offered_pps(), 7000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_view().findings.offered_pps(), 3600), "vs 3600");
-}
-
-TEST_F(AggregatedHostsTest, KnownIssueSecondFloodOfManyHostsIsNotLimited) {
+TEST_F(AggregatedHostsTest, SecondFloodOfManyHostsIsLimited) {
   add_udp_traffic(kFromD, 1200, 8, 8);
   start_alliance();
   run_for(12s);
@@ -174,10 +143,10 @@ TEST_F(AggregatedHostsTest, KnownIssueSecondFloodOfManyHostsIsNotLimited) {
   ASSERT_TRUE(has_rule_for("198.18.0.0/28"));
   const Flow& flood = add_udp_traffic(kFromD, 2800, 0, 7);
   run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 1400), "vs 1400");
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 1400);
 }
 
-TEST_F(AggregatedHostsTest, KnownIssueCapacityAggregatePreventsFallback) {
+TEST_F(AggregatedHostsTest, CapacityAggregateAllowsFallback) {
   policies_['d'].defaults.max_rules = 1;
   policies_['a'].defaults.allow_fallback = true;
   start_alliance();
@@ -187,7 +156,116 @@ TEST_F(AggregatedHostsTest, KnownIssueCapacityAggregatePreventsFallback) {
   submit_host_alerts(0, 2, wire::VECTOR_TCP_SYN);
   run_for(50s);
   ASSERT_TRUE(has_rule_for("198.18.0.0/31"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_limited_links().contains("a-d")), "a-d");
+  EXPECT_TRUE(get_limited_links().contains("a-d"));
+}
+
+TEST_F(AggregatedHostsTest, NewVectorAtOneHostGetsNoPrefixRule) {
+  start_aggregated_flood(wire::VECTOR_ANY);
+  const Flow& flood = add_reflection(3000, 3);
+  for (int step = 0; step < 300; ++step) {
+    run_for(50ms);
+    for (const Rule& rule : get_rules()) {
+      if (rule.match.filter.vector == wire::VECTOR_TCP_SYN) continue;
+      ASSERT_EQ(rule.match.filter.destination, parse_prefix("198.18.0.3"));
+    }
+    if (step == 40) {
+      ASSERT_LT(measure_delivered_pps(flood, 500ms), 150);
+    }
+  }
+}
+
+TEST_F(AggregatedHostsTest, NewVectorAtAllHostsGetsOnePrefixRule) {
+  start_aggregated_flood(wire::VECTOR_ANY);
+  const Flow& flood = add_reflection(3200, 0, 16);
+  run_for(2s);
+  EXPECT_LT(measure_delivered_pps(flood, 15s), 150);
+  EXPECT_EQ(list_destinations("c-edge"), Names{"198.18.0.0/28"});
+}
+
+TEST_F(AggregatedHostsTest, LargeSecondFloodOfManyHostsSparesClientsOfOtherHosts) {
+  const Flow& clients = add_udp_traffic(kFromD, 400, 8, 8);
+  start_alliance();
+  run_for(12s);
+  add_reflection(1600, 0, 16);
+  run_for(3s);
+  submit_host_alerts(0, 16);
+  run_for(20s);
+  const Flow& flood = add_udp_traffic(kFromD, 7000, 0, 7);
+  EXPECT_GT(measure_delivered_pps(clients, 30s), 380);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 700);
+  EXPECT_EQ(list_destinations("d-edge").size(), 7);
+}
+
+TEST_F(AggregatedHostsTest, PrefixRuleEndsWhileUnderHalfOfItsHostsAreFlooded) {
+  start_alliance();
+  const Flow& flood = add_reflection(3500, 0, 7);
+  Flow& others = add_reflection(900, 7, 9);
+  run_for(3s);
+  submit_host_alerts(0, 16);
+  run_for(10s);
+  ASSERT_TRUE(has_rule_for("198.18.0.0/28"));
+  others.pps = 0;
+  EXPECT_LT(measure_delivered_pps(flood, 180s), 50);
+  EXPECT_FALSE(has_rule_for("198.18.0.0/28"));
+}
+
+TEST_F(AggregatedHostsTest, AggregateOfUniformHostsIsNotSplit) {
+  add_udp_traffic(kFromC, 640, 0, 64);
+  start_alliance();
+  run_for(12s);
+  add_udp_traffic(kFromC, 5120, 0, 64);
+  run_for(3s);
+  submit_host_alerts(0, 64);
+  run_for(10s);
+  ASSERT_EQ(list_destinations("c-edge"), Names{"198.18.0.0/26"});
+  expect_unchanged_rules("c-edge", 50s);
+}
+
+TEST_F(AggregatedHostsTest, LargeAggregateIsSplitAroundBusyHost) {
+  max_rules_ = 10;
+  const Flow& clients = add_udp_traffic(kFromC, 1200, 63);
+  start_alliance();
+  run_for(12s);
+  const Flow& flood = add_udp_traffic(kFromC, 5040, 0, 63);
+  run_for(3s);
+  submit_host_alerts(0, 63);
+  run_for(100s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 500);
+  EXPECT_GT(measure_delivered_pps(clients, 2s), 1100);
+}
+
+TEST_F(AggregatedHostsTest, CapacityAggregateYieldsToHostRulesThatFitAgain) {
+  max_rules_ = 2;
+  start_alliance();
+  const Flow& flood = add_reflection(1000, 1, 2);
+  Flow& other = add_reflection(500, 200);
+  run_for(3s);
+  for (const int index : {200, 1, 2}) submit_host_alerts(index, 1);
+  run_for(15s);
+  ASSERT_EQ(list_destinations("c-edge"), (Names{"198.18.0.0/30", "198.18.0.200/32"}));
+  expect_unchanged_rules("c-edge", 80s);
+  other.pps = 0;
+  for (int step = 0; step < 100; ++step) {
+    ASSERT_LT(measure_delivered_pps(flood, 1s), 100) << "after " << step << " s";
+  }
+  EXPECT_EQ(list_destinations("c-edge"), (Names{"198.18.0.1/32", "198.18.0.2/32"}));
+  other.pps = 500;
+  run_for(15s);
+  EXPECT_EQ(list_destinations("c-edge"), (Names{"198.18.0.0/30", "198.18.0.200/32"}));
+}
+
+TEST_F(AggregatedHostsTest, PinnedRateOfAggregateIsNotMultipliedByHostRules) {
+  start_alliance();
+  const Flow& flood = add_reflection(3000, 0, 3);
+  Flow& others = add_reflection(1300, 3, 13);
+  run_for(3s);
+  submit_host_alerts(0, 16);
+  run_for(5s);
+  id_ = get_service().list_incidents().at(0).id;
+  override_link("c-edge", LinkOverride::MODE_PINNED, 300);
+  others.pps = 0;
+  run_for(130s);
+  EXPECT_NEAR(measure_delivered_pps(flood, 2s), 300, 60);
 }
 
 }  // namespace

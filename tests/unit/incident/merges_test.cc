@@ -490,7 +490,7 @@ TEST_F(MergeTest, RateOfHostDoesNotLowerAutomaticRateOfPrefixIncident) {
   EXPECT_NEAR(get_rule_pps(kSubnet), 100, 30);
 }
 
-TEST_F(MergeTest, KnownIssueRateOfHostDoesNotRaiseAutomaticRateOfPrefixIncident) {
+TEST_F(MergeTest, RateOfHostRaisesAutomaticRateOfPrefixIncident) {
   start_alliance();
   add_flow(kFromC, 2000);
   open_incident();
@@ -499,7 +499,7 @@ TEST_F(MergeTest, KnownIssueRateOfHostDoesNotRaiseAutomaticRateOfPrefixIncident)
   set_tolerated_pps(900);
   run_for(10s);
   ASSERT_GT(get_rule_pps(kSubnet), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_rule_pps(kSubnet), 630), "get_rule_pps");
+  EXPECT_GT(get_rule_pps(kSubnet), 630);
 }
 
 TEST_F(SplitHostTest, RateOfHostDoesNotLowerThatOfPrefixIncident) {
@@ -750,7 +750,7 @@ TEST_F(MergeTest, AggregateOutlastsPausesOfItsOtherHostsFloods) {
   EXPECT_THAT(list_rules(), Contains("c-edge 198.18.0.0/28"));
 }
 
-TEST_F(MergeTest, KnownIssueAggregateWithABusyHostPassesItsFloods) {
+TEST_F(MergeTest, FloodsOfAggregateWithBusyHostAreLimited) {
   add_udp_flow(kFromC, 4000, format_host(31));
   start_alliance();
   run_for(12s);
@@ -759,7 +759,7 @@ TEST_F(MergeTest, KnownIssueAggregateWithABusyHostPassesItsFloods) {
   run_for(3s);
   alert_hosts(30, make_udp_alert(kHost));
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 450), "measure_delivered");
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 450);
 }
 
 TEST_F(MergeTest, AggregateLeavesNoGapIfOneHostHasMostOfTheFlood) {
@@ -794,7 +794,7 @@ TEST_F(MergeTest, CrowdOfAnAggregatedHostIsNotLimited) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-TEST_F(MergeTest, KnownIssueLaterHostOfACapacityAggregateIsNotLimited) {
+TEST_F(MergeTest, LaterHostOfCapacityAggregateIsLimited) {
   max_rules_ = 3;
   add_udp_flow(kFromC, 3000, format_host(30));
   start_alliance();
@@ -815,10 +815,10 @@ TEST_F(MergeTest, KnownIssueLaterHostOfACapacityAggregateIsNotLimited) {
   run_for(3s);
   open_incident(make_udp_alert(format_host(20)));
   run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_delivered_pps(flood, 2s), 300), "measure_delivered");
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 300);
 }
 
-TEST_F(MergeTest, KnownIssueOfferedRateCountsAHostInsideAPrefixTwice) {
+TEST_F(MergeTest, OfferedRateCountsHostInsidePrefixOnce) {
   start_alliance();
   add_flow(kFromC, 3000);
   open_incident(make_alert(kSubnet));
@@ -827,7 +827,7 @@ TEST_F(MergeTest, KnownIssueOfferedRateCountsAHostInsideAPrefixTwice) {
   run_for(20s);
   const double offered_pps = get_view().findings.offered_pps();
   EXPECT_GT(offered_pps, 2700);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(offered_pps, 3600), "offered_pps");
+  EXPECT_LT(offered_pps, 3600);
 }
 
 TEST_F(MergeTest, FullTargetTableDoesNotEvictPrefixOfOpenIncident) {
@@ -919,11 +919,13 @@ TEST_F(CapacityAggregateTest, KeepsItsHostsOpen) {
   EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.0/30"});
 }
 
-TEST_F(CapacityAggregateTest, KnownIssueLimitsAllHostsWhileOneIsFlooded) {
+TEST_F(CapacityAggregateTest, NarrowsToLastFloodedHostWithoutGap) {
   start_floods(500);
   floods_[0]->pps = floods_[1]->pps = 0;
-  run_for(150s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.3/32"}), "198.18.0.0/30");
+  for (int step = 0; step < 150; ++step) {
+    ASSERT_LT(measure_delivered_pps(*floods_[2], 1s), 50) << "after " << step << " s";
+  }
+  EXPECT_EQ(list_rules(), Names{"c-edge 198.18.0.3/32"});
 }
 
 TEST_F(CapacityAggregateTest, EndsIfOnlyClosedHostIsFlooded) {

@@ -1,0 +1,39 @@
+// Splits the samples of an aggregate by its hosts, which are the destinations of its alerts.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "profile/labels.h"
+
+namespace bifrost {
+
+// A host's rate is abnormal above this multiple of its mean in the profile.
+inline constexpr double kMaxNormalRateFactor = 3;
+
+struct HostTraffic {
+  double weight = 0;
+  size_t sample_count = 0;
+
+  void add_sample(double sample_weight) {
+    weight += sample_weight;
+    ++sample_count;
+  }
+  // `weight` less one standard deviation of the sample count.
+  double get_min_weight() const;
+};
+
+using TrafficByHost = std::map<Prefix, HostTraffic>;
+
+// Returns null if none of the sorted `hosts` contains the destination of `input`.
+const Prefix* find_host(std::span<const Prefix> hosts, const DigestInput& input);
+
+// True for a SYN whose handshake is visible and has not failed.
+bool may_be_client_syn(const ObservedPacket& packet, const NormalTraffic& normal);
+
+// Returns the fewest of `hosts` that have `min_weight` together. Absent if one has too few samples,
+// or if they are so many of an aggregate's `host_count` hosts that they justify a prefix rule.
+std::optional<std::vector<Prefix>> find_dominant_hosts(const TrafficByHost& hosts,
+                                                       size_t host_count, double min_weight);
+
+}  // namespace bifrost
