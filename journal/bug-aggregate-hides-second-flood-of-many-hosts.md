@@ -6,6 +6,8 @@ those clients' packets.
 
 **Cause.** An outlier needs three times the hosts' mean, which a third of the hosts cannot all have.
 
-**Not tried.** Hosts could be compared with the median instead.
+**Fix.** Each host's unlimited traffic is also compared with its own profile, whatever the other hosts receive. A flood that
+is confined to at most half of the hosts gets [no prefix rule](bug-prefix-rule-for-flood-of-one-host.md).
 
-**Test.** `AggregatedHostsTest.KnownIssueSecondFloodOfManyHostsIsNotLimited` is an expected failure.
+**Test.** In `AggregatedHostsTest`: `SecondFloodOfManyHostsIsLimited`,
+`LargeSecondFloodOfManyHostsSparesClientsOfOtherHosts`.

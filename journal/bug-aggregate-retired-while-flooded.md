@@ -7,13 +7,10 @@ up to 8 s, or until a new approval.
 **Cause.** The test of whether host rules match an aggregate's flood allowed a 10% error, and added all host rules of the
 link, whatever they matched.
 
-**Fix.** Only host rules within the filter of the aggregate's rule count, one for each host. The difference of the counts is
-averaged over 5 s, and no error is allowed beyond the link's ceiling.
+**Fix.** Only the part of a host rule within the aggregate's rule counts, once for each host. The aggregate's driver has both
+counted in one query, so that they cover the same packets.
 
-**Cost.** An aggregate stays if its host rules have a wider pattern than its own, or if the counts of a large flood keep
-differing by more than the ceiling. The averaging was meant to prevent the latter, but does not for 8,000 pps on a link
-without clients. There, [the earlier bug](bug-prefix-rule-outlasts-floods.md) is back, which leaves no flood unlimited.
+**Failed attempt.** Averaging the difference of two drivers' counts over 5 s kept the prefix rule beside a flood of 8,000 pps.
 
 **Test.** In `AggregatedHostsTest`: `AggregateStaysWhileOneHostHasMostOfItsFlood`,
-`HostRuleForOtherVectorDoesNotRetireAggregate`. `KnownIssueAggregateStaysBesideLargeFloodOfOneHost` is an expected
-failure.
+`HostRuleForOtherVectorDoesNotRetireAggregate`, `PrefixRuleEndsBesideLargeFloodOfOneHost`.

@@ -7,6 +7,16 @@ passed all of them.
 **Cause.** A host's rule is withdrawn for any wider rule that includes its filter, whatever the rate. That rate is the
 prefix's ceiling, and no host is an outlier, because all are flooded alike.
 
-**Not tried.** An aggregate would have to be retired if its rate far exceeds the sum of its hosts' ceilings.
+**Fix.** A prefix rule replaces a host's rule only if it passes at most 1.5 times that rule's rate, plus 20 pps, of the
+host's traffic. A host that keeps receiving over three times its own normal rate gets its own driver, and a dense group of
+16 or more gets a smaller aggregate without the busy host.
 
-**Test.** `AggregatedHostsTest.KnownIssueAggregateWithBusyHostPassesFloods` is an expected failure.
+**Failed attempts.** Comparing only with the profile also split aggregates of uniform hosts, whose ceilings include a
+sampling error. A part must now also exceed twice its share of the prefix rule's rate. In a full table, the hosts that had
+left were joined with their own aggregate again; they are now joined only with each other.
+
+**Cost.** More drivers and rules. Hosts without an earlier rule wait 10 s or more, because each needs 16 samples. The prefix
+rule stays for 65 s after the narrower ones remove its flood, and may drop the busy host's packets until then.
+
+**Test.** `MergeTest.FloodsOfAggregateWithBusyHostAreLimited`. In `AggregatedHostsTest`:
+`LargeAggregateIsSplitAroundBusyHost`, `AggregateOfUniformHostsIsNotSplit`.

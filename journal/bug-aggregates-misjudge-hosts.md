@@ -1,9 +1,14 @@
-# Aggregates misjudge their hosts (open)
+# Aggregates misjudged their hosts
 
-Found by an independent tester (a model), without faults. No fix was tried. The tests are in `MergeTest`.
+Found by an independent tester (a model), without faults.
 
-| Symptom | Cause, by reading | Test |
+**Cause.** An aggregate was judged as a whole, and took its hosts' place whatever its rules did for them.
+
+**Invariant.** An aggregate only saves rules. It stands in for a host as far as it limits that host's flood about as well as
+the host's own rule, and a prefix rule exists only for a flood of many hosts or at a member without room.
+
+| Code | Restores | Bugs |
 |---|---|---|
-| With one busy host in the prefix, the aggregate's rule passes 95% of the floods | It replaces the hosts' rules whatever its rate, which is the prefix's ceiling | `KnownIssueAggregateWithABusyHostPassesItsFloods` |
-| A later host inside a full member's aggregate is not limited, although rules are free | Its driver excludes that member, and the aggregate judges by the prefix's ceiling | `KnownIssueLaterHostOfACapacityAggregateIsNotLimited` |
-| `offered_pps` doubles if a prefix's and a host's rule match one flood | The host's drops are added to counts that include them | `KnownIssueOfferedRateCountsAHostInsideAPrefixTwice` |
+| `limit_planner`, `unlimited_hosts` | A host that the prefix's rule does not protect keeps or gets its own | [Busy host](bug-aggregate-with-busy-host-passes-floods.md), [second flood](bug-aggregate-hides-second-flood-of-many-hosts.md) |
+| `aggregate_scope` | No prefix rule for a flood of few hosts | [New flood](bug-prefix-rule-for-flood-of-one-host.md), [remaining flood](bug-prefix-rule-outlasts-floods.md) |
+| `enclosing_rules` | A host decides from its own traffic what a wider rule means for it | [Later host](bug-host-within-capacity-aggregate-not-limited.md), [fallback](bug-capacity-aggregate-prevents-fallback.md), [crowd](bug-outlier-limits-innocent-link.md) |

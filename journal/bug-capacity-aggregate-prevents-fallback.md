@@ -6,6 +6,7 @@ through two of its links. The aggregate is refused on the second link, and no fa
 **Cause.** The hosts' drivers exclude the full member, so they see no refusal. The aggregate's driver sees it, but may order
 only at that member.
 
-**Not tried.** The hosts' drivers would have to read the aggregate's refusals.
+**Fix.** A host [orders its own rule](bug-host-within-capacity-aggregate-not-limited.md) on a link that the aggregate does
+not limit, so its driver sees the refusal.
 
-**Test.** `AggregatedHostsTest.KnownIssueCapacityAggregatePreventsFallback` is an expected failure.
+**Test.** `AggregatedHostsTest.CapacityAggregateAllowsFallback`.

@@ -5,6 +5,10 @@ host of the prefix is alerted, with a flood below the prefix's ceiling. It gets 
 
 **Cause.** The driver of every host within the aggregate excludes that member, and the aggregate judges by the prefix's ceiling.
 
-**Not tried.** The host's driver would have to order at that member, without causing another aggregate if it is refused.
+**Fix.** The hosts keep their leases at that member. A host omits a new rule only while a rule of the aggregate limits its
+flood about as well. Its refusal causes no further aggregate.
 
-**Test.** `AggregatedHostsTest.KnownIssueLaterHostWithinCapacityAggregateIsNotLimited` is an expected failure.
+**Cost.** Two optional fields in the findings. While an operator has an override or a rate on the aggregate itself, its
+hosts still order nothing at that member.
+
+**Test.** `MergeTest.LaterHostOfCapacityAggregateIsLimited`.

@@ -5,6 +5,6 @@
 
 **Cause.** `merge_target_views` adds what the host's rule drops, but the count of the prefix's rule already includes it.
 
-**Not tried.** The sum would have to omit the host rules that a rule of the prefix includes on the same link.
+**Fix.** The drops that overlapping rules of two targets share on one link are added once.
 
-**Test.** `AggregatedHostsTest.KnownIssueRulesOfPrefixAndHostDoubleOfferedRate` is an expected failure.
+**Test.** `MergeTest.OfferedRateCountsHostInsidePrefixOnce`.

@@ -6,14 +6,13 @@ clients of one host grew fivefold on another link, which was then named and limi
 **Cause.** The crowd gave the host its own driver. The aggregate's rule hid the flood from that driver, so it judged the
 crowd by rates alone.
 
-**Fix.** While an aggregate has a header signature in force, the drivers of its hosts judge rates as they would beside a
-signature of their own.
+**Fix.** A target has its own part of each wider target's header signature counted. Unless that count shows no flood, it
+judges rates as it would beside a signature of its own. A first version assumed this for the hosts of an aggregate's burst,
+and omitted those of an alerted prefix.
 
-**Cost.** As for a single host, a second flood without a signature must then exceed four times the host's ceiling.
+**Cost.** As for a single host, a second flood without a signature must then exceed four times the host's ceiling. That
+also holds until the count is 1 s old.
 
-**Left.** The same happens to a host that is alerted within an operator's prefix, or over 10 s after the aggregate. Such a
-host need not share the prefix's flood, so the fix would hide its own; its driver needs the host's count of the signature.
-The fix also omits a signature that consists of sources or a whole vector. Neither has been tried.
+**Left.** The fix omits a signature that consists of sources or a whole vector.
 
-**Test.** `AggregatedHostsTest.CrowdOfAggregatedHostIsNotLimited`.
-`AggregatedHostsTest.KnownIssueCrowdOfHostWithinAlertedPrefixIsLimited` is an expected failure.
+**Test.** In `AggregatedHostsTest`: `CrowdOfAggregatedHostIsNotLimited`, `CrowdOfHostWithinAlertedPrefixIsNotLimited`.

@@ -5,16 +5,16 @@ under the prefix's rule for as long as the last flood lasted.
 
 **Cause.** The aggregate's driver sees only the sum of its hosts.
 
-**Fix.** A host that has three times the mean share of the packets which pass the aggregate's rules gets its own driver.
-The aggregate is retired once host rules have matched all of its floods, within the links' ceilings, for 65 s. These rules
-are already in force, so there is no gap. If the hosts are aggregated again, the next attempt waits 10 minutes.
+**Fix.** The hosts that have most of the packets which pass the aggregate's rules get their own drivers. A prefix rule ends
+once its count, less those of the narrower rules, has shown no flood for 65 s.
 
-**Cost.** The prefix's rule ends up to about 2 minutes after the other floods. It stays if over a third of the hosts, or
-16 of them, are still flooded.
+At a full member, the aggregate counts each flooded host's part of its rule. If these parts have been all of the flood for
+65 s and their rules fit, the hosts order them, and the member exchanges the prefix rule for the last one.
 
-**Left.** A member with no free rule keeps its aggregate. It exchanges rules in one step only for a wider one, so
-narrowing would leave the flood unlimited in between. That exchange has not been tried.
+**Cost.** The prefix's rule ends up to about 2 minutes after the other floods. It stays if over half of the hosts, or 16 of
+them, are still flooded. While it awaits the hosts' rules, it passes at least 10 pps for each, as evidence. The rule of a
+prefix that was itself alerted is not narrowed.
 
 **Test.** `MergeTest.AggregateEndsWithoutGapWhenOnlyOneHostIsFlooded`,
-`MergeTest.AggregateOutlastsPausesOfItsOtherHostsFloods`.
-`CapacityAggregateTest.KnownIssueLimitsAllHostsWhileOneIsFlooded` is an expected failure.
+`MergeTest.AggregateOutlastsPausesOfItsOtherHostsFloods`, `CapacityAggregateTest.NarrowsToLastFloodedHostWithoutGap`. In
+`AggregatedHostsTest`: `PrefixRuleEndsWhileUnderHalfOfItsHostsAreFlooded`, `CapacityAggregateYieldsToHostRulesThatFitAgain`.

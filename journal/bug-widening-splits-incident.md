@@ -18,11 +18,10 @@ That still omitted a reset, and read a rate only for a host without one, so the 
 rate. The new incident's later rate now replaces the host's and is a lower bound for the prefix, and its reset applies in
 both (`SplitHostTest`, `MergeTest.ResetOnIncidentWithoutVectorEndsPinOfMergedHost`).
 
-That bound also replaced a prefix's higher automatic rate, as a further tester found, so it now applies only to a prefix
-with a rate (`MergeTest.RateOfHostDoesNotLowerAutomaticRateOfPrefixIncident`).
+That bound also replaced a prefix's higher automatic rate, as a further tester found, so it is now a lower bound on that
+rate (in `MergeTest`: `RateOfHostDoesNotLowerAutomaticRateOfPrefixIncident`, `RateOfHostRaisesAutomaticRateOfPrefixIncident`).
 
-**Cost.** A prefix without a rate keeps its automatic one, also for that host
-(`MergeTest.KnownIssueRateOfHostDoesNotRaiseAutomaticRateOfPrefixIncident`). Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
+**Cost.** Such an alert gets a new identifier. The settings that it reads end with the close of the prefix.
 
 **Test.** In `MergeTest`: `AlertWithoutVectorDoesNotRestoreRemovedLift`,
 `PrefixRuleSparesLiftOfHostAfterAlertWithoutVector`, `PrefixRuleSparesLiftOfHostThatWasWidenedBefore`,
