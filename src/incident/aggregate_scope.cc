@@ -133,10 +133,10 @@ bool AggregateScope::keep_spread_flood(const LimitKey& key, DesiredLimit& desire
       return desired.flood_time > now - kLimitHoldTime;
     }
     const double host_pps = lease.count ? lease.count->peak_pps : 0;
-    replaces_host_rule |= other.rule.destination != key.rule.destination &&
-                          includes_filter(key.rule, other.rule) &&
-                          desired.limit.rate_pps() * host_pps <=
-                              get_max_equivalent_pps(lease.requested) * desired.flood_pps;
+    replaces_host_rule |=
+        other.rule.destination != key.rule.destination && includes_filter(key.rule, other.rule) &&
+        desired.limit.rate_pps() * host_pps <=
+            get_max_equivalent_pps(settings_, lease.requested, host_pps) * desired.flood_pps;
   }
   // Such rules hide a part of the flood from the samples.
   if (replaces_host_rule) return true;

@@ -30,7 +30,8 @@ void EnclosingRules::remove_covered_limits(DesiredLimits& limits) const {
 // Also lets `desired` replace a narrowed rule, if that awaits no other host's.
 bool EnclosingRules::is_covered(const LimitKey& key, DesiredLimit& desired) const {
   if (desired.evidence == nullptr || leases_.has_held_lease(key)) return false;
-  const double max_pps = kHysteresisFactor * get_max_equivalent_pps(desired.limit);
+  const double max_pps =
+      kHysteresisFactor * get_max_equivalent_pps(settings_, desired.limit, desired.flood_pps);
   bool has_equivalent_rule = false;
   for (const wire::IncidentFindings::Lease& lease : settings_.aggregate_leases) {
     const std::optional<LimitKey> wider = parse_limit_key(lease);

@@ -14,6 +14,7 @@ struct AggregateObservations {
   const NormalTraffic& normal;
   const LeaseController& leases;
   const IncidentSettings& settings;
+  const wire::IncidentFindings& findings;
   // The destinations of the records that the aggregate serves, sorted.
   std::span<const Prefix> destinations;
 };

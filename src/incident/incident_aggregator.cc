@@ -120,9 +120,8 @@ std::vector<TrafficFilter> IncidentAggregator::fit_member_capacity(
     if (lacks_rule) holder_ids.erase(incident->id);
     // The host rules that an aggregate has not replaced by now stay beside its own.
     const bool frees_rules = incident->is_newer_than(kMaxReplacementDuration, clock_);
-    served_count += incident->is_aggregate && !frees_rules
-                        ? std::min<size_t>(holder_ids.size(), lacks_rule ? 0 : 1)
-                        : holder_ids.size();
+    served_count += incident->is_aggregate && !frees_rules ? std::min<size_t>(holder_ids.size(), 1)
+                                                           : holder_ids.size();
   }
   // If other requesters hold all of the capacity, an aggregate would be refused too.
   if (!holds_rule) return {};
@@ -201,8 +200,9 @@ void IncidentAggregator::split_aggregate(const IncidentRecord& aggregate,
   };
   std::vector<Prefix> hosts(dominant_hosts.begin(), dominant_hosts.end());
   if (has_new_round) {
-    const AggregateObservations input{driver.get_victim_stream(), driver.get_normal_traffic(),
-                                      driver.get_leases(), driver.get_settings(), destinations};
+    const AggregateObservations input{
+        driver.get_victim_stream(), driver.get_normal_traffic(),     driver.get_leases(),
+        driver.get_settings(),      replica.get_reported_findings(), destinations};
     // Earlier samples show the flood for which the aggregate was opened, before its limits.
     const TimePoint start_time = replica.get_driver_start_time() + kAggregateSettleTime;
     std::ranges::copy(state.outliers.find_outliers(input, start_time), std::back_inserter(hosts));

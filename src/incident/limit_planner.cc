@@ -1011,7 +1011,7 @@ class LimitPlanner {
                      : lease->requested.rate_pps() / kDefaultToleratedFraction;
     }
     return rate_pps * std::min(host_pps, wider_pps) <=
-           get_max_equivalent_pps(lease->requested) * wider_pps;
+           get_max_equivalent_pps(input_.settings, lease->requested, host_pps) * wider_pps;
   }
 
   // A host's rule stays until a rule of its aggregate that limits its flood as well is in force. A
@@ -1117,8 +1117,11 @@ class LimitPlanner {
 
 }  // namespace
 
-double get_max_equivalent_pps(const wire::Limit& host_limit) {
-  return kMaxEquivalentRateFactor * host_limit.rate_pps() + kCeilingMarginPps;
+double get_max_equivalent_pps(const IncidentSettings& settings, const wire::Limit& host_limit,
+                              double host_pps) {
+  const double automatic_pps = settings.tolerated_rate ? 0 : kDefaultToleratedFraction * host_pps;
+  return kMaxEquivalentRateFactor * std::max(host_limit.rate_pps(), automatic_pps) +
+         kCeilingMarginPps;
 }
 
 LimitPlan plan_limits(const PlanInput& input) {

@@ -48,8 +48,10 @@ struct PlanInput {
 // The limits point to samples in `input.streams`.
 LimitPlan plan_limits(const PlanInput& input);
 
-// A wider rule is equivalent to `host_limit` if it passes at most this much of the host's traffic.
-double get_max_equivalent_pps(const wire::Limit& host_limit);
+// A wider rule is equivalent to `host_limit` if it passes at most this much of the host's
+// `host_pps`. The flood may have grown since `host_limit` was set.
+double get_max_equivalent_pps(const IncidentSettings& settings, const wire::Limit& host_limit,
+                              double host_pps);
 
 // Returns each filter that has a lease, with what its rules drop and the current exempt sources.
 std::vector<LimitedTraffic> list_limited_traffic(const IncidentSettings& settings,

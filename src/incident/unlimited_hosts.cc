@@ -36,6 +36,8 @@ TrafficByHost measure_unlimited_traffic(const AggregateObservations& input,
   TrafficByHost hosts;
   for (const auto& [key, attribution] : round.attributions) {
     if (key.kind != EntryKind::kIngress ||
+        std::ranges::count(input.findings.undecided_entries(), key.link,
+                           get_directed_link<wire::IncidentFindings::Entry>) > 0 ||
         std::ranges::count(input.settings.link_overrides, key.link,
                            get_directed_link<wire::IncidentEvent::LinkOverride>) > 0) {
       continue;
