@@ -8,8 +8,8 @@ that vector was limited for all of them. The history checker reports this as `sc
 **Fix.** From 4 s after its opening, an aggregate tests each new rule's samples. If there would be no flood without at most
 half of its hosts, and fewer than 16, these get their own drivers instead.
 
-**Cost.** Such an aggregate sends no order in its queries, so a later entry is limited one round trip later. A flood of an
-address without an alert still gets the prefix rule, as does any flood once 512 targets are open or an operator has set the
-aggregate's rate.
+**Cost.** Such an aggregate sends no order in its queries, so a later entry is limited one round trip later. A flood
+still gets the prefix rule once 512 targets are open, or if an operator has set the aggregate's rate.
 
-**Test.** In `AggregatedHostsTest`: `NewVectorAtOneHostGetsNoPrefixRule`, `NewVectorAtAllHostsGetsOnePrefixRule`.
+**Test.** In `AggregatedHostsTest`: `NewVectorAtOneHostGetsNoPrefixRule`, `NewVectorAtAllHostsGetsOnePrefixRule`,
+`NewVectorAtAddressWithoutAlertGetsNoPrefixRule`.

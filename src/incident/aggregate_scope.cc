@@ -157,9 +157,9 @@ std::optional<std::vector<Prefix>> AggregateScope::find_flooded_hosts(
   const std::vector<Sample>& samples = desired.evidence->samples;
   TrafficByHost hosts;
   for (const Sample& sample : samples) {
-    if (const Prefix* host = find_host(settings_.hosts, sample.input)) {
-      hosts[*host].add_sample(pps / static_cast<double>(samples.size()));
-    }
+    const Prefix* host = find_host(settings_.hosts, sample.input);
+    hosts[host != nullptr ? *host : get_destination_prefix(sample.input)].add_sample(
+        pps / static_cast<double>(samples.size()));
   }
   return find_dominant_hosts(hosts, settings_.hosts.size(), pps - desired.flood_threshold_pps);
 }

@@ -16,7 +16,30 @@ constexpr Duration kLimitedSampleCountDuration = 30s;
 // A minority of hosts with this fraction of those samples may be all that is still flooded.
 constexpr double kMinDominantFraction = 0.9;
 
+// Marks the samples that have passed a rule with an operator's rate for the whole prefix. Each host
+// that left for them would get that rate too.
+std::vector<bool> mark_tolerated_samples(const AggregateObservations& input,
+                                         const EvidenceWindow::Round& round) {
+  const WeightedSamples& samples = round.result->get_samples();
+  std::vector<bool> is_tolerated(samples.samples.size());
+  for (const auto& [entry, attribution] : round.attributions) {
+    if (!input.settings.hosts.empty() && !input.has_override(entry.link)) continue;
+    for (const auto& [key, lease] : input.leases.find_link_leases(entry.link)) {
+      for (const uint32_t index : attribution.samples) {
+        if (lease.is_in_force() && samples.get_packet(index).fits(key.rule))
+          is_tolerated[index] = true;
+      }
+    }
+  }
+  return is_tolerated;
+}
+
 }  // namespace
+
+bool AggregateObservations::has_override(const DirectedLink& link) const {
+  return std::ranges::count(settings.link_overrides, link,
+                            get_directed_link<wire::IncidentEvent::LinkOverride>) > 0;
+}
 
 bool HostOutlierFinder::has_new_round(const SampleStream& stream) const {
   const auto& rounds = stream.window.get_rounds();
@@ -29,7 +52,8 @@ std::vector<Prefix> HostOutlierFinder::find_outliers(const Input& input, TimePoi
     if (round.newest_time <= newest_time_) continue;
     newest_time_ = round.newest_time;
     if (round.oldest_time <= start_time) continue;
-    count_limited_samples(input, round);
+    const std::vector<bool> is_tolerated = mark_tolerated_samples(input, round);
+    count_limited_samples(input, round, is_tolerated);
     const size_t host_count = input.destinations.size();
     std::ranges::copy(select_outliers(limited_samples_, host_count, 0),
                       std::back_inserter(outliers));
@@ -39,9 +63,10 @@ std::vector<Prefix> HostOutlierFinder::find_outliers(const Input& input, TimePoi
                                                kMinDominantFraction * limited_weight)) {
       std::ranges::copy(*hosts, std::back_inserter(outliers));
     }
-    std::ranges::copy(select_outliers(measure_excess_rates(input, round.result->get_samples()),
-                                      host_count, kCeilingMarginPps),
-                      std::back_inserter(outliers));
+    std::ranges::copy(
+        select_outliers(measure_excess_rates(input, round.result->get_samples(), is_tolerated),
+                        host_count, kCeilingMarginPps),
+        std::back_inserter(outliers));
   }
   return outliers;
 }
@@ -63,10 +88,12 @@ std::vector<Prefix> HostOutlierFinder::select_outliers(const TrafficByHost& host
 }
 
 TrafficByHost HostOutlierFinder::measure_excess_rates(const Input& input,
-                                                      const WeightedSamples& samples) {
+                                                      const WeightedSamples& samples,
+                                                      const std::vector<bool>& is_tolerated) {
   TrafficByHost hosts;
   const double pps_per_packet = get_pps_per_packet(std::array{&samples});
   for (size_t index = 0; index < samples.samples.size(); ++index) {
+    if (is_tolerated[index]) continue;
     const ObservedPacket packet = samples.get_packet(index, pps_per_packet);
     if (const Prefix* destination = find_host(input.destinations, packet.input)) {
       hosts[*destination].weight += packet.weight_pps;
@@ -84,7 +111,8 @@ TrafficByHost HostOutlierFinder::measure_excess_rates(const Input& input,
 
 // A rule passes the packets of each host in proportion to its rate, but it prefers clients' SYNs.
 void HostOutlierFinder::count_limited_samples(const Input& input,
-                                              const EvidenceWindow::Round& round) {
+                                              const EvidenceWindow::Round& round,
+                                              const std::vector<bool>& is_tolerated) {
   if (count_start_time_ < round.newest_time - kLimitedSampleCountDuration) {
     count_start_time_ = round.newest_time;
     limited_samples_.clear();
@@ -98,8 +126,8 @@ void HostOutlierFinder::count_limited_samples(const Input& input,
                element.first.rule.destination == input.settings.filter.destination;
       };
       const Prefix* destination = find_host(input.destinations, packet.input);
-      if (destination == nullptr || may_be_client_syn(packet, input.normal) ||
-          std::ranges::none_of(leases, is_limited_by)) {
+      if (destination == nullptr || is_tolerated[index] ||
+          may_be_client_syn(packet, input.normal) || std::ranges::none_of(leases, is_limited_by)) {
         continue;
       }
       ++limited_samples_[*destination].weight;

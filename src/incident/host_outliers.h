@@ -17,6 +17,8 @@ struct AggregateObservations {
   const wire::IncidentFindings& findings;
   // The destinations of the records that the aggregate serves, sorted.
   std::span<const Prefix> destinations;
+
+  bool has_override(const DirectedLink& link) const;
 };
 
 class HostOutlierFinder {
@@ -31,8 +33,10 @@ class HostOutlierFinder {
  private:
   static std::vector<Prefix> select_outliers(const TrafficByHost& hosts, size_t host_count,
                                              double min_weight);
-  static TrafficByHost measure_excess_rates(const Input& input, const WeightedSamples& samples);
-  void count_limited_samples(const Input& input, const EvidenceWindow::Round& round);
+  static TrafficByHost measure_excess_rates(const Input& input, const WeightedSamples& samples,
+                                            const std::vector<bool>& is_tolerated);
+  void count_limited_samples(const Input& input, const EvidenceWindow::Round& round,
+                             const std::vector<bool>& is_tolerated);
 
   TimePoint newest_time_ = TimePoint::min();  // Of the samples used so far.
   TimePoint count_start_time_ = TimePoint::min();

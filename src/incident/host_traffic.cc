@@ -11,8 +11,12 @@ double HostTraffic::get_min_weight() const {
   return weight - weight / std::sqrt(std::max<double>(1, sample_count));
 }
 
+Prefix get_destination_prefix(const DigestInput& input) {
+  return {input.get_destination(), input.get_destination().get_bit_count()};
+}
+
 const Prefix* find_host(std::span<const Prefix> hosts, const DigestInput& input) {
-  const Prefix address{input.get_destination(), input.get_destination().get_bit_count()};
+  const Prefix address = get_destination_prefix(input);
   const auto next = std::ranges::upper_bound(hosts, address);
   return next != hosts.begin() && next[-1].contains(address) ? &next[-1] : nullptr;
 }

@@ -25,6 +25,8 @@ struct HostTraffic {
 
 using TrafficByHost = std::map<Prefix, HostTraffic>;
 
+Prefix get_destination_prefix(const DigestInput& input);
+
 // Returns null if none of the sorted `hosts` contains the destination of `input`.
 const Prefix* find_host(std::span<const Prefix> hosts, const DigestInput& input);
 

@@ -198,6 +198,19 @@ void IncidentAggregator::split_aggregate(const IncidentRecord& aggregate,
     return catalog_.get_targets().size() + split.host_ids.size() + split.aggregates.size() <
            kMaxTargetCountForMerge;
   };
+  // An address without an alert has no record that could become a target.
+  for (const Prefix& host : dominant_hosts) {
+    const TrafficFilter filter = replace_destination(aggregate.filter, host);
+    const auto covers_host = [&](const IncidentRecord* target) {
+      return !target->sole_member && target->covers_filter(filter) &&
+             target->filter.destination.length > aggregate.filter.destination.length;
+    };
+    if (!host_ids.contains(host) && has_free_target() && is_allowed(host) &&
+        !is_refused(host, std::nullopt) &&
+        std::ranges::none_of(catalog_.get_targets(), covers_host)) {
+      split.aggregates.push_back({.filter = filter, .is_part = true});
+    }
+  }
   std::vector<Prefix> hosts(dominant_hosts.begin(), dominant_hosts.end());
   if (has_new_round) {
     const AggregateObservations input{

@@ -89,6 +89,13 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   record_.add_to_findings(make_count_finder(), findings);
   leases_.add_limits(findings);
   aggregate_scope_.add_to_findings(findings);
+  for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
+    const std::optional<LimitKey> key = parse_limit_key(lease);
+    lease.set_is_signature(key &&
+                           std::ranges::any_of(own_stream_.groups, [&](const TrafficGroup& group) {
+                             return group.is_signature && group.filter == key->rule;
+                           }));
+  }
   const FloodFigures figures = get_figures();
   const bool has_local_gap =
       std::ranges::count(get_unreached(), environment_.local_asn, &UnreachedMember::asn) > 0;

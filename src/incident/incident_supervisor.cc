@@ -38,18 +38,6 @@ bool has_operator_settings(const IncidentRecord& aggregate) {
          });
 }
 
-// True if the rule of `lease` selects a part of the traffic of `filter` by its headers.
-bool has_header_signature(const wire::IncidentFindings::Lease& lease, TrafficFilter filter) {
-  const auto rule = from_wire(lease.status().limit().filter());
-  if (!rule) return false;
-  if (filter.vector == wire::VECTOR_ANY) filter.vector = rule->vector;
-  // A rule that rests on rates alone may have these conditions too.
-  filter.pattern.protocol = rule->pattern.protocol;
-  filter.pattern.sources = rule->pattern.sources;
-  filter.pattern.excluded_sources = rule->pattern.excluded_sources;
-  return !includes_filter(*rule, filter);
-}
-
 }  // namespace
 
 IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Transport& transport,
@@ -372,7 +360,9 @@ std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_enclosing_si
   for (const IncidentRecord* wider : catalog_.get_prefix_targets()) {
     if (wider->filter.destination == destination || !wider->covers_filter(target.filter)) continue;
     for (auto& lease : list_prefix_rules(*wider)) {
-      if (has_header_signature(lease, wider->filter)) leases.push_back(std::move(lease));
+      const std::optional<LimitKey> key = parse_limit_key(lease);
+      if (key && lease.is_signature() && may_overlap(target.filter, key->rule))
+        leases.push_back(std::move(lease));
     }
   }
   return leases;

@@ -38,8 +38,7 @@ TrafficByHost measure_unlimited_traffic(const AggregateObservations& input,
     if (key.kind != EntryKind::kIngress ||
         std::ranges::count(input.findings.undecided_entries(), key.link,
                            get_directed_link<wire::IncidentFindings::Entry>) > 0 ||
-        std::ranges::count(input.settings.link_overrides, key.link,
-                           get_directed_link<wire::IncidentEvent::LinkOverride>) > 0) {
+        input.has_override(key.link)) {
       continue;
     }
     const auto leases = input.leases.find_link_leases(key.link);
@@ -69,8 +68,7 @@ class HostSelector {
         recent_(std::move(recent)) {
     for (const ObservedPacket& packet : input.normal.packets) {
       if (packet.is_provisional || !packet.fits(input.settings.filter)) continue;
-      const auto address = packet.input.get_destination();
-      profile_[{address, address.get_bit_count()}].add_sample(packet.weight_pps);
+      profile_[get_destination_prefix(packet.input)].add_sample(packet.weight_pps);
     }
     for (const auto& [key, lease] : input.leases.get_leases()) {
       if (lease.is_in_force() && key.rule.destination == destination_)

@@ -107,6 +107,9 @@ TEST_F(AggregatedHostsTest, PrefixRuleEndsBesideLargeFloodOfOneHost) {
   run_for(150s);
   EXPECT_FALSE(has_rule_for("198.18.0.0/28"));
   EXPECT_TRUE(has_rule_for("198.18.0.0/32"));
+  others.pps = 480;
+  run_for(5s);
+  EXPECT_LT(measure_delivered_pps(others, 2s), 100);
 }
 
 TEST_F(AggregatedHostsTest, CrowdOfAggregatedHostIsNotLimited) {
@@ -264,8 +267,83 @@ TEST_F(AggregatedHostsTest, PinnedRateOfAggregateIsNotMultipliedByHostRules) {
   id_ = get_service().list_incidents().at(0).id;
   override_link("c-edge", LinkOverride::MODE_PINNED, 300);
   others.pps = 0;
-  run_for(130s);
+  expect_unchanged_rules("c-edge", 100s);
   EXPECT_NEAR(measure_delivered_pps(flood, 2s), 300, 60);
+}
+
+TEST_F(AggregatedHostsTest, NewVectorAtAddressWithoutAlertGetsNoPrefixRule) {
+  start_alliance();
+  add_flow(kFromC, 900, format_address(0)).host_count = 30;
+  run_for(3s);
+  submit_host_alerts(0, 30, wire::VECTOR_ANY);
+  run_for(15s);
+  const Flow& flood = add_reflection(3000, 31);
+  run_for(5s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 150);
+  EXPECT_EQ(get_rules().size(), 2);
+  EXPECT_EQ(list_destinations("c-edge"), (Names{"198.18.0.0/27", "198.18.0.31/32"}));
+}
+
+TEST_F(AggregatedHostsTest, CrowdOfHostBesidePrefixRuleForNewVectorIsNotLimited) {
+  Flow& clients = add_udp_traffic(kFromD, 100, 0);
+  start_alliance();
+  run_for(12s);
+  add_udp_traffic(kFromC, 1600, 0, 16).spec.vector = wire::VECTOR_ICMP;
+  open_incident({.filter = {parse_prefix("198.18.0.0/24").value()}, .infers_vector = true});
+  run_for(75s);
+  clients.pps = 500;
+  run_for(5s);
+  submit_host_alerts(0, 1, wire::VECTOR_ANY);
+  expect_limits_throughout({"c-edge"}, 15s);
+}
+
+TEST_F(AggregatedHostsTest, SignatureOfOtherHostsDoesNotHideFloodOfHostWithinPrefix) {
+  add_udp_traffic(kFromD, 100, 100);
+  start_reflection_beside_clients();
+  open_incident({.filter = {parse_prefix("198.18.0.0/24").value(), wire::VECTOR_UDP}});
+  run_for(10s);
+  add_udp_traffic(kFromD, 500, 100);
+  run_for(3s);
+  submit_host_alerts(100, 1);
+  run_for(5s);
+  EXPECT_EQ(list_destinations("d-edge"), Names{"198.18.0.100/32"});
+}
+
+// Hosts 1 to 3 share one rule, although the member has a free one by now.
+class MemberAggregateTest : public AggregatedHostsTest {
+ protected:
+  void SetUp() override {
+    max_rules_ = 2;
+    add_udp_traffic(kFromC, 1000, 1);
+    start_alliance();
+    run_for(12s);
+    add_reflection(900, 1, 3);
+    add_reflection(300, 200);
+    open_incident({.filter = {parse_prefix("198.18.0.200").value(), wire::VECTOR_UDP}});
+    submit_host_alerts(1, 3);
+    run_for(15s);
+    ASSERT_TRUE(close_incident());
+    run_for(3s);
+    ASSERT_EQ(list_destinations("c-edge"), Names{"198.18.0.0/30"});
+  }
+};
+
+TEST_F(MemberAggregateTest, LaterHostKeepsItsRuleThroughTakeover) {
+  const Flow& flood = add_udp_traffic(kFromC, 500, 0);
+  run_for(3s);
+  submit_host_alerts(0, 1);
+  run_for(3s);
+  ASSERT_EQ(list_destinations("c-edge"), (Names{"198.18.0.0/30", "198.18.0.0/32"}));
+  expect_unchanged_rules("c-edge", 20s);
+  kill_manager('a', 0);
+  expect_unchanged_rules("c-edge", 70s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 50);
+}
+
+TEST_F(MemberAggregateTest, HostsOrderNoRuleAfterRevocationOfAggregate) {
+  revoke_lease('c');
+  run_for(1s);
+  expect_limits_throughout({}, 80s);
 }
 
 }  // namespace
