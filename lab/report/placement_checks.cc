@@ -11,16 +11,18 @@
 namespace bifrost::lab {
 namespace {
 
-// `subject` was named or limited at `time_s`, and no flood entered there since `from_s`.
+// `subject` was named or limited at `time_s`, and no flood entered there since `from_s`. An
+// operator's order needs evidence (P2), but no verdict (L2).
 void check_floodless_link(const GroundTruth& truth, const LinkSide& side,
                           const TrafficFilter& filter, double from_s, double time_s,
-                          const std::string& subject, Report& report) {
+                          const std::string& subject, Report& report, bool is_ordered = false) {
   if (select_active(select_limitable(truth, side, filter), from_s, time_s).empty()) {
     const bool is_transit =
         !select_active(truth.get_traffic().select_packets(filter, side), from_s, time_s).empty();
     add_violation(report, "P2", "{}, but that traffic {}", subject,
                   is_transit ? "is only in transit there" : "did not cross the link");
-  } else if (const char* protection = find_protection(truth, side, filter, time_s)) {
+  } else if (const char* protection = find_protection(truth, side, filter, time_s);
+             protection && !is_ordered) {
     add_violation(report, "L2", "{}, but the link had no flood and {}", subject, protection);
   }
 }
@@ -49,10 +51,15 @@ class PlacementChecker {
     }
     ++report_.innocent_limit_count;
     check_floodless_link(truth_, rule_.side, rule_.filter, from_s_, rule_.begin_s,
-                         name_ + " was installed", report_);
+                         name_ + " was installed", report_,
+                         contains_time(find_ordered_times(), rule_.begin_s));
   }
 
  private:
+  TimeSet find_ordered_times() const {
+    return find_override_times(truth_, rule_.side, destination_, {"ordered", "pinned"});
+  }
+
   void check_authority() const {
     const auto is_requester = [&](const AlertSpec* alert) {
       return may_protect(scenario_.get_network(alert->asn), destination_);
@@ -68,8 +75,7 @@ class PlacementChecker {
 
   void check_harm() const {
     const Selection legitimate_parts = select_legitimate(parts_);
-    const TimeSet ordered_times =
-        find_override_times(truth_, rule_.side, destination_, {"ordered", "pinned"});
+    const TimeSet ordered_times = find_ordered_times();
     for (const RuleUpdate& update : rule_.updates) {
       if (update.rate_pps <= 0) {
         return add_violation(report_, "L3", "{} has a rate of 0 at {:.2f} s", name_, update.time_s);
