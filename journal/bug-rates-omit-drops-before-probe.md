@@ -9,6 +9,10 @@ filter, and only if they were three times the last minute's peak.
 **Fix.** An enforcer reports the drop rate of each rule that may precede the probe. The victim adds it to every count
 that includes the rule's filter, unless the probe counts more than the rule passes, as one on a tap does.
 
+**Overlapping rules.** Another tester (a model) got half the offered rate, because a plain rule dropped what the
+signature's rule passed, and a peak that counted the signature twice. A saturated wider rule now shows the flood too, and
+the sum for new overlapping rules is bounded by the probe's peak (`HiddenDropsTest.OverlappingRulesCountEachDropOnce`).
+
 **Cost.** That rate is up to 10 s old. An ingress of 0.4.0 and a socket router still get the guess.
 
 **Test.** `HiddenDropsTest.RatesAndSharesIncludeTheDropsOnce`.

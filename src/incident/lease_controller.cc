@@ -305,13 +305,16 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   for (const wire::LeaseStatus& status : report.leases()) {
     const auto key = parse_key(asn, status);
     if (!key) continue;
-    if (may_be_outdated && leases_.contains(*key) && leases_.at(*key).status) continue;
-    reported_keys.insert(*key);
-    if (const auto known = leases_.find(*key);
-        known != leases_.end() && known->second.status &&
-        known->second.status->dropped_packet_count() < status.dropped_packet_count()) {
-      known->second.drop_time = query_time;
+    if (const auto known = leases_.find(*key); known != leases_.end() && known->second.status) {
+      // An outdated report cannot have a higher count, and retried orders may outdate every report.
+      if (known->second.status->dropped_packet_count() < status.dropped_packet_count() &&
+          std::exchange(known->second.reported_drop_count, status.dropped_packet_count()) !=
+              status.dropped_packet_count()) {
+        known->second.drop_time = query_time;
+      }
+      if (may_be_outdated) continue;
     }
+    reported_keys.insert(*key);
     record_status(*key, status, query_time);
   }
   // Without a nonce, the responder had no enforcer to ask.

@@ -83,6 +83,7 @@ struct TrackedLease {
   double max_offered_pps = 0;  // Of all counts.
   std::optional<double> min_peak_pps;
   std::optional<double> legitimate_loss;
+  uint64_t reported_drop_count = 0;  // At `drop_time`.
 
   bool is_in_force() const;
   // The member keeps the lease: it is in force, pending, awaiting approval or in dry run.

@@ -945,7 +945,9 @@ class LimitPlanner {
           new_count->counted_duration >= (has_rest ? kEvidenceWindow : kMinComparableDuration);
     }
     const auto judgement = judgements_.find(new_key);
-    if (!is_obsolete && (judgement != judgements_.end() || !has_probe)) {
+    // A member of release 0.4.0 would refuse the order.
+    const bool needs_no_evidence = !has_probe && input_.leases.replaces_leases(key.link.asn);
+    if (!is_obsolete && (judgement != judgements_.end() || needs_no_evidence)) {
       DesiredLimit desired = outdated->second;
       *desired.limit.mutable_filter() = to_wire(new_key.rule);
       if (judgement != judgements_.end()) desired.evidence = judgement->second.evidence;

@@ -130,28 +130,54 @@ LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
     const double total_pps =
         limit.rate_pps() + limit.classes().verified_pps() + limit.classes().retransmitted_pps();
     if (total_pps < std::exchange(rule.max_passed_pps, total_pps)) rule.limit_time = member.time;
-    const bool has_excess = count->offered_pps > kMaxPassedRateError * total_pps + kMinFloodPps;
+    // The class for retransmissions is mostly idle, so drops that fit a count explain it better.
+    const double measured_pps = lease.hidden_drops().rate_pps();
+    const bool may_include_drops =
+        count->offered_pps > measured_pps && count->offered_pps < kMaxDropRateError * measured_pps;
+    const double passed_pps =
+        total_pps - (may_include_drops ? limit.classes().retransmitted_pps() : 0);
+    const bool has_excess = count->offered_pps > kMaxPassedRateError * passed_pps + kMinFloodPps;
     if (has_excess && member.time > rule.limit_time + kMaxCountLag) rule.excess_time = member.time;
     // Until the counter is read, the flood is assumed to keep the rate from before its limit.
     const double dropped_pps = lease.hidden_drops().has_rate_pps()
                                    ? lease.hidden_drops().rate_pps()
                                    : count->peak_pps - count->offered_pps;
-    const bool is_dropping =
-        kMaxPassedRateError * count->offered_pps >= limit.rate_pps() && dropped_pps > 0;
-    const bool is_hiding = is_dropping && !(has_excess && lease.hidden_drops().has_rate_pps()) &&
+    rule.is_saturated = kMaxPassedRateError * count->offered_pps >= limit.rate_pps();
+    const bool is_hiding = dropped_pps > 0 &&
+                           !(has_excess && lease.hidden_drops().has_rate_pps()) &&
                            rule.excess_time < member.time - kRetentionWindow;
     rule.hidden_pps = is_hiding ? std::min(dropped_pps, kMaxRuleRate.pps) : 0;
+  }
+  // A drop rate outlasts its flood. A wider rule may drop most of what a narrower one passes.
+  for (auto& [key, rule] : rules) {
+    const auto shows_flood = [&key = key](const HidingRules::value_type& other) {
+      return other.second.is_saturated && other.first.first == key.first &&
+             includes_filter(other.first.second, key.second);
+    };
+    if (std::ranges::none_of(rules, shows_flood)) rule.hidden_pps = 0;
   }
   return rules;
 }
 
-double LinkCounts::sum_hidden_pps(const MemberCounts& member, const DirectedLink& link,
-                                  const TrafficFilter& filter) {
-  double pps = 0;
+double LinkCounts::sum_hidden_pps(const MemberCounts& member, const LinkCount& count,
+                                  const DirectedLink& link, const TrafficFilter& filter) {
+  double sum_pps = 0;
+  double max_pps = 0;
+  bool may_count_twice = false;
+  std::vector<std::pair<const TrafficFilter*, TimePoint>> added_rules;
   for (const auto& [key, rule] : member.hiding_rules) {
-    if (key.first == link && includes_filter(filter, key.second)) pps += rule.hidden_pps;
+    if (key.first != link || rule.hidden_pps == 0 || !includes_filter(filter, key.second)) continue;
+    sum_pps += rule.hidden_pps;
+    max_pps = std::max(max_pps, rule.hidden_pps);
+    // A rule's rate includes the drops of a new, overlapping one until it has been measured again.
+    for (const auto& [other, first_time] : added_rules) {
+      may_count_twice |= std::max(first_time, rule.first_time) > member.time - kMinDropInterval &&
+                         !are_disjoint(*other, key.second);
+    }
+    added_rules.emplace_back(&key.second, rule.first_time);
   }
-  return pps;
+  return may_count_twice ? std::clamp(count.peak_pps - count.offered_pps, max_pps, sum_pps)
+                         : sum_pps;
 }
 
 std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
@@ -159,8 +185,9 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
   const auto found = members_.find(link.asn);
   if (found == members_.end() || found->second.time < now - kMaxCountAge) return std::nullopt;
   std::optional<LinkCount> count = find_probe_count(found->second, link, filter);
-  if (const double hidden_pps = sum_hidden_pps(found->second, link, filter);
-      count && hidden_pps > 0) {
+  if (!count) return count;
+  if (const double hidden_pps = sum_hidden_pps(found->second, *count, link, filter);
+      hidden_pps > 0) {
     count->offered_pps += hidden_pps;
     if (count->offered_pps > count->peak_pps) {
       count->peak_pps = count->offered_pps;
@@ -169,7 +196,7 @@ std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
     return count;
   }
   const auto drops = found->second.drops.find({link, filter});
-  if (count && drops != found->second.drops.end() &&
+  if (drops != found->second.drops.end() &&
       drops->second.pps > kMaxDropRateError * count->peak_pps) {
     count->offered_pps += drops->second.pps;
     count->peak_pps = count->offered_pps;

@@ -50,6 +50,8 @@ class LinkCounts {
     TimePoint limit_time;  // When `max_passed_pps` was first reported or last lowered.
     // When the probe last counted more than the rule passes, as one on a tap does.
     TimePoint excess_time = TimePoint::min();
+    TimePoint first_time = limit_time;
+    bool is_saturated = false;  // The probe counts about as much as the rule passes, or more.
     double hidden_pps = 0;
   };
   using HidingRules = std::map<std::pair<DirectedLink, TrafficFilter>, HidingRule>;
@@ -68,8 +70,8 @@ class LinkCounts {
                                    const DropsByRule& previous, TimePoint time);
   static HidingRules estimate_hidden_drops(Asn asn, const wire::EnforcementReport& report,
                                            const MemberCounts& member, const HidingRules& previous);
-  static double sum_hidden_pps(const MemberCounts& member, const DirectedLink& link,
-                               const TrafficFilter& filter);
+  static double sum_hidden_pps(const MemberCounts& member, const LinkCount& count,
+                               const DirectedLink& link, const TrafficFilter& filter);
   static std::optional<LinkCount> find_probe_count(const MemberCounts& member,
                                                    const DirectedLink& link,
                                                    const TrafficFilter& filter);

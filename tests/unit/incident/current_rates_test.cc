@@ -27,17 +27,35 @@ TEST_F(CurrentRatesTest, OfferedRateIncludesALiftedLink) {
 }
 
 // The parameter is true if the probes are on taps, and so precede the rules anyway.
-class HiddenDropsTest : public CurrentRatesTest, public testing::WithParamInterface<bool> {};
+class HiddenDropsTest : public CurrentRatesTest, public testing::WithParamInterface<bool> {
+ protected:
+  HiddenDropsTest() {
+    traffic_.counts_drops = true;
+    traffic_.are_answers_visible = true;
+    traffic_.mirrors_dropped_packets = GetParam();
+    for (const char member : {'c', 'd'}) {
+      data_plane_traits_[member] = {.features = kAllRuleFeatures,
+                                    .hidden_drop_directions = {wire::DIRECTION_IN}};
+    }
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Probes, HiddenDropsTest, testing::Bool());
 
-TEST_P(HiddenDropsTest, RatesAndSharesIncludeTheDropsOnce) {
-  traffic_.counts_drops = true;
-  traffic_.are_answers_visible = true;
-  traffic_.mirrors_dropped_packets = GetParam();
-  for (const char member : {'c', 'd'}) {
-    data_plane_traits_[member] = {.features = kAllRuleFeatures,
-                                  .hidden_drop_directions = {wire::DIRECTION_IN}};
+TEST_P(HiddenDropsTest, OverlappingRulesCountEachDropOnce) {
+  add_clients(kFromC, 50);
+  start_alliance();
+  add_flow(kFromC, 1500).spec.headers.tcp_window = 512;
+  add_flow(kFromC, 1500);
+  open_incident();
+  for (int step = 0; step < 6; ++step) {
+    run_for(5s);
+    EXPECT_NEAR(get_view().findings.offered_pps(), 3100, 400) << "step " << step;
   }
+  ASSERT_EQ(get_rules().size(), 2);
+  EXPECT_NEAR(get_view().peak_rate.value().pps, 3100, 400);
+}
+
+TEST_P(HiddenDropsTest, RatesAndSharesIncludeTheDropsOnce) {
   start_alliance();
   Flow& large_flood = add_flow(kFromC, 1500);
   Flow& small_flood = add_flow(kFromD, 500);

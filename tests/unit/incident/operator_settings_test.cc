@@ -99,6 +99,20 @@ TEST_F(OperatorSettingsTest, NewExemptionAppliesWithoutTheEntrysProbe) {
   EXPECT_EQ(get_rule("c-edge").match.filter.pattern.excluded_sources.size(), 1);
 }
 
+TEST_F(OperatorSettingsTest, DropsKeepTheRuleWhileItsReplacementIsRefused) {
+  traffic_.counts_drops = true;
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    if (!message.has_enforcer_request()) return true;
+    for (auto& command : *message.mutable_enforcer_request()->mutable_commands()) {
+      if (command.has_grant()) command.mutable_grant()->clear_has_evidence();
+    }
+    return true;
+  });
+  kill_probe("c-edge@c");
+  set_exempt_sources();
+  expect_limits_throughout({"c-edge"}, 120s);
+}
+
 TEST_F(OperatorSettingsTest, PinOutlastsNewExemptionAfterItsFlood) {
   override_link("c-edge", LinkOverride::MODE_PINNED);
   flood_.pps = 0;
