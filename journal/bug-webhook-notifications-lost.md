@@ -19,5 +19,4 @@ lift.
 
 **Second fix:** A second tester (a model) still got the same `id` for a lease that a revocation made wait again. Only the
 API's list had the `revocation_id`, and the unit test set it by hand. The notifier now gets it too
-(`test_lease_that_awaits_approval_again_has_a_new_id`). A lease that expires unapproved and returns keeps its `id`,
-because the same decision is pending.
+(`test_lease_that_awaits_approval_again_has_a_new_id`).

@@ -41,7 +41,7 @@ bool NotificationTracker::observe_condition(const std::string& id, const std::st
 void NotificationTracker::check_incident(const IncidentView& incident, TimePoint now,
                                          std::vector<Json>& output) {
   if (const std::string id = "incident_opened/" + incident.id;
-      observe_condition(id, incident.id, 0s, now)) {
+      observe_condition(id, incident.id, kOpenedHoldTime, now)) {
     Json json = convert_incident_summary(incident);
     const std::string text = fmt::format("Incident {} was opened by {}: {}.", incident.id,
                                          incident.opened_by, describe_traffic(json));
@@ -77,8 +77,11 @@ void NotificationTracker::check_lease(const wire::LeaseStatus& lease, TimePoint 
   }
   const std::string event = needs_approval ? "approval_needed" : "limit_placed";
   std::string id = event + "/" + lease.lease_id();
-  // Receivers discard a repeated `id`, and each revocation calls for an approval of its own.
+  // Receivers discard a repeated `id`, and each revocation or new grant calls for its own approval.
   if (needs_approval && lease.revocation_id() != 0) id += fmt::format("/{}", lease.revocation_id());
+  if (needs_approval && lease.first_grant_id() != 0) {
+    id += fmt::format("@{:x}", lease.first_grant_id());
+  }
   if (!observe_condition(id, lease.lease_id(), 0s, now)) return;
   // The lease's previous condition has ended, so it is new if it returns.
   std::erase_if(conditions_, [&](const auto& item) {

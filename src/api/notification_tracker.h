@@ -15,6 +15,8 @@ class NotificationTracker {
  public:
   // Most entries are undecided for a moment, until their handshakes have had time to complete.
   static constexpr Duration kUndecidedHoldTime = 3s;
+  // An alert that is sent to several replicas opens a duplicate at each, until their events meet.
+  static constexpr Duration kOpenedHoldTime = 500ms;
 
   // Incidents that were closed before `start_time` are not reported.
   explicit NotificationTracker(WallTime start_time) : start_time_(start_time) {}

@@ -486,6 +486,9 @@ std::optional<wire::LeaseStatus> LeaseTable::find_status(const std::string& leas
   if (entry == entries_.end()) return std::nullopt;
   wire::LeaseStatus status = to_wire(entry->second.lease, entry->second.state);
   status.set_expires_in_ms(std::max<int64_t>(0, to_milliseconds(entry->second.expiry - now)));
+  if (entry->second.state == wire::LEASE_STATE_AWAITING_APPROVAL) {
+    status.set_first_grant_id(entry->second.first_nonce_time.time_since_epoch().count());
+  }
   return status;
 }
 

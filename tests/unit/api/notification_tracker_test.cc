@@ -28,13 +28,23 @@ TEST_F(NotificationTrackerTest, ReportsEachIncidentOnceUnlessClosedBeforeStart) 
   incidents_ = {{.id = "open"},
                 {.id = "brief", .closed_at = start_time_ + 1s},
                 {.id = "old", .closed_at = start_time_ - 1s}};
+  EXPECT_THAT(poll_ids(), testing::IsEmpty());
   EXPECT_THAT(poll_ids(), testing::ElementsAre("incident_opened/open", "incident_opened/brief"));
   incidents_[0].closed_at = start_time_ + 2s;
   EXPECT_THAT(poll_ids(), testing::IsEmpty());
 }
 
+TEST_F(NotificationTrackerTest, OmitsDuplicateThatIsMergedAtOnce) {
+  incidents_ = {{.id = "duplicate"}};
+  EXPECT_THAT(poll_ids(), testing::IsEmpty());
+  incidents_ = {{.id = "primary"}};
+  EXPECT_THAT(poll_ids(), testing::IsEmpty());
+  EXPECT_THAT(poll_ids(), testing::ElementsAre("incident_opened/primary"));
+}
+
 TEST_F(NotificationTrackerTest, ReportsUndecidedEntryOnceAfterUninterruptedHoldTime) {
   incidents_ = {{.id = "i"}};
+  poll_ids();
   poll_ids();
   const auto poll_undecided = [&](int poll_count) {
     wire::IncidentFindings::Entry& entry = *incidents_[0].findings.add_undecided_entries();
@@ -73,6 +83,9 @@ TEST_F(NotificationTrackerTest, ReportsApprovalAndPlacementOncePerLiveLease) {
   leases_[0].set_revocation_id(7);
   EXPECT_THAT(poll_state(wire::LEASE_STATE_AWAITING_APPROVAL),
               testing::ElementsAre("approval_needed/l/7"));
+  leases_[0].set_first_grant_id(9);
+  EXPECT_THAT(poll_state(wire::LEASE_STATE_AWAITING_APPROVAL),
+              testing::ElementsAre("approval_needed/l/7@9"));
   leases_.clear();
   poll_ids();
   EXPECT_THAT(poll_state(wire::LEASE_STATE_ANNOUNCED), testing::ElementsAre("limit_placed/l"));

@@ -32,6 +32,17 @@ class ApprovalTest : public MemberFixture {
   }
 };
 
+TEST_F(ApprovalTest, WaitingLeaseHasNewGrantIdOnlyAfterItHasEnded) {
+  start_member();
+  const auto order_lease = [&] { return send_order(make_order()).order().leases().at(0); };
+  const wire::LeaseStatus first = order_lease();
+  ASSERT_EQ(first.state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  loop_.run_for(1s);
+  EXPECT_EQ(order_lease().first_grant_id(), first.first_grant_id());
+  loop_.run_for(70s);
+  EXPECT_NE(order_lease().first_grant_id(), first.first_grant_id());
+}
+
 TEST_F(ApprovalTest, CoversNoWiderPattern) {
   max_rules_ = 20;
   start_member();
