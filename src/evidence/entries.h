@@ -47,8 +47,8 @@ struct ConfirmedEntry {
 using OwnFractions = std::map<std::pair<DirectedLink, TrafficFilter>, double>;
 
 struct FoundEntries {
-  std::vector<ConfirmedEntry> entries;
-  std::vector<LinkTraffic> totals;  // By group, of all samples.
+  std::vector<ConfirmedEntry> entries;  // Sorted by key.
+  std::vector<LinkTraffic> totals;      // By group, of all samples.
   OwnFractions own_fractions;
 };
 

@@ -52,6 +52,7 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
           .window_expected_false_matches = result.window_expected_false_matches(),
           .has_gap = !result.gaps().empty(),
       });
+      member.link_indexes.emplace(observation.link, member.links.size() - 1);
       if (result.has_rates()) {
         observation.rates.push_back(result.rates());
         std::ranges::copy(result.further_rates(), std::back_inserter(observation.rates));
@@ -100,8 +101,8 @@ const Circuits* RoundResult::find_circuits(Asn asn, Asn peer) const {
 const LinkObservation* RoundResult::find_link(const DirectedLink& link) const {
   const MemberObservation* member = find_member(link.asn);
   if (member == nullptr) return nullptr;
-  const auto found = std::ranges::find(member->links, link, &LinkObservation::link);
-  return found == member->links.end() ? nullptr : &*found;
+  const auto found = member->link_indexes.find(link);
+  return found == member->link_indexes.end() ? nullptr : &member->links[found->second];
 }
 
 std::vector<const LinkObservation*> RoundResult::find_arrival_links(Asn asn) const {

@@ -59,6 +59,7 @@ using Circuits = std::map<std::string, std::optional<LinkId>>;
 
 struct MemberObservation {
   std::vector<LinkObservation> links;
+  std::map<DirectedLink, size_t> link_indexes;  // Into `links`.
   bool has_unprobed_edge_links = false;
   std::set<Asn> unprobed_peers;
   std::map<Asn, Circuits> circuits;

@@ -402,8 +402,10 @@ class LimitPlanner {
                             input_.leases.find_link_leases(entry.key.link).empty();
     // The counts are current, so the clients that raise the ceiling of ACKs must be too.
     bool has_clients = false;
-    for (const ConfirmedEntry& own : input_.streams.front()->found.entries) {
-      if (own.key.link != entry.key.link || own.traffic.empty()) continue;
+    const auto get_link = [](const ConfirmedEntry& each) -> auto& { return each.key.link; };
+    for (const ConfirmedEntry& own : std::ranges::equal_range(input_.streams.front()->found.entries,
+                                                              entry.key.link, {}, get_link)) {
+      if (own.traffic.empty()) continue;
       traffic.reaches_victim_probes = true;
       traffic.link_client_pps = std::max(traffic.link_client_pps, own.traffic[0].link_client_pps);
       has_clients |= std::ranges::any_of(own.traffic, &LinkTraffic::complete_count);
