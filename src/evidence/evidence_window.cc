@@ -11,6 +11,22 @@ namespace {
 
 constexpr size_t kMaxWindowSampleCount = 16384;
 constexpr double kMinOwnCopyFraction = 0.75;
+constexpr Duration kMaxBurstDuration = 100ms;
+constexpr size_t kMinBurstTransitCount = 3;  // Fewer may be false matches.
+
+// Returns the start of an interval of kMaxBurstDuration that holds most of `times`, if any.
+std::optional<TimePoint> find_burst_start(std::vector<TimePoint> times) {
+  std::ranges::sort(times);
+  std::optional<TimePoint> start;
+  ptrdiff_t max_count = std::ssize(times) / 2;
+  for (auto first = times.begin(); first != times.end(); ++first) {
+    const auto count = std::upper_bound(first, times.end(), *first + kMaxBurstDuration) - first;
+    if (count <= max_count) continue;
+    max_count = count;
+    start = *first;
+  }
+  return start;
+}
 
 }  // namespace
 
@@ -35,6 +51,49 @@ void EvidenceWindow::add_round(std::shared_ptr<const RoundResult> round) {
     remove_old_rounds();
   }
   remove_transit_copies();
+  std::set<EntryKey> outbound_keys;
+  for (const Round& each : rounds_) {
+    for (const EntryKey& key : each.outbound_samples | std::views::keys) {
+      if (key.kind != EntryKind::kBoundary) outbound_keys.insert(key);
+    }
+  }
+  for (const EntryKey& key : outbound_keys) remove_transit_burst(key);
+}
+
+// A mirror that has stalled delivers its backlog at once, and its older packets are then looked up
+// at the wrong time. They lack their inbound match, while the newer ones show as transit.
+void EvidenceWindow::remove_transit_burst(const EntryKey& key) {
+  const auto has_probe_samples = [&](const Round& round) {
+    return round.attributions.contains(key) && round.result->get_samples().duration > 0s;
+  };
+  const auto get_time = [](const Round& round, uint32_t sample) {
+    return round.result->get_samples().samples[sample].time;
+  };
+  auto rounds = rounds_ | std::views::filter(has_probe_samples);
+  std::vector<TimePoint> times;
+  for (const Round& round : rounds) {
+    for (const uint32_t sample : round.attributions.at(key).samples)
+      times.push_back(get_time(round, sample));
+  }
+  const std::optional<TimePoint> start = find_burst_start(std::move(times));
+  if (!start) return;
+  const auto is_in_burst = [&](const Round& round, uint32_t sample) {
+    const TimePoint time = get_time(round, sample);
+    return *start <= time && time <= *start + kMaxBurstDuration;
+  };
+  size_t transit_count = 0;
+  for (const Round& round : rounds) {
+    for (const uint32_t sample : round.result->find_link(key.link)->matched_samples) {
+      if (is_in_burst(round, sample) &&
+          !std::ranges::binary_search(round.attributions.at(key).samples, sample))
+        ++transit_count;
+    }
+  }
+  if (transit_count < kMinBurstTransitCount) return;
+  for (Round& round : rounds) {
+    std::erase_if(round.attributions.at(key).samples,
+                  [&](uint32_t sample) { return is_in_burst(round, sample); });
+  }
 }
 
 bool EvidenceWindow::remove_rounds_before(TimePoint time) {

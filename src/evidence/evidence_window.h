@@ -35,6 +35,7 @@ class EvidenceWindow {
   void remove_old_rounds();
   size_t count_rounds_with_own_copies(const DirectedLink& link) const;
   void remove_transit_copies();
+  void remove_transit_burst(const EntryKey& key);
 
   std::deque<Round> rounds_;
 };

@@ -102,8 +102,8 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   add_current_rates({settings_.filter, counts_, leases_, own_stream_, victim_, has_local_gap,
                      figures.flood_pps, now},
                     findings);
-  findings.set_tolerated_pps(
-      figures.tolerated_pps.value_or(kDefaultToleratedFraction * figures.flood_pps));
+  findings.set_tolerated_pps(figures.tolerated_pps.value_or(
+      kDefaultToleratedFraction * std::max(figures.flood_pps, findings.offered_pps())));
   if (profile_.completed_pps) findings.set_handshakes_per_s(*profile_.completed_pps);
   if (profile_.usual_completed_pps) {
     findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);

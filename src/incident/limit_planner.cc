@@ -396,7 +396,13 @@ class LimitPlanner {
     traffic.has_final_handshakes = traffic.incomplete_count > 0 && !drops_acks(entry.key.link) &&
                                    (stream.source != SampleSource::kVictim ||
                                     entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
-    const TrafficFilter& filter = stream.found_groups[group_index].filter;
+    const TrafficGroup& group = stream.found_groups[group_index];
+    const TrafficFilter& filter = group.filter;
+    // The victim's usual clients lack the signature of a flood that is already limited.
+    traffic.has_final_handshakes |=
+        group.is_signature && !group.needs_link_evidence &&
+        std::ranges::count(input_.leases.get_leases() | std::views::keys, filter, &LeaseKey::rule) >
+            0;
     const std::optional<LinkCount> count = input_.counts.find_count(entry.key.link, filter, now_);
     traffic.is_peak_stale = count && count->peak_time < entry.oldest_time - kEvidenceWindow &&
                             input_.leases.find_link_leases(entry.key.link).empty();
@@ -801,6 +807,16 @@ class LimitPlanner {
            std::ranges::any_of(input_.streams.front()->groups, is_solicited);
   }
 
+  // A driver that discovers a lease assumes a flood at that time. True if no packet has matched the
+  // rule since well before it. The drops count too, because XDP hides them from the probe.
+  bool has_refuted_flood_time(const TrackedLease& lease,
+                              const std::optional<LinkCount>& count) const {
+    return count && count->peak_pps == 0 && count->offered_pps == 0 &&
+           count->counted_duration > kMaxFloodSampleAge &&
+           lease.flood_time > count->time - kMaxFloodSampleAge &&
+           lease.drop_time < now_ - kMaxShortCountGap && lease.flood_time == lease.drop_time;
+  }
+
   void keep_limit(const LimitKey& key, const TrackedLease& lease) {
     const std::optional<Judgement> judgement = judge_lease(key, lease);
     DesiredLimit desired{.limit = lease.requested,
@@ -835,7 +851,8 @@ class LimitPlanner {
     }
     const LinkOverride::Mode mode = get_mode(key);
     desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
-    if (lacks_flood) {
+    if (lacks_flood || (desired.flood_time < now_ - kLimitHoldTime &&
+                        has_refuted_flood_time(lease, desired.count))) {
       if (is_ordered(mode, desired, lease)) plan_.limits.insert_or_assign(key, std::move(desired));
       return;
     }

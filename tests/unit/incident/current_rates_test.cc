@@ -124,15 +124,14 @@ TEST_F(CurrentRatesTest, KnownIssueChartShowsUnknownRateAsZero) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(view.rate_history.back().delivered.pps, 0), "actual: 0 vs 0");
 }
 
-TEST_F(CurrentRatesTest, KnownIssueToleratedRateFallsAfterALift) {
+TEST_F(CurrentRatesTest, ToleratedRateStaysAfterALift) {
   start_floods();
   run_for(70s);
   const double initial_pps = get_view().findings.tolerated_pps();
   override_link("c-edge", LinkOverride::MODE_LIFTED);
   run_for(20s);
   const double tolerated_pps = get_view().findings.tolerated_pps();
-  EXPECT_GT(tolerated_pps, initial_pps / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(tolerated_pps, 0.9 * initial_pps), "tolerated_pps");
+  EXPECT_GT(tolerated_pps, 0.9 * initial_pps);
 }
 
 TEST_F(CurrentRatesTest, RatesOfAnInferredVectorOmitOtherTraffic) {

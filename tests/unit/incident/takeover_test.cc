@@ -39,6 +39,23 @@ TEST_F(IncidentTest, MergeKeepsFindingsOfDuplicate) {
   EXPECT_THAT(get_limited_links(), testing::IsEmpty());
 }
 
+TEST_F(IncidentTest, DiscoveryOfALeaseDoesNotRestartItsHoldTime) {
+  add_flow(kFromB, 100);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 1000);
+  flood.spec.headers.tcp_window = 512;
+  open_incident();
+  run_for(10s);
+  flood.pps = 0;
+  run_for(10s);
+  kill_managers('a');
+  run_for(20s);
+  start_managers('a');
+  expect_limits_throughout({"c-edge"}, 25s);
+  run_for(20s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
 TEST_F(IncidentTest, FrozenVictimProbeDoesNotDelayUploads) {
   start_alliance();
   add_flow(kFromC, 2000);
