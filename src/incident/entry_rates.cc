@@ -254,8 +254,10 @@ void EntryRates::add_hidden_entry(const DirectedLink& link, const EntryRate& rat
 }
 
 void EntryRates::raise_packet_count(const DirectedLink& link, double packet_count,
-                                    double first_entry_fraction) {
-  const double missing_count = packet_count - get_rate(link).pps * sum_tallies().duration_s;
+                                    double first_entry_fraction, double max_pps) {
+  const double duration_s = sum_tallies().duration_s;
+  const double missing_count =
+      std::min(packet_count, max_pps * duration_s) - get_rate(link).pps * duration_s;
   if (missing_count <= 0) return;
   LinkTally& tally = past_.links[link];
   tally.packet_count += missing_count;

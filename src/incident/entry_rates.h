@@ -31,7 +31,7 @@ class EntryRates {
   void add_hidden_entry(const DirectedLink& link, const EntryRate& rate);
   // Adds the packets that `link` lacks of `packet_count`, which another stream has traced to it.
   void raise_packet_count(const DirectedLink& link, double packet_count,
-                          double first_entry_fraction);
+                          double first_entry_fraction, double max_pps);
   // Keeps the rates, but lets the next round outweigh them.
   void discount_rounds();
 

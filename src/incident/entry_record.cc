@@ -256,8 +256,15 @@ void EntryRecord::add_missing_rates(const SampleStream& stream, const RoundOutco
     const bool is_counted =
         stream.source == SampleSource::kLinks && count && count->offered_pps > 0;
     if (rates_.get_rate(link).pps > 0) {
-      if (is_counted && is_named(entries_.at(link)))
-        rates_.raise_packet_count(link, entry.confirmation.match_count, first_entry_fraction);
+      // Uploads can name a flood that began after the victim's rounds, but may span a longer time.
+      const bool is_uploaded =
+          stream.source == SampleSource::kOffered && count &&
+          link.direction == wire::DIRECTION_IN &&
+          rates_.get_rate(link).pps < entry.sample_fraction * rates_.get_total_pps() / 2;
+      if ((is_counted || is_uploaded) && is_named(entries_.at(link))) {
+        rates_.raise_packet_count(link, entry.confirmation.match_count, first_entry_fraction,
+                                  is_uploaded ? count->offered_pps : INFINITY);
+      }
     } else if (is_counted || rates_.get_total_pps() > 0) {
       double pps = is_counted ? count->offered_pps : entry.sample_fraction * rates_.get_total_pps();
       // The window may have rounds in which the link was unobserved or limited.

@@ -57,6 +57,24 @@ class EntriesTest : public testing::Test {
     window_.add_round(round);
   }
 
+  // 200 samples, `interval` apart, leave a member with unprobed edge links. Of those,
+  // `arrival_count` have an inbound match.
+  void add_departures(Duration interval, size_t arrival_count) {
+    WeightedSamples samples{.duration = 3s};
+    for (uint32_t number = 0; number < 200; ++number)
+      samples.add_sample(make_sample(number, TimePoint(number * interval)));
+    wire::QueryAnswer answer;
+    answer.set_has_unprobed_edge_links(true);
+    add_matches(add_edge_link(answer, "transit"), 1, make_range(0, arrival_count));
+    wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
+    outbound.set_direction(wire::DIRECTION_OUT);
+    add_matches(outbound, 1, make_range(0, 200));
+    const auto round = std::make_shared<RoundResult>(Asn{1}, std::move(samples));
+    round->add_answer(Asn{1}, answer);
+    window_ = {};
+    window_.add_round(round);
+  }
+
   size_t count_outbound_samples() const {
     size_t sample_count = 0;
     for (const EvidenceWindow::Round& round : window_.get_rounds()) {
@@ -218,6 +236,15 @@ TEST(RoundResultTest, AttributionTimeIsNotQuadraticInTheLinkCount) {
 
 TEST(RoundResultTest, AttributionTimeIsNotQuadraticInThePeerCount) {
   EXPECT_LT(measure_time_of_member_links(8192), 6 * 64 * measure_time_of_member_links(128));
+}
+
+TEST_F(EntriesTest, BacklogOfAMirrorIsNoUnprobedEntry) {
+  add_departures(0s, 50);
+  EXPECT_EQ(get_entries().size(), 1);
+  add_departures(10ms, 50);
+  EXPECT_EQ(get_entries().size(), 2);
+  add_departures(0s, 0);
+  EXPECT_EQ(get_entries().at(0).key.link.id.value, "outbound");
 }
 
 }  // namespace

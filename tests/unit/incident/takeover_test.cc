@@ -56,6 +56,23 @@ TEST_F(IncidentTest, DiscoveryOfALeaseDoesNotRestartItsHoldTime) {
   EXPECT_EQ(get_limited_links(), Names{});
 }
 
+TEST_F(IncidentTest, TakeoverKeepsCapacityOfSaturatedVictim) {
+  traffic_.are_answers_visible = true;
+  traffic_.victim_answer_pps = 200;
+  data_plane_traits_['c'] = {};
+  add_clients(kFromC, 40);
+  start_alliance();
+  add_flow(kFromC, 1500);
+  open_incident();
+  run_for(8s);
+  const double initial_pps = get_rule("c-edge").rate.pps;
+  kill_manager('a', 0);
+  for (int step = 0; step < 60; ++step) {
+    run_for(250ms);
+    ASSERT_LT(get_rule("c-edge").rate.pps, 2 * initial_pps) << step;
+  }
+}
+
 TEST_F(IncidentTest, FrozenVictimProbeDoesNotDelayUploads) {
   start_alliance();
   add_flow(kFromC, 2000);
