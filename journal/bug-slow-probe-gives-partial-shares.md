@@ -19,3 +19,15 @@ The new timing also showed that an early report postponed the chart's next point
 ## Cost
 
 A probe on an edge link of the victim's member that has just frozen delays the first round by 1 s, not 0.1 s.
+
+## Measurements
+
+The test's scenario under ThreadSanitizer, six labs at once on four cores of a machine with a load of 60 to 90:
+
+| Runs | Before | After |
+|---|---|---|
+| Each version alone | 17 of 24 failed | 0 of 12 |
+| Both versions together | 9 of 12 failed | 5 of 12 |
+
+None of those five had a wrong share. Their probes took over 1 s per request, so four missed the deadline for names, and one placed
+its last limit as the flood ended. That is the known issue of CPU shortage.

@@ -1,0 +1,12 @@
+# A lease that a driver discovered stayed for another 65 s
+
+Found by the simulator: `release` in `default` 80305005, 220901824, `focused` 201004677, 990100046. Internal sources played no part.
+
+**Cause.** After a restart or a partition, a driver has no recent report, and dates a lease's flood to its discovery.
+
+**Fix.** That assumption ends once the probe has counted no match of the rule for its retention window, and the rule has dropped
+nothing since the discovery, at least 20 s earlier.
+
+**Not fixed.** A rule that also matches legitimate packets still stays for 65 s after its discovery.
+
+**Test.** `IncidentTest.DiscoveryOfALeaseDoesNotRestartItsHoldTime`.
