@@ -5,7 +5,7 @@ Found by the simulator: `release` in `default` 80305005, 220901824, `focused` 20
 **Cause.** After a restart or a partition, a driver has no recent report, and dates a lease's flood to its discovery.
 
 **Fix.** That assumption ends once the probe has counted no match of the rule for its retention window, and the rule has dropped
-nothing since the discovery, at least 20 s earlier.
+nothing for 20 s.
 
 **Not fixed.** A rule that also matches legitimate packets still stays for 65 s after its discovery.
 

@@ -61,7 +61,7 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
   victim_.offered_pps = findings.delivered_pps();
-  profile_.was_saturated = findings.was_victim_saturated();
+  if (findings.has_saturation_pps()) profile_.saturation_pps = findings.saturation_pps();
 }
 
 void IncidentDriver::update_settings(IncidentSettings settings) {
@@ -110,7 +110,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
     findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);
   }
   findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
-  findings.set_was_victim_saturated(profile_.was_saturated);
+  if (profile_.saturation_pps) findings.set_saturation_pps(*profile_.saturation_pps);
   findings.set_round_count(rounds_.get_round_count());
   findings.set_used_sample_count(rounds_.get_sample_count());
   findings.set_unused_sample_count(offered_samples_.get_unused_count());

@@ -814,7 +814,7 @@ class LimitPlanner {
     return count && count->peak_pps == 0 && count->offered_pps == 0 &&
            count->counted_duration > kMaxFloodSampleAge &&
            lease.flood_time > count->time - kMaxFloodSampleAge &&
-           lease.drop_time < now_ - kMaxShortCountGap && lease.flood_time == lease.drop_time;
+           lease.drop_time < now_ - kMaxShortCountGap;
   }
 
   void keep_limit(const LimitKey& key, const TrackedLease& lease) {

@@ -35,7 +35,7 @@ class EntriesTest : public testing::Test {
     wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
     outbound.set_direction(wire::DIRECTION_OUT);
     for (const uint32_t bucket_id : {1, 2}) add_matches(outbound, bucket_id, make_range(0, 20));
-    const auto round = make_round(make_range(first_packet_number, 20));
+    const auto round = make_round(make_range(first_packet_number, 20), {}, 150ms);
     round->add_answer(Asn{1}, answer);
     window_.add_round(round);
   }
@@ -159,7 +159,7 @@ TEST_F(EntriesTest, OutboundLinkHasOnlyTheRateOfItsOwnSamples) {
   outbound.set_direction(wire::DIRECTION_OUT);
   outbound.mutable_rates()->set_offered_pps(1000);
   add_matches(outbound, 1, make_range(0, 1000));
-  const auto round = make_round(make_range(0, 1000));
+  const auto round = make_round(make_range(0, 1000), TimePoint(-999ms), 1ms);
   round->add_answer(Asn{1}, answer);
   window_.add_round(round);
   const TrafficGroup group{.filter = {parse_prefix("0.0.0.0/0").value()}};

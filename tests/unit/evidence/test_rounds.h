@@ -19,9 +19,12 @@ inline std::vector<uint32_t> make_range(uint32_t first, size_t count) {
 }
 
 inline std::shared_ptr<RoundResult> make_round(const std::vector<uint32_t>& packet_numbers,
-                                               TimePoint time = {}) {
+                                               TimePoint time = {}, Duration interval = {}) {
   WeightedSamples samples{.duration = 1s};
-  for (const uint32_t number : packet_numbers) samples.add_sample(make_sample(number, time));
+  for (const uint32_t number : packet_numbers) {
+    samples.add_sample(make_sample(number, time));
+    time += interval;
+  }
   return std::make_shared<RoundResult>(Asn{1}, std::move(samples));
 }
 
