@@ -7,6 +7,7 @@ Found by the simulator: `release` in `default` 80305005, 220901824, `focused` 20
 **Fix.** That assumption ends once the probe has counted no match of the rule for its retention window, and the rule has dropped
 nothing for 20 s.
 
-**Not fixed.** A rule that also matches legitimate packets still stays for 65 s after its discovery.
+**Not fixed.** A rule that also matches legitimate packets still stays for 65 s after its discovery. So does one on a link without
+any traffic to the destination: its member omits that link, as it does after the probe's restart during a pause.
 
 **Test.** `IncidentTest.DiscoveryOfALeaseDoesNotRestartItsHoldTime`.

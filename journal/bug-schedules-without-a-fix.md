@@ -17,7 +17,6 @@ traced through its verdicts. Other listed seeds may have further causes.
 
 | Seeds | Cause |
 |---|---|
-| `overrides` 152, 771300040 | L2 is reported for the rule of an `ordered` override, which applies whatever the verdict |
 | `floods` 240101999; probably `clients` 230006913, 230010002, 250004600, `visibility` 250205831 | A crowd starts in the fifth second of traffic, which is the sixth of the simulated probe |
 
 ## A fix may exist

@@ -173,7 +173,7 @@ TEST_F(EntriesTest, OutboundLinkHasOnlyTheRateOfItsOwnSamples) {
   // After a limit upstream, the inbound count falls before the outbound one.
   for (const double transit_pps : {950, 10}) {
     transit.mutable_rates()->set_offered_pps(transit_pps);
-    const auto later_round = make_round(make_range(0, 1000));
+    const auto later_round = make_round(make_range(0, 1000), TimePoint(-999ms), 1ms);
     later_round->add_answer(Asn{1}, answer);
     window_.add_round(later_round);
   }

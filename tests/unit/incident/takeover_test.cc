@@ -40,7 +40,7 @@ TEST_F(IncidentTest, MergeKeepsFindingsOfDuplicate) {
 }
 
 TEST_F(IncidentTest, DiscoveryOfALeaseDoesNotRestartItsHoldTime) {
-  add_flow(kFromB, 100);
+  add_flow(kFromC, 100);
   start_alliance();
   Flow& flood = add_flow(kFromC, 1000);
   flood.spec.headers.tcp_window = 512;
