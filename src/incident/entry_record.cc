@@ -55,7 +55,8 @@ JudgedEntry decode_named_entry(const EntryMessage& message, EntryKind kind) {
           .normal_count = message.normal_count()};
 }
 
-// True if the traffic that leaves the victim's member has fallen, as it does behind a limit.
+// True if the traffic that leaves the victim's member has fallen while it still enters the
+// alliance, as it does behind a limit.
 bool has_fallen(const RoundResult& round) {
   const MemberObservation* origin = round.find_member(round.get_origin());
   if (origin == nullptr) return false;
@@ -66,7 +67,14 @@ bool has_fallen(const RoundResult& round) {
     offered_pps += link.get_offered_pps();
     peak_pps += link.rates.front().peak_pps();
   }
-  return offered_pps < kMinCountedFraction * peak_pps;
+  double entering_pps = 0;
+  for (const MemberObservation& member : round.get_members() | std::views::values) {
+    for (const LinkObservation& link : member.links) {
+      if (link.is_edge() && link.is_inbound()) entering_pps += link.get_offered_pps();
+    }
+  }
+  const double min_pps = kMinCountedFraction * peak_pps;
+  return offered_pps < min_pps && entering_pps >= min_pps;
 }
 
 void report_verdict(const std::string& incident_id, const DirectedLink& link,
