@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "evidence/link_ends.h"
+#include "evidence/retransmissions.h"
 
 namespace bifrost {
 namespace {
@@ -459,6 +460,8 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
     const double false_match_count = sum_expected_false_matches(rounds, key.link);
     for (size_t index = 0; index < groups.size(); ++index) {
       entry.traffic[index].expected_false_matches = false_match_count;
+      entry.traffic[index].has_retransmissions =
+          shows_retransmissions(entry.groups[index].samples.samples, entry.traffic[index]);
       const std::vector<uint64_t>& hashes = candidate.group_input_hashes[index];
       entry.groups[index].is_confirmed = hashes.size() == candidate.input_hashes.size() ||
                                          confirmer.confirm_link(key.link, hashes).has_value();

@@ -90,12 +90,14 @@ bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& gr
          traffic.get_rate_pps() < 2 * group.usual_client_pps;
 }
 
+bool exceeds_crowd(const LinkTraffic& traffic, const TrafficGroup& group) {
+  const double ceiling_pps = get_ceiling(traffic, group).value_or(INFINITY);
+  return traffic.get_rate_pps() > kMaxCrowdFactor * (ceiling_pps - kCeilingMarginPps) / 2;
+}
+
 // The link carries more than a crowd brings, and the destination has risen by half as much.
 bool explains_surplus(const LinkTraffic& traffic, const TrafficGroup& group) {
-  const double rate_pps = traffic.get_rate_pps();
-  const double ceiling_pps = get_ceiling(traffic, group).value_or(INFINITY);
-  return rate_pps > kMaxCrowdFactor * (ceiling_pps - kCeilingMarginPps) / 2 &&
-         rate_pps < 2 * group.surplus_pps;
+  return exceeds_crowd(traffic, group) && traffic.get_rate_pps() < 2 * group.surplus_pps;
 }
 
 Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
@@ -122,7 +124,8 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
     if (group.is_outside_flood && !explains_surplus(traffic, group)) {
       return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_OUTSIDE_SIGNATURE};
     }
-    if (has_enough_samples && is_above_ceiling) {
+    if (has_enough_samples && is_above_ceiling &&
+        (!traffic.has_retransmissions || exceeds_crowd(traffic, group))) {
       return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_ABOVE_CEILING};
     }
   }

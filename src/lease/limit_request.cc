@@ -4,6 +4,7 @@
 
 #include "common/protocol_limits.h"
 #include "evidence/false_match_bound.h"
+#include "evidence/retransmissions.h"
 #include "lease/lease.h"
 
 namespace bifrost {
@@ -138,19 +139,23 @@ Result<MatchedGroups> match_groups(const wire::Query& query, const wire::Directi
   }
   BIFROST_ASSIGN(const auto handshakes, decode_handshakes(request, sample_count));
   BIFROST_ASSIGN(const auto bucket_ages, find_bucket_ages(result, sample_count));
+  BIFROST_ASSIGN(const SampleBatchView batch, SampleBatchView::create(query.samples()));
   MatchedGroups matched;
   for (const GroupMessage& message : request.groups()) {
     BIFROST_ASSIGN(matched.groups.emplace_back(), decode_group(message));
     BIFROST_ASSIGN(const auto indexes, decode_index_set(message.samples(), sample_count));
     LinkTraffic& traffic = matched.traffic.emplace_back();
     GroupMatches& matches = matched.matches.emplace_back();
+    std::vector<Sample> samples;
     for (const uint32_t index : indexes) {
       const std::optional<Duration>& bucket_age = bucket_ages[index];
       if (!bucket_age) continue;
       traffic.add_sample(handshakes[index], message.sample_pps(), request.handshake_pps());
       matches.samples.push_back(index);
+      samples.push_back(batch.get_sample(index, {}));
       matches.bucket_age = std::min(matches.bucket_age, *bucket_age);
     }
+    traffic.has_retransmissions = shows_retransmissions(samples, traffic);
     add_counts(query.watch(), result, matched.groups.back(), traffic);
   }
   sum_vector_traffic(matched.groups, matched.traffic);

@@ -163,7 +163,7 @@ void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
   if (!is_delivered) return;
   if (capture) capture->samples.push_back({input, loop_.now()});
 
-  if (!matches_vector(input, wire::VECTOR_TCP_SYN) ||
+  if (!flow.is_answered || !matches_vector(input, wire::VECTOR_TCP_SYN) ||
       !victims_->admit_syn(spec.destination, loop_.now())) {
     return;
   }

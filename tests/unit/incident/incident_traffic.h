@@ -37,6 +37,7 @@ class IncidentTraffic {
     std::optional<uint64_t> payload_prefix;  // The first 8 bytes after a UDP header.
     std::string ack_link;  // If not empty, replaces the last link of `path` for clients' ACKs.
     Path answer_path;      // If not empty, the SYN-ACKs cross it in reverse instead of `path`.
+    bool is_answered = true;
     size_t delivered_count = 0;
     size_t dropped_count = 0;
     lab::ConnectionCounts connections;

@@ -87,6 +87,28 @@ TEST_F(InnocentTrafficTest, ClientsWhoseDelayRises) {
   expect_only_flooded("b-edge", 20s);
 }
 
+TEST_F(InnocentTrafficTest, ClientsThatRetransmitToABlackholedVictim) {
+  traffic_.are_answers_visible = true;
+  Flow& clients = add_clients(kFromD, 100);
+  start_alliance();
+  clients.path.pop_back();
+  clients.is_answered = false;
+  add_flow({"b-edge", "a-b"}, 3000);
+  run_for(3s);
+  open_incident_for(wire::VECTOR_TCP_SYN);
+  run_for(10s);
+  expect_only_flooded("b-edge", 30s);
+}
+
+TEST_F(InnocentTrafficTest, RetransmissionsDoNotExcuseTenTimesThePeak) {
+  add_clients(kFromD, 100);
+  start_alliance();
+  add_flow(kFromD, 650).spec.retransmits = true;
+  open_incident_for(wire::VECTOR_TCP_SYN);
+  run_for(1s);
+  expect_only_flooded("d-edge", 10s);
+}
+
 TEST_F(InnocentTrafficTest, KnownIssueClientsThatAlwaysLoseAcksAreNamed) {
   traffic_.are_answers_visible = true;
   add_clients(kFromD, 200).spec.ack_loss_fraction = 0.3;

@@ -1,0 +1,52 @@
+#include "evidence/retransmissions.h"
+
+#include <algorithm>
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kMinRetransmissionInterval = 500ms;
+constexpr size_t kMinRetransmissionCount = 2;
+// In 3 s, a quarter of the SYNs repeat an earlier one even if the timeout doubles from 1 s on.
+constexpr double kMinRetransmittedFraction = 0.1;
+
+// Returns the number of samples that repeat an earlier SYN, without those of SYNs that have copies.
+size_t count_retransmissions(std::span<const Sample> samples) {
+  // The source, and the ports with the sequence number.
+  std::vector<std::pair<std::pair<IpAddress, uint64_t>, TimePoint>> syns;
+  for (const Sample& sample : samples) {
+    const DigestInput& input = sample.input;
+    if (!matches_vector(input, wire::VECTOR_TCP_SYN)) continue;
+    syns.push_back(
+        {{input.get_source(), load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset])},
+         sample.time});
+  }
+  std::ranges::sort(syns);
+  const auto is_copy = [](const auto& earlier, const auto& later) {
+    return later.second - earlier.second < kMinRetransmissionInterval;
+  };
+  size_t count = 0;
+  for (auto first = syns.begin(); first != syns.end();) {
+    const auto end =
+        std::find_if(first, syns.end(), [&](const auto& syn) { return syn.first != first->first; });
+    if (std::adjacent_find(first, end, is_copy) == end) count += end - first - 1;
+    first = end;
+  }
+  return count;
+}
+
+}  // namespace
+
+bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& traffic) {
+  if (traffic.complete_count > 0) return false;
+  const size_t count = count_retransmissions(samples);
+  if (count < kMinRetransmissionCount) return false;
+  // A retransmission is recognized only if the earlier SYN is a sample too.
+  const auto [oldest, newest] = std::ranges::minmax(samples, {}, &Sample::time);
+  const auto sample_count = static_cast<double>(samples.size());
+  const double weight =
+      std::max(1.0, traffic.delivered_pps * to_seconds(newest.time - oldest.time) / sample_count);
+  return weight * static_cast<double>(count) > kMinRetransmittedFraction * sample_count;
+}
+
+}  // namespace bifrost
