@@ -109,6 +109,22 @@ TEST_F(InnocentTrafficTest, RetransmissionsDoNotExcuseTenTimesThePeak) {
   expect_only_flooded("d-edge", 10s);
 }
 
+// The link's rate is that of its highest second, but the victim's rise is a mean over several.
+TEST_F(InnocentTrafficTest, KnownIssueShortPulsesPassForReroutedTraffic) {
+  add_udp_flow(kFromB, 2000);
+  add_udp_flow(kFromD, 30);
+  start_alliance();
+  Flow& pulses = add_udp_flow(kFromD, 0);
+  open_incident_for(wire::VECTOR_ANY);
+  for (int index = 0; index < 2; ++index) {
+    pulses.pps = 2000;
+    run_for(500ms);
+    pulses.pps = 0;
+    run_for(15s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"d-edge"}), "Which is: {}");
+}
+
 TEST_F(InnocentTrafficTest, KnownIssueClientsThatAlwaysLoseAcksAreNamed) {
   traffic_.are_answers_visible = true;
   add_clients(kFromD, 200).spec.ack_loss_fraction = 0.3;
