@@ -18,4 +18,5 @@ used to end the limits too (`RosterLoaderTest.JoinVersionOutlastsRestartsForSeve
 `QueryResponderTest.RestartKeepsPeerJoinVersion`).
 
 **Test:** `QueryResponderTest.LinkToJoiningMemberIsEdgeUntilHostAndRequesterInstallRoster` and
-`OrderChecksTest.LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster`.
+`JoinedMemberTest.LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster`.
+`JoinedMemberTest.KnownIssueUnderstatedRosterVersionLimitsMemberLink` shows the cost.

@@ -6,4 +6,7 @@
 
 **Fix.** It also sends the lowest rate. An enforcer of 0.4.0 ignores that command.
 
+**What remains.** A rule does not store its requested rate, so after an enforcer's restart a lower minimum waits for the
+renewal (`ReloadTest.KnownIssueLowerMinRateWaitsForTheRenewalOfARestoredLease`).
+
 **Test.** `ReloadTest.MinRateAppliesAtOnce`.

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <fstream>
+
 #include "common/clock.h"
 #include "common/files.h"
 #include "tests/support/counter_watcher.h"
@@ -48,11 +50,17 @@ TEST(DecisionFileTest, RestoredCopyIsIncomplete) {
 TEST(DecisionFileTest, FileOfRelease040IsIncompleteIfItIsNewerThanItsContent) {
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "decisions";
-  const int64_t now_ms = to_milliseconds(std::chrono::system_clock::now().time_since_epoch());
+  const auto get_unix_ms = [] {
+    return to_milliseconds(std::chrono::system_clock::now().time_since_epoch());
+  };
   for (const bool is_restored : {false, true}) {
-    wire::StoredDecisions content;  // Has no file_id.
-    content.set_unix_ms(now_ms + (is_restored ? -5000 : 600'000));
-    ASSERT_TRUE(write_file_atomically(path, format_decision_file(content)));
+    // Repeats a write that took so long that the file's age is no longer known.
+    for (int64_t start_ms = 0; get_unix_ms() - start_ms > 400;) {
+      start_ms = get_unix_ms();
+      wire::StoredDecisions content;  // Has no file_id.
+      content.set_unix_ms(start_ms - (is_restored ? 2500 : 1500));
+      std::ofstream(path) << format_decision_file(content);
+    }
     EXPECT_EQ(DecisionFile(path).read_decisions().value().is_incomplete(), is_restored);
   }
 }

@@ -228,10 +228,40 @@ TEST_F(OrderChecksTest, ManagerStartGivesABurstOfStricterEvaluationsOnly) {
   EXPECT_EQ(probes_.evaluation_count - regular_count, 600);
 }
 
-TEST_F(OrderChecksTest, LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster) {
-  probes_.links.back().peer_join_version = 2;
-  start_member();
-  const auto order_transit_limit = [&](uint64_t roster_version) {
+TEST_F(OrderChecksTest, StartupEvaluationsStartEmptyAndAccrueOnePerMillisecond) {
+  const TimePoint start_time = loop_.now();
+  start_member(0s);
+  for (int round = 0; round < 3; ++round) {
+    wire::Order order = make_order("198.18.0.1", 1);
+    for (int port = 1; port <= 700; ++port) {
+      wire::LimitOrder& limit = *order.add_limits() = order.limits(0);
+      limit.mutable_limit()->mutable_filter()->set_destination_port(port);
+    }
+    const int64_t uptime_ms = to_milliseconds(loop_.now() - start_time);
+    send_order(order);
+    EXPECT_NEAR(probes_.evaluation_count, uptime_ms, 1);
+    loop_.run_for(50ms);
+  }
+}
+
+TEST_F(OrderChecksTest, StartupEvaluationRefusesACountThatARegularOneConfirms) {
+  probes_.expected_false_matches = 5;
+  const int match_count = static_cast<int>(EvidenceTest().get_required_match_count(5));
+  start_member(0s);
+  EXPECT_EQ(place_order(make_order("198.18.0.1", match_count)).refusal(),
+            wire::REFUSAL_INSUFFICIENT_EVIDENCE);
+  loop_.run_for(1s);
+  EXPECT_EQ(place_order(make_order("198.18.0.1", match_count)).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+class JoinedMemberTest : public OrderChecksTest {
+ protected:
+  void SetUp() override {
+    probes_.links.back().peer_join_version = 2;
+    start_member();
+  }
+
+  wire::LeaseStatus order_transit_limit(uint64_t roster_version) {
     const auto request = std::make_shared<wire::Request>();
     request->set_roster_version(roster_version);
     *request->mutable_order() = make_order();
@@ -240,7 +270,16 @@ TEST_F(OrderChecksTest, LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster)
       get_service().handle_order({requester_, request, {loop_.now()}, loop_.now() + 3s}, reply);
     });
     return answer.order().leases().at(0);
-  };
+  }
+};
+
+TEST_F(JoinedMemberTest, KnownIssueUnderstatedRosterVersionLimitsMemberLink) {
+  ASSERT_EQ(order_transit_limit(2).refusal(), wire::REFUSAL_FORBIDDEN);
+  const wire::LeaseStatus lease = order_transit_limit(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "refused"), "active");
+}
+
+TEST_F(JoinedMemberTest, LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster) {
   EXPECT_EQ(order_transit_limit(1).state(), wire::LEASE_STATE_ACTIVE);
   roster_.set(roster_.get());
   loop_.run_for(kSettleTime);

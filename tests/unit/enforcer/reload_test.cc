@@ -1,4 +1,6 @@
 // A changed policy applies to existing leases, and requesters share an enforcer fairly.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -83,14 +85,27 @@ TEST_F(ReloadTest, HoldDurationAppliesToEarlierRevocations) {
 TEST_F(ReloadTest, MinRateAppliesAtOnce) {
   start_member();
   place_order(make_order());
-  const TimePoint expiry = get_only_rule().expiry;
   policy_.defaults.min_rate = {900};
   reload_policy();
   EXPECT_EQ(get_only_rule().rate.pps, 900);
+  place_order(make_renewal());
+  EXPECT_EQ(get_only_rule().rate.pps, 900);
+  const TimePoint expiry = get_only_rule().expiry;
   policy_.defaults.min_rate = {50};
   reload_policy();
   EXPECT_EQ(get_only_rule().rate.pps, 500);
   EXPECT_EQ(get_only_rule().expiry, expiry);
+}
+
+TEST_F(ReloadTest, KnownIssueLowerMinRateWaitsForTheRenewalOfARestoredLease) {
+  policy_.defaults.min_rate = {900};
+  start_member();
+  place_order(make_order());
+  kill_enforcer();
+  start_enforcer();
+  policy_.defaults.min_rate = {50};
+  reload_policy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_only_rule().rate.pps, 500), "Which is: 900");
 }
 
 TEST_F(ReloadTest, DryRunRemovesRulesAndRefusesApprovals) {
