@@ -34,6 +34,7 @@ void EvidenceWindow::Round::update_attributions() {
   RoundPaths paths = attribute_samples(*result);
   attributions = std::move(paths.attributions);
   has_several_paths = std::move(paths.has_several_paths);
+  has_looped = std::move(paths.has_looped);
   outbound_samples.clear();
   for (const auto& [key, attribution] : attributions) {
     if (key.link.direction == wire::DIRECTION_OUT) outbound_samples[key] = attribution.samples;

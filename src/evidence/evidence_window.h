@@ -17,6 +17,7 @@ class EvidenceWindow {
     TimePoint oldest_time;  // Of its samples.
     TimePoint newest_time;
     std::vector<bool> has_several_paths;
+    std::vector<bool> has_looped;
     // The outbound attributions before copies in transit were removed.
     std::map<EntryKey, std::vector<uint32_t>> outbound_samples;
 

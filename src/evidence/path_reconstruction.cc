@@ -285,6 +285,28 @@ bool may_be_copies(const std::vector<uint32_t>& samples, const Matches& matches,
          });
 }
 
+// In a routing loop, a customer of the origin returns a packet on the link that delivered it. That
+// inbound match is no entry if the packet also arrived on another link. Returns true for a loop.
+bool remove_loop_matches(Asn origin, Matches& matches) {
+  const auto is_return = [&](const LinkObservation* match) {
+    return match->link.asn == origin && match->kind == wire::LINK_KIND_CUSTOMER &&
+           match->is_inbound() && std::ranges::any_of(matches, [&](const LinkObservation* other) {
+             return other->link == DirectedLink{origin, match->link.id, wire::DIRECTION_OUT};
+           });
+  };
+  Matches remaining;
+  std::ranges::remove_copy_if(matches, std::back_inserter(remaining), is_return);
+  const auto is_upstream = [&](const LinkObservation* match) {
+    return (match->link.asn == origin ? match->is_inbound()
+                                      : match->is_peer_link(wire::DIRECTION_OUT, origin)) &&
+           is_above_noise(match);
+  };
+  if (remaining.size() == matches.size() || std::ranges::none_of(remaining, is_upstream))
+    return false;
+  matches = std::move(remaining);
+  return true;
+}
+
 }  // namespace
 
 RoundPaths attribute_samples(const RoundResult& round) {
@@ -309,8 +331,12 @@ RoundPaths attribute_samples(const RoundResult& round) {
   }
   std::map<EntryKey, Attribution> attributions;
   std::vector<bool> has_several_paths(groups.size());
+  std::vector<bool> has_looped(groups.size());
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
+    if (remove_loop_matches(round.get_origin(), *matches[sample])) {
+      for (const uint32_t index : samples) has_looped[index] = true;
+    }
     const SampleGraph graph(round, uncertain_peers, sample, *matches[sample]);
     const bool is_repeated = may_be_copies(samples, *matches[sample], repeats);
     SamplePath path(graph, *matches[sample], repeats, match_counts, is_repeated);
@@ -328,7 +354,7 @@ RoundPaths attribute_samples(const RoundResult& round) {
     std::ranges::sort(attribution.samples);
     std::ranges::sort(attribution.repeated_samples);
   }
-  return {std::move(attributions), std::move(has_several_paths)};
+  return {std::move(attributions), std::move(has_several_paths), std::move(has_looped)};
 }
 
 }  // namespace bifrost

@@ -36,6 +36,7 @@ struct RoundPaths {
   std::map<EntryKey, Attribution> attributions;
   // By sample: its matches are those of copies that took different paths.
   std::vector<bool> has_several_paths;
+  std::vector<bool> has_looped;  // By sample: a customer of the origin returned it.
 };
 
 RoundPaths attribute_samples(const RoundResult& round);

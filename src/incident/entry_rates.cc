@@ -12,6 +12,7 @@ namespace bifrost {
 namespace {
 
 constexpr double kMinTallySeconds = 0.1;
+constexpr double kMaxLoopPassCount = 128;  // Each pass decrements the TTL at two routers.
 
 bool is_first_entry(const EntryKey& key) {
   return key.kind == EntryKind::kIngress || key.kind == EntryKind::kBoundary;
@@ -33,6 +34,31 @@ std::vector<double> get_packet_weights(const RoundResult& round) {
                       std::max(1, exit_counts[sample]));
   }
   return weights;
+}
+
+// They also sample each pass of a routing loop. Scales the `weights` of such samples down to the
+// packets that their entry's probe has counted.
+void discount_loop_passes(const EvidenceWindow::Round& round, std::span<double> weights) {
+  const double duration_s = to_seconds(round.result->get_samples().duration);
+  for (const auto& [key, attribution] : round.attributions) {
+    const LinkObservation* link = round.result->find_link(key.link);
+    if (!is_first_entry(key) || link->rates.empty() || duration_s == 0) continue;
+    const double pps = std::max(link->get_offered_pps(), link->rates.front().peak_pps());
+    double remaining_count = pps * duration_s;
+    double pass_count = 0;
+    for (const uint32_t sample : attribution.samples) {
+      if (round.has_looped[sample]) {
+        pass_count += weights[sample];
+      } else {
+        remaining_count -= weights[sample];
+      }
+    }
+    if (pass_count == 0) continue;
+    const double factor = std::clamp(remaining_count / pass_count, 1 / kMaxLoopPassCount, 1.0);
+    for (const uint32_t sample : attribution.samples) {
+      if (round.has_looped[sample]) weights[sample] *= factor;
+    }
+  }
 }
 
 // Identical packets match at every link that carries one, so those links divide a sample's weight
@@ -144,7 +170,8 @@ void EntryRates::add_round(const EvidenceWindow& window, const RoundOutcome& out
   if (round == window.get_rounds().end()) return;
   const WeightedSamples& samples = outcome.result->get_samples();
   if (samples.is_partial) counted_pps.merge(get_unsampled_rates(*outcome.result));
-  const std::vector<double> weights = get_packet_weights(*outcome.result);
+  std::vector<double> weights = get_packet_weights(*outcome.result);
+  discount_loop_passes(*round, weights);
   const auto sum_weights = [&](const std::vector<uint32_t>& indexes) {
     double weight = 0;
     for (const uint32_t index : indexes) weight += weights[index];

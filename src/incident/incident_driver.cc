@@ -31,6 +31,8 @@ constexpr double kRiseDeviations = 4;
 constexpr double kMeanRateGain = 0.05;  // Per poll.
 // Samples show the effect of new limits only after this time. See journal/incident-latency.md.
 constexpr Duration kLimitSettlingTime = 1s;
+// A flood lasts through pauses of 45 s. Its latest sign is up to 3 s older than its last packet.
+constexpr Duration kMaxFloodSignAge = 45s + kMaxSampledDuration;
 constexpr Duration kYoungFloodAge = 1s;
 constexpr Duration kHistoryRoundInterval = 700ms;
 
@@ -423,10 +425,10 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     if (group.requested_pps > 0 && (&stream == &offered_stream_ || &stream == &link_stream_))
       profile_.normal.solicited_replies.push_back({group.filter, group.requested_pps});
   }
-  const bool follows_flood = may_follow_flood(stream);
-  bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, follows_flood);
+  const EarlierFlood earlier_flood = get_earlier_flood(stream);
+  bool is_useful = stream.update_groups(samples, filter, profile_.normal, limited, earlier_flood);
   if (&stream == &history_stream_)
-    is_useful |= stream.adopt_surplus(samples, own_stream_, follows_flood);
+    is_useful |= stream.adopt_surplus(samples, own_stream_, earlier_flood != EarlierFlood::kNone);
   if (!is_useful) return schedule_step(loop_.now());
   for (const TrafficGroup& group : stream.groups) {
     // A partial profile may lack a whole vector that is normal.
@@ -436,15 +438,17 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
     }
     // A limited signature stays a group after its flood has ended.
     const bool is_limited = std::ranges::count(limited, group.filter, &LimitedTraffic::filter) > 0;
-    signature_time_ =
-        std::max(signature_time_, is_limited ? flood_time_ : samples.get_newest_time());
+    signature_time_ = std::max(signature_time_, is_limited ? get_limited_flood_time(group.filter)
+                                                           : samples.get_newest_time());
   }
   // A failed measurement does not undo what the recent ones showed.
   if (samples.duration == 0s && has_requested_profile_ &&
       (has_reachable_probe_ || measurement_time_ > loop_.now() - kEvidenceWindow))
     stream.adopt_rate_tests(own_stream_, victim_.is_complete);
   RoundRequest request = build_request(is_urgent(stream) && stream.schedule.expects_progress());
-  if (&stream == &own_stream_ && may_send_limit_request()) {
+  // One link's probe cannot tell backscatter from a flood.
+  if (&stream == &own_stream_ && may_send_limit_request() &&
+      !may_include_backscatter(samples.samples, filter.destination)) {
     request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
     *request.limit_request->mutable_merged_incident_ids() =
         leases_.list_other_ids(request.incident_id);
@@ -459,13 +463,29 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
   record_round_start(stream);
 }
 
+// Returns the latest sign of a flood at the rules that may match packets of `filter`.
+TimePoint IncidentDriver::get_limited_flood_time(const TrafficFilter& filter) const {
+  TimePoint time = TimePoint::min();
+  for (const auto& [key, lease] : leases_.get_leases()) {
+    if (may_overlap(key.rule, filter)) time = std::max(time, lease.flood_time);
+  }
+  return std::min(time, flood_time_);
+}
+
 // A flood makes clients retransmit, and their links' peaks show that for the retention window.
 // While a flood pauses, only the history can tell whether it has a signature.
-bool IncidentDriver::may_follow_flood(const SampleStream& stream) const {
+EarlierFlood IncidentDriver::get_earlier_flood(const SampleStream& stream) const {
   const bool is_paused = leases_.get_leases().empty() && victim_.offered_pps < victim_.peak_pps / 2;
-  return enclosing_rules_.may_hide_signature() ||
-         signature_time_ > loop_.now() - kRetentionWindow - kEvidenceWindow ||
-         (is_paused && &stream != &history_stream_ && !history_.is_empty());
+  if (enclosing_rules_.may_hide_signature() ||
+      (is_paused && &stream != &history_stream_ && !history_.is_empty())) {
+    return EarlierFlood::kMayLast;
+  }
+  if (signature_time_ <= loop_.now() - kRetentionWindow - kEvidenceWindow)
+    return EarlierFlood::kNone;
+  // The other streams' samples may be from the time of the flood.
+  return &stream == &own_stream_ && signature_time_ < loop_.now() - kMaxFloodSignAge
+             ? EarlierFlood::kEnded
+             : EarlierFlood::kMayLast;
 }
 
 // A member that decides by itself knows neither a close, the operator's choices nor an aggregate's

@@ -88,7 +88,8 @@ class IncidentDriver {
   bool resume_round();
   void start_status_round();
   RoundRequest build_request(bool has_priority) const;
-  bool may_follow_flood(const SampleStream& stream) const;
+  TimePoint get_limited_flood_time(const TrafficFilter& filter) const;
+  EarlierFlood get_earlier_flood(const SampleStream& stream) const;
   bool may_send_limit_request() const;
   void record_round_start(SampleStream& stream);
 

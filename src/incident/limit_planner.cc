@@ -445,6 +445,14 @@ class LimitPlanner {
         judgement.decision.verdict = detour.verdict;
         judgement.decision.reason = detour.reason;
       }
+      const auto is_backscatter = [&](const SampleStream* each) {
+        return each->backscatter.explains_traffic(link, group.filter, evidence.samples,
+                                                  entry.traffic[index].delivered_pps);
+      };
+      if (std::ranges::any_of(input_.streams, is_backscatter)) {
+        judgement.decision.verdict = wire::VERDICT_LEGITIMATE;
+        judgement.decision.reason = wire::VERDICT_REASON_OUTSIDE_SIGNATURE;
+      }
       // Uploads do not show the clients that a rule must spare.
       judgement.decision.is_provisional |=
           stream.source == SampleSource::kOffered && group.uses_handshakes;

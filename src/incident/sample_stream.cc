@@ -42,7 +42,8 @@ bool has_signature(std::span<const TrafficGroup> groups) {
 
 bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                                  const NormalTraffic& normal,
-                                 std::span<const LimitedTraffic> limited, bool follows_flood) {
+                                 std::span<const LimitedTraffic> limited,
+                                 EarlierFlood earlier_flood) {
   std::vector<const WeightedSamples*> batches{&samples};
   const TimePoint newest_time = samples.samples.empty() ? TimePoint{} : samples.get_newest_time();
   for (const EvidenceWindow::Round& round : window.get_rounds()) {
@@ -64,10 +65,11 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .has_rates = pps_per_packet > 0,
                           .normal = normal,
                           .limited = limited,
-                          .follows_flood = follows_flood,
+                          .earlier_flood = earlier_flood,
                           .request_rates = std::move(request_rates)});
   // Only the destination's whole rate can show that a link's rise is rerouted traffic.
-  if ((normal.is_partial || !normal.ceilings_pps) && !follows_flood && !has_signature(groups)) {
+  if ((normal.is_partial || !normal.ceilings_pps) && earlier_flood == EarlierFlood::kNone &&
+      !has_signature(groups)) {
     for (TrafficGroup& group : groups) {
       // ACKs and resets rise with the clients.
       const bool follows_clients = group.filter.vector == wire::VECTOR_TCP_ACK ||
@@ -159,6 +161,7 @@ void SampleStream::update_entries() {
   found_groups = groups;
   detour_exits = find_detour_exits(window);
   found = find_entries(window, found_groups);
+  if (!groups.empty()) backscatter.add_window(window, groups.front().filter.destination);
   check_missing_outcomes();
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;
   // A route hides answers for long. A burst at an overloaded victim only resembles that.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "evidence/entries.h"
+#include "incident/backscatter.h"
 #include "incident/detour_exits.h"
 #include "incident/round_schedule.h"
 
@@ -28,6 +29,7 @@ struct SampleStream {
   std::vector<TrafficGroup> found_groups;
   DetourExits detour_exits;                        // Of `window`.
   std::map<DirectedLink, TimePoint> answer_times;  // When an entry last had many handshakes.
+  BackscatterBounds backscatter;
   // The newest sample of each entry whose latest handshakes all completed.
   std::map<DirectedLink, TimePoint> client_times;
   // For how long the window has had SYNs without any handshake, up to `outcome_check_time`.
@@ -41,7 +43,7 @@ struct SampleStream {
   // Returns false if they are not worth a round.
   bool update_groups(const WeightedSamples& samples, const TrafficFilter& filter,
                      const NormalTraffic& normal, std::span<const LimitedTraffic> limited,
-                     bool follows_flood);
+                     EarlierFlood earlier_flood);
   // For the history, whose ceilings may have learned the flood: sets the groups' surplus to the
   // rate of `samples` that `victim` no longer receives. Returns true if a group has any.
   bool adopt_surplus(const WeightedSamples& samples, const SampleStream& victim,

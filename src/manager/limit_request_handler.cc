@@ -25,6 +25,22 @@ bool has_lease(const wire::EnforcementReport& report, const wire::Limit& limit) 
   });
 }
 
+// A customer that receives the samples may return them in a routing loop. Only the requester, which
+// has the other links' matches, can tell that from an entry.
+bool may_return_samples(const wire::Query& query, const Link& link,
+                        const wire::LookupResponse& response) {
+  if (link.kind != wire::LINK_KIND_CUSTOMER) return false;
+  size_t match_count = 0;
+  for (const wire::DirectionResult& result : response.results()) {
+    if (result.direction() != wire::DIRECTION_OUT) continue;
+    for (const wire::BucketMatches& bucket : result.matches()) {
+      const auto indexes = decode_index_set(bucket.samples(), query.samples().ages_ms_size());
+      if (indexes) match_count += indexes->size();
+    }
+  }
+  return match_count >= kMinGroupSampleCount;
+}
+
 }  // namespace
 
 bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Link& link,
@@ -48,7 +64,7 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
                    limits.error().message);
     return false;
   }
-  if (limits->empty()) return false;
+  if (limits->empty() || may_return_samples(query, link, response)) return false;
 
   const wire::EnforcementReport report =
       orders_.build_report(request.origin, from_wire(query.watch().filter())->destination);

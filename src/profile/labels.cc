@@ -348,6 +348,13 @@ class VectorLabeller {
   const std::vector<TrafficGroup>& get_solicited_groups() const { return solicited_; }
   double get_rest_pps() const { return sum_weights(rest_) + dropped_pps_; }
 
+  // A limited signature remains a group without samples after its flood has ended.
+  bool has_sampled_signature() const {
+    return std::ranges::any_of(signatures_, [&](const TrafficGroup& signature) {
+      return select_packets(samples_, signature.filter).size() >= kMinGroupSampleCount;
+    });
+  }
+
   // True if handshakes or a signature show a flood, so that rates need not.
   bool has_labelled_flood() const {
     return !signatures_.empty() || (plain_.uses_handshakes && dropped_pps_ > sum_weights(rest_)) ||
@@ -694,7 +701,12 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
     }
   }
   const bool has_labelled_flood =
-      input.follows_flood || std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
+      input.earlier_flood != EarlierFlood::kNone ||
+      std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
+  const bool has_signature =
+      input.earlier_flood == EarlierFlood::kEnded
+          ? std::ranges::any_of(labellers, &VectorLabeller::has_sampled_signature)
+          : input.earlier_flood == EarlierFlood::kMayLast || signature_count > 0;
   std::vector<TrafficGroup> groups;
   for (const VectorLabeller& labeller : labellers) {
     std::ranges::copy(labeller.get_solicited_groups(), std::back_inserter(groups));
@@ -704,7 +716,7 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
       groups.push_back(signature);
     }
     std::optional<TrafficGroup> plain =
-        labeller.build_plain_group(has_labelled_flood, input.follows_flood || signature_count > 0);
+        labeller.build_plain_group(has_labelled_flood, has_signature);
     if (!plain) continue;
     const auto add_plain_group = [&](const TrafficFilter& filter) {
       plain->filter = filter;

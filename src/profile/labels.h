@@ -87,13 +87,20 @@ struct TrafficGroup {
   bool operator==(const TrafficGroup&) const = default;
 };
 
+// A flood that the samples lack, and that may explain the alert.
+enum class EarlierFlood : uint8_t {
+  kNone,
+  kEnded,    // The links' peaks still include the retransmissions that it caused.
+  kMayLast,  // It may only have paused.
+};
+
 struct LabelInput {
   TrafficFilter filter;  // The incident's. With VECTOR_ANY, each vector is judged separately.
   std::span<const ObservedPacket> samples;
   bool has_rates = true;  // Otherwise the weights are only relative.
   const NormalTraffic& normal;
   std::span<const LimitedTraffic> limited;
-  bool follows_flood = false;  // An earlier flood, which the samples lack, may explain the alert.
+  EarlierFlood earlier_flood = EarlierFlood::kNone;
   SentRequests request_rates;
 };
 

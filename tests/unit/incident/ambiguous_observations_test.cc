@@ -55,5 +55,42 @@ TEST_F(AmbiguousObservationTest, KnownIssueFloodThatPredatesItsProbesIsNormal) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("c-edge")), "c-edge");
 }
 
+// After a flood with a header value, another one copies the clients, at 30 times its link's peak
+// and 4 times the destination's.
+class FloodAfterSignatureTest : public IncidentTest {
+ protected:
+  void start_second_flood() {
+    add_flow(kFromB, 270).spec.vector = wire::VECTOR_UDP;
+    Flow& second = add_flow(kFromD, 30);
+    second.spec.vector = wire::VECTOR_UDP;
+    start_alliance();
+    run_for(5s);
+    Flow& first = add_flow(kFromC, 1000);
+    first.spec.vector = wire::VECTOR_ICMP;
+    open_incident({.filter = {make_alert().filter.destination}});
+    run_for(5s);
+    first.pps = 0;
+    run_for(12s);
+    ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+    second.pps = 900;
+  }
+};
+
+// Equals a crowd during a pause of the first flood.
+TEST_F(FloodAfterSignatureTest, KnownIssueFloodWaitsWhileTheFirstMayHavePaused) {
+  start_second_flood();
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("d-edge")), "d-edge");
+}
+
+TEST_F(FloodAfterSignatureTest, FloodIsLimitedOnceTheLongestPauseHasPassed) {
+  start_second_flood();
+  expect_limits_throughout({"c-edge"}, 45s - 12s);
+  run_for(10s);
+  EXPECT_TRUE(get_limited_links().contains("d-edge"));
+  run_for(20s);
+  expect_limits_throughout({"d-edge"}, 60s);
+}
+
 }  // namespace
 }  // namespace bifrost

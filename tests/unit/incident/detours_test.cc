@@ -67,5 +67,53 @@ TEST_F(DetourTest, KnownIssueOtherPacketsTtlsExchangeIngressAndReentry) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_reentries(), Names{"d-edge3"}), R"({ "d-edge" })");
 }
 
+// The victim's router returns packets for unused addresses by its default route.
+class RoutingLoopTest : public DetourTest {
+ protected:
+  static Path append_loop(Path path) {
+    path.insert(path.end(), 21, "a-victim");
+    return path;
+  }
+};
+
+TEST_F(RoutingLoopTest, VictimsLinkIsNoEntry) {
+  min_rate_ = {50};
+  play_flood(append_loop(kFromC));
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_EQ(get_reentries(), Names{});
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(RoutingLoopTest, ShareCountsEachPacketOnce) {
+  start_alliance();
+  add_flow(append_loop(kFromC), 500);
+  add_flow(kFromD, 1500);
+  open_incident();
+  run_for(3s);
+  const IncidentView view = get_view();
+  ASSERT_EQ(get_links(view.findings.ingress()), (Names{"c-edge", "d-edge"}));
+  for (const auto& entry : view.findings.ingress())
+    EXPECT_NEAR(entry.share(), entry.link() == "c-edge" ? 0.25 : 0.75, 0.08) << entry.link();
+}
+
+TEST_F(RoutingLoopTest, FloodThatStartsOnTheVictimsLinkIsNamed) {
+  play_flood({"a-victim", "a-victim"});
+  EXPECT_EQ(get_named_links(), Names{"a-victim"});
+}
+
+TEST_F(RoutingLoopTest, KnownIssueLoopHidesAnUnprobedEntryOfTheVictimsMember) {
+  unprobed_ends_ = {"a-edge@a"};
+  play_flood(append_loop({"a-edge", "a-victim"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rule("a-victim").match.direction, wire::DIRECTION_OUT),
+                          "DIRECTION_OUT");
+}
+
+TEST_F(RoutingLoopTest, KnownIssueLoopOverASecondLinkIsLimited) {
+  has_second_victim_link_ = true;
+  play_flood({"a-edge", "a-victim", "a-victim2", "a-victim", "a-victim2", "a-victim", "a-victim2"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"a-edge"}),
+                          R"({ "a-edge", "a-victim2" })");
+}
+
 }  // namespace
 }  // namespace bifrost

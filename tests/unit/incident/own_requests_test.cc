@@ -419,5 +419,73 @@ TEST_F(OwnRequestTest, TransferDoesNotKeepRuleOfEndedFlood) {
   expect_limits_throughout({}, 5s);
 }
 
+// A SYN flood forges sources within the alerted prefix, which therefore receives the SYN-ACKs too.
+class BackscatterTest : public OwnRequestTest {
+ protected:
+  BackscatterTest() { has_second_victim_link_ = true; }
+
+  Flow& start_syn_flood(double pps) {
+    add_clients(kFromB, 50);
+    start_alliance();
+    Flow& flood = add_flow(kFromC, pps);
+    flood.spec.source_prefixes = {*parse_prefix("198.18.0.128/25")};
+    return flood;
+  }
+
+  Flow& add_syn_acks(const Path& path, double pps) {
+    Flow& flow = add_flow(path, pps, "198.18.0.128");
+    flow.host_count = 128;
+    flow.spec.vector = wire::VECTOR_TCP_SYN_ACK;
+    flow.spec.source_prefixes = {*parse_prefix(kVictim)};
+    return flow;
+  }
+
+  void open_prefix_incident() {
+    open_incident({.filter = {*parse_prefix("198.18.0.0/24")}});
+    run_for(5s);
+  }
+};
+
+TEST_F(BackscatterTest, RepliesThatTheMemberDiscardsAreNoFlood) {
+  start_syn_flood(1500);
+  add_syn_acks({"a-victim"}, 1500);
+  open_prefix_incident();
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(BackscatterTest, RetransmittedRepliesToAnotherCustomerAreNoFlood) {
+  Flow& flood = start_syn_flood(1500);
+  Flow& replies = add_syn_acks({"a-victim", "a-victim2"}, 1500);
+  open_prefix_incident();
+  flood.pps = 0;
+  replies.pps = 500;
+  expect_limits_throughout({"c-edge"}, 31s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+TEST_F(BackscatterTest, FloodThatCopiesTheRepliesOnAnotherLinkIsLimited) {
+  start_syn_flood(1500);
+  add_syn_acks({"a-victim", "a-victim2"}, 1500);
+  add_syn_acks({"d-edge", "a-d", "a-victim2"}, 1500);
+  open_prefix_incident();
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+}
+
+TEST_F(BackscatterTest, MoreRepliesThanTheRequestsExplainAreLimited) {
+  start_syn_flood(200);
+  add_syn_acks({"a-victim", "a-victim2"}, 4000);
+  open_prefix_incident();
+  EXPECT_TRUE(get_limited_links().contains("a-victim"));
+}
+
+TEST_F(BackscatterTest, KnownIssueRepliesOnASecondLinkAreLimited) {
+  start_syn_flood(1500);
+  add_syn_acks({"a-victim2"}, 1500);
+  open_prefix_incident();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}),
+                          R"({ "a-victim2", "c-edge" })");
+}
+
 }  // namespace
 }  // namespace bifrost
