@@ -9,7 +9,7 @@ probe, limited the link as well.
 
 **Fix.** A packet does not enter on the customer link that delivered it, if it also arrived on another link. The order in a
 query leaves out a customer link that delivers 16 samples, so that the requester decides. Shares scale the passes down to
-the entry's count.
+the entry's count, and handshakes do not stand for them: the clients' rate was otherwise so high that the count renewed no limit.
 
 **Cost.** A flood that does start on the victim's link needs a separate order, which takes one more local round trip.
 

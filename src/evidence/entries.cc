@@ -275,6 +275,24 @@ class HandshakeScale {
   std::map<IpAddress, HostWeights> hosts_;
 };
 
+// Handshakes represent all sampled SYNs, but the passes of a routing loop reach no host. Returns
+// the part of the SYNs that do, erring high.
+double estimate_unlooped_syn_fraction(const Round& round) {
+  if (std::ranges::none_of(round.has_looped, std::identity{})) return 1;
+  const WeightedSamples& samples = round.result->get_samples();
+  double syn_count = 1;
+  double looped_count = 0;
+  for (size_t index = 0; index < samples.samples.size(); ++index) {
+    if (samples.details[index].uniform_weight == 0 ||
+        !matches_vector(samples.samples[index].input, wire::VECTOR_TCP_SYN)) {
+      continue;
+    }
+    ++syn_count;
+    if (round.has_looped[index]) ++looped_count;
+  }
+  return 1 - looped_count / syn_count;
+}
+
 void add_attribution(const Round& round, const Attribution& attribution, bool is_reentry,
                      std::span<const std::optional<size_t>> group_indexes, double pps_per_packet,
                      const HandshakeCoverage& handshakes, EntryCandidate& candidate) {
@@ -283,6 +301,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   candidate.entry.upstream_asn = attribution.upstream_asn;
   for (GroupEvidence& group : candidate.entry.groups) group.samples.widen_errors(samples);
   const HandshakeScale scale(samples, attribution.samples);
+  const double pps_per_handshake = pps_per_packet * estimate_unlooped_syn_fraction(round);
   for (const uint32_t index : attribution.samples) {
     const SampleDetail& detail = samples.details[index];
     candidate.input_hashes.push_back(round.result->get_input_hashes()[index]);
@@ -296,7 +315,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     GroupEvidence& group = candidate.entry.groups[*group_index];
     LinkTraffic& traffic = candidate.entry.traffic[*group_index];
     traffic.add_sample(detail.handshake, detail.weight * pps_per_packet,
-                       scale.get_handshake_weight(index) * pps_per_packet);
+                       scale.get_handshake_weight(index) * pps_per_handshake);
     if (!is_reentry)
       candidate.entry.own_traffic[*group_index].add_sample(detail.handshake,
                                                            detail.weight * pps_per_packet, 0);
@@ -317,7 +336,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     if (detail.handshake == Handshake::kComplete && group_index &&
         !std::ranges::binary_search(attribution.samples, index)) {
       candidate.entry.traffic[*group_index].transit_client_pps +=
-          transit_scale.get_handshake_weight(index) * pps_per_packet;
+          transit_scale.get_handshake_weight(index) * pps_per_handshake;
     }
   }
 }

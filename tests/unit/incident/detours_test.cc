@@ -96,6 +96,20 @@ TEST_F(RoutingLoopTest, ShareCountsEachPacketOnce) {
     EXPECT_NEAR(entry.share(), entry.link() == "c-edge" ? 0.25 : 0.75, 0.08) << entry.link();
 }
 
+TEST_F(RoutingLoopTest, ClientRateExcludesThePasses) {
+  traffic_.are_answers_visible = true;
+  min_rate_ = {50};
+  add_clients(kFromC, 20);
+  start_alliance();
+  add_flow(kFromC, 100);
+  // No probe of the victim sees an answer to these.
+  add_flow(append_loop(kFromC), 1000).answer_path = {"d-edge"};
+  open_incident();
+  run_for(30s);
+  const Rule rule = get_rule("c-edge");
+  EXPECT_NEAR(rule.classes.value().verified_rate.pps, 55, 35);
+}
+
 TEST_F(RoutingLoopTest, FloodThatStartsOnTheVictimsLinkIsNamed) {
   play_flood({"a-victim", "a-victim"});
   EXPECT_EQ(get_named_links(), Names{"a-victim"});
