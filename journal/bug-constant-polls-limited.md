@@ -12,6 +12,6 @@ and the client's port or prefix became the signature.
 **Cost.** A flood of such copies from fewer than 8 sources has no signature within the ceiling. It equals those clients.
 
 **Failed attempt.** Including ports from 1024 on made `irregular` 230811258 miss its deadline. The IP identification
-[replaced the port](bug-port-decides-between-polls-and-flood.md) as the test.
+[is now tested too](bug-port-decides-between-polls-and-flood.md), but polls from lower ports remain open.
 
 **Test.** `LabelsTest.ConstantPollsOfOneClientAreNoSignature`.

@@ -14,8 +14,12 @@ links, later handshakes are left to the next measurement, whether complete or no
 **Rejected:** Discarding the outcomes near another link's gap. Such a mirror is nearly always in a gap, so only ceilings would remain.
 Discarding only the incomplete ones lets clients [vouch for a flood](bug-clients-vouch-for-flood-on-split-paths.md).
 
-**Cost:** If a busy link of the victim falls silent, new outcomes wait for up to 6 s. One optional field between a member's own nodes.
+**Failed attempt:** Counting each ACK as a segment. An independent tester (a model) showed that a periodic download then passed for a
+late mirror, and delayed names by up to 6 s. The ACKs that a probe processes together now count once.
+
+**Cost:** While outcomes wait, the estimate of the clients' rate varies widely.
+If a busy link of the victim falls silent, new outcomes wait for up to 6 s. One optional field between a member's own nodes.
 
 **Left:** A mirror that is silent for over 6 s [equals an idle link](ambiguous-observations.md), and waiting longer would break L4.
 
-**Test:** `LateMirrorTest`, and `TwoVictimLinksTest.FloodThatStartsAsALinkFailsIsNamedInTime` for the cost.
+**Test:** `LateMirrorTest`, `StallDetectorTest`, and `TwoVictimLinksTest.FloodThatStartsAsALinkFailsIsNamedInTime` for the cost.

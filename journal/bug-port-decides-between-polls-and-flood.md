@@ -5,10 +5,14 @@ from a port below 32768, which a NAT may choose, were limited. A flood of one UD
 
 **Cause:** The port says nothing about whether equal packets are copies.
 
-**Fix:** A stack gives each IPv4 packet another identification, or 0. Equal UDP packets from any port of 1024 or more are therefore
-possible polls if they have no identification or 0, and otherwise copies.
+**Fix:** A stack gives each IPv4 packet another identification, or 0. Equal UDP packets with any other value are therefore copies,
+whatever their port.
 
-**Cost:** A flood of such packets from under 8 sources has no signature within the ceiling, now also from ports 1024 to 32767. It gives
-the same packets as the polls, and a service answers both.
+**Failed attempt:** Taking equal packets without an identification for polls from port 1024 on. An independent tester (a model) showed
+that floods of 100 to 600 pps from such ports were then missed, late or limited with their link's clients in 12 of 12 runs. It was undone.
 
-**Test:** `LabelsTest.CopiesFromAClientPortArePollsUnlessTheyRepeatAnIdentification`.
+**Open:** In IPv6, or with the identification 0, the port still decides within the victim's ceiling. A flood from one source gives the
+same packets as the polls, and a service answers both.
+
+**Test:** `LabelsTest.CopiesThatRepeatAnIdentificationAreNoPolls`. The open cases are `KnownIssueConstantPollsFromALowPortAreASignature`
+and `KnownIssueCopiesWithoutAnIdentificationPassForPolls`.

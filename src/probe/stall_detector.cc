@@ -16,13 +16,8 @@ void StallDetector::add_segments(const HandshakeSegments& segments) {
        segments.syns | std::views::reverse | std::views::take(kReadTimeCount)) {
     read_times_.push_back(syn.sample.time);
   }
-  // The ACKs are assumed to be evenly spaced.
-  const int64_t ack_count = std::ssize(segments.acks);
-  const Duration ack_interval =
-      (segments.last_ack_time - segments.first_ack_time) / std::max<int64_t>(1, ack_count - 1);
-  for (int64_t index = 0; index < std::min<int64_t>(ack_count, kReadTimeCount); ++index) {
-    read_times_.push_back(segments.last_ack_time - index * ack_interval);
-  }
+  // A transfer's ACKs come in bursts, so they are one event. A link of split paths has SYNs too.
+  if (!segments.acks.empty()) read_times_.push_back(segments.last_ack_time);
   std::ranges::sort(read_times_, std::greater{});
   read_times_.resize(std::min(read_times_.size(), kReadTimeCount));
 }

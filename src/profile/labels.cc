@@ -90,7 +90,7 @@ bool may_be_polls(const PacketPointers& packets) {
   return std::ranges::all_of(packets, [](const ObservedPacket* packet) {
     return packet->input.get_protocol() == kProtocolUdp &&
            packet->input.get_ipv4_identification() == 0 &&
-           packet->input.get_source_port() >= kMinClientPort;
+           packet->input.get_source_port() >= kMinEphemeralPort;
   });
 }
 

@@ -315,6 +315,18 @@ TEST_F(SplitPathTest, ClientsDoNotVouchForAFlood) {
   EXPECT_LT(outcomes.completed_count, 0.5 * outcomes.answered_count);
 }
 
+TEST(StallDetectorTest, SilenceAfterABurstOfAcksIsNoStall) {
+  StallDetector detector;
+  const TimePoint time{1h};
+  detector.add_segments(
+      {.acks = std::vector<SegmentKey>(100), .first_ack_time = time, .last_ack_time = time});
+  EXPECT_FALSE(detector.find_stall_start(time + 2s, {}));
+  HandshakeSegments segments{.syns = std::vector<RetainedSample>(100)};
+  for (RetainedSample& syn : segments.syns) syn.sample.time = time;
+  detector.add_segments(segments);
+  EXPECT_TRUE(detector.find_stall_start(time + 2s, {}));
+}
+
 TEST(AckHistoryTest, RetainsTheNewestAcksWithinItsCapacity) {
   AckHistory history;
   const TimePoint start;
