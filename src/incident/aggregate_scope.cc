@@ -10,11 +10,18 @@ namespace {
 
 // A host's driver needs samples for its order.
 constexpr double kMinNarrowedRulePps = 10;
+// Host rules arrive too late for a flood that reaches further hosts more often in kLimitHoldTime.
+constexpr size_t kMaxOnsetCount = 2;
+// The first rounds may each show only some hosts of one onset.
+constexpr Duration kMinOnsetInterval = 2s;
 
 }  // namespace
 
 void AggregateScope::remove_unneeded_limits(DesiredLimits& limits, TimePoint now) {
   dominant_hosts_.clear();
+  std::erase_if(flood_onsets_, [&](const auto& element) {
+    return element.second.update_time < now - kLimitHoldTime;
+  });
   const auto has_ended = [&](const auto& element) {
     const auto limit = limits.find(element.first);
     return limit == limits.end() || limit->second.is_manual || settings_.hosts.empty();
@@ -141,8 +148,41 @@ bool AggregateScope::keep_spread_flood(const LimitKey& key, DesiredLimit& desire
   // Such rules hide a part of the flood from the samples.
   if (replaces_host_rule) return true;
   const std::optional<std::vector<Prefix>> hosts = find_flooded_hosts(key, desired);
-  if (hosts) dominant_hosts_.insert(hosts->begin(), hosts->end());
-  return !hosts;
+  if (!hosts || !has_capacity_for_hosts(key, *hosts) || track_flood_moves(key, *hosts, now))
+    return true;
+  dominant_hosts_.insert(hosts->begin(), hosts->end());
+  return false;
+}
+
+// One rule must stay free, because a prefix rule cannot replace those of other targets.
+bool AggregateScope::has_capacity_for_hosts(const LimitKey& key,
+                                            std::span<const Prefix> hosts) const {
+  const std::vector<TrafficFilter> parts = list_limited_parts(key);
+  const size_t missing_count = std::ranges::count_if(hosts, [&](const Prefix& host) {
+    return std::ranges::count(parts, host, &TrafficFilter::destination) == 0;
+  });
+  // A host's driver also orders a rule for each flood that the prefix rules already limit.
+  const size_t host_rule_count =
+      1 + std::ranges::count(leases_.get_leases() | std::views::keys, key.link.asn,
+                             [](const LeaseKey& other) { return other.link.asn; });
+  return missing_count == 0 ||
+         (missing_count * host_rule_count < leases_.get_free_rule_count(key.link.asn) &&
+          !settings_.full_members.contains(key.link.asn));
+}
+
+bool AggregateScope::track_flood_moves(const LimitKey& key, std::span<const Prefix> hosts,
+                                       TimePoint now) {
+  if (hosts.empty()) return false;
+  FloodOnsets& onsets = flood_onsets_[key];
+  onsets.update_time = now;
+  std::erase_if(onsets.times, [&](TimePoint time) { return time < now - kLimitHoldTime; });
+  for (const Prefix& host : hosts) {
+    if (onsets.hosts.insert(host).second &&
+        (onsets.times.empty() || onsets.times.back() < now - kMinOnsetInterval)) {
+      onsets.times.push_back(now);
+    }
+  }
+  return onsets.times.size() > kMaxOnsetCount;
 }
 
 // Returns the few hosts without which the match of `key` would be no flood, if there are such.

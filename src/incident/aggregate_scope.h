@@ -28,6 +28,12 @@ class AggregateScope {
   bool is_superseded() const;
 
  private:
+  struct FloodOnsets {
+    std::set<Prefix> hosts;
+    std::vector<TimePoint> times;  // When `hosts` grew.
+    TimePoint update_time;
+  };
+
   // The parts of the match of `key`, at most one per address, that narrower rules limit.
   std::vector<TrafficFilter> list_limited_parts(const LimitKey& key) const;
   // The same, or with a sole member the parts that the hosts' drivers would limit.
@@ -39,6 +45,9 @@ class AggregateScope {
   bool keep_spread_flood(const LimitKey& key, DesiredLimit& desired, TimePoint now);
   std::optional<std::vector<Prefix>> find_flooded_hosts(const LimitKey& key,
                                                         const DesiredLimit& desired) const;
+  bool has_capacity_for_hosts(const LimitKey& key, std::span<const Prefix> hosts) const;
+  // Records the flooded `hosts`. Returns true if the flood of `key` keeps moving to further ones.
+  bool track_flood_moves(const LimitKey& key, std::span<const Prefix> hosts, TimePoint now);
   bool keep_shared_rule(const LimitKey& key, DesiredLimit& desired, TimePoint now);
   size_t count_missing_host_rules(const LimitKey& key, TimePoint now) const;
 
@@ -46,6 +55,7 @@ class AggregateScope {
   const LinkCounts& counts_;
   const LeaseController& leases_;
   std::set<Prefix> dominant_hosts_;
+  std::map<LimitKey, FloodOnsets> flood_onsets_;
   std::map<LimitKey, TimePoint> other_flood_times_;  // With a sole member.
   std::map<LimitKey, size_t> narrowed_rules_;        // With the count of missing host rules.
 };

@@ -309,6 +309,28 @@ TEST_F(AggregatedHostsTest, SignatureOfOtherHostsDoesNotHideFloodOfHostWithinPre
   EXPECT_EQ(list_destinations("d-edge"), Names{"198.18.0.100/32"});
 }
 
+TEST_F(AggregatedHostsTest, FloodThatMovesBetweenHostsGetsPrefixRule) {
+  start_aggregated_flood(wire::VECTOR_ANY);
+  for (int index = 0; index < 10; ++index) {
+    Flow& flood = add_flow(kFromD, 1500, format_address(index));
+    const double delivered_pps = measure_delivered_pps(flood, 3s);
+    if (index >= 5) {
+      EXPECT_LT(delivered_pps, 150) << "at host " << index;
+    }
+    flood.pps = 0;
+  }
+  EXPECT_TRUE(list_destinations("d-edge").contains("198.18.0.0/28"));
+}
+
+TEST_F(AggregatedHostsTest, SecondFloodGetsPrefixRuleIfHostRulesDoNotFit) {
+  policies_['c'].defaults.max_rules = 2;
+  start_aggregated_flood(wire::VECTOR_ANY);
+  std::vector<const Flow*> floods;
+  for (const int index : {1, 6, 9, 14}) floods.push_back(&add_reflection(500, index));
+  run_for(15s);
+  for (const Flow* flood : floods) EXPECT_LT(measure_delivered_pps(*flood, 1s), 50);
+}
+
 // Hosts 1 to 3 share one rule, although the member has a free one by now.
 class MemberAggregateTest : public AggregatedHostsTest {
  protected:
