@@ -524,6 +524,8 @@ components:
               unix_s: {type: number}
               offered_pps: {type: number}
               delivered_pps: {type: number}
+              offered_unknown: {type: boolean, description: The rate is only a lower bound.}
+              delivered_unknown: {type: boolean}
         history: {$ref: "#/components/schemas/History"}
         new: {type: boolean, description: "After a change, whether it opened the incident."}
         copy_count:

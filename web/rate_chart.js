@@ -13,6 +13,22 @@ function roundUpAxis(value) {
   return Math.ceil(value / step) * step;
 }
 
+/** @typedef {'offered' | 'delivered'} Series */
+
+/**
+ * @param {RatePoint[]} points
+ * @param {Series} series
+ */
+function splitAtUnknownRates(points, series) {
+  /** @type {RatePoint[][]} */
+  const segments = [[]];
+  for (const point of points) {
+    if (point[`${series}_unknown`]) segments.push([]);
+    else segments[segments.length - 1].push(point);
+  }
+  return segments.filter((segment) => segment.length > 0);
+}
+
 /** @param {RatePoint[]} points At least two, oldest first. */
 function renderChart(points) {
   const start = points[0].unix_s;
@@ -23,14 +39,18 @@ function renderChart(points) {
   const getX = (fraction) => PLOT.left + fraction * (PLOT.right - PLOT.left);
   /** @type {(fraction: number) => number} */
   const getY = (fraction) => PLOT.bottom - fraction * (PLOT.bottom - PLOT.top);
-  /** @type {(style: string, field: 'offered_pps' | 'delivered_pps') => Content} */
-  const renderSeries = (style, field) => {
-    const line = points.map((point) => `${getX((point.unix_s - start) / duration).toFixed(1)},` +
-      getY(point[field] / maxRate).toFixed(1)).join(' ');
-    return h(`g.${style}`, {},
-      h('polygon', {points: `${PLOT.left},${PLOT.bottom} ${line} ${PLOT.right},${PLOT.bottom}`}),
-      h('polyline', {points: line}));
-  };
+  /** @type {(series: Series) => Content} */
+  const renderSeries = (series) => h(`g.${series}`, {},
+    splitAtUnknownRates(points, series).map((segment) => {
+      const positions = segment.map((point) => getX((point.unix_s - start) / duration).toFixed(1));
+      const line = segment.map((point, index) =>
+        `${positions[index]},${getY(point[`${series}_pps`] / maxRate).toFixed(1)}`).join(' ');
+      const [left, right] = [positions[0], positions[positions.length - 1]];
+      return [
+        h('polygon', {points: `${left},${PLOT.bottom} ${line} ${right},${PLOT.bottom}`}),
+        h('polyline', {points: line}),
+      ];
+    }));
   const axes = ['start', 'middle', 'end'].map((anchor, index) => {
     const fraction = index / 2;
     const y = getY(fraction);
@@ -43,12 +63,14 @@ function renderChart(points) {
     ];
   });
   return h('div.chart', {}, h('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`}, axes,
-    renderSeries('offered', 'offered_pps'), renderSeries('delivered', 'delivered_pps')));
+    renderSeries('offered'), renderSeries('delivered')));
 }
 
 /** @param {RatePoint[]} points */
 export function renderRateCard(points) {
+  const hasGap = points.some((point) => point.offered_unknown || point.delivered_unknown);
   return renderCard('Rate',
     points.length < 2 ? h('p.empty', {}, 'No measurements.') : renderChart(points),
-    h('div.legend', {}, h('span.offered', {}, 'offered'), h('span.delivered', {}, 'delivered')));
+    h('div.legend', {}, h('span.offered', {}, 'offered'), h('span.delivered', {}, 'delivered'),
+      hasGap ? h('small.muted', {}, 'gap: unknown rate') : null));
 }

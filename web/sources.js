@@ -46,9 +46,18 @@ export function listSources(incident) {
   return sources.sort((left, right) => right.entry.share - left.entry.share);
 }
 
+/**
+ * Returns a limit that was ordered for a vector which has no rule on the link.
+ * @param {Source} source
+ */
+function findMissingLimit(source) {
+  const vectors = new Set(source.limits.filter(isInForce).map((limit) => limit.vector));
+  return source.limits.find((limit) => !vectors.has(limit.vector));
+}
+
 /** @param {Source} source */
 export function isLimited(source) {
-  return source.limits.some(isInForce);
+  return source.limits.length > 0 && !findMissingLimit(source);
 }
 
 /** @param {Source[]} sources */
@@ -66,7 +75,7 @@ export function sumShares(sources) {
  * @returns {{severity: Severity, text: string}}
  */
 export function describeSourceState(source) {
-  const limit = source.limits.find(isInForce) || source.limits[0];
+  const limit = findMissingLimit(source) || source.limits.find(isInForce);
   if (limit) {
     const text = limit.state === 'active' ? 'limited' : formatConstant(limit.state);
     return {severity: getLeaseSeverity(limit), text};

@@ -80,6 +80,8 @@ interface RatePoint {
   unix_s: number;
   offered_pps: number;
   delivered_pps: number;
+  offered_unknown: boolean;
+  delivered_unknown: boolean;
 }
 
 interface IncidentSummary {

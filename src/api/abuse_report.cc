@@ -15,42 +15,6 @@
 namespace bifrost {
 namespace {
 
-// One lease over time. Its drop counter restarts when the rule is installed again.
-class LeaseHistory {
- public:
-  void add_status(const wire::LeaseStatus& status, std::optional<double> unix_s) {
-    if (has_rule(status.state()) && !has_rule(status_.state())) {
-      earlier_drop_count_ += drop_count_.value_or(0);
-      if (drop_count_) drop_count_ = 0;
-    }
-    if (status.has_dropped_packet_count()) {
-      drop_count_ = std::max(drop_count_.value_or(0), status.dropped_packet_count());
-    }
-    if (!requested_unix_s_) requested_unix_s_ = unix_s;
-    if (is_live(status.state())) {
-      ended_unix_s_.reset();
-    } else if (!ended_unix_s_) {
-      ended_unix_s_ = unix_s;
-    }
-    status_ = status;
-  }
-
-  Json convert() const {
-    Json json = convert_lease(status_);
-    if (drop_count_) json["dropped_packet_count"] = earlier_drop_count_ + *drop_count_;
-    if (requested_unix_s_) json["requested_unix_s"] = *requested_unix_s_;
-    if (ended_unix_s_) json["ended_unix_s"] = *ended_unix_s_;
-    return json;
-  }
-
- private:
-  wire::LeaseStatus status_;
-  std::optional<uint64_t> drop_count_;
-  uint64_t earlier_drop_count_ = 0;
-  std::optional<double> requested_unix_s_;
-  std::optional<double> ended_unix_s_;
-};
-
 // Concurrent leases with the same match share one rule, and each of them reports its counter.
 class DropTotal {
  public:
@@ -62,6 +26,14 @@ class DropTotal {
     if (!counter_indexes_.contains(id) || (has_rule(status.state()) && !holder_ids.contains(id))) {
       counter_indexes_[id] =
           holder_ids.empty() ? next_counter_index_++ : counter_indexes_.at(*holder_ids.begin());
+    }
+    // The replicas' records may be out of order, so an identifier overrules their sequence.
+    if (const uint64_t counter_id = status.drop_counter_id()) {
+      size_t& index = counter_indexes_.at(id);
+      if (!indexes_by_counter_id_.contains(counter_id) && identified_indexes_.contains(index))
+        index = next_counter_index_++;
+      index = indexes_by_counter_id_.try_emplace(counter_id, index).first->second;
+      identified_indexes_.insert(index);
     }
     if (has_rule(status.state())) {
       holder_ids.insert(id);
@@ -83,7 +55,38 @@ class DropTotal {
   std::map<std::tuple<std::string, int, std::string>, std::set<std::string>> holder_ids_;
   std::map<std::string, size_t> counter_indexes_;  // By lease id.
   std::map<size_t, uint64_t> counts_;              // One for each installation of a rule.
+  std::map<uint64_t, size_t> indexes_by_counter_id_;
+  std::set<size_t> identified_indexes_;
   size_t next_counter_index_ = 0;
+};
+
+// One lease over time. Its drop counter restarts when the rule is installed again.
+class LeaseHistory {
+ public:
+  void add_status(const wire::LeaseStatus& status, std::optional<double> unix_s) {
+    drop_total_.add_status(status);
+    if (!requested_unix_s_) requested_unix_s_ = unix_s;
+    if (is_live(status.state())) {
+      ended_unix_s_.reset();
+    } else if (!ended_unix_s_) {
+      ended_unix_s_ = unix_s;
+    }
+    status_ = status;
+  }
+
+  Json convert() const {
+    Json json = convert_lease(status_);
+    if (const auto count = drop_total_.sum_counts()) json["dropped_packet_count"] = *count;
+    if (requested_unix_s_) json["requested_unix_s"] = *requested_unix_s_;
+    if (ended_unix_s_) json["ended_unix_s"] = *ended_unix_s_;
+    return json;
+  }
+
+ private:
+  wire::LeaseStatus status_;
+  DropTotal drop_total_;
+  std::optional<double> requested_unix_s_;
+  std::optional<double> ended_unix_s_;
 };
 
 Json convert_member_or_asn(const Roster& roster, Asn asn) {

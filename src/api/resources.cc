@@ -87,7 +87,9 @@ Json convert_limit(const Findings::Lease& limit) {
 Json convert_rate_point(const RatePoint& point) {
   return {{"unix_s", to_unix_seconds(point.time)},
           {"offered_pps", point.offered.pps},
-          {"delivered_pps", point.delivered.pps}};
+          {"delivered_pps", point.delivered.pps},
+          {"offered_unknown", point.is_offered_unknown},
+          {"delivered_unknown", point.is_delivered_unknown}};
 }
 
 Json list_mentioned_members(const Json& incident, const Roster& roster) {

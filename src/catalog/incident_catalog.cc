@@ -230,6 +230,14 @@ void IncidentCatalog::mark_history_verified() {
   if (!std::exchange(is_history_verified_, true)) groups_.reset();
 }
 
+void IncidentCatalog::mark_incidents_verified(const std::vector<const IncidentRecord*>& primaries) {
+  for (const IncidentRecord* primary : primaries) {
+    for (const IncidentRecord* record : get_records(*primary))
+      records_.at(record->id).is_seen_open = true;
+  }
+  if (!primaries.empty()) groups_.reset();
+}
+
 const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
   if (groups_) return *groups_;
   std::vector<const IncidentRecord*> records;

@@ -96,8 +96,9 @@ struct IncidentRecord {
   std::set<Asn> refusing_members;  // Their policies refuse the prefix of this retired aggregate.
   // Of the event with which an alert without a vector was given to this record.
   std::optional<EventRank> widening_order;
-  bool is_local = false;    // Opened by this process.
-  bool has_parent = false;  // A release before 0.4.0 opened it for another incident's vector.
+  bool is_local = false;      // Opened by this process.
+  bool is_seen_open = false;  // By this process, at the enforcers or at other members.
+  bool has_parent = false;    // A release before 0.4.0 opened it for another incident's vector.
   std::optional<Ordered<PacketRate>> tolerated_rate;  // Of an update.
   std::optional<Ordered<PacketRate>> repeated_alert_rate;
   std::map<std::tuple<uint32_t, std::string, Direction>, Ordered<LinkOverride>> link_overrides;
@@ -143,8 +144,10 @@ class IncidentCatalog {
   // Until this call, stored incidents may have been closed without this replica's knowledge, so
   // a local record is never merged into one of them.
   void mark_history_verified();
+  // The same for the records of incidents that other nodes have shown to be open.
+  void mark_incidents_verified(const std::vector<const IncidentRecord*>& primaries);
   bool is_verified(const IncidentRecord& record) const {
-    return is_history_verified_ || record.is_local;
+    return is_history_verified_ || record.is_local || record.is_seen_open;
   }
 
   // Returns null until the opening event has arrived, and after the record is removed.
@@ -205,6 +208,8 @@ class IncidentCatalog {
   std::optional<PacketRate> get_min_automatic_rate(const IncidentRecord& record) const {
     return find_tolerated_rates(record).min_automatic_rate;
   }
+  // The parts of that rate, if it is the sum of those of several vectors.
+  std::map<Vector, PacketRate> get_vector_rates(const IncidentRecord& target) const;
   // The latest rate that was set on `record` itself.
   std::optional<Ordered<PacketRate>> get_own_rate(const IncidentRecord& record) const;
   // The choices that are in effect in the incident, without those whose mode is automatic.

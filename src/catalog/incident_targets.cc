@@ -48,6 +48,51 @@ double sum_rates(const std::map<Prefix, double>& rates_pps) {
   return sum_pps;
 }
 
+// Compares the alerts' vectors by name, as a merge does.
+bool have_common_traffic(const TrafficFilter& first, const TrafficFilter& second) {
+  return !are_disjoint(first, second) &&
+         (first.vector == second.vector || first.vector == wire::VECTOR_ANY ||
+          second.vector == wire::VECTOR_ANY);
+}
+
+// The filter that `record` had at the time of a change with `order`.
+const TrafficFilter& get_scope(const IncidentRecord& record, EventRank order) {
+  return order < record.widening_order ? record.alert->value.filter : record.filter;
+}
+
+// The rates that are set for one destination. Each replaces the earlier ones for its traffic.
+class DestinationRates {
+ public:
+  void add_rate(const IncidentRecord& record, const Ordered<PacketRate>& rate) {
+    rates_.emplace_back(&get_scope(record, rate.order), rate);
+  }
+
+  std::map<Vector, PacketRate> sum_by_vector() const {
+    std::map<Vector, PacketRate> sums;
+    for (const ScopedRate& rate : rates_) {
+      const auto replaces_rate = [&](const ScopedRate& other) {
+        return other.second.order > rate.second.order &&
+               have_common_traffic(*other.first, *rate.first);
+      };
+      if (std::ranges::none_of(rates_, replaces_rate))
+        sums[rate.first->vector] += rate.second.value;
+    }
+    return sums;
+  }
+
+  // The sum has the order of the latest rate.
+  Ordered<PacketRate> sum_all() const {
+    Ordered<PacketRate> sum;
+    for (const PacketRate rate : sum_by_vector() | std::views::values) sum.value += rate;
+    for (const ScopedRate& rate : rates_) sum.order = std::max(sum.order, rate.second.order);
+    return sum;
+  }
+
+ private:
+  using ScopedRate = std::pair<const TrafficFilter*, Ordered<PacketRate>>;
+  std::vector<ScopedRate> rates_;
+};
+
 }  // namespace
 
 void IncidentCatalog::index_overlapping_records(Groups& groups) {
@@ -255,7 +300,21 @@ IncidentCatalog::ToleratedRates IncidentCatalog::find_tolerated_rates(
   return {std::max(get_value(rate), min_rate)};
 }
 
-// A sum of rates has the earliest order.
+std::map<Vector, PacketRate> IncidentCatalog::get_vector_rates(const IncidentRecord& target) const {
+  const auto rated = get_groups().records_with_rates.find(find_primary(target.id)->id);
+  if (target.filter.vector != wire::VECTOR_ANY || rated == get_groups().records_with_rates.end())
+    return {};
+  DestinationRates rates;
+  for (const IncidentRecord* record : rated->second) {
+    if (record->filter.destination == target.filter.destination)
+      rates.add_rate(*record, *get_own_rate(*record));
+  }
+  std::map<Vector, PacketRate> sums = rates.sum_by_vector();
+  if (sums.size() < 2 || get_tolerated_rate(target) != rates.sum_all().value) sums.clear();
+  return sums;
+}
+
+// A sum of several destinations' rates has the earliest order.
 std::optional<Ordered<PacketRate>> IncidentCatalog::find_rate_in_incident(
     const IncidentRecord& record) const {
   const Groups& groups = get_groups();
@@ -268,23 +327,29 @@ std::optional<Ordered<PacketRate>> IncidentCatalog::find_rate_in_incident(
   const Prefix& destination = record.filter.destination;
   std::optional<Ordered<PacketRate>> latest;
   std::optional<Ordered<PacketRate>> enclosing;
-  std::map<Prefix, double> inner_pps;
+  std::map<Prefix, DestinationRates> inner_rates;  // Includes `destination`.
   for (const IncidentRecord* other : primary.closure ? get_records(primary) : rated->second) {
     const Prefix& other_destination = other->filter.destination;
     const auto rate = other_destination.overlaps(destination) ? get_own_rate(*other) : std::nullopt;
-    if (!rate) continue;
+    if (!rate || !have_common_traffic(other->filter, record.filter)) continue;
     const bool is_later_inner_rate = !other_destination.contains(destination) &&
                                      !record.is_aggregate && rate->order > record.get_alert_order();
-    if (other_destination == destination || is_later_inner_rate) {
+    if (is_later_inner_rate) {
       keep_latest(latest, rate->order, rate->value);
-    } else if (other_destination.contains(destination)) {
+    } else if (!destination.contains(other_destination)) {
       // The rate of a wider alert does not replace that of this destination, but an update does.
       keep_latest(enclosing, rate->order, rate->value);
       if (const auto update = get_updated_rate(*other))
         keep_latest(latest, update->order, update->value);
     } else {
-      inner_pps[other_destination] = rate->value.pps;
+      inner_rates[other_destination].add_rate(*other, *rate);
     }
+  }
+  std::map<Prefix, double> inner_pps;
+  for (const auto& [prefix, rates] : inner_rates) {
+    const auto [order, sum] = rates.sum_all();
+    if (prefix == destination) keep_latest(latest, order, sum);
+    inner_pps[prefix] = sum.pps;
   }
   if (latest || enclosing) return latest ? latest : enclosing;
   if (record.is_aggregate) return sum_aggregated_rates(record);
@@ -295,14 +360,33 @@ std::optional<Ordered<PacketRate>> IncidentCatalog::find_rate_in_incident(
 // A destination without a rate counts with the mean of the others.
 std::optional<Ordered<PacketRate>> IncidentCatalog::sum_aggregated_rates(
     const IncidentRecord& aggregate) const {
-  std::set<Prefix> destinations;
-  std::map<Prefix, double> rates_pps;
+  std::map<Prefix, std::optional<Ordered<PacketRate>>> destinations;
+  std::vector<const IncidentRecord*> inner_aggregates;
   for (const IncidentRecord* record :
        aggregate.closure ? get_records(*find_primary(aggregate.id)) : get_open_records()) {
-    if (record->is_aggregate || !aggregate.covers_filter(record->filter)) continue;
-    destinations.insert(record->filter.destination);
-    if (const auto rate = get_own_rate(*record))
-      rates_pps[record->filter.destination] = rate->value.pps;
+    if (record == &aggregate || !aggregate.covers_filter(record->filter)) continue;
+    const auto rate = get_own_rate(*record);
+    if (record->is_aggregate) {
+      if (rate) inner_aggregates.push_back(record);
+      continue;
+    }
+    auto& latest = destinations[record->filter.destination];
+    if (rate) keep_latest(latest, rate->order, rate->value);
+  }
+  // The update of an aggregate that this one has replaced is shared by its destinations.
+  for (const IncidentRecord* inner : inner_aggregates) {
+    const auto [order, rate] = *get_own_rate(*inner);
+    const auto is_inside = [&](const auto& element) {
+      return inner->filter.destination.contains(element.first);
+    };
+    const double count = std::ranges::count_if(destinations, is_inside);
+    for (auto& element : destinations) {
+      if (is_inside(element)) keep_latest(element.second, order, PacketRate{rate.pps / count});
+    }
+  }
+  std::map<Prefix, double> rates_pps;
+  for (const auto& [destination, rate] : destinations) {
+    if (rate) rates_pps[destination] = rate->value.pps;
   }
   if (rates_pps.empty()) return std::nullopt;
   return Ordered<PacketRate>{
@@ -320,9 +404,7 @@ std::vector<IncidentCatalog::ScopedOverride> IncidentCatalog::list_own_overrides
     for (const auto& [source, start_time_us] : sources) {
       for (const auto& [order, choice] : source->link_overrides | std::views::values) {
         if (order.first <= start_time_us) continue;
-        const bool precedes_widening = order < record->widening_order;
-        changes.push_back(
-            {precedes_widening ? record->alert->value.filter : record->filter, choice, order});
+        changes.push_back({get_scope(*record, order), choice, order});
       }
     }
   }
@@ -393,14 +475,22 @@ std::vector<LinkOverride> IncidentCatalog::get_link_overrides(const IncidentReco
 std::vector<LinkOverride> IncidentCatalog::get_target_overrides(
     const IncidentRecord& target) const {
   const Prefix& destination = target.filter.destination;
-  std::map<std::pair<decltype(get_link_key({})), Vector>, LinkOverride> choices;
+  std::map<std::pair<decltype(get_link_key({})), TrafficFilter>, LinkOverride> choices;
   // For each link, a choice for an enclosing destination precedes those for the inner ones.
   for (auto& [scope, choice, order] : list_effective_overrides(*find_primary(target.id))) {
-    if (!scope.destination.overlaps(destination)) continue;
+    if (are_disjoint(scope, target.filter)) continue;
     if (scope.vector == target.filter.vector) choice.set_vector(wire::VECTOR_ANY);
     if (choice.vector() != wire::VECTOR_ANY && target.filter.vector != wire::VECTOR_ANY) continue;
-    const auto [known, is_new] =
-        choices.try_emplace({get_link_key(choice), choice.vector()}, choice);
+    TrafficFilter traffic = scope;
+    traffic.destination = destination;
+    traffic.vector = wire::VECTOR_ANY;
+    if (choice.mode() == LinkOverride::MODE_LIFTED && !includes_filter(traffic, target.filter)) {
+      *choice.mutable_scope() = to_wire(scope);
+    } else {
+      traffic = {destination};
+    }
+    traffic.vector = choice.vector();
+    const auto [known, is_new] = choices.try_emplace({get_link_key(choice), traffic}, choice);
     LinkOverride& result = known->second;
     const bool is_enclosing = scope.destination.contains(destination);
     // A choice for one port does not end the lift of another.

@@ -370,6 +370,7 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
   const Lease& lease = *table_.find_lease(lease_id);
   const RuleMatch match = table_.get_rule_match(lease);
   status->set_detail(synchronizer_.get_error(match));
+  status->set_drop_counter_id(synchronizer_.get_drop_counter_id(match));
   const Rule* rule = synchronizer_.find_installed_rule(match);
   if (rule == nullptr || rule->expiry <= now) return status;
   // After an unconfirmed change, the previous rule counts only if it is strict enough.

@@ -97,7 +97,8 @@ void RuleSynchronizer::read_final_drop_counts() {
     final_drop_counts_.clear();
     for (const Rule& rule : rules) {
       if (!rule.dropped_packet_count || !table_.list_lease_ids(rule.match).empty()) continue;
-      final_drop_counts_[rule.match] = *rule.dropped_packet_count;
+      final_drop_counts_[rule.match] =
+          drop_counters_[rule.match].record_count(*rule.dropped_packet_count);
     }
   });
 }
@@ -129,6 +130,17 @@ std::optional<double> RuleSynchronizer::find_drop_pps(const RuleMatch& match) co
   return rate == drop_rates_.end() ? std::nullopt : rate->second.pps;
 }
 
+uint64_t RuleSynchronizer::DropCounter::record_count(uint64_t count) {
+  if (count < listed_count) earlier_count += listed_count;
+  listed_count = count;
+  return earlier_count + count;
+}
+
+uint64_t RuleSynchronizer::get_drop_counter_id(const RuleMatch& match) const {
+  const auto counter = drop_counters_.find(match);
+  return counter == drop_counters_.end() ? 0 : counter->second.id;
+}
+
 void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   if (!readiness_) spdlog::info("the data plane is ready and has {} rules", rules.size());
   readiness_ = {};
@@ -136,6 +148,8 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   std::map<RuleMatch, Rule> missing_rules = std::exchange(installed_rules_, {});
   for (Rule rule : rules) {
     if (!has_restored_leases_) table_.restore_leases(rule, loop_.now());
+    if (auto& count = rule.dropped_packet_count)
+      count = drop_counters_[rule.match].record_count(*count);
     const auto previous = missing_rules.extract(rule.match);
     if (!previous || previous.mapped().dropped_packet_count != rule.dropped_packet_count) {
       updated_matches_.insert(rule.match);
@@ -153,6 +167,13 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   }
   has_restored_leases_ = true;
   measure_drop_rates();
+  for (auto& [match, counter] : drop_counters_) {
+    if (!installed_rules_.contains(match)) counter.record_count(0);
+  }
+  std::erase_if(drop_counters_, [this](const auto& element) {
+    return !installed_rules_.contains(element.first) &&
+           table_.list_lease_ids(element.first).empty();
+  });
   for (const RuleMatch& match : table_.list_rule_matches()) {
     const bool is_missing = missing_rules.contains(match);
     // The data plane's timer has ended the rule just before its lease.
@@ -174,6 +195,7 @@ void RuleSynchronizer::send_changes() {
   for (const RuleMatch& match : std::exchange(dirty_matches_, {})) {
     if (is_in_flight(match)) continue;  // Its result marks it again.
     std::optional<Rule> rule = table_.build_rule(match);
+    if (!rule && !installed_rules_.contains(match)) drop_counters_.erase(match);
     if (!is_equal(find_installed_rule(match), rule)) {
       changes.emplace_back(match, std::move(rule));
     } else if (errors_.erase(match) > 0) {
@@ -201,6 +223,8 @@ void RuleSynchronizer::send_change(const RuleMatch& match, const std::optional<R
     if (data_plane_.get_traits().confirms_rules) read_final_drop_counts();
     return data_plane_.remove_rule(match, std::move(on_done));
   }
+  if (!installed_rules_.contains(match))
+    drop_counters_.try_emplace(match, DropCounter{++last_counter_id_});
   // A router can lose a feature after the lease was granted, by reconnecting as an older version.
   const Result<> support = check_features(match.filter.pattern, rule->classes, get_features());
   support ? data_plane_.set_rule(*rule, std::move(on_done)) : on_done(support);
@@ -232,6 +256,8 @@ void RuleSynchronizer::handle_result(const RuleMatch& match, const std::optional
     Rule& installed = installed_rules_[match] = *rule;
     if (!previous) drop_rates_[match] = {.time = loop_.now()};
     if (previous) installed.dropped_packet_count = previous.mapped().dropped_packet_count;
+  } else {
+    drop_counters_.erase(match);
   }
   on_event_();
 }

@@ -25,6 +25,8 @@ class RuleSynchronizer {
   std::set<RuleMatch> take_updated_matches() { return std::exchange(updated_matches_, {}); }
   // Returns, once, what a rule had dropped just before its removal.
   std::optional<uint64_t> take_final_drop_count(const RuleMatch& match);
+  // See wire::LeaseStatus. It is unknown for a rule that the previous process installed.
+  uint64_t get_drop_counter_id(const RuleMatch& match) const;
 
   // Fails until the data plane is available and has been listed.
   const Result<>& get_readiness() const { return readiness_; }
@@ -52,6 +54,16 @@ class RuleSynchronizer {
     std::optional<double> pps;
   };
 
+  // Continues a rule's count when the data plane loses the rule or resets its counter.
+  struct DropCounter {
+    uint64_t id = 0;
+    uint64_t earlier_count = 0;
+    uint64_t listed_count = 0;
+
+    // Returns the total.
+    uint64_t record_count(uint64_t count);
+  };
+
   void measure_drop_rates();
   void handle_availability(const Result<>& availability);
   void request_listing();
@@ -74,6 +86,8 @@ class RuleSynchronizer {
   std::set<RuleMatch> dirty_matches_;
   std::set<RuleMatch> in_flight_matches_;
   std::set<RuleMatch> updated_matches_;
+  std::map<RuleMatch, DropCounter> drop_counters_;
+  uint64_t last_counter_id_ = loop_.wall_now().time_since_epoch().count();  // Differs by process.
   std::map<RuleMatch, uint64_t> final_drop_counts_;
   TimePoint next_final_count_time_ = TimePoint::min();
   Timer listing_timer_;

@@ -47,6 +47,29 @@ std::vector<std::string> CloseLearner::find_missing_closes() {
   return ids;
 }
 
+std::vector<const IncidentRecord*> CloseLearner::find_open_incidents() const {
+  const bool are_enforcers_connected = enforcers_.are_connected();
+  std::vector<const IncidentRecord*> primaries = catalog_.get_open_primaries();
+  std::erase_if(primaries, [&](const IncidentRecord* primary) {
+    if (catalog_.is_verified(*primary) || enforcers_.is_closed(primary->id)) return true;
+    bool has_lease = false;
+    bool has_unconfirmed_order = false;
+    for (const IncidentRecord* target : catalog_.get_targets(*primary)) {
+      const IncidentReplica* replica = find_driving_replica(*target);
+      if (replica == nullptr || !replica->has_completed_round()) return true;
+      for (const wire::IncidentFindings::Lease& limit : replica->get_reported_findings().limits()) {
+        const wire::LeaseState state = limit.status().state();
+        has_lease |= limit.status().expires_in_ms() > 0 &&
+                     catalog_.find_primary(limit.status().incident_id()) == primary;
+        has_unconfirmed_order |=
+            state == wire::LEASE_STATE_PENDING || state == wire::LEASE_STATE_WITHDRAWN;
+      }
+    }
+    return !has_lease && (has_unconfirmed_order || !are_enforcers_connected);
+  });
+  return primaries;
+}
+
 const IncidentReplica* CloseLearner::find_driving_replica(const IncidentRecord& record) const {
   const IncidentRecord* target = catalog_.find_target(record.id);
   const IncidentReplica* replica = target ? supervisor_.find_replica(target->id) : nullptr;

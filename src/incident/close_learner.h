@@ -32,6 +32,8 @@ class CloseLearner {
 
   // Call periodically. Returns the open records that have been closed.
   std::vector<std::string> find_missing_closes();
+  // Returns the unverified primaries that a member's lease or the local enforcers show to be open.
+  std::vector<const IncidentRecord*> find_open_incidents() const;
   // True if the local enforcers have recorded the close of `id` within the last `max_age`.
   bool is_recently_closed(const std::string& id, Duration max_age) const;
   // True if they have recorded it, and the last call let the close's event arrive first.

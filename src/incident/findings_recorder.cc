@@ -56,7 +56,35 @@ std::vector<wire::IncidentEvent> FindingsRecorder::collect_snapshots(const Repli
     events.emplace_back().set_incident_id(id);
     store_snapshot(view, *events.back().mutable_snapshot());
   }
+  for (auto& [id, history] : std::exchange(final_histories_, {})) {
+    const IncidentRecord* record = catalog_.find_record(id);
+    if (record == nullptr) continue;
+    // A writer's snapshot replaces its previous one, which must have been stored first.
+    if (states_.contains(id) && now - states_.at(id).write_time < kSnapshotCheckInterval) {
+      final_histories_.emplace(id, history);
+      continue;
+    }
+    IncidentView view;
+    load_final_findings(catalog_, *record, view);
+    history.merge_history(view.findings);
+    history.write_history(view.findings);
+    events.emplace_back().set_incident_id(id);
+    store_snapshot(view, *events.back().mutable_snapshot());
+  }
   return events;
+}
+
+void FindingsRecorder::add_final_counts(const std::string& primary_id, Asn asn,
+                                        const wire::OrderAnswer& answer) {
+  const IncidentRecord& primary = *catalog_.find_record(primary_id);
+  if (!primary.closure || answer.leases().empty()) return;
+  const auto [history, is_new] = final_histories_.try_emplace(primary_id);
+  if (is_new) {
+    IncidentView view;
+    load_final_findings(catalog_, primary, view);
+    history->second.merge_history(view.findings);
+  }
+  if (!history->second.raise_drop_counts(asn, answer) && is_new) final_histories_.erase(history);
 }
 
 bool FindingsRecorder::is_snapshot_due(const IncidentRecord& record, IncidentReplica& replica,

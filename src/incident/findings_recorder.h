@@ -24,6 +24,10 @@ class FindingsRecorder {
   // Call periodically, and before a replica is removed. Passes the stored limits to `replicas`, and
   // returns the events to append. Findings that fail to reach the catalog are returned again.
   std::vector<wire::IncidentEvent> collect_snapshots(const Replicas& replicas);
+  // Keeps the drop counts in a member's `answer` to the close of `primary_id` for the next
+  // snapshot.
+  void add_final_counts(const std::string& primary_id, Asn asn, const wire::OrderAnswer& answer);
+  bool has_final_counts() const { return !final_histories_.empty(); }
 
  private:
   // The part of the findings whose every change is stored.
@@ -52,7 +56,8 @@ class FindingsRecorder {
 
   const Clock& clock_;
   const IncidentCatalog& catalog_;
-  std::map<std::string, State> states_;  // By the record's id.
+  std::map<std::string, State> states_;                  // By the record's id.
+  std::map<std::string, LimitHistory> final_histories_;  // Not stored yet, by the primary's id.
 };
 
 }  // namespace bifrost

@@ -80,7 +80,7 @@ void IncidentCloser::send_order(Queue& queue, const Withdrawal& withdrawal) {
                                           &wire::LeaseStatus::state) > 0) {
       retry->targets.push_back(responder);
     } else {
-      on_withdrawn_(retry->incident_id, responder);
+      on_withdrawn_(retry->incident_id, responder, answer.order());
     }
   };
   const auto on_done = [this, retry, lacks_nonce,

@@ -15,7 +15,8 @@ namespace bifrost {
 class IncidentCloser {
  public:
   // `on_withdrawn` runs when a member has confirmed that it holds no lease of an incident.
-  using WithdrawalHandler = std::function<void(const std::string& incident_id, Asn asn)>;
+  using WithdrawalHandler =
+      std::function<void(const std::string& incident_id, Asn asn, const wire::OrderAnswer& answer)>;
 
   IncidentCloser(EventLoop& loop, Requester& requester, WithdrawalHandler on_withdrawn)
       : loop_(loop), requester_(requester), on_withdrawn_(std::move(on_withdrawn)) {}

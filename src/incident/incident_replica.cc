@@ -290,8 +290,11 @@ void IncidentReplica::store_report(std::string driver_name, wire::DriverReport r
     points.insert(points.end(), recent, rate_history_.end());
     rate_history_ = std::move(points);
   }
-  rate_history_.push_back({loop_.wall_now(), PacketRate{report_.findings().offered_pps()},
-                           PacketRate{report_.findings().delivered_pps()}});
+  const wire::IncidentFindings& findings = report_.findings();
+  rate_history_.push_back({loop_.wall_now(), PacketRate{findings.offered_pps()},
+                           PacketRate{findings.delivered_pps()}, findings.is_offered_unknown(),
+                           findings.is_delivered_unknown(),
+                           PacketRate{findings.other_vector_pps()}});
 }
 
 void IncidentReplica::offer_samples(const SampleSet& samples) {

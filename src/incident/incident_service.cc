@@ -43,7 +43,10 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
       roster_(roster),
       local_asn_(transport.get_local_node().asn),
       supervisor_({loop, roster, requester, probes, local_asn_}, transport, log, catalog_,
-                  [this] { schedule_replies(); }),
+                  [this] {
+                    schedule_replies();
+                    if (supervisor_.has_final_counts()) schedule_update(kUpdateInterval);
+                  }),
       close_learner_(loop, log, catalog_, supervisor_, std::move(enforcer_closes)),
       detector_holds_(loop, transport, probes) {
   log.subscribe([this](const wire::Event& event) { handle_event(event); });
@@ -373,6 +376,7 @@ void IncidentService::update_history() {
     closed.set_known_alert_time_us(close_learner_.find_superseded_alert_time_us(record));
     record_system_change(std::move(change));
   }
+  if (!log_.has_caught_up()) catalog_.mark_incidents_verified(close_learner_.find_open_incidents());
   reopen_for_later_alerts();
 }
 

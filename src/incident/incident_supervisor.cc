@@ -50,12 +50,15 @@ IncidentSupervisor::IncidentSupervisor(const DriverEnvironment& environment, Tra
       catalog_(catalog),
       on_findings_(std::move(on_findings)),
       replica_set_(transport, environment.roster),
-      closer_(loop_, environment.requester, [this](const std::string& id, Asn asn) {
-        const IncidentRecord* primary = catalog_.find_primary(id);
-        if (primary != nullptr && replicas_.contains(primary->id)) {
-          get_replica(primary->id).mark_limits_withdrawn(id, asn);
-        }
-      }) {
+      closer_(loop_, environment.requester,
+              [this](const std::string& id, Asn asn, const wire::OrderAnswer& answer) {
+                const IncidentRecord* primary = catalog_.find_primary(id);
+                if (primary != nullptr && replicas_.contains(primary->id)) {
+                  get_replica(primary->id).mark_limits_withdrawn(id, asn);
+                  findings_recorder_.add_final_counts(primary->id, asn, answer);
+                  on_findings_();
+                }
+              }) {
   transport.set_handler(wire::Envelope::kIncidentSync,
                         [this](const NodeId& sender, wire::Envelope& envelope) {
                           handle_message(sender, *envelope.mutable_incident_sync());
@@ -218,7 +221,10 @@ void IncidentSupervisor::withdraw_limits(const wire::Event& closing_event,
   }
   std::optional<TimedFilter> operator_close;
   const IncidentRecord* primary = catalog_.find_primary(id);
-  if (operator_close_time && primary != nullptr && !primary->sole_member) {
+  // The members would take an incident that the operator has left open for a duplicate.
+  const auto is_covered = [&](const IncidentRecord* record) { return primary->covers(*record); };
+  if (operator_close_time && primary != nullptr && !primary->sole_member &&
+      std::ranges::none_of(catalog_.get_open_records(), is_covered)) {
     operator_close = {primary->filter, *operator_close_time};
   }
   closer_.withdraw_leases(id, false, operator_close);
@@ -433,6 +439,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .observed_rate = incident.alert->value.observed_rate,
           .tolerated_rate = catalog_.get_tolerated_rate(incident),
           .min_automatic_rate = catalog_.get_min_automatic_rate(incident),
+          .vector_rates = catalog_.get_vector_rates(incident),
           .latest_alert_time = find_latest_alert_time(incident),
           .link_overrides = catalog_.get_target_overrides(incident),
           .may_lack_override = log_.get_state() != HistoryState::kCurrent,

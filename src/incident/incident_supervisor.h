@@ -16,7 +16,7 @@ namespace bifrost {
 
 class IncidentSupervisor {
  public:
-  // `on_findings` runs when the findings of a local driver have changed.
+  // `on_findings` runs when the findings of a local driver or of a closed incident have changed.
   IncidentSupervisor(const DriverEnvironment& environment, Transport& transport,
                      const EventLog& log, const IncidentCatalog& catalog,
                      std::function<void()> on_findings);
@@ -32,6 +32,7 @@ class IncidentSupervisor {
   std::vector<wire::IncidentEvent> collect_snapshots() {
     return findings_recorder_.collect_snapshots(replicas_);
   }
+  bool has_final_counts() const { return findings_recorder_.has_final_counts(); }
   // Starts to drive a target that this replica has just opened.
   void start_driving(const IncidentRecord& incident);
   // `operator_close_time` is present if this process accepted the close from an operator.

@@ -62,6 +62,11 @@ void set_displayed_vector(const IncidentCatalog& catalog, const IncidentRecord& 
   if (vectors.size() != 1) return;
   view.filter.vector = *vectors.begin();
   subtract_other_vectors(view.findings);
+  for (RatePoint& point : view.rate_history) {
+    const double other_pps = std::exchange(point.other_vectors, {}).pps;
+    for (PacketRate* rate : {&point.offered, &point.delivered})
+      rate->pps = std::max(0.0, rate->pps - other_pps);
+  }
 }
 
 void mark_withdrawn(wire::LeaseStatus& status) {

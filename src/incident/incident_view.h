@@ -19,6 +19,9 @@ struct RatePoint {
   WallTime time;
   PacketRate offered;
   PacketRate delivered;
+  bool is_offered_unknown = false;  // See wire::IncidentFindings, also for the next fields.
+  bool is_delivered_unknown = false;
+  PacketRate other_vectors;
 };
 
 struct IncidentView {

@@ -640,8 +640,9 @@ const wire::RuleSupport& LeaseController::get_rule_support(const DirectedLink& l
   return find_rule_support(get_report(link.asn), link.id);
 }
 
-double LeaseController::sum_peak_pps() const {
-  return sum_link_maxima(leases_, [](const TrackedLease& lease, const LinkCount& count) {
+double LeaseController::sum_peak_pps(std::optional<Vector> vector) const {
+  return sum_link_maxima(leases_, [&](const TrackedLease& lease, const LinkCount& count) {
+    if (vector && lease.requested.filter().vector() != vector) return 0.0;
     return lease.requested.placement() == wire::PLACEMENT_REENTRY ? 0 : count.peak_pps;
   });
 }

@@ -71,9 +71,17 @@ void LimitHistory::update_entry(ReportedLimit limit, TimePoint now, Entry& entry
   const bool has_router_lost_rule = limit.status().has_dropped_packet_count() &&
                                     count < previous_count / 2 &&
                                     entry.installation_time < now - kMinResettableCounterAge;
+  const uint64_t counter_id = limit.status().drop_counter_id();
+  if (counter_id != 0 && counter_id == entry.previous_counter_id) return;
+  const bool is_new_counter = counter_id != 0 && previous.drop_counter_id() != 0
+                                  ? counter_id != previous.drop_counter_id()
+                                  : has_rule(limit.status().state()) && count < previous_count &&
+                                        (!has_rule(previous.state()) || has_router_lost_rule);
+  if (counter_id == 0 && !is_new_counter)
+    limit.mutable_status()->set_drop_counter_id(previous.drop_counter_id());
   limit.set_earlier_dropped_packet_count(entry.limit.earlier_dropped_packet_count());
-  if (has_rule(limit.status().state()) && count < previous_count &&
-      (!has_rule(previous.state()) || has_router_lost_rule)) {
+  if (is_new_counter) entry.previous_counter_id = previous.drop_counter_id();
+  if (is_new_counter && previous.has_dropped_packet_count()) {
     limit.set_earlier_dropped_packet_count(limit.earlier_dropped_packet_count() + previous_count);
     limit.mutable_status()->set_dropped_packet_count(count);
     entry.installation_time = now;
@@ -89,6 +97,22 @@ void LimitHistory::merge_history(const wire::IncidentFindings& findings) {
     Entry* entry = key ? find_or_add_entry(*key, TimePoint::min()) : nullptr;
     if (entry != nullptr && get_progress(limit) >= get_progress(entry->limit)) entry->limit = limit;
   }
+}
+
+bool LimitHistory::raise_drop_counts(Asn asn, const wire::OrderAnswer& answer) {
+  bool has_changed = false;
+  ReportedLimit limit;
+  limit.set_asn(asn.value);
+  for (const wire::LeaseStatus& status : answer.leases()) {
+    *limit.mutable_status() = status;
+    const std::optional<LimitKey> key = find_limit_key(limit);
+    const auto entry = key ? entries_.find(*key) : entries_.end();
+    if (entry == entries_.end() || get_drop_count(limit) <= get_drop_count(entry->second.limit))
+      continue;
+    entry->second.limit.mutable_status()->set_dropped_packet_count(get_drop_count(limit));
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 void LimitHistory::write_history(wire::IncidentFindings& findings) const {

@@ -18,6 +18,8 @@ class LimitHistory {
   void record_limits(const wire::IncidentFindings& findings, TimePoint now);
   // Adds `findings.limit_history`. Of two states of one limit, the later one stays.
   void merge_history(const wire::IncidentFindings& findings);
+  // Takes the higher counts of the known limits from `answer`. Returns false if it has none.
+  bool raise_drop_counts(Asn asn, const wire::OrderAnswer& answer);
   // Replaces `findings.limit_history`.
   void write_history(wire::IncidentFindings& findings) const;
   // Adds the ended limits to `findings.limits`, and gives every limit its total drop count.
@@ -27,6 +29,7 @@ class LimitHistory {
   struct Entry {
     wire::IncidentFindings::Lease limit;
     TimePoint installation_time = TimePoint::min();
+    uint64_t previous_counter_id = 0;
   };
 
   // Returns null if the key is new and its member has too many entries.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalog/override_scope.h"
 #include "common/protocol_limits.h"
 #include "lease/limit_request.h"
 #include "packet/filter_inclusion.h"
@@ -193,10 +194,7 @@ class LimitPlanner {
   }
 
   static bool matches_override(const LimitKey& key, const LinkOverride& choice) {
-    const TrafficFilter rule{key.rule.destination, key.rule.vector};
-    const TrafficFilter scope{key.rule.destination, choice.vector()};
-    return get_directed_link(choice) == key.link &&
-           (includes_filter(scope, rule) || includes_filter(rule, scope));
+    return get_directed_link(choice) == key.link && applies_to_rule(choice, key.rule);
   }
 
   LinkOverride::Mode get_mode(const LimitKey& key) const {
@@ -283,8 +281,27 @@ class LimitPlanner {
                                is_changing_signatures(link, groups, group, judgement.traffic))) {
       layers.has_signature = false;
     }
-    judgement.decision = decide_limit(judgement.traffic, group, input_.figures, layers);
+    judgement.decision = decide_limit(judgement.traffic, group,
+                                      get_figures(group.filter.vector, judgement.traffic), layers);
     return judgement;
+  }
+
+  // A rule gets its fraction of the whole flood's tolerated rate, so a vector's rate is scaled up.
+  FloodFigures get_figures(Vector vector, const LinkTraffic& traffic) const {
+    FloodFigures figures = input_.figures;
+    const auto rate = input_.settings.vector_rates.find(vector);
+    if (rate == input_.settings.vector_rates.end()) return figures;
+    const SampleStream& stream = *input_.streams.front();
+    double delivered_pps = 0;
+    for (size_t index = 0; index < std::min(stream.found.totals.size(), stream.found_groups.size());
+         ++index) {
+      if (stream.found_groups[index].filter.vector == vector)
+        delivered_pps += stream.found.totals[index].delivered_pps;
+    }
+    const double vector_pps = std::max(
+        {delivered_pps, input_.leases.sum_peak_pps(vector), traffic.get_rate_pps(), kMinFloodPps});
+    figures.tolerated_pps = rate->second.pps * std::max(1.0, figures.flood_pps / vector_pps);
+    return figures;
   }
 
   // The counts of a link with transit change with that transit before its samples do. They keep a

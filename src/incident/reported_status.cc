@@ -37,6 +37,7 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   if (status.has_dropped_packet_count()) {
     result.set_dropped_packet_count(status.dropped_packet_count());
   }
+  result.set_drop_counter_id(status.drop_counter_id());
   size_t byte_count = 0;
   for (const std::string& link : status.other_affected_links()) {
     byte_count += link.size() + sizeof(std::string);

@@ -40,7 +40,9 @@ void load_snapshot(const FindingsSnapshot& snapshot, IncidentView& view) {
   view.rate_history.clear();
   for (const auto& point : snapshot.rate_history()) {
     view.rate_history.push_back({from_unix_ms(point.unix_ms()), PacketRate{point.offered_pps()},
-                                 PacketRate{point.delivered_pps()}});
+                                 PacketRate{point.delivered_pps()}, point.is_offered_unknown(),
+                                 point.is_delivered_unknown(),
+                                 PacketRate{point.other_vector_pps()}});
   }
 }
 
@@ -65,6 +67,9 @@ void store_snapshot(const IncidentView& view, FindingsSnapshot& snapshot) {
     message.set_unix_ms(to_unix_ms(point.time));
     message.set_offered_pps(static_cast<float>(point.offered.pps));
     message.set_delivered_pps(static_cast<float>(point.delivered.pps));
+    message.set_is_offered_unknown(point.is_offered_unknown);
+    message.set_is_delivered_unknown(point.is_delivered_unknown);
+    message.set_other_vector_pps(static_cast<float>(point.other_vectors.pps));
   }
 }
 

@@ -441,6 +441,7 @@ void OrderService::close_incident(const IncomingRequest& request, const ReplyFun
   enforcers_->confirm_decisions([=, this, origin = request.origin](bool is_confirmed) {
     if (!is_confirmed) return reply(make_busy_answer());
     decisions_->inspect_leases(leases, [=, this](DecisionOutcome outcome) {
+      for (wire::LeaseStatus& status : outcome.leases) add_final_drop_count(status);
       reply(outcome.is_applied ? build_answer(origin, std::move(outcome.leases))
                                : make_busy_answer());
     });
@@ -456,6 +457,16 @@ void OrderService::describe_revocation(const Lease& lease, wire::LeaseStatus& st
       policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_AUTOMATIC;
   status.set_is_partly_revoked((is_revoked || is_automatic) &&
                                enforcers_->get_decisions().is_partly_revoked(lease, loop_.now()));
+}
+
+// The enforcer reports it with the lease's end, which may precede an inspection.
+void OrderService::add_final_drop_count(wire::LeaseStatus& status) const {
+  const auto end = unaudited_ends_.find(status.lease_id());
+  const wire::LeaseStatus* latest =
+      end != unaudited_ends_.end() ? &end->second : audit_->find_status(status.lease_id());
+  if (latest != nullptr && latest->dropped_packet_count() > status.dropped_packet_count()) {
+    status.set_dropped_packet_count(latest->dropped_packet_count());
+  }
 }
 
 wire::Answer OrderService::build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const {

@@ -83,6 +83,7 @@ class OrderService {
                       StatusCallback on_done);
   std::vector<wire::LeaseStatus> list_revoked_leases(Asn requester,
                                                      const std::string& incident_id) const;
+  void add_final_drop_count(wire::LeaseStatus& status) const;
   void close_incident(const IncomingRequest& request, const ReplyFunction& reply);
   void describe_revocation(const Lease& lease, wire::LeaseStatus& status) const;
   wire::Answer build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "catalog/override_scope.h"
 #include "common/metrics.h"
 #include "incident/limit_harm.h"
 #include "manager/manager.h"
@@ -60,6 +61,10 @@ void update_incident_gauges(std::vector<IncidentView> incidents) {
           [](const IncidentView& view) { return view.findings.offered_pps(); });
   set_sum("delivered_packets_per_second", "The open incidents' rate at the victims.",
           [](const IncidentView& view) { return view.findings.delivered_pps(); });
+  set_sum("unknown_offered_rates", "Open incidents whose offered rate is only a lower bound.",
+          [](const IncidentView& view) { return view.findings.is_offered_unknown() ? 1 : 0; });
+  set_sum("unknown_delivered_rates", "Open incidents whose delivered rate is only a lower bound.",
+          [](const IncidentView& view) { return view.findings.is_delivered_unknown() ? 1 : 0; });
   set_sum("handshakes_per_second", "TCP handshakes that the open incidents' victims complete.",
           [](const IncidentView& view) { return view.findings.handshakes_per_s(); });
   set_sum("usual_handshakes_per_second", "The same victims' handshakes before the incidents.",
@@ -108,7 +113,12 @@ size_t count_unlimited_entries(const IncidentView& incident) {
     }
   }
   for (const LinkOverride& choice : incident.link_overrides) {
-    if (choice.mode() == LinkOverride::MODE_LIFTED) links.erase({choice.asn(), choice.link()});
+    if (choice.mode() != LinkOverride::MODE_LIFTED) continue;
+    OrderedTraffic& traffic = ordered_traffic[{choice.asn(), choice.link()}];
+    std::erase_if(traffic, [&](const auto& item) {
+      return applies_to_rule(choice, {item.first.second, item.first.first});
+    });
+    if (traffic.empty() || is_fully_limited(traffic)) links.erase({choice.asn(), choice.link()});
   }
   return links.size();
 }

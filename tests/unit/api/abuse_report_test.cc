@@ -1,7 +1,6 @@
 #include "api/abuse_report.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "packet/traffic_filter.h"
 
@@ -94,21 +93,20 @@ TEST_F(AbuseReportTest, CountsTheDropsOfASharedRuleOnce) {
 }
 
 // An isolated replica revoked the lease, and the other one then recorded a new rate.
-TEST_F(AbuseReportTest, KnownIssueRateChangeAfterARevocationCountsDropsTwice) {
-  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
+TEST_F(AbuseReportTest, RateChangeAfterARevocationCountsDropsOnce) {
+  const auto make_active_status = [](uint64_t counter_id, uint64_t drop_count) {
+    wire::LeaseStatus status = make_status("a", wire::LEASE_STATE_ACTIVE, drop_count);
+    status.set_drop_counter_id(counter_id);
+    return status;
+  };
+  add_record(make_active_status(7, 0));
   add_record(make_status("a", wire::LEASE_STATE_REVOKED, 100));
-  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 150));
+  add_record(make_active_status(7, 150));
   add_record(make_status("a", wire::LEASE_STATE_REVOKED, 200));
-  const uint64_t drop_count = build_report()["dropped_packet_count"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 200), "Which is: 300");
-}
-
-TEST_F(AbuseReportTest, KnownIssueRouterRestartLosesEarlierDrops) {
-  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 0));
-  add_record(make_status("a", wire::LEASE_STATE_ACTIVE, 100));
-  const Json report = build_report({make_status("a", wire::LEASE_STATE_ACTIVE, 20)});
-  const uint64_t drop_count = report["dropped_packet_count"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 120), "Which is: 100");
+  EXPECT_EQ(build_report()["dropped_packet_count"], 200);
+  const Json report = build_report({make_active_status(8, 300)});
+  EXPECT_EQ(report["dropped_packet_count"], 500);
+  EXPECT_EQ(report["leases"][0]["dropped_packet_count"], 500);
 }
 
 TEST_F(AbuseReportTest, ShowsValidSamplesAndClaimsNoDropsWithoutCounter) {

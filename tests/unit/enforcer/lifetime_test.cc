@@ -268,6 +268,19 @@ TEST_F(LifetimeTest, ReinstallsLostRuleAndReportsDrops) {
   router_.get_rules().at(rule.match).dropped_packet_count = 42;
   loop_.run_for(6s);
   EXPECT_EQ(get_report().leases().at(0).dropped_packet_count(), 42);
+
+  // The router restarts.
+  const uint64_t counter_id = get_report().leases().at(0).drop_counter_id();
+  router_.set_available(false);
+  router_.get_rules().clear();
+  loop_.run_for(100ms);
+  router_.set_available(true);
+  loop_.run_for(100ms);
+  router_.get_rules().at(rule.match).dropped_packet_count = 100;
+  loop_.run_for(6s);
+  EXPECT_EQ(get_report().leases().at(0).dropped_packet_count(), 142);
+  EXPECT_EQ(get_report().leases().at(0).drop_counter_id(), counter_id);
+  EXPECT_NE(counter_id, 0);
   EXPECT_EQ(lost_rules.get_increase(), 1);
   EXPECT_EQ(get_gauge("enforcer_rules", "").Value(), 1);
   EXPECT_EQ(get_gauge("enforcer_max_rules", "").Value(), 10);

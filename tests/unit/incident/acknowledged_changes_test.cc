@@ -772,21 +772,22 @@ TEST_F(AcknowledgedChangeTest, CloseOfAggregateHoldsUntilOtherHostsOfItsSubnetAr
   EXPECT_THAT(get_limited_links(), testing::Contains("d-edge"));
 }
 
-TEST(LimitHistoryTest, KnownIssueOutdatedReportAfterRevocationDoublesDropTotal) {
+TEST(LimitHistoryTest, OutdatedReportAfterRevocationAddsNoDrops) {
   LimitHistory history;
   wire::IncidentFindings findings;
   wire::LeaseStatus& status = *findings.add_limits()->mutable_status();
   *status.mutable_limit()->mutable_filter() = to_wire(TrafficFilter{*parse_prefix("198.18.0.1")});
   status.set_expires_in_ms(30'000);
   for (const auto& [state, drop_count] :
-       {std::pair(wire::LEASE_STATE_REVOKED, 1000), std::pair(wire::LEASE_STATE_ACTIVE, 900)}) {
+       {std::pair(wire::LEASE_STATE_ACTIVE, 800), std::pair(wire::LEASE_STATE_REVOKED, 1000),
+        std::pair(wire::LEASE_STATE_ACTIVE, 900)}) {
     status.set_state(state);
     status.set_dropped_packet_count(drop_count);
+    status.set_drop_counter_id(state == wire::LEASE_STATE_ACTIVE ? 7 : 0);
     history.record_limits(findings, TimePoint());
   }
   history.write_totals(findings);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(findings.limits(0).status().dropped_packet_count(), 1000),
-                          "Which is: 1900");
+  EXPECT_EQ(findings.limits(0).status().dropped_packet_count(), 1000);
 }
 
 // Each side of a partition has an incident for the flood, and the second one is closed.

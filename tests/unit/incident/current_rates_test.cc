@@ -115,13 +115,16 @@ TEST_F(CurrentRatesTest, DeliveredRateIsUnknownIfOnlyIdleProbesAnswer) {
   EXPECT_FALSE(get_view().findings.is_delivered_unknown());
 }
 
-TEST_F(CurrentRatesTest, KnownIssueChartShowsUnknownRateAsZero) {
+TEST_F(CurrentRatesTest, RateHistoryMarksUnknownRates) {
   start_floods();
   for (const char* end : {"a-victim@a", "a-b@a", "a-d@a"}) kill_probe(end);
   run_for(20s);
-  const IncidentView view = get_view();
-  ASSERT_TRUE(view.findings.is_delivered_unknown());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(view.rate_history.back().delivered.pps, 0), "actual: 0 vs 0");
+  ASSERT_TRUE(get_view().rate_history.back().is_delivered_unknown);
+  ASSERT_TRUE(close_incident());
+  const std::vector<RatePoint> points = get_view(1).rate_history;
+  EXPECT_FALSE(points.front().is_delivered_unknown);
+  EXPECT_TRUE(points.back().is_delivered_unknown);
+  EXPECT_TRUE(points.back().is_offered_unknown);
 }
 
 TEST_F(CurrentRatesTest, ToleratedRateStaysAfterALift) {

@@ -963,7 +963,7 @@ TEST_F(MergeTest, AlertAfterRestartWithStandbyDownKeepsSettingsOfStoredIncident)
   EXPECT_EQ(get_view().findings.tolerated_pps(), 700);
 }
 
-TEST_F(MergeTest, KnownIssueAlertAfterRestartWithStandbyDownOpensSecondIncident) {
+TEST_F(MergeTest, AlertAfterRestartWithStandbyDownJoinsIncident) {
   start_alliance();
   add_flow(kFromC, 2000);
   open_incident(make_alert_without_vector());
@@ -971,10 +971,103 @@ TEST_F(MergeTest, KnownIssueAlertAfterRestartWithStandbyDownOpensSecondIncident)
   start_manager('a', 0);
   run_for(15s);
   open_incident();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_service().list_incidents().size(), 1), "Which is: 2");
+  EXPECT_EQ(get_service().list_incidents().size(), 1);
   start_manager('a', 1);
   run_for(5s);
   EXPECT_EQ(get_service().list_incidents().size(), 1);
+}
+
+TEST_F(MergeTest, LiftOfUdpIncidentSparesItsDnsFloodAfterAlertWithoutVector) {
+  start_alliance();
+  add_flow(kFromC, 1000).spec.vector = wire::VECTOR_DNS_RESPONSE;
+  open_incident(make_udp_alert(kHost));
+  run_for(3s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  open_incident(make_alert_without_vector());
+  expect_limits_throughout({}, 10s);
+}
+
+TEST_F(MergeTest, LiftOfOnePortSparesOnlyThatPortAfterWiderAlert) {
+  start_alliance();
+  std::map<uint16_t, Flow*> floods;
+  for (const uint16_t port : {123, 53}) {
+    floods[port] = &add_udp_flow(kFromC, 1000, kHost);
+    Alert alert = make_udp_alert(kHost);
+    alert.filter.source_port = port;
+    floods[port]->spec.source_port = port;
+    open_incident(alert);
+  }
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  Alert alert = make_alert_without_vector();
+  alert.filter.destination = *parse_prefix(kSubnet);
+  open_incident(alert);
+  run_for(10s);
+  EXPECT_LT(measure_delivered_pps(*floods[123], 2s), 50);
+  EXPECT_GT(measure_delivered_pps(*floods[53], 2s), 900);
+}
+
+TEST_F(MergeTest, GrowingAggregateKeepsItsUpdatedRate) {
+  start_alliance();
+  add_flow(kFromC, 4000, format_host(0)).host_count = 32;
+  run_for(3s);
+  alert_hosts(16);
+  run_for(12s);
+  set_tolerated_pps(800);
+  for (int index = 16; index < 32; ++index)
+    ASSERT_TRUE(submit_alert(make_alert(format_host(index))));
+  run_for(5s);
+  ASSERT_EQ(get_view().filter.destination, parse_prefix("198.18.0.0/27"));
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 1600);
+}
+
+class VectorRateTest : public MergeTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(VectorRateTest, EachVectorKeepsItsRateAfterAlertWithoutVector) {
+  const std::map<Vector, double> rates_pps = {{wire::VECTOR_TCP_SYN, 600},
+                                              {wire::VECTOR_DNS_RESPONSE, 20}};
+  start_alliance();
+  for (const auto& [vector, pps] : rates_pps) {
+    add_flow(kFromC, 1000).spec.vector = vector;
+    Alert alert = make_alert();
+    alert.filter.vector = vector;
+    alert.tolerated_rate = PacketRate{pps};
+    open_incident(alert);
+  }
+  Alert alert = make_alert_without_vector();
+  alert.filter.destination = *parse_prefix(GetParam());
+  open_incident(alert);
+  run_for(25s);
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 620);
+  std::set<Vector> limited_vectors;
+  for (const Rule& rule : get_rules()) {
+    const double pps = rates_pps.at(rule.match.filter.vector);
+    EXPECT_NEAR(rule.rate.pps, pps, 0.25 * pps) << to_string(rule.match.filter);
+    limited_vectors.insert(rule.match.filter.vector);
+  }
+  EXPECT_EQ(limited_vectors.size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Destinations, VectorRateTest,
+                         testing::Values("198.18.0.1", "198.18.0.0/24"));
+
+TEST_F(MergeTest, CloseOfOverlappingIncidentBlocksNoLimitWhileStandbyIsDown) {
+  start_alliance();
+  add_flow(kFromC, 1000);
+  open_incident(make_alert(kSubnet));
+  open_incident();
+  open_incident(make_alert_without_vector());
+  ASSERT_TRUE(close_incident());
+  run_for(2s);
+  kill_manager('a', 1);
+  add_flow(kFromD, 1000);
+  run_for(15s);
+  for (const IncidentView& view : get_service().list_incidents()) {
+    for (const auto& limit : view.findings.limits()) {
+      EXPECT_THAT(limit.status().detail(), testing::Not(testing::HasSubstr("duplicate")));
+    }
+  }
+  EXPECT_THAT(list_rules(), Contains("d-edge 198.18.0.1/32"));
 }
 
 TEST_F(MergeTest, LiftedFloodKeepsIncidentOpen) {

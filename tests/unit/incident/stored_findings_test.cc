@@ -1,5 +1,4 @@
 // Findings survive restarts and takeovers, and every replica shows the same closed incident.
-#include <gtest/gtest-spi.h>
 
 #include "tests/unit/incident/incident_fixture.h"
 
@@ -117,13 +116,13 @@ TEST_F(StoredFindingsTest, DropCountCoversEveryInstallationOnce) {
               testing::AllOf(testing::Ge(75 * kFloodPps), testing::Le(90 * kFloodPps)));
 }
 
-TEST_F(StoredFindingsTest, KnownIssueCloseDuringFloodOmitsLastDrops) {
+TEST_F(StoredFindingsTest, CloseDuringFloodIncludesLastDrops) {
   run_for(23s);
   ASSERT_TRUE(close_incident());
   run_for(10s);
-  const double omitted_count = static_cast<double>(flood_->dropped_count - get_drop_count());
-  EXPECT_LT(omitted_count, 7 * kFloodPps);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(omitted_count, kFloodPps / 10), "omitted_count");
+  restart_victim_managers();
+  for (const int index : {0, 1})
+    EXPECT_NEAR(get_drop_count(index), flood_->dropped_count, kFloodPps / 10);
 }
 
 TEST_F(StoredFindingsTest, ReplicaThatMissedCloseShowsItsFindings) {

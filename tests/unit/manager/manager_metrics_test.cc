@@ -21,6 +21,13 @@ TEST(UnlimitedEntriesTest, CountsEachVectorOfCurrentFloods) {
   EXPECT_EQ(count_unlimited_entries(incident), 0);
   add_lease(wire::VECTOR_DNS_RESPONSE, wire::LEASE_STATE_AWAITING_APPROVAL);
   EXPECT_EQ(count_unlimited_entries(incident), 1);
+  LinkOverride& lift = incident.link_overrides.emplace_back();
+  lift.set_link(entry.link());
+  lift.set_mode(LinkOverride::MODE_LIFTED);
+  lift.set_vector(wire::VECTOR_DNS_RESPONSE);
+  EXPECT_EQ(count_unlimited_entries(incident), 0);
+  lift.set_vector(wire::VECTOR_TCP_SYN);
+  EXPECT_EQ(count_unlimited_entries(incident), 1);
   entry.set_has_flood_ended(true);
   EXPECT_EQ(count_unlimited_entries(incident), 0);
   incident.findings.add_reentries()->set_link("peer");

@@ -1,0 +1,26 @@
+#include "catalog/override_scope.h"
+
+#include "packet/filter_inclusion.h"
+
+namespace bifrost {
+
+bool applies_to_rule(const wire::IncidentEvent::LinkOverride& choice, const TrafficFilter& rule) {
+  // An incident without a vector limits these parts of a UDP flood under their own vectors.
+  const bool is_udp_part =
+      choice.vector() == wire::VECTOR_UDP &&
+      (rule.vector == wire::VECTOR_DNS_RESPONSE || rule.vector == wire::VECTOR_FRAGMENT);
+  if (choice.vector() != wire::VECTOR_ANY && rule.vector != wire::VECTOR_ANY &&
+      choice.vector() != rule.vector && !is_udp_part) {
+    return false;
+  }
+  if (!choice.has_scope()) return true;
+  const Result<TrafficFilter> scope = from_wire(choice.scope());
+  if (!scope) return true;
+  TrafficFilter traffic = rule;
+  traffic.destination = scope->destination;
+  if (!traffic.source_port)
+    traffic.source_port = get_vector_definition(rule.vector, false).source_port;
+  return !are_disjoint(*scope, traffic);
+}
+
+}  // namespace bifrost
