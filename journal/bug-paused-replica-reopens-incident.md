@@ -7,7 +7,8 @@ replica resumed, opened a new incident and installed a rule.
 **Cause.** An alert was dated by its processing.
 
 **Fix.** A detector's alert carries its time, and a request has the time at which the kernel received it (`TCP_INFO`).
-An alert that has waited over 2 s waits for the catch-up, and is refused if an operator has since closed a covering incident.
+An alert that has waited over 2 s waits for a current history, and is refused if an operator has since closed a covering incident.
+Waiting only for the catch-up failed, because it ends when the pause has closed the connection.
 Refusing the requests of closed connections instead would break clients that half-close.
 
 **Cost.** Such an alert waits up to 3 s longer. A detector's alert that is over 60 s old is dropped.

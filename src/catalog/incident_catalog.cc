@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "packet/filter_inclusion.h"
+
 namespace bifrost {
 namespace {
 
@@ -253,17 +255,34 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
   });
 
   Groups& groups = groups_.emplace();
-  std::vector<const IncidentRecord*> enclosing;
+  std::vector<const IncidentRecord*> enclosing;  // Only primaries.
+  std::vector<const IncidentRecord*> enclosing_records;
   for (const IncidentRecord* record : records) {
     const TrafficFilter& filter = record->filter;
     std::erase_if(enclosing, [&](const IncidentRecord* primary) {
       return !primary->filter.destination.contains(filter.destination);
     });
-    // The oldest one, so that a later alert takes no record out of its incident.
+    while (!enclosing_records.empty() &&
+           !enclosing_records.back()->filter.destination.contains(filter.destination)) {
+      enclosing_records.pop_back();
+    }
+    const auto get_covering_order = [&](const IncidentRecord* primary) {
+      EventRank earliest{UINT64_MAX, UINT64_MAX};
+      for (const IncidentRecord* outer : enclosing_records) {
+        if (!outer->covers(*record) || groups.primaries_by_id.at(outer->id) != primary) continue;
+        const bool needs_widening =
+            outer->widening_order && !includes_filter(outer->alert->value.filter, filter);
+        earliest =
+            std::min(earliest, needs_widening ? *outer->widening_order : outer->alert->order);
+      }
+      return earliest;
+    };
+    // The one that covered it first, so that a later alert takes no record out of its incident.
     auto primary = enclosing.end();
     for (auto other = enclosing.begin(); other != enclosing.end(); ++other) {
       if ((*other)->covers(*record) && (is_verified(**other) || !is_verified(*record)) &&
-          (primary == enclosing.end() || (*other)->alert->order < (*primary)->alert->order)) {
+          (primary == enclosing.end() ||
+           get_covering_order(*other) < get_covering_order(*primary))) {
         primary = other;
       }
     }
@@ -282,6 +301,7 @@ const IncidentCatalog::Groups& IncidentCatalog::get_groups() const {
         groups.foreign_records[own_primary->id].push_back({other, &alert_filter});
       }
     }
+    enclosing_records.push_back(record);
     if (primary == enclosing.end()) {
       enclosing.push_back(record);
       groups.primaries.push_back(record);

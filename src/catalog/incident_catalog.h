@@ -286,6 +286,8 @@ class IncidentCatalog {
   bool supersedes_alert(const IncidentRecord& closed, const TrafficFilter& filter,
                         uint64_t time_us) const;
   // True if `record` is a successor, and its predecessor's close has turned out to be later.
+  bool has_superseded_opening(const IncidentRecord& record) const;
+  // The same for its repeated alerts too.
   bool has_superseded_alerts(const IncidentRecord& record) const;
   void supersede_alerts(const wire::Event& event, IncidentRecord& record);
   ToleratedRates find_tolerated_rates(const IncidentRecord& record) const;

@@ -270,7 +270,8 @@ std::optional<Ordered<PacketRate>> IncidentCatalog::get_own_rate(
     add_repeated_rate(*predecessor, start_time_us);
   }
   const std::optional<PacketRate>& alert_rate = record.alert->value.tolerated_rate;
-  if (alert_rate && !record.tolerated_rate && !record.repeated_alert_rate) {
+  if (alert_rate && !record.tolerated_rate && !record.repeated_alert_rate &&
+      !has_superseded_opening(record)) {
     keep_latest(rate, record.get_alert_order(), *alert_rate);
   }
   return rate;
@@ -304,13 +305,20 @@ std::map<Vector, PacketRate> IncidentCatalog::get_vector_rates(const IncidentRec
   const auto rated = get_groups().records_with_rates.find(find_primary(target.id)->id);
   if (target.filter.vector != wire::VECTOR_ANY || rated == get_groups().records_with_rates.end())
     return {};
-  DestinationRates rates;
+  std::map<Prefix, DestinationRates> inner_rates;
   for (const IncidentRecord* record : rated->second) {
-    if (record->filter.destination == target.filter.destination)
-      rates.add_rate(*record, *get_own_rate(*record));
+    const Prefix& destination = record->filter.destination;
+    if (target.filter.destination.contains(destination))
+      inner_rates[destination].add_rate(*record, *get_own_rate(*record));
   }
-  std::map<Vector, PacketRate> sums = rates.sum_by_vector();
-  if (sums.size() < 2 || get_tolerated_rate(target) != rates.sum_all().value) sums.clear();
+  std::map<Vector, PacketRate> sums;
+  PacketRate total;
+  for (const DestinationRates& rates : inner_rates | std::views::values) {
+    for (const auto& [vector, rate] : rates.sum_by_vector()) sums[vector] += rate;
+    total += rates.sum_all().value;
+  }
+  if (sums.size() < 2 || sums.contains(wire::VECTOR_ANY) || get_tolerated_rate(target) != total)
+    sums.clear();
   return sums;
 }
 
@@ -351,8 +359,8 @@ std::optional<Ordered<PacketRate>> IncidentCatalog::find_rate_in_incident(
     if (prefix == destination) keep_latest(latest, order, sum);
     inner_pps[prefix] = sum.pps;
   }
-  if (latest || enclosing) return latest ? latest : enclosing;
-  if (record.is_aggregate) return sum_aggregated_rates(record);
+  if (!latest && record.is_aggregate) latest = sum_aggregated_rates(record);
+  if (latest || enclosing || record.is_aggregate) return latest ? latest : enclosing;
   if (inner_pps.empty()) return std::nullopt;
   return Ordered<PacketRate>{{}, PacketRate{sum_rates(inner_pps)}};
 }

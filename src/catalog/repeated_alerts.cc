@@ -101,8 +101,10 @@ std::vector<IncidentCatalog::Predecessor> IncidentCatalog::list_predecessors(
     }
     // A learned close has the time at which it was learned.
     const uint64_t close_time_us =
-        std::min(joined->closure->order.first,
-                 succession ? succession->close_time_us() : successor.alert->order.first);
+        has_superseded_opening(successor)
+            ? joined->closure->order.first
+            : std::min(joined->closure->order.first,
+                       succession ? succession->close_time_us() : successor.alert->order.first);
     add_closed_record(joined, std::max(min_time_us, close_time_us));
   };
   add_predecessors(record, 0);
@@ -120,13 +122,17 @@ bool IncidentCatalog::supersedes_alert(const IncidentRecord& closed, const Traff
          (primary == nullptr || primary == &closed || primary->covers_filter(filter));
 }
 
-bool IncidentCatalog::has_superseded_alerts(const IncidentRecord& record) const {
+bool IncidentCatalog::has_superseded_opening(const IncidentRecord& record) const {
   const IncidentRecord* predecessor =
       record.succession ? find_record(record.succession->predecessor_id()) : nullptr;
   return predecessor != nullptr && predecessor->has_original_close &&
-         supersedes_alert(
-             *predecessor, record.filter,
-             std::max(record.succession->alert_time_us(), record.get_latest_repeat_time_us()));
+         supersedes_alert(*predecessor, record.filter, record.succession->alert_time_us());
+}
+
+bool IncidentCatalog::has_superseded_alerts(const IncidentRecord& record) const {
+  return has_superseded_opening(record) &&
+         supersedes_alert(*find_record(record.succession->predecessor_id()), record.filter,
+                          record.get_latest_repeat_time_us());
 }
 
 std::vector<RepeatedAlert> IncidentCatalog::take_alerts_after_closes() {

@@ -16,7 +16,7 @@ Duration DelayedAlerts::get_delay(const Alert& alert) const {
 }
 
 bool DelayedAlerts::needs_history(const Alert& alert) const {
-  return get_delay(alert) > kMaxClockSkew && log_.get_state() == HistoryState::kCatchingUp &&
+  return get_delay(alert) > kMaxClockSkew && log_.get_state() != HistoryState::kCurrent &&
          callbacks_.size() < kMaxWaitingAlertCount;
 }
 
@@ -27,7 +27,7 @@ void DelayedAlerts::wait_for_history(std::function<void()> callback) {
 
 void DelayedAlerts::poll_history(TimePoint deadline) {
   timer_ = loop_.schedule(kHistoryPollInterval, [this, deadline] {
-    if (log_.get_state() == HistoryState::kCatchingUp && loop_.now() < deadline) {
+    if (log_.get_state() != HistoryState::kCurrent && loop_.now() < deadline) {
       return poll_history(deadline);
     }
     for (const auto& callback : std::exchange(callbacks_, {})) callback();

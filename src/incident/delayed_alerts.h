@@ -15,9 +15,9 @@ class DelayedAlerts {
   DelayedAlerts(EventLoop& loop, const EventLog& log, const IncidentCatalog& catalog)
       : loop_(loop), log_(log), catalog_(catalog) {}
 
-  // True if a close after `alert` may be among the events that the log is about to copy.
+  // True if a close after `alert` may be missing from the log. A pause ends the connections.
   bool needs_history(const Alert& alert) const;
-  // Runs `callback` once the log has caught up, or after a timeout.
+  // Runs `callback` once the log is current, or after a timeout.
   void wait_for_history(std::function<void()> callback);
   // Fails with kConflict if an operator closed a covering incident while `alert` waited, and with
   // kTimeout for a detector's alert whose packets and holds have expired.

@@ -105,7 +105,13 @@ void DetectorHolds::apply_event(const wire::Event& event) {
   if (change.ends_detector_hold() && holds_.contains(change.incident_id())) {
     // A hold whose flood this replica has heard of ends by its own timeout.
     std::vector<Hold>& holds = holds_.at(change.incident_id());
-    std::erase_if(holds, [](const Hold& hold) { return hold.detector_name.empty(); });
+    std::erase_if(holds, [&](const Hold& hold) {
+      const auto is_same = [&](const wire::TrafficFilter& flood) {
+        return from_wire(flood) == hold.flood;
+      };
+      return hold.detector_name.empty() &&
+             (change.ended_floods().empty() || std::ranges::any_of(change.ended_floods(), is_same));
+    });
     if (holds.empty()) holds_.erase(change.incident_id());
   }
   const Duration age = clock_.wall_now() - from_unix_ms(event.unix_ms());
@@ -129,10 +135,13 @@ void DetectorHolds::apply_event(const wire::Event& event) {
   }
   if (!change.has_opened() || change.opened().is_aggregate() || is_detector(event.actor())) return;
   const Result<TrafficFilter> filter = from_wire(change.opened().filter());
+  const uint64_t alert_time_us = change.opened().has_succession()
+                                     ? change.opened().succession().alert_time_us()
+                                     : get_order_time_us(event);
   for (auto& [id, holds] : holds_) {
     std::erase_if(holds, [&, &id = id](const Hold& hold) {
-      const bool is_ended = filter && filter->destination.contains(hold.flood.destination) &&
-                            get_order_time_us(event) > hold.close_time_us;
+      const bool is_ended = filter && filter->destination.overlaps(hold.flood.destination) &&
+                            alert_time_us > hold.close_time_us;
       if (is_ended && age < kDisconnectedDetectorTimeout) {
         end_times_[{id, hold.flood}] = clock_.now();
         unsent_keys_.emplace(id, hold.flood);
@@ -243,23 +252,29 @@ bool DetectorHolds::is_detector_connected(const std::string& name) const {
   });
 }
 
-std::vector<std::string> DetectorHolds::remove_ended_holds() {
+std::vector<wire::IncidentEvent> DetectorHolds::remove_ended_holds() {
   std::erase_if(end_times_, [&](const auto& element) {
     return clock_.now() - element.second > kDisconnectedDetectorTimeout;
   });
-  std::vector<std::string> ids;
+  std::vector<wire::IncidentEvent> changes;
   for (auto& [id, holds] : holds_) {
     for (Hold& hold : holds) {
       if (!is_detector_connected(hold.detector_name)) hold.silence_start_time = clock_.now();
     }
+    wire::IncidentEvent change;
     std::erase_if(holds, [&](const Hold& hold) {
-      return clock_.now() - hold.silence_start_time > kDetectorSilenceTimeout ||
-             clock_.now() - hold.report_time > kDisconnectedDetectorTimeout;
+      const bool has_ended = clock_.now() - hold.silence_start_time > kDetectorSilenceTimeout ||
+                             clock_.now() - hold.report_time > kDisconnectedDetectorTimeout;
+      if (has_ended) *change.add_ended_floods() = to_wire(hold.flood);
+      return has_ended;
     });
-    if (holds.empty()) ids.push_back(id);
+    if (!holds.empty() && change.ended_floods().empty()) continue;
+    change.set_incident_id(id);
+    change.set_ends_detector_hold(true);
+    changes.push_back(std::move(change));
   }
-  for (const std::string& id : ids) holds_.erase(id);
-  return ids;
+  std::erase_if(holds_, [](const auto& element) { return element.second.empty(); });
+  return changes;
 }
 
 }  // namespace bifrost

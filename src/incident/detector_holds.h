@@ -32,9 +32,8 @@ class DetectorHolds {
   const std::string* extend_matching_hold(const Alert& alert);
   // True if only the detector opened `record`, at a replica that lacked a hold against it.
   bool forbids_record(const IncidentRecord& record) const;
-  // Removes the holds whose floods have ended. Returns the incidents that have no hold left, for
-  // which the caller stores `ends_detector_hold`.
-  std::vector<std::string> remove_ended_holds();
+  // Removes the holds whose floods have ended. Returns the changes that the caller must store.
+  std::vector<wire::IncidentEvent> remove_ended_holds();
   void send_changed_holds();
   bool is_empty() const { return holds_.empty(); }
 

@@ -127,7 +127,8 @@ void EntryRecord::add_limited_entries(const LimitPlan& plan, const LeaseControll
                                       std::map<DirectedLink, JudgedEntry>& entries) {
   for (const auto& [key, lease] : leases.get_leases()) {
     const auto desired = plan.limits.find({key.link, key.rule});
-    if (!lease.is_held() || desired == plan.limits.end() || desired->second.is_manual ||
+    if (!lease.is_held() || desired == plan.limits.end() ||
+        (desired->second.is_manual && !desired->second.hides_flood) ||
         lease.requested.placement() == wire::PLACEMENT_FALLBACK) {
       continue;
     }

@@ -729,10 +729,7 @@ void IncidentService::update_incidents() {
 
 void IncidentService::end_detector_holds() {
   if (is_catching_up()) return;
-  for (const std::string& id : detector_holds_.remove_ended_holds()) {
-    wire::IncidentEvent change;
-    change.set_incident_id(id);
-    change.set_ends_detector_hold(true);
+  for (wire::IncidentEvent& change : detector_holds_.remove_ended_holds()) {
     record_system_change(std::move(change));
   }
 }

@@ -46,6 +46,7 @@ struct DesiredLimit {
   bool corrects_flood_time = false;  // The signs after `pause` were solicited traffic.
   std::optional<double> legitimate_loss;
   bool is_manual = false;          // An operator has ordered a limit on the link.
+  bool hides_flood = false;        // Its count shows a flood that began behind the operator's rule.
   bool has_operator_rate = false;  // Not an estimate, so even a small change is sent at once.
   // A member without capacity may end these to make room, because this rule matches their floods.
   std::vector<std::string> replaceable_lease_ids;

@@ -842,6 +842,18 @@ class LimitPlanner {
            lease.drop_time < now_ - kMaxShortCountGap;
   }
 
+  // Classes pass clients first, so most sampled handshakes complete. A crowd also multiplies the
+  // count, but the SYNs that it gets through the plain rate do not fail.
+  static bool hides_new_flood(const Judgement& judgement, const LinkCount& count,
+                              double threshold_pps) {
+    constexpr uint32_t kMinIncompleteCount = 10;
+    const LinkTraffic& traffic = judgement.traffic;
+    return traffic.incomplete_count >= kMinIncompleteCount &&
+           traffic.delivered_pps * traffic.incomplete_count / traffic.get_handshake_count() >
+               judgement.decision.rate_pps / 4 &&
+           count.offered_pps > kMaxRetransmissionFactor * threshold_pps;
+  }
+
   void keep_limit(const LimitKey& key, const TrackedLease& lease) {
     const std::optional<Judgement> judgement = judge_lease(key, lease);
     DesiredLimit desired{.limit = lease.requested,
@@ -876,8 +888,12 @@ class LimitPlanner {
     }
     const LinkOverride::Mode mode = get_mode(key);
     desired.is_manual = mode != LinkOverride::MODE_AUTOMATIC;
-    if (lacks_flood || (desired.flood_time < now_ - kLimitHoldTime &&
-                        has_refuted_flood_time(lease, desired.count))) {
+    desired.hides_flood =
+        lacks_flood && judgement && count && hides_new_flood(*judgement, *count, threshold_pps);
+    if (desired.hides_flood) {
+      desired.flood_time = count->time;
+    } else if (lacks_flood || (desired.flood_time < now_ - kLimitHoldTime &&
+                               has_refuted_flood_time(lease, desired.count))) {
       if (is_ordered(mode, desired, lease)) plan_.limits.insert_or_assign(key, std::move(desired));
       return;
     }

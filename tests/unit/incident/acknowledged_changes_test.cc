@@ -708,7 +708,7 @@ TEST_F(AcknowledgedChangeTest, AlertThatWaitedAtPausedReplicaDoesNotUndoLaterClo
   run_for(5s);
   ASSERT_TRUE(close_incident());
   run_for(*alert.arrival_time + 9999ms - loop_.now());
-  connect_replicas(true);
+  loop_.post_after(2500ms, [this] { connect_replicas(true); });
   const Result<IncidentChange> change = submit_alert(alert, 1);
   ASSERT_FALSE(change);
   EXPECT_EQ(change.error().code, ErrorCode::kConflict);
@@ -889,6 +889,68 @@ TEST_F(AcknowledgedChangeTest, ReplicaThatHearsNoDetectorDoesNotEndHoldOfOtherRe
     run_for(5s);
     ASSERT_FALSE(submit_detector_alert());
   }
+}
+
+TEST_F(AcknowledgedChangeTest, EndedHoldOfOneVectorDoesNotReturnWithRestart) {
+  start_alliance();
+  add_flow(kFromC, 1000);
+  Flow& udp_flood = add_flow(kFromC, 1000);
+  udp_flood.spec.vector = wire::VECTOR_UDP;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  open_incident(alert);
+  run_for(5s);
+  ASSERT_TRUE(close_incident());
+  alert.filter.vector = wire::VECTOR_UDP;
+  ASSERT_FALSE(submit_detector_alert(0, alert));
+  udp_flood.pps = 0;
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    run_for(35s);
+    for (const int index : {0, 1}) ASSERT_FALSE(submit_detector_alert(index));
+  }
+  restart_victim_managers();
+  EXPECT_FALSE(submit_detector_alert());
+  EXPECT_TRUE(submit_detector_alert(0, alert));
+}
+
+TEST_F(AcknowledgedChangeTest, AlertOfHostEndsHoldOfItsPrefix) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident(make_alert("198.18.0.0/22"));
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  ASSERT_FALSE(submit_detector_alert(0, make_alert("198.18.3.7")));
+  ASSERT_TRUE(submit_alert(make_alert()));
+  EXPECT_TRUE(submit_detector_alert(0, make_alert("198.18.3.7")));
+}
+
+TEST_F(AcknowledgedChangeTest, SuccessorOfAlertBeforeCloseDoesNotEndHold) {
+  start_limited_flood();
+  ASSERT_TRUE(submit_alert(make_alert()));
+  run_for(1500ms);
+  connect_replicas(false);
+  ASSERT_TRUE(close_incident());
+  run_for(4s);
+  connect_replicas(true);
+  run_for(3s);
+  for (const int index : {0, 1}) EXPECT_FALSE(submit_detector_alert(index));
+}
+
+TEST_F(AcknowledgedChangeTest, SuccessorOfAlertBeforeCloseRestoresNoLiftOrRate) {
+  start_limited_flood();
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{700};
+  ASSERT_TRUE(submit_alert(alert));
+  run_for(1500ms);
+  connect_replicas(false);
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  ASSERT_TRUE(close_incident());
+  open_incident();
+  run_for(2s);
+  connect_replicas(true);
+  expect_limits_throughout({"c-edge"}, 8s);
+  EXPECT_THAT(get_view().link_overrides, testing::IsEmpty());
+  EXPECT_LT(get_view().findings.tolerated_pps(), 100);
 }
 
 TEST_F(AcknowledgedChangeTest, CloseBetweenTwoPulsesHoldsAgainstDetector) {

@@ -105,5 +105,26 @@ TEST_F(LinkOverrideTest, AutomaticModeEndsLimitOfLegitimateLinkWithoutNamingIt) 
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+TEST_F(IncidentTest, FloodThatStartsBehindAPinnedRuleIsNamedButACrowdIsNot) {
+  traffic_.are_answers_visible = true;
+  Flow& clients = add_clients(kFromD, 30);
+  add_clients(kFromC, 30);
+  start_alliance();
+  add_flow(kFromC, 300);
+  open_incident();
+  run_for(10s);
+  override_link("d-edge", LinkOverride::MODE_PINNED);
+  run_for(8s);
+  ASSERT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+  clients.pps = 400;
+  run_for(15s);
+  clients.pps = 30;
+  run_for(30s);
+  ASSERT_EQ(get_named_links(), Names{"c-edge"});
+  add_flow(kFromD, 900);
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
+}
+
 }  // namespace
 }  // namespace bifrost

@@ -1021,6 +1021,41 @@ TEST_F(MergeTest, GrowingAggregateKeepsItsUpdatedRate) {
   EXPECT_EQ(get_view().findings.tolerated_pps(), 1600);
 }
 
+TEST_F(MergeTest, AggregateKeepsTheRatesOfItsHostsInWiderIncident) {
+  start_alliance();
+  add_flow(kFromC, 4000, format_host(0)).host_count = 16;
+  run_for(3s);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{50};
+  alert_hosts(16, alert);
+  open_with_rate(kSubnet, 20);
+  run_for(8s);
+  EXPECT_NEAR(get_rule_pps("198.18.0.0/28"), 800, 100);
+}
+
+TEST_F(MergeTest, WideningOfOlderIncidentTakesNoHostOutOfItsPrefix) {
+  start_alliance();
+  open_incident(make_udp_alert(kHost));
+  open_incident();
+  const std::string prefix_id = submit_alert(make_alert(kSubnet))->incident.id;
+  ASSERT_TRUE(submit_alert(make_alert_without_vector()));
+  EXPECT_EQ(get_view().id, prefix_id);
+  const std::string wider_id = submit_alert(make_alert("198.18.0.0/22"))->incident.id;
+  EXPECT_EQ(get_view().id, wider_id);
+}
+
+TEST_F(MergeTest, PrefixGetsTheLatestRateOfAHostWithTwoRecords) {
+  start_alliance();
+  Alert alert = make_alert();
+  alert.filter.destination_port = 80;
+  alert.tolerated_rate = PacketRate{10};
+  open_incident(alert);
+  open_incident();
+  set_tolerated_pps(400);
+  open_incident(make_alert(kSubnet));
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 400);
+}
+
 class VectorRateTest : public MergeTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(VectorRateTest, EachVectorKeepsItsRateAfterAlertWithoutVector) {

@@ -147,7 +147,8 @@ TEST_F(StoredFindingsTest, DriverCompletesCloseOfReplicaWithoutReport) {
   run_for(1s);
   restart_victim_managers();
   expect_flood_at_each_replica();
-  EXPECT_EQ(get_drop_count(1), drop_count);
+  EXPECT_GE(get_drop_count(1), drop_count);
+  EXPECT_NEAR(get_drop_count(1), flood_->dropped_count, kFloodPps / 10);
   EXPECT_GE(get_view(1).rate_history.size(), 18);
 }
 
