@@ -38,6 +38,7 @@ interface PathLink extends LinkEvidence {
 interface Lease extends LinkEvidence {
   id: string;
   match: string | null;
+  vector?: string;
   classes?: {verified_pps: number; retransmitted_pps: number};
   incident_id: string;
   requester_asn: number;

@@ -42,7 +42,7 @@ struct IncidentSettings {
   std::optional<PacketRate> observed_rate;
   std::optional<PacketRate> tolerated_rate;
   std::optional<PacketRate> min_automatic_rate;  // Applies without `tolerated_rate`.
-  std::map<Vector, PacketRate> vector_rates;  // The parts of `tolerated_rate`, if it is a sum.
+  std::map<Vector, PacketRate> vector_rates;     // The parts of `tolerated_rate`, if it is a sum.
   // An upper bound. Absent while another replica responds, because that one sends its closes.
   std::optional<TimePoint> latest_alert_time;
   // At most one per directed link and vector. With MODE_AUTOMATIC, `rate_pps` is a lower bound.

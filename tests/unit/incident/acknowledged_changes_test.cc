@@ -685,6 +685,26 @@ TEST_F(AcknowledgedChangeTest, CloseLearnedAtStartHoldsAgainstDetectorUntilFlood
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(AcknowledgedChangeTest, KnownIssueCloseThatReachesNoProbeOrReplicaDoesNotHold) {
+  enable_detector();
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    return !message.has_detector_holds();
+  });
+  close_flood_and_restart_partitioned_replica();
+  run_for(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_open_incidents(1), 0), "Which is: 1");
+}
+
+TEST_F(AcknowledgedChangeTest, KnownIssueDelayedAlertUndoesCloseDuringPartition) {
+  start_alliance();
+  connect_replicas(false);
+  Alert alert = make_alert();
+  alert.arrival_time = loop_.now();
+  open_incident();
+  ASSERT_TRUE(close_incident());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_alert(alert, 1)), "submit_alert");
+}
+
 TEST_F(AcknowledgedChangeTest, AlertEndsHoldAtPartitionedReplica) {
   enable_detector();
   close_flood_and_restart_partitioned_replica();
