@@ -5,10 +5,11 @@ pulses, right after the replica's restart, or while the ingress's managers were 
 
 **Cause.** A hold needed a sign of the flood in the closing replica's findings of the last 10 s.
 
-**Fix.** Any sign of the last 65 s counts, and its age counts toward the hold's timeout. After a restart, a flood whose
-end is not stored is taken to have lasted until the start.
+**Fix.** A rule at a member that does not answer counts if its flood was seen in the last 65 s. For 10 s after a restart,
+so does a flood whose end is not stored.
 
-**Test.** `CloseBetweenTwoPulsesHoldsAgainstDetector`, `CloseRightAfterRestartHoldsAgainstDetector`,
-`CloseWhileIngressManagersAreDownHoldsAgainstDetector`, `PauseBeforeCloseCountsTowardTheEndOfItsHold`.
-`CloseAfterFloodDoesNotHoldAgainstDetector` and `NewAlertEndsHoldAgainstDetector` took a pause of 20 s for the end of a
-flood. The former now waits 80 s, and the latter checks the hold directly before and after the alert.
+**Failed attempt.** Holding on any sign of the last 65 s also covered pulses. But a close 40 s after a flood's end then hid
+the next flood for as long as that lasted, which another tester (a model) showed. It was undone.
+
+**Test.** `CloseRightAfterRestartHoldsAgainstDetector`, `CloseWhileIngressManagersAreDownHoldsAgainstDetector`,
+`CloseAfterFloodDoesNotHideTheNextFlood`. `KnownIssueCloseBetweenTwoPulsesDoesNotHold` is an expected failure.

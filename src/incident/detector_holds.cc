@@ -6,6 +6,8 @@
 namespace bifrost {
 namespace {
 
+// A restarted replica has current findings by then.
+constexpr Duration kFirstFindingsTimeout = 10s;
 // A probe may never return.
 constexpr Duration kDisconnectedDetectorTimeout = 15min;
 
@@ -63,15 +65,19 @@ void DetectorHolds::add_held_floods(const IncidentRecord& target, const Incident
   IncidentView view;
   if (replica != nullptr) {
     replica->fill_view(view, false);
-    flood_time = view.findings.is_flooded() ? now : replica->get_flood_time();
+    if (view.findings.is_flooded()) flood_time = now;
   }
   for (const wire::IncidentFindings::Lease& lease : view.findings.limits()) {
-    if (limits_flood(lease)) flood_time = std::max(flood_time, now - 1ms * lease.flood_age_ms());
+    // A rule hides its flood, so only its member can show that it has ended.
+    const bool is_unobserved =
+        std::ranges::count(view.unreached, Asn{lease.asn()}, &UnreachedMember::asn) > 0;
+    if (is_unobserved && limits_flood(lease))
+      flood_time = std::max(flood_time, now - 1ms * lease.flood_age_ms());
   }
   std::set<int> vectors = list_flood_vectors(view.findings);
   // A flood whose end is not stored may have lasted until this process started.
   if (wire::IncidentFindings stored;
-      now - start_time_ < kDetectorSilenceTimeout && !target.snapshots.empty() &&
+      now - start_time_ < kFirstFindingsTimeout && !target.snapshots.empty() &&
       stored.ParseFromString(target.snapshots.rbegin()->second.findings()) &&
       (stored.is_flooded() || std::ranges::any_of(stored.limit_history(), limits_flood))) {
     flood_time = std::max(flood_time, start_time_);
