@@ -9,8 +9,10 @@ was revoked at the other replica, and the retry there installed the rule.
 which is in manual mode or after an earlier revocation, a request must say that it lifts a revocation. A lease that
 awaited approval only because of a lost disk is not covered.
 
-**Rejected.** Demanding this always would break every script that restores an automatic limit.
+**Rejected.** Demanding this always would break every script that restores an automatic limit. Demanding it for a lease
+that only ended with the revocation of another broke a plain sequence of 0.4.0: revoke the UDP lease, then approve the SYN lease.
 
 **Cost.** In those cases a plain approval of a revoked lease gets 409, with the `revocation_id` to pass.
 
-**Test.** `ApprovalTest.RetryOfAFailedApprovalLiftsNoNewerRevocation`.
+**Test.** `ApprovalTest.RetryOfAFailedApprovalLiftsNoNewerRevocation` and
+`LeaseThatEndedWithAnotherNeedsNoConditionAndRestoresOnlyItself`.

@@ -127,6 +127,7 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
   // If the lease may have awaited approval, an earlier attempt can have failed without a trace.
   const bool may_predate_revocation =
       state == wire::LEASE_STATE_REVOKED && !condition.state &&
+      decisions.is_revoked_directly(lease) &&
       (policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_MANUAL ||
        decisions.count_revocations(lease) > 1);
   if (!condition.revocation_id && !has_rule(state) &&

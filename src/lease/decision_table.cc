@@ -252,6 +252,15 @@ size_t DecisionTable::count_revocations(const Lease& lease) const {
   return times.size();
 }
 
+bool DecisionTable::is_revoked_directly(const Lease& lease) const {
+  return std::ranges::any_of(find_decisions(lease.requester), [&](const auto& decision) {
+    const auto& [key, scope] = decision;
+    return key.action == wire::LEASE_ACTION_REVOKED_ALL
+               ? is_in_scope(lease, key.action, scope.lease)
+               : key.action == wire::LEASE_ACTION_REVOKED && key.lease_id == lease.id;
+  });
+}
+
 bool DecisionTable::has_revoked_approval(const Lease& lease) const {
   for (const auto& [key, scope] : find_decisions(lease.requester)) {
     if (key.action == wire::LEASE_ACTION_APPROVED && key.lease_id == lease.id) {

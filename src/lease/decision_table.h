@@ -58,6 +58,8 @@ class DecisionTable {
   uint64_t find_revocation_time(const Lease& lease) const;
   // True if `lease` itself was approved, and only before its latest revocation.
   bool has_revoked_approval(const Lease& lease) const;
+  // False if every revocation that covers `lease` was requested for another lease.
+  bool is_revoked_directly(const Lease& lease) const;
   size_t count_revocations(const Lease& lease) const;  // Of those that cover it.
   // Returns, sorted, the incidents with a decision on the link and destination of `lease`.
   std::vector<std::string> list_overlapping_incidents(const Lease& lease) const;

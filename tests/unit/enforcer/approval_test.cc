@@ -351,6 +351,17 @@ TEST_F(ApprovalTest, AuditLogHasTheApprovedRuleAndItsLargeRateChanges) {
   EXPECT_EQ(list_accepted_rates(), (std::vector<double>{500, 5000, 200}));
 }
 
+TEST_F(ApprovalTest, LeaseThatEndedWithAnotherNeedsNoConditionAndRestoresOnlyItself) {
+  start_member();
+  const wire::LeaseStatus syn_lease = order_filter(wire::VECTOR_TCP_SYN);
+  const wire::LeaseStatus udp_lease = order_filter(wire::VECTOR_UDP);
+  ASSERT_TRUE(approve_lease(udp_lease));
+  ASSERT_TRUE(revoke_lease(udp_lease));
+  EXPECT_TRUE(approve_lease(syn_lease));
+  EXPECT_EQ(order_filter(wire::VECTOR_TCP_SYN).state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(order_filter(wire::VECTOR_UDP).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+}
+
 TEST_F(ApprovalTest, RetryOfAFailedApprovalLiftsNoNewerRevocation) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
