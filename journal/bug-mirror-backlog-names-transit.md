@@ -7,7 +7,8 @@ looked up in the wrong buckets. They match an outbound link but not its member's
 
 **Fix.** Samples do not name an outbound link if most of them lie within 0.1 s, and others of that instant are in transit on it.
 
-**Cost.** A single pulse of under 0.1 s that enters one member on both a probed and an unprobed link names only the probed one.
+**Cost.** A single pulse of under 0.1 s on an unprobed link is not named if its outbound link has transit in that instant, although L4
+covers it (`KnownIssueShortPulseOfUnprobedEntryBesideTransitIsMissed`).
 
 **Not fixed.** A stall of the inbound mirror has [a twin](bug-schedules-without-a-fix.md). A backlog that takes longer than 0.1 s to arrive is not recognized.
 

@@ -1,5 +1,6 @@
 #include "evidence/entries.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -236,6 +237,13 @@ TEST(RoundResultTest, AttributionTimeIsNotQuadraticInTheLinkCount) {
 
 TEST(RoundResultTest, AttributionTimeIsNotQuadraticInThePeerCount) {
   EXPECT_LT(measure_time_of_member_links(8192), 6 * 64 * measure_time_of_member_links(128));
+}
+
+// A true pulse of 80 ms gives the same samples as a mirror's backlog.
+TEST_F(EntriesTest, KnownIssueShortPulseOfUnprobedEntryBesideTransitIsMissed) {
+  add_departures(-400us, 50);  // The samples in transit are the newest.
+  ASSERT_EQ(get_entries().back().key.link.id.value, "transit");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_entries().size(), 2), "Which is: 1");
 }
 
 TEST_F(EntriesTest, BacklogOfAMirrorIsNoUnprobedEntry) {
