@@ -29,8 +29,10 @@ Another developer (a model) reported five cases as too strict:
 | A backlog's burst makes a flood ten times the peak for one second | Kept. L4 (c) says so, and L2 counts such bursts too |
 | Simulated probes start 1 s before the warm-up | Counting that second changed neither of two failing schedules, so it was left out |
 
-Two later reports are open. The checker reports L2 for a rule that an `ordered` override installs (`overrides` 152). It is also said to
-demand a name whose samples only a partitioned probe holds (`default` 220901072), which was not verified.
+The checker reported L2 for a rule that an `ordered` override installs, which applies whatever the verdict. It now checks only P2 for
+such a rule (`overrides` 152), and a second reader agreed. That reader found the exemptions for overrides wider than the manual: they
+outlast a close, and apply to L3, `rate` and `clients` without an operator's rate, and to `release` of an idle `ordered` rule. That is open.
+The checker is also said to demand a name whose samples only a partitioned probe holds (`default` 220901072), which was not verified.
 
 **Not restored:** The earlier lower bound on a new flood's share counted packets that were sent after the listing. A history has no
 finer times, so the bound still uses the entry's `match_count`. "Classes halve a flood" applies only while L4 does.

@@ -7,7 +7,9 @@ otherwise, no fix has been tried.
 |---|---|
 | The victim's upgrade changes an incident's identifier, and an ingress of 0.4.0 installs a revoked rule (one run) | That release keeps a revocation by identifier. Upgrading the ingress fixes it |
 | Managers are upgraded before 0.3.0 probes, and an innocent link is limited | [Not reproduced in five runs](bug-managers-before-old-probes.md) |
-| The victim has two links with per-packet balancing, and one mirror writes only every 2.5 s. A clean link gets a rule of 4 pps | The answer to `find_awaited_acks` does not say through which time its probe has read |
-| A flood repeats one UDP packet from an ephemeral port, within the link's ceiling, and is not named | `may_be_polls` takes it for a client's polls. Without that test, such clients were limited |
-| A lease expires while its member's managers are down, and is granted again. The audit log has neither event | Not traced |
-| A partition leaves a duplicate incident that is an aggregate or has merged records. Its rule returns after the close (by reading only) | [The fix for single records](bug-duplicate-restores-closed-rule.md) does not bound their alert times |
+| A downgrade to 0.3.0 with a rule in force leaves nftables failing with "resource busy" | That release does not know the chain that refers to a rule's counter. The manual has the step that avoids it |
+| A host that leaves an aggregate takes a redundant rule | Its driver orders every vector of its flood, also one that the prefix's rule limits |
+| `lease_accepted` is audited twice (2 of 6 runs) | Not traced. It may be a side effect of auditing leases that return |
+| `doctor` passes although an enforcer lacks a link that the manager assigns to it | The enforcer reports only its own links. The warning for a pending lease is a partial fix |
+| A manager exceeds 256 MiB or answers after over 2 s, at a load of three runnable threads per core | What remains of [a member's large answer](bug-large-answer-blocks-manager.md) and of concurrent uploads. The latter is not traced |
+| With three managers and a partition, a restart restores the rule of a closed duplicate (by reading only) | See [the fix for two managers](bug-duplicate-restores-closed-rule.md) |
