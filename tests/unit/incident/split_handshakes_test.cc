@@ -1,4 +1,5 @@
 // Handshakes whose segments take two links to one victim, with the real probes of both.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "incident/victim_monitor.h"
@@ -213,6 +214,22 @@ TEST_F(IncidentTest, FloodThatSaturatesTheVictimsLinkIsJudgedByThatLinksHandshak
   run_for(10s);
   expect_limits_throughout({"c-edge"}, 20s);
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
+// The inbound probes see answers only to the clients. Those to forged sources take another route.
+TEST_F(IncidentTest, KnownIssueSynFloodIsLegitimateWithoutTheVictimsProbe) {
+  traffic_.are_answers_visible = true;
+  for (const Path& path : {kFromB, kFromC, kFromD}) add_clients(path, 20);
+  start_alliance();
+  add_flow(kFromC, 1500).answer_path = {"a-edge", "a-victim"};
+  run_for(3s);
+  kill_probe("a-victim@a");
+  open_incident();
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"c-edge"}), "Which is: {}");
+  EXPECT_TRUE(std::ranges::any_of(get_view().findings.minor_entries(), [](const auto& entry) {
+    return entry.link() == "c-edge" && entry.verdict() == wire::VERDICT_LEGITIMATE;
+  }));
 }
 
 // The parameters are the interval in ms at which the second link's mirror delivers its packets, and
