@@ -13,3 +13,4 @@ still gets the victim's length: samples hold no options, and a range for every l
 
 **Test.** `LabelsTest.LengthSignatureMatchesBeforeARouterInsertsTheMssOption` and
 `LengthOfASynWithDataAllowsForAnInsertedMssOption`.
+The open case is the expected failure `KnownIssueLengthOfASynWithOtherOptionsIncludesAnInsertedMssOption`.

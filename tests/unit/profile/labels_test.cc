@@ -204,6 +204,23 @@ TEST_F(LabelsTest, LengthOfASynWithDataAllowsForAnInsertedMssOption) {
   EXPECT_TRUE(group.filter.matches(build_digest_input(spec)));
 }
 
+TEST_F(LabelsTest, KnownIssueLengthOfASynWithOtherOptionsIncludesAnInsertedMssOption) {
+  // A digest input has the TCP data offset, but not the options.
+  const auto set_header_size = [](DigestInput& input, uint8_t size) {
+    input.bytes[DigestInput::kLengthOffset + 1] = size;
+    input.bytes[DigestInput::kUpperLayerOffset + 12] = size / 4 * 16;
+  };
+  add_flood(wire::VECTOR_TCP_SYN, 2000);
+  for (ObservedPacket& packet : samples_) set_header_size(packet.input, 36);
+  DigestInput input = samples_.back().input;
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  const TrafficFilter signature = get_groups().front().filter;
+  ASSERT_EQ(signature.upper_layer_length, 36);
+  ASSERT_TRUE(signature.matches(input));
+  set_header_size(input, 32);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(signature.matches(input)), "signature.matches");
+}
+
 TEST_F(LabelsTest, PortErrorsAreSolicitedUpToTheRateOfForgedRequests) {
   filter_.vector = wire::VECTOR_ANY;
   for (const auto& [type_and_code, pps] : {std::pair(0x0303, 900), {0x0303, 3000}, {0x0800, 900}}) {
