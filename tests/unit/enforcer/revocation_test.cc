@@ -423,5 +423,30 @@ TEST_F(RevocationTest, RecordHasTheDropsUpToTheRemoval) {
   EXPECT_EQ(replicas_[0].log.events.back().lease().leases(0).dropped_packet_count(), 150);
 }
 
+// The abuse report takes the highest drop count in the audit log.
+TEST_F(RevocationTest, KnownIssueFinalDropCountThatReachesNoManagerIsLost) {
+  replicas_[0].log.copy_count = 2;
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  loop_.run_for(6s);
+  // After a pause, the enforcer reads a buffered revocation, but no manager receives its replies.
+  network_.set_interceptor([this](auto& sender, auto&, auto&) { return sender != enforcer_node_; });
+  router_.get_rules().begin()->second.dropped_packet_count = 400;
+  ASSERT_TRUE(revoke_lease(lease));
+  ASSERT_EQ(count_rules(), 0);
+  reconnect_manager(0);
+  reconnect_manager(1);
+  loop_.run_for(10s);
+  uint64_t drop_count = 0;
+  for (const Replica& replica : replicas_) {
+    for (const wire::Event& event : replica.log.events) {
+      for (const wire::LeaseStatus& record : event.lease().leases())
+        drop_count = std::max(drop_count, record.dropped_packet_count());
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 400), "Which is: 100\n");
+}
+
 }  // namespace
 }  // namespace bifrost
