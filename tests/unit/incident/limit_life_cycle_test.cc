@@ -1,4 +1,6 @@
 // When a limit starts and ends, above all on a link that also carries reentering packets.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -47,6 +49,22 @@ TEST_F(LimitLifeCycleTest, RetransmissionsBehindPlainRuleDoNotProlongLimit) {
   expect_limits_throughout({"d-edge"}, 55s);
   run_for(15s);
   EXPECT_EQ(get_limited_links(), Names{});
+}
+
+TEST_F(LimitLifeCycleTest, KnownIssueClientsOfABlackholedVictimProlongPlainRule) {
+  traffic_.are_answers_visible = true;
+  data_plane_traits_['d'] = {};
+  Flow& clients = add_clients(kFromD, 100);
+  start_alliance();
+  Flow& flood = add_flow(kFromD, 3000);
+  open_incident();
+  run_for(10s);
+  ASSERT_EQ(get_limited_links(), Names{"d-edge"});
+  clients.path.pop_back();
+  clients.is_answered = false;
+  flood.pps = 0;
+  run_for(120s);  // Twice the hold time.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), R"({ "d-edge" })");
 }
 
 TEST_F(LimitLifeCycleTest, LinkSamplesDoNotEndLimitOfFloodBelowCeiling) {
