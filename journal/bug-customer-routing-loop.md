@@ -16,4 +16,4 @@ the entry's count, and handshakes do not stand for them: the clients' rate was o
 **Open.** If the flood enters on an unprobed link of the victim's member, or the customer returns it on a second link, the
 returning link is still limited. The delivered rate and the incident's offered rate include the passes.
 
-**Test.** `RoutingLoopTest`.
+**Test.** `RoutingLoopTest`. Its expected failure `KnownIssueIncidentRatesCountEveryPass` shows the rates.

@@ -122,6 +122,20 @@ TEST_F(RoutingLoopTest, KnownIssueLoopHidesAnUnprobedEntryOfTheVictimsMember) {
                           "DIRECTION_OUT");
 }
 
+TEST_F(RoutingLoopTest, KnownIssueIncidentRatesCountEveryPass) {
+  policies_['c'].requesters[get_asn('a')].mode = wire::POLICY_MODE_DRY_RUN;
+  start_alliance();
+  add_flow(append_loop(kFromC), 500);
+  open_incident();
+  run_for(10s);
+  const IncidentView view = get_view();
+  // Each packet crosses a-victim 11 times toward the victim.
+  for (const double pps : {view.findings.offered_pps(), view.findings.delivered_pps()}) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(pps, 500, 100), "pps");
+    EXPECT_NEAR(pps / 11, 500, 100);
+  }
+}
+
 TEST_F(RoutingLoopTest, KnownIssueLoopOverASecondLinkIsLimited) {
   has_second_victim_link_ = true;
   play_flood({"a-edge", "a-victim", "a-victim2", "a-victim", "a-victim2", "a-victim", "a-victim2"});
