@@ -27,6 +27,8 @@ traced through its verdicts. Other listed seeds may have further causes.
 | `visibility` 250209268 | Link samples judge rerouted clients by their rate before the victim's next round shows that answers have become visible | None. Waiting for that round would delay hidden entries beyond their deadline |
 | `operator` 230405928, `clients` 240001376, 250000035, `backlog` 250300201, 250308568, `degraded` 230505516 | A class rule downstream passes an entry's clients and drops its flood, so its handshakes complete | None. Only the retransmissions among link samples tell it from a crowd |
 | `varied` 241104732, 201102362 | A short flood is averaged over a whole step of the history, and stays below 4 ceilings | None. A shorter mean would take a stalled router's burst for a flood |
+| `floods` 30 | A saturated victim leaves a small link's clients unanswered, and their retransmissions exceed its ceiling. It fails 1 of 6 timings, and none before the fixes for saturated victims | None |
+| `default` 218 | Not traced. It fails 1 of 6 timings, and none at 0bf4121 | None |
 | `degraded` 210508181 | About a third of the handshakes fail, in too few samples for 3 standard deviations | None |
 | `degraded` 7600014, 200504882, 220506321, 220507698, 250503581 | A manager that runs 5 to 50 ms in 900 misses its timeouts | None |
 | `degraded` 250501861 | The backlog of the victim's mirror doubles its sampled rate, which turns the rate test on for a crowd | None |
