@@ -1,9 +1,10 @@
-# The pinned rate of an aggregate was multiplied by its hosts
+# The pinned rate of an aggregate could be multiplied by its hosts
 
-**How it showed.** An independent tester (a model) suspected it from reading. After a pin on an aggregate, the three hosts
-that stayed flooded each got a rule with the whole pinned rate.
+**How it showed.** It never did. An independent tester (a model) found it by reading the source, and it was never
+reproduced. After a pin on an aggregate, each host that stayed flooded would get a rule with the whole pinned rate.
 
-**Cause.** The packets that the pinned rule passed made these hosts outliers, and an override applies to every target.
+**Cause.** According to the source, the packets that the pinned rule passed could make these hosts outliers, and an
+override applies to every target.
 
 **Fix.** Samples that passed a rule with an operator's rate make no outlier, and host rules no longer retire an aggregate.
 

@@ -1,4 +1,6 @@
 // An aggregate protects each of its hosts as well as that host's own rules would.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -329,6 +331,50 @@ TEST_F(AggregatedHostsTest, SecondFloodGetsPrefixRuleIfHostRulesDoNotFit) {
   for (const int index : {1, 6, 9, 14}) floods.push_back(&add_reflection(500, index));
   run_for(15s);
   for (const Flow* flood : floods) EXPECT_LT(measure_delivered_pps(*flood, 1s), 50);
+}
+
+// The peaks of hosts 3 and 12 are from different seconds, so their sum exceeds the prefix's peak.
+TEST_F(AggregatedHostsTest, KnownIssuePrefixRuleOfPulsedFloodLapsesBesideAlternatingHosts) {
+  start_alliance();
+  Flow& pulses = add_flow(kFromC, 800, format_address(0));
+  pulses.host_count = 16;
+  run_for(3s);
+  submit_host_alerts(0, 16, wire::VECTOR_TCP_SYN);
+  run_for(10s);
+  Flow& first = add_flow(kFromC, 3000, format_address(3));
+  Flow& second = add_flow(kFromC, 0, format_address(12));
+  bool has_prefix_rule = true;
+  for (Duration elapsed{}; elapsed < 140s && has_prefix_rule; elapsed += 100ms) {
+    if (elapsed % 5s == 0s) std::swap(first.pps, second.pps);
+    pulses.pps = elapsed < 10s || elapsed % 30200ms < 300ms ? 800 : 0;
+    run_for(100ms);
+    has_prefix_rule = has_rule_for("198.18.0.0/28");
+  }
+  ASSERT_TRUE(has_rule_for("198.18.0.3/32") && has_rule_for("198.18.0.12/32"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_prefix_rule), "has_prefix_rule");
+}
+
+// The SYN flood takes the second rule. The plain ACK rule would limit both ACK floods.
+TEST_F(AggregatedHostsTest, KnownIssueLaterSignatureTakesRuleOfRunningFloodInFullTable) {
+  policies_['c'].defaults.max_rules = 2;
+  add_flow(kFromD, 30, format_address(2)).spec.vector = wire::VECTOR_TCP_ACK;
+  start_alliance();
+  Flow& first = add_flow(kFromC, 1600, format_address(0));
+  first.host_count = 16;
+  first.spec.vector = wire::VECTOR_TCP_ACK;
+  run_for(3s);
+  submit_host_alerts(0, 16, wire::VECTOR_ANY);
+  run_for(11s);
+  for (const int index : {8, 9, 11}) add_flow(kFromC, 833, format_address(index));
+  ASSERT_LT(measure_delivered_pps(first, 2s), 100);
+  Flow& second = add_flow(kFromC, 5000, format_address(0));
+  second.host_count = 16;
+  second.spec.vector = wire::VECTOR_TCP_ACK;
+  second.spec.headers.ttl = 200;
+  run_for(20s);
+  ASSERT_LT(measure_delivered_pps(second, 2s), 250);
+  const double first_pps = measure_delivered_pps(first, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(first_pps, 100), "first_pps");
 }
 
 // Hosts 1 to 3 share one rule, although the member has a free one by now.
