@@ -8,7 +8,13 @@
 reads the revocation from a connection that the manager has closed. If it first learns of the revocation on a new
 connection, the count is complete.
 
-**Not fixed,** and no fix was tried.
+**Fix:** The enforcer keeps the final counts of its latest 4,096 leases, and repeats them on each connection. The auditor
+records those that its log lacks, and the answer to a revoked lease's order has the count too.
 
-**Test:** `RevocationTest.KnownIssueFinalDropCountThatReachesNoManagerIsLost` is an expected failure. It checks the audit log,
-from which the report is built.
+**Cost:** About 130 kB more per connection, at most. Both daemons must be upgraded.
+
+**What remains:** A counter is part of its rule. If the router restarts, or its own timer ends the rule while the enforcer is
+paused, the drops since the last listing can no longer be read.
+
+**Test:** `RevocationTest.FinalDropCountThatReachesNoManagerIsRecordedAfterReconnection` and
+`FinalDropCountDoesNotApplyToALaterRuleOfTheLease`. `KnownIssueDropsBeforeARouterRestartAreLost` shows what remains.

@@ -12,11 +12,10 @@ host knew of the roster. That forbade the lease, although the victim could not u
 roster does not count. The host notes the version with which the peer joined, and answers and checks requests of lower
 versions as before.
 
-**Cost:** A requester that claims a lower version can still have that link limited, for its own prefixes, until the
-host's manager restarts at least 7 days later. The version is stored for that long, because a restart during the rollout
-used to end the limits too (`RosterLoaderTest.JoinVersionOutlastsRestartsForSevenDays`,
-`QueryResponderTest.RestartKeepsPeerJoinVersion`).
+The version is stored for 7 days, because a restart during the rollout used to end the limits too
+(`RosterLoaderTest.JoinVersionOutlastsRestartsForSevenDays`, `QueryResponderTest.RestartKeepsPeerJoinVersion`).
+
+**Cost:** This trusted the requester's version. [It now permits only renewals](bug-understated-roster-version.md).
 
 **Test:** `QueryResponderTest.LinkToJoiningMemberIsEdgeUntilHostAndRequesterInstallRoster` and
-`JoinedMemberTest.LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster`.
-`JoinedMemberTest.KnownIssueUnderstatedRosterVersionLimitsMemberLink` shows the cost.
+`JoinedMemberTest.LeaseFromBeforeTheJoinIsRenewedUntilItsRequesterHasTheRoster`.

@@ -62,7 +62,7 @@ class AuditFilter {
  public:
   static Result<AuditFilter> create(QueryParameters query, Manager& manager) {
     AuditFilter filter;
-    filter.redundant_copies_ = manager.get_orders().get_decisions().get_redundant_copies();
+    filter.redundant_copies_ = manager.get_orders().list_redundant_records();
     filter.incident_ids_ = list_incident_ids(manager.get_incidents(), query["incident"]);
     filter.actor_ = normalize_text(query["actor"]);
     filter.action_ = normalize_text(query["action"]);

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -21,6 +23,14 @@ struct DataPlaneTraits {
   // The directions in which a rule drops packets before a probe on the router can count them.
   std::set<Direction> hidden_drop_directions;
 };
+
+template <typename Value>
+std::vector<LinkId> list_link_ids(const std::map<LinkId, Value>& links) {
+  std::vector<LinkId> ids;
+  ids.reserve(links.size());
+  for (const auto& [id, value] : links) ids.push_back(id);
+  return ids;
+}
 
 // Operations are allowed only while the back end is available. They take effect in call order, and
 // their callbacks run in that order and never during the call. Becoming unavailable discards the
@@ -41,6 +51,8 @@ class DataPlane {
   // Describes the parts that do not work although the back end is available. When the result
   // changes, the back end reports its availability again.
   virtual std::vector<std::string> list_warnings() const { return {}; }
+  // Returns the links that can have a rule, or nullopt if the configuration has no such list.
+  virtual std::optional<std::vector<LinkId>> list_links() const { return std::nullopt; }
   // Names the matching packets that may bypass the rule for `match`. Empty if none can.
   virtual std::string describe_bypass(const RuleMatch& /*match*/) const { return {}; }
 

@@ -30,6 +30,9 @@ class NftablesDataPlane final : public DataPlane {
   void start(AvailabilityHandler on_change) override;
   std::vector<std::string> list_warnings() const override;
   std::string describe_bypass(const RuleMatch& match) const override;
+  std::optional<std::vector<LinkId>> list_links() const override {
+    return list_link_ids(config_.interfaces);
+  }
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;

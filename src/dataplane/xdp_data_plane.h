@@ -18,6 +18,9 @@ class XdpDataPlane final : public DataPlane {
   DataPlaneTraits get_traits() const override;
   void start(AvailabilityHandler on_change) override;
   std::vector<std::string> list_warnings() const override { return warnings_; }
+  std::optional<std::vector<LinkId>> list_links() const override {
+    return list_link_ids(config_.links);
+  }
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;

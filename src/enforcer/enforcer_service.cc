@@ -51,6 +51,7 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
     : loop_(loop),
       transport_(transport),
       traits_(data_plane.get_traits()),
+      links_(data_plane.list_links()),
       nonce_key_(generate_nonce_key(loop)),
       startup_deadline_(loop.now() + kStartupTimeout),
       table_({max_rules, traits_.is_router_wide, traits_.removal_delay, traits_.get_rule_cost}),
@@ -143,7 +144,7 @@ EnforcerService::CommandOutcome EnforcerService::execute_command(const wire::Lea
     return {};
   }
   if (command.has_restoration()) {
-    table_.restore_merged_ids(command.restoration(), now);
+    table_.complete_restored_lease(command.restoration(), now);
     return {};
   }
   const Result<Lease> lease = from_wire(command.inspection());
@@ -279,6 +280,7 @@ void EnforcerService::publish_updates(TimePoint now) {
       wire::LeaseStatus& current = *changes.add_leases() =
           find_status(lease_id, now).value_or(status);
       if (drop_count && !has_rule(current.state())) current.set_dropped_packet_count(*drop_count);
+      final_drop_counts_.add_status(current);
     }
     for (auto& command : update.commands) {
       const std::string lease_id = command.status.lease_id();
@@ -326,15 +328,7 @@ void EnforcerService::send_to_managers(const wire::EnforcerStatus& changes, Time
     if (!has_changes && !manager.needs_whole_table && response.results().empty()) continue;
     wire::EnforcerStatus& status = *response.mutable_status() = changes;
     status.set_is_auditor(node == auditor->first);
-    if (manager.needs_whole_table) {
-      status.set_nonce_key(nonce_key_.data(), nonce_key_.size());
-      for (wire::Decision& decision : keeper_.list_shared_decisions()) {
-        *status.add_decisions() = std::move(decision);
-      }
-      for (const std::string& lease_id : table_.list_lease_ids()) {
-        *status.add_leases() = *find_status(lease_id, now);
-      }
-    }
+    if (manager.needs_whole_table) add_whole_table(now, status);
     wire::Envelope message;
     if (response.results().empty()) {
       *message.mutable_enforcer_status() = std::move(status);
@@ -343,6 +337,21 @@ void EnforcerService::send_to_managers(const wire::EnforcerStatus& changes, Time
     }
     manager.needs_whole_table = !transport_.send(node, message);
   }
+}
+
+void EnforcerService::add_whole_table(TimePoint now, wire::EnforcerStatus& status) const {
+  status.set_nonce_key(nonce_key_.data(), nonce_key_.size());
+  for (wire::Decision& decision : keeper_.list_shared_decisions()) {
+    *status.add_decisions() = std::move(decision);
+  }
+  for (const std::string& lease_id : table_.list_lease_ids()) {
+    *status.add_leases() = *find_status(lease_id, now);
+  }
+  const auto& counts = final_drop_counts_.get_counts();
+  status.mutable_final_drop_counts()->insert(counts.begin(), counts.end());
+  if (!links_) return;
+  wire::EnforcerStatus::LinkList& links = *status.mutable_links();
+  for (const LinkId& link : *links_) links.add_ids(link.value);
 }
 
 wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {

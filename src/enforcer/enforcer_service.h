@@ -14,6 +14,7 @@
 #include "dataplane/data_plane.h"
 #include "enforcer/decision_keeper.h"
 #include "enforcer/rule_synchronizer.h"
+#include "lease/final_drop_counts.h"
 #include "lease/lease_table.h"
 #include "lease/nonce.h"
 
@@ -73,6 +74,7 @@ class EnforcerService {
   void add_result(const PendingUpdate::WaitingCommand& command, bool is_applied);
   void publish_updates(TimePoint now);
   void send_to_managers(const wire::EnforcerStatus& changes, TimePoint now);
+  void add_whole_table(TimePoint now, wire::EnforcerStatus& status) const;
   wire::EnforcerStatus build_summary(TimePoint now) const;
   // Returns nullopt if the lease is not in the table.
   std::optional<wire::LeaseStatus> find_status(const std::string& lease_id, TimePoint now) const;
@@ -81,6 +83,7 @@ class EnforcerService {
   EventLoop& loop_;
   Transport& transport_;
   DataPlaneTraits traits_;
+  std::optional<std::vector<LinkId>> links_;
   NonceKey nonce_key_;
   Duration known_suspended_duration_ = loop_.get_suspended_duration();
   // Until then, or until the data plane is ready, the table is incomplete and is not published.
@@ -95,6 +98,7 @@ class EnforcerService {
   RuleSynchronizer synchronizer_;
   std::map<NodeId, Manager> managers_;
   std::map<RuleMatch, PendingUpdate> pending_updates_;
+  FinalDropCounts final_drop_counts_;
   bool was_data_plane_ready_ = false;
   std::vector<std::string> published_warnings_;
   bool is_processing_scheduled_ = false;

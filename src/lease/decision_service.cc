@@ -29,6 +29,7 @@ DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerP
                                  const Policy& policy, std::function<size_t()> get_replica_count,
                                  std::function<Result<>()> check_membership)
     : loop_(loop),
+      event_log_(event_log),
       enforcers_(enforcers),
       audit_(audit),
       merges_(merges),
@@ -125,9 +126,10 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
                       lease.id, revocation_id, *condition.revocation_id);
   }
   // If the lease may have awaited approval, an earlier attempt can have failed without a trace.
+  // A current history has every attempt that a replica accepted.
   const bool may_predate_revocation =
       state == wire::LEASE_STATE_REVOKED && !condition.state &&
-      decisions.is_revoked_directly(lease) &&
+      (decisions.is_revoked_directly(lease) || event_log_.get_state() != HistoryState::kCurrent) &&
       (policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_MANUAL ||
        decisions.count_revocations(lease) > 1);
   if (!condition.revocation_id && !has_rule(state) &&

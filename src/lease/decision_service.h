@@ -83,6 +83,7 @@ class DecisionService {
   std::vector<wire::Decision> list_decisions(const wire::Event& event) const;
 
   EventLoop& loop_;
+  const EventLog& event_log_;
   EnforcerPool& enforcers_;
   const LeaseAudit& audit_;
   const MergeIndex& merges_;

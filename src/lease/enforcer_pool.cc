@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kCommandTimeout = 1500ms;
 constexpr Duration kSendRetryInterval = 1s;
+constexpr Duration kMaxRestoredExpiryError = 100ms;
 constexpr size_t kMaxPendingCommandCount = 32'768;
 // Each grant may carry 24 KiB of verified sources, and a batch must fit one message.
 constexpr size_t kMaxCommandBatchBytes = 1 << 20;
@@ -56,16 +57,50 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
   });
 }
 
+void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status) {
+  std::ranges::copy(status.nonce_key(), enforcer.nonce_key.begin());
+  enforcer.view.is_connected = true;
+  enforcer.leases.merge(enforcer.unlisted_leases);
+  enforcer.unlisted_leases = std::exchange(enforcer.leases, {});
+  enforcer.needs_all_decisions = true;
+  schedule_send(enforcer, 0s);
+  for (const auto& [lease_id, count] : status.final_drop_counts()) {
+    enforcer.final_drop_counts.set_count(lease_id, count);
+  }
+  enforcer.missing_link_warnings.clear();
+  for (const Link& link : links_) {
+    if (status.has_links() && link.enforcer_name == enforcer.node.name && link.probe &&
+        std::ranges::count(status.links().ids(), link.id.value) == 0) {
+      enforcer.missing_link_warnings.push_back(fmt::format(
+          "link {} cannot be limited; add it to dataplane.links and restart the enforcer",
+          link.id));
+    }
+  }
+}
+
+void EnforcerPool::complete_status(const Enforcer& enforcer, TimePoint expiry,
+                                   wire::LeaseStatus& status) {
+  // The audit record of a lease that loses its rule keeps its last count.
+  auto copy = enforcer.leases.find(status.lease_id());
+  if (copy == enforcer.leases.end()) {
+    copy = enforcer.unlisted_leases.find(status.lease_id());
+    if (copy == enforcer.unlisted_leases.end()) return;
+  } else if (!has_rule(status.state()) && copy->second.status.has_dropped_packet_count()) {
+    status.set_dropped_packet_count(
+        std::max(status.dropped_packet_count(), copy->second.status.dropped_packet_count()));
+  }
+  // A restored lease lacks its requested rate. An order that this replica missed changes the
+  // expiry.
+  const wire::LeaseStatus& previous = copy->second.status;
+  if (!status.has_requested_pps() && previous.has_requested_pps() && is_live(status.state()) &&
+      expiry < copy->second.expiry + kMaxRestoredExpiryError) {
+    status.set_requested_pps(previous.requested_pps());
+  }
+}
+
 void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status) {
   const bool is_whole_table = status.nonce_key().size() == enforcer.nonce_key.size();
-  if (is_whole_table) {
-    std::ranges::copy(status.nonce_key(), enforcer.nonce_key.begin());
-    enforcer.view.is_connected = true;
-    enforcer.leases.merge(enforcer.unlisted_leases);
-    enforcer.unlisted_leases = std::exchange(enforcer.leases, {});
-    enforcer.needs_all_decisions = true;
-    schedule_send(enforcer, 0s);
-  }
+  if (is_whole_table) begin_whole_table(enforcer, status);
   merge_decisions(enforcer, status, is_whole_table);
   enforcer.has_command_timeout = false;
   enforcer.view.is_data_plane_ready = status.is_data_plane_ready();
@@ -78,6 +113,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
     enforcer.view.are_features_known = true;
   }
   enforcer.view.warnings.assign(status.warnings().begin(), status.warnings().end());
+  std::ranges::copy(enforcer.missing_link_warnings, std::back_inserter(enforcer.view.warnings));
   enforcer.view.rule_count = status.rule_count();
   enforcer.view.max_rule_count = status.max_rule_count();
   enforcer.view.requester_rule_counts.clear();
@@ -91,18 +127,12 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   for (wire::LeaseStatus lease_status : status.leases()) {
     const Result<Lease> lease = from_wire(lease_status);
     if (!lease) continue;
-    // The audit record of a lease that loses its rule keeps its last count.
-    if (const auto copy = enforcer.leases.find(lease->id);
-        !has_rule(lease_status.state()) && copy != enforcer.leases.end() &&
-        copy->second.status.has_dropped_packet_count()) {
-      lease_status.set_dropped_packet_count(std::max(lease_status.dropped_packet_count(),
-                                                     copy->second.status.dropped_packet_count()));
-    }
+    const TimePoint expiry = status_time + std::chrono::milliseconds(lease_status.expires_in_ms());
+    complete_status(enforcer, expiry, lease_status);
+    enforcer.final_drop_counts.add_status(lease_status);
     enforcer.unlisted_leases.erase(lease->id);
     if (is_live(lease_status.state())) {
-      LeaseCopy& copy = enforcer.leases[lease->id] = {
-          *lease, lease_status,
-          status_time + std::chrono::milliseconds(lease_status.expires_in_ms())};
+      LeaseCopy& copy = enforcer.leases[lease->id] = {*lease, lease_status, expiry};
       add_affected_links(enforcer, copy.status);
     } else if (lease_status.state() == wire::LEASE_STATE_REVOKED) {
       enforcer.leases[lease->id] = {*lease, lease_status, now + kDefaultLeaseLifetime};
@@ -154,6 +184,7 @@ void EnforcerPool::handle_disconnection(Enforcer& enforcer) {
   enforcer.view.is_connected = false;
   enforcer.view.is_data_plane_ready = false;
   enforcer.view.warnings.clear();
+  enforcer.final_drop_counts = {};
   enforcer.unsent_request.Clear();
   enforcer.send_timer.cancel();
   for (auto& [command_id, command] : std::exchange(enforcer.pending_commands, {})) {
@@ -276,6 +307,20 @@ LeaseVerdict EnforcerPool::get_verdict(const Lease& lease) const {
     }
   }
   return verdict;
+}
+
+void EnforcerPool::add_final_drop_count(wire::LeaseStatus& status) const {
+  for (const auto& [name, enforcer] : enforcers_) enforcer.final_drop_counts.update_status(status);
+}
+
+std::vector<std::string> EnforcerPool::list_lease_ids_with_final_count() const {
+  std::vector<std::string> lease_ids;
+  for (const auto& [name, enforcer] : enforcers_) {
+    for (const auto& [lease_id, count] : enforcer.final_drop_counts.get_counts()) {
+      if (count > 0) lease_ids.push_back(lease_id);
+    }
+  }
+  return lease_ids;
 }
 
 void EnforcerPool::schedule_send(Enforcer& enforcer, Duration delay) {

@@ -13,6 +13,7 @@
 #include "common/transport.h"
 #include "lease/decision_table.h"
 #include "lease/enforcer_view.h"
+#include "lease/final_drop_counts.h"
 #include "lease/nonce.h"
 
 namespace bifrost {
@@ -54,6 +55,9 @@ class EnforcerPool {
   // A router-wide rule also limits the enforcer's other links, so their revocations apply too.
   LeaseVerdict get_verdict(const Lease& lease) const;
   const DecisionTable& get_decisions() const { return decisions_; }
+  // Raises the dropped_packet_count of a status without a rule to that of its last rule.
+  void add_final_drop_count(wire::LeaseStatus& status) const;
+  std::vector<std::string> list_lease_ids_with_final_count() const;
 
   // For the instant `age` ago. Empty when no enforcer is connected.
   std::string create_nonce(Asn requester, Duration age = {}) const;
@@ -96,6 +100,8 @@ class EnforcerPool {
     // Missing from the whole table of an enforcer that has not read its router's rules yet.
     std::map<std::string, LeaseCopy> unlisted_leases;
     std::map<uint64_t, PendingCommand> pending_commands;
+    FinalDropCounts final_drop_counts;  // Of the current connection.
+    std::vector<std::string> missing_link_warnings;
     wire::EnforcerRequest unsent_request;
     size_t unsent_command_bytes = 0;
     bool needs_all_decisions = false;
@@ -106,6 +112,9 @@ class EnforcerPool {
   };
 
   void handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status);
+  void begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status);
+  static void complete_status(const Enforcer& enforcer, TimePoint expiry,
+                              wire::LeaseStatus& status);
   void merge_decisions(Enforcer& enforcer, const wire::EnforcerStatus& status, bool is_whole_table);
   // Repeats the state of the history for as long as the enforcer may lack decisions.
   void schedule_history(Enforcer& enforcer);

@@ -78,8 +78,11 @@ void LeaseAudit::record_outcome(const wire::LeaseStatus& status,
   spdlog::info("{} is {}{}{}", *lease, to_string(status.state()),
                status.detail().empty() ? "" : ": ", status.detail());
 
-  expect_record(status);
   wire::Event event;
+  event.mutable_lease()->set_is_first_record(
+      is_live(status.state()) && !was_live && status.first_grant_id() != 0 &&
+      (previous == nullptr || previous->first_grant_id() != status.first_grant_id()));
+  expect_record(status);
   const bool is_local_cause =
       action == wire::LEASE_ACTION_ENDED && status.state() != wire::LEASE_STATE_WITHDRAWN;
   event.set_actor(is_local_cause ? "enforcer" : to_string(lease->requester));

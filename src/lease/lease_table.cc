@@ -25,6 +25,10 @@ PacketRate get_shared_rate(PacketRate requested, PacketRate unshared, size_t rul
   return std::max(requested, PacketRate{unshared.pps / divisor});
 }
 
+PacketRate apply_min_rate(PacketRate requested, PacketRate min_rate) {
+  return std::min(kMaxRuleRate, std::max(requested, min_rate));
+}
+
 wire::LeaseState select_state(wire::PolicyMode mode, LeaseVerdict verdict,
                               bool needs_new_approval) {
   if (mode == wire::POLICY_MODE_DRY_RUN) return wire::LEASE_STATE_DRY_RUN;
@@ -92,10 +96,13 @@ std::optional<wire::LeaseStatus> LeaseTable::apply_grant(const LeaseGrant& grant
 
   Entry entry{lease, grant.mode, {}, nonce_time, nonce_time, nonce_time + lifetime};
   entry.requested_rate = grant.requested_rate.value_or(lease.rate);
+  entry.is_requested_rate_known = true;
   entry.needs_new_approval = grant.needs_new_approval;
+  entry.first_grant_id = now.time_since_epoch().count();
   if (const auto existing = entries_.find(lease.id); existing != entries_.end()) {
     if (nonce_time < existing->second.last_nonce_time) return std::nullopt;
     entry.first_nonce_time = existing->second.first_nonce_time;
+    entry.first_grant_id = existing->second.first_grant_id;
     if (!grant.has_evidence) entry.lease.evidence = existing->second.lease.evidence;
     if (lease.mean_length == 0) entry.lease.mean_length = existing->second.lease.mean_length;
     entry.verified_sources = existing->second.verified_sources;
@@ -362,7 +369,7 @@ void LeaseTable::set_mode(const std::string& lease_id, wire::PolicyMode mode, Ti
 void LeaseTable::set_min_rate(const std::string& lease_id, PacketRate min_rate, TimePoint now) {
   const auto entry = entries_.find(lease_id);
   if (entry == entries_.end()) return;
-  const PacketRate rate = std::min(kMaxRuleRate, std::max(entry->second.requested_rate, min_rate));
+  const PacketRate rate = apply_min_rate(entry->second.requested_rate, min_rate);
   if (std::exchange(entry->second.unshared_rate, rate) != rate) admit_entry(entry->second, now);
 }
 
@@ -463,6 +470,7 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
       continue;
     }
     Entry entry{.lease = lease, .expiry = expiry};
+    entry.first_grant_id = now.time_since_epoch().count();
     infer_merged_ids(entry.lease, now);
     if (rule.classes) {
       entry.verified_sources =
@@ -472,11 +480,18 @@ void LeaseTable::restore_leases(const Rule& rule, TimePoint now) {
   }
 }
 
-void LeaseTable::restore_merged_ids(const wire::LeaseCommand::Restoration& restoration,
-                                    TimePoint now) {
+void LeaseTable::complete_restored_lease(const wire::LeaseCommand::Restoration& restoration,
+                                         TimePoint now) {
   const auto entry = entries_.find(restoration.lease_id());
   if (entry == entries_.end() || entry->second.last_nonce_time != TimePoint::min()) return;
   add_merged_ids(entry->second.lease, restoration.merged_incident_ids());
+  if (restoration.requested_pps() >= kMinRuleRate.pps && !entry->second.is_requested_rate_known) {
+    entry->second.requested_rate =
+        std::min(entry->second.requested_rate, PacketRate{restoration.requested_pps()});
+    entry->second.is_requested_rate_known = true;
+    entry->second.unshared_rate =
+        apply_min_rate(entry->second.requested_rate, {restoration.min_rate_pps()});
+  }
   admit_entry(entry->second, now);
 }
 
@@ -486,8 +501,9 @@ std::optional<wire::LeaseStatus> LeaseTable::find_status(const std::string& leas
   if (entry == entries_.end()) return std::nullopt;
   wire::LeaseStatus status = to_wire(entry->second.lease, entry->second.state);
   status.set_expires_in_ms(std::max<int64_t>(0, to_milliseconds(entry->second.expiry - now)));
-  if (entry->second.state == wire::LEASE_STATE_AWAITING_APPROVAL) {
-    status.set_first_grant_id(entry->second.first_nonce_time.time_since_epoch().count());
+  status.set_first_grant_id(entry->second.first_grant_id);
+  if (entry->second.is_requested_rate_known) {
+    status.set_requested_pps(entry->second.requested_rate.pps);
   }
   return status;
 }

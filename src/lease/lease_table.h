@@ -72,7 +72,7 @@ class LeaseTable {
   // After a restart: adds the leases in the annotations of a rule that is in force.
   void restore_leases(const Rule& rule, TimePoint now);
   // Has no effect once an order has renewed the restored lease.
-  void restore_merged_ids(const wire::LeaseCommand::Restoration& restoration, TimePoint now);
+  void complete_restored_lease(const wire::LeaseCommand::Restoration& restoration, TimePoint now);
 
   // Returns the changes since the last call, oldest first.
   std::vector<LeaseChange> take_changes() { return std::exchange(changes_, {}); }
@@ -109,7 +109,9 @@ class LeaseTable {
     PacketRate unshared_rate = lease.rate;
 
     PacketRate get_total_rate() const { return bifrost::get_total_rate(lease.rate, lease.classes); }
-    bool needs_new_approval = false;  // See LeaseGrant.
+    bool needs_new_approval = false;       // See LeaseGrant.
+    uint64_t first_grant_id = 0;           // See LeaseStatus.
+    bool is_requested_rate_known = false;  // An annotation has only the rule's rate.
   };
   using RateGroup = std::tuple<Asn, std::string, LinkId, Direction, Prefix>;
   using TombstoneKey = std::pair<Asn, std::string>;

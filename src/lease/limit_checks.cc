@@ -70,6 +70,18 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
   return std::nullopt;
 }
 
+std::optional<wire::LeaseStatus> check_new_limit(const Lease& lease, const std::vector<Link>& links,
+                                                 const Policy& policy) {
+  const auto link = std::ranges::find(links, lease.match.link, &Link::id);
+  if (link == links.end() || link->is_edge() || lease.match.direction != wire::DIRECTION_IN ||
+      policy.get_requester_policy(lease.requester).allow_fallback) {
+    return std::nullopt;
+  }
+  return make_refusal(lease, wire::REFUSAL_POLICY,
+                      fmt::format("link {} leads to {}, a member since roster version {}", link->id,
+                                  link->peer_asn, link->peer_join_version));
+}
+
 std::optional<wire::LeaseStatus> check_support(const Lease& lease, const EnforcerView& enforcer) {
   const Result<> result =
       check_features(lease.match.filter.pattern, lease.classes, enforcer.rule_features);

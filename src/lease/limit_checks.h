@@ -18,6 +18,11 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
                                              const std::vector<Link>& links, const Policy& policy,
                                              uint64_t requester_roster_version = 0);
 
+// The further check on an order that creates a lease. It ignores the requester's roster version,
+// which no host can verify.
+std::optional<wire::LeaseStatus> check_new_limit(const Lease& lease, const std::vector<Link>& links,
+                                                 const Policy& policy);
+
 // Returns a refusal if the lease's rule needs a feature that the enforcer's data plane lacks.
 std::optional<wire::LeaseStatus> check_support(const Lease& lease, const EnforcerView& enforcer);
 

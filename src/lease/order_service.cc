@@ -84,6 +84,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
       evidence_(std::make_unique<EvidenceChecker>(loop, probes)),
       audit_(std::make_unique<LeaseAudit>(loop, event_log)),
       merges_(loop, event_log),
+      redundant_grants_(event_log),
       audit_timer_(loop.schedule(kLostLeaseAuditInterval, [this] { audit_lost_leases(); })) {
   enforcers_ = std::make_unique<EnforcerPool>(
       loop, transport, links_,
@@ -100,7 +101,7 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
               },
           .on_connected =
               [this] {
-                restore_merged_ids();
+                complete_restored_leases();
                 terminate_forbidden_leases();
               },
           .on_decision = [this](const wire::Decision& decision,
@@ -167,6 +168,8 @@ void OrderService::process_order(const IncomingRequest& request, ReplyFunction r
                          record_merges(*lease);
                          describe_revocation(*lease, status);
                        }
+                       if (status.state() == wire::LEASE_STATE_REVOKED)
+                         add_final_drop_count(status);
                        on_done(std::move(status));
                      });
       },
@@ -231,6 +234,7 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   if (limit.evidence().ages_ms().empty() || is_renewal) {
     return grant_lease(*lease, std::move(command), on_done);
   }
+  if (auto refusal = check_new_limit(*lease, links_, policy_)) return on_done(std::move(*refusal));
   // A burst of orders that cannot succeed must not use up the evaluations.
   if (order.withdrawn_lease_ids().empty() && limit.replaceable_lease_ids().empty() &&
       lacks_rule_capacity(*lease)) {
@@ -290,11 +294,18 @@ void OrderService::record_merges(const Lease& lease) {
   merges_.record_merges(lease, ids);
 }
 
-void OrderService::restore_merged_ids() {
+void OrderService::complete_restored_leases() {
   for (const wire::LeaseStatus& status : list_leases()) {
     const std::vector<std::string> ids = merges_.list_merged_ids(*from_wire(status));
-    if (ids.empty()) continue;
+    const bool has_raised_rate =
+        status.has_requested_pps() && status.requested_pps() < status.limit().rate_pps();
+    if (ids.empty() && !has_raised_rate) continue;
     wire::LeaseCommand command;
+    if (has_raised_rate) {
+      command.mutable_restoration()->set_requested_pps(status.requested_pps());
+      command.mutable_restoration()->set_min_rate_pps(
+          policy_.get_requester_policy(Asn{status.requester_asn()}).min_rate.pps);
+    }
     command.mutable_restoration()->set_lease_id(status.lease_id());
     command.mutable_restoration()->mutable_merged_incident_ids()->Assign(ids.begin(), ids.end());
     // A command that a broken connection loses is repeated on the next one.
@@ -467,6 +478,7 @@ void OrderService::add_final_drop_count(wire::LeaseStatus& status) const {
   if (latest != nullptr && latest->dropped_packet_count() > status.dropped_packet_count()) {
     status.set_dropped_packet_count(latest->dropped_packet_count());
   }
+  enforcers_->add_final_drop_count(status);
 }
 
 wire::Answer OrderService::build_answer(Asn origin, std::vector<wire::LeaseStatus> leases) const {
@@ -546,6 +558,12 @@ EnforcerView OrderService::get_link_enforcer(const LinkId& link) const {
   return enforcers_->get_link_enforcer(link);
 }
 
+std::set<EventId> OrderService::list_redundant_records() const {
+  std::set<EventId> ids = decisions_->get_redundant_copies();
+  ids.insert(redundant_grants_.get_event_ids().begin(), redundant_grants_.get_event_ids().end());
+  return ids;
+}
+
 bool OrderService::is_closed(const std::string& incident_id) const {
   return enforcers_->get_decisions().is_closed(local_asn_, incident_id);
 }
@@ -604,6 +622,7 @@ void OrderService::audit_lease_end(wire::LeaseStatus status) {
       status.set_detail(decided->detail());
     }
   }
+  enforcers_->add_final_drop_count(status);
   audit_->record_outcome(status);
 }
 
@@ -667,6 +686,25 @@ void OrderService::audit_unanswered_grants() {
   }
 }
 
+// Returns the records of the ends whose final count reached no auditor, with that count.
+std::vector<wire::LeaseStatus> OrderService::list_undercounted_ends() const {
+  std::vector<wire::LeaseStatus> ends;
+  for (const std::string& lease_id : enforcers_->list_lease_ids_with_final_count()) {
+    const wire::LeaseStatus* recorded = audit_->find_status(lease_id);
+    if (recorded == nullptr) continue;
+    // That is a later order's refusal, and not the lease's end.
+    if (recorded->state() == wire::LEASE_STATE_REFUSED && !recorded->has_dropped_packet_count()) {
+      continue;
+    }
+    wire::LeaseStatus status = *recorded;
+    enforcers_->add_final_drop_count(status);
+    if (status.dropped_packet_count() > recorded->dropped_packet_count()) {
+      ends.push_back(std::move(status));
+    }
+  }
+  return ends;
+}
+
 // A lease can end while no manager is connected to its enforcer, or the auditor is about to fail.
 void OrderService::audit_lost_leases() {
   audit_timer_ = loop_.schedule(kLostLeaseAuditInterval, [this] { audit_lost_leases(); });
@@ -680,7 +718,8 @@ void OrderService::audit_lost_leases() {
     return recorded == nullptr || !is_live(recorded->state()) ||
            enforcers_->find_live_lease(entry.first);
   });
-  if (leases.empty() || event_log_.get_state() == HistoryState::kCatchingUp) return;
+  if (event_log_.get_state() == HistoryState::kCatchingUp) return;
+  if (leases.empty() && list_undercounted_ends().empty()) return;
   enforcers_->refresh_leases([this, leases](const Result<>& result) {
     const std::vector<EnforcerView> enforcers = list_enforcers();
     if (!result || enforcers.empty() || !enforcers.front().is_auditor) return;
@@ -691,6 +730,7 @@ void OrderService::audit_lost_leases() {
       const auto end = unaudited_ends_.extract(status.lease_id());
       audit_lease_end(end ? end.mapped() : make_lost_status(*latest));
     }
+    for (const wire::LeaseStatus& status : list_undercounted_ends()) audit_->record_outcome(status);
   });
 }
 

@@ -18,6 +18,7 @@
 #include "lease/enforcer_view.h"
 #include "lease/merge_index.h"
 #include "lease/policy.h"
+#include "lease/redundant_grant_index.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 #include "trace/request_handler.h"
@@ -60,6 +61,8 @@ class OrderService {
   bool has_close_after(const TimedFilter& alert) const;
 
   DecisionService& get_decisions() { return *decisions_; }
+  // Returns the events that repeat another replica's record of a decision or a grant.
+  std::set<EventId> list_redundant_records() const;
 
   // For a reload. The mode automatic applies from a lease's next renewal.
   void set_policy(Policy policy);
@@ -74,7 +77,7 @@ class OrderService {
   std::vector<std::string> select_merged_ids(const IncomingRequest& request) const;
   std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
   void record_merges(const Lease& lease);
-  void restore_merged_ids();
+  void complete_restored_leases();
   std::optional<Lease> find_lease_with_fewer_exemptions(const Lease& lease) const;
   bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
@@ -98,6 +101,7 @@ class OrderService {
   void audit_grant(const std::string& lease_id);
   void audit_grant_before_end(const wire::LeaseStatus& status);
   void audit_unanswered_grants();
+  std::vector<wire::LeaseStatus> list_undercounted_ends() const;
   void audit_lost_leases();
   void terminate_forbidden_leases();
 
@@ -111,6 +115,7 @@ class OrderService {
   std::unique_ptr<EvidenceChecker> evidence_;
   std::unique_ptr<LeaseAudit> audit_;
   MergeIndex merges_;
+  RedundantGrantIndex redundant_grants_;
   std::unique_ptr<EnforcerPool> enforcers_;
   std::unique_ptr<DecisionService> decisions_;
   Timer audit_timer_;

@@ -18,6 +18,7 @@ class MemoryDataPlane final : public DataPlane {
     set_available(is_available_);
   }
   std::string describe_bypass(const RuleMatch& /*match*/) const override { return bypass; }
+  std::optional<std::vector<LinkId>> list_links() const override { return links; }
   void set_rule(const Rule& rule, Callback on_done) override {
     ++set_count;
     Result<> result;
@@ -60,6 +61,7 @@ class MemoryDataPlane final : public DataPlane {
     ++connection_number_;
   }
 
+  std::optional<std::vector<LinkId>> links;
   std::string bypass;
   DataPlaneTraits traits{.features = kAllRuleFeatures};
   Duration reply_delay = 1ms;

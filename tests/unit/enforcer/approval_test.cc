@@ -362,6 +362,23 @@ TEST_F(ApprovalTest, LeaseThatEndedWithAnotherNeedsNoConditionAndRestoresOnlyIts
   EXPECT_EQ(order_filter(wire::VECTOR_UDP).state(), wire::LEASE_STATE_AWAITING_APPROVAL);
 }
 
+TEST_F(ApprovalTest, RetryOfAFailedApprovalLiftsNoRevocationOfAnotherLease) {
+  start_member();
+  const wire::LeaseStatus syn_lease = order_filter(wire::VECTOR_TCP_SYN);
+  const wire::LeaseStatus udp_lease = order_filter(wire::VECTOR_UDP);
+  isolate_manager(1);
+  for (Replica& replica : replicas_) replica.log.state = HistoryState::kPossiblyStale;
+  replica_index_ = 1;
+  ASSERT_FALSE(approve_lease(syn_lease));
+  replica_index_ = 0;
+  ASSERT_TRUE(revoke_lease(udp_lease));
+  EXPECT_FALSE(approve_lease(syn_lease));
+  replicas_[0].log.replay(replicas_[1].log.events);
+  replicas_[0].log.state = HistoryState::kCurrent;
+  EXPECT_FALSE(approve_lease(syn_lease));
+  EXPECT_EQ(order_filter(wire::VECTOR_TCP_SYN).state(), wire::LEASE_STATE_REVOKED);
+}
+
 TEST_F(ApprovalTest, RetryOfAFailedApprovalLiftsNoNewerRevocation) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());

@@ -467,6 +467,19 @@ TEST_F(LifetimeTest, RefusedRuleIsAWarningUntilItIsInstalled) {
   EXPECT_TRUE(get_service().list_enforcers().at(0).warnings.empty());
 }
 
+TEST_F(LifetimeTest, LinkThatTheEnforcerLacksIsAWarningWithoutALease) {
+  router_.links = {{"edge"}, {"transit"}};
+  start_member();
+  place_order(make_order());
+  const std::vector<std::string> warnings = get_service().list_enforcers().at(0).warnings;
+  ASSERT_EQ(warnings.size(), 1);
+  EXPECT_TRUE(warnings[0].starts_with("link customer cannot be limited"));
+  kill_enforcer();
+  router_.links->push_back({"customer"});
+  start_enforcer();
+  EXPECT_TRUE(get_service().list_enforcers().at(0).warnings.empty());
+}
+
 TEST_F(LifetimeTest, RestartedLoneReplicaFillsItsEnforcerAtOnce) {
   max_rules_ = 200;
   start_member(0s);

@@ -273,17 +273,26 @@ class JoinedMemberTest : public OrderChecksTest {
   }
 };
 
-TEST_F(JoinedMemberTest, KnownIssueUnderstatedRosterVersionLimitsMemberLink) {
-  ASSERT_EQ(order_transit_limit(2).refusal(), wire::REFUSAL_FORBIDDEN);
-  const wire::LeaseStatus lease = order_transit_limit(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(to_string(lease.state()), "refused"), "active");
+TEST_F(JoinedMemberTest, UnderstatedRosterVersionGetsNoLimitOnMemberLink) {
+  EXPECT_EQ(order_transit_limit(2).refusal(), wire::REFUSAL_FORBIDDEN);
+  EXPECT_EQ(order_transit_limit(1).refusal(), wire::REFUSAL_POLICY);
+  EXPECT_EQ(count_rules(), 0);
 }
 
-TEST_F(JoinedMemberTest, LimitsLinkToJoinedMemberOnlyForRequesterWithOlderRoster) {
+TEST_F(JoinedMemberTest, RequesterWithOlderRosterGetsLimitIfFallbacksAreAllowed) {
+  policy_.defaults.allow_fallback = true;
+  for (Replica& replica : replicas_) replica.service->set_policy(policy_);
   EXPECT_EQ(order_transit_limit(1).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(JoinedMemberTest, LeaseFromBeforeTheJoinIsRenewedUntilItsRequesterHasTheRoster) {
+  probes_.links.back().kind = wire::LINK_KIND_EXTERNAL;
+  ASSERT_EQ(order_transit_limit(1).state(), wire::LEASE_STATE_ACTIVE);
+  probes_.links.back().kind = wire::LINK_KIND_MEMBER;
   roster_.set(roster_.get());
   loop_.run_for(kSettleTime);
   EXPECT_EQ(count_rules(), 1);
+  EXPECT_EQ(order_transit_limit(1).state(), wire::LEASE_STATE_ACTIVE);
   EXPECT_EQ(order_transit_limit(2).refusal(), wire::REFUSAL_FORBIDDEN);
 }
 

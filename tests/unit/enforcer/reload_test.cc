@@ -97,7 +97,7 @@ TEST_F(ReloadTest, MinRateAppliesAtOnce) {
   EXPECT_EQ(get_only_rule().expiry, expiry);
 }
 
-TEST_F(ReloadTest, KnownIssueLowerMinRateWaitsForTheRenewalOfARestoredLease) {
+TEST_F(ReloadTest, LowerMinRateAppliesAtOnceToARestoredLease) {
   policy_.defaults.min_rate = {900};
   start_member();
   place_order(make_order());
@@ -105,7 +105,21 @@ TEST_F(ReloadTest, KnownIssueLowerMinRateWaitsForTheRenewalOfARestoredLease) {
   start_enforcer();
   policy_.defaults.min_rate = {50};
   reload_policy();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_only_rule().rate.pps, 500), "Which is: 900");
+  EXPECT_EQ(get_only_rule().rate.pps, 500);
+}
+
+TEST_F(ReloadTest, RestoredLeasesKeepSharingTheMinRate) {
+  policy_.defaults.min_rate = {2000};
+  start_member();
+  for (const int port : {80, 443}) {
+    wire::Order order = make_order();
+    get_limit(order).mutable_filter()->set_destination_port(port);
+    place_order(order);
+  }
+  kill_enforcer();
+  start_enforcer();
+  ASSERT_EQ(count_rules(), 2);
+  for (const auto& [match, rule] : router_.get_rules()) EXPECT_EQ(rule.rate.pps, 1000);
 }
 
 TEST_F(ReloadTest, DryRunRemovesRulesAndRefusesApprovals) {

@@ -264,6 +264,28 @@ TEST_F(RevocationTest, CopyOfADecisionIsRedundantOnceTheReplicasMeet) {
   }
 }
 
+TEST_F(RevocationTest, GrantThatBothReplicasRecordIsListedOnce) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  replica_index_ = 1;
+  place_order(make_order("198.18.0.2"));
+  place_order(make_order());
+  loop_.run_for(kSettleTime);
+  ASSERT_EQ(replicas_[1].log.events.size(), 2);
+  const std::set<EventId> expected_ids = {{0, replicas_[1].log.events[1].sequence()}};
+  for (const size_t index : {0, 1}) {
+    replicas_[index].log.replay(replicas_[1 - index].log.events);
+    EXPECT_EQ(replicas_[index].service->list_redundant_records(), expected_ids);
+  }
+
+  replica_index_ = 0;
+  place_order(make_withdrawal(lease));
+  loop_.run_for(kSettleTime);
+  ASSERT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(get_service().list_redundant_records(), expected_ids);
+}
+
 TEST_F(RevocationTest, RecoveredRecordHasTheTimeOfItsDecision) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
@@ -424,7 +446,7 @@ TEST_F(RevocationTest, RecordHasTheDropsUpToTheRemoval) {
 }
 
 // The abuse report takes the highest drop count in the audit log.
-TEST_F(RevocationTest, KnownIssueFinalDropCountThatReachesNoManagerIsLost) {
+TEST_F(RevocationTest, FinalDropCountThatReachesNoManagerIsRecordedAfterReconnection) {
   replicas_[0].log.copy_count = 2;
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
@@ -445,7 +467,41 @@ TEST_F(RevocationTest, KnownIssueFinalDropCountThatReachesNoManagerIsLost) {
         drop_count = std::max(drop_count, record.dropped_packet_count());
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 400), "Which is: 100\n");
+  EXPECT_EQ(drop_count, 400);
+  EXPECT_EQ(place_order(make_renewal()).dropped_packet_count(), 400);
+  const size_t event_count = replicas_[0].log.events.size();
+  reconnect_manager(0);
+  loop_.run_for(10s);
+  EXPECT_EQ(replicas_[0].log.events.size(), event_count);
+}
+
+TEST_F(RevocationTest, KnownIssueDropsBeforeARouterRestartAreLost) {
+  start_member();
+  place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  loop_.run_for(6s);
+  router_.get_rules().begin()->second.dropped_packet_count = 150;
+  router_.get_rules().clear();
+  loop_.run_for(6s);
+  router_.get_rules().begin()->second.dropped_packet_count = 10;
+  loop_.run_for(6s);
+  const uint64_t drop_count = fetch_leases().first.at(0).dropped_packet_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 160), "Which is: 110\n");
+}
+
+TEST_F(RevocationTest, FinalDropCountDoesNotApplyToALaterRuleOfTheLease) {
+  start_member();
+  for (const uint64_t drop_count : {400, 30}) {
+    const wire::LeaseStatus lease = place_order(make_order());
+    const wire::Order withdrawal = make_withdrawal(lease);
+    router_.get_rules().begin()->second.dropped_packet_count = drop_count;
+    network_.set_interceptor([this](auto& node, auto&, auto&) { return node != enforcer_node_; });
+    send_order(withdrawal);
+    reconnect_manager(0);
+    reconnect_manager(1);
+    loop_.run_for(10s);
+    EXPECT_EQ(get_last_record(0).dropped_packet_count(), drop_count);
+  }
 }
 
 }  // namespace
