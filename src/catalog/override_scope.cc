@@ -4,13 +4,14 @@
 
 namespace bifrost {
 
+bool is_udp_part(Vector vector) {
+  return vector == wire::VECTOR_DNS_RESPONSE || vector == wire::VECTOR_FRAGMENT;
+}
+
 bool applies_to_rule(const wire::IncidentEvent::LinkOverride& choice, const TrafficFilter& rule) {
-  // An incident without a vector limits these parts of a UDP flood under their own vectors.
-  const bool is_udp_part =
-      choice.vector() == wire::VECTOR_UDP &&
-      (rule.vector == wire::VECTOR_DNS_RESPONSE || rule.vector == wire::VECTOR_FRAGMENT);
   if (choice.vector() != wire::VECTOR_ANY && rule.vector != wire::VECTOR_ANY &&
-      choice.vector() != rule.vector && !is_udp_part) {
+      choice.vector() != rule.vector &&
+      (choice.vector() != wire::VECTOR_UDP || !is_udp_part(rule.vector))) {
     return false;
   }
   if (!choice.has_scope()) return true;

@@ -6,6 +6,9 @@
 
 namespace bifrost {
 
+// An incident without a vector limits these parts of a UDP flood under their own vectors.
+bool is_udp_part(Vector vector);
+
 // Compares neither the links nor the destinations.
 bool applies_to_rule(const wire::IncidentEvent::LinkOverride& choice, const TrafficFilter& rule);
 

@@ -14,11 +14,22 @@ constexpr double kMinNarrowedRulePps = 10;
 constexpr size_t kMaxOnsetCount = 2;
 // The first rounds may each show only some hosts of one onset.
 constexpr Duration kMinOnsetInterval = 2s;
+// Each is a filter in every query.
+constexpr size_t kMaxOtherPartCount = 8;
+// A flood of half of the hosts doubles the mean rate per host. This is midway between the two.
+constexpr double kMinDominantRateFraction = 0.75;
+
+std::array<Prefix, 2> split_prefix(const Prefix& prefix) {
+  IpAddress upper_address = prefix.address;
+  upper_address.bytes.at(prefix.length / 8) |= 0x80 >> (prefix.length % 8);
+  return {Prefix{prefix.address, prefix.length + 1}, Prefix{upper_address, prefix.length + 1}};
+}
 
 }  // namespace
 
 void AggregateScope::remove_unneeded_limits(DesiredLimits& limits, TimePoint now) {
   dominant_hosts_.clear();
+  min_host_rule_rates_pps_.clear();
   std::erase_if(flood_onsets_, [&](const auto& element) {
     return element.second.update_time < now - kLimitHoldTime;
   });
@@ -37,28 +48,38 @@ void AggregateScope::remove_unneeded_limits(DesiredLimits& limits, TimePoint now
                                                         : keep_spread_flood(key, desired, now));
     element = is_kept ? std::next(element) : limits.erase(element);
   }
+  for (const auto& [key, desired] : limits) {
+    if (const auto pps = find_min_host_rule_pps(key, desired, now))
+      min_host_rule_rates_pps_[key] = *pps;
+  }
 }
 
 std::vector<TrafficFilter> AggregateScope::list_counted_filters() const {
   std::vector<TrafficFilter> filters;
   if (settings_.hosts.empty()) return filters;
+  std::vector<TrafficFilter> other_parts;  // Last, because a query omits its surplus filters.
   const auto add_filters = [&](const LimitKey& key) {
     filters.push_back(key.rule);
     std::ranges::move(list_host_parts(key), std::back_inserter(filters));
+    std::ranges::move(list_other_parts(key), std::back_inserter(other_parts));
   };
   for (const LeaseKey& key : leases_.get_leases() | std::views::keys) {
     if (key.rule.destination == settings_.filter.destination) add_filters({key.link, key.rule});
   }
   std::ranges::for_each(narrowed_rules_ | std::views::keys, add_filters);
+  std::ranges::move(other_parts, std::back_inserter(filters));
   return filters;
 }
 
 void AggregateScope::add_to_findings(wire::IncidentFindings& findings) const {
-  if (narrowed_rules_.empty()) return;
+  if (narrowed_rules_.empty() && min_host_rule_rates_pps_.empty()) return;
   for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
     const std::optional<LimitKey> key = parse_limit_key(lease);
     if (key && narrowed_rules_.contains(*key)) {
       lease.set_missing_host_rule_count(narrowed_rules_.at(*key));
+    }
+    if (key && min_host_rule_rates_pps_.contains(*key)) {
+      lease.set_min_host_rule_pps(min_host_rule_rates_pps_.at(*key));
     }
   }
 }
@@ -109,12 +130,28 @@ std::vector<TrafficFilter> AggregateScope::list_host_parts(const LimitKey& key) 
   return parts;
 }
 
+std::vector<TrafficFilter> AggregateScope::list_other_parts(const LimitKey& key) const {
+  const std::vector<TrafficFilter> host_parts = list_host_parts(key);
+  std::vector<TrafficFilter> parts;
+  if (host_parts.empty()) return parts;
+  std::vector<Prefix> queue{key.rule.destination};
+  for (size_t index = 0; index < queue.size() && parts.size() < kMaxOtherPartCount; ++index) {
+    const Prefix prefix = queue[index];
+    const auto host = std::ranges::lower_bound(host_parts, prefix, {}, &TrafficFilter::destination);
+    if (host == host_parts.end() || !prefix.contains(host->destination)) {
+      parts.push_back(replace_destination(key.rule, prefix));
+    } else if (host->destination != prefix) {
+      std::ranges::copy(split_prefix(prefix), std::back_inserter(queue));
+    }
+  }
+  return parts;
+}
+
 // The counts come from one query, so they cover the same packets.
-std::optional<TimePoint> AggregateScope::find_other_flood_time(const LimitKey& key,
-                                                               const DesiredLimit& desired,
-                                                               TimePoint now) const {
-  if (!desired.count) return std::nullopt;
-  LinkCount rest = *desired.count;
+std::optional<LinkCount> AggregateScope::count_other_traffic(const LimitKey& key,
+                                                             const LinkCount& total,
+                                                             TimePoint now) const {
+  LinkCount rest = total;
   bool has_part = false;
   for (const TrafficFilter& part : list_host_parts(key)) {
     const std::optional<LinkCount> count = counts_.find_count(key.link, part, now);
@@ -124,9 +161,50 @@ std::optional<TimePoint> AggregateScope::find_other_flood_time(const LimitKey& k
     rest.peak_pps -= count->peak_pps;
   }
   if (!has_part) return std::nullopt;
+  // Peaks of different seconds can add up to more than that of `total`, and so hide a pulse.
+  std::map<TimePoint, double> peaks_pps;
+  for (const TrafficFilter& part : list_other_parts(key)) {
+    if (const auto count = counts_.find_count(key.link, part, now))
+      peaks_pps[count->peak_time] += count->peak_pps;
+  }
+  for (const auto& [time, pps] : peaks_pps) {
+    if (pps <= rest.peak_pps) continue;
+    rest.peak_pps = pps;
+    rest.peak_time = time;
+  }
+  return rest;
+}
+
+std::optional<TimePoint> AggregateScope::find_other_flood_time(const LimitKey& key,
+                                                               const DesiredLimit& desired,
+                                                               TimePoint now) const {
+  const auto rest = desired.count ? count_other_traffic(key, *desired.count, now) : std::nullopt;
+  if (!rest) return std::nullopt;
   const double threshold_pps = std::max(kMinFloodPps, desired.flood_threshold_pps);
-  if (rest.offered_pps > threshold_pps) return rest.time;
-  return rest.peak_pps > threshold_pps ? rest.peak_time : TimePoint::min();
+  if (rest->offered_pps > threshold_pps) return rest->time;
+  return rest->peak_pps > threshold_pps ? rest->peak_time : TimePoint::min();
+}
+
+// If few hosts are flooded, one of those without a rule has at least their mean rate. Each of them
+// thus gets its rule in turn, and the prefix rule can end.
+std::optional<double> AggregateScope::find_min_host_rule_pps(const LimitKey& key,
+                                                             const DesiredLimit& desired,
+                                                             TimePoint now) const {
+  if (settings_.members.sole_member || key.rule.destination != settings_.filter.destination ||
+      !desired.count)
+    return std::nullopt;
+  const TrackedLease* lease = leases_.find_enforced_lease(key);
+  if (lease == nullptr || lease->get_passed_fraction() > kMaxEffectivePassedFraction)
+    return std::nullopt;
+  const LinkCount rest = count_other_traffic(key, *desired.count, now).value_or(*desired.count);
+  const double threshold_pps = std::max(kMinFloodPps, desired.flood_threshold_pps);
+  const bool is_paused = desired.count->offered_pps <= threshold_pps;
+  const double rest_pps = is_paused ? rest.peak_pps : rest.offered_pps;
+  if (rest_pps <= threshold_pps) return std::nullopt;
+  const double remaining_count =
+      static_cast<double>(get_max_dominant_count(settings_.hosts.size())) -
+      static_cast<double>(list_limited_parts(key).size());
+  return kMinDominantRateFraction * (rest_pps - threshold_pps) / std::max(1.0, remaining_count);
 }
 
 bool AggregateScope::keep_spread_flood(const LimitKey& key, DesiredLimit& desired, TimePoint now) {
@@ -161,7 +239,7 @@ bool AggregateScope::has_capacity_for_hosts(const LimitKey& key,
   const size_t missing_count = std::ranges::count_if(hosts, [&](const Prefix& host) {
     return std::ranges::count(parts, host, &TrafficFilter::destination) == 0;
   });
-  // A host's driver also orders a rule for each flood that the prefix rules already limit.
+  // A host's driver may also order a rule for each flood that the prefix rules already limit.
   const size_t host_rule_count =
       1 + std::ranges::count(leases_.get_leases() | std::views::keys, key.link.asn,
                              [](const LeaseKey& other) { return other.link.asn; });

@@ -36,6 +36,10 @@ bool EnclosingRules::is_covered(const LimitKey& key, DesiredLimit& desired) cons
   for (const wire::IncidentFindings::Lease& lease : settings_.aggregate_leases) {
     const std::optional<LimitKey> wider = parse_limit_key(lease);
     if (!wider || wider->link != key.link) continue;
+    if (lease.has_min_host_rule_pps() &&
+        (desired.is_manual || desired.flood_pps >= lease.min_host_rule_pps())) {
+      continue;
+    }
     if (lease.has_missing_host_rule_count()) {
       if (lease.missing_host_rule_count() == 1 && may_match_same_packets(wider->rule, key.rule)) {
         desired.replaceable_lease_ids.push_back(lease.status().lease_id());

@@ -26,12 +26,16 @@ bool may_be_client_syn(const ObservedPacket& packet, const NormalTraffic& normal
          packet.handshake != Handshake::kIncomplete;
 }
 
+size_t get_max_dominant_count(size_t host_count) {
+  return std::min(kMinAggregatedAlertCount - 1, host_count / 2);
+}
+
 std::optional<std::vector<Prefix>> find_dominant_hosts(const TrafficByHost& hosts,
                                                        size_t host_count, double min_weight) {
   std::vector<std::pair<Prefix, HostTraffic>> sorted(hosts.begin(), hosts.end());
   std::ranges::stable_sort(sorted, std::greater{},
                            [](const auto& element) { return element.second.weight; });
-  const size_t max_count = std::min(kMinAggregatedAlertCount - 1, host_count / 2);
+  const size_t max_count = get_max_dominant_count(host_count);
   std::vector<Prefix> dominant;
   for (const auto& [host, traffic] : sorted) {
     if (min_weight <= 0 || dominant.size() == max_count ||

@@ -10,6 +10,8 @@ namespace bifrost {
 
 // A host's rate is abnormal above this multiple of its mean in the profile.
 inline constexpr double kMaxNormalRateFactor = 3;
+// A rule that passes less of its match protects each host about as well as a host rule.
+inline constexpr double kMaxEffectivePassedFraction = 0.02;
 
 struct HostTraffic {
   double weight = 0;
@@ -33,8 +35,11 @@ const Prefix* find_host(std::span<const Prefix> hosts, const DigestInput& input)
 // True for a SYN whose handshake is visible and has not failed.
 bool may_be_client_syn(const ObservedPacket& packet, const NormalTraffic& normal);
 
+// A flood of more than this many of an aggregate's `host_count` hosts justifies a prefix rule.
+size_t get_max_dominant_count(size_t host_count);
+
 // Returns the fewest of `hosts` that have `min_weight` together. Absent if one has too few samples,
-// or if they are so many of an aggregate's `host_count` hosts that they justify a prefix rule.
+// or if they exceed get_max_dominant_count(host_count).
 std::optional<std::vector<Prefix>> find_dominant_hosts(const TrafficByHost& hosts,
                                                        size_t host_count, double min_weight);
 

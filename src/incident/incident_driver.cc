@@ -493,6 +493,7 @@ EarlierFlood IncidentDriver::get_earlier_flood(const SampleStream& stream) const
 bool IncidentDriver::may_send_limit_request() const {
   if (!settings_.members.is_whole_alliance() || !settings_.legacy_vector_ids.empty()) return false;
   return !callbacks_.may_lack_close() && settings_.hosts.empty() &&
+         settings_.aggregate_leases.empty() &&
          std::ranges::all_of(settings_.link_overrides, [](const auto& choice) {
            return choice.mode() != wire::IncidentEvent::LinkOverride::MODE_LIFTED &&
                   !choice.has_rate_pps();

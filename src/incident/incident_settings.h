@@ -52,7 +52,8 @@ struct IncidentSettings {
   std::vector<Prefix> hosts;
   // For an aggregate of all members: those that lack the capacity for another target's rule.
   std::set<Asn> full_members;
-  // The prefix rules in force of the aggregates at `members.aggregating_members`.
+  // The prefix rules in force of the aggregates at `members.aggregating_members`, and those with
+  // `min_host_rule_pps` of an aggregate that this target has left.
   std::vector<wire::IncidentFindings::Lease> aggregate_leases;
   // The signature rules in force of wider targets, which may hide this target's flood.
   std::vector<wire::IncidentFindings::Lease> enclosing_signatures;

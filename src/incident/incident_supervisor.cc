@@ -359,7 +359,7 @@ std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_prefix_rules
   return leases;
 }
 
-std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_enclosing_signatures(
+std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_enclosing_rules(
     const IncidentRecord& target) const {
   const Prefix& destination = target.filter.destination;
   std::vector<wire::IncidentFindings::Lease> leases;
@@ -367,8 +367,7 @@ std::vector<wire::IncidentFindings::Lease> IncidentSupervisor::list_enclosing_si
     if (wider->filter.destination == destination || !wider->covers_filter(target.filter)) continue;
     for (auto& lease : list_prefix_rules(*wider)) {
       const std::optional<LimitKey> key = parse_limit_key(lease);
-      if (key && lease.is_signature() && may_overlap(target.filter, key->rule))
-        leases.push_back(std::move(lease));
+      if (key && may_overlap(target.filter, key->rule)) leases.push_back(std::move(lease));
     }
   }
   return leases;
@@ -425,6 +424,12 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
     if (has_operator_settings(*aggregate)) members.excluded_members.insert(*aggregate->sole_member);
     std::ranges::move(list_prefix_rules(*aggregate), std::back_inserter(aggregate_leases));
   }
+  std::vector<wire::IncidentFindings::Lease> enclosing_signatures;
+  for (const auto& lease : list_enclosing_rules(incident)) {
+    if (lease.is_signature()) enclosing_signatures.push_back(lease);
+    if (incident.leaves_aggregates && lease.has_min_host_rule_pps())
+      aggregate_leases.push_back(lease);
+  }
   std::set<std::string> served_ids = catalog_.get_served_ids(incident);
   std::map<Vector, std::string> legacy_vector_ids;
   for (const std::string& id : served_ids) {
@@ -446,7 +451,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .hosts = list_hosts(incident),
           .full_members = list_full_members(incident),
           .aggregate_leases = std::move(aggregate_leases),
-          .enclosing_signatures = list_enclosing_signatures(incident),
+          .enclosing_signatures = std::move(enclosing_signatures),
           .capacity = prefix.capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
           .members = std::move(members),

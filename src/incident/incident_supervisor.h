@@ -62,7 +62,7 @@ class IncidentSupervisor {
 
  private:
   std::vector<wire::IncidentFindings::Lease> list_prefix_rules(const IncidentRecord& target) const;
-  std::vector<wire::IncidentFindings::Lease> list_enclosing_signatures(
+  std::vector<wire::IncidentFindings::Lease> list_enclosing_rules(
       const IncidentRecord& target) const;
   std::set<Asn> list_full_members(const IncidentRecord& target) const;
   std::vector<Prefix> list_hosts(const IncidentRecord& target) const;

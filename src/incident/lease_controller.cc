@@ -85,7 +85,8 @@ double sum_link_maxima(const LeaseController::Leases& leases, Function get_pps) 
   std::map<std::pair<DirectedLink, Vector>, std::vector<RuleRate>> link_rates;
   for (const auto& [key, lease] : leases) {
     if (lease.count)
-      link_rates[{key.link, key.rule.vector}].emplace_back(get_pps(lease, *lease.count), &key.rule);
+      link_rates[{key.link, key.rule.vector}].emplace_back(get_pps(key, lease, *lease.count),
+                                                           &key.rule);
   }
   double sum_pps = 0;
   for (std::vector<RuleRate>& rates : link_rates | std::views::values) {
@@ -640,21 +641,24 @@ const wire::RuleSupport& LeaseController::get_rule_support(const DirectedLink& l
   return find_rule_support(get_report(link.asn), link.id);
 }
 
-double LeaseController::sum_peak_pps(std::optional<Vector> vector) const {
-  return sum_link_maxima(leases_, [&](const TrackedLease& lease, const LinkCount& count) {
-    if (vector && lease.requested.filter().vector() != vector) return 0.0;
-    return lease.requested.placement() == wire::PLACEMENT_REENTRY ? 0 : count.peak_pps;
-  });
+double LeaseController::sum_peak_pps(
+    const std::function<bool(const LeaseKey&)>& is_selected) const {
+  return sum_link_maxima(
+      leases_, [&](const LeaseKey& key, const TrackedLease& lease, const LinkCount& count) {
+        if (is_selected && !is_selected(key)) return 0.0;
+        return lease.requested.placement() == wire::PLACEMENT_REENTRY ? 0 : count.peak_pps;
+      });
 }
 
 double LeaseController::estimate_dropped_pps() const {
-  return sum_link_maxima(leases_, [](const TrackedLease& lease, const LinkCount& count) {
-    if (!lease.is_in_force()) return 0.0;
-    const wire::Limit& limit = lease.status->limit();
-    // A new signature has no count yet, but its limit is a known part of the flood.
-    if (count.counted_duration < 1s) return limit.rate_pps() / kDefaultToleratedFraction;
-    return count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2;
-  });
+  return sum_link_maxima(
+      leases_, [](const LeaseKey&, const TrackedLease& lease, const LinkCount& count) {
+        if (!lease.is_in_force()) return 0.0;
+        const wire::Limit& limit = lease.status->limit();
+        // A new signature has no count yet, but its limit is a known part of the flood.
+        if (count.counted_duration < 1s) return limit.rate_pps() / kDefaultToleratedFraction;
+        return count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2;
+      });
 }
 
 bool LeaseController::lacks_evidence() const {
@@ -671,7 +675,7 @@ void LeaseController::add_limits(wire::IncidentFindings& findings) const {
     limit.set_flood_age_ms(
         std::clamp<int64_t>(to_milliseconds(loop_.now() - lease.flood_time), 0, UINT32_MAX));
     if (lease.count) limit.set_matched_pps(lease.count->offered_pps);
-    if (scope_.sole_member) limit.set_passed_fraction(lease.get_passed_fraction());
+    limit.set_passed_fraction(lease.get_passed_fraction());
     if (lease.legitimate_loss && lease.is_in_force()) {
       limit.set_legitimate_loss_fraction(*lease.legitimate_loss);
     }

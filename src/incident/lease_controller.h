@@ -151,7 +151,7 @@ class LeaseController {
   size_t get_free_rule_count(Asn asn) const { return get_report(asn).free_rule_count(); }
   const wire::RuleSupport& get_rule_support(const DirectedLink& link) const;
   // These sum over the links, of which each counts with its largest match.
-  double sum_peak_pps(std::optional<Vector> vector = {}) const;
+  double sum_peak_pps(const std::function<bool(const LeaseKey&)>& is_selected = {}) const;
   double estimate_dropped_pps() const;
   // True if a member refused an order for lack of evidence, so that new samples are needed.
   bool lacks_evidence() const;

@@ -169,7 +169,7 @@ class LimitPlanner {
     for (const LinkOverride& choice : input_.settings.link_overrides) order_limit(choice);
     std::erase_if(plan_.limits, [&](const auto& element) {
       return get_mode(element.first) == LinkOverride::MODE_LIFTED || is_replaced(element.first) ||
-             blocks_signature(element.first);
+             blocks_signature(element.first, element.second);
     });
     for (auto& [key, desired] : plan_.limits) {
       list_replaceable_leases(key, desired);
@@ -286,20 +286,42 @@ class LimitPlanner {
     return judgement;
   }
 
+  // Returns the key of `vector_rates` that would apply to a rule of `vector`.
+  Vector get_rate_vector(Vector vector) const {
+    return is_udp_part(vector) && !input_.settings.vector_rates.contains(vector) ? wire::VECTOR_UDP
+                                                                                 : vector;
+  }
+
+  // True if `key` is a rule for DNS responses or fragments whose packets a UDP rule counts too.
+  bool is_counted_by_udp_rule(const LeaseKey& key) const {
+    if (!is_udp_part(key.rule.vector)) return false;
+    TrafficFilter traffic = key.rule;
+    traffic.vector = wire::VECTOR_UDP;
+    if (!traffic.source_port)
+      traffic.source_port = get_vector_definition(key.rule.vector, false).source_port;
+    return std::ranges::any_of(input_.leases.find_link_leases(key.link), [&](const auto& element) {
+      return element.second.count && includes_filter(element.first.rule, traffic);
+    });
+  }
+
   // A rule gets its fraction of the whole flood's tolerated rate, so a vector's rate is scaled up.
   FloodFigures get_figures(Vector vector, const LinkTraffic& traffic) const {
     FloodFigures figures = input_.figures;
-    const auto rate = input_.settings.vector_rates.find(vector);
+    const auto rate = input_.settings.vector_rates.find(get_rate_vector(vector));
     if (rate == input_.settings.vector_rates.end()) return figures;
     const SampleStream& stream = *input_.streams.front();
     double delivered_pps = 0;
     for (size_t index = 0; index < std::min(stream.found.totals.size(), stream.found_groups.size());
          ++index) {
-      if (stream.found_groups[index].filter.vector == vector)
+      if (get_rate_vector(stream.found_groups[index].filter.vector) == rate->first)
         delivered_pps += stream.found.totals[index].delivered_pps;
     }
-    const double vector_pps = std::max(
-        {delivered_pps, input_.leases.sum_peak_pps(vector), traffic.get_rate_pps(), kMinFloodPps});
+    const double limited_pps = input_.leases.sum_peak_pps([&](const LeaseKey& key) {
+      return key.rule.vector == rate->first ||
+             (get_rate_vector(key.rule.vector) == rate->first && !is_counted_by_udp_rule(key));
+    });
+    const double vector_pps =
+        std::max({delivered_pps, limited_pps, traffic.get_rate_pps(), kMinFloodPps});
     figures.tolerated_pps = rate->second.pps * std::max(1.0, figures.flood_pps / vector_pps);
     return figures;
   }
@@ -1022,8 +1044,20 @@ class LimitPlanner {
     if (is_obsolete) plan_.limits.erase(outdated);
   }
 
+  // True if the plain rule of `key` may limit a flood beside that of `signature`, which has had a
+  // lease since `order_time`. Earlier signs of a flood may be the signature's own packets.
+  bool may_limit_other_flood(const LimitKey& key, const DesiredLimit& plain,
+                             const TrafficFilter& signature, TimePoint order_time) const {
+    const std::optional<LinkCount> part = input_.counts.find_count(key.link, signature, now_);
+    if (!plain.count || !part) return false;
+    if (part->time <= order_time || part->counted_duration < kMinComparableDuration) return true;
+    return plain.flood_time > order_time &&
+           std::max(plain.count->offered_pps - part->offered_pps,
+                    plain.count->peak_pps - part->peak_pps) > plain.flood_threshold_pps;
+  }
+
   // A plain rule from before the signature was known must not keep the capacity that it needs.
-  bool blocks_signature(const LimitKey& key) const {
+  bool blocks_signature(const LimitKey& key, const DesiredLimit& desired) const {
     const auto plain = judgements_.find(key);
     if (plain == judgements_.end() ||
         plain->second.decision.reason != wire::VERDICT_REASON_OUTSIDE_SIGNATURE)
@@ -1032,7 +1066,8 @@ class LimitPlanner {
       const auto signature = judgements_.find({key.link, element.first.rule});
       return element.second.is_refused_for(wire::REFUSAL_CAPACITY) &&
              signature != judgements_.end() && signature->second.decision.is_flood() &&
-             signature->second.group->plain_filter == key.rule;
+             signature->second.group->plain_filter == key.rule &&
+             !may_limit_other_flood(key, desired, element.first.rule, element.second.state_time);
     });
   }
 

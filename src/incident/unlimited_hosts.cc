@@ -11,8 +11,6 @@ namespace {
 // The aggregate's driver gets this long to limit a new flood itself.
 constexpr Duration kReactionTime = 4s;
 constexpr Duration kAveragingDuration = 35s;
-// A rule that passes less of its match protects each host about as well as a host rule.
-constexpr double kMaxEffectivePassedFraction = 0.02;
 // With this many samples per sampled host, about 80% of the flooded hosts have one.
 constexpr size_t kMinMeanSampleCount = 2;
 // The profile is a sample too, and may lack this many packets of a host by chance.

@@ -1,6 +1,4 @@
 // An aggregate protects each of its hosts as well as that host's own rules would.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -334,7 +332,7 @@ TEST_F(AggregatedHostsTest, SecondFloodGetsPrefixRuleIfHostRulesDoNotFit) {
 }
 
 // The peaks of hosts 3 and 12 are from different seconds, so their sum exceeds the prefix's peak.
-TEST_F(AggregatedHostsTest, KnownIssuePrefixRuleOfPulsedFloodLapsesBesideAlternatingHosts) {
+TEST_F(AggregatedHostsTest, PrefixRuleOfPulsedFloodStaysBesideAlternatingHosts) {
   start_alliance();
   Flow& pulses = add_flow(kFromC, 800, format_address(0));
   pulses.host_count = 16;
@@ -351,11 +349,14 @@ TEST_F(AggregatedHostsTest, KnownIssuePrefixRuleOfPulsedFloodLapsesBesideAlterna
     has_prefix_rule = has_rule_for("198.18.0.0/28");
   }
   ASSERT_TRUE(has_rule_for("198.18.0.3/32") && has_rule_for("198.18.0.12/32"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_prefix_rule), "has_prefix_rule");
+  ASSERT_TRUE(has_prefix_rule);
+  pulses.pps = 0;
+  run_for(70s);
+  EXPECT_FALSE(has_rule_for("198.18.0.0/28"));
 }
 
 // The SYN flood takes the second rule. The plain ACK rule would limit both ACK floods.
-TEST_F(AggregatedHostsTest, KnownIssueLaterSignatureTakesRuleOfRunningFloodInFullTable) {
+TEST_F(AggregatedHostsTest, LaterSignatureDoesNotTakeRuleOfRunningFloodInFullTable) {
   policies_['c'].defaults.max_rules = 2;
   add_flow(kFromD, 30, format_address(2)).spec.vector = wire::VECTOR_TCP_ACK;
   start_alliance();
@@ -373,8 +374,23 @@ TEST_F(AggregatedHostsTest, KnownIssueLaterSignatureTakesRuleOfRunningFloodInFul
   second.spec.headers.ttl = 200;
   run_for(20s);
   ASSERT_LT(measure_delivered_pps(second, 2s), 250);
-  const double first_pps = measure_delivered_pps(first, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(first_pps, 100), "first_pps");
+  EXPECT_LT(measure_delivered_pps(first, 2s), 100);
+  first.pps = 0;
+  run_for(40s);
+  first.pps = 1600;
+  EXPECT_LT(measure_delivered_pps(first, 5s), 100);
+}
+
+TEST_F(AggregatedHostsTest, HostThatLeavesAggregateGetsNoRuleForSpreadFlood) {
+  start_aggregated_flood(wire::VECTOR_ANY);
+  const Flow& flood = add_reflection(3000, 3);
+  Flow& syns = add_flow(kFromC, 16000, format_address(0));
+  syns.host_count = 16;
+  run_for(30s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 150);
+  EXPECT_LT(measure_delivered_pps(syns, 2s), 200);
+  EXPECT_TRUE(has_rule_for("198.18.0.3/32"));
+  EXPECT_EQ(get_rules().size(), 2);
 }
 
 // Hosts 1 to 3 share one rule, although the member has a free one by now.

@@ -1056,23 +1056,30 @@ TEST_F(MergeTest, PrefixGetsTheLatestRateOfAHostWithTwoRecords) {
   EXPECT_EQ(get_view().findings.tolerated_pps(), 400);
 }
 
-class VectorRateTest : public MergeTest, public testing::WithParamInterface<const char*> {};
+class VectorRateTest : public MergeTest, public testing::WithParamInterface<const char*> {
+ protected:
+  // Submits an alert for each vector, and after `delay` one without a vector or rate.
+  void merge_alerts(const std::map<Vector, double>& rates_pps, Duration delay) {
+    for (const auto& [vector, pps] : rates_pps) {
+      Alert alert = make_alert();
+      alert.filter.vector = vector;
+      alert.tolerated_rate = PacketRate{pps};
+      open_incident(alert);
+    }
+    run_for(delay);
+    Alert alert = make_alert_without_vector();
+    alert.filter.destination = *parse_prefix(GetParam());
+    open_incident(alert);
+    run_for(25s);
+  }
+};
 
 TEST_P(VectorRateTest, EachVectorKeepsItsRateAfterAlertWithoutVector) {
   const std::map<Vector, double> rates_pps = {{wire::VECTOR_TCP_SYN, 600},
                                               {wire::VECTOR_DNS_RESPONSE, 20}};
   start_alliance();
-  for (const auto& [vector, pps] : rates_pps) {
-    add_flow(kFromC, 1000).spec.vector = vector;
-    Alert alert = make_alert();
-    alert.filter.vector = vector;
-    alert.tolerated_rate = PacketRate{pps};
-    open_incident(alert);
-  }
-  Alert alert = make_alert_without_vector();
-  alert.filter.destination = *parse_prefix(GetParam());
-  open_incident(alert);
-  run_for(25s);
+  for (const auto& [vector, pps] : rates_pps) add_flow(kFromC, 1000).spec.vector = vector;
+  merge_alerts(rates_pps, 0s);
   EXPECT_EQ(get_view().findings.tolerated_pps(), 620);
   std::set<Vector> limited_vectors;
   for (const Rule& rule : get_rules()) {
@@ -1081,6 +1088,30 @@ TEST_P(VectorRateTest, EachVectorKeepsItsRateAfterAlertWithoutVector) {
     limited_vectors.insert(rule.match.filter.vector);
   }
   EXPECT_EQ(limited_vectors.size(), 2);
+}
+
+TEST_P(VectorRateTest, DnsFloodKeepsRateOfUdpAlertAfterAlertWithoutVector) {
+  start_alliance();
+  add_flow(kFromC, 1000);
+  Flow& dns_flood = add_flow(kFromC, 1000);
+  dns_flood.spec.vector = wire::VECTOR_DNS_RESPONSE;
+  merge_alerts({{wire::VECTOR_TCP_SYN, 20}, {wire::VECTOR_UDP, 600}}, 7s);
+  EXPECT_NEAR(measure_delivered_pps(dns_flood, 5s), 600, 120);
+  run_for(60s);
+  EXPECT_NEAR(measure_delivered_pps(dns_flood, 5s), 600, 120);
+}
+
+TEST_P(VectorRateTest, DnsAndOtherUdpFloodsShareRateOfUdpAlert) {
+  start_alliance();
+  add_flow(kFromC, 1000);
+  Flow& dns_flood = add_flow(kFromC, 1000);
+  dns_flood.spec.vector = wire::VECTOR_DNS_RESPONSE;
+  Flow& udp_flood = add_flow(kFromD, 1000);
+  udp_flood.spec.vector = wire::VECTOR_UDP;
+  merge_alerts({{wire::VECTOR_TCP_SYN, 20}, {wire::VECTOR_UDP, 600}}, 0s);
+  run_for(60s);
+  EXPECT_NEAR(measure_delivered_pps(dns_flood, 5s), 300, 60);
+  EXPECT_NEAR(measure_delivered_pps(udp_flood, 5s), 300, 60);
 }
 
 INSTANTIATE_TEST_SUITE_P(Destinations, VectorRateTest,
