@@ -35,11 +35,16 @@ class ClientChecker {
     // The first rules may come before the evidence for better ones.
     const double from_s =
         std::ceil(std::max(incident_.sent_s, find_last_flood_start())) + kEvidenceSeconds;
-    // A rule with an operator's rate has no classes.
-    const double ordered_s = find_next_start(
-        find_override_times(truth_, side_, destination_, {"ordered", "pinned"}), -kNever);
-    const double to_s = std::min<double>(std::min(incident_.end_s, ordered_s),
-                                         truth_.get_traffic().get_counted_end());
+    const double to_s = std::min<double>(incident_.end_s, truth_.get_traffic().get_counted_end());
+    // A rule with an operator's rate has no classes. The counts are of whole seconds.
+    for (const auto& part :
+         make_time_set(from_s, to_s) - find_operator_rate_times(truth_, side_, destination_)) {
+      check_interval(std::ceil(part.lower()), part.upper(), report);
+    }
+  }
+
+ private:
+  void check_interval(double from_s, double to_s, Report& report) const {
     if (from_s + kEvidenceSeconds / 2 > to_s ||
         sum_drops(select_legitimate(parts_)).sum_counts(from_s, to_s) == 0)
       return;
@@ -67,7 +72,6 @@ class ClientChecker {
         incident_.alert.id, format_link_side(side_), 100 * lost_count / sent_count, from_s, layer);
   }
 
- private:
   double find_last_flood_start() const {
     double start_s = -kNever;
     for (const StreamPart& part : floods_) start_s = std::max(start_s, part.get_flow().start_s);

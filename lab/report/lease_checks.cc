@@ -98,7 +98,11 @@ class RuleChecker {
           return flow.has_clients() && flow.has_visible_answers && flow.ack_loss_fraction == 0 &&
                  !list_probes(scenario_, stream, stream.path->hops.back().asn).empty();
         });
-    if (has_only_clients) return times;
+    return has_only_clients ? times : times + find_exceeded_times(parts);
+  }
+
+  TimeSet find_exceeded_times(const Selection& parts) const {
+    TimeSet times;
     const CountSeries all_counts = sum_arrivals(parts);
     const double rate_pps =
         std::ranges::min(rule_.updates, {}, &RuleUpdate::own_rate_pps).own_rate_pps;
@@ -124,14 +128,15 @@ class RuleChecker {
         }
       }
     }
-    return times;
+    const Prefix& destination = rule_.filter.destination;
+    return times + find_override_times(truth_, rule_.side, destination, {"pinned"}) +
+           (find_override_times(truth_, rule_.side, destination, {"ordered"}) &
+            find_exceeded_times(parts));
   }
 
   void check_release_after_flood() const {
     TimeSet idle_times =
-        (times_ - find_needed_times() -
-         find_override_times(truth_, rule_.side, rule_.filter.destination, {"ordered", "pinned"})) &
-        faults_.get_uptime(rule_.side.get_probe());
+        (times_ - find_needed_times()) & faults_.get_uptime(rule_.side.get_probe());
     for (const Asn requester : requesters_) {
       idle_times &= faults_.find_order_times(requester, rule_.side.asn);
     }

@@ -36,22 +36,22 @@ std::vector<OverrideRequest> list_override_requests(const GroundTruth& truth) {
 }
 
 // Replicas that cannot reach each other order their changes by wall clocks.
-bool precedes_override(const GroundTruth& truth, const OverrideRequest& first,
-                       const OverrideRequest& second) {
+bool precedes_change(const GroundTruth& truth, const OverrideRequest& first, double sent_s) {
   const bool are_connected =
       covers_interval(truth.get_faults().get_all_managers_uptime(first.alert.asn),
                       first.sent_s - kRecoverySeconds, first.response_s);
-  return first.response_s + (are_connected ? 0 : kMaxSkewSeconds) < second.sent_s;
+  return first.response_s + (are_connected ? 0 : kMaxSkewSeconds) < sent_s;
 }
 
-// Returns the times at which a replica that can order has held `request` for `delay_s`.
-TimeSet find_applied_times(const GroundTruth& truth, const OverrideRequest& request,
-                           double delay_s) {
+// Returns the times at which a replica that can order on the link of `request` has held the
+// acknowledged `change` for kOrderSeconds.
+TimeSet find_applied_times(const GroundTruth& truth, const Json& change,
+                           const OverrideRequest& request) {
   const FaultTimeline& faults = truth.get_faults();
   TimeSet times;
-  for (const auto& part : StoredChange(truth, request.event).find_effective_times(faults) &
+  for (const auto& part : StoredChange(truth, change).find_effective_times(faults) &
                               faults.find_order_times(request.alert.asn, request.side.asn)) {
-    times += make_time_set(part.lower() + delay_s, part.upper());
+    times += make_time_set(part.lower() + kOrderSeconds, part.upper());
   }
   return times;
 }
@@ -63,7 +63,7 @@ class OverrideChecker {
       : truth_(truth), request_(request), report_(report) {
     for (const OverrideRequest& other : list_override_requests(truth)) {
       if (&other.event != &request.event && other.side == request.side &&
-          other.alert.asn == request.alert.asn && !precedes_override(truth, other, request)) {
+          other.alert.asn == request.alert.asn && !precedes_change(truth, other, request.sent_s)) {
         latest_times_ -= make_time_set(other.sent_s);
       }
     }
@@ -87,7 +87,7 @@ class OverrideChecker {
   }
 
   void check_rules() const {
-    const TimeSet times = latest_times_ & find_applied_times(truth_, request_, kOrderSeconds);
+    const TimeSet times = latest_times_ & find_applied_times(truth_, request_.event, request_);
     const Selection parts = truth_.get_traffic().select_packets(request_.filter, request_.side);
     for (const RuleInterval* rule : truth_.list_rules(parts, request_.filter.destination)) {
       for (auto update = rule->updates.begin(); update != rule->updates.end(); ++update) {
@@ -143,27 +143,57 @@ class OverrideChecker {
           .end_s);
 };
 
-}  // namespace
+// Returns the times at which a close must have ended the incident of `request`.
+TimeSet find_closed_times(const GroundTruth& truth, const OverrideRequest& request) {
+  const Json* opening = truth.find_acknowledgment("alert", request.alert);
+  const std::string id = opening == nullptr ? "" : opening->at("body").value("id", "");
+  TimeSet times;
+  for (const AlertSpec& alert : truth.get_scenario().alerts) {
+    const Json* close = truth.find_acknowledgment("close", alert);
+    if (close != nullptr && precedes_change(truth, request, close->at("t_s")) &&
+        (&alert == &request.alert || (!id.empty() && close->at("body").value("id", "") == id))) {
+      times += find_applied_times(truth, *close, request);
+    }
+  }
+  return times;
+}
 
-TimeSet find_override_times(const GroundTruth& truth, const LinkSide& side,
-                            const Prefix& destination, const std::set<std::string>& modes) {
+TimeSet find_choice_times(const GroundTruth& truth, const LinkSide& side, const Prefix& destination,
+                          const std::function<bool(const Json&)>& is_selected) {
   const std::vector<OverrideRequest> requests = list_override_requests(truth);
   TimeSet times;
   for (const OverrideRequest& request : requests) {
     if (request.side != side || !request.filter.destination.overlaps(destination) ||
-        !modes.contains(request.choice.at("mode"))) {
+        !is_selected(request.choice)) {
       continue;
     }
-    TimeSet request_times = make_time_set(request.sent_s);
+    TimeSet request_times = make_time_set(request.sent_s) - find_closed_times(truth, request);
     for (const OverrideRequest& later : requests) {
-      if (later.is_acknowledged && later.side == side && precedes_override(truth, request, later) &&
+      if (later.is_acknowledged && later.side == side &&
+          precedes_change(truth, request, later.sent_s) &&
           later.filter.destination == destination) {
-        request_times -= find_applied_times(truth, later, kOrderSeconds);
+        request_times -= find_applied_times(truth, later.event, later);
       }
     }
     times += request_times;
   }
   return times;
+}
+
+}  // namespace
+
+TimeSet find_override_times(const GroundTruth& truth, const LinkSide& side,
+                            const Prefix& destination, const std::set<std::string>& modes) {
+  return find_choice_times(truth, side, destination,
+                           [&](const Json& choice) { return modes.contains(choice.at("mode")); });
+}
+
+TimeSet find_operator_rate_times(const GroundTruth& truth, const LinkSide& side,
+                                 const Prefix& destination) {
+  return find_choice_times(truth, side, destination, [](const Json& choice) {
+    return choice.contains("rate_pps") &&
+           (choice.at("mode") == "ordered" || choice.at("mode") == "pinned");
+  });
 }
 
 void check_overrides(const GroundTruth& truth, Report& report) {

@@ -75,12 +75,12 @@ class PlacementChecker {
 
   void check_harm() const {
     const Selection legitimate_parts = select_legitimate(parts_);
-    const TimeSet ordered_times = find_ordered_times();
+    const TimeSet operator_rate_times = find_operator_rate_times(truth_, rule_.side, destination_);
     for (const RuleUpdate& update : rule_.updates) {
       if (update.rate_pps <= 0) {
         return add_violation(report_, "L3", "{} has a rate of 0 at {:.2f} s", name_, update.time_s);
       }
-      if (legitimate_parts.empty() || contains_time(ordered_times, update.time_s) ||
+      if (legitimate_parts.empty() || contains_time(operator_rate_times, update.time_s) ||
           !rule_.filter.pattern.is_empty() ||
           !rests_on_rates(truth_, parts_, destination_, update.time_s)) {
         continue;

@@ -266,7 +266,7 @@ class ProgressChecker {
         (limited_times_ & find_reachable_times() & order_times_ &
          make_time_set(due_times.begin()->lower(), truth_.get_traffic().get_counted_end())) -
         full_table_times_ - revoked_times_ -
-        find_override_times(truth_, side_, alert_.destination, {"ordered", "pinned"});
+        find_operator_rate_times(truth_, side_, alert_.destination);
     for (const auto& part : times) {
       for (double from_s = std::ceil(part.lower()) + 1; from_s + kEvidenceSeconds <= part.upper();
            from_s += kEvidenceSeconds / 2) {

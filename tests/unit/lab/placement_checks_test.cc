@@ -226,5 +226,71 @@ TEST_F(ReportTest, ClassesMustSpareClientsThatRetransmitOrWereVerified) {
   EXPECT_THAT(list_broken_promises(), IsEmpty());
 }
 
+class OverrideExemptionTest : public ReportTest {
+ protected:
+  // Replaces an earlier override with the same `time_s`.
+  void set_override(double time_s, const char* mode, std::optional<double> rate_pps = {}) {
+    Json request = {{"asn", 64513}, {"link", "b-edge"}, {"direction", "in"}, {"mode", mode}};
+    if (rate_pps) request["rate_pps"] = *rate_pps;
+    add_request(fmt::format("override {}", time_s), "override", time_s,
+                {{"request", request}, {"body", {{"copy_count", 2}}}});
+  }
+
+  void expect_exemption_only_with_rate(const char* promise) {
+    for (const char* mode : {"ordered", "pinned"}) {
+      set_override(8.4, mode);
+      EXPECT_THAT(list_broken_promises(), ElementsAre(promise)) << mode;
+      set_override(8.4, mode, events_["rule"]["rate_pps"].get<double>());
+      EXPECT_THAT(list_broken_promises(), IsEmpty()) << mode;
+    }
+  }
+
+  void keep_rule_after_flood() {
+    scenario_["duration_s"] = 110;
+    scenario_["flows"][0]["stop_s"] = 20;
+    add_rule("renewal", "renew", 60);
+  }
+};
+
+TEST_F(OverrideExemptionTest, EarlierPeakAppliesWithoutOperatorRate) {
+  add_flow(300, kMainPath)["retransmits"] = false;
+  scenario_["handshakes"] = false;
+  expect_exemption_only_with_rate("L3");
+}
+
+TEST_F(OverrideExemptionTest, RateCheckAppliesWithoutOperatorRate) {
+  events_["rule"]["rate_pps"] = 20000;
+  expect_exemption_only_with_rate("rate");
+}
+
+TEST_F(OverrideExemptionTest, ClientCheckAppliesWithoutOperatorRateAndAfterReset) {
+  scenario_["duration_s"] = 60;
+  add_flow(100, kMainPath)["retransmits"] = true;
+  expect_exemption_only_with_rate("clients");
+  set_override(20, "automatic");
+  EXPECT_THAT(list_broken_promises(), ElementsAre("clients"));
+}
+
+TEST_F(OverrideExemptionTest, OrderedRuleStaysOnlyWhileTrafficExceedsIt) {
+  keep_rule_after_flood();
+  set_override(8.4, "ordered", 200);
+  add_flow(100, kMainPath)["retransmits"] = false;
+  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
+  scenario_["flows"][1]["pps"] = 400;
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+}
+
+TEST_F(OverrideExemptionTest, CloseEndsOverride) {
+  keep_rule_after_flood();
+  set_override(8.4, "pinned");
+  EXPECT_THAT(list_broken_promises(), IsEmpty());
+  scenario_["alerts"].push_back(Json(scenario_["alerts"][0]));
+  scenario_["alerts"][1]["at_s"] = 13;
+  add_close(12);
+  add_request("second", "alert", 13, {{"alert", "alert-1"}, {"body", {{"copy_count", 2}}}});
+  (events_["read"] = Json(events_["incident"])).update({{"alert", "alert-1"}, {"t_s", 13}});
+  EXPECT_THAT(list_broken_promises(), ElementsAre("release"));
+}
+
 }  // namespace
 }  // namespace bifrost::lab
