@@ -31,7 +31,8 @@ Another developer (a model) reported five cases as too strict:
 
 The checker reported L2 for a rule that an `ordered` override installs, which applies whatever the verdict. It now checks only P2 for
 such a rule (`overrides` 152), and a second reader agreed. That reader found the exemptions for overrides wider than the manual: they
-outlast a close, and apply to L3, `rate` and `clients` without an operator's rate, and to `release` of an idle `ordered` rule. That is open.
+outlasted a close, and applied to L3, `rate` and `clients` without an operator's rate, and to `release` of an idle `ordered` rule. They no longer do,
+and `clients` resumes after `automatic` (`OverrideExemptionTest`).
 The checker is also said to demand a name whose samples only a partitioned probe holds (`default` 220901072), which was not verified.
 
 **Not restored:** The earlier lower bound on a new flood's share counted packets that were sent after the listing. A history has no

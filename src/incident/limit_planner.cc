@@ -1049,8 +1049,9 @@ class LimitPlanner {
   bool may_limit_other_flood(const LimitKey& key, const DesiredLimit& plain,
                              const TrafficFilter& signature, TimePoint order_time) const {
     const std::optional<LinkCount> part = input_.counts.find_count(key.link, signature, now_);
-    if (!plain.count || !part) return false;
-    if (part->time <= order_time || part->counted_duration < kMinComparableDuration) return true;
+    if (!plain.count || plain.count->time <= order_time) return true;
+    if (!part) return false;  // A member of release 0.3.0 does not count it.
+    if (part->counted_duration < kMinComparableDuration) return true;
     return plain.flood_time > order_time &&
            std::max(plain.count->offered_pps - part->offered_pps,
                     plain.count->peak_pps - part->peak_pps) > plain.flood_threshold_pps;

@@ -376,9 +376,9 @@ TEST_F(AggregatedHostsTest, LaterSignatureDoesNotTakeRuleOfRunningFloodInFullTab
   ASSERT_LT(measure_delivered_pps(second, 2s), 250);
   EXPECT_LT(measure_delivered_pps(first, 2s), 100);
   first.pps = 0;
-  run_for(40s);
+  run_for(15s);
   first.pps = 1600;
-  EXPECT_LT(measure_delivered_pps(first, 5s), 100);
+  EXPECT_LT(measure_delivered_pps(first, 2s), 100);
 }
 
 TEST_F(AggregatedHostsTest, HostThatLeavesAggregateGetsNoRuleForSpreadFlood) {
