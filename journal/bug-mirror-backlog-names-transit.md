@@ -10,6 +10,6 @@ looked up in the wrong buckets. They match an outbound link but not its member's
 **Cost.** A single pulse of under 0.1 s on an unprobed link is not named if its outbound link has transit in that instant, although L4
 covers it (`KnownIssueShortPulseOfUnprobedEntryBesideTransitIsMissed`).
 
-**Not fixed.** A stall of the inbound mirror has [a twin](bug-schedules-without-a-fix.md). A backlog that takes longer than 0.1 s to arrive is not recognized.
+**Not fixed.** A backlog that takes longer than 0.1 s to arrive is not recognized.
 
 **Test.** `EntriesTest.BacklogOfAMirrorIsNoUnprobedEntry`.

@@ -21,7 +21,4 @@ change too, or the simulator would test a router that does not exist. Rules on d
 A manager returns from a partition and drives the incident for about a second. It raises a signature's rule from 3 pps to 40 pps plus 38
 retransmitted, and a flood of five repeated packets fills both. That is 78 to 92 pps, against bounds of 78 to 84, in three timings of six.
 
-**Cause:** The rate comes from the layer for plain rules. Probably the manager had no profile, so that it took the leased signature for a
-plain rule's match. That was not traced, and no fix was tried.
-
-**Test:** The seed, as an expected failure.
+It [is fixed](bug-second-driver-leaves-its-rate.md).

@@ -34,6 +34,7 @@ inline constexpr size_t kMaxSamplesPerQuery = 16384;
 inline constexpr int kMaxOrderEntryCount = 1024;
 inline constexpr int kMaxMergedIncidentIdCount = 4096;
 inline constexpr int kMaxFurtherFilterCount = 32;
+inline constexpr size_t kMaxSilenceCount = 8;  // Of one direction of a link in an answer.
 inline constexpr size_t kMaxVerifiedSourceCount = 4096;
 
 }  // namespace bifrost

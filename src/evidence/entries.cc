@@ -319,7 +319,8 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     if (!is_reentry)
       candidate.entry.own_traffic[*group_index].add_sample(detail.handshake,
                                                            detail.weight * pps_per_packet, 0);
-    if (handshakes.covers(samples.samples[index])) ++traffic.expected_handshake_count;
+    if (handshakes.covers(samples.samples[index]))
+      traffic.expected_handshake_count += detail.handshake_sampling_ratio;
     group.samples.samples.push_back(samples.samples[index]);
     candidate.group_input_hashes[*group_index].push_back(candidate.input_hashes.back());
     if (detail.handshake == Handshake::kIncomplete) {

@@ -28,6 +28,18 @@ std::optional<TimePoint> find_burst_start(std::vector<TimePoint> times) {
   return start;
 }
 
+// Returns the observations of the links into `asn`. A peer's end counts only if `asn` has an
+// unprobed link to it.
+std::vector<const LinkObservation*> list_deciding_arrivals(const RoundResult& round, Asn asn) {
+  const MemberObservation* member = round.find_member(asn);
+  if (member == nullptr) return {};
+  std::vector<const LinkObservation*> links = round.find_arrival_links(asn);
+  std::erase_if(links, [&](const LinkObservation* link) {
+    return link->link.asn != asn && !member->unprobed_peers.contains(link->link.asn);
+  });
+  return links;
+}
+
 }  // namespace
 
 void EvidenceWindow::Round::update_attributions() {
@@ -58,7 +70,37 @@ void EvidenceWindow::add_round(std::shared_ptr<const RoundResult> round) {
       if (key.kind != EntryKind::kBoundary) outbound_keys.insert(key);
     }
   }
-  for (const EntryKey& key : outbound_keys) remove_transit_burst(key);
+  for (const EntryKey& key : outbound_keys) {
+    remove_transit_burst(key);
+    remove_possible_arrivals(key);
+  }
+}
+
+// A link into the member is not ruled out while its mirror may be stalled, which the latest answers
+// know best, or if only a member further upstream denies its match.
+void EvidenceWindow::remove_possible_arrivals(const EntryKey& key) {
+  std::map<DirectedLink, const LinkObservation*> latest_links;
+  for (Round& round : std::views::reverse(rounds_)) {
+    const auto links = list_deciding_arrivals(*round.result, key.link.asn);
+    for (const LinkObservation* link : links) latest_links.try_emplace(link->link, link);
+    const auto attribution = round.attributions.find(key);
+    if (attribution == round.attributions.end()) continue;
+    std::vector<uint32_t>& samples = attribution->second.samples;
+    for (const LinkObservation* link : latest_links | std::views::values) {
+      for (const auto& silence : link->silences) {
+        std::erase_if(samples, [&](uint32_t sample) {
+          const TimePoint time = round.result->get_samples().samples[sample].time;
+          return silence.first <= time && time <= silence.second;
+        });
+      }
+    }
+    for (const LinkObservation* link : links) {
+      if (link->is_inbound()) continue;
+      std::erase_if(samples, [&](uint32_t sample) {
+        return std::ranges::binary_search(link->matched_samples, sample);
+      });
+    }
+  }
 }
 
 // A mirror that has stalled delivers its backlog at once, and its older packets are then looked up

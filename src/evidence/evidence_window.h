@@ -37,6 +37,7 @@ class EvidenceWindow {
   size_t count_rounds_with_own_copies(const DirectedLink& link) const;
   void remove_transit_copies();
   void remove_transit_burst(const EntryKey& key);
+  void remove_possible_arrivals(const EntryKey& key);
 
   std::deque<Round> rounds_;
 };

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
 #include <utility>
 
+#include "common/protocol_limits.h"
 #include "packet/packet_identity.h"
 
 namespace bifrost {
@@ -41,6 +43,7 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
     std::optional<LinkId>& probed_link = member.circuits[Asn{link.peer_asn()}][link.circuit_id()];
     if (!link.probed_link().empty()) probed_link = LinkId{link.probed_link()};
   }
+  const TimePoint newest_time = samples_.samples.empty() ? TimePoint{} : samples_.get_newest_time();
   for (const wire::LinkResult& link : answer.links()) {
     for (const wire::DirectionResult& result : link.results()) {
       LinkObservation& observation = member.links.emplace_back(LinkObservation{
@@ -56,6 +59,10 @@ void RoundResult::add_answer(Asn responder, const wire::QueryAnswer& answer) {
       if (result.has_rates()) {
         observation.rates.push_back(result.rates());
         std::ranges::copy(result.further_rates(), std::back_inserter(observation.rates));
+      }
+      for (const wire::Silence& silence : result.silences() | std::views::take(kMaxSilenceCount)) {
+        observation.silences.emplace_back(newest_time - 1ms * silence.start_age_ms(),
+                                          newest_time - 1ms * silence.end_age_ms());
       }
       decode_matches(result, kMaxTrialsPerAnswer / answer.links_size() / link.results_size(),
                      observation);

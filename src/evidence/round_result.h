@@ -43,6 +43,8 @@ struct LinkObservation {
   double expected_false_matches = 0;         // Of this round's trials.
   double window_expected_false_matches = 0;  // Of every trial that the probe counted.
   bool has_gap = false;
+  // The first and last sample times of each interval in which its mirror may have been stalled.
+  std::vector<std::pair<TimePoint, TimePoint>> silences;
   // Of the watch's filter, and then of its further filters. Empty if the probe did not answer.
   std::vector<wire::RateReport> rates;
 

@@ -264,12 +264,16 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
   }
   const bool is_lowered =
       was_in_force && kMinRateChangeFactor * rate_pps < lease.status->limit().rate_pps();
+  const bool has_new_rate = was_held && rate_pps != lease.status->limit().rate_pps();
   lease.status = bound_lease_status(status, key.rule);
   if (lease.is_in_force() != was_in_force || is_lowered) lease.state_time = loop_.now();
   const TimePoint assumed_expiry_time = lease.expiry_time;
   lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
                                                 kMaxRuleLifetime);
   if (!lease.is_held()) return;
+  // Another driver has ordered the lease, or changed its rate.
+  if ((!was_held || has_new_rate) && lease.last_order_time < time)
+    lease.requested = lease.status->limit();
   const TimePoint renewal_time =
       lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
   if (is_shared_with_host(key)) {
@@ -279,7 +283,6 @@ void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus
     lease.requested = lease.status->limit();
   } else if (!was_held) {
     lease.next_order_time = renewal_time;
-    if (lease.last_order_time < time) lease.requested = lease.status->limit();
   } else if (lease.expiry_time < assumed_expiry_time - kOrderTimeout) {
     // An inherited expiry is too late by the time that the report waited at a paused replica.
     lease.next_order_time = std::min(lease.next_order_time, renewal_time);

@@ -347,9 +347,15 @@ double estimate_incomplete_pps(const wire::SampleResponse& response) {
 void replace_handshakes(const Measurement& source, Measurement& measurement) {
   WeightedSamples& output = measurement.samples;
   boost::unordered_flat_map<DigestInput, size_t, std::hash<DigestInput>> output_indexes;
+  double handshake_weight = 1;
+  for (const SampleDetail& detail : source.samples.details)
+    handshake_weight = std::max(handshake_weight, detail.handshake_weight);
   for (size_t index = 0; index < output.samples.size(); ++index) {
     SampleDetail& detail = output.details[index];
-    detail = {.weight = detail.weight, .ttl = detail.ttl, .uniform_weight = detail.uniform_weight};
+    detail = {.weight = detail.weight,
+              .ttl = detail.ttl,
+              .uniform_weight = detail.uniform_weight,
+              .handshake_sampling_ratio = std::min(1.0, detail.weight / handshake_weight)};
     output_indexes[get_packet_identity(output.samples[index].input)] = index;
   }
   output.widen_errors(source.samples);
@@ -369,6 +375,7 @@ void replace_handshakes(const Measurement& source, Measurement& measurement) {
     detail.handshake = answered.handshake;
     detail.handshake_weight = answered.handshake_weight;
     detail.ack_number = answered.ack_number;
+    detail.handshake_sampling_ratio = 1;
   }
   if (!source.profile || !measurement.profile) return;
   NormalTraffic normal = std::move(measurement.profile->normal);

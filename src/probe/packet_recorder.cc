@@ -30,6 +30,7 @@ void PacketRecorder::sample_packets(const PacketBatch& batch, Recording& recordi
   const TimePoint now = clock_.now();
   recording.rate_sampler.add_packets(batch, now);
   recording.filter_counter.add_packets(batch);
+  recording.silence_tracker.add_packets(batch.packet_count, now);
   if (!recording.sample_ring.is_sampling() && !recording.handshake_recorder.is_recording()) return;
   const auto max_read_delay_ms = uint32_t(to_milliseconds(now - drained_through_) + 1);
   const PacketColumns columns(batch);

@@ -13,6 +13,7 @@
 #include "probe/handshake_recorder.h"
 #include "probe/rate_sample.h"
 #include "probe/sample_ring.h"
+#include "probe/silence_tracker.h"
 
 namespace bifrost {
 
@@ -23,6 +24,7 @@ struct Recording {
   SampleRing sample_ring;
   HandshakeRecorder handshake_recorder;
   FilterCounter filter_counter;
+  SilenceTracker silence_tracker;
   uint64_t new_packet_count = 0;
   uint64_t surge_packet_count = UINT64_MAX;  // Reaching it reports a surge, once.
 };

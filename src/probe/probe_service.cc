@@ -224,6 +224,9 @@ wire::LookupResponse ProbeService::build_lookup_response(
     if (has_watch && !search.samples.empty()) {
       message.set_window_expected_false_matches(searcher_.get_window_false_matches(
           search, result.direction, watched_filters[0].destination));
+      recorders_.visit_recordings(result.direction, [&](const Recording& recording) {
+        add_silences(search, recording.silence_tracker.list_silences(loop_.now()), message);
+      });
     }
     *response.add_results() = std::move(message);
   }

@@ -85,6 +85,20 @@ wire::DirectionResult encode_direction_result(const SearchResult& search,
   return message;
 }
 
+void add_silences(const SearchResult& search, std::span<const Silence> silences,
+                  wire::DirectionResult& message) {
+  const Duration min_age = search.samples.get_min_age();
+  const TimePoint window_start =
+      search.get_window_start(std::max(search.samples.get_max_age(), min_age + kEvidenceWindow));
+  for (const Silence& silence : silences) {
+    if (silence.end < window_start || silence.start > search.get_window_end(min_age)) continue;
+    set_ages(std::max(silence.start, window_start) - search.samples.get_window_after() -
+                 search.reference.error,
+             silence.end + search.reference.error, search.reference.time - min_age,
+             *message.add_silences());
+  }
+}
+
 wire::SummaryResponse encode_summary(const SearchResult& search, const DigestStore& store,
                                      uint64_t protected_space_id) {
   // A packet stamped at t is found for samples taken in [t - before, t + after].

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "probe/digest_searcher.h"
+#include "probe/silence_tracker.h"
 
 namespace bifrost {
 
@@ -9,6 +10,11 @@ namespace bifrost {
 wire::DirectionResult encode_direction_result(const SearchResult& search,
                                               const DirectionSearchResult& result,
                                               bool includes_bucket_times);
+
+// Adds the `silences` that may concern the evidence window of the samples of `search`, which must
+// have some.
+void add_silences(const SearchResult& search, std::span<const Silence> silences,
+                  wire::DirectionResult& message);
 
 // `search` is the result of a request with `is_summary`.
 wire::SummaryResponse encode_summary(const SearchResult& search, const DigestStore& store,

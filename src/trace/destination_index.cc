@@ -14,6 +14,7 @@ namespace {
 
 // A watch of more than 2^10 slots collides with nearly every summary.
 constexpr int kMaxEnumeratedBitCount = 10;
+constexpr Duration kMaxCurrentSampleAge = 2s;
 
 int get_host_prefix_length(const Prefix& prefix) {
   return prefix.address.is_ipv6 ? 64 : 32;
@@ -99,8 +100,9 @@ std::optional<QueryScope> get_query_scope(const wire::Query& query, const TimeEs
     const Prefix prefix = *from_wire(get_destination(query.watch().filter()));
     if (!set_watched_slots(prefix, scope)) return std::nullopt;
     // Leases are renewed from the peak of the retention window, which may be an earlier pulse.
-    const bool needs_peak =
-        samples.empty() || (has_leases && !query.watch().further_filters().empty());
+    // A stalled mirror may have delivered the packets of old samples at any time since.
+    const bool needs_peak = samples.empty() || samples.get_min_age() > kMaxCurrentSampleAge ||
+                            (has_leases && !query.watch().further_filters().empty());
     scope.traffic_start =
         std::min(scope.start, earliest - (needs_peak ? kRetentionWindow : kEvidenceWindow));
   }

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "evidence/entries.h"
 #include "packet/packet_builder.h"
+#include "tests/unit/evidence/test_rounds.h"
 
 namespace bifrost {
 namespace {
@@ -56,6 +58,34 @@ TEST(MeasurementTest, GrowingFloodDoesNotSaturateAVictimThatAnswersEverySyn) {
     EXPECT_FALSE(detect_saturation(growth_duration, 1, {1s, 2s}));
     EXPECT_TRUE(detect_saturation(growth_duration, 2));
   }
+}
+
+// One SYN in 10 is a sample, and one in 100 has an outcome.
+TEST(MeasurementTest, ExpectedHandshakeCountFollowsTheSamplingRateOfTheHandshakes) {
+  Measurement inbound;
+  Measurement outbound;
+  inbound.samples.duration = 3s;
+  const auto make_syn = [](uint32_t number) {
+    return Sample{build_digest_input({.tcp_sequence = number})};
+  };
+  for (const uint32_t number : make_range(0, 40))
+    inbound.samples.add_sample(make_syn(number), {.weight = 10});
+  for (const uint32_t number : make_range(40, 200)) {
+    outbound.samples.add_sample(make_syn(number),
+                                {.handshake = Handshake::kIncomplete, .handshake_weight = 100});
+  }
+  replace_handshakes(outbound, inbound);
+  wire::QueryAnswer answer;
+  add_matches(add_edge_link(answer, "small"), 1, make_range(0, 40));
+  add_matches(add_edge_link(answer, "flooded"), 1, make_range(40, 200));
+  const auto round = std::make_shared<RoundResult>(Asn{1}, inbound.samples);
+  round->add_answer(Asn{2}, answer);
+  EvidenceWindow window;
+  window.add_round(round);
+  const TrafficGroup group{.filter = {.vector = wire::VECTOR_TCP_SYN}};
+  const ConfirmedEntry entry = find_entries(window, {&group, 1}).entries.at(1);
+  ASSERT_EQ(entry.key.link.id.value, "small");
+  EXPECT_NEAR(entry.traffic[0].expected_handshake_count, 4, 0.01);
 }
 
 }  // namespace

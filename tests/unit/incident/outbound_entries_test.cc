@@ -26,6 +26,57 @@ TEST_F(IncidentTest, TransitDoesNotRestoreLimitOfReleasedOutboundEntry) {
   expect_limits_throughout({"a-b", "d-edge"}, 70s);
 }
 
+class StalledMirrorTest : public IncidentTest {
+ protected:
+  void SetUp() override {
+    unprobed_ends_ = {"b-edge2@b"};
+    policies_['b'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+    start_alliance();
+  }
+};
+
+TEST_F(StalledMirrorTest, TransitIsNotNamedDuringTheStall) {
+  add_flow(kFromB, 2000);
+  run_for(2s);
+  traffic_.hold_mirror("b-edge@b", true);
+  open_incident();
+  run_for(2s);
+  traffic_.hold_mirror("b-edge@b", false);
+  run_for(8s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_F(StalledMirrorTest, TransitIsNotNamedFromTheHistoryOfALongStall) {
+  add_flow(kFromB, 2000);
+  run_for(2s);
+  traffic_.hold_mirror("b-edge@b", true);
+  run_for(12s);
+  traffic_.hold_mirror("b-edge@b", false);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_F(StalledMirrorTest, FloodThatMovesToAnUnprobedLinkIsNamedWithinTheDeadline) {
+  Flow& flood = add_flow(kFromB, 2000);
+  open_incident();
+  run_for(12s);
+  flood.pps = 0;
+  add_flow({"b-edge2", "a-b", "a-victim"}, 2000);
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"a-b", "b-edge"}));
+}
+
+TEST_F(IncidentTest, PacketsThatAPeerSentOverAnUnprobedEndAreTransit) {
+  unprobed_ends_ = {"a-edge@a", "a-b@a"};
+  start_alliance();
+  traffic_.set_mirror("b-c@c", nullptr);
+  traffic_.set_mirror("c-edge@c", nullptr);
+  add_flow(kFromC, 2000);
+  open_incident();
+  expect_limits_throughout({}, 10s);
+}
+
 TEST_F(IncidentTest, TransitOverUnobservedMemberLinkNamesNoOutboundLink) {
   unprobed_ends_ = {"a-victim@a", "a-b@a", "b-edge@b", "b-c@b", "b-c@c"};
   add_flow(kFromB, 200);

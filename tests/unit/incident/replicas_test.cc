@@ -100,6 +100,21 @@ TEST_F(IncidentTest, TwoDriversAreHarmlessAndOneStepsDown) {
   EXPECT_EQ(get_view(0).driver_name, get_view(1).driver_name);
 }
 
+TEST_F(IncidentTest, DriverRestoresARateThatAnotherDriverChanged) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(1s);
+  const double rate_pps = get_rule("c-edge").rate.pps;
+  connect_replicas(false);
+  get_service(1).set_tolerated_rate(id_, {1000}, "test", [](const auto&) {});
+  for (int step = 0; step < 3000 && get_rule("c-edge").rate.pps < 500; ++step) run_for(10ms);
+  ASSERT_GE(get_rule("c-edge").rate.pps, 500);
+  kill_manager('a', 1);
+  run_for(3s);
+  EXPECT_NEAR(get_rule("c-edge").rate.pps, rate_pps, 2);
+}
+
 TEST_F(IncidentTest, TakeoverLeavesNoGap) {
   add_flow(kFromB, 300);
   start_alliance();
