@@ -8,8 +8,8 @@ router's restart lost the earlier drops. A closed incident lacked its last secon
 **Fix.** The enforcer continues a rule's count across the router's resets, and gives each installation an identifier.
 The answer to a close has the final counts, which the victim stores in one further snapshot.
 
-**Left.** A router loses the drops since its last listing (5 s). After the enforcer's restart a rule has no identifier,
-and counts from the router's last reset. The final count is lost if no manager is connected when the rule is removed.
+**Left.** A router loses the drops since its last listing (5 s). Later fixes cover [the enforcer's restart](bug-router-restart-erases-drop-counts.md) and
+[a final count that reaches no manager](bug-final-drop-count-lost.md).
 
 **Test.** `RateChangeAfterARevocationCountsDropsOnce`, `OutdatedReportAfterRevocationAddsNoDrops`,
 `ReinstallsLostRuleAndReportsDrops`, `CloseDuringFloodIncludesLastDrops`.

@@ -2,6 +2,7 @@
 
 #include "app/daemon_commands.h"
 #include "app/decision_file.h"
+#include "app/drop_counter_file.h"
 #include "app/enforcer_config.h"
 #include "app/node_runtime.h"
 #include "app/previous_nftables_table.h"
@@ -49,6 +50,7 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
   const std::unique_ptr<DataPlane> data_plane = std::visit(
       [&](const auto& settings) { return create_data_plane(loop, settings); }, config.data_plane);
   DecisionFile decision_file(config.node.data_directory / "decisions");
+  DropCounterFile counter_file(config.node.data_directory / "drop_counters");
   EnforcerService service(loop, runtime->get_transport(), *data_plane, config.max_rules);
   service.attach_decision_storage(
       decision_file.read_decisions(),
@@ -57,6 +59,8 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
           loop.post(std::bind_front(on_done, is_stored));
         });
       });
+  service.attach_counter_storage(counter_file.read_counters(),
+                                 std::bind_front(&DropCounterFile::write_counters, &counter_file));
   runtime->add_health_check([&] { return service.check_health(); });
   runtime->run();
   return {};

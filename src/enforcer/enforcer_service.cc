@@ -74,9 +74,23 @@ EnforcerService::EnforcerService(EventLoop& loop, Transport& transport, DataPlan
   });
 }
 
+// A count is final unless its lease gets a rule again.
+void EnforcerService::attach_counter_storage(const wire::StoredDropCounters& stored,
+                                             RuleSynchronizer::StoreFunction store) {
+  for (const auto& [lease_id, counter] : stored.counters()) {
+    final_drop_counts_.set_count(lease_id, counter.earlier_count() + counter.listed_count());
+  }
+  synchronizer_.attach_counter_storage(stored, std::move(store));
+}
+
 void EnforcerService::handle_request(const NodeId& sender, const wire::EnforcerRequest& request) {
   const TimePoint now = loop_.now();
   expire_leases(now);
+  if (!request.link_ids().empty()) {
+    std::set<LinkId> links;
+    for (const std::string& id : request.link_ids()) links.insert({id});
+    table_.set_router_links(std::move(links), now);
+  }
   std::ranges::move(keeper_.apply_request(sender.name, request),
                     std::back_inserter(unsent_decisions_));
   release_held_grants(now);

@@ -30,6 +30,10 @@ class EnforcerService {
     keeper_.attach_storage(stored, std::move(store));
   }
 
+  // Continues the drop counts of `stored`. Call before the loop runs.
+  void attach_counter_storage(const wire::StoredDropCounters& stored,
+                              RuleSynchronizer::StoreFunction store);
+
   // Fails while the data plane is unavailable.
   Result<> check_health() const { return synchronizer_.get_readiness(); }
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kListingInterval = 5s;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMinDropRateInterval = 1s;
+// A lease that a restart has lost returns with its requester's next order.
+constexpr Duration kInheritedCounterLifetime = 10min;
 // After a listing for final drop counts, none follows for this many times its duration.
 constexpr int kFinalCountBackoffFactor = 10;
 // A listed expiry is a lower bound that includes the listing's latency and rounding.
@@ -136,6 +138,56 @@ uint64_t RuleSynchronizer::DropCounter::record_count(uint64_t count) {
   return earlier_count + count;
 }
 
+void RuleSynchronizer::attach_counter_storage(const wire::StoredDropCounters& stored,
+                                              StoreFunction store) {
+  store_counters_ = std::move(store);
+  for (const auto& [lease_id, counter] : stored.counters()) {
+    inherited_counters_[lease_id] = {counter.id(), counter.earlier_count(), counter.listed_count()};
+  }
+  stored_counters_ = inherited_counters_;
+}
+
+std::optional<RuleSynchronizer::DropCounter> RuleSynchronizer::take_inherited_counter(
+    const RuleMatch& match) {
+  for (const std::string& lease_id : table_.list_lease_ids(match)) {
+    const auto entry = inherited_counters_.find(lease_id);
+    if (entry == inherited_counters_.end()) continue;
+    // The leases of a shared rule have equal counters.
+    const DropCounter counter = entry->second;
+    std::erase_if(inherited_counters_, [&](const auto& other) { return other.second == counter; });
+    return counter;
+  }
+  return std::nullopt;
+}
+
+// Readers add the counts of different identifiers, so a count continues only under its own.
+void RuleSynchronizer::start_drop_counter(const RuleMatch& match) {
+  if (drop_counters_.contains(match)) return;
+  const std::optional<DropCounter> inherited = take_inherited_counter(match);
+  DropCounter& counter = drop_counters_[match] =
+      inherited && inherited->id != 0 ? *inherited : DropCounter{++last_counter_id_};
+  counter.record_count(0);
+}
+
+void RuleSynchronizer::store_drop_counters() {
+  if (loop_.now() > start_time_ + kInheritedCounterLifetime) inherited_counters_.clear();
+  CountersByLease counters = inherited_counters_;
+  for (const auto& [match, counter] : drop_counters_) {
+    if (counter.earlier_count + counter.listed_count == 0) continue;
+    for (const std::string& lease_id : table_.list_lease_ids(match)) counters[lease_id] = counter;
+  }
+  if (!store_counters_ || counters == stored_counters_) return;
+  stored_counters_ = std::move(counters);
+  wire::StoredDropCounters message;
+  for (const auto& [lease_id, counter] : stored_counters_) {
+    wire::StoredDropCounters::Counter& stored = (*message.mutable_counters())[lease_id];
+    stored.set_id(counter.id);
+    stored.set_earlier_count(counter.earlier_count);
+    stored.set_listed_count(counter.listed_count);
+  }
+  store_counters_(message);
+}
+
 uint64_t RuleSynchronizer::get_drop_counter_id(const RuleMatch& match) const {
   const auto counter = drop_counters_.find(match);
   return counter == drop_counters_.end() ? 0 : counter->second.id;
@@ -147,7 +199,12 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   table_.expire_leases(loop_.now());
   std::map<RuleMatch, Rule> missing_rules = std::exchange(installed_rules_, {});
   for (Rule rule : rules) {
-    if (!has_restored_leases_) table_.restore_leases(rule, loop_.now());
+    if (!has_restored_leases_) {
+      table_.restore_leases(rule, loop_.now());
+      if (const auto counter = take_inherited_counter(rule.match)) {
+        drop_counters_[rule.match] = *counter;
+      }
+    }
     if (auto& count = rule.dropped_packet_count)
       count = drop_counters_[rule.match].record_count(*count);
     const auto previous = missing_rules.extract(rule.match);
@@ -184,6 +241,7 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
     count_failure("lost_rule");
   }
   for (const auto& [match, rule] : missing_rules) updated_matches_.insert(match);
+  store_drop_counters();
   schedule_listing();
   on_event_();
 }
@@ -223,8 +281,7 @@ void RuleSynchronizer::send_change(const RuleMatch& match, const std::optional<R
     if (data_plane_.get_traits().confirms_rules) read_final_drop_counts();
     return data_plane_.remove_rule(match, std::move(on_done));
   }
-  if (!installed_rules_.contains(match))
-    drop_counters_.try_emplace(match, DropCounter{++last_counter_id_});
+  if (!installed_rules_.contains(match)) start_drop_counter(match);
   // A router can lose a feature after the lease was granted, by reconnecting as an older version.
   const Result<> support = check_features(match.filter.pattern, rule->classes, get_features());
   support ? data_plane_.set_rule(*rule, std::move(on_done)) : on_done(support);
@@ -254,7 +311,11 @@ void RuleSynchronizer::handle_result(const RuleMatch& match, const std::optional
   const auto previous = installed_rules_.extract(match);
   if (rule) {
     Rule& installed = installed_rules_[match] = *rule;
-    if (!previous) drop_rates_[match] = {.time = loop_.now()};
+    if (!previous) {
+      const auto counter = drop_counters_.find(match);
+      drop_rates_[match] = {counter == drop_counters_.end() ? 0 : counter->second.earlier_count,
+                            loop_.now()};
+    }
     if (previous) installed.dropped_packet_count = previous.mapped().dropped_packet_count;
   } else {
     drop_counters_.erase(match);

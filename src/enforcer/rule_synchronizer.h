@@ -15,9 +15,14 @@ namespace bifrost {
 
 class RuleSynchronizer {
  public:
+  using StoreFunction = std::function<void(const wire::StoredDropCounters& counters)>;
+
   // `on_event` runs after each event from the data plane, and must lead to send_changes().
   RuleSynchronizer(EventLoop& loop, DataPlane& data_plane, LeaseTable& table,
                    std::function<void()> on_event);
+
+  // A router's restart resets its counters. `store` runs after each listing that changed a count.
+  void attach_counter_storage(const wire::StoredDropCounters& stored, StoreFunction store);
 
   void mark_dirty(const RuleMatch& match) { dirty_matches_.insert(match); }
   void send_changes();
@@ -25,7 +30,7 @@ class RuleSynchronizer {
   std::set<RuleMatch> take_updated_matches() { return std::exchange(updated_matches_, {}); }
   // Returns, once, what a rule had dropped just before its removal.
   std::optional<uint64_t> take_final_drop_count(const RuleMatch& match);
-  // See wire::LeaseStatus. It is unknown for a rule that the previous process installed.
+  // See wire::LeaseStatus. It is unknown for an earlier process's rule that has no stored count.
   uint64_t get_drop_counter_id(const RuleMatch& match) const;
 
   // Fails until the data plane is available and has been listed.
@@ -62,8 +67,13 @@ class RuleSynchronizer {
 
     // Returns the total.
     uint64_t record_count(uint64_t count);
+    bool operator==(const DropCounter&) const = default;
   };
+  using CountersByLease = std::map<std::string, DropCounter>;
 
+  std::optional<DropCounter> take_inherited_counter(const RuleMatch& match);
+  void start_drop_counter(const RuleMatch& match);
+  void store_drop_counters();
   void measure_drop_rates();
   void handle_availability(const Result<>& availability);
   void request_listing();
@@ -87,6 +97,10 @@ class RuleSynchronizer {
   std::set<RuleMatch> in_flight_matches_;
   std::set<RuleMatch> updated_matches_;
   std::map<RuleMatch, DropCounter> drop_counters_;
+  CountersByLease inherited_counters_;  // Of the previous process's leases that have no rule yet.
+  TimePoint start_time_ = loop_.now();
+  CountersByLease stored_counters_;
+  StoreFunction store_counters_;
   uint64_t last_counter_id_ = loop_.wall_now().time_since_epoch().count();  // Differs by process.
   std::map<RuleMatch, uint64_t> final_drop_counts_;
   TimePoint next_final_count_time_ = TimePoint::min();

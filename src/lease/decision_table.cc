@@ -12,18 +12,6 @@ namespace {
 constexpr size_t kMaxClosedIncidentCount = 16'384;
 constexpr uint64_t kMaxDecisionAgeMs = UINT32_MAX;  // No hold is longer.
 
-bool is_in_scope(const Lease& lease, wire::LeaseAction action, const Lease& subject) {
-  const bool is_same_incident = has_incident_id(lease, subject.incident_id);
-  const bool is_same_link = lease.match.link == subject.match.link;
-  if (action == wire::LEASE_ACTION_APPROVED) {
-    return is_same_incident && is_same_link && lease.match.direction == subject.match.direction &&
-           includes_filter(subject.match.filter, lease.match.filter);
-  }
-  const bool overlaps = lease.match.filter.destination.overlaps(subject.match.filter.destination);
-  return action == wire::LEASE_ACTION_REVOKED ? is_same_link && overlaps
-                                              : is_same_incident || overlaps;
-}
-
 struct LaterApproval {
   const Lease* lease = nullptr;
   bool was_revoked = false;
@@ -46,6 +34,31 @@ struct LaterApproval {
 };
 
 }  // namespace
+
+bool DecisionTable::has_shared_rules(const LinkId& left, const LinkId& right) const {
+  return left == right || std::ranges::any_of(router_links_, [&](const auto& router) {
+           return router.second.contains(left) && router.second.contains(right);
+         });
+}
+
+bool DecisionTable::is_in_scope(const Lease& lease, wire::LeaseAction action,
+                                const Lease& subject) const {
+  const bool is_same_incident = has_incident_id(lease, subject.incident_id);
+  const bool is_same_link = lease.match.link == subject.match.link;
+  if (action == wire::LEASE_ACTION_APPROVED) {
+    return is_same_incident && is_same_link && lease.match.direction == subject.match.direction &&
+           includes_filter(subject.match.filter, lease.match.filter);
+  }
+  const bool overlaps = lease.match.filter.destination.overlaps(subject.match.filter.destination);
+  return action == wire::LEASE_ACTION_REVOKED
+             ? overlaps && has_shared_rules(lease.match.link, subject.match.link)
+             : is_same_incident || overlaps;
+}
+
+bool DecisionTable::set_router_links(const std::string& enforcer_name, std::set<LinkId> links) {
+  std::swap(router_links_[enforcer_name], links);
+  return router_links_[enforcer_name] != links;
+}
 
 bool DecisionTable::add_decision(const wire::Decision& decision, TimePoint now) {
   const wire::LeaseAction action = decision.action();
@@ -208,7 +221,10 @@ LeaseVerdict DecisionTable::get_verdict(const Lease& lease, TimePoint now) const
       return LeaseVerdict::kApproved;
     }
     const auto is_lifted_by = [&](const LaterApproval& approval) {
-      return approval.lifts_revocation(scope.lease, key.logical_time, lease);
+      const LinkId& link = approval.lease->match.link;
+      return (link == lease.match.link ||
+              (link == scope.lease.match.link && key.action == wire::LEASE_ACTION_REVOKED)) &&
+             approval.lifts_revocation(scope.lease, key.logical_time, lease);
     };
     if (is_same_incident && std::ranges::none_of(later_approvals, is_lifted_by)) {
       return LeaseVerdict::kRevoked;

@@ -44,7 +44,9 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
     return entry != enforcers_.end() && entry->second.node == node ? &entry->second : nullptr;
   };
   transport_.set_handler(wire::Envelope::kEnforcerStatus, [=, this](auto& sender, auto& message) {
-    if (Enforcer* enforcer = find_node(sender)) handle_status(*enforcer, message.enforcer_status());
+    Enforcer* enforcer = find_node(sender);
+    enforcer != nullptr ? handle_status(*enforcer, message.enforcer_status())
+                        : terminate_all_leases(sender, message.enforcer_status());
   });
   transport_.set_handler(wire::Envelope::kEnforcerResponse, [=, this](auto& sender, auto& message) {
     if (Enforcer* enforcer = find_node(sender)) {
@@ -57,6 +59,28 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
   });
 }
 
+// An enforcer without a link is no part of the pool, because it may have been shut down for good.
+// It sends its leases again on the next connection, so no result is awaited.
+void EnforcerPool::terminate_all_leases(const NodeId& node, const wire::EnforcerStatus& status) {
+  if (status.nonce_key().empty()) return;
+  wire::Envelope message;
+  wire::EnforcerRequest& request = *message.mutable_enforcer_request();
+  request.set_history(wire::DECISION_HISTORY_EMPTY);
+  for (const wire::LeaseStatus& lease : status.leases()) {
+    if (!is_live(lease.state())) continue;
+    auto& termination = *request.add_commands()->mutable_termination();
+    termination.set_lease_id(lease.lease_id());
+    termination.set_detail(fmt::format("enforcer {} has no link any more", node.name));
+  }
+  if (request.commands().empty()) return;
+  // The enforcer assumes that it has the decisions of each manager that sent it a request.
+  const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
+  request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
+  if (!transport_.send(node, message)) {
+    spdlog::warn("the send queue to {} is full, so its rules last until they expire", node);
+  }
+}
+
 void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status) {
   std::ranges::copy(status.nonce_key(), enforcer.nonce_key.begin());
   enforcer.view.is_connected = true;
@@ -67,6 +91,8 @@ void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerSta
   for (const auto& [lease_id, count] : status.final_drop_counts()) {
     enforcer.final_drop_counts.set_count(lease_id, count);
   }
+  decisions_.set_router_links(enforcer.node.name,
+                              status.is_router_wide() ? list_links(enforcer) : std::set<LinkId>());
   enforcer.missing_link_warnings.clear();
   for (const Link& link : links_) {
     if (status.has_links() && link.enforcer_name == enforcer.node.name && link.probe &&
@@ -292,21 +318,15 @@ void EnforcerPool::confirm_storage(const std::set<std::string>& names,
 }
 
 LeaseVerdict EnforcerPool::get_verdict(const Lease& lease) const {
-  const LeaseVerdict verdict = decisions_.get_verdict(lease, loop_.now());
-  const auto enforcer = enforcers_.find(find_enforcer("", lease.match.link.value));
-  if (verdict != LeaseVerdict::kUndecided || enforcer == enforcers_.end() ||
-      !enforcer->second.view.is_router_wide) {
-    return verdict;
-  }
-  Lease moved = lease;
+  return decisions_.get_verdict(lease, loop_.now());
+}
+
+std::set<LinkId> EnforcerPool::list_links(const Enforcer& enforcer) const {
+  std::set<LinkId> ids;
   for (const Link& link : links_) {
-    moved.match.link = link.id;
-    if (link.enforcer_name == enforcer->first &&
-        decisions_.get_verdict(moved, loop_.now()) == LeaseVerdict::kRevoked) {
-      return LeaseVerdict::kRevoked;
-    }
+    if (link.enforcer_name == enforcer.node.name) ids.insert(link.id);
   }
-  return verdict;
+  return ids;
 }
 
 void EnforcerPool::add_final_drop_count(wire::LeaseStatus& status) const {
@@ -336,6 +356,7 @@ void EnforcerPool::send_request(Enforcer& enforcer) {
     const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
     request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
     request.set_revocation_hold_ms(to_milliseconds(hold_duration_));
+    for (const LinkId& link : list_links(enforcer)) request.add_link_ids(link.value);
   }
   const bool changes_decisions = !request.decisions().empty() || request.has_revocation_hold_ms();
   if (!changes_decisions && request.commands().empty() && !enforcer.view.may_lack_decisions) {

@@ -52,7 +52,6 @@ class EnforcerPool {
   void refresh_leases(std::function<void(Result<>)> on_done);
   // Passes true to `on_done` if each enforcer in `names` has those decisions on its disk.
   void confirm_storage(const std::set<std::string>& names, std::function<void(bool)> on_done);
-  // A router-wide rule also limits the enforcer's other links, so their revocations apply too.
   LeaseVerdict get_verdict(const Lease& lease) const;
   const DecisionTable& get_decisions() const { return decisions_; }
   // Raises the dropped_packet_count of a status without a rule to that of its last rule.
@@ -112,6 +111,8 @@ class EnforcerPool {
   };
 
   void handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status);
+  std::set<LinkId> list_links(const Enforcer& enforcer) const;
+  void terminate_all_leases(const NodeId& node, const wire::EnforcerStatus& status);
   void begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status);
   static void complete_status(const Enforcer& enforcer, TimePoint expiry,
                               wire::LeaseStatus& status);

@@ -373,6 +373,12 @@ void LeaseTable::set_min_rate(const std::string& lease_id, PacketRate min_rate, 
   if (std::exchange(entry->second.unshared_rate, rate) != rate) admit_entry(entry->second, now);
 }
 
+void LeaseTable::set_router_links(std::set<LinkId> links, TimePoint now) {
+  if (options_.is_router_wide && decisions_.set_router_links("", std::move(links))) {
+    apply_verdicts(now);
+  }
+}
+
 bool LeaseTable::set_hold_duration(Duration duration, TimePoint now) {
   if (!decisions_.set_hold_duration(duration)) return false;
   apply_verdicts(now);

@@ -59,6 +59,8 @@ class LeaseTable {
   bool withdraw_lease(const std::string& lease_id, Asn requester, TimePoint nonce_time,
                       TimePoint now);
   void terminate_lease(const std::string& lease_id, const std::string& detail);
+  // Sets the links that each rule limits. Has no effect unless the data plane is router-wide.
+  void set_router_links(std::set<LinkId> links, TimePoint now);
   void set_mode(const std::string& lease_id, wire::PolicyMode mode, TimePoint now);
   void set_min_rate(const std::string& lease_id, PacketRate min_rate, TimePoint now);
   // Returns true if the hold of a revocation has changed.

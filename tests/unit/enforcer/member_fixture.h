@@ -89,6 +89,8 @@ class MemberFixture : public testing::Test {
           if (!is_enforcer_disk_full_) stored_decisions_ = decisions;
           write_timer_ = loop_.schedule(1ms, std::bind_front(on_done, !is_enforcer_disk_full_));
         });
+    enforcer_->attach_counter_storage(
+        stored_counters_, [this](const auto& counters) { stored_counters_ = counters; });
     for (const size_t index : reachable_replicas) {
       network_.connect(replicas_[index].node, enforcer_node_);
     }
@@ -244,6 +246,7 @@ class MemberFixture : public testing::Test {
   NodeId enforcer_node_{kIngress, Role::kEnforcer, "0"};
   std::optional<EnforcerService> enforcer_;
   std::optional<wire::StoredDecisions> stored_decisions_;
+  wire::StoredDropCounters stored_counters_;
   bool is_enforcer_disk_full_ = false;
   Timer write_timer_;
   std::array<Replica, 2> replicas_ = {{{{kIngress, Role::kManager, "0"}, MemoryEventLog(loop_)},

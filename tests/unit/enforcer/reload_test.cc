@@ -168,6 +168,18 @@ TEST_F(ReloadTest, LeaseLeavesTheEnforcerThatItsLinkHasLeft) {
   replicas_[0].service.reset();
 }
 
+TEST_F(ReloadTest, LeaseLeavesAnEnforcerThatHasNoLinkLeft) {
+  start_member();
+  place_order(make_order());
+  for (Link& link : probes_.links) link.enforcer_name = "";
+  MemoryEventLog log(loop_);
+  restart_manager(0, log, replicas_[0].log.events);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(count_rules(), 0);
+  replicas_[0].service.reset();
+}
+
 TEST_F(SharingTest, SecondRequesterGetsHalfOfAFullEnforcer) {
   start_member();
   EXPECT_EQ(order_hosts(1, 12), 10);

@@ -88,6 +88,65 @@ TEST_F(RevocationTest, RouterWideRevocationCoversEveryLink) {
   EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_REVOKED);
 }
 
+class RouterWideDecisionTest : public RevocationTest {
+ protected:
+  RouterWideDecisionTest() { router_.traits.is_router_wide = true; }
+
+  wire::LeaseStatus order_on_second_link() {
+    wire::Order order = make_order();
+    get_limit(order).set_link("customer");
+    return place_order(order);
+  }
+};
+
+TEST_F(RouterWideDecisionTest, RevocationOverridesOlderApprovalOfAnotherLink) {
+  policy_.defaults.mode = wire::POLICY_MODE_MANUAL;
+  start_member();
+  const wire::LeaseStatus approved = order_on_second_link();
+  ASSERT_TRUE(approve_lease(approved));
+  place_order(make_withdrawal(approved));
+  loop_.run_for(1s);
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  const wire::LeaseStatus revoked = order_on_second_link();
+  EXPECT_EQ(revoked.state(), wire::LEASE_STATE_REVOKED);
+  EXPECT_EQ(count_rules(), 0);
+  EXPECT_FALSE(approve_lease(revoked));
+  ASSERT_TRUE(approve_lease(revoked, {}, revoked.revocation_id()));
+  EXPECT_TRUE(has_rule(order_on_second_link().state()));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_REVOKED);
+}
+
+TEST_F(RouterWideDecisionTest, HoldCoversEveryLink) {
+  start_member();
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  kill_enforcer();
+  start_enforcer();
+  incident_id_ = "second";
+  const wire::LeaseStatus held = order_on_second_link();
+  EXPECT_EQ(held.state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_EQ(count_rules(), 0);
+  ASSERT_TRUE(approve_lease(held, wire::LEASE_STATE_AWAITING_APPROVAL));
+  EXPECT_EQ(count_rules(), 1);
+}
+
+TEST_F(RouterWideDecisionTest, LiftedRevocationAllowsEveryLink) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  ASSERT_TRUE(revoke_lease(lease));
+  ASSERT_TRUE(approve_lease(lease));
+  EXPECT_TRUE(has_rule(order_on_second_link().state()));
+}
+
+TEST_F(RouterWideDecisionTest, RevocationSparesTheLinksOfAnotherEnforcer) {
+  start_member();
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  probes_.links[0].enforcer_name = "1";
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(1s);
+  EXPECT_TRUE(has_rule(order_on_second_link().state()));
+}
+
 TEST_F(RevocationTest, RecordIsRecoveredFromEnforcersFile) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
@@ -487,6 +546,50 @@ TEST_F(RevocationTest, KnownIssueDropsBeforeARouterRestartAreLost) {
   loop_.run_for(6s);
   const uint64_t drop_count = fetch_leases().first.at(0).dropped_packet_count();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 160), "Which is: 110\n");
+}
+
+class RouterRebootTest : public RevocationTest {
+ protected:
+  // The router runs the enforcer and the only manager that is up.
+  void restart_after_drops(uint64_t listed_count, bool keeps_rules) {
+    router_.get_rules().begin()->second.dropped_packet_count = listed_count;
+    loop_.run_for(6s);
+    kill_enforcer();
+    if (!keeps_rules) router_.get_rules().clear();
+    if (!std::exchange(has_restarted_manager_, true)) {
+      restart_manager(0, restarted_log_, replicas_[0].log.events);
+    }
+    start_enforcer({0});
+  }
+
+  bool has_restarted_manager_ = false;
+};
+
+TEST_F(RouterRebootTest, CountContinuesWhenTheLeaseReturns) {
+  router_.traits.hidden_drop_directions = {wire::DIRECTION_IN};
+  start_member();
+  const uint64_t counter_id = place_order(make_order()).drop_counter_id();
+  restart_after_drops(1000, false);
+  place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 10;
+  loop_.run_for(5s);
+  EXPECT_NEAR(fetch_leases().first.at(0).hidden_drops().rate_pps(), 2, 0.1);
+  restart_after_drops(30, true);
+  const wire::LeaseStatus lease = fetch_leases().first.at(0);
+  EXPECT_EQ(lease.dropped_packet_count(), 1030);
+  EXPECT_EQ(lease.drop_counter_id(), counter_id);
+
+  place_order(make_withdrawal(lease));
+  loop_.run_for(1s);
+  EXPECT_NE(place_order(make_order()).drop_counter_id(), counter_id);
+}
+
+TEST_F(RouterRebootTest, RecordHasTheCountOfALeaseThatDoesNotReturn) {
+  start_member();
+  place_order(make_order());
+  restart_after_drops(1000, false);
+  loop_.run_for(6s);
+  EXPECT_EQ(restarted_log_.events.at(0).lease().leases(0).dropped_packet_count(), 1000);
 }
 
 TEST_F(RevocationTest, FinalDropCountDoesNotApplyToALaterRuleOfTheLease) {

@@ -1,0 +1,22 @@
+// The enforcer's copy of its rules' drop counts, which outlasts the router's restart.
+#pragma once
+
+#include "app/checksummed_file.h"
+#include "proto/enforcer.pb.h"
+
+namespace bifrost {
+
+class DropCounterFile {
+ public:
+  explicit DropCounterFile(std::filesystem::path path) : writer_(std::move(path)) {}
+
+  // Returns no counter if the file is missing or corrupt.
+  wire::StoredDropCounters read_counters() const;
+  // Does not wait for the disk. A failure is logged.
+  void write_counters(const wire::StoredDropCounters& counters);
+
+ private:
+  BackgroundFileWriter writer_;
+};
+
+}  // namespace bifrost
