@@ -37,13 +37,22 @@ class ClientChecker {
         std::ceil(std::max(incident_.sent_s, find_last_flood_start())) + kEvidenceSeconds;
     const double to_s = std::min<double>(incident_.end_s, truth_.get_traffic().get_counted_end());
     // A rule with an operator's rate has no classes. The counts are of whole seconds.
-    for (const auto& part :
-         make_time_set(from_s, to_s) - find_operator_rate_times(truth_, side_, destination_)) {
+    for (const auto& part : make_time_set(from_s, to_s) - find_classless_times()) {
       check_interval(std::ceil(part.lower()), part.upper(), report);
     }
   }
 
  private:
+  // A reset in a host's own incident does not end the override of its prefix's rule.
+  TimeSet find_classless_times() const {
+    TimeSet times = find_operator_rate_times(truth_, side_, destination_);
+    for (const RuleInterval* rule : truth_.list_rules(parts_, destination_)) {
+      times +=
+          rule->get_times() & find_operator_rate_times(truth_, side_, rule->filter.destination);
+    }
+    return times;
+  }
+
   void check_interval(double from_s, double to_s, Report& report) const {
     if (from_s + kEvidenceSeconds / 2 > to_s ||
         sum_drops(select_legitimate(parts_)).sum_counts(from_s, to_s) == 0)
