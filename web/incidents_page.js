@@ -17,20 +17,21 @@ const VECTORS = [
 ];
 
 /**
- * An alert's tolerated rate would replace that of an open incident, so it is set separately.
+ * An alert's tolerated rate would replace that of an open incident, so only a repeated alert has
+ * it. An update would also replace the rates of the incidents that a new one covers.
  * @param {FormData} values
  */
 async function submitAlert(values) {
   const rate = readRateInput(values);
-  const incident = await callApi('POST', 'incidents',
-    {destination: values.get('destination'), vector: values.get('vector') || null});
+  const filter = {destination: values.get('destination'), vector: values.get('vector') || null};
+  const incident = await callApi('POST', 'incidents', filter);
   location.hash = `#/incidents/${incident.id}`;
   if (!incident.new) {
     return `Incident ${incident.id} already covers this traffic. Its tolerated rate of ` +
       `${formatRate(incident.tolerated_pps)} is unchanged.`;
   }
   if (rate === null) return '';
-  return callApi('PATCH', `incidents/${incident.id}`, {tolerated_pps: rate}).then(() => '',
+  return callApi('POST', 'incidents', {...filter, tolerated_pps: rate}).then(() => '',
     (error) => `The incident is open, but its tolerated rate is not confirmed: ${error.message}.`);
 }
 

@@ -47,12 +47,48 @@ export function listSources(incident) {
 }
 
 /**
- * Returns a limit that was ordered for a vector which has no rule on the link.
+ * Returns the significant bits of an IPv4 or IPv6 prefix as binary digits.
+ * @param {string} prefix
+ */
+function formatPrefixBits(prefix) {
+  const [address, length] = prefix.split('/');
+  /** @type {(group: string) => string} */
+  const formatGroup = (group) => (group.includes('.') ?
+    group.split('.').map((octet) => Number(octet).toString(2).padStart(8, '0')).join('') :
+    parseInt(group, 16).toString(2).padStart(16, '0'));
+  const [head, tail = ''] = address.split('::').map((part) =>
+    part.split(':').filter(Boolean).map(formatGroup).join(''));
+  return (head.padEnd(128 - tail.length, '0') + tail).slice(0, Number(length));
+}
+
+/** @param {Limit} limit */
+function listHeaderValues(limit) {
+  const pattern = limit.pattern || {};
+  return [limit.source_port, limit.destination_port, limit.upper_layer_length, pattern.protocol,
+    pattern.tcp_flags, pattern.tcp_window];
+}
+
+/**
+ * Two signatures of one flood may have different fields, but no conflicting values.
+ * @param {Limit} rule
+ * @param {Limit} limit
+ */
+function coversLimit(rule, limit) {
+  const values = listHeaderValues(limit);
+  return rule.vector === limit.vector && rule.destination !== null && limit.destination !== null &&
+    listHeaderValues(rule).every((value, index) =>
+      value === undefined || values[index] === undefined || value === values[index]) &&
+    formatPrefixBits(limit.destination).startsWith(formatPrefixBits(rule.destination));
+}
+
+/**
+ * Returns a limit that was ordered for traffic which has no rule on the link.
  * @param {Source} source
  */
 function findMissingLimit(source) {
-  const vectors = new Set(source.limits.filter(isInForce).map((limit) => limit.vector));
-  return source.limits.find((limit) => !vectors.has(limit.vector));
+  const rules = source.limits.filter(isInForce);
+  return source.limits.find((limit) =>
+    !isInForce(limit) && !rules.some((rule) => coversLimit(rule, limit)));
 }
 
 /** @param {Source} source */

@@ -38,7 +38,12 @@ interface PathLink extends LinkEvidence {
 interface Lease extends LinkEvidence {
   id: string;
   match: string | null;
+  destination: string | null;
   vector?: string;
+  source_port?: number;
+  destination_port?: number;
+  upper_layer_length?: number;
+  pattern?: {protocol?: number; tcp_flags?: number; tcp_window?: number};
   classes?: {verified_pps: number; retransmitted_pps: number};
   incident_id: string;
   requester_asn: number;

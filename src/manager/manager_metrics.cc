@@ -6,6 +6,7 @@
 #include "common/metrics.h"
 #include "incident/limit_harm.h"
 #include "manager/manager.h"
+#include "packet/filter_inclusion.h"
 
 namespace bifrost {
 namespace {
@@ -21,14 +22,16 @@ MemberLinks collect_links(const Entries& entries) {
   return links;
 }
 
-// Whether each vector and destination that was ordered on a link has a rule.
-using OrderedTraffic = std::map<std::pair<Vector, Prefix>, bool>;
+// Whether each filter that was ordered on a link has a rule.
+using OrderedTraffic = std::map<TrafficFilter, bool>;
 
 bool is_fully_limited(const OrderedTraffic& traffic) {
-  const auto is_covered = [&](const std::pair<Vector, Prefix>& key) {
+  const auto is_covered = [&](const TrafficFilter& filter) {
     return std::ranges::any_of(traffic, [&](const auto& item) {
-      const auto& [vector, destination] = item.first;
-      return item.second && vector == key.first && destination.contains(key.second);
+      const auto& [rule, is_in_force] = item;
+      // Two signatures of one flood may have different fields, but no conflicting values.
+      return is_in_force && rule.vector == filter.vector &&
+             rule.destination.contains(filter.destination) && !are_disjoint(rule, filter);
     });
   };
   return !traffic.empty() && std::ranges::all_of(traffic, [&](const auto& item) {
@@ -96,9 +99,9 @@ size_t count_unlimited_entries(const IncidentView& incident) {
   for (const auto& limit : findings.limits()) {
     const wire::LeaseStatus& status = limit.status();
     if (const auto filter = from_wire(status.limit().filter())) {
-      ordered_traffic[{limit.asn(), status.limit().link()}][{
-          filter->vector, filter->destination}] |= status.state() == wire::LEASE_STATE_ACTIVE ||
-                                                   status.state() == wire::LEASE_STATE_ANNOUNCED;
+      ordered_traffic[{limit.asn(), status.limit().link()}][*filter] |=
+          status.state() == wire::LEASE_STATE_ACTIVE ||
+          status.state() == wire::LEASE_STATE_ANNOUNCED;
     }
   }
   MemberLinks links;
@@ -115,9 +118,7 @@ size_t count_unlimited_entries(const IncidentView& incident) {
   for (const LinkOverride& choice : incident.link_overrides) {
     if (choice.mode() != LinkOverride::MODE_LIFTED) continue;
     OrderedTraffic& traffic = ordered_traffic[{choice.asn(), choice.link()}];
-    std::erase_if(traffic, [&](const auto& item) {
-      return applies_to_rule(choice, {item.first.second, item.first.first});
-    });
+    std::erase_if(traffic, [&](const auto& item) { return applies_to_rule(choice, item.first); });
     if (traffic.empty() || is_fully_limited(traffic)) links.erase({choice.asn(), choice.link()});
   }
   return links.size();

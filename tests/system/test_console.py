@@ -46,6 +46,50 @@ def make_fan_in_scenario(links):
     return {**scenario, "alerts": [make_alert()]}
 
 
+def test_rule_covers_only_its_destination_and_ports(start_lab, console):
+    lab = start_lab(make_chain())
+    console.sign_in(lab.get_manager(VICTIM_ASN))
+    script = """
+        const [limits, resolve] = arguments;
+        import('./sources.js').then((sources) => resolve(sources.isLimited({limits})));"""
+    for rule_prefix, rule_port, host, expected in (
+        ("198.18.0.0/23", None, "198.18.1.1/32", True),
+        ("198.18.0.0/24", None, "198.18.1.1/32", False),
+        ("198.18.0.0/32", None, "198.18.0.0/24", False),
+        ("198.18.0.0/24", 1900, "198.18.0.1/32", True),
+        ("198.18.0.1/32", 123, "198.18.0.1/32", False),
+        ("2001:db8::/62", None, "2001:db8:0:3::1/128", True),
+        ("2001:db8::/126", None, "2001:db8::4/128", False),
+    ):
+        limits = [
+            {"state": "active", "destination": rule_prefix},
+            {"state": "awaiting_approval", "destination": host, "source_port": 1900},
+        ]
+        if rule_port:
+            limits[0]["source_port"] = rule_port
+        assert console.driver.execute_async_script(script, limits) == expected, limits
+
+
+def test_new_prefix_incident_keeps_tolerated_rate_of_its_host(start_lab, console):
+    alerts = [{**make_alert(), "tolerated_pps": 20}]
+    lab = start_lab({**make_chain(flows=[make_flood(pps=500)]), "alerts": alerts})
+    victim = lab.get_manager(VICTIM_ASN)
+    lab.wait_for_event("rule", action="install")
+    console.sign_in(victim)
+    console.click_label("Start incident")
+    console.type_text("[name=destination]", "198.18.0.0/24")
+    console.type_text("[name=rate]", "400")
+    console.submit_dialog()
+    path = "/v1/incidents/" + victim.get("/v1/incidents")["incidents"][0]["id"]
+
+    def read_rates():
+        return {limit["destination"]: limit["rate_pps"] for limit in victim.get(path)["limits"]}
+
+    wait_until(lambda: victim.get(path)["tolerated_pps"] == 400)
+    wait_until(lambda: read_rates().get("198.18.0.0/24", 0) > 100)
+    assert read_rates()["198.18.0.1/32"] < 100
+
+
 def test_operator_starts_approves_revokes_and_closes(start_lab, console):
     lab = start_lab(make_approval_scenario())
     victim = lab.get_manager(VICTIM_ASN)

@@ -50,5 +50,26 @@ TEST(UnlimitedEntriesTest, RuleCoversOnlyItsOwnDestination) {
   }
 }
 
+TEST(UnlimitedEntriesTest, RuleCoversOnlyItsOwnPorts) {
+  for (const char* destination : {"10.0.0.1", "10.0.0.0/24"}) {
+    IncidentView incident;
+    incident.findings.add_ingress()->set_link("edge");
+    const auto add_lease = [&](const char* prefix, std::optional<uint16_t> source_port,
+                               wire::LeaseState state) {
+      TrafficFilter filter{*parse_prefix(prefix), wire::VECTOR_UDP};
+      filter.source_port = source_port;
+      wire::LeaseStatus& status = *incident.findings.add_limits()->mutable_status();
+      status.set_state(state);
+      status.mutable_limit()->set_link("edge");
+      *status.mutable_limit()->mutable_filter() = to_wire(filter);
+    };
+    add_lease(destination, 123, wire::LEASE_STATE_ACTIVE);
+    add_lease("10.0.0.1", 1900, wire::LEASE_STATE_AWAITING_APPROVAL);
+    EXPECT_EQ(count_unlimited_entries(incident), 1);
+    add_lease(destination, std::nullopt, wire::LEASE_STATE_ACTIVE);
+    EXPECT_EQ(count_unlimited_entries(incident), 0);
+  }
+}
+
 }  // namespace
 }  // namespace bifrost
