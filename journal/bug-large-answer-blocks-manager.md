@@ -14,6 +14,10 @@ in the number of links that a member reports.
 
 **Failed attempts:** Bounding the parsed message alone left 5.1 s and 1.8 GiB. With linear searches, requests still took 2.4 s on a loaded host.
 
+**Incomplete fix:** A test that counts comparisons showed two further searches, each over all leases for every entry. With 2,000
+entries, the first 0.5 s of an incident took 68 million comparisons. The planner now indexes the leases once per plan, which leaves 12 million.
+
 **Cost:** A member is unreached in a round of 4,096 samples if over 128 of its probes are down.
 
-**Test:** `MisbehaviorTest.IncidentRefusesAnswerInWhichAllLinksMatchAllSamples`.
+**Test:** `MisbehaviorTest.IncidentRefusesAnswerInWhichAllLinksMatchAllSamples`,
+`MisbehavingMemberTest.ComparisonCountIsNotQuadraticInReportedEntries`.

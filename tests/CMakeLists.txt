@@ -35,5 +35,7 @@ foreach(module ${modules})
 endforeach()
 target_link_libraries(http_test PRIVATE bifrost_rpc)
 target_link_libraries(incident_test PRIVATE bifrost_manager bifrost_probe bifrost_enforcer
-                                            bifrost_lab)
+                                            bifrost_api bifrost_lab)
+# misbehaving_member_test.cc counts the string comparisons.
+target_link_options(incident_test PRIVATE LINKER:--wrap=memcmp)
 target_link_libraries(evidence_test PRIVATE bifrost_digest)

@@ -153,7 +153,13 @@ struct Judgement {
 
 class LimitPlanner {
  public:
-  explicit LimitPlanner(const PlanInput& input) : input_(input), now_(input.now) {}
+  explicit LimitPlanner(const PlanInput& input) : input_(input), now_(input.now) {
+    for (const auto& [key, lease] : input.leases.get_leases()) {
+      leased_rules_.insert(key.rule);
+      if (key.rule.destination != input.settings.filter.destination && lease.is_held())
+        host_leases_.emplace_back(key, lease);
+    }
+  }
 
   LimitPlan plan_limits() {
     for (const SampleStream* stream : input_.streams) {
@@ -439,9 +445,7 @@ class LimitPlanner {
     const TrafficFilter& filter = group.filter;
     // The victim's usual clients lack the signature of a flood that is already limited.
     traffic.has_final_handshakes |=
-        group.is_signature && !group.needs_link_evidence &&
-        std::ranges::count(input_.leases.get_leases() | std::views::keys, filter, &LeaseKey::rule) >
-            0;
+        group.is_signature && !group.needs_link_evidence && leased_rules_.contains(filter);
     const std::optional<LinkCount> count = input_.counts.find_count(entry.key.link, filter, now_);
     traffic.is_peak_stale = count && count->peak_time < entry.oldest_time - kEvidenceWindow &&
                             input_.leases.find_link_leases(entry.key.link).empty();
@@ -1157,9 +1161,8 @@ class LimitPlanner {
     const double matched_pps = get_matched_pps(key);
     const double rate_pps = desired.limit.rate_pps();
     std::vector<std::string>& ids = desired.replaceable_lease_ids;
-    for (const auto& [host, lease] : input_.leases.get_leases()) {
-      if (host.link.asn != key.link.asn || host.rule.destination == destination || !lease.is_held())
-        continue;
+    for (const auto& [host, lease] : host_leases_) {
+      if (host.link.asn != key.link.asn) continue;
       const LimitKey host_key{host.link, host.rule};
       if (get_matched_pps(host_key) - lease.requested.rate_pps() > matched_pps - rate_pps &&
           !passes_equivalent_rate(key, rate_pps, host_key)) {
@@ -1209,6 +1212,9 @@ class LimitPlanner {
 
   const PlanInput& input_;
   const TimePoint now_;
+  // A member can report thousands of entries, so no step for one entry iterates over all leases.
+  std::set<TrafficFilter> leased_rules_;
+  std::vector<std::pair<const LeaseKey&, const TrackedLease&>> host_leases_;  // Only held ones.
   std::map<LimitKey, Judgement> judgements_;
   LimitPlan plan_;
 };

@@ -1,5 +1,19 @@
 // False rates and samples from member c must not change a verdict or a rule in another network.
+#include "tests/unit/evidence/test_rounds.h"
 #include "tests/unit/incident/incident_fixture.h"
+
+namespace {
+thread_local uint64_t memcmp_call_count = 0;
+}  // namespace
+
+// The linker option --wrap=memcmp defines these names.
+// NOLINTBEGIN(*-reserved-identifier,readability-identifier-naming,cert-dcl*)
+extern "C" int __real_memcmp(const void* left, const void* right, size_t size);
+extern "C" int __wrap_memcmp(const void* left, const void* right, size_t size) {
+  ++memcmp_call_count;
+  return __real_memcmp(left, right, size);
+}
+// NOLINTEND(*-reserved-identifier,readability-identifier-naming,cert-dcl*)
 
 namespace bifrost {
 namespace {
@@ -60,6 +74,29 @@ TEST_F(MisbehavingMemberTest, OldLinkSamplesDoNotNameLinkByItsPeakRate) {
     link_samples_ = std::move(samples);
   }
   EXPECT_GT(substitution_count_, 0);
+}
+
+// Each comparison of two link identifiers of equal length, or of two filters, calls memcmp.
+TEST_F(MisbehavingMemberTest, ComparisonCountIsNotQuadraticInReportedEntries) {
+  constexpr int kLinkCount = 4000;
+  constexpr size_t kMatchesPerLink = 40;
+  start_alliance();
+  add_flow(kFromC, 2000);
+  edit_answers('c', [](wire::QueryAnswer& answer, size_t sample_count) {
+    const size_t range_count = sample_count / kMatchesPerLink;
+    for (int index = 0; index < kLinkCount && range_count > 0; ++index) {
+      add_matches(add_edge_link(answer, fmt::format("link{:04}", index)), 1,
+                  make_range(kMatchesPerLink * (index % range_count), kMatchesPerLink));
+    }
+  });
+  const uint64_t initial_call_count = memcmp_call_count;
+  open_incident();
+  run_for(500ms);
+  const uint64_t calls_per_link = (memcmp_call_count - initial_call_count) / kLinkCount;
+  ASSERT_GT(get_view().findings.ingress_size(), kLinkCount);
+  ASSERT_GT(calls_per_link, 0);
+  // Map lookups take about 6,000 calls. A linear search per link in each plan adds about 20,000.
+  EXPECT_LT(calls_per_link, 14'000);
 }
 
 struct FalseCounts {
