@@ -8,8 +8,6 @@ incident had none of its settings.
 
 **Fix.** The new incident reads the overrides and the rate of the stored one for as long as that is open.
 
-**Cost.** The two are still listed separately until the other replica returns
-(`MergeTest.KnownIssueAlertAfterRestartWithStandbyDownOpensSecondIncident`). An alert that joined the stored incident
-would get an identifier that may be closed.
+**Cost.** The two were listed separately until the other replica returned, which [a later fix](bug-second-incident-after-restart.md) ended.
 
 **Test.** `MergeTest.AlertAfterRestartWithStandbyDownKeepsSettingsOfStoredIncident`.

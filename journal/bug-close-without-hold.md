@@ -11,5 +11,5 @@ so does a flood whose end is not stored.
 **Failed attempt.** Holding on any sign of the last 65 s also covered pulses. But a close 40 s after a flood's end then hid
 the next flood for as long as that lasted, which another tester (a model) showed. It was undone.
 
-**Test.** `CloseRightAfterRestartHoldsAgainstDetector`, `CloseWhileIngressManagersAreDownHoldsAgainstDetector`,
+**Test.** `CloseRightAfterRestartHoldsAgainstDetector`, `CloseHoldsWhileRuleOfUnreachableMemberHidesTheFlood`,
 `CloseAfterFloodDoesNotHideTheNextFlood`. `KnownIssueCloseBetweenTwoPulsesDoesNotHold` is an expected failure.

@@ -11,7 +11,8 @@ the detector therefore has the hold. The probe also ends it after 65 s of silenc
 
 **Cost.** A new message and two fields, which release 0.4.0 ignores.
 
-**Left.** The probe keeps holds in memory. One that has reached no replica with the close since its start attaches none.
+**Left.** The probe keeps holds in memory. One that has reached no replica with the close since its start attaches none, and neither does
+a probe of release 0.4.0: `KnownIssueAlertWithoutHoldsUndoesCloseLearnedAtStart`, `KnownIssueAlertWithoutHoldsReinstallsClosedRule`.
 
 **Test.** `DetectorAtOtherReplicaDoesNotReinstallClosedRule`, `CloseLearnedAtStartHoldsAgainstDetectorUntilFloodEnds`,
-`AlertEndsHoldAtPartitionedReplica`. They run the real detector, whereas the expected failures injected its alerts.
+`AlertEndsHoldAtPartitionedReplica`, `RestartedProbeReportsHoldToPartitionedReplica`. They run the real detector.

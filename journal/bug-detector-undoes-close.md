@@ -16,8 +16,7 @@ A learned close holds if the incident had a lease, or was still open at the enfo
 **Cost.** A new flood that begins within the hold needs an alert from another source.
 
 **Left.** A replica that starts without the other one and learns the close from its enforcers knows nothing about the
-flood, so the detector reopens it until the replicas meet. The enforcers' record would need the flood's vectors; that has
-not been tried. `AcknowledgedChangeTest.KnownIssueCloseLearnedAtStartDoesNotHoldAgainstDetector` is an expected failure.
+flood, so it depends on [the holds that the probes report](bug-detector-undoes-close-during-partition.md).
 
 **Test.** `AcknowledgedChangeTest.CloseHoldsAgainstDetectorUntilFloodEnds`,
 `AcknowledgedChangeTest.CloseAfterLiftHoldsAgainstDetector`,

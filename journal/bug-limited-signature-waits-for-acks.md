@@ -7,4 +7,4 @@ inbound and outbound samples, the window's failures never did.
 
 **Fix.** They count at once for a signature that the profile lacks and that already has a lease.
 
-**Test.** The two seeds.
+**Test.** `SmallEntryOfALimitedSignatureDoesNotWaitForDelayedAcks` (limited after 5 s instead of 12 s), and the two seeds.

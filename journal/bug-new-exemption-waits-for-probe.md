@@ -9,6 +9,6 @@ without any. An ingress of 0.4.0 still needs its probe, and so does the removal 
 
 **Regression.** Another tester (a model) lost the limit at such an ingress. The retries of the refused order made the
 victim ignore every report, and so the drops that keep a rule. Drops now count regardless, and that release gets no such
-order (`OperatorSettingsTest.DropsKeepTheRuleWhileItsReplacementIsRefused`).
+order (`OperatorSettingsTest.DropsKeepTheRuleWhileItsReplacementIsRefused`, `MemberOfRelease040GetsNoReplacementWithoutEvidence`).
 
 **Test.** `OperatorSettingsTest.NewExemptionAppliesWithoutTheEntrysProbe`.

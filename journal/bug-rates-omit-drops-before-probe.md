@@ -11,7 +11,8 @@ that includes the rule's filter, unless the probe counts more than the rule pass
 
 **Overlapping rules.** Another tester (a model) got half the offered rate, because a plain rule dropped what the
 signature's rule passed, and a peak that counted the signature twice. A saturated wider rule now shows the flood too, and
-the sum for new overlapping rules is bounded by the probe's peak (`HiddenDropsTest.OverlappingRulesCountEachDropOnce`).
+the sum for new overlapping rules is bounded by the probe's peak (`HiddenDropsTest.OverlappingRulesCountEachDropOnce`,
+`NewOverlappingRulesDoNotExceedTheProbesPeak`).
 
 **Cost.** That rate is up to 10 s old. An ingress of 0.4.0 and a socket router still get the guess.
 

@@ -10,4 +10,5 @@ vectors. A link with one of two vectors limited was shown as limited, and a lift
 incidents with unknown rates, and the dashboard hides those sums. NaN was rejected, because it would silence the shipped
 rule `BifrostEntryNotLimited`. The console and the gauge check each ordered vector.
 
-**Test.** `RateHistoryMarksUnknownRates`, `UnlimitedEntriesTest`.
+**Test.** `RateHistoryMarksUnknownRates`, `RatesOfAnInferredVectorOmitOtherTraffic`, `GaugesCountOpenIncidentsWithUnknownRates`,
+`UnlimitedEntriesTest`. In a browser: `test_rates_without_probes_are_unknown`, `test_link_is_limited_only_once_every_vector_has_a_rule`.

@@ -24,7 +24,7 @@ from support.operator import (
     open_approval_incident,
     wait_for_limits,
 )
-from support.scenarios import VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
+from support.scenarios import VICTIM, VICTIM_ASN, make_alert, make_chain, make_clients, make_flood
 
 
 @pytest.fixture
@@ -328,6 +328,41 @@ def test_rates_without_probes_are_unknown(start_lab, console):
         console.wait_for_text(f"[data-label={label}]", "unknown")
     console.click_label("tcp_syn to")
     console.wait_for_text(".tile", "of unknown")
+    console.wait_for_text(".legend", "gap: unknown rate")
+    script = """const end = document.querySelector('.chart line').x2.baseVal.value;
+                return [...document.querySelectorAll('.chart polyline')].every((line) =>
+                    [...line.points].every((point) => point.x < end));"""
+    wait_until(lambda: console.driver.execute_script(script), description="a gap in both series")
+
+
+def test_link_is_limited_only_once_every_vector_has_a_rule(start_lab, console):
+    scenario = make_chain(flows=[make_flood(), make_flood(id="udp-flood", vector="udp")])
+    scenario["networks"][1]["policy"] = {"mode": "manual"}
+    lab = start_lab(scenario)
+    victim, ingress = lab.get_manager(VICTIM_ASN), lab.get_manager(VICTIM_ASN + 1)
+
+    def list_waiting_leases(vector):
+        leases = ingress.get("/v1/leases")["leases"]
+        expected = (vector, "awaiting_approval")
+        return [lease for lease in leases if (lease["vector"], lease["state"]) == expected]
+
+    def approve_leases(vector):
+        for lease in list_waiting_leases(vector):
+            assert ingress.request("POST", f"/v1/leases/{lease['id']}/approval").status == 200
+
+    console.sign_in(victim)
+    lab.sleep_until(3)
+    victim.request("POST", "/v1/incidents", {"destination": VICTIM, "vector": "any"})
+    wait_until(lambda: list_waiting_leases("tcp_syn") and list_waiting_leases("udp"))
+    console.click_element("main td a")
+
+    approve_leases("tcp_syn")
+    console.wait_for_text("[aria-label=Limited]", "1 limit in force, 1 entry without")
+    assert "100%" not in console.read_texts("[aria-label=Limited]")[0]
+    assert "awaiting approval" in "".join(console.read_texts(".source.warning"))
+    approve_leases("udp")
+    console.wait_for_text("[aria-label=Limited]", "2 limits in force, 0 entries without")
+    console.wait_for_text(".source.good", "b-edge")
 
 
 def test_lists_and_dialogs_support_a_decision(start_lab, console):

@@ -685,6 +685,39 @@ TEST_F(AcknowledgedChangeTest, CloseLearnedAtStartHoldsAgainstDetectorUntilFlood
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+TEST_F(AcknowledgedChangeTest, RestartedProbeReportsHoldToPartitionedReplica) {
+  enable_detector();
+  start_limited_flood();
+  kill_manager('a', 1);
+  ASSERT_TRUE(close_incident());
+  flood_->pps = 0;
+  run_for(1s);
+  for (const char* end : {"a-victim@a", "a-b@a"}) {
+    kill_probe(end);
+    start_probe(end);
+  }
+  run_for(10s);
+  flood_->pps = 2000;
+  start_manager('a', 1);
+  connect_replicas(false);
+  std::set<int> reported_hold_counts;
+  network_.set_interceptor([&](const NodeId&, const NodeId& receiver, wire::Envelope& message) {
+    if (receiver == get_node(1) && message.has_flood_alert())
+      reported_hold_counts.insert(message.flood_alert().holds_size());
+    return true;
+  });
+  expect_limits_throughout({}, 20s);
+  network_.set_interceptor(nullptr);
+  EXPECT_EQ(reported_hold_counts, std::set{1});
+  EXPECT_EQ(count_open_incidents(1), 0);
+}
+
+// A probe of release 0.4.0 attaches no holds to its alerts.
+TEST_F(AcknowledgedChangeTest, KnownIssueAlertWithoutHoldsUndoesCloseLearnedAtStart) {
+  close_flood_and_restart_partitioned_replica();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(1)), "submit_detector_alert");
+}
+
 TEST_F(AcknowledgedChangeTest, KnownIssueCloseThatReachesNoProbeOrReplicaDoesNotHold) {
   enable_detector();
   network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
@@ -777,6 +810,21 @@ TEST_F(AcknowledgedChangeTest, HoldOfMinorVectorLastsWhileDetectorReportsAllVect
   EXPECT_FALSE(submit_detector_alert(0, alert));
 }
 
+// A probe of release 0.4.0 reports the enclosing /24 instead of the held destinations.
+TEST_F(AcknowledgedChangeTest, KnownIssueWiderAlertWithoutHoldsUndoesCloseOfAggregate) {
+  start_alliance();
+  add_flow(kFromC, 8000, "198.18.0.0").host_count = 16;
+  run_for(3s);
+  for (int index = 0; index < 16; ++index) {
+    id_ = submit_detector_alert(0, make_alert(fmt::format("198.18.0.{}", index)))->incident.id;
+  }
+  run_for(10s);
+  ASSERT_TRUE(close_incident());
+  ASSERT_FALSE(submit_detector_alert());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(submit_detector_alert(0, make_alert("198.18.0.0/24"))),
+                          "submit_detector_alert");
+}
+
 TEST_F(AcknowledgedChangeTest, CloseOfAggregateHoldsUntilOtherHostsOfItsSubnetAreFlooded) {
   enable_detector();
   start_alliance();
@@ -853,6 +901,16 @@ TEST_F(PartitionedDuplicateTest, DetectorAtOtherReplicaDoesNotReinstallClosedRul
   enable_detector();
   close_second_incident("detector:a-victim");
   expect_limits_throughout({}, 20s);
+}
+
+// A probe of release 0.4.0 attaches no holds to its alerts.
+TEST_F(PartitionedDuplicateTest, KnownIssueAlertWithoutHoldsReinstallsClosedRule) {
+  close_second_incident("detector:a-victim");
+  for (int repeat = 0; repeat < 4; ++repeat) {
+    std::ignore = submit_detector_alert(0);
+    run_for(5s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{}), "c-edge");
 }
 
 // The parameter is the number of hosts. One host gets two merged records, and 16 get an aggregate.
@@ -1011,6 +1069,18 @@ TEST_F(AcknowledgedChangeTest, CloseWhileIngressManagersAreDownHoldsAgainstDetec
   EXPECT_FALSE(submit_detector_alert());
   run_for(50s);
   EXPECT_EQ(count_open_incidents(), 0);
+}
+
+TEST_F(AcknowledgedChangeTest, CloseHoldsWhileRuleOfUnreachableMemberHidesTheFlood) {
+  traffic_.counts_drops = true;
+  start_limited_flood();
+  set_tolerated_pps(1);
+  run_for(16s);
+  kill_managers('c');
+  run_for(20s);
+  ASSERT_FALSE(get_view().findings.is_flooded());
+  ASSERT_TRUE(close_incident());
+  EXPECT_FALSE(submit_detector_alert());
 }
 
 TEST_F(AcknowledgedChangeTest, CloseRightAfterRestartHoldsAgainstDetector) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "common/metrics.h"
 #include "manager/manager_metrics.h"
 #include "tests/unit/incident/incident_fixture.h"
 
@@ -51,6 +52,22 @@ TEST_P(HiddenDropsTest, OverlappingRulesCountEachDropOnce) {
     run_for(5s);
     EXPECT_NEAR(get_view().findings.offered_pps(), 3100, 400) << "step " << step;
   }
+  ASSERT_EQ(get_rules().size(), 2);
+  EXPECT_NEAR(get_view().peak_rate.value().pps, 3100, 400);
+}
+
+// While the leases await approval, the probe counts the whole flood under both rules' filters.
+TEST_P(HiddenDropsTest, NewOverlappingRulesDoNotExceedTheProbesPeak) {
+  policies_['c'].defaults.mode = wire::POLICY_MODE_MANUAL;
+  add_clients(kFromC, 50);
+  start_alliance();
+  add_flow(kFromC, 1500).spec.headers.tcp_window = 512;
+  add_flow(kFromC, 1500);
+  open_incident();
+  run_for(8s);
+  for (const wire::LeaseStatus& lease : get_manager('c').get_orders().list_leases())
+    approve_lease('c', lease.lease_id());
+  run_for(15s);
   ASSERT_EQ(get_rules().size(), 2);
   EXPECT_NEAR(get_view().peak_rate.value().pps, 3100, 400);
 }
@@ -127,6 +144,24 @@ TEST_F(CurrentRatesTest, RateHistoryMarksUnknownRates) {
   EXPECT_TRUE(points.back().is_offered_unknown);
 }
 
+TEST_F(CurrentRatesTest, GaugesCountOpenIncidentsWithUnknownRates) {
+  const auto read_gauges = [&] {
+    const ManagerMetrics metrics(get_manager('a'));
+    return std::pair(get_gauge("unknown_offered_rates", "").Value(),
+                     get_gauge("unknown_delivered_rates", "").Value());
+  };
+  start_floods();
+  EXPECT_THAT(read_gauges(), testing::Pair(0, 0));
+  kill_probe("c-edge@c");
+  run_for(20s);
+  EXPECT_THAT(read_gauges(), testing::Pair(1, 0));
+  for (const char* end : {"a-victim@a", "a-b@a", "a-d@a"}) kill_probe(end);
+  run_for(20s);
+  EXPECT_THAT(read_gauges(), testing::Pair(1, 1));
+  ASSERT_TRUE(close_incident());
+  EXPECT_THAT(read_gauges(), testing::Pair(0, 0));
+}
+
 TEST_F(CurrentRatesTest, ToleratedRateStaysAfterALift) {
   start_floods();
   run_for(70s);
@@ -144,6 +179,8 @@ TEST_F(CurrentRatesTest, RatesOfAnInferredVectorOmitOtherTraffic) {
   EXPECT_NEAR(view.findings.minor_entries().at(0).offered_pps(), 400, 60);
   EXPECT_NEAR(view.findings.offered_pps(), 3400, 250);
   EXPECT_NEAR(view.findings.delivered_pps(), 400, 150);
+  EXPECT_NEAR(view.rate_history.back().offered.pps, 3400, 250);
+  EXPECT_NEAR(view.rate_history.back().delivered.pps, 400, 150);
 }
 
 }  // namespace

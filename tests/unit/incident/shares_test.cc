@@ -176,6 +176,47 @@ TEST_F(ShareTest, LimitOfAnEarlierDriverDoesNotInflateOtherEntries) {
   EXPECT_NEAR(get_share("d-edge"), 0.2, 0.03);
 }
 
+TEST_F(ShareTest, UploadRaisesShareOfFloodThatIsNewerThanTheVictimsSamples) {
+  for (const char member : {'c', 'd'}) policies_[member].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  add_flow(kFromD, 50);
+  start_alliance();
+  add_flow(kFromC, 2000);
+  open_incident();
+  run_for(200ms);
+  network_.set_interceptor([](const NodeId&, const NodeId&, wire::Envelope& message) {
+    return !message.has_sample_response();
+  });
+  add_flow(kFromD, 6000);
+  ASSERT_TRUE(get_service().add_samples(id_, capture_delivered(400ms)));
+  run_until([&] { return get_share("d-edge") > 0; });
+  // Since the first flood began, d-edge has carried 2,580 of 9,780 packets.
+  EXPECT_NEAR(get_share("d-edge"), 0.26, 0.06);
+}
+
+// The victim's rate is below its earlier peak, and the slow probe's count is newer than the others.
+TEST_F(ShareTest, PauseBeforeAFloodIsNotTakenForALimit) {
+  for (const char member : {'c', 'd'}) policies_[member].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  Flow& earlier_traffic = add_flow(kFromD, 900);
+  start_alliance();
+  earlier_traffic.pps = 0;
+  const NodeId probe{get_asn('c'), Role::kProbe, "c-edge"};
+  for (const char* name : {"0", "1"}) {
+    const NodeId manager{get_asn('c'), Role::kManager, name};
+    network_.disconnect(manager, probe);
+    network_.connect(manager, probe, 40ms);
+  }
+  open_incident();
+  run_for(1850ms);
+  add_flow(kFromC, 1500);
+  add_flow(kFromD, 1500);
+  double max_share = 0;
+  for (int step = 0; step < 60; ++step) {
+    run_for(100ms);
+    max_share = std::max(max_share, get_share("c-edge"));
+  }
+  EXPECT_NEAR(max_share, 0.5, 0.08);
+}
+
 TEST_F(ShareTest, FailedLookupsDoNotLowerShareOfTheirLink) {
   start_alliance();
   add_flow(kFromC, 3000);

@@ -115,5 +115,24 @@ TEST_F(UnusualFloodTest, WiderAlertKeepsTheClassesOfAPortRule) {
   EXPECT_LT(measure_delivered_pps(flood, 5s), 100);
 }
 
+// The entry stays within its earlier peak, so its failed handshakes could be clients' delayed ACKs.
+TEST_F(IncidentTest, SmallEntryOfALimitedSignatureDoesNotWaitForDelayedAcks) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 300);
+  const Flow& clients = add_clients(kFromD, 600);
+  start_alliance();
+  run_for(10s);
+  add_flow(kFromC, 3000).spec.headers.tcp_window = 512;
+  Flow& small_flood = add_flow(kFromD, 0);
+  small_flood.spec.headers.tcp_window = 512;
+  open_incident();
+  run_for(5s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  small_flood.pps = 60;
+  run_for(8s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+  EXPECT_EQ(clients.dropped_count, 0);
+}
+
 }  // namespace
 }  // namespace bifrost
