@@ -65,8 +65,8 @@ Result<> close_incident(Manager& manager, const ApiCall& call) {
 
 Result<> set_tolerated_rate(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const PacketRate rate, parse_tolerated_rate_request(call.body));
-  manager.get_incidents().set_tolerated_rate(call.id, rate, call.token.name,
-                                             make_change_callback(manager, call));
+  manager.get_incidents().set_tolerated_rate(
+      call.id, rate, call.token.name, make_change_callback(manager, call), call.arrival_time);
   return {};
 }
 
@@ -96,7 +96,7 @@ Result<> set_link_override(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const LinkOverride choice, parse_override_request(call.body));
   BIFROST_TRY(check_override_target(incident, choice));
   manager.get_incidents().set_link_override(call.id, choice, call.token.name,
-                                            make_change_callback(manager, call));
+                                            make_change_callback(manager, call), call.arrival_time);
   return {};
 }
 
@@ -203,6 +203,7 @@ class NotificationReply {
 Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(auto alerts, parse_alertmanager_notification(call.body));
   const auto reply = std::make_shared<NotificationReply>(call.reply, alerts.size());
+  std::vector<Alert> valid_alerts;
   for (Result<AlertmanagerAlert>& element : alerts) {
     if (!element) {
       reply->add_outcome(tl::unexpected(element.error()));
@@ -218,9 +219,11 @@ Result<> handle_alertmanager_notification(Manager& manager, const ApiCall& call)
     }
     alert.actor = call.token.name;
     alert.arrival_time = call.arrival_time;
-    manager.get_incidents().submit_alert(
-        alert, [reply](const Result<IncidentChange>& change) { reply->add_outcome(change); });
+    valid_alerts.push_back(std::move(alert));
   }
+  manager.get_incidents().submit_alerts(
+      std::move(valid_alerts),
+      [reply](const Result<IncidentChange>& change) { reply->add_outcome(change); });
   return {};
 }
 

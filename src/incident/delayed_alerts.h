@@ -1,36 +1,51 @@
 // An alert can wait in the socket of a paused replica, while another replica receives a copy and an
 // operator closes its incident. Such an alert precedes that close, and must not undo it.
+// Likewise, a rate or override that has waited must not replace a later one.
 #pragma once
 
 #include <functional>
 
 #include "catalog/incident_catalog.h"
 #include "common/event_loop.h"
+#include "incident/batch_runner.h"
 
 namespace bifrost {
+
+inline constexpr size_t kMaxWaitingAlertCount = 16'384;
 
 class DelayedAlerts {
  public:
   // The references must outlive this object.
-  DelayedAlerts(EventLoop& loop, const EventLog& log, const IncidentCatalog& catalog)
-      : loop_(loop), log_(log), catalog_(catalog) {}
+  DelayedAlerts(EventLoop& loop, const EventLog& log, const IncidentCatalog& catalog,
+                BatchRunner& runner)
+      : loop_(loop), log_(log), catalog_(catalog), runner_(runner) {}
 
-  // True if a close after `alert` may be missing from the log. A pause ends the connections.
-  bool needs_history(const Alert& alert) const;
+  // True if a change after `arrival_time` may be missing from the log. A pause ends the
+  // connections.
+  bool needs_history(std::optional<TimePoint> arrival_time) const;
   // Runs `callback` once the log is current, or after a timeout.
   void wait_for_history(std::function<void()> callback);
   // Fails with kConflict if an operator closed a covering incident while `alert` waited, and with
   // kTimeout for a detector's alert whose packets and holds have expired.
   Result<> check_alert(const Alert& alert) const;
+  // True if an update set the rate of a covering incident while `alert` waited.
+  bool has_later_rate(const Alert& alert) const;
+  // Fails with kConflict if the incident of `change` was closed, or its rate or the same link's
+  // override was set, after `arrival_time`.
+  Result<> check_change(const wire::IncidentEvent& change,
+                        std::optional<TimePoint> arrival_time) const;
 
  private:
-  Duration get_delay(const Alert& alert) const;
+  Duration get_delay(std::optional<TimePoint> arrival_time) const;
+  bool is_within_delay(WallTime time, Duration delay) const;
+  bool is_within_delay(EventRank order, Duration delay) const;
   void poll_history(TimePoint deadline);
 
   EventLoop& loop_;
   const EventLog& log_;
   const IncidentCatalog& catalog_;
-  std::vector<std::function<void()>> callbacks_;
+  BatchRunner& runner_;
+  BatchRunner::Batch callbacks_;
   Timer timer_;
 };
 

@@ -60,16 +60,33 @@ IncidentService::IncidentService(EventLoop& loop, Transport& transport, EventLog
 }
 
 void IncidentService::submit_alert(const Alert& alert, ChangeCallback on_done) {
-  if (!delayed_alerts_.needs_history(alert)) return process_alert(alert, std::move(on_done));
+  if (!delayed_alerts_.needs_history(alert.arrival_time))
+    return process_alert(alert, std::move(on_done));
   delayed_alerts_.wait_for_history(
       std::bind_front(&IncidentService::process_alert, this, alert, std::move(on_done)));
 }
 
-void IncidentService::process_alert(const Alert& alert, ChangeCallback on_done) {
+void IncidentService::submit_alerts(std::vector<Alert> alerts, const ChangeCallback& on_done) {
+  const size_t queued_count = batch_runner_.count_pending_tasks();
+  BatchRunner::Batch batch;
+  for (Alert& alert : alerts) {
+    if (queued_count + batch.size() < kMaxWaitingAlertCount) {
+      batch.emplace_back(
+          std::bind_front(&IncidentService::submit_alert, this, std::move(alert), on_done));
+    } else {
+      post_result(on_done,
+                  make_error(ErrorCode::kBusy, "{} alerts are queued", kMaxWaitingAlertCount));
+    }
+  }
+  batch_runner_.add_batch(std::move(batch));
+}
+
+void IncidentService::process_alert(Alert alert, ChangeCallback on_done) {
   update_history();
   if (const Result<> validity = validate_alert(alert); !validity) {
     return post_result(std::move(on_done), tl::unexpected(validity.error()));
   }
+  if (alert.tolerated_rate && delayed_alerts_.has_later_rate(alert)) alert.tolerated_rate.reset();
   // While catching up, the covering incident may already be closed, so the alert needs a record.
   const IncidentRecord* covering =
       is_catching_up() ? nullptr : catalog_.find_covering_incident(alert);
@@ -458,18 +475,20 @@ void IncidentService::close_incident(const std::string& id, const std::string& a
 }
 
 void IncidentService::set_tolerated_rate(const std::string& id, PacketRate rate,
-                                         const std::string& actor, ChangeCallback on_done) {
+                                         const std::string& actor, ChangeCallback on_done,
+                                         std::optional<TimePoint> arrival_time) {
   const auto incident =
       validate_rate("tolerated_pps", rate).and_then([&] { return find_open_incident(id); });
   if (!incident) return post_result(std::move(on_done), tl::unexpected(incident.error()));
   wire::IncidentEvent change;
   change.set_incident_id((*incident)->id);
   change.set_tolerated_pps(rate.pps);
-  record_decision(std::move(change), actor, std::move(on_done));
+  record_delayed_decision(std::move(change), actor, std::move(on_done), arrival_time);
 }
 
 void IncidentService::set_link_override(const std::string& id, const LinkOverride& choice,
-                                        const std::string& actor, ChangeCallback on_done) {
+                                        const std::string& actor, ChangeCallback on_done,
+                                        std::optional<TimePoint> arrival_time) {
   const auto incident = find_open_incident(id);
   const Result<> validity = incident.and_then(
       [&](const IncidentRecord* record) { return validate_override(*record, choice); });
@@ -477,7 +496,7 @@ void IncidentService::set_link_override(const std::string& id, const LinkOverrid
   wire::IncidentEvent change;
   change.set_incident_id((*incident)->id);
   *change.mutable_link_override() = choice;
-  record_decision(std::move(change), actor, std::move(on_done));
+  record_delayed_decision(std::move(change), actor, std::move(on_done), arrival_time);
 }
 
 Result<> IncidentService::validate_override(const IncidentRecord& incident,
@@ -602,6 +621,19 @@ void IncidentService::record_decision(wire::IncidentEvent change, const std::str
                                       ChangeCallback on_done) {
   EventLog::AppendCallback reply = make_reply(change.incident_id(), std::move(on_done));
   log_.append(make_event(std::move(change), actor), std::move(reply));
+}
+
+void IncidentService::record_delayed_decision(wire::IncidentEvent change, const std::string& actor,
+                                              ChangeCallback on_done,
+                                              std::optional<TimePoint> arrival_time) {
+  auto record_change = [this, change = std::move(change), actor, on_done = std::move(on_done),
+                        arrival_time] {
+    const Result<> validity = delayed_alerts_.check_change(change, arrival_time);
+    if (!validity) return post_result(on_done, tl::unexpected(validity.error()));
+    record_decision(change, actor, on_done);
+  };
+  if (!delayed_alerts_.needs_history(arrival_time)) return record_change();
+  delayed_alerts_.wait_for_history(std::move(record_change));
 }
 
 EventLog::AppendCallback IncidentService::make_reply(const std::string& id,

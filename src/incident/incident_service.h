@@ -34,18 +34,22 @@ class IncidentService {
   // that an operator has closed) and those of the log. `on_done` may be null. Every change fails
   // with kUnavailable at a replica that the roster does not list.
   void submit_alert(const Alert& alert, ChangeCallback on_done);
+  // The same for each of `alerts`, in slices between which the loop runs other callbacks.
+  void submit_alerts(std::vector<Alert> alerts, const ChangeCallback& on_done);
 
   // Each of these fails with kNotFound for an unknown `id`.
   // Idempotent. Closes the merged incidents too, and withdraws the limits at every member, even if
   // the disk fails.
   void close_incident(const std::string& id, const std::string& actor, ChangeCallback on_done);
+  // The next two fail with kConflict if the setting has been changed since `arrival_time`.
   void set_tolerated_rate(const std::string& id, PacketRate rate, const std::string& actor,
-                          ChangeCallback on_done);
+                          ChangeCallback on_done, std::optional<TimePoint> arrival_time = {});
   // Replaces the earlier choice for the same link and direction; MODE_AUTOMATIC removes it. Fails
   // with kInvalidArgument for a closed incident, a member that the roster lacks or an invalid
   // field.
   void set_link_override(const std::string& id, const LinkOverride& choice,
-                         const std::string& actor, ChangeCallback on_done);
+                         const std::string& actor, ChangeCallback on_done,
+                         std::optional<TimePoint> arrival_time = {});
   // Offers uploaded samples. Returns how many fit the incident's filter and the retention window.
   // Fails with kInvalidArgument for a closed incident.
   Result<size_t> add_samples(const std::string& id, const SampleSet& samples);
@@ -81,7 +85,7 @@ class IncidentService {
   size_t get_replica_count() const;
   Result<> check_membership() const;
   Result<> validate_alert(const Alert& alert) const;
-  void process_alert(const Alert& alert, ChangeCallback on_done);
+  void process_alert(Alert alert, ChangeCallback on_done);
   bool is_stored(const std::vector<EventPosition>& positions) const;
   Result<const IncidentRecord*> find_incident(const std::string& id) const;
   Result<const IncidentRecord*> find_open_incident(const std::string& id) const;
@@ -117,6 +121,8 @@ class IncidentService {
   // Takes effect once it is durable.
   void record_decision(wire::IncidentEvent change, const std::string& actor,
                        ChangeCallback on_done);
+  void record_delayed_decision(wire::IncidentEvent change, const std::string& actor,
+                               ChangeCallback on_done, std::optional<TimePoint> arrival_time);
   void post_result(ChangeCallback on_done, Result<IncidentChange> result);
 
   void handle_event(const wire::Event& event);
@@ -141,7 +147,8 @@ class IncidentService {
   std::set<NodeId> known_replicas_;
   CloseLearner close_learner_;
   DetectorHolds detector_holds_;
-  DelayedAlerts delayed_alerts_{loop_, log_, catalog_};
+  BatchRunner batch_runner_{loop_};
+  DelayedAlerts delayed_alerts_{loop_, log_, catalog_, batch_runner_};
   std::set<std::string> unacknowledged_ids_;  // Openings whose first write has not ended.
   // The time and successor id of the latest repeat that this process stored, by id and filter.
   std::map<std::pair<std::string, TrafficFilter>, std::pair<TimePoint, std::string>>

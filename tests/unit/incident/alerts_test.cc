@@ -191,5 +191,85 @@ TEST_F(AlertTest, AlertEvictsOldestIdleIncident) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+using AlertBatchTest = IncidentTest;
+
+TEST_F(AlertBatchTest, LargeBatchLetsOtherAlertsAndCallbacksRun) {
+  start_alliance();
+  run_for(3s);
+  std::vector<Alert> alerts(600, make_alert());
+  alerts.push_back(make_alert("198.18.1.1"));
+  int accepted_count = 0;
+  const auto count_change = [&](const Result<IncidentChange>& change) {
+    accepted_count += change ? 1 : 0;
+  };
+  get_service().submit_alerts(alerts, count_change);
+  get_service().submit_alerts({make_alert("198.18.2.1")}, count_change);
+  run_for(500us);
+  Names destinations;
+  for (const IncidentView& view : get_service().list_incidents())
+    destinations.insert(to_string(view.filter.destination));
+  EXPECT_EQ(destinations, (Names{"198.18.0.1/32", "198.18.2.1/32"}));
+  run_for(2s);
+  EXPECT_EQ(accepted_count, 602);
+  EXPECT_EQ(get_service().list_incidents().size(), 3);
+}
+
+// Replica 1 handles requests that arrived 10 s earlier.
+class DelayedRequestTest : public IncidentTest {
+ protected:
+  void SetUp() override {
+    start_alliance();
+    add_flow(kFromC, 1000);
+    open_incident();
+    set_tolerated_pps(100);
+    arrival_time_ = loop_.now();
+    run_for(10s);
+  }
+
+  Result<IncidentChange> lift_link(const std::string& link) {
+    LinkOverride choice;
+    choice.set_asn(get_asn(link.front()).value);
+    choice.set_link(link);
+    choice.set_mode(LinkOverride::MODE_LIFTED);
+    return wait_for_change([&](auto on_done) {
+      get_service(1).set_link_override(id_, choice, "test", std::move(on_done), arrival_time_);
+    });
+  }
+
+  Result<IncidentChange> update_rate(double pps) {
+    return wait_for_change([&](auto on_done) {
+      get_service(1).set_tolerated_rate(id_, {pps}, "test", std::move(on_done), arrival_time_);
+    });
+  }
+
+  TimePoint arrival_time_;
+};
+
+TEST_F(DelayedRequestTest, OverrideDoesNotReplaceLaterOneOfSameLink) {
+  override_link("c-edge", LinkOverride::MODE_AUTOMATIC);
+  const Result<IncidentChange> change = lift_link("c-edge");
+  ASSERT_FALSE(change);
+  EXPECT_EQ(change.error().code, ErrorCode::kConflict);
+  EXPECT_TRUE(lift_link("d-edge"));
+}
+
+TEST_F(DelayedRequestTest, RateDoesNotReplaceLaterUpdate) {
+  ASSERT_TRUE(update_rate(200));
+  set_tolerated_pps(300);
+  EXPECT_FALSE(update_rate(10));
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
+}
+
+TEST_F(DelayedRequestTest, AlertReplacesOnlyEarlierUpdate) {
+  Alert alert = make_alert();
+  alert.arrival_time = arrival_time_;
+  alert.tolerated_rate = PacketRate{10};
+  ASSERT_TRUE(submit_alert(alert, 1));
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 10);
+  set_tolerated_pps(300);
+  ASSERT_TRUE(submit_alert(alert, 1));
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
+}
+
 }  // namespace
 }  // namespace bifrost
