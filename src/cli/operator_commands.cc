@@ -323,6 +323,10 @@ void add_lease_commands(CLI::App& app, const OperatorArgumentsPointer& arguments
                                      arguments, std::bind_front(revoke_leases, arguments));
   CLI::Option* id = revoke.add_option("id", arguments->id, "Lease identifier");
   revoke.add_flag("--all", arguments->revokes_all, "Revoke every lease")->excludes(id);
+  revoke.parse_complete_callback([id, arguments] {
+    if (id->empty() && !arguments->revokes_all)
+      throw CLI::RequiredError("a lease identifier or --all");
+  });
 
   add_report_command(group, "Print the rules, drops and sample headers of a lease's incident",
                      arguments, "/v1/leases/{id}/report", {"markdown", "json"})

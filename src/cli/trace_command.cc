@@ -1,5 +1,6 @@
 #include "cli/trace_command.h"
 
+#include <ranges>
 #include <set>
 
 #include "api/incident_report.h"
@@ -8,6 +9,7 @@
 #include "cli/trace_significance.h"
 #include "common/files.h"
 #include "common/protocol_limits.h"
+#include "trace/unreached.h"
 
 namespace bifrost {
 namespace {
@@ -28,17 +30,32 @@ std::string format_link_end(const Json& link) {
                      link.at("direction").get<std::string>());
 }
 
-PacketCounts count_packets(const Json& trace) {
-  std::set<std::string> path_links;
-  for (const Json& link : trace.at("links")) {
-    if (is_link_significant(trace, link)) path_links.insert(format_link_end(link));
+struct TracePath {
+  std::set<std::string> link_ends;
+  double expected_false_matches = 0;
+
+  bool contains_link(const Json& link) const { return link_ends.contains(format_link_end(link)); }
+  bool matches_packet(const Json& packet) const {
+    return std::ranges::any_of(packet.at("matches"),
+                               [&](const Json& link) { return contains_link(link); });
   }
-  const auto is_on_path = [&](const Json& link) {
-    return path_links.contains(format_link_end(link));
-  };
+};
+
+TracePath find_path(const Json& trace, const CaptureIndex& capture) {
+  const CopyHistogram copies = count_packet_copies(trace, capture);
+  TracePath path;
+  for (const Json& link : trace.at("links")) {
+    if (!is_link_significant(trace, link, copies)) continue;
+    path.link_ends.insert(format_link_end(link));
+    path.expected_false_matches += link.value("expected_false_matches", 0.0);
+  }
+  return path;
+}
+
+PacketCounts count_packets(const Json& trace, const TracePath& path) {
   PacketCounts counts{.total = trace.at("packets").size() + trace.at("skipped").size()};
   for (const Json& packet : trace.at("packets")) {
-    if (std::ranges::any_of(packet.at("matches"), is_on_path)) {
+    if (path.matches_packet(packet)) {
       ++counts.found;
     } else if (!packet.at("matches").empty()) {
       ++counts.inconclusive;
@@ -54,18 +71,61 @@ PacketCounts count_packets(const Json& trace) {
   return counts;
 }
 
-Result<Json> request_trace(ApiClient& client, std::string capture, const std::string& time) {
-  const std::string any_time_target = "/v1/traces?time=any";
-  HttpRequest request{"POST", time == "any" ? any_time_target : "/v1/traces", std::move(capture)};
-  BIFROST_ASSIGN(Json trace, client.fetch_json(request));
-  const PacketCounts counts = count_packets(trace);
+// Returns the capture timestamp from which packets are known to be within the retention window.
+std::optional<WallTime> find_retention_start(const Json& trace, const CaptureIndex& capture) {
+  const TracePath path = find_path(trace, capture);
+  // An expired packet also matches the digest of a later copy.
+  std::map<size_t, WallTime> last_copy_times;
+  for (const Json& packet : trace.at("packets")) {
+    const auto& [time, first_copy_index] = capture.at(packet.at("index"));
+    if (!time || !path.matches_packet(packet)) continue;
+    WallTime& last_time = last_copy_times[first_copy_index];
+    last_time = std::max(last_time, *time);
+  }
+  if (last_copy_times.empty()) return std::nullopt;
+  const auto times = std::views::values(last_copy_times);
+  return find_earliest_true_match({times.begin(), times.end()}, path.expected_false_matches);
+}
+
+// A trace at any time ignores the timestamps, so it reports an expired packet as not seen.
+void mark_expired_packets(const CaptureIndex& capture, const Json& members, Json& trace) {
+  const std::optional<WallTime> retention_start = find_retention_start(trace, capture);
+  std::set<uint32_t> asns;
+  for (const Json& member : members) asns.insert(member.at("asn").get<uint32_t>());
+  bool has_expired_packets = false;
+  for (Json& packet : trace.at("packets")) {
+    const std::optional<WallTime> time = capture.at(packet.at("index")).time;
+    if (!time || time >= retention_start || !packet.at("matches").empty()) continue;
+    packet["expired"] = true;
+    packet["unknown"] = asns;
+    has_expired_packets = true;
+  }
+  if (!has_expired_packets) return;
+  for (const Json& member : trace.at("unreached")) asns.erase(member.at("asn").get<uint32_t>());
+  UnreachedTracker unreached;
+  for (const uint32_t asn : asns) unreached.add_expired(Asn{asn});
+  for (const UnreachedMember& member : unreached.get_members())
+    trace["unreached"].push_back(member);
+  trace["complete"] = false;
+}
+
+Result<Json> request_trace(ApiClient& client, const std::string& capture, bool is_any_time) {
+  return client.fetch_json({"POST", is_any_time ? "/v1/traces?time=any" : "/v1/traces", capture});
+}
+
+// Returns the result of --time any if it finds packets that `trace` missed, and otherwise `trace`.
+Result<Json> widen_trace(ApiClient& client, const std::string& capture, const CaptureIndex& index,
+                         const Json& members, Json trace) {
+  const PacketCounts counts = count_packets(trace, find_path(trace, index));
   const bool has_missing_packets = counts.found < trace.at("packets").size() ||
                                    counts.skipped_by_reason.contains("future_timestamp");
-  if (time != "auto" || !has_missing_packets) return trace;
+  if (!has_missing_packets) return trace;
 
-  request.target = any_time_target;
-  BIFROST_ASSIGN(Json wider_trace, client.fetch_json(request));
-  if (!has_significant_gain(trace, wider_trace)) return trace;
+  BIFROST_ASSIGN(Json wider_trace, request_trace(client, capture, true));
+  if (!has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
+    return trace;
+  }
+  mark_expired_packets(index, members, wider_trace);
   fmt::print(stderr,
              "note: packets were seen at other times than the capture's timestamps; showing the "
              "result of --time any\n");
@@ -109,8 +169,8 @@ std::string get_hint(const Json& trace, const PacketCounts& counts) {
   return "";
 }
 
-Document describe_trace(const Json& trace, const MemberDirectory& members) {
-  const PacketCounts counts = count_packets(trace);
+Document describe_trace(const Json& trace, const TracePath& path, const MemberDirectory& members) {
+  const PacketCounts counts = count_packets(trace, path);
   const PathLabels labels{[&](uint32_t asn) { return members.get_label(asn); },
                           [&](const Json& link) {
                             return fmt::format("{} of {}", link.at("match_count").dump(),
@@ -119,7 +179,7 @@ Document describe_trace(const Json& trace, const MemberDirectory& members) {
   Json path_links = Json::array();
   Section other_matches{.title = "Matches that chance explains"};
   for (const Json& link : trace.at("links")) {
-    if (is_link_significant(trace, link)) {
+    if (path.contains_link(link)) {
       path_links.push_back(link);
     } else {
       other_matches.properties.emplace_back(format_link_end(link), labels.get_link_note(link));
@@ -138,11 +198,17 @@ Document describe_trace(const Json& trace, const MemberDirectory& members) {
 
 Result<CommandOutput> trace_file(ApiClient& client, const std::string& file,
                                  const std::string& time) {
-  BIFROST_ASSIGN(std::string capture,
+  BIFROST_ASSIGN(const std::string capture,
                  read_file(file == "-" ? "/dev/stdin" : file, kMaxCaptureBytes));
-  BIFROST_ASSIGN(Json trace, request_trace(client, std::move(capture), time));
+  BIFROST_ASSIGN(Json trace, request_trace(client, capture, time == "any"));
+  BIFROST_ASSIGN(const CaptureIndex index, index_capture(capture));
   BIFROST_ASSIGN(const Json roster, client.fetch_json({"GET", "/v1/members"}));
-  std::string text = render_text(describe_trace(trace, MemberDirectory(roster.at("members"))));
+  const Json& members = roster.at("members");
+  if (time == "auto") {
+    BIFROST_ASSIGN(trace, widen_trace(client, capture, index, members, std::move(trace)));
+  }
+  std::string text =
+      render_text(describe_trace(trace, find_path(trace, index), MemberDirectory(members)));
   return CommandOutput{std::move(trace), std::move(text)};
 }
 

@@ -1,6 +1,7 @@
 #include "cli/trace_significance.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "evidence/false_match_bound.h"
 
@@ -12,9 +13,40 @@ constexpr double kMaxPathFalseMatchBound = 1e-2;
 // Every link is a chance to replace the trace, so a partial gain needs more.
 constexpr double kMaxGainFalseMatchBound = 1e-4;
 
-double bound_false_matches(const Json& link, int64_t match_count) {
-  if (match_count <= 0) return 1;
-  return compute_false_match_bound(match_count, link.value("expected_false_matches", 0.0));
+// The Chernoff bound for independent distinct packets, each weighted by its number of copies.
+double bound_weighted_matches(const CopyHistogram& copies, double match_count,
+                              double expected_count) {
+  constexpr int kBisectionStepCount = 64;
+  double packet_count = 0;
+  for (const auto& [weight, count] : copies) packet_count += double(weight * count);
+  const double rate = expected_count / packet_count;
+  // Every exponent gives a valid bound. The best one makes the tilted mean equal to `match_count`.
+  double exponent = 0;
+  double max_exponent = std::log(match_count / expected_count);
+  for (int step = 0; step < kBisectionStepCount; ++step) {
+    const double middle = (exponent + max_exponent) / 2;
+    double tilted_mean = 0;
+    for (const auto& [weight, count] : copies) {
+      tilted_mean += rate * double(weight * count) * std::exp(middle * double(weight));
+    }
+    (tilted_mean < match_count ? exponent : max_exponent) = middle;
+  }
+  double log_bound = -exponent * match_count;
+  for (const auto& [weight, count] : copies) {
+    log_bound += rate * double(count) * std::expm1(exponent * double(weight));
+  }
+  return std::exp(log_bound);
+}
+
+double bound_false_matches(const Json& link, int64_t match_count, const CopyHistogram& copies) {
+  const double expected_count = link.value("expected_false_matches", 0.0);
+  if (double(match_count) <= expected_count) return 1;
+  if (copies.upper_bound(1) == copies.end() || expected_count == 0) {
+    return compute_false_match_bound(match_count, expected_count);
+  }
+  const double markov_bound = expected_count / double(match_count);
+  return std::min(markov_bound,
+                  bound_weighted_matches(copies, double(match_count), expected_count));
 }
 
 int64_t get_link_match_count(const Json& trace, const Json& link) {
@@ -27,13 +59,14 @@ int64_t get_link_match_count(const Json& trace, const Json& link) {
 }
 
 // Returns the bound on `match_count` false matches on any searched link that is like `link`.
-double bound_trace_false_matches(const Json& trace, const Json& link, int64_t match_count) {
+double bound_trace_false_matches(const Json& trace, const Json& link, int64_t match_count,
+                                 const CopyHistogram& copies) {
   return std::max(1.0, trace.value("searched_link_count", 1.0)) *
-         bound_false_matches(link, match_count);
+         bound_false_matches(link, match_count, copies);
 }
 
 // One packet proves nothing on one of many links, but it matches on every link of its path.
-bool has_complete_path(const Json& trace) {
+bool has_complete_path(const Json& trace, const CopyHistogram& copies) {
   const int64_t packet_count = std::ssize(trace.at("packets"));
   uint32_t link_count = 0;
   double expected_link_count = 0;
@@ -41,7 +74,7 @@ bool has_complete_path(const Json& trace) {
     if (link.at("match_count") != packet_count) continue;
     ++link_count;
     expected_link_count =
-        std::max(expected_link_count, bound_trace_false_matches(trace, link, packet_count));
+        std::max(expected_link_count, bound_trace_false_matches(trace, link, packet_count, copies));
   }
   return link_count > 0 &&
          compute_false_match_bound(link_count, expected_link_count) <= kMaxPathFalseMatchBound;
@@ -49,20 +82,43 @@ bool has_complete_path(const Json& trace) {
 
 }  // namespace
 
-bool is_link_significant(const Json& trace, const Json& link) {
-  const int64_t match_count = link.at("match_count");
-  return bound_trace_false_matches(trace, link, match_count) <= kMaxPathFalseMatchBound ||
-         (match_count == std::ssize(trace.at("packets")) && has_complete_path(trace));
+CopyHistogram count_packet_copies(const Json& trace, const CaptureIndex& capture) {
+  std::vector<size_t> copy_counts(capture.size());
+  for (const Json& packet : trace.at("packets")) {
+    ++copy_counts[capture.at(packet.at("index")).first_copy_index];
+  }
+  CopyHistogram copies;
+  for (const size_t copy_count : copy_counts) {
+    if (copy_count > 0) ++copies[copy_count];
+  }
+  return copies;
 }
 
-bool has_significant_gain(const Json& trace, const Json& wider_trace) {
+bool is_link_significant(const Json& trace, const Json& link, const CopyHistogram& copies) {
+  const int64_t match_count = link.at("match_count");
+  return bound_trace_false_matches(trace, link, match_count, copies) <= kMaxPathFalseMatchBound ||
+         (match_count == std::ssize(trace.at("packets")) && has_complete_path(trace, copies));
+}
+
+bool has_significant_gain(const Json& trace, const Json& wider_trace, const CopyHistogram& copies) {
   const int64_t packet_count = std::ssize(wider_trace.at("packets"));
   return std::ranges::any_of(wider_trace.at("links"), [&](const Json& link) {
     const int64_t gain = link.at("match_count").get<int64_t>() - get_link_match_count(trace, link);
-    if (gain == packet_count) return is_link_significant(wider_trace, link);
-    return bound_false_matches(link, gain) <= kMaxGainFalseMatchBound &&
-           bound_trace_false_matches(wider_trace, link, gain) <= kMaxPathFalseMatchBound;
+    if (gain == packet_count) return is_link_significant(wider_trace, link, copies);
+    return bound_false_matches(link, gain, copies) <= kMaxGainFalseMatchBound &&
+           bound_trace_false_matches(wider_trace, link, gain, copies) <= kMaxPathFalseMatchBound;
   });
+}
+
+WallTime find_earliest_true_match(std::vector<WallTime> match_times,
+                                  double expected_false_matches) {
+  std::ranges::sort(match_times);
+  uint32_t match_count = 1;
+  while (match_count < match_times.size() &&
+         compute_false_match_bound(match_count, expected_false_matches) > kMaxPathFalseMatchBound) {
+    ++match_count;
+  }
+  return match_times[match_count - 1];
 }
 
 }  // namespace bifrost

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -132,6 +133,24 @@ def test_replayed_old_capture_is_found_or_explained(start_lab, tmp_path):
     assert trace["packets"][1]["matches"] == [{"asn": 64513, "link": "b-edge", "direction": "in"}]
 
 
+def test_packets_before_the_oldest_match_are_expired_with_a_wrong_clock(start_lab, tmp_path):
+    lab = start_lab(make_chain())
+    manager = lab.get_manager(VICTIM_ASN)
+    frames = [build_syn_frame(sequence) for sequence in range(100)]
+    lab.get_probe(VICTIM_ASN + 1, "b-edge").feed(build_pcap(frames[30:90]))
+    capture_file = tmp_path / "slow.pcap"
+    capture_file.write_bytes(
+        build_pcap(frames[:30], unix_s=time.time() - 200)
+        + build_pcap(frames[30:], unix_s=time.time() - 100).removeprefix(build_pcap([]))
+    )
+    wait_until(lambda: "link b-edge (6" in run_cli(manager, "trace", capture_file))
+    trace = run_cli(manager, "trace", capture_file, "--json")
+    unmatched = [packet for packet in trace["packets"] if not packet["matches"]]
+    assert len(unmatched) > 30 and not trace["complete"] and trace["unreached"]
+    for packet in unmatched:
+        assert packet.get("expired", False) == (packet["index"] < 30)
+
+
 def test_manager_is_selected_by_flags_or_environment(start_lab):
     manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
     token = Path(manager.token_file).read_text()
@@ -149,6 +168,7 @@ def test_manager_is_selected_by_flags_or_environment(start_lab):
         (["alert", "198.18.4.1", *flags], 1, "HTTP 403"),
         (["incident", "show", "absent", *flags], 1, "HTTP 404"),
         (["lease", "revoke", "", *flags], 1, "--all is required"),
+        (["lease", "revoke", *flags], 2, "--all is required"),
         (["trace", "absent.pcap", *flags], 1, "absent.pcap"),
         (["alert", "198.18.0.1", "--observed-pps", "nan", *flags], 2, "--observed-pps"),
         (["incidnet"], 2, "incidnet"),

@@ -42,6 +42,33 @@ TEST(TraceSignificanceTest, PathOfOnePacketIsFoundAmongManyLinks) {
   EXPECT_TRUE(has_significant_gain(make_trace(1, 0), trace));
 }
 
+TEST(TraceSignificanceTest, CopiesOfOnePacketAreOneTrial) {
+  const auto is_significant = [](size_t match_count, size_t distinct_count, size_t unique_count) {
+    Json trace = make_trace(4000, match_count);
+    CaptureIndex capture;
+    for (size_t index = 0; index < 4000; ++index) {
+      trace["packets"][index]["index"] = index;
+      capture.push_back(
+          {.first_copy_index = index + unique_count < 4000 ? index % distinct_count : index});
+    }
+    return is_link_significant(trace, trace["links"][0], count_packet_copies(trace, capture));
+  };
+  EXPECT_TRUE(is_significant(20, 4000, 0));
+  EXPECT_TRUE(is_significant(20, 3990, 0));
+  EXPECT_FALSE(is_significant(20, 200, 0));
+  EXPECT_FALSE(is_significant(40, 200, 0));
+  EXPECT_TRUE(is_significant(100, 200, 0));
+  EXPECT_TRUE(is_significant(4000, 1, 0));
+  EXPECT_TRUE(is_significant(2000, 1, 2000));
+}
+
+TEST(TraceSignificanceTest, FalseMatchesDoNotDateTheRetentionWindow) {
+  std::vector<WallTime> match_times(100, WallTime(60s));
+  match_times[5] = match_times[50] = WallTime(1s);
+  EXPECT_EQ(find_earliest_true_match(match_times, 2), WallTime(60s));
+  EXPECT_EQ(find_earliest_true_match(match_times, 1e-3), WallTime(1s));
+}
+
 TEST(TraceSignificanceTest, CaptureWithWrongClockIsFoundAtAnySize) {
   for (const size_t packet_count : {1, 2, 5000}) {
     const Json wider_trace = make_trace(packet_count, packet_count);
