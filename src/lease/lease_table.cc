@@ -258,6 +258,11 @@ std::optional<wire::LeaseStatus> LeaseTable::admit_entry(Entry entry, TimePoint 
     end_lease(*final_status);
     return final_status;
   }
+  if (const auto previous = entries_.find(entry.lease.id);
+      previous != entries_.end() && previous->second.state != entry.state &&
+      entry.state == wire::LEASE_STATE_AWAITING_APPROVAL) {
+    entry.first_grant_id = now.time_since_epoch().count();  // Gives the notification a new `id`.
+  }
   erase_entry(entry.lease.id);
   const RateGroup group = get_rate_group(entry.lease);
   const auto others = rate_groups_.find(group);

@@ -66,6 +66,25 @@ TEST(LeaseTableTest, EvictedTombstoneStillRejectsEarlierOrders) {
   EXPECT_FALSE(table.grant_lease({lease, now + 2s, 60s, true}, now + 2s).has_value());
 }
 
+TEST(LeaseTableTest, EachWaitForApprovalHasItsOwnGrantId) {
+  LeaseTable table({.max_rules = 1});
+  const TimePoint now(1h);
+  const Lease lease{.id = "lease", .requester = Asn{1}, .rate = {1}};
+  const auto grant_in_manual_mode = [&](TimePoint time) {
+    LeaseGrant grant{lease, time, 60s, true};
+    grant.mode = wire::POLICY_MODE_MANUAL;
+    EXPECT_FALSE(table.grant_lease(grant, time).has_value());
+    return table.find_status(lease.id, time).value().first_grant_id();
+  };
+  const uint64_t first_id = grant_in_manual_mode(now);
+  EXPECT_EQ(grant_in_manual_mode(now + 1s), first_id);
+  table.set_mode(lease.id, wire::POLICY_MODE_AUTOMATIC, now + 2s);
+  table.set_mode(lease.id, wire::POLICY_MODE_MANUAL, now + 3s);
+  const uint64_t second_id = grant_in_manual_mode(now + 4s);
+  EXPECT_NE(second_id, first_id);
+  EXPECT_EQ(grant_in_manual_mode(now + 5s), second_id);
+}
+
 TEST(DecisionTableTest, VerdictIsIndependentOfArrivalOrder) {
   EXPECT_TRUE(rc::check([](uint32_t seed) {
     const TimePoint now(1h);
