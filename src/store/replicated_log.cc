@@ -58,6 +58,7 @@ Result<> ReplicatedLog::start() {
   BIFROST_TRY(local_log_.replay());
   was_verified_ = local_log_.is_verified();
   last_activity_time_ = loop_.now();
+  connection_deadline_ = loop_.now() + kReplicaTimeout;
   begin_catch_up();
   handle_tick();
   return {};
@@ -119,7 +120,9 @@ void ReplicatedLog::handle_tick() {
 
 void ReplicatedLog::detect_pause() {
   const TimePoint previous = std::exchange(last_activity_time_, loop_.now());
-  if (last_activity_time_ - previous > kMaxPause) begin_catch_up();
+  if (last_activity_time_ - previous <= kMaxPause) return;
+  connection_deadline_ = loop_.now() + kReplicaTimeout;
+  begin_catch_up();
 }
 
 void ReplicatedLog::begin_catch_up() {
@@ -261,7 +264,8 @@ void ReplicatedLog::acknowledge_appends() {
     for (const auto& [peer, replica] : replicas_) {
       if (replica.positions && replica.positions->includes(append.positions)) {
         ++copy_count;
-      } else if (transport_.get_peer_status(peer) && loop_.now() < append.deadline) {
+      } else if ((transport_.get_peer_status(peer) || loop_.now() < connection_deadline_) &&
+                 loop_.now() < append.deadline) {
         return;  // A replica that misses heartbeats may only be short of CPU time.
       }
     }

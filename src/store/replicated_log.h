@@ -97,6 +97,8 @@ class ReplicatedLog final : public EventLog {
   bool has_caught_up_ = false;  // At least once since this process started.
   bool was_verified_ = false;   // The storage, at the start.
   TimePoint catch_up_deadline_;
+  // After a start or a pause, a running replica may have no connection until this time.
+  TimePoint connection_deadline_;
   TimePoint last_activity_time_;
   Timer tick_timer_;
 };

@@ -81,6 +81,21 @@ TEST_F(ReplicatedLogTest, AcknowledgesAfterReachableReplicasStoredEvent) {
   EXPECT_THAT(second_.actors, ElementsAre("a"));
 }
 
+TEST_F(ReplicatedLogTest, AppendAfterStartWaitsForReplicaToConnect) {
+  first_.append("a");
+  loop_.run_for(1s);
+  connect();
+  EXPECT_THAT(first_.copy_counts, ElementsAre(2));
+}
+
+TEST_F(ReplicatedLogTest, AbsentReplicaDelaysAppendsOnlyAfterStart) {
+  first_.append("a");
+  loop_.run_for(2500ms);
+  first_.append("b");
+  loop_.run_for(10ms);
+  EXPECT_THAT(first_.copy_counts, ElementsAre(1, 1));
+}
+
 TEST_F(ReplicatedLogTest, IsPossiblyStaleUntilAnotherReplicaAnswers) {
   const CounterWatcher timeouts("store_catch_up_timeouts_total");
   EXPECT_EQ(first_.log.get_state(), HistoryState::kCatchingUp);
