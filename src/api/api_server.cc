@@ -137,7 +137,8 @@ class ThreadedApiServer final : public ApiServer {
          .is_bulk = route.is_bulk,
          .needs_history = route.needs_history,
          // A change takes effect even if its client no longer waits for the response.
-         .cancellation = request.method == "GET" ? request.disconnection : std::stop_token()});
+         .cancellation = request.method == "GET" ? request.disconnection : std::stop_token(),
+         .arrival_time = route.checks_later_changes ? request.arrival_time : std::nullopt});
   }
 
   // The manager's services may keep a reply for longer than this server exists, so the reply

@@ -1,5 +1,7 @@
 #include "api/call_queue.h"
 
+#include "common/protocol_limits.h"
+
 namespace bifrost {
 namespace {
 
@@ -41,8 +43,16 @@ void CallQueue::run_or_defer_call(QueuedCall call) {
     return call.run(
         make_error(ErrorCode::kBusy, "the client closed its connection while the request waited"));
   }
-  if (!call.needs_history || log_.get_state() != HistoryState::kCatchingUp) return call.run({});
-  if (deferred_calls_.size() >= kMaxCallCount || loop_.now() - call.queued_at > kMaxHistoryDelay) {
+  if (!call.needs_history || log_.get_state() == HistoryState::kCurrent) return call.run({});
+  const TimePoint now = loop_.now();
+  if (!call.reconnection_deadline) {
+    const bool is_delayed = now - call.arrival_time.value_or(now) > kMaxClockSkew;
+    call.reconnection_deadline = is_delayed ? now + kReconnectionTimeout : now;
+  }
+  const bool has_timed_out = now >= *call.reconnection_deadline;
+  if (has_timed_out && log_.get_state() != HistoryState::kCatchingUp) return call.run({});
+  if (deferred_calls_.size() >= kMaxCallCount ||
+      (has_timed_out && now - call.queued_at > kMaxHistoryDelay)) {
     return call.run(make_error(ErrorCode::kBusy, "this replica is catching up with the others"));
   }
   if (deferred_calls_.empty()) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 
 #include "common/event_log.h"
@@ -19,7 +20,10 @@ struct QueuedCall {
   bool is_bulk = false;
   bool needs_history = false;
   std::stop_token cancellation;  // Makes the queue refuse the call unless it has started.
-  TimePoint queued_at;           // Set by the queue.
+  // Of a change that must not replace those which other replicas have made since.
+  std::optional<TimePoint> arrival_time;
+  TimePoint queued_at;                             // Set by the queue.
+  std::optional<TimePoint> reconnection_deadline;  // Likewise.
 };
 
 // Destroy it on the loop's thread, after the loop has stopped. The methods are thread-safe.
@@ -29,6 +33,8 @@ class CallQueue {
   // New bulk calls are refused while the oldest one has waited this long.
   static constexpr Duration kMaxBulkDelay = 500ms;
   static constexpr Duration kMaxHistoryDelay = 10s;
+  // A pause ends the connections, so a delayed change waits this long for a current history.
+  static constexpr Duration kReconnectionTimeout = 3s;
 
   CallQueue(EventLoop& loop, const EventLog& log) : loop_(loop), log_(log) {}
 

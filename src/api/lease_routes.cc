@@ -102,14 +102,14 @@ Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
 }
 
 Result<> revoke_lease(Manager& manager, const ApiCall& call) {
-  manager.get_orders().get_decisions().revoke_lease(call.id, call.token.name,
-                                                    make_decision_callback(call));
+  manager.get_orders().get_decisions().revoke_lease(
+      call.id, call.token.name, make_decision_callback(call), call.arrival_time);
   return {};
 }
 
 Result<> revoke_all_leases(Manager& manager, const ApiCall& call) {
-  manager.get_orders().get_decisions().revoke_all_leases(call.token.name,
-                                                         make_decision_callback(call));
+  manager.get_orders().get_decisions().revoke_all_leases(
+      call.token.name, make_decision_callback(call), call.arrival_time);
   return {};
 }
 
@@ -125,11 +125,13 @@ void add_lease_routes(std::vector<Route>& routes) {
   routes.push_back({.method = "DELETE",
                     .path = "/v1/leases",
                     .handle = revoke_all_leases,
-                    .needs_history = true});
+                    .needs_history = true,
+                    .checks_later_changes = true});
   routes.push_back({.method = "DELETE",
                     .path = "/v1/leases/{id}",
                     .handle = revoke_lease,
-                    .needs_history = true});
+                    .needs_history = true,
+                    .checks_later_changes = true});
   routes.push_back({.method = "GET",
                     .path = "/v1/leases/{id}/report",
                     .handle = get_abuse_report,

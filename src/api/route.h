@@ -55,9 +55,10 @@ struct Route {
   Result<> (*handle)(Manager& manager, const ApiCall& call) = nullptr;
   Access access = Access::kOperator;
   std::vector<std::string_view> query_names;
-  size_t max_body_bytes = 1024;  // By default, enough for a client that always sends "{}".
-  bool needs_history = false;    // Waits while the replica catches up.
-  bool is_bulk = false;          // Runs after other requests and is the first to be refused.
+  size_t max_body_bytes = 1024;       // By default, enough for a client that always sends "{}".
+  bool needs_history = false;         // Waits while the replica catches up.
+  bool is_bulk = false;               // Runs after other requests and is the first to be refused.
+  bool checks_later_changes = false;  // After a pause, waits until the history is current.
 };
 
 struct RouteMatch {

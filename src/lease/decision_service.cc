@@ -38,6 +38,7 @@ DecisionService::DecisionService(EventLoop& loop, EventLog& event_log, EnforcerP
       check_membership_(std::move(check_membership)),
       log_(loop, event_log) {
   event_log.subscribe([this](const wire::Event& event) {
+    delayed_revocations_.apply_event(event);
     for (const wire::Decision& decision : list_decisions(event)) {
       enforcers_.add_decision(decision);
       log_.confirm_decision(decision, event);
@@ -144,20 +145,25 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
 }
 
 void DecisionService::revoke_lease(const std::string& lease_id, const std::string& actor,
-                                   const Callback& on_done) {
+                                   const Callback& on_done, std::optional<TimePoint> arrival_time) {
   if (const auto status = find_lease(lease_id, false))
-    return record_revocation(*status, actor, on_done);
+    return record_revocation(*status, actor, on_done, arrival_time);
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
     const std::vector<wire::LeaseStatus> leases = list_revocable_leases();
     const auto status = std::ranges::find(leases, lease_id, &wire::LeaseStatus::lease_id);
     if (status == leases.end()) return on_done(make_unknown_lease_error(lease_id, refresh));
-    record_revocation(*status, actor, on_done);
+    record_revocation(*status, actor, on_done, arrival_time);
   });
 }
 
 // The router-wide rules of the requester's leases on other links limit the revoked link too.
 void DecisionService::record_revocation(const wire::LeaseStatus& status, const std::string& actor,
-                                        const Callback& on_done) {
+                                        const Callback& on_done,
+                                        std::optional<TimePoint> arrival_time) {
+  if (const Result<> result = delayed_revocations_.check_revocation(&status, arrival_time);
+      !result) {
+    return on_done(tl::make_unexpected(result.error()));
+  }
   std::vector<wire::LeaseStatus> leases = {status};
   const Result<Lease> revoked = from_wire(status);
   const EnforcerView enforcer = enforcers_.get_link_enforcer(LinkId{status.limit().link()});
@@ -174,8 +180,13 @@ void DecisionService::record_revocation(const wire::LeaseStatus& status, const s
                   on_done);
 }
 
-void DecisionService::revoke_all_leases(const std::string& actor, const Callback& on_done) {
+void DecisionService::revoke_all_leases(const std::string& actor, const Callback& on_done,
+                                        std::optional<TimePoint> arrival_time) {
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
+    if (const Result<> result = delayed_revocations_.check_revocation(nullptr, arrival_time);
+        !result) {
+      return on_done(tl::make_unexpected(result.error()));
+    }
     // The data plane may not have removed the rules of earlier revocations.
     const auto revoked = audit_.list_recently_ended_leases(wire::LEASE_STATE_REVOKED);
     const auto on_recorded = [=, this](const Result<DecisionOutcome>& outcome) {
@@ -231,6 +242,7 @@ void DecisionService::record_decision(wire::LeaseAction action,
   wire::Event event = make_lease_event(action, leases, actor);
   event.set_unix_ms(to_unix_ms(loop_.wall_now()));
   event.set_decision_time(decision_time);
+  delayed_revocations_.ignore_decision(decision_time);
   if (action == wire::LEASE_ACTION_APPROVED) {
     const std::vector<std::string> ids = merges_.list_merged_ids(*from_wire(leases.front()));
     // Only an earlier decision can be lifted, and each identifier is stored with the approval.

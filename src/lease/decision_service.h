@@ -14,6 +14,7 @@
 #include "common/event_loop.h"
 #include "lease/decision_log.h"
 #include "lease/decision_table.h"
+#include "lease/delayed_revocations.h"
 #include "lease/policy.h"
 
 namespace bifrost {
@@ -53,9 +54,12 @@ class DecisionService {
   // the request could be a repetition of that approval, and `condition` must name the revocation.
   void approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
                      const std::string& actor, const Callback& on_done);
-  void revoke_lease(const std::string& lease_id, const std::string& actor, const Callback& on_done);
+  // Both revocations fail with kConflict if another replica superseded them after `arrival_time`.
+  void revoke_lease(const std::string& lease_id, const std::string& actor, const Callback& on_done,
+                    std::optional<TimePoint> arrival_time = {});
   // Is kUnavailable, after revoking the known leases, if an enforcer may hold others.
-  void revoke_all_leases(const std::string& actor, const Callback& on_done);
+  void revoke_all_leases(const std::string& actor, const Callback& on_done,
+                         std::optional<TimePoint> arrival_time = {});
 
   // Adds each lease's revocation_id unless its incident is closed, and explains a lifted
   // revocation.
@@ -74,7 +78,7 @@ class DecisionService {
   Result<> check_approval(const Lease& lease, wire::LeaseState state,
                           const ApprovalCondition& condition) const;
   void record_revocation(const wire::LeaseStatus& status, const std::string& actor,
-                         const Callback& on_done);
+                         const Callback& on_done, std::optional<TimePoint> arrival_time);
   uint64_t create_conditional_approval_time(const wire::LeaseStatus& status) const;
   uint64_t create_decision_time() const;
   void record_decision(wire::LeaseAction action, std::vector<wire::LeaseStatus> leases,
@@ -91,6 +95,7 @@ class DecisionService {
   std::function<size_t()> get_replica_count_;
   std::function<Result<>()> check_membership_;
   DecisionLog log_;
+  DelayedRevocations delayed_revocations_{loop_};
 };
 
 // Replaces each status with the one that `verdict` ends it with, and keeps its drop count.

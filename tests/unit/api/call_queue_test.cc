@@ -65,5 +65,18 @@ TEST_F(CallQueueTest, WaitsForHistoryUntilTimeout) {
   EXPECT_EQ(outcomes_.back(), "late list");
 }
 
+TEST_F(CallQueueTest, DelayedChangeWaitsForCurrentHistoryUntilTimeout) {
+  log_.state = HistoryState::kPossiblyStale;
+  push_call("first delayed", {.needs_history = true, .arrival_time = loop_.now() - 5s});
+  push_call("new", {.needs_history = true, .arrival_time = loop_.now()});
+  loop_.run_for(CallQueue::kReconnectionTimeout - 1s);
+  push_call("second delayed", {.needs_history = true, .arrival_time = loop_.now() - 5s});
+  loop_.run_for(2s);
+  EXPECT_THAT(outcomes_, ElementsAre("new", "first delayed"));
+  log_.state = HistoryState::kCurrent;
+  loop_.run_for(20ms);
+  EXPECT_EQ(outcomes_.back(), "second delayed");
+}
+
 }  // namespace
 }  // namespace bifrost
