@@ -4,11 +4,12 @@
 `copy_count` 1, and its close at the other, healthy replica got status 404.
 
 **Cause.** An append waited only for connected replicas, and a process that has just started or resumed has no
-connection.
+connection. The lookup of an incident ignored a stale history.
 
-**Fix.** For 2 s after a start or a pause, an append also waits for the replicas that are not connected.
+**Fix.** For up to 2 s after a start or a pause, an append also waits for the replicas that are not connected. An
+unknown identifier gets status 503 unless the history is current.
 
-**Cost.** If the other replica is down, replies in those 2 s are delayed until their end.
+**Cost.** If the other replica is down, replies in those 2 s are delayed, and a mistyped identifier gets 503.
 
-**Test.** In `ReplicatedLogTest`: `AppendAfterStartWaitsForReplicaToConnect`,
-`AbsentReplicaDelaysAppendsOnlyAfterStart`.
+**Test.** `ReplicatedLogTest.AppendAfterStartWaitsForReplicaToConnect`,
+`IncidentTest.StaleReplicaDoesNotDenyAcknowledgedIncident`.

@@ -38,7 +38,9 @@ void check_change(const GroundTruth& truth, const AlertSpec& alert, const std::s
 }
 
 bool shows_no_incident(const Json& read) {
-  return read.at("status") == 404;
+  return read.at("status") == 404 ||
+         (read.at("status") == 503 &&
+          read.at("body").dump().find("knows no incident") != std::string::npos);
 }
 
 bool shows_open_incident(const Json& read) {

@@ -565,6 +565,11 @@ std::vector<IncidentView> IncidentService::list_incidents() const {
 
 Result<const IncidentRecord*> IncidentService::find_incident(const std::string& id) const {
   if (const IncidentRecord* incident = catalog_.find_primary(id)) return incident;
+  if (log_.get_state() != HistoryState::kCurrent) {
+    return make_error(ErrorCode::kUnavailable,
+                      "this replica knows no incident {}, but another replica may have it",
+                      quote_text(id));
+  }
   return make_error(ErrorCode::kNotFound, "there is no incident {}", quote_text(id));
 }
 

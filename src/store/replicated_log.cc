@@ -156,6 +156,7 @@ void ReplicatedLog::update_state() {
       is_waiting = true;  // After a start, a replica may not have connected yet.
     }
   }
+  if (matched_count == replicas_.size()) connection_deadline_ = TimePoint::min();
   if (is_catching_up_ && is_waiting && loop_.now() < catch_up_deadline_) return;
   const bool was_catching_up = std::exchange(is_catching_up_, false);
   if ((matched_count > 0 || replicas_.empty()) && !std::exchange(has_caught_up_, true)) {

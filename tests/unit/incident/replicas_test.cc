@@ -16,6 +16,16 @@ TEST_F(IncidentTest, RefusesForeignPrefixAndInvalidRate) {
   EXPECT_THAT(get_service().list_incidents(), IsEmpty());
 }
 
+TEST_F(IncidentTest, StaleReplicaDoesNotDenyAcknowledgedIncident) {
+  start_alliance();
+  connect_replicas(false);
+  open_incident();
+  EXPECT_EQ(close_incident(1).error().code, ErrorCode::kUnavailable);
+  connect_replicas(true);
+  run_for(1s);
+  EXPECT_TRUE(close_incident(1));
+}
+
 TEST_F(IncidentTest, AlertsAreIdempotentUntilClose) {
   start_alliance();
   add_flow(kFromC, 2000);
