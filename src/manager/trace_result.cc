@@ -9,7 +9,8 @@
 namespace bifrost {
 namespace {
 
-constexpr size_t kJsonChunkBytes = 2 << 20;
+// Every connection may hold one chunk before the server has counted it toward its memory limit.
+constexpr size_t kJsonChunkBytes = 64 << 10;
 
 // Each element was written with a trailing comma.
 void close_array(std::string& text) {

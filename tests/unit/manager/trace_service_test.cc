@@ -101,6 +101,23 @@ class TraceServiceTest : public testing::Test {
   std::vector<ErrorCode> errors_;
 };
 
+// The HTTP server admits an upload by its size, and cannot refuse the response.
+TEST_F(TraceServiceTest, UnsentResponseHoldsLessMemoryThanItsUpload) {
+  for (int index = 0; index < 4000; ++index) add_packet("10.1.0.1");
+  std::shared_ptr<TraceResult> result;
+  service_.trace_capture(capture_, {}, [&](const Result<TraceResult>& value) {
+    result = std::make_shared<TraceResult>(value.value());
+  });
+  requester_.complete_calls();
+  ASSERT_TRUE(result);
+  for (uint32_t asn = 1; asn <= 8; ++asn) {
+    result->outcomes.at(0).link_indexes.push_back(result->add_link({{asn}, {"edge"}}));
+  }
+
+  EXPECT_LT(estimate_memory_size(*result) + TraceJsonWriter(result).read_chunk().size(),
+            capture_.size());
+}
+
 TEST_F(TraceServiceTest, ResultAccountsForEveryPacket) {
   add_packet("2001:db8::1");
   add_packet("10.1.0.1", 64s);
