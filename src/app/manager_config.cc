@@ -65,6 +65,8 @@ PrefixSettings read_prefix_settings(const TomlTable& table) {
   PrefixSettings settings{
       .prefix = table.get("prefix", parse_prefix),
       .exempt_sources = normalize_prefixes(table.get_list("never_limit_sources", parse_prefix))};
+  settings.clears_exempt_sources =
+      table.contains("never_limit_sources") && settings.exempt_sources.empty();
   if (table.contains("capacity_pps")) {
     settings.capacity =
         PacketRate{table.get_number("capacity_pps", kMinRuleRate.pps, kMaxRuleRate.pps)};

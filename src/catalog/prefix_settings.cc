@@ -35,7 +35,8 @@ PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
       capacity_length = entry.prefix.length;
       result.capacity = entry.capacity;
     }
-    if (!entry.exempt_sources.empty() && entry.prefix.length > sources_length) {
+    if ((!entry.exempt_sources.empty() || entry.clears_exempt_sources) &&
+        entry.prefix.length > sources_length) {
       sources_length = entry.prefix.length;
       result.exempt_sources = entry.exempt_sources;
     }

@@ -14,6 +14,7 @@ struct PrefixSettings {
   Prefix prefix;
   std::optional<PacketRate> capacity;
   std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the family of `prefix`.
+  bool clears_exempt_sources = false;  // The entry has an empty list instead of none.
 };
 
 // Takes each setting from the longest entry that contains `destination` and sets it. A rule for

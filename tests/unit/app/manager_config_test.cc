@@ -63,5 +63,18 @@ TEST(ManagerConfigTest, ReadsPrefixSettings) {
   EXPECT_THAT(get_error_message(entry + long_list + "]"), HasSubstr("the limit is 16"));
 }
 
+TEST(ManagerConfigTest, EmptyExemptionListOverridesShorterPrefix) {
+  const auto config = parse_with_suffix(
+      "[[prefixes]]\nprefix = '198.18.0.0/24'\nnever_limit_sources = ['192.0.2.0/24']\n"
+      "[[prefixes]]\nprefix = '198.18.0.1/32'\nnever_limit_sources = []\n"
+      "[[prefixes]]\nprefix = '198.18.0.2/32'\ncapacity_pps = 500\n");
+  const auto count_exemptions = [&](std::string_view destination) {
+    return resolve_prefix_settings(config->prefixes, *parse_prefix(destination))
+        .exempt_sources.size();
+  };
+  EXPECT_EQ(count_exemptions("198.18.0.1/32"), 0);
+  EXPECT_EQ(count_exemptions("198.18.0.2/32"), 1);
+}
+
 }  // namespace
 }  // namespace bifrost
