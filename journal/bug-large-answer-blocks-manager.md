@@ -10,7 +10,7 @@ GiB.
 **Fix:** An incident accepts at most 2^20 pairs of a link direction and a matched or unknown sample from one member, and
 otherwise lists it with `invalid_answer`. The same run then peaked at 154 MiB, and its slowest API request took 1.4 s on
 a shared host. Finding a link's observation or entry also takes logarithmic time, so that a round's work is not quadratic
-in the number of links that a member reports.
+in the number of links that a member reports. For the same reason, the planner collects the replaceable host rules once per plan.
 
 **Failed attempts:** Bounding the parsed message alone left 5.1 s and 1.8 GiB. With linear searches, requests still took 2.4 s on a loaded host.
 

@@ -233,6 +233,7 @@ struct EntryCandidate {
   std::vector<uint64_t> input_hashes;
   std::vector<std::vector<uint64_t>> group_input_hashes;
   std::vector<std::vector<TimePoint>> incomplete_times;  // By group.
+  std::vector<std::vector<TimePoint>> complete_times;
   double weight = 0;
   size_t reentry_count = 0;
   size_t unique_count = 0;  // Of the samples that have no copies.
@@ -325,6 +326,8 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     candidate.group_input_hashes[*group_index].push_back(candidate.input_hashes.back());
     if (detail.handshake == Handshake::kIncomplete) {
       candidate.incomplete_times[*group_index].push_back(samples.samples[index].time);
+    } else if (detail.handshake == Handshake::kComplete) {
+      candidate.complete_times[*group_index].push_back(samples.samples[index].time);
     }
   }
   // A rule on a link with transit must leave room for the clients among it too.
@@ -450,6 +453,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
         entry.groups.resize(groups.size());
         candidate->second.group_input_hashes.resize(groups.size());
         candidate->second.incomplete_times.resize(groups.size());
+        candidate->second.complete_times.resize(groups.size());
       }
       entry.newest_time = round.newest_time;
       entry.is_in_latest_round = &round == &rounds.back();
@@ -485,6 +489,8 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       const std::vector<uint64_t>& hashes = candidate.group_input_hashes[index];
       entry.groups[index].is_confirmed = hashes.size() == candidate.input_hashes.size() ||
                                          confirmer.confirm_link(key.link, hashes).has_value();
+      entry.traffic[index].has_stalled_handshakes = shows_stalled_handshakes(
+          candidate.incomplete_times[index], candidate.complete_times[index]);
       record_incomplete_times(std::move(candidate.incomplete_times[index]), entry.groups[index]);
     }
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;

@@ -20,6 +20,8 @@ constexpr double kNegligibleFraction = 0.001;
 constexpr double kMinLimitPps = 1;
 // Two probes measure the same peak over different seconds.
 constexpr double kMaxPeakRatio = 1.2;
+// Linux retransmits a SYN in each of the first 4 seconds without an answer.
+constexpr double kMaxSynsPerDelayedClient = 5;
 // Silence with stray packets gives a ceiling below this.
 constexpr double kMaxIdleCeilingPps = 40;
 // A count of this multiple of the current one may be a backlog, and raises no share.
@@ -48,14 +50,14 @@ bool exceeds_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
 }
 
 // Tests the whole vector, of which the group's samples give the other groups' part.
-bool exceeds_earlier_peak(const LinkTraffic& traffic) {
+bool exceeds_earlier_peak(const LinkTraffic& traffic, double factor = 1) {
   const double other_pps = traffic.vector_sample_count > traffic.sample_count
                                ? traffic.delivered_pps *
                                      (traffic.vector_sample_count - traffic.sample_count) /
                                      std::max(1U, traffic.sample_count)
                                : 0;
   return traffic.get_rate_pps() + other_pps >
-         kMaxPeakRatio * (traffic.ceiling_pps.value_or(INFINITY) - kCeilingMarginPps) / 2;
+         factor * kMaxPeakRatio * (traffic.ceiling_pps.value_or(INFINITY) - kCeilingMarginPps) / 2;
 }
 
 // A few SYNs of a link with hidden answers still get an outcome, from an equal SYN on another link.
@@ -84,10 +86,14 @@ bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& grou
          traffic.get_rate_pps() > kMaxCrowdFactor * group.normal_pps;
 }
 
-// The link has no more SYNs than before, and the victim's usual clients could be all of them.
+// The link has no more clients than before, and the victim's usual ones could be all of them.
 bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& group) {
-  return !traffic.has_final_handshakes && traffic.ceiling_pps && !exceeds_earlier_peak(traffic) &&
-         traffic.get_rate_pps() < 2 * group.usual_client_pps;
+  const bool may_retransmit =
+      !group.is_signature && (traffic.has_retransmissions || traffic.has_stalled_handshakes);
+  const double syns_per_client = may_retransmit ? kMaxSynsPerDelayedClient : 1;
+  return !traffic.has_final_handshakes && traffic.ceiling_pps &&
+         !exceeds_earlier_peak(traffic, syns_per_client) &&
+         traffic.get_rate_pps() < 2 * syns_per_client * group.usual_client_pps;
 }
 
 bool exceeds_crowd(const LinkTraffic& traffic, const TrafficGroup& group) {

@@ -38,7 +38,6 @@ size_t count_retransmissions(std::span<const Sample> samples) {
 }  // namespace
 
 bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& traffic) {
-  if (traffic.complete_count > 0) return false;
   const size_t count = count_retransmissions(samples);
   if (count < kMinRetransmissionCount) return false;
   // A retransmission is recognized only if the earlier SYN is a sample too.
@@ -47,6 +46,18 @@ bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& t
   const double weight =
       std::max(1.0, traffic.delivered_pps * to_seconds(newest.time - oldest.time) / sample_count);
   return weight * static_cast<double>(count) > kMinRetransmittedFraction * sample_count;
+}
+
+bool shows_stalled_handshakes(std::vector<TimePoint> incomplete_times,
+                              std::span<const TimePoint> complete_times) {
+  if (incomplete_times.empty()) return false;
+  std::ranges::sort(incomplete_times);
+  const auto outlier_count = std::ssize(incomplete_times) / 10;
+  const TimePoint start = incomplete_times.begin()[outlier_count];
+  const TimePoint end = incomplete_times.rbegin()[outlier_count];
+  return std::ranges::count_if(complete_times, [&](TimePoint time) {
+           return start < time && time < end;
+         }) <= outlier_count;
 }
 
 }  // namespace bifrost

@@ -8,8 +8,13 @@
 
 namespace bifrost {
 
-// True if over a tenth of the packets that `samples` represent are retransmitted SYNs, and none has
-// completed its handshake. `traffic` has the sums of `samples`.
+// True if over a tenth of the packets that `samples` represent are retransmitted SYNs.
+// `traffic` has the sums of `samples`.
 bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& traffic);
+
+// True if hardly any handshake completed while the others failed. A flood leaves its link's clients
+// connecting, and a rise in their delay does not. The times are those of the SYNs.
+bool shows_stalled_handshakes(std::vector<TimePoint> incomplete_times,
+                              std::span<const TimePoint> complete_times);
 
 }  // namespace bifrost

@@ -438,9 +438,10 @@ class LimitPlanner {
                             size_t group_index) const {
     LinkTraffic traffic = entry.traffic[group_index];
     traffic.has_transit = has_transit(entry.key.link, get_placement(entry.key.kind));
-    traffic.has_final_handshakes = traffic.incomplete_count > 0 && !drops_acks(entry.key.link) &&
-                                   (stream.source != SampleSource::kVictim ||
-                                    entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
+    traffic.has_final_handshakes =
+        traffic.incomplete_count > 0 && !drops_acks(entry.key.link) &&
+        ((stream.source != SampleSource::kVictim && !traffic.has_retransmissions) ||
+         entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
     const TrafficGroup& group = stream.found_groups[group_index];
     const TrafficFilter& filter = group.filter;
     // The victim's usual clients lack the signature of a flood that is already limited.

@@ -1,6 +1,7 @@
 #include "lease/limit_request.h"
 
 #include <cmath>
+#include <map>
 
 #include "common/protocol_limits.h"
 #include "evidence/false_match_bound.h"
@@ -147,15 +148,19 @@ Result<MatchedGroups> match_groups(const wire::Query& query, const wire::Directi
     LinkTraffic& traffic = matched.traffic.emplace_back();
     GroupMatches& matches = matched.matches.emplace_back();
     std::vector<Sample> samples;
+    std::map<Handshake, std::vector<TimePoint>> times;
     for (const uint32_t index : indexes) {
       const std::optional<Duration>& bucket_age = bucket_ages[index];
       if (!bucket_age) continue;
       traffic.add_sample(handshakes[index], message.sample_pps(), request.handshake_pps());
       matches.samples.push_back(index);
       samples.push_back(batch.get_sample(index, {}));
+      times[handshakes[index]].push_back(samples.back().time);
       matches.bucket_age = std::min(matches.bucket_age, *bucket_age);
     }
     traffic.has_retransmissions = shows_retransmissions(samples, traffic);
+    traffic.has_stalled_handshakes =
+        shows_stalled_handshakes(times[Handshake::kIncomplete], times[Handshake::kComplete]);
     add_counts(query.watch(), result, matched.groups.back(), traffic);
   }
   sum_vector_traffic(matched.groups, matched.traffic);

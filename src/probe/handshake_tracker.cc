@@ -131,7 +131,11 @@ void HandshakeTracker::add_gaps(const HandshakeInput& input) {
 }
 
 void HandshakeTracker::add_answer(const AnswerRecord& answer) {
-  Connection& connection = connections_[answer.syn_key];
+  Connection& connection =
+      connections_
+          .try_emplace(answer.syn_key, Connection{.first_answer_time = answer.time,
+                                                  .first_ack_key = answer.ack_key})
+          .first->second;
   connection.client = {answer.server, answer.client_network};
   connection.answer_time = std::max(connection.answer_time, answer.time);
   connection.ack_key = answer.ack_key;
@@ -161,7 +165,7 @@ void HandshakeTracker::match_acks(const HandshakeSegments& segments,
     const auto entry = connections_.find(awaited->second);
     awaited_acks_.erase(awaited);
     if (entry != connections_.end())
-      complete_connection(entry->second, settled_through_, segments.first_ack_time);
+      complete_connection(entry->second, key, settled_through_, segments.first_ack_time);
   }
 }
 
@@ -180,23 +184,27 @@ void HandshakeTracker::match_fast_open_acks() {
         Connection& connection = connections_.at(syn_key);
         const auto data_size = uint32_t(key - connection.ack_key + connection.answer_data_size);
         if (data_size <= kMaxInitialWindowSize)
-          complete_connection(connection, batch.start, batch.segments.first_ack_time);
+          complete_connection(connection, connection.ack_key, batch.start,
+                              batch.segments.first_ack_time);
       }
     }
   }
 }
 
 // `missing_time` is when the ACK was last known to be missing.
-void HandshakeTracker::complete_connection(Connection& connection, TimePoint missing_time,
-                                           TimePoint read_time) {
+void HandshakeTracker::complete_connection(Connection& connection, SegmentKey ack_key,
+                                           TimePoint missing_time, TimePoint read_time) {
   if (std::exchange(connection.is_completed, true)) return;
   clients_.push_back(connection.client);
   ++busy_completion_count_;
-  Duration delay = missing_time - connection.answer_time;
+  // A slow client retransmits its SYN, and the first one waits longest for its outcome.
+  const TimePoint answer_time =
+      ack_key == connection.first_ack_key ? connection.first_answer_time : connection.answer_time;
+  Duration delay = missing_time - answer_time;
   // A quiet input is read rarely, so `read_time` alone does not show that a client is slow.
-  if (delay >= kMinAckTimeout) delay = std::max(delay, read_time - connection.answer_time);
+  if (delay >= kMinAckTimeout) delay = std::max(delay, read_time - answer_time);
   // A long stall of the mirror would make clients look slow long after it.
-  if (delay < kLifetime || gaps_.get_gaps(connection.answer_time, missing_time).empty()) {
+  if (delay < kLifetime || gaps_.get_gaps(answer_time, missing_time).empty()) {
     record_ack_delay(delay);
   }
 }

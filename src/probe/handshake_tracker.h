@@ -80,6 +80,8 @@ class HandshakeTracker {
   // All answers to one SYN and its retransmissions.
   struct Connection {
     VerifiedClient client;
+    TimePoint first_answer_time;
+    SegmentKey first_ack_key = 0;
     TimePoint answer_time;  // These three are of the latest answer.
     SegmentKey ack_key = 0;
     uint32_t answer_data_size = 0;
@@ -113,7 +115,8 @@ class HandshakeTracker {
   void add_answer(const AnswerRecord& answer);
   void match_acks(const HandshakeSegments& segments, std::span<const Expiry> answers);
   void match_fast_open_acks();
-  void complete_connection(Connection& connection, TimePoint missing_time, TimePoint read_time);
+  void complete_connection(Connection& connection, SegmentKey ack_key, TimePoint missing_time,
+                           TimePoint read_time);
   void record_ack_delay(Duration delay);
   void update_timeout();
   void join_syns(Batch& batch, uint32_t max_rank);

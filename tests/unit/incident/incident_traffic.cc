@@ -131,6 +131,10 @@ void IncidentTraffic::generate_packets(Sender& sender,
     const Path& path = flow.answer_path.empty() ? flow.path : flow.answer_path;
     sender.reverse = list_crossings({path.rbegin(), path.rend()});
   }
+  for (auto& answers = sender.delayed_answers;
+       !answers.empty() && answers.begin()->first <= loop_.now(); answers.erase(answers.begin())) {
+    sender.source->receive_answer(answers.begin()->second, loop_.now());
+  }
   // Each tick plays the only second of `flow.spec`, whose rate is therefore the tick's count.
   const double mean_count = flow.pps * to_seconds(kTickInterval);
   flow.spec.pps = mean_count > 0 ? std::poisson_distribution(mean_count)(random) : 0;
@@ -169,7 +173,9 @@ void IncidentTraffic::forward_packet(Sender& sender, lab::Packet packet) {
   }
   spec = lab::build_syn_ack(spec, sender.scenario.seed);
   if (are_answers_visible && !cross_links(sender.reverse, spec, build_digest_input(spec))) return;
-  if (flow.spec.has_clients()) sender.source->receive_answer(packet, loop_.now());
+  if (!flow.spec.has_clients()) return;
+  if (flow.answer_delay == 0s) return sender.source->receive_answer(packet, loop_.now());
+  sender.delayed_answers.emplace(loop_.now() + flow.answer_delay, packet);
 }
 
 bool IncidentTraffic::cross_links(std::span<const Crossing> crossings, PacketSpec spec,

@@ -38,6 +38,7 @@ class IncidentTraffic {
     std::string ack_link;  // If not empty, replaces the last link of `path` for clients' ACKs.
     Path answer_path;      // If not empty, the SYN-ACKs cross it in reverse instead of `path`.
     bool is_answered = true;
+    Duration answer_delay{};  // Of the SYN-ACKs, after they have left the alliance.
     size_t delivered_count = 0;
     size_t dropped_count = 0;
     lab::ConnectionCounts connections;
@@ -94,6 +95,7 @@ class IncidentTraffic {
     std::vector<Crossing> forward;
     std::vector<Crossing> reverse;
     std::vector<Crossing> ack_crossings;  // Empty: as `forward`.
+    std::multimap<TimePoint, lab::Packet> delayed_answers;
   };
 
   void run_tick();

@@ -1,0 +1,24 @@
+# Slow clients that retransmit were limited
+
+**Found by:** an independent tester (a model), with kernel clients at a round trip of 2.9 s, and by `scripts/partitions.py 9001`, in
+which a partition that had ended still held the SYN-ACKs of three innocent links.
+
+**Cause:** Beyond a round trip of 1 s, clients retransmit their SYNs. The test of [the earlier fix](bug-delayed-acks-look-like-flood.md) had
+turned that off.
+
+- A probe measured a client's delay from the last SYN-ACK, so its wait stayed under 1 s, but it judged each SYN from its own answer.
+- The retransmissions raise the link above its earlier peak, where failed handshakes counted at once.
+
+**Fix:** The delay counts from the first SYN-ACK, if the client acknowledges that one. If a link's samples show retransmissions, or no handshake completed while the others
+failed, failures must last 4 s up to five times the earlier peak.
+
+**Failed attempts:** Retransmissions alone come too late as a sign, because both SYNs must be samples. Waiting on every link within five
+times its peak delayed a flood that is as small as its link's clients.
+
+**Cost:** Such a flood is named up to 5 s later if it repeats its SYNs, or if its link's clients are absent. Where over 1% of the clients
+lose a SYN-ACK, the wait for ACKs is 1 s longer.
+
+**Open:** A delay that rises by over 5 s at once can still be taken for a flood. Until its first ACK it equals a flood that repeats its SYNs
+while the clients are absent, and L4 allows that one 10 s, including the time to collect its samples.
+
+**Tests:** `DelayedAnswersTest`, with `KnownIssueSuddenDelayOfOverFiveSecondsIsAFlood`.

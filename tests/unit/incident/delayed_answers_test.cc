@@ -1,0 +1,60 @@
+// Clients whose SYN-ACKs are delayed retransmit, which raises their link above its earlier peak.
+#include <gtest/gtest-spi.h>
+
+#include "tests/unit/incident/incident_fixture.h"
+
+namespace bifrost {
+namespace {
+
+class DelayedAnswersTest : public IncidentTest {
+ protected:
+  // Returns the clients of d-edge, which has no flood.
+  Flow& start_flood_beside_clients(double client_pps) {
+    traffic_.are_answers_visible = true;
+    Flow& clients = add_clients(kFromD, client_pps);
+    add_clients(kFromC, 200);
+    start_alliance();
+    add_flow(kFromB, 3000);
+    run_for(2s);
+    return clients;
+  }
+};
+
+TEST_F(DelayedAnswersTest, DelayThatRisesDuringAnIncidentIsNoFlood) {
+  Flow& clients = start_flood_beside_clients(200);
+  open_incident();
+  run_for(10s);
+  clients.answer_delay = 1500ms;
+  expect_limits_throughout({"b-edge"}, 15s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_F(DelayedAnswersTest, DelayThatRisesJustBeforeTheAlertIsNoFlood) {
+  start_flood_beside_clients(200).answer_delay = 2500ms;
+  run_for(1400ms);
+  id_ = submit_alert(make_alert()).value().incident.id;
+  run_for(1s);
+  expect_limits_throughout({"b-edge"}, 15s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_F(DelayedAnswersTest, DelayOnASmallLinkIsNoFlood) {
+  Flow& clients = start_flood_beside_clients(10);
+  open_incident();
+  run_for(10s);
+  clients.answer_delay = 3500ms;
+  expect_limits_throughout({"b-edge"}, 15s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_F(DelayedAnswersTest, KnownIssueSuddenDelayOfOverFiveSecondsIsAFlood) {
+  Flow& clients = start_flood_beside_clients(10);
+  open_incident();
+  run_for(10s);
+  clients.answer_delay = 8500ms;
+  run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"b-edge"}), R"("b-edge", "d-edge")");
+}
+
+}  // namespace
+}  // namespace bifrost
