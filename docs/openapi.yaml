@@ -747,6 +747,7 @@ components:
         link: {type: string}
         kind: {$ref: "#/components/schemas/LinkKind"}
         peer_asn: {type: integer}
+        has_enforcer: {type: boolean, description: False if the link cannot be limited.}
         connected: {type: boolean}
         recording: {type: boolean}
         last_seen_unix_s: {$ref: "#/components/schemas/LastSeen"}

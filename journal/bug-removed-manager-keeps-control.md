@@ -19,5 +19,12 @@ opens none.
 disconnected before announcing it, so the removed one kept its enforcer and acknowledged alerts without effect. Its
 replicas now stay connected for 5 s, in which it fetches the roster
 (`test_removed_manager_fetches_the_roster_from_its_replica`). Pushing the file before the close was rejected: a large
-roster does not fit the socket's buffer. A manager that is not connected to a replica then still does not learn of it,
-because no node accepts it afterwards.
+roster does not fit the socket's buffer.
+
+**It was stopped or isolated then.** No manager accepts it afterwards, but its enforcers do. They now relay the roster
+exchange between their managers, and the removed one verifies the file as usual
+(`test_manager_that_was_stopped_during_its_removal_accepts_no_change`). An unsigned notice was rejected, because an
+enforcer's key could then disable every manager. This needs upgraded enforcers.
+
+**What remains.** A manager that reaches no node with that roster gets the same messages as in a partition, in which it must
+accept alerts (`KnownIssueRemovedManagerWithoutAPathToAReplicaMissesItsRemoval`). Probes do not relay, so this includes a member without an enforcer.

@@ -14,6 +14,7 @@ double to_fractional_milliseconds(Duration duration) {
 Json convert_probe(const ProbeView& probe) {
   Json json = {{"link", probe.link.id.value},
                {"kind", to_string(probe.link.kind)},
+               {"has_enforcer", !probe.link.enforcer_name.empty()},
                {"connected", probe.is_connected},
                {"recording", probe.is_connected && probe.status.is_recording()},
                {"sealed_through_unix_s",

@@ -10,6 +10,7 @@
 #include "dataplane/socket_data_plane.h"
 #include "dataplane/xdp_data_plane.h"
 #include "enforcer/enforcer_service.h"
+#include "roster/roster_relay.h"
 
 namespace bifrost {
 namespace {
@@ -61,6 +62,7 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
       });
   service.attach_counter_storage(counter_file.read_counters(),
                                  std::bind_front(&DropCounterFile::write_counters, &counter_file));
+  RosterRelay roster_relay(runtime->get_transport());
   runtime->add_health_check([&] { return service.check_health(); });
   runtime->run();
   return {};

@@ -31,11 +31,11 @@ class ReplicaClocks {
   // True if the local replica wrote `first`, and this process started before `second`. Unlike
   // is_before(), this works across a reboot. `first` must not be an event of this process.
   bool has_restart_between(const ReplicaTime& first, const ReplicaTime& second) const;
-
- private:
   // Returns nullopt if the writer's clock is unknown or has another epoch.
   std::optional<TimeEstimate> to_local_time(const ReplicaTime& time) const;
+  bool has_replica(const std::string& name) const { return statuses_.contains(name); }
 
+ private:
   std::string local_name_;
   TimePoint process_start_time_;
   TimePoint now_;

@@ -179,6 +179,15 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
     enforcers.report(Severity::kError, "enforcer {} cannot program its data plane; see its log",
                      get_text(enforcer, "name"));
   }
+  for (const Json& probe : status.at("probes")) {
+    if (status.at("enforcers").empty() || probe.value("has_enforcer", true) ||
+        probe.at("kind") == "member") {
+      continue;
+    }
+    enforcers.report(Severity::kWarning,
+                     "link {} cannot be limited; set its enforcer in the manager's [[links]]",
+                     get_text(probe, "link"));
+  }
   enforcers.report(Severity::kOk, "every data plane is ready");
   return results;
 }

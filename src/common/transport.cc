@@ -18,8 +18,9 @@ bool is_authorized(const NodeId& sender, Asn local_asn, wire::Envelope::BodyCase
   switch (type) {
     case Envelope::kDelegation:
     case Envelope::kDelegationReply:
-    case Envelope::kRosterSync:
       return sender.role == Role::kManager;
+    case Envelope::kRosterSync:
+      return sender.role == Role::kManager || is_own(Role::kEnforcer);
     case Envelope::kReplicaSync:
     case Envelope::kIncidentSync:
     case Envelope::kProbeSetup:

@@ -26,7 +26,11 @@ RosterExchange::RosterExchange(EventLoop& loop, Transport& transport, RosterLoad
 
 void RosterExchange::handle_connection_change(const NodeId& node, bool is_connected) {
   peers_.erase(node);
-  if (is_connected && node.role == Role::kManager) announce_version(node, peers_[node]);
+  if (!is_connected) return;
+  // An enforcer has a RosterRelay after release 0.4.0.
+  const auto status = transport_.get_peer_status(node);
+  const bool is_relay = node.role == Role::kEnforcer && status && status->protocol_revision > 0;
+  if (node.role == Role::kManager || is_relay) announce_version(node, peers_[node]);
 }
 
 void RosterExchange::handle_message(const NodeId& sender, wire::RosterSync& message) {
@@ -43,7 +47,7 @@ void RosterExchange::handle_message(const NodeId& sender, wire::RosterSync& mess
     const uint64_t previous_version = loader_.get_newest_version();
     loader_.receive_roster(std::move(*message.mutable_roster_file()), sender, [=, this] {
       if (loader_.get_newest_version() > previous_version) {
-        next_request_times_.erase(sender.asn);
+        next_request_times_.erase({sender.asn, sender.role});
       }
     });
   }
@@ -62,12 +66,12 @@ void RosterExchange::request_newer_roster() {
   const NodeId* source = nullptr;
   for (const auto& [node, peer] : peers_) {
     if (peer.announced_version > loader_.get_newest_version() &&
-        (source == nullptr || next_request_times_[node.asn] < next_request_times_[source->asn])) {
+        (source == nullptr || get_next_request_time(node) < get_next_request_time(*source))) {
       source = &node;
     }
   }
   if (source == nullptr) return;
-  if (TimePoint& next_time = next_request_times_[source->asn]; next_time <= loop_.now()) {
+  if (TimePoint& next_time = get_next_request_time(*source); next_time <= loop_.now()) {
     next_time = loop_.now() + kRosterRetryDelay;
     wire::Envelope request;
     request.mutable_roster_sync()->set_request(true);

@@ -27,13 +27,16 @@ class RosterExchange {
   void handle_message(const NodeId& sender, wire::RosterSync& message);
   void announce_version(const NodeId& node, Peer& peer);
   void request_newer_roster();
+  TimePoint& get_next_request_time(const NodeId& node) {
+    return next_request_times_[{node.asn, node.role}];
+  }
 
   EventLoop& loop_;
   Transport& transport_;
   RosterLoader& loader_;
-  std::map<NodeId, Peer> peers_;  // The connected managers.
+  std::map<NodeId, Peer> peers_;  // The connected managers and relays.
   // For members whose last response was invalid or is missing. It outlasts their connections.
-  std::map<Asn, TimePoint> next_request_times_;
+  std::map<std::pair<Asn, Role>, TimePoint> next_request_times_;
   std::optional<Timer> request_timer_;
 };
 

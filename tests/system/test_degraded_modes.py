@@ -11,7 +11,6 @@ import time
 import tomllib
 from pathlib import Path
 
-import pytest
 from support.lab import run_program, wait_until
 from support.scenarios import VICTIM, VICTIM_ASN, make_chain
 
@@ -137,18 +136,10 @@ def remove_first_manager(lab, is_stopped):
     return removed
 
 
-class ChangeAcceptedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ChangeAcceptedError, reason="no peer serves it the roster")
 def test_manager_that_was_stopped_during_its_removal_accepts_no_change(start_lab):
     removed = remove_first_manager(start_lab(make_chain()), is_stopped=True)
     wait_until(lambda: removed.get("/v1/status")["history"] != "catching_up")
-    status = removed.request("POST", "/v1/incidents", ALERT).status
-    if status == 201:
-        raise ChangeAcceptedError
-    assert status == 503
+    assert removed.request("POST", "/v1/incidents", ALERT).status == 503
 
 
 def test_removed_manager_fetches_the_roster_from_its_replica(start_lab):

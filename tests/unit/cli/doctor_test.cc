@@ -41,6 +41,17 @@ TEST(DoctorTest, ReportsRouterThatIsDownAlthoughTheDataPlaneIsReady) {
   EXPECT_THAT(diagnose_status(status).back(), reports(Severity::kWarning, "0: no BGP session"));
 }
 
+TEST(DoctorTest, ReportsEdgeLinkWithoutAnEnforcer) {
+  const Json status = Json::parse(R"({"probes": [
+      {"link": "a-b", "kind": "member", "recording": true, "has_enforcer": false},
+      {"link": "feed", "kind": "external", "recording": true, "has_enforcer": false},
+      {"link": "edge", "kind": "external", "recording": true, "has_enforcer": true}],
+    "enforcers": [{"name": "0", "connected": true, "data_plane_ready": true}]})");
+  EXPECT_THAT(diagnose_status(status),
+              ElementsAre(reports(Severity::kOk, "recording"),
+                          reports(Severity::kWarning, "link feed cannot be limited")));
+}
+
 TEST(DoctorTest, ReportsNeighborThatMissedPacket) {
   const Json trace = Json::parse(R"({"complete": true, "unreached": [], "packets": [{}], "links": [
     {"asn": 1, "link": "victim", "direction": "out"},

@@ -897,6 +897,47 @@ TEST_F(PartitionedDuplicateTest, RestartOfOtherReplicaDoesNotReinstallClosedRule
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
+// Manager 1 closes its duplicate while it is cut from managers 0 and 2. The parameter is true if
+// manager 2, which received their alert, stops before manager 0 restarts.
+class ThreeManagerDuplicateTest : public AcknowledgedChangeTest,
+                                  public testing::WithParamInterface<bool> {
+ protected:
+  void disconnect_closing_manager(const char* other_name) {
+    network_.disconnect({get_asn('a'), Role::kManager, "1"},
+                        {get_asn('a'), Role::kManager, other_name});
+  }
+};
+
+TEST_P(ThreeManagerDuplicateTest, RestartDoesNotReinstallClosedRule) {
+  victim_manager_count_ = 3;
+  start_alliance();
+  start_manager('a', 2);
+  run_for(3s);
+  for (const char* name : {"0", "2"}) disconnect_closing_manager(name);
+  add_flow(kFromC, 2000);
+  run_for(4s);
+  ASSERT_TRUE(submit_alert(make_alert(), 2));
+  run_for(3s);
+  id_ = submit_alert(make_alert(), 1)->incident.id;
+  run_for(12s);
+  ASSERT_TRUE(close_incident(1));
+  run_for(2s);
+  ASSERT_EQ(get_limited_links(), Names{});
+
+  kill_manager('a', 0);
+  if (GetParam()) kill_manager('a', 2);
+  start_manager('a', 0);
+  disconnect_closing_manager("0");
+  run_for(3s);
+  if (!GetParam()) kill_manager('a', 2);
+  expect_limits_throughout({}, 20s);
+  ASSERT_TRUE(submit_alert(make_alert(), 0));
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+INSTANTIATE_TEST_SUITE_P(WriterStates, ThreeManagerDuplicateTest, testing::Bool());
+
 TEST_F(PartitionedDuplicateTest, DetectorAtOtherReplicaDoesNotReinstallClosedRule) {
   enable_detector();
   close_second_incident("detector:a-victim");

@@ -36,7 +36,7 @@ void IncidentTest::start_alliance() {
   spdlog::cfg::load_env_levels();
   std::vector<Member> members = {
       make_test_member(get_asn('a'), {"198.18.0.0/20", "2001:db8::/32"},
-                       {get_asn('b'), get_asn('c'), get_asn('d')}, 2),
+                       {get_asn('b'), get_asn('c'), get_asn('d')}, victim_manager_count_),
       make_test_member(get_asn('b'), {"198.19.0.0/24"}, {get_asn('c')}, 2),
       make_test_member(get_asn('c'), {}, {}, 2),
       make_test_member(get_asn('d'), prefixes_of_d_, {}, 2)};

@@ -105,6 +105,7 @@ class IncidentTest : public testing::Test {
   bool has_second_victim_link_ = false;
   bool has_third_edge_at_d_ = false;
   std::vector<std::string> prefixes_of_d_;
+  int victim_manager_count_ = 2;       // In the roster. A test starts those beyond the second.
   uint32_t offline_member_count_ = 0;  // Further members of the roster, which never run.
   std::map<char, Policy> policies_;
   std::map<char, DataPlaneTraits> data_plane_traits_;  // By default, all rule features.

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/files.h"
+#include "roster/roster_relay.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_network.h"
 #include "tests/support/temporary_directory.h"
@@ -105,6 +106,40 @@ TEST_F(RosterExchangeTest, ReceivedRosterGrantsNothingUntilItIsInstalled) {
   EXPECT_EQ(get_roster(2), Roster(1, expected, {Asn{5}}));
   install_roster(2, 2);
   EXPECT_EQ(get_roster(2), Roster(2, members_));
+}
+
+// The roster's version 2 lacks manager 0 of member 1. Only that member's manager 1 has it.
+class RemovedManagerTest : public RosterExchangeTest {
+ protected:
+  void SetUp() override {
+    RosterExchangeTest::SetUp();
+    members_[0].managers.erase(members_[0].managers.begin());
+    install_roster(2, 2);
+    replica_exchange_.emplace(loop_, network_.get_transport(replica_), *hosts_[2].loader);
+    network_.connect(replica_, enforcer_);
+  }
+
+  bool has_learned_of_removal() {
+    loop_.run_for(100ms);
+    return !get_roster(1).check_membership(get_node(1));
+  }
+
+  const NodeId replica_{{1}, Role::kManager, "1"};
+  const NodeId enforcer_{{1}, Role::kEnforcer, "0"};
+  std::optional<RosterExchange> replica_exchange_;
+  RosterRelay relay_{network_.get_transport(enforcer_)};
+};
+
+TEST_F(RemovedManagerTest, FetchesTheRosterThroughItsEnforcer) {
+  network_.connect(get_node(1), enforcer_);
+  EXPECT_TRUE(has_learned_of_removal());
+  EXPECT_EQ(errors_.get_increase(), 0);
+}
+
+TEST_F(RemovedManagerTest, KnownIssueRemovedManagerWithoutAPathToAReplicaMissesItsRemoval) {
+  network_.disconnect(replica_, enforcer_);
+  network_.connect(get_node(1), enforcer_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_learned_of_removal()), "has_learned_of_removal");
 }
 
 TEST_F(RosterExchangeTest, RevokedManagerKeepsItsOwnEntry) {
