@@ -16,9 +16,10 @@ e52d466 would again let a close end a wider incident whose alert was acknowledge
 **Cost.** A repeated alert that only an unresponsive replica has stored does not outrank a close. A forward step of the
 wall clock across a restart can make an alert appear older than a close. New leases are then rejected until the next alert.
 
-**Not fixed.** With three managers, a restarted replica that reads another replica's alert from
-its disk keeps the earlier behavior. After a takeover the duplicate has no rule, but was still open 30 s after the partition.
+**Three managers.** A restarted replica dated another replica's stored alert by the time at which it read its disk, so the rule still
+returned. It now converts the alert's time with the writer's measured clock. If the writer has not been reachable since, a
+member with three managers assumes the allowed skew of 4 s. A writer's clock that was further behind can then make an alert appear older
+than a close. After a takeover the duplicate has no rule, but was once still open 30 s after the partition.
 
-**Test.** `PartitionedDuplicateTest.RestartOfOtherReplicaDoesNotReinstallClosedRule`, and the test of that name in
-`PartitionedMergeTest`. The cases with three managers were
-checked on real daemons only.
+**Test.** `PartitionedDuplicateTest.RestartOfOtherReplicaDoesNotReinstallClosedRule`, the test of that name in
+`PartitionedMergeTest`, and `ThreeManagerDuplicateTest`.

@@ -405,16 +405,20 @@ void IncidentService::apply_stalled_closes() {
   for (const wire::Event& event : events) handle_event(event);
 }
 
-// A sender that gets no answer repeats its alert at another replica, where the incident may be
-// closed before the first record arrives.
-void IncidentService::close_duplicates() {
+ReplicaClocks IncidentService::read_replica_clocks() const {
   ReplicaClocks clocks(transport_.get_local_node().name, loop_, start_time_);
   for (const NodeId& replica : known_replicas_) {
     if (const auto status = transport_.get_peer_status(replica)) {
       clocks.add_replica(replica.name, *status);
     }
   }
-  for (const IncidentRecord* incident : catalog_.find_duplicates_of_closed(clocks)) {
+  return clocks;
+}
+
+// A sender that gets no answer repeats its alert at another replica, where the incident may be
+// closed before the first record arrives.
+void IncidentService::close_duplicates() {
+  for (const IncidentRecord* incident : catalog_.find_duplicates_of_closed(read_replica_clocks())) {
     record_system_change(build_close(*incident));
   }
   if (detector_holds_.is_empty() || is_catching_up()) return;
@@ -669,16 +673,10 @@ void IncidentService::handle_event(const wire::Event& event) {
   const wire::IncidentEvent& change = event.incident();
   if (change.has_opened() || change.has_repeated_alert()) {
     const WallTime time = from_unix_ms(event.unix_ms());
-    // Another replica's wall clock may be wrong, so only the arrival bounds its alert's time.
-    Duration min_age = 0s;
-    if (change.writer_clock().replica_name() != transport_.get_local_node().name) {
-      remote_alert_times_[change.incident_id()] = time;
-    } else {
-      min_age = std::max<Duration>(loop_.wall_now() - time - kMaxClockSkew, 0s);
-    }
-    TimePoint& bound =
-        stored_alert_times_.try_emplace(change.incident_id(), TimePoint::min()).first->second;
-    bound = std::max(bound, loop_.now() - min_age);
+    const bool is_local = change.writer_clock().replica_name() == transport_.get_local_node().name;
+    if (!is_local) remote_alert_times_[change.incident_id()] = time;
+    stored_alert_times_[change.incident_id()].add_alert({time, change.writer_clock()}, is_local,
+                                                        loop_);
   }
   if (event.incident().has_closed()) {
     const auto pending = pending_closes_.extract(event.incident().incident_id());
@@ -704,6 +702,12 @@ void IncidentService::update_stored_alert_times() {
     const IncidentRecord* primary = catalog_.find_primary(element.first);
     return primary == nullptr || primary->closure;
   });
+  const ReplicaClocks clocks = read_replica_clocks();
+  for (auto& [id, times] : stored_alert_times_) times.apply_clocks(clocks);
+  // Only a third replica can have closed a duplicate without knowing of another replica's alert.
+  const auto roster = roster_.get();
+  const Member* member = roster->find_member(local_asn_);
+  const bool has_third_replica = member != nullptr && member->managers.size() > 2;
   for (const IncidentRecord* target : catalog_.get_targets()) {
     std::set<std::string> ids = catalog_.get_served_ids(*target);
     ids.insert(target->id);
@@ -712,7 +716,9 @@ void IncidentService::update_stored_alert_times() {
       // The opening of an aggregate is no alert.
       if (catalog_.find_record(id)->is_aggregate) continue;
       const auto bound = stored_alert_times_.find(id);
-      const TimePoint time = bound == stored_alert_times_.end() ? loop_.now() : bound->second;
+      const TimePoint time = bound == stored_alert_times_.end()
+                                 ? loop_.now()
+                                 : bound->second.get_upper_bound(has_third_replica);
       latest_time = std::max(latest_time.value_or(time), time);
     }
     supervisor_.get_replica(target->id).set_stored_alert_time(latest_time);

@@ -14,6 +14,7 @@
 #include "incident/incident_aggregator.h"
 #include "incident/incident_supervisor.h"
 #include "incident/incident_view.h"
+#include "incident/stored_alert_times.h"
 #include "roster/roster.h"
 #include "trace/probe_client.h"
 #include "trace/requester.h"
@@ -129,6 +130,7 @@ class IncidentService {
   void schedule_update(Duration delay);
   void update_incidents();
   void record_remote_alerts();
+  ReplicaClocks read_replica_clocks() const;
   void update_stored_alert_times();
   void end_detector_holds();
   void close_if_idle(const IncidentRecord& incident);
@@ -153,9 +155,8 @@ class IncidentService {
   // The time and successor id of the latest repeat that this process stored, by id and filter.
   std::map<std::pair<std::string, TrafficFilter>, std::pair<TimePoint, std::string>>
       recent_repeats_;
-  std::map<std::string, WallTime> remote_alert_times_;  // Since the last update, by id.
-  // An upper bound for the time of each open record's latest stored alert, by id.
-  std::map<std::string, TimePoint> stored_alert_times_;
+  std::map<std::string, WallTime> remote_alert_times_;          // Since the last update, by id.
+  std::map<std::string, StoredAlertTimes> stored_alert_times_;  // Of each open record, by id.
   std::vector<PendingAlert> pending_alerts_;
   // Operators' closes that are being stored and have not taken effect, with their times, by id.
   std::map<std::string, std::pair<TimePoint, wire::Event>> pending_closes_;
