@@ -12,3 +12,5 @@ and that the protocol could close was the [webhook's token](bug-webhook-token-un
 | The socket data plane and BGP without a password are not authenticated | The router chooses the protocol. The first is refused beyond loopback without `allow_plaintext` | None: both are the operator's choice |
 | Many hosts delay a peer that the roster lists by host name | A peer is anonymous until its handshake, which is the work that the limit bounds. A peer that is listed by address has a budget of its own, and established connections are unaffected | `HandshakeLimiterTest.KnownIssueManySourcesExcludeAPeerWithAHostName` |
 | The event log grows | It is the audit log. The lease quota bounds one member's rate | None |
+| Forged partial checksums cause a gap | A forger can send the very bytes that a mirror records for a [merged packet](capture-fidelity.md#short-merged-packets), so the probe must answer "unknown" for both. Matches still count, and a [flood is still limited](bug-lasting-gap-prevents-limit.md). A gap per flow would narrow the effect, and was not built | `FrameDispatcher.KnownIssueForgedPartialChecksumsCauseAGap` |
+| Late ACKs delay a limit by up to 9 s | A sender that completes handshakes late is a [slow client](bug-slow-clients-fail-handshakes.md), whose link L2 protects. The delay is within L4's 30 s | None: the limit meets its deadline |
