@@ -97,6 +97,15 @@ auto& select_list(const JudgedEntry& entry, wire::IncidentFindings& findings) {
                                            : *findings.mutable_ingress();
 }
 
+// Another incident's rules may hide a part of the flood even from the first round.
+bool has_dropping_rule(const RoundOutcome& outcome) {
+  return std::ranges::any_of(outcome.reports | std::views::values, [](const auto& report) {
+    return std::ranges::any_of(report.leases(), [](const wire::LeaseStatus& lease) {
+      return lease.dropped_packet_count() > 0;
+    });
+  });
+}
+
 }  // namespace
 
 void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
@@ -225,8 +234,9 @@ void EntryRecord::record_rates(const SampleStream& stream, const RoundOutcome& o
            entry->second.reason != wire::VERDICT_REASON_LIMIT_EXCEEDED;
   };
   const bool needs_counts =
-      may_be_limited || (stream.source == SampleSource::kVictim &&
-                         (has_fallen(*outcome.result) || outcome.result->get_samples().is_partial));
+      may_be_limited || has_dropping_rule(outcome) ||
+      (stream.source == SampleSource::kVictim &&
+       (has_fallen(*outcome.result) || outcome.result->get_samples().is_partial));
   if (flood.is_current && needs_counts &&
       (stream.source == SampleSource::kVictim || needs_uploads)) {
     std::map<DirectedLink, double> counted_pps;

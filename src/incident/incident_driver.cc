@@ -34,6 +34,7 @@ constexpr Duration kLimitSettlingTime = 1s;
 // A flood lasts through pauses of 45 s. Its latest sign is up to 3 s older than its last packet.
 constexpr Duration kMaxFloodSignAge = 45s + kMaxSampledDuration;
 constexpr Duration kYoungFloodAge = 1s;
+constexpr Duration kMaxVisibilityAge = 1s;
 constexpr Duration kHistoryRoundInterval = 700ms;
 
 }  // namespace
@@ -176,6 +177,10 @@ void IncidentDriver::advance_stream(SampleStream& stream) {
       return start_round(stream, offered_samples_.take_samples(
                                      stream.schedule.get_sample_count(is_urgent(stream))));
     case SampleSource::kLinks:
+      // Link samples judge SYNs by their rate unless the victim has seen an answer by now.
+      if (!profile_.normal.are_answers_visible && !monitor_.is_measuring() &&
+          own_stream_.schedule.get_last_round_time() + kMaxVisibilityAge < get_due_time(stream))
+        return advance_stream(own_stream_);
       sample_hiding_links();
       return schedule_step(loop_.now());
   }
@@ -475,7 +480,15 @@ TimePoint IncidentDriver::get_limited_flood_time(const TrafficFilter& filter) co
 // A flood makes clients retransmit, and their links' peaks show that for the retention window.
 // While a flood pauses, only the history can tell whether it has a signature.
 EarlierFlood IncidentDriver::get_earlier_flood(const SampleStream& stream) const {
-  const bool is_paused = leases_.get_leases().empty() && victim_.offered_pps < victim_.peak_pps / 2;
+  const auto has_current_flood = [](const TrackedLease& lease) {
+    return lease.count && lease.count->offered_pps >= lease.count->peak_pps / 2;
+  };
+  // After a takeover, a plain rule may stand for a signature that this driver has not sampled.
+  const bool is_paused =
+      leases_.get_leases().empty()
+          ? victim_.offered_pps < victim_.peak_pps / 2
+          : loop_.now() < start_time_ + kEvidenceWindow &&
+                std::ranges::none_of(leases_.get_leases() | std::views::values, has_current_flood);
   if (enclosing_rules_.may_hide_signature() ||
       (is_paused && &stream != &history_stream_ && !history_.is_empty())) {
     return EarlierFlood::kMayLast;

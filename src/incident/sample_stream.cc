@@ -1,5 +1,7 @@
 #include "incident/sample_stream.h"
 
+#include <ranges>
+
 #include "common/protocol_limits.h"
 #include "evidence/limit_decision.h"
 
@@ -14,6 +16,8 @@ constexpr Duration kAnswerMemory = 5s;
 constexpr uint32_t kMinVisibleHandshakeCount = 2;
 // Two estimates of a steady rate differ by less than this factor.
 constexpr double kMaxSteadyRateRatio = 1.25;
+// A crowd has up to 8 times the earlier peak, which is half of a ceiling.
+constexpr double kMaxCrowdCeilingFactor = 4;
 
 // Returns the traffic of `entry` whose handshakes also describe the packets of `signature`.
 const LinkTraffic* find_client_traffic(const ConfirmedEntry& entry,
@@ -34,8 +38,53 @@ const LinkTraffic* find_client_traffic(const ConfirmedEntry& entry,
   return signature.needs_link_evidence || match_count >= kMinGroupSampleCount ? clients : nullptr;
 }
 
+// ACKs and resets rise with the clients.
+bool follows_clients(const TrafficGroup& group) {
+  return group.filter.vector == wire::VECTOR_TCP_ACK || group.filter.vector == wire::VECTOR_TCP_RST;
+}
+
 bool has_signature(std::span<const TrafficGroup> groups) {
   return std::ranges::any_of(groups, &TrafficGroup::is_signature);
+}
+
+// Until a new signature has been counted, a plain rule's drops of it seem to be the rest's.
+void defer_rate_tests(std::span<const TrafficGroup> previous_groups,
+                      std::span<TrafficGroup> groups) {
+  for (const TrafficGroup& signature : groups) {
+    if (!signature.is_signature ||
+        std::ranges::count(previous_groups, signature.filter, &TrafficGroup::filter) > 0)
+      continue;
+    const auto previous =
+        std::ranges::find(previous_groups, signature.plain_filter, &TrafficGroup::filter);
+    const auto rest = std::ranges::find(groups, signature.plain_filter, &TrafficGroup::filter);
+    if (previous != previous_groups.end() && rest != groups.end() && !rest->is_signature)
+      rest->is_outside_flood |= previous->is_outside_flood;
+  }
+}
+
+// Returns the highest rate that the group of `group_index` keeps in three consecutive intervals.
+// The burst of a stalled router or mirror fills at most two.
+double measure_sustained_pps(std::span<const WeightedSamples* const> batches,
+                             std::span<const TrafficGroup> groups, size_t group_index) {
+  constexpr Duration kInterval = 500ms;
+  std::map<int64_t, LinkTraffic> intervals;
+  for (const WeightedSamples* batch : batches) {
+    for (size_t index = 0; index < batch->samples.size(); ++index) {
+      const double weight = batch->details[index].uniform_weight;
+      if (weight == 0 || find_group(groups, batch->get_packet(index)) != group_index) continue;
+      intervals[batch->samples[index].time.time_since_epoch() / kInterval].add_sample(
+          Handshake::kUnknown, weight / to_seconds(kInterval), 0);
+    }
+  }
+  const auto get_pps = [&](int64_t number) {
+    const auto interval = intervals.find(number);
+    if (interval == intervals.end()) return 0.0;
+    return interval->second.delivered_pps * (1 - 1 / std::sqrt(interval->second.sample_count));
+  };
+  double pps = 0;
+  for (const int64_t number : intervals | std::views::keys)
+    pps = std::max(pps, std::min({get_pps(number), get_pps(number + 1), get_pps(number + 2)}));
+  return pps;
 }
 
 }  // namespace
@@ -60,6 +109,7 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
       packets.push_back(batch->get_packet(index, pps_per_packet > 0 ? pps_per_packet : 1));
     }
   }
+  const std::vector<TrafficGroup> previous_groups = std::move(groups);
   groups = label_samples({.filter = filter,
                           .samples = packets,
                           .has_rates = pps_per_packet > 0,
@@ -71,12 +121,24 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   if ((normal.is_partial || !normal.ceilings_pps) && earlier_flood == EarlierFlood::kNone &&
       !has_signature(groups)) {
     for (TrafficGroup& group : groups) {
-      // ACKs and resets rise with the clients.
-      const bool follows_clients = group.filter.vector == wire::VECTOR_TCP_ACK ||
-                                   group.filter.vector == wire::VECTOR_TCP_RST;
-      if (group.is_outside_flood && !group.is_solicited && !follows_clients)
+      if (group.is_outside_flood && !group.is_solicited && !follows_clients(group))
         group.surplus_pps = INFINITY;
     }
+  }
+  defer_rate_tests(previous_groups, groups);
+  // The mean of the window hides a flood that fills only a part of it.
+  const bool has_syns = std::ranges::any_of(groups, [](const TrafficGroup& group) {
+    return group.filter.vector == wire::VECTOR_TCP_SYN;
+  });
+  for (size_t index = 0; index < groups.size(); ++index) {
+    TrafficGroup& group = groups[index];
+    if (!group.is_outside_flood || group.is_solicited || !group.ceiling_pps ||
+        pps_per_packet == 0 || (has_syns && follows_clients(group))) {
+      continue;
+    }
+    group.is_outside_flood =
+        measure_sustained_pps(batches, groups, index) <=
+        kMaxCrowdCeilingFactor * (*group.ceiling_pps - kCeilingMarginPps) + kCeilingMarginPps;
   }
   return source != SampleSource::kHistory || has_suspect_traffic(groups, packets);
 }

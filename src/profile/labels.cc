@@ -279,6 +279,7 @@ class VectorLabeller {
       add_signature(limited.filter);
     } else {
       dropped_pps_ += limited.dropped_pps;
+      paused_pps_ += limited.dropped_pps - limited.current_dropped_pps;
     }
   }
 
@@ -373,8 +374,10 @@ class VectorLabeller {
                                                      : kMinRiseCeilingFactor;
     const bool shows_rise = !input_.normal.is_recent || follows_clients_;
     if (input_.has_rates && plain_.ceiling_pps) {
-      group.is_outside_flood = (has_labelled_flood || (!is_named() && shows_rise)) &&
-                               get_rest_pps() <= scale_ceiling(ceiling_factor);
+      // The earlier peak at a plain rule may be the signature's, which then had no count.
+      group.is_outside_flood =
+          (has_labelled_flood || (!is_named() && shows_rise)) &&
+          get_rest_pps() - (has_signature ? paused_pps_ : 0) <= scale_ceiling(ceiling_factor);
       if (group.is_outside_flood && !has_signature && !input_.normal.is_partial) {
         group.surplus_pps = std::max(0.0, get_rest_pps() - estimate_normal_peak_pps());
       }
@@ -605,6 +608,7 @@ class VectorLabeller {
   std::optional<TrafficFilter> source_filter_;  // Of a lease that is no signature.
   std::vector<TrafficGroup> solicited_;
   double dropped_pps_ = 0;
+  double paused_pps_ = 0;  // The part of `dropped_pps_` that a plain rule no longer receives.
   double current_dropped_pps_ = 0;  // By all of the vector's rules.
   double client_growth_ = 1;
   bool follows_clients_ = false;

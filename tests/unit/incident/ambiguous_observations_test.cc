@@ -46,6 +46,24 @@ TEST_F(AmbiguousObservationTest, KnownIssueSmallEntryWithinItsLearnedPeakIsMisse
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("d-edge")), "d-edge");
 }
 
+// Equals a new one-way stream, such as video or logs, under a false alert.
+TEST_F(IncidentTest, KnownIssueUdpFloodFromOneSourceWithinTheCeilingIsMissed) {
+  add_flow(kFromC, 500).spec.vector = wire::VECTOR_UDP;
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 300);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.destination_port = 9999;
+  flood.spec.source_prefixes = {*parse_prefix("100.64.0.7/32")};
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_UDP;
+  open_incident(alert);
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"c-edge"}), "Which is: {}");
+  flood.spec.source_prefixes = {*parse_prefix("100.64.0.0/10")};
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 // Equals a busy service under a false alert.
 TEST_F(AmbiguousObservationTest, KnownIssueFloodThatPredatesItsProbesIsNormal) {
   add_flow(kFromC, 2000);

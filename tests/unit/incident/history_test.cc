@@ -58,5 +58,31 @@ TEST_F(HistoryTest, NamesFloodThatEndedWhileVictimManagersWereDown) {
   EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
 }
 
+TEST_F(IncidentTest, ShortFloodBeforeASignatureIsNamedFromTheHistory) {
+  add_flow(kFromB, 100);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 1500);
+  run_for(2200ms);
+  flood.pps = 0;
+  add_flow(kFromD, 500).spec.headers.tcp_window = 512;
+  run_for(2s);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
+}
+
+TEST_F(IncidentTest, BurstBeforeASignatureIsNotNamedFromTheHistory) {
+  add_flow(kFromB, 100);
+  start_alliance();
+  Flow& burst = add_flow(kFromC, 10'000);
+  run_for(300ms);
+  burst.pps = 0;
+  add_flow(kFromD, 500).spec.headers.tcp_window = 512;
+  run_for(2s);
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"d-edge"});
+}
+
 }  // namespace
 }  // namespace bifrost

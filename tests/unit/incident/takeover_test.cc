@@ -232,5 +232,22 @@ TEST_P(RepeatedAlertTest, DuplicateIsDrivenIfFirstReplicaFreezesBeforeReplicatio
 
 INSTANTIATE_TEST_SUITE_P(Replicas, RepeatedAlertTest, testing::Values(0, 1));
 
+TEST_F(IncidentTest, PlainRuleThatDropsASignatureDoesNotTurnOnTheRateTestForACrowd) {
+  data_plane_traits_['c'] = {};
+  Flow& crowd = add_flow(kFromD, 100);
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 3000);
+  flood.spec.headers.tcp_window = 512;
+  open_incident();
+  run_for(2s);
+  flood.pps = 0;
+  crowd.pps = 400;
+  run_for(5s);
+  kill_manager('a', 0);
+  expect_limits_throughout({"c-edge"}, 20s);
+  flood.pps = 3000;
+  expect_limits_throughout({"c-edge"}, 15s);
+}
+
 }  // namespace
 }  // namespace bifrost

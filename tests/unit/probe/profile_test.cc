@@ -191,6 +191,21 @@ TEST_F(ProfileTest, ForgetsAnswersThatMovedToAnotherLink) {
   EXPECT_FALSE(request_profile().handshakes().are_answers_visible());
 }
 
+TEST_F(ProfileTest, KeepsARareServiceBesideALargeStream) {
+  ProfileTable table(1);
+  PacketSpec spec = make_spec(kVictim, wire::VECTOR_UDP);
+  spec.destination_port = 53;
+  table.add_second({1s, std::vector<RetainedSample>(40, {{build_digest_input(spec)}})});
+  spec.destination_port = 51820;
+  const ProfileSecond stream{1s, std::vector<RetainedSample>(1000, {{build_digest_input(spec)}})};
+  for (int second = 1; second < 400; ++second) table.add_second(stream);
+  std::map<uint16_t, double> rates_pps;
+  for (const ObservedPacket& packet : table.draw_packets(*parse_prefix(kVictim), 512))
+    rates_pps[*packet.input.get_destination_port()] += packet.weight_pps;
+  EXPECT_NEAR(rates_pps[53], 0.1, 0.05);
+  EXPECT_NEAR(rates_pps[51820], 997.5, 10);
+}
+
 TEST_F(ProfileTest, StaysBoundedAndUnbiasedAtAMillionDestinations) {
   const CounterWatcher evictions("probe_evicted_profiles_total");
   ProfileTable table(1);
