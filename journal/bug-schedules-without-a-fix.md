@@ -7,11 +7,12 @@ traced through its verdicts. Other listed seeds may have further causes.
 
 | Seeds | The schedule | Its twin, which needs the opposite verdict |
 |---|---|---|
-| `backlog` 250313110, 771300016, 771300411, `degraded` 250501952, 250508470, 771300192, 771300535 | An inbound mirror stalls without a sign, and a member with an unprobed edge link seems to originate its transit | The inbound link falls idle, and the same traffic enters on the unprobed link |
+| `degraded` 250508470 | An inbound mirror [stalls](bug-stalled-inbound-mirror-names-transit.md) for longer than the deadline for a name allows, and a member with an unprobed edge link seems to originate its transit | The inbound link falls idle, and the same traffic enters on the unprobed link |
 | `floods` 200104732, 240101825, `visibility` 240200463 | The flood predates the probes, so the link's ceiling suggests clients, and the rule passes the victim's capacity | The link had that many clients, whom the flood now crowds out of the samples |
 | `floods` 220106201, 240107761, 250102489, `visibility` 285, 230204979, `irregular` 300874, `degraded` 230508767 | The ceiling or the profile learned a flood before its alert | Legitimate traffic rose by as much |
 | `irregular` 250807467, 250810394 | The victim's probes lack the normal UDP of a link, and a flood stays within that link's ceiling | That normal traffic moves to a probed link of the victim |
 | `default` 220901072, `focused` 201004191, 221006673 | Only a probe that stays partitioned has samples of an ended flood | There was no flood |
+| `backlog` 250312377 | A stalled router holds the whole flood while the clients of another link triple | The alert is for that rise |
 
 ## The checker differs from the documented behavior
 
@@ -23,16 +24,13 @@ traced through its verdicts. Other listed seeds may have further causes.
 
 | Seeds | Cause | Attempt |
 |---|---|---|
-| `degraded` 220502992 | After a takeover, the peak of a plain rule's count includes a paused signature flood. It is added to a crowd, which then gets the rate test | Failed: tracing the history's peak first, and taking the signature from the history's groups |
-| `visibility` 250209268 | Link samples judge rerouted clients by their rate before the victim's next round shows that answers have become visible | None. Waiting for that round would delay hidden entries beyond their deadline |
-| `operator` 230405928, `clients` 240001376, 250000035, `backlog` 250300201, 250308568, `degraded` 230505516 | A class rule downstream passes an entry's clients and drops its flood, so its handshakes complete | None. Only the retransmissions among link samples tell it from a crowd |
-| `varied` 241104732, 201102362 | A short flood is averaged over a whole step of the history, and stays below 4 ceilings | None. A shorter mean would take a stalled router's burst for a flood |
-| `floods` 30 | A saturated victim leaves a small link's clients unanswered, and their retransmissions exceed its ceiling. It fails 1 of 6 timings, and none before the fixes for saturated victims | None |
-| `default` 218 | Not traced. It fails 1 of 6 timings, and none at 0bf4121 | None |
-| `degraded` 210508181 | About a third of the handshakes fail, in too few samples for 3 standard deviations | None |
+| `operator` 230405928, `clients` 240001376, 250000035, `backlog` 250300201, 250308568, `degraded` 230505516 | A class rule downstream passes an entry's clients and drops its flood, so its handshakes complete | Failed: naming a link above its ceiling and 4 times its clients, with 3 failed handshakes and few retransmissions, fixed 2 of the 6 seeds. It would also name a crowd that does not retransmit |
 | `degraded` 7600014, 200504882, 220506321, 220507698, 250503581 | A manager that runs 5 to 50 ms in 900 misses its timeouts | None |
 | `degraded` 250501861 | The backlog of the victim's mirror doubles its sampled rate, which turns the rate test on for a crowd | None |
 | `visibility` 250203995 | A saturated victim gives too few outcomes to show that a link's answers are hidden | None |
-| `early` 230608163, `irregular` 250810593 | An unprobed entry stays `within_ceiling` behind its limited reentry | None |
+| `early` 230608163, `irregular` 250810593 | An unprobed entry stays `within_ceiling` behind its limited reentry | Failed: using the balance of its member's counts for a detour. In 250810593 an unobserved member link leaves no balance |
 | `varied` 251113102 | An ended flood of one packet is a signature that too few buckets confirm, and turns the rate test off. It came with the signatures for copies | None |
 | `varied` 231102098 | An ACK flood stays `outside_signature` for 60 s beside repeated SYNs. Probably, as it was not traced: with few handshakes and no SYN in the profile, `estimate_client_growth` is large although none completes | None |
+| `varied` 152, 241106043, 241110906 | An ended flood of copies is a signature, and delays the rate test of the next flood | [The test of 1.5 s](bug-window-mean-hides-short-flood.md) shortens the delay only above 4 ceilings |
+| `degraded` 230501526, `focused` 251012281 | The flood ended behind a limit while the victim's managers were away, and the victim's history has too few of its samples | None |
+| `floods` 250103797 | One step of the history is too short to show that a pulse's answers are hidden | None |

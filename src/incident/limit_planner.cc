@@ -67,6 +67,14 @@ TrafficFilter add_exemptions(TrafficFilter rule, const IncidentSettings& setting
   return rule;
 }
 
+// More handshakes fail than congestion explains, but too few are known to exclude chance.
+bool needs_more_handshakes(const LinkTraffic& traffic) {
+  constexpr uint32_t kMinIncompleteCount = 3;
+  constexpr double kMinIncompleteFraction = 0.1;
+  return traffic.incomplete_count >= kMinIncompleteCount &&
+         traffic.incomplete_count > kMinIncompleteFraction * traffic.get_handshake_count();
+}
+
 int get_rank(wire::Verdict verdict) {
   return verdict == wire::VERDICT_FLOOD ? 2 : verdict == wire::VERDICT_UNDECIDED ? 1 : 0;
 }
@@ -1200,7 +1208,10 @@ class LimitPlanner {
         // The entry's verdict may be that of another group.
         const bool is_decided = judged->second.verdict != wire::VERDICT_UNDECIDED &&
                                 entry.traffic[index].sample_count >= kMinGroupSampleCount;
-        if (!is_decided && !has_limit(entry.key.link)) continue;
+        if ((!is_decided || needs_more_handshakes(entry.traffic[index])) &&
+            !has_limit(entry.key.link)) {
+          continue;
+        }
         const auto plain = judgements_.find({entry.key.link, group.plain_filter});
         if (plain != judgements_.end() && plain->second.decision.is_flood() &&
             plain->second.decision.is_provisional)

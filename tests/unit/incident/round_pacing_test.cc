@@ -291,5 +291,18 @@ TEST_F(RoundPacingTest, LateTimersSpaceTheRounds) {
   EXPECT_EQ(pacer.get_earliest_round_time(), loop_.now());
 }
 
+TEST_F(IncidentTest, SmallLinkWithFailingHandshakesGetsMoreSamples) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 600);
+  add_clients(kFromC, 30);
+  start_alliance();
+  add_flow(kFromD, 1000);
+  open_incident();
+  run_for(22s);
+  add_flow(kFromC, 18);
+  run_for(15s);  // It is due after 100 packets.
+  EXPECT_EQ(get_named_links(), (Names{"c-edge", "d-edge"}));
+}
+
 }  // namespace
 }  // namespace bifrost
