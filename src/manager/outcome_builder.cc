@@ -93,6 +93,12 @@ TraceOutcome OutcomeBuilder::build_outcome(uint32_t group,
   std::ranges::sort(outcome.link_indexes, {},
                     [&](uint32_t index) -> const TraceMatch& { return result.links[index]; });
   std::ranges::sort(outcome.unknown);
+  // A member may have answered more than once.
+  const auto erase_duplicates = [](auto& values) {
+    values.erase(std::ranges::unique(values).begin(), values.end());
+  };
+  erase_duplicates(outcome.link_indexes);
+  erase_duplicates(outcome.unknown);
   return outcome;
 }
 

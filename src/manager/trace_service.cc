@@ -21,6 +21,11 @@ constexpr CaptureAge kAnyAge{.window = {kRetentionWindow + kCaptureTimeError, kC
 
 // A frozen member costs half of this, until its neighbors have learned of it.
 constexpr Duration kTraceTimeout = 8s;
+// A relay can shift a query's reference time by as much as it delays the query or the answer. A
+// member whose answer took longer than a round trip is asked again. The last attempt's window
+// allows for any shift, at the cost of further gaps and false matches.
+constexpr Duration kMaxRoundTrip = 2 * kMaxPathDelay;
+constexpr int kMaxAttemptCount = 3;
 
 constexpr size_t kMinWindow = 1 << 14;
 constexpr size_t kMaxWindow = 1 << 17;
@@ -117,6 +122,31 @@ struct TraceService::Batch {
   wire::Request request;
   OutcomeBuilder outcomes;
   std::vector<MemberFailure> failures;
+  int attempt_count = 0;
+  std::vector<Asn> delayed_members;  // The targets of the next attempt.
+
+  void begin_attempt() {
+    wire::Query& query = *request.mutable_query();
+    if (++attempt_count > 1) query.set_recursion(wire::RECURSION_COMPLETE);
+    if (attempt_count < kMaxAttemptCount) return;
+    window = {window.before + kTraceTimeout, window.after + kTraceTimeout};
+    query.mutable_samples()->set_window_before_ms(query.samples().window_before_ms() +
+                                                  to_milliseconds(kTraceTimeout));
+    query.mutable_samples()->set_window_after_ms(query.samples().window_after_ms() +
+                                                 to_milliseconds(kTraceTimeout));
+  }
+
+  // The largest error of the responder's reference time that its signed ages allow.
+  Duration bound_reference_shift(const wire::Answer& answer, TimePoint send_time,
+                                 TimePoint now) const {
+    const TimePoint reference = traces.back()->reference;
+    // Clamping keeps another member's values from overflowing.
+    const auto clamp_age = [](int64_t age_ns) {
+      return std::clamp<Duration>(Duration(age_ns), -1h, 1h);
+    };
+    return std::max(clamp_age(answer.max_reference_age_on_arrival_ns()) - (send_time - reference),
+                    now - reference - clamp_age(answer.min_reference_age_on_signing_ns()));
+  }
 
   void add_sample(const std::shared_ptr<Trace>& trace, uint32_t packet_index,
                   const DigestInput& input, Duration age) {
@@ -324,11 +354,16 @@ void TraceService::send_batches() {
 void TraceService::send_batch(const std::shared_ptr<Batch>& batch) {
   const size_t cost = estimate_cost(batch->request);
   running_cost_ += cost;
-  const auto on_answer = [batch](Asn responder, const wire::Answer& answer) {
+  batch->begin_attempt();
+  const TimePoint send_time = loop_.now();
+  const auto on_answer = [this, batch, send_time](Asn responder, const wire::Answer& answer) {
     batch->add_answer(responder, answer.query());
+    if (responder != local_asn_ && batch->attempt_count < kMaxAttemptCount &&
+        batch->bound_reference_shift(answer, send_time, loop_.now()) > kMaxRoundTrip) {
+      batch->delayed_members.push_back(responder);
+    }
   };
-  const auto on_done = [this, batch, cost,
-                        send_time = loop_.now()](std::vector<MemberFailure> failures) {
+  const auto on_done = [this, batch, cost, send_time](std::vector<MemberFailure> failures) {
     adjust_window(cost, send_time, failures);
     running_cost_ -= cost;
     // A member refuses a whole query for one destination that its roster does not authorize.
@@ -337,17 +372,23 @@ void TraceService::send_batch(const std::shared_ptr<Batch>& batch) {
       enqueue_separately(*batch);
       return send_batches();
     }
+    std::ranges::move(std::exchange(batch->failures, {}), std::back_inserter(failures));
+    if (!batch->delayed_members.empty()) {
+      batch->failures = std::move(failures);
+      send_batch(batch);
+      return send_batches();
+    }
     send_batches();
-    std::ranges::move(batch->failures, std::back_inserter(failures));
     for (size_t index = 0; index < batch->traces.size(); ++index) {
       batch->traces[index]->add_outcomes(batch->outcomes, batch->ranges[index], failures);
       batch->traces[index]->finish_batch();
     }
   };
-  requester_.send_request(
-      std::move(batch->request),
-      {.reference = {batch->traces.back()->reference}, .timeout = kTraceTimeout}, on_answer,
-      on_done);
+  requester_.send_request(batch->request,
+                          {.targets = std::exchange(batch->delayed_members, {}),
+                           .reference = {batch->traces.back()->reference},
+                           .timeout = kTraceTimeout},
+                          on_answer, on_done);
 }
 
 // Additive increase and multiplicative decrease, with at most one decrease per round trip.

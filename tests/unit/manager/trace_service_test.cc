@@ -176,6 +176,44 @@ TEST_F(TraceServiceTest, KnownIssueCaptureWithASlowClockIsSearchedAtTheWrongTime
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(samples.window_after_ms(), samples.ages_ms(0)), "window_after");
 }
 
+class DelayedTraceAnswerTest : public TraceServiceTest {
+ protected:
+  // Member 2 saw the packet at its timestamp. A relay holds the answer for `delay`, and has moved
+  // the reference time back by `shift`.
+  void answer_query(Duration delay, Duration shift = 0s) {
+    const RecordingRequester::Call call = requester_.calls.at(0);
+    requester_.calls.pop_front();
+    wire::Answer answer;
+    answer.set_max_reference_age_on_arrival_ns((loop_.now() - reference_ + shift).count());
+    answer.set_min_reference_age_on_signing_ns(answer.max_reference_age_on_arrival_ns());
+    if (1ms * call.samples.window_after_ms() >= shift) {
+      *add_link(*answer.mutable_query(), "edge").add_matches()->mutable_samples() =
+          encode_index_set(std::vector<uint32_t>{0});
+    }
+    loop_.run_for(delay);
+    call.on_answer(Asn{2}, answer);
+    call.on_done({});
+  }
+
+  const TimePoint reference_ = loop_.now();
+};
+
+TEST_F(DelayedTraceAnswerTest, ShiftedReferenceHidesNoMatch) {
+  upload_packets(1);
+  while (!requester_.calls.empty()) answer_query(7s, 7s);
+  EXPECT_EQ(results_.at(0)["packets"][0]["matches"].size(), 1);
+}
+
+TEST_F(DelayedTraceAnswerTest, SingleDelayDoesNotWidenWindowOrRepeatMatches) {
+  upload_packets(1);
+  const uint32_t window_ms = requester_.calls.at(0).samples.window_before_ms();
+  answer_query(4s);
+  EXPECT_EQ(requester_.calls.at(0).samples.window_before_ms(), window_ms);
+  answer_query(900ms);
+  EXPECT_EQ(results_.at(0)["links"][0]["match_count"], 1);
+  EXPECT_EQ(results_.at(0)["complete"], true);
+}
+
 TEST_F(TraceServiceTest, AnyTimeIgnoresTimestamps) {
   add_packet("10.1.0.1", 24h);
   start_trace({TraceTime::kAny});
