@@ -9,6 +9,10 @@ repeated at the other. When the first resumed, it revoked the lease of an incide
 replica has since approved a lease of that requester on the link. `--all` also gets it after any approval or another
 `--all`. If the replica learns of no such decision, it carries out the revocation.
 
+It learns decisions from the other replicas and from the enforcers. Still open: a replica that reaches none of them dates the
+revocation by its processing (`KnownIssueIsolatedReplicaUndoesLaterApproval`). Refusing there would lose a revocation that
+nobody has repeated.
+
 **Cost.** Such a revocation is up to 3 s later if the other replica is down.
 
 **Test.** `DelayedRevocationTest`, `CallQueueTest.DelayedChangeWaitsForCurrentHistoryUntilTimeout`.

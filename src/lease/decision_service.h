@@ -68,6 +68,7 @@ class DecisionService {
   void inspect_leases(const std::vector<wire::LeaseStatus>& leases,
                       std::function<void(DecisionOutcome)> on_done);
   void expect_decision(const wire::Decision& decision, bool is_new) {
+    delayed_revocations_.apply_decision(decision);
     log_.expect_decision(decision, is_new);
   }
   const std::set<EventId>& get_redundant_copies() const { return log_.get_redundant_copies(); }

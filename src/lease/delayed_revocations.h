@@ -19,6 +19,8 @@ class DelayedRevocations {
   // The local replica's decisions are dated by their processing, and may have waited even longer.
   void ignore_decision(uint64_t decision_time) { local_decision_times_.insert(decision_time); }
   void apply_event(const wire::Event& event);
+  // For a decision that an enforcer has reported.
+  void apply_decision(const wire::Decision& decision);
 
   // Fails with kConflict if another replica superseded the request while it waited. `lease` is null
   // for a revocation of all leases.
@@ -26,6 +28,8 @@ class DelayedRevocations {
                             std::optional<TimePoint> arrival_time) const;
 
  private:
+  void record_decision(wire::LeaseAction action, const wire::LeaseStatus& lease, int64_t unix_ms);
+
   const Clock& clock_;
   std::set<uint64_t> local_decision_times_;
   std::map<std::pair<uint32_t, std::string>, TimePoint> approval_times_;  // By requester and link.

@@ -80,6 +80,29 @@ TEST_F(DelayedRevocationTest, DoesNotUndoLaterApproval) {
   EXPECT_EQ(count_rules(), 1);
 }
 
+TEST_F(DelayedRevocationTest, LearnsItsRepetitionFromEnforcer) {
+  ASSERT_TRUE(revoke_all_leases());
+  requester_ = kOtherVictim;
+  place_order(make_order("198.18.0.2"));
+  replicas_[0].log.events.clear();
+  EXPECT_FALSE(process_revocation(true));
+  EXPECT_EQ(count_rules(), 1);
+}
+
+TEST_F(DelayedRevocationTest, KnownIssueIsolatedReplicaUndoesLaterApproval) {
+  network_.disconnect(replicas_[1].node, enforcer_node_);
+  replicas_[1].log.replay(replicas_[0].log.events);
+  ASSERT_TRUE(revoke_lease(lease_));
+  ASSERT_TRUE(approve_lease(lease_));
+  place_order(make_order());
+  replicas_[0].log.events.clear();
+  loop_.run_for(1s);
+  EXPECT_FALSE(process_revocation(false));
+  ASSERT_EQ(count_rules(), 1);
+  reconnect_manager(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 1), "Which is: 0");
+}
+
 TEST_F(DelayedRevocationTest, FollowsApprovalThatWaitedAtTheSameReplica) {
   replica_index_ = 1;
   ASSERT_TRUE(approve_lease(lease_));
