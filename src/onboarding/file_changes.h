@@ -30,7 +30,8 @@ Result<> require_absent(const std::filesystem::path& path);
 Result<FileChange> append_toml(const std::filesystem::path& path, std::string_view tables);
 
 // Stages every file before it replaces any, so that a full disk changes none. The paths must be
-// distinct. A missing directory is created for its owner only.
+// distinct. A missing directory is created for its owner only. A replaced file keeps its group,
+// and its owner if the caller is root.
 Result<> write_changes(const FileChanges& changes);
 
 }  // namespace bifrost

@@ -1,5 +1,6 @@
 """The commands that create members and maintain the roster."""
 
+import os
 import resource
 import signal
 import subprocess
@@ -82,6 +83,21 @@ def test_file_modes_do_not_depend_on_umask(workspace):
     expected_modes = {"ca.key": 0o600, "probe": 0o700, "probe/a-b.pem": 0o640, "ca.crt": 0o644}
     for name, mode in expected_modes.items():
         assert (workspace.directory / "a" / name).stat().st_mode & 0o777 == mode
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown requires root")
+def test_replaced_files_keep_owner_and_group(workspace):
+    paths = [workspace.directory / "a" / name for name in ("manager.toml", "probe/a-b.pem")]
+    initial_files = read_files(workspace.directory)
+    for path in paths:
+        os.chown(path, 65533, 65534)
+        path.chmod(0o640)
+    workspace.run("member add-link edge -d a --kind external --interface eth2")
+    workspace.run("certificate renew -d a")
+    for path in paths:
+        assert path.read_bytes() != initial_files[path]
+        status = path.stat()
+        assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (65533, 65534, 0o640)
 
 
 def test_install_needs_quorum_and_refuses_rollback(workspace):
