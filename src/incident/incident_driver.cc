@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "incident/current_rates.h"
+#include "incident/limit_overlaps.h"
 #include "incident/link_sample_request.h"
 #include "lease/limit_request.h"
 #include "trace/surveying_requester.h"
@@ -658,14 +659,11 @@ FloodFigures IncidentDriver::get_figures() const {
   };
   const double victim_pps = std::max(victim_.peak_pps, victim_.offered_pps);
   const double observed_pps = victim_pps > 0 ? 0 : get_pps(settings_.observed_rate).value_or(0);
-  double signature_pps = 0;
-  for (const auto& [key, lease] : leases_.get_leases()) {
+  const double signature_pps = leases_.sum_peak_pps([&](const LeaseKey& key) {
     const auto group = std::ranges::find(own_stream_.groups, key.rule, &TrafficGroup::filter);
-    if (lease.is_in_force() && lease.count && group != own_stream_.groups.end() &&
-        group->is_signature) {
-      signature_pps += lease.count->peak_pps;
-    }
-  }
+    return group != own_stream_.groups.end() && group->is_signature &&
+           leases_.find_enforced_lease({key.link, key.rule}) != nullptr;
+  });
   return {.victim_pps = victim_pps,
           .flood_pps = std::max({victim_pps, leases_.sum_peak_pps(), observed_pps}),
           .tolerated_pps = get_pps(settings_.tolerated_rate),
@@ -703,6 +701,7 @@ bool IncidentDriver::reconcile_limits() {
   const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);
   aggregate_scope_.remove_unneeded_limits(plan.limits, now);
   enclosing_rules_.remove_covered_limits(plan.limits);
+  measure_overlaps(streams_, leases_, plan.limits);
   if (!callbacks_.is_suspended()) leases_.send_orders(plan.limits, !callbacks_.may_lack_close());
   return has_new_name;
 }

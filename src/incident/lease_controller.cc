@@ -78,7 +78,13 @@ bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
          old.placement() != limit.placement();
 }
 
-// Of a link's rules that may match the same packets, only the one with the highest rate counts.
+void end_lease(TrackedLease& lease, wire::LeaseState state, TimePoint now) {
+  if (lease.is_in_force()) lease.state_time = now;
+  if (lease.status) lease.status->set_state(state);
+}
+
+// Of a link's rules for one vector that may match the same packets, only the one with the highest
+// rate counts.
 template <typename Function>
 double sum_link_maxima(const LeaseController::Leases& leases, Function get_pps) {
   using RuleRate = std::pair<double, const TrafficFilter*>;
@@ -357,8 +363,7 @@ void LeaseController::expire_leases() {
   });
   for (auto& [key, lease] : leases_) {
     if (!lease.is_held() || lease.expiry_time > loop_.now()) continue;
-    if (lease.is_in_force()) lease.state_time = loop_.now();
-    lease.status->set_state(wire::LEASE_STATE_EXPIRED);
+    end_lease(lease, wire::LEASE_STATE_EXPIRED, loop_.now());
   }
 }
 
@@ -390,12 +395,14 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   std::map<std::pair<Asn, std::string>, OrderPlan> plans;
   for (auto& [key, lease] : leases_) {
     const DesiredLimit* limit = find_value(desired, key);
+    lease.is_desired = limit != nullptr;
     if (limit != nullptr) {
       if (limit->corrects_flood_time || limit->flood_time > lease.flood_time)
         lease.flood_time = limit->flood_time;
       lease.pause = limit->pause;
       lease.is_foreign_override = false;
       lease.count = limit->count;
+      lease.overlaps = limit->overlaps;
       lease.max_offered_pps = std::max(lease.max_offered_pps, limit->get_peak_pps());
       lease.legitimate_loss = limit->legitimate_loss;
       if (lease.count) {
@@ -546,7 +553,7 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
   for (const LeaseKey& key : plan.limits) record_order_result(key, *status++, order_time);
   for (const LeaseKey& key : plan.withdrawals) {
     if ((status++)->state() != wire::LEASE_STATE_REFUSED) {
-      leases_.at(key).status->set_state(wire::LEASE_STATE_WITHDRAWN);
+      end_lease(leases_.at(key), wire::LEASE_STATE_WITHDRAWN, loop_.now());
       spdlog::info("incident {}: withdrew the limit at {} link {}", incident_id_, asn, key.link.id);
     }
   }
@@ -618,6 +625,13 @@ const TrackedLease* LeaseController::find_enforced_lease(const LimitKey& limit_k
   return nullptr;
 }
 
+const TrackedLease* LeaseController::find_counted_lease(const LimitKey& limit_key) const {
+  for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
+    if (key.rule == limit_key.rule && lease.count) return &lease;
+  }
+  return nullptr;
+}
+
 bool LeaseController::has_held_lease(const LimitKey& key) const {
   return std::ranges::any_of(find_link_leases(key.link), [&](const auto& element) {
     return element.first.rule == key.rule && element.second.is_held();
@@ -626,7 +640,8 @@ bool LeaseController::has_held_lease(const LimitKey& key) const {
 
 bool LeaseController::has_unenforced_limit(Asn asn, TimePoint time) const {
   return std::ranges::any_of(find_member_leases(leases_, asn), [&](const auto& element) {
-    return !element.second.is_in_force() && element.second.state_time <= time;
+    const TrackedLease& lease = element.second;
+    return lease.is_desired && !lease.is_in_force() && lease.state_time <= time;
   });
 }
 
@@ -644,24 +659,50 @@ const wire::RuleSupport& LeaseController::get_rule_support(const DirectedLink& l
   return find_rule_support(get_report(link.asn), link.id);
 }
 
-double LeaseController::sum_peak_pps(
-    const std::function<bool(const LeaseKey&)>& is_selected) const {
+double LeaseController::get_exclusive_peak_pps(const DirectedLink& link, const TrackedLease& lease,
+                                               const LeaseSelector& is_selected) const {
+  const auto get_entering_pps = [](const TrackedLease* each) {
+    return each != nullptr && each->count && each->requested.placement() != wire::PLACEMENT_REENTRY
+               ? each->count->peak_pps
+               : 0;
+  };
+  const double peak_pps = get_entering_pps(&lease);
+  double exclusive_pps = peak_pps;
+  for (const auto& [other, fraction] : lease.overlaps) {
+    // Rules that pass their rates independently each need a share for the common packets.
+    if (other.link == link && !applies_all_rules(link)) continue;
+    if (is_selected && !is_selected({other.link, other.rule, incident_id_})) continue;
+    exclusive_pps -= std::min(fraction * peak_pps, get_entering_pps(find_counted_lease(other)));
+  }
+  return std::max(0.0, exclusive_pps);
+}
+
+double LeaseController::sum_peak_pps(const LeaseSelector& is_selected) const {
   return sum_link_maxima(
-      leases_, [&](const LeaseKey& key, const TrackedLease& lease, const LinkCount& count) {
+      leases_, [&](const LeaseKey& key, const TrackedLease& lease, const LinkCount& /*count*/) {
         if (is_selected && !is_selected(key)) return 0.0;
-        return lease.requested.placement() == wire::PLACEMENT_REENTRY ? 0 : count.peak_pps;
+        return get_exclusive_peak_pps(key.link, lease, is_selected);
       });
 }
 
 double LeaseController::estimate_dropped_pps() const {
-  return sum_link_maxima(
-      leases_, [](const LeaseKey&, const TrackedLease& lease, const LinkCount& count) {
-        if (!lease.is_in_force()) return 0.0;
-        const wire::Limit& limit = lease.status->limit();
-        // A new signature has no count yet, but its limit is a known part of the flood.
-        if (count.counted_duration < 1s) return limit.rate_pps() / kDefaultToleratedFraction;
-        return count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2;
-      });
+  return sum_link_maxima(leases_, [&](const LeaseKey& key, const TrackedLease& lease,
+                                      const LinkCount& count) {
+    if (!lease.is_in_force()) return 0.0;
+    // A wider rule's count includes this rule's drops, but an upstream rule's does not.
+    double exclusive_fraction = 1;
+    for (const auto& [other, fraction] : lease.overlaps) {
+      const TrackedLease* wider = other.link == key.link ? find_enforced_lease(other) : nullptr;
+      if (wider != nullptr && wider->count && wider->count->offered_pps > wider->get_total_pps())
+        exclusive_fraction -= fraction;
+    }
+    const wire::Limit& limit = lease.status->limit();
+    // A new signature has no count yet, but its limit is a known part of the flood.
+    if (count.counted_duration < 1s)
+      return exclusive_fraction * limit.rate_pps() / kDefaultToleratedFraction;
+    return exclusive_fraction *
+           (count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2);
+  });
 }
 
 bool LeaseController::lacks_evidence() const {

@@ -33,11 +33,16 @@ struct FloodPause {
   double max_later_pps = 0;
 };
 
+// The fractions of a limit's packets that other limits count too: those of entries upstream, and
+// those of a wider vector on the same link.
+using LimitOverlaps = std::map<LimitKey, double>;
+
 struct DesiredLimit {
   wire::Limit limit;
   const SampleSet* evidence = nullptr;      // Without it, an existing lease can only be renewed.
   TimePoint flood_time = TimePoint::min();  // The latest sign of the flood.
   std::optional<LinkCount> count;           // Of the rule's match.
+  LimitOverlaps overlaps;
   // The judged traffic before any limit, and at the victim. 0 if unknown.
   double flood_pps = 0;
   double delivered_pps = 0;
@@ -73,13 +78,15 @@ struct TrackedLease {
   int failure_count = 0;
   // Another process ordered it for an override, and this one has never desired it.
   bool is_foreign_override = false;
-  TimePoint state_time;  // When is_in_force() last changed, or the rate fell.
+  bool is_desired = true;  // By the latest send_orders().
+  TimePoint state_time;    // When is_in_force() last changed, or the rate fell.
 
   // The times of observations. A lease that another process ordered starts with its discovery.
   TimePoint flood_time = state_time;
   TimePoint count_time = state_time;
   TimePoint drop_time = state_time;  // When the rule's drop counter last changed.
   std::optional<LinkCount> count;
+  LimitOverlaps overlaps;
   FloodPause pause;
   double max_offered_pps = 0;  // Of all counts.
   std::optional<double> min_peak_pps;
@@ -100,6 +107,7 @@ struct TrackedLease {
 class LeaseController {
  public:
   using Leases = std::map<LeaseKey, TrackedLease>;
+  using LeaseSelector = std::function<bool(const LeaseKey&)>;
 
   // `on_change` runs after the answer to an order, or its failure.
   LeaseController(EventLoop& loop, Requester& requester, std::function<void()> on_change)
@@ -140,6 +148,8 @@ class LeaseController {
   std::ranges::subrange<Leases::const_iterator> find_link_leases(const DirectedLink& link) const;
   // Returns null unless a lease with this rule is in force.
   const TrackedLease* find_enforced_lease(const LimitKey& key) const;
+  // Returns null unless a lease with this rule has a count.
+  const TrackedLease* find_counted_lease(const LimitKey& key) const;
   bool has_held_lease(const LimitKey& key) const;
   // True if a limit at `asn` has been desired but not in force since `time`.
   bool has_unenforced_limit(Asn asn, TimePoint time) const;
@@ -150,8 +160,16 @@ class LeaseController {
   bool replaces_leases(Asn asn) const { return get_report(asn).replaces_leases(); }
   size_t get_free_rule_count(Asn asn) const { return get_report(asn).free_rule_count(); }
   const wire::RuleSupport& get_rule_support(const DirectedLink& link) const;
-  // These sum over the links, of which each counts with its largest match.
-  double sum_peak_pps(const std::function<bool(const LeaseKey&)>& is_selected = {}) const;
+  // A packet must pass every rule that it matches. A FlowSpec router applies only the first.
+  bool applies_all_rules(const DirectedLink& link) const {
+    return !get_rule_support(link).is_router_wide();
+  }
+  // Returns the peak count of `lease` on `link` without the packets that other selected leases
+  // count.
+  double get_exclusive_peak_pps(const DirectedLink& link, const TrackedLease& lease,
+                                const LeaseSelector& is_selected = {}) const;
+  // These count a packet once, although it may match several leases.
+  double sum_peak_pps(const LeaseSelector& is_selected = {}) const;
   double estimate_dropped_pps() const;
   // True if a member refused an order for lack of evidence, so that new samples are needed.
   bool lacks_evidence() const;

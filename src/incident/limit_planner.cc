@@ -4,6 +4,7 @@
 
 #include "catalog/override_scope.h"
 #include "common/protocol_limits.h"
+#include "incident/limit_overlaps.h"
 #include "lease/limit_request.h"
 #include "packet/filter_inclusion.h"
 
@@ -44,11 +45,6 @@ constexpr int kMaxAbandonedSignatureCount = 3;
 wire::Placement get_placement(EntryKind kind) {
   if (kind == EntryKind::kIngress) return wire::PLACEMENT_INGRESS;
   return kind == EntryKind::kReentry ? wire::PLACEMENT_REENTRY : wire::PLACEMENT_FALLBACK;
-}
-
-// Such a link also carries packets that entered the alliance elsewhere.
-bool has_transit(const DirectedLink& link, wire::Placement placement) {
-  return link.direction == wire::DIRECTION_OUT || placement == wire::PLACEMENT_FALLBACK;
 }
 
 TrafficFilter update_exemptions(TrafficFilter rule, const IncidentSettings& settings) {
@@ -295,9 +291,26 @@ class LimitPlanner {
                                is_changing_signatures(link, groups, group, judgement.traffic))) {
       layers.has_signature = false;
     }
-    judgement.decision = decide_limit(judgement.traffic, group,
-                                      get_figures(group.filter.vector, judgement.traffic), layers);
+    const FloodFigures figures = get_figures(group.filter.vector, judgement.traffic);
+    judgement.decision = decide_limit(judgement.traffic, group, figures, layers);
+    add_traversing_shares(link, figures, layers, judgement);
     return judgement;
+  }
+
+  // The operator's rate reaches the victim only if a rule also passes what other rules have passed.
+  void add_traversing_shares(const DirectedLink& link, const FloodFigures& figures,
+                             const RuleLayers& layers, Judgement& judgement) const {
+    if (!figures.tolerated_pps && !figures.capacity_pps) return;
+    LimitDecision& decision = judgement.decision;
+    LinkTraffic traffic = judgement.traffic;
+    // The flood of another vector may have a signature, and then takes none of the capacity.
+    traffic.peak_pps = sum_traversing_pps(input_.leases, {link, decision.filter}, traffic.peak_pps,
+                                          figures.tolerated_pps.has_value());
+    if (traffic.peak_pps == judgement.traffic.peak_pps) return;
+    const LimitDecision raised = decide_limit(traffic, *judgement.group, figures, layers);
+    decision.rate_pps = raised.rate_pps;
+    decision.probing_pps = raised.probing_pps;
+    if (!figures.tolerated_pps) decision.retransmitted_pps = raised.retransmitted_pps;
   }
 
   // Returns the key of `vector_rates` that would apply to a rule of `vector`.
@@ -726,6 +739,28 @@ class LimitPlanner {
     return is_superseded;
   }
 
+  // The fallback faces a flood entry that an operator has lifted, and no entry that needs it.
+  bool is_lifted_fallback(const LimitKey& key, const TrackedLease& lease) const {
+    if (lease.requested.placement() != wire::PLACEMENT_FALLBACK) return false;
+    bool is_lifted = false;
+    for (const SampleStream* stream : input_.streams) {
+      for (const ConfirmedEntry& entry : stream->found.entries) {
+        if (entry.key.link != key.link) continue;
+        if (entry.key.kind != EntryKind::kAdjacent) {
+          if (stream->source == SampleSource::kVictim || may_limit(entry)) return false;
+          continue;
+        }
+        if (input_.leases.has_unenforced_limit(entry.upstream_asn, TimePoint::max())) return false;
+        is_lifted |= std::ranges::any_of(plan_.entries, [&](const auto& element) {
+          const auto& [link, judged] = element;
+          return link.asn == entry.upstream_asn && judged.verdict == wire::VERDICT_FLOOD &&
+                 get_mode({link, key.rule}) == LinkOverride::MODE_LIFTED;
+        });
+      }
+    }
+    return is_lifted;
+  }
+
   // True if requests explain all of the vector's replies, including the dropped ones, and the count
   // of `lease` has them: it is most of them, or it is above the margin of that comparison and has
   // not been constant.
@@ -965,6 +1000,7 @@ class LimitPlanner {
       apply_operator_rate(key, desired.limit);
     }
     if (!desired.is_manual && is_superseded_fallback(key.link, lease)) return;
+    if (!desired.is_manual && is_lifted_fallback(key, lease)) return;
     if (!desired.is_manual && !judgement && is_replaced_by_vector_rules(key)) return;
     if (flood_time > now_ - kLimitHoldTime || is_ordered(mode, desired, lease)) {
       plan_.limits.insert_or_assign(key, std::move(desired));
