@@ -9,4 +9,4 @@ Independent testers (models) found these. Each has a test whose name starts with
 | A small entry that began long before its flood is missed | A new service that a flood later copies | L2 (b) protects a link within its earlier peak, and innocent links come first |
 | A flood without handshakes that predates its probes is normal | A busy service under a false alert | The same |
 | Seven forged partial checksums cause a gap, and six merged packets cause none | A receive offload; chance | A stream has no offload flag. Ignoring the sign gives a false "not seen", and heeding single ones gives every busy link a gap |
-| A capture with a slow clock is not found | An older capture of packets that never crossed | Searching the whole retention window multiplies false matches, so `?time=any` must ask for it |
+| A capture with a slow clock is not found | An older capture of packets that never crossed | Searching the whole retention window multiplies false matches, so `?time=any` must ask for it. An attempt that extended every window by 60 s also made accurate captures `unknown` for gaps at other times, and reported an expired packet as a coverage gap |

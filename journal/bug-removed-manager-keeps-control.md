@@ -24,7 +24,9 @@ roster does not fit the socket's buffer.
 **It was stopped or isolated then.** No manager accepts it afterwards, but its enforcers do. They now relay the roster
 exchange between their managers, and the removed one verifies the file as usual
 (`test_manager_that_was_stopped_during_its_removal_accepts_no_change`). An unsigned notice was rejected, because an
-enforcer's key could then disable every manager. This needs upgraded enforcers.
+enforcer's key could then disable every manager. This needs upgraded enforcers. An alert that arrived before the roster still got
+201 in 4 of 8 starts, so membership is checked again before the reply (0 of 16;
+`ReplicaThatLearnsOfItsRemovalAcknowledgesNoPendingAlert`).
 
 **What remains.** A manager that reaches no node with that roster gets the same messages as in a partition, in which it must
 accept alerts (`KnownIssueRemovedManagerWithoutAPathToAReplicaMissesItsRemoval`). Probes do not relay, so this includes a member without an enforcer.

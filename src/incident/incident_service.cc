@@ -316,7 +316,8 @@ void IncidentService::reply_to_alerts() {
       alert.id = alert.successor_id;
       alert.arrival_time = loop_.now();  // The successor's driver has reached no node yet.
     }
-    const Result<const IncidentRecord*> record = find_incident(alert.id);
+    // A starting replica may have learned of its removal since it accepted the alert.
+    const auto record = check_membership().and_then([&] { return find_incident(alert.id); });
     if (!record) {
       alert.on_done(tl::unexpected(record.error()));
       continue;
@@ -705,9 +706,7 @@ void IncidentService::update_stored_alert_times() {
   const ReplicaClocks clocks = read_replica_clocks();
   for (auto& [id, times] : stored_alert_times_) times.apply_clocks(clocks);
   // Only a third replica can have closed a duplicate without knowing of another replica's alert.
-  const auto roster = roster_.get();
-  const Member* member = roster->find_member(local_asn_);
-  const bool has_third_replica = member != nullptr && member->managers.size() > 2;
+  const bool has_third_replica = get_replica_count() > 2;
   for (const IncidentRecord* target : catalog_.get_targets()) {
     std::set<std::string> ids = catalog_.get_served_ids(*target);
     ids.insert(target->id);

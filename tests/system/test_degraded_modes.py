@@ -138,7 +138,6 @@ def remove_first_manager(lab, is_stopped):
 
 def test_manager_that_was_stopped_during_its_removal_accepts_no_change(start_lab):
     removed = remove_first_manager(start_lab(make_chain()), is_stopped=True)
-    wait_for_metric(removed, "roster_newest_version", lambda version: version == 2)
     wait_until(lambda: removed.get("/v1/status")["history"] != "catching_up")
     assert removed.request("POST", "/v1/incidents", ALERT).status == 503
 

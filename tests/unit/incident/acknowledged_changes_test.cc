@@ -148,6 +148,15 @@ TEST_F(AcknowledgedChangeTest, ReplicaThatRosterRemovedAcceptsNoChange) {
   EXPECT_TRUE(close_incident(0));
 }
 
+TEST_F(AcknowledgedChangeTest, ReplicaThatLearnsOfItsRemovalAcknowledgesNoPendingAlert) {
+  start_alliance();
+  RosterHolder& roster = get_roster_holder(get_node(1));
+  std::vector<Member> members = roster.get()->get_members();
+  members.front().managers.pop_back();
+  loop_.post([&] { roster.set(make_test_roster(members, 2)); });
+  EXPECT_FALSE(submit_alert(make_alert(), 1));
+}
+
 TEST_F(AcknowledgedChangeTest, LaterRateWinsAgainstReplicaWithMoreEvents) {
   start_limited_flood();
   connect_replicas(false);
