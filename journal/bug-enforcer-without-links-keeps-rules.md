@@ -9,6 +9,8 @@
 **Fix:** A manager ends the leases of a connected enforcer that has no link. Treating it like the others was rejected: one that is
 still listed but shut down would make every close and `revoke --all` fail.
 
-**Cost:** None. If that enforcer is unreachable or no longer listed, its rules still last until they expire.
+**Not fixed:** The drop counts of these leases are not recorded (`KnownIssueEnforcerWithoutLinksLosesItsDropCounts`). No fix was tried.
+
+**Cost:** A move to another enforcer leaves a gap, of 0.5 s in a tester's runs. If that enforcer is unreachable or no longer listed, its rules still last until they expire.
 
 **Test:** `ReloadTest.LeaseLeavesAnEnforcerThatHasNoLinkLeft`.

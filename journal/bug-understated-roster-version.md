@@ -11,6 +11,9 @@ without `allow_fallback`. Release 0.4.0 refused that.
 an answer describes the link, and lets a lease from before the join be renewed. The promises have no exception for a
 joining network any more.
 
+**Regression:** A later tester (a model) restarted a FlowSpec enforcer, and the lost lease was refused as new. A lease that was live in the
+last 120 s may now return (`LeaseFromBeforeTheJoinReturnsOnlySoonAfterItsLoss`).
+
 **Cost:** Once the link's member has installed the roster, a victim that has not gets no new limit there without
 `allow_fallback`, as in 0.4.0. Its orders equal those of a lying one, so no host can tell them apart. A requester
 can keep a lease from before the join by not installing the roster, until the host's operator revokes it.

@@ -201,7 +201,11 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   for (Rule rule : rules) {
     if (!has_restored_leases_) {
       table_.restore_leases(rule, loop_.now());
-      if (const auto counter = take_inherited_counter(rule.match)) {
+      if (auto counter = take_inherited_counter(rule.match)) {
+        // A lower count comes from a saved ruleset, whose drops the stored count includes.
+        const uint64_t kept_count =
+            std::min(counter->listed_count, rule.dropped_packet_count.value_or(0));
+        counter->earlier_count += std::exchange(counter->listed_count, kept_count) - kept_count;
         drop_counters_[rule.match] = *counter;
       }
     }

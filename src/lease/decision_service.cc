@@ -121,6 +121,12 @@ Result<> DecisionService::check_approval(const Lease& lease, wire::LeaseState st
     return make_error(ErrorCode::kConflict, "incident {} of lease {} is closed", lease.incident_id,
                       lease.id);
   }
+  if (enforcers_.has_ambiguous_revocation(lease)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "another link's revocation may cover lease {}; repeat the request when its "
+                      "enforcer is connected",
+                      lease.id);
+  }
   const uint64_t revocation_id = decisions.find_revocation_time(lease);
   if (condition.revocation_id && *condition.revocation_id != revocation_id) {
     return make_error(ErrorCode::kConflict, "the revocation_id of lease {} is now {}, not {}",

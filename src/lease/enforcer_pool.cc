@@ -84,6 +84,7 @@ void EnforcerPool::terminate_all_leases(const NodeId& node, const wire::Enforcer
 void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status) {
   std::ranges::copy(status.nonce_key(), enforcer.nonce_key.begin());
   enforcer.view.is_connected = true;
+  enforcer.has_sent_whole_table = true;
   enforcer.leases.merge(enforcer.unlisted_leases);
   enforcer.unlisted_leases = std::exchange(enforcer.leases, {});
   enforcer.needs_all_decisions = true;
@@ -319,6 +320,16 @@ void EnforcerPool::confirm_storage(const std::set<std::string>& names,
 
 LeaseVerdict EnforcerPool::get_verdict(const Lease& lease) const {
   return decisions_.get_verdict(lease, loop_.now());
+}
+
+bool EnforcerPool::has_ambiguous_revocation(const Lease& lease) const {
+  const auto enforcer = enforcers_.find(find_enforcer("", lease.match.link.value));
+  if (enforcer == enforcers_.end() || enforcer->second.has_sent_whole_table) return false;
+  return std::ranges::any_of(list_links(enforcer->second), [&](const LinkId& link) {
+    Lease moved = lease;
+    moved.match.link = link;
+    return decisions_.find_revocation_time(moved) > decisions_.find_revocation_time(lease);
+  });
 }
 
 std::set<LinkId> EnforcerPool::list_links(const Enforcer& enforcer) const {

@@ -53,6 +53,9 @@ class EnforcerPool {
   // Passes true to `on_done` if each enforcer in `names` has those decisions on its disk.
   void confirm_storage(const std::set<std::string>& names, std::function<void(bool)> on_done);
   LeaseVerdict get_verdict(const Lease& lease) const;
+  // True if another link has a later revocation, which covers `lease` only if its enforcer is
+  // router-wide, and that enforcer has not connected yet.
+  bool has_ambiguous_revocation(const Lease& lease) const;
   const DecisionTable& get_decisions() const { return decisions_; }
   // Raises the dropped_packet_count of a status without a rule to that of its last rule.
   void add_final_drop_count(wire::LeaseStatus& status) const;
@@ -103,6 +106,7 @@ class EnforcerPool {
     std::vector<std::string> missing_link_warnings;
     wire::EnforcerRequest unsent_request;
     size_t unsent_command_bytes = 0;
+    bool has_sent_whole_table = false;  // At least once since this process started.
     bool needs_all_decisions = false;
     bool has_command_timeout = false;          // Since its latest status.
     bool has_sent_complete_decisions = false;  // At least once since this process started.

@@ -143,6 +143,15 @@ const wire::LeaseStatus* LeaseAudit::find_status(const std::string& lease_id) co
   return record == records_.end() ? nullptr : &record->second.status;
 }
 
+bool LeaseAudit::was_recently_live(const std::string& lease_id) const {
+  const auto record = records_.find(lease_id);
+  if (record == records_.end()) return false;
+  const wire::LeaseState state = record->second.status.state();
+  return is_live(state) ||
+         (state == wire::LEASE_STATE_EXPIRED &&
+          record->second.unix_ms >= to_unix_ms(clock_.wall_now() - kMaxRuleLifetime));
+}
+
 std::vector<wire::LeaseStatus> LeaseAudit::list_live_leases() const {
   std::vector<wire::LeaseStatus> leases;
   leases.reserve(live_lease_ids_.size());

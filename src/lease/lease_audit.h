@@ -28,6 +28,9 @@ class LeaseAudit {
 
   // Returns the lease's last recorded status, or null.
   const wire::LeaseStatus* find_status(const std::string& lease_id) const;
+  // True if the lease is recorded as live, or as expired within a rule's lifetime. An enforcer's
+  // restart may have lost it.
+  bool was_recently_live(const std::string& lease_id) const;
   // Returns the leases that are recorded as live.
   std::vector<wire::LeaseStatus> list_live_leases() const;
   // Returns the leases that ended in `state` so recently that their rule or an order may still

@@ -234,7 +234,10 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   if (limit.evidence().ages_ms().empty() || is_renewal) {
     return grant_lease(*lease, std::move(command), on_done);
   }
-  if (auto refusal = check_new_limit(*lease, links_, policy_)) return on_done(std::move(*refusal));
+  if (auto refusal = check_new_limit(*lease, links_, policy_);
+      refusal && !audit_->was_recently_live(lease->id)) {
+    return on_done(std::move(*refusal));
+  }
   // A burst of orders that cannot succeed must not use up the evaluations.
   if (order.withdrawn_lease_ids().empty() && limit.replaceable_lease_ids().empty() &&
       lacks_rule_capacity(*lease)) {

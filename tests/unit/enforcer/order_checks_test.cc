@@ -296,6 +296,18 @@ TEST_F(JoinedMemberTest, LeaseFromBeforeTheJoinIsRenewedUntilItsRequesterHasTheR
   EXPECT_EQ(order_transit_limit(2).refusal(), wire::REFUSAL_FORBIDDEN);
 }
 
+TEST_F(JoinedMemberTest, LeaseFromBeforeTheJoinReturnsOnlySoonAfterItsLoss) {
+  probes_.links.back().kind = wire::LINK_KIND_EXTERNAL;
+  order_transit_limit(1);
+  probes_.links.back().kind = wire::LINK_KIND_MEMBER;
+  kill_enforcer();
+  router_.get_rules().clear();
+  start_enforcer();
+  EXPECT_EQ(order_transit_limit(1).state(), wire::LEASE_STATE_ACTIVE);
+  loop_.run_for(4min);
+  EXPECT_EQ(order_transit_limit(1).refusal(), wire::REFUSAL_POLICY);
+}
+
 TEST_F(OrderChecksTest, KnownIssueMemberLimitsPrefixThatAnotherAlsoLists) {
   start_member();
   requester_ = kOtherVictim;

@@ -180,6 +180,21 @@ TEST_F(ReloadTest, LeaseLeavesAnEnforcerThatHasNoLinkLeft) {
   replicas_[0].service.reset();
 }
 
+TEST_F(ReloadTest, KnownIssueEnforcerWithoutLinksLosesItsDropCounts) {
+  start_member();
+  place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  for (Link& link : probes_.links) link.enforcer_name = "";
+  MemoryEventLog log(loop_);
+  restart_manager(0, log, replicas_[0].log.events);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(11s);
+  const uint64_t drop_count =
+      log.events.empty() ? 0 : log.events.back().lease().leases(0).dropped_packet_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 100), "Which is: 0\n");
+  replicas_[0].service.reset();
+}
+
 TEST_F(SharingTest, SecondRequesterGetsHalfOfAFullEnforcer) {
   start_member();
   EXPECT_EQ(order_hosts(1, 12), 10);

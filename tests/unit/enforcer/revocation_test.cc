@@ -203,6 +203,20 @@ TEST_F(RouterWideDecisionTest, HoldCoversEveryLink) {
   EXPECT_EQ(count_rules(), 1);
 }
 
+TEST_F(RouterWideDecisionTest, ApprovalFailsUntilTheManagerKnowsWhatARevocationCovers) {
+  start_member();
+  ASSERT_TRUE(revoke_lease(place_order(make_order())));
+  const wire::LeaseStatus revoked = order_on_second_link();
+  loop_.run_for(kSettleTime);
+  kill_enforcer();
+  restarted_log_.copy_count = 2;
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  EXPECT_FALSE(approve_lease(revoked));
+  start_enforcer();
+  ASSERT_TRUE(approve_lease(revoked));
+  EXPECT_TRUE(has_rule(order_on_second_link().state()));
+}
+
 TEST_F(RouterWideDecisionTest, LiftedRevocationAllowsEveryLink) {
   start_member();
   const wire::LeaseStatus lease = place_order(make_order());
@@ -656,6 +670,19 @@ TEST_F(RouterRebootTest, CountContinuesWhenTheLeaseReturns) {
   place_order(make_withdrawal(lease));
   loop_.run_for(1s);
   EXPECT_NE(place_order(make_order()).drop_counter_id(), counter_id);
+}
+
+TEST_F(RouterRebootTest, DropsOfASavedRulesetCountOnce) {
+  start_member();
+  place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 1000;
+  loop_.run_for(6s);
+  kill_enforcer();
+  router_.get_rules().begin()->second.dropped_packet_count = 600;
+  start_enforcer();
+  router_.get_rules().begin()->second.dropped_packet_count = 610;
+  loop_.run_for(6s);
+  EXPECT_EQ(fetch_leases().first.at(0).dropped_packet_count(), 1010);
 }
 
 TEST_F(RouterRebootTest, RecordHasTheCountOfALeaseThatDoesNotReturn) {
