@@ -11,7 +11,8 @@ changed over 2 s after its arrival. Such an alert is accepted without its rate.
 
 **Cost.** Such a request waits up to 3 s longer. Of two that waited with the same setting, the second can get 409.
 
-**Left.** A replica that resumes into a partition does not know the later change. A sender's retry after a restart is a
-new request.
+**Left.** A replica that resumes into a partition does not know the later change. An alert that its sender retries
+after the update is a new request, whose rate replaces the update as the manual says. The tester's case with a real
+Alertmanager still ends with the alert's rate, probably for that reason.
 
 **Test.** `DelayedRequestTest`.

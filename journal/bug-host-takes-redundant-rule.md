@@ -9,6 +9,10 @@ ordered a rule for the SYN flood that the prefix rule limited, and so took a nea
 that have the whole flood. A host that has left the aggregate orders no rule below that rate, if the prefix rule is
 equivalent. Omitting every covered rule was rejected: a prefix rule ends only after the remaining hosts have their own.
 
+**Regression.** Another tester (a model) showed that a small flood of another vector then got no rule, because its rate
+alone passed the test of equivalence. The prefix rule must now match 98% of the flood's samples
+(`HostThatLeavesAggregateGetsRuleForSmallFloodOfOtherVector`).
+
 **Cost.** Such a host sends no order with its query, so its rules take one more round trip. The findings have one more
 optional field.
 

@@ -13,6 +13,9 @@ Refusing the requests of closed connections instead would break clients that hal
 
 **Cost.** Such an alert waits up to 3 s longer. A detector's alert that is over 60 s old is dropped.
 
-**Left.** A replica that resumes into a partition does not know the close.
+**Left.** A replica that resumes into a partition does not know the close, and accepts the alert as if the other
+replica had failed (`KnownIssueDelayedAlertUndoesCloseDuringPartition`). Its orders carry the alert's arrival time, so the
+members reject them, and the incident is closed when the replicas meet (`DelayedAlertInstallsNoRuleAfterCloseDuringPartition`).
+An attempt to refuse the alert from the local enforcers' record of the close did not change the reply.
 
 **Test.** `AlertThatWaitedAtPausedReplicaDoesNotUndoLaterClose`, `DetectorAlertThatOutlastedRetentionOpensNoIncident`.

@@ -10,6 +10,9 @@ Their histories before and after it are byte for byte the same. The violations a
 **Cause:** A rule remembers only the SYNs that earlier rules passed. Alerts for a /22 and for a /24 in it put two rules on the victim's
 link, behind one at the ingress. A client from an unverified network then needs a fourth SYN, and 45% time out.
 
+With the checker's narrower exemptions for overrides, 16 of 1,000 `overrides` schedules from seed 88100000 failed `clients`. Ten were
+read. Nine have the rules of a host and of its prefix on one link, which suggests this cause. One was an error of the checker.
+
 **Attempt:** With a lab router whose rules on one link all record a SYN before any drops it, three timings of three pass.
 That confirms the cause, but was not kept: nftables, XDP and the [socket protocol](../docs/socket-protocol.md) would have to
 change too, or the simulator would test a router that does not exist. Rules on different links would still add up.

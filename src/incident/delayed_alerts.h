@@ -34,9 +34,9 @@ class DelayedAlerts {
   // override was set, after `arrival_time`.
   Result<> check_change(const wire::IncidentEvent& change,
                         std::optional<TimePoint> arrival_time) const;
+  Duration get_delay(std::optional<TimePoint> arrival_time) const;
 
  private:
-  Duration get_delay(std::optional<TimePoint> arrival_time) const;
   bool is_within_delay(WallTime time, Duration delay) const;
   bool is_within_delay(EventRank order, Duration delay) const;
   void poll_history(TimePoint deadline);

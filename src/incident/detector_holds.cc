@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kFirstFindingsTimeout = 10s;
 // A probe may never return.
 constexpr Duration kDisconnectedDetectorTimeout = 15min;
+// A flood lasts through pauses of 45 s. Its latest sign is up to 3 s older than its last packet,
+// and the detector needs up to 3 s for the next pulse.
+constexpr Duration kMaxHeldPauseDuration = 51s;
 
 FloodReport make_report(const Alert& alert) {
   return {alert.filter, alert.dominant_vectors};
@@ -71,8 +74,10 @@ void DetectorHolds::add_held_floods(const IncidentRecord& target, const Incident
     // A rule hides its flood, so only its member can show that it has ended.
     const bool is_unobserved =
         std::ranges::count(view.unreached, Asn{lease.asn()}, &UnreachedMember::asn) > 0;
-    if (is_unobserved && limits_flood(lease))
-      flood_time = std::max(flood_time, now - 1ms * lease.flood_age_ms());
+    // A flood that was seen to stop is backdated, so that its hold covers only a pause.
+    const Duration extra_age = is_unobserved ? 0s : kDetectorSilenceTimeout - kMaxHeldPauseDuration;
+    if ((is_unobserved || view.findings.is_pulsed()) && limits_flood(lease))
+      flood_time = std::max(flood_time, now - 1ms * lease.flood_age_ms() - extra_age);
   }
   std::set<int> vectors = list_flood_vectors(view.findings);
   // A flood whose end is not stored may have lasted until this process started.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "incident/host_traffic.h"
 #include "incident/limit_planner.h"
 #include "packet/filter_inclusion.h"
 
@@ -36,8 +37,11 @@ bool EnclosingRules::is_covered(const LimitKey& key, DesiredLimit& desired) cons
   for (const wire::IncidentFindings::Lease& lease : settings_.aggregate_leases) {
     const std::optional<LimitKey> wider = parse_limit_key(lease);
     if (!wider || wider->link != key.link) continue;
+    const double matched_fraction = measure_matched_fraction(wider->rule, *desired.evidence);
+    // A small flood is within `max_pps` even if the prefix rule drops none of it.
     if (lease.has_min_host_rule_pps() &&
-        (desired.is_manual || desired.flood_pps >= lease.min_host_rule_pps())) {
+        (desired.is_manual || matched_fraction < 1 - kMaxEffectivePassedFraction ||
+         desired.flood_pps >= lease.min_host_rule_pps())) {
       continue;
     }
     if (lease.has_missing_host_rule_count()) {
@@ -46,8 +50,7 @@ bool EnclosingRules::is_covered(const LimitKey& key, DesiredLimit& desired) cons
       }
       continue;
     }
-    const double dropped_fraction =
-        measure_matched_fraction(wider->rule, *desired.evidence) * (1 - lease.passed_fraction());
+    const double dropped_fraction = matched_fraction * (1 - lease.passed_fraction());
     has_equivalent_rule |= (1 - dropped_fraction) * desired.flood_pps <= max_pps ||
                            (desired.delivered_pps > 0 && desired.delivered_pps <= max_pps);
   }

@@ -113,6 +113,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   if (profile_.usual_completed_pps) {
     findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);
   }
+  findings.set_is_pulsed(flood_time_ > first_pause_time_);
   findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
   if (profile_.saturation_pps) findings.set_saturation_pps(*profile_.saturation_pps);
   findings.set_round_count(rounds_.get_round_count());
@@ -696,6 +697,10 @@ bool IncidentDriver::reconcile_limits() {
       std::max(plan.unexplained_pps, victim_.offered_pps - 2 * sampled_pps) > get_sought_pps();
   for (const DesiredLimit& limit : plan.limits | std::views::values) {
     flood_time_ = std::max(flood_time_, limit.flood_time);
+  }
+  const auto is_paused = [&](const DesiredLimit& limit) { return limit.pause.time > flood_time_; };
+  if (!plan.limits.empty() && std::ranges::all_of(plan.limits | std::views::values, is_paused)) {
+    first_pause_time_ = std::min(first_pause_time_, now);
   }
   verdict_time_ = std::max(verdict_time_, plan.flood_time);
   const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);

@@ -157,6 +157,7 @@ class IncidentDriver {
   std::optional<bool> is_impaired_;
   TimePoint verdict_time_ = TimePoint::min();  // Like `flood_time_`, but also without a limit.
   TimePoint flood_time_ = TimePoint::min();
+  TimePoint first_pause_time_ = TimePoint::max();  // Of all limited floods at once.
   CallbackGuard guard_;
 };
 

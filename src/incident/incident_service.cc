@@ -125,7 +125,10 @@ void IncidentService::process_alert(Alert alert, ChangeCallback on_done) {
     pending.on_done = chain_alert_changes(alert, *covering, std::move(pending.on_done));
     pending.successor_id = store_repeated_alert(pending.id, alert, std::move(on_stored));
   }
-  supervisor_.get_replica(catalog_.find_target(pending.id)->id).record_alert();
+  // The members reject its orders if they know of a close while it waited.
+  const Duration min_age =
+      std::max<Duration>(delayed_alerts_.get_delay(alert.arrival_time) - kMaxClockSkew, 0s);
+  supervisor_.get_replica(catalog_.find_target(pending.id)->id).record_alert(min_age);
   if (pending.on_done) pending_alerts_.push_back(std::move(pending));
   schedule_update(0s);
 }

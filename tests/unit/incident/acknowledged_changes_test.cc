@@ -737,6 +737,27 @@ TEST_F(AcknowledgedChangeTest, KnownIssueCloseThatReachesNoProbeOrReplicaDoesNot
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_open_incidents(1), 0), "Which is: 1");
 }
 
+TEST_F(AcknowledgedChangeTest, DelayedAlertInstallsNoRuleAfterCloseDuringPartition) {
+  start_alliance();
+  add_flow(kFromC, 2000);
+  connect_replicas(false);
+  get_manager_loop('a', 1).pause_for(15s);
+  Alert alert = make_alert();
+  alert.arrival_time = loop_.now();
+  open_incident();
+  run_for(3s);
+  ASSERT_TRUE(close_incident());
+  run_for(*alert.arrival_time + 15s - loop_.now());
+  get_service(1).submit_alert(alert, nullptr);
+  expect_limits_throughout({}, 20s);
+  connect_replicas(true);
+  expect_limits_throughout({}, 15s);
+  EXPECT_EQ(count_open_incidents(1), 0);
+  ASSERT_TRUE(submit_alert(make_alert(), 1));
+  run_for(3s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 TEST_F(AcknowledgedChangeTest, KnownIssueDelayedAlertUndoesCloseDuringPartition) {
   start_alliance();
   connect_replicas(false);
@@ -1086,6 +1107,36 @@ TEST_F(AcknowledgedChangeTest, SuccessorOfAlertBeforeCloseRestoresNoLiftOrRate) 
   expect_limits_throughout({"c-edge"}, 8s);
   EXPECT_THAT(get_view().link_overrides, testing::IsEmpty());
   EXPECT_LT(get_view().findings.tolerated_pps(), 100);
+}
+
+class PulsedFloodCloseTest : public AcknowledgedChangeTest {
+ protected:
+  void close_in_second_pause() {
+    start_limited_flood();
+    for (const double pps : {0, 2000, 0}) {
+      flood_->pps = pps;
+      run_for(pps == 0 ? 25s : 3s);
+    }
+    ASSERT_TRUE(close_incident());
+  }
+};
+
+TEST_F(PulsedFloodCloseTest, HoldsAgainstDetectorAtNextPulse) {
+  enable_detector();
+  close_in_second_pause();
+  run_for(19s);
+  flood_->pps = 2000;
+  run_for(15s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
+TEST_F(PulsedFloodCloseTest, DoesNotHideFloodAfterLongerPause) {
+  enable_detector();
+  close_in_second_pause();
+  run_for(30s);
+  flood_->pps = 2000;
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
 TEST_F(AcknowledgedChangeTest, KnownIssueCloseBetweenTwoPulsesDoesNotHold) {

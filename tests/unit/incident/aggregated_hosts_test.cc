@@ -393,6 +393,16 @@ TEST_F(AggregatedHostsTest, HostThatLeavesAggregateGetsNoRuleForSpreadFlood) {
   EXPECT_EQ(get_rules().size(), 2);
 }
 
+TEST_F(AggregatedHostsTest, HostThatLeavesAggregateGetsRuleForSmallFloodOfOtherVector) {
+  start_aggregated_flood(wire::VECTOR_ANY);
+  add_reflection(500, 3);
+  run_for(10s);
+  Flow& flood = add_flow(kFromC, 25, format_address(3));
+  flood.spec.vector = wire::VECTOR_ICMP;
+  run_for(30s);
+  EXPECT_LT(measure_delivered_pps(flood, 2s), 5);
+}
+
 // Hosts 1 to 3 share one rule, although the member has a free one by now.
 class MemberAggregateTest : public AggregatedHostsTest {
  protected:
