@@ -15,3 +15,6 @@ two counts would be simpler, but would pass twice the tolerated rate if the frag
 
 **Cost.** One more pass over the evidence window for each limit that has transit or an overlapping vector. A FlowSpec router
 applies only the first matching route, so its overlapping rules still divide the rate as if their floods were separate.
+
+**Remaining.** Two rules in series can still pass less than the wider one's rate: 780 of 1,000 pps at the end of one run on
+nftables. An outbound entry's `offered_pps` is still its link's count, transit included.
