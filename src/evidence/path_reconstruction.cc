@@ -285,25 +285,55 @@ bool may_be_copies(const std::vector<uint32_t>& samples, const Matches& matches,
          });
 }
 
-// In a routing loop, a customer of the origin returns a packet on the link that delivered it. That
-// inbound match is no entry if the packet also arrived on another link. Returns true for a loop.
-bool remove_loop_matches(Asn origin, Matches& matches) {
+// True if `link` has the inputs of `samples` in several buckets. A looping packet arrives once.
+bool carries_copies(const RoundResult& round, const LinkObservation& link,
+                    std::span<const uint32_t> samples) {
+  constexpr double kMaxBucketsPerPacket = 1.25;  // Clients retransmit some.
+  std::set<uint64_t> hashes;
+  for (const uint32_t sample : samples) hashes.insert(round.get_input_hashes()[sample]);
+  const auto trial_count = std::ranges::count_if(
+      link.matched_trials, [&](const auto& trial) { return hashes.contains(trial.input_hash); });
+  return static_cast<double>(trial_count) >
+         kMaxBucketsPerPacket * static_cast<double>(hashes.size());
+}
+
+// In a routing loop, a customer of the origin returns the packets that it receives. Removes the
+// inbound matches of such returns from the `matches` of `samples`. Returns true for a loop.
+bool remove_loop_matches(const RoundResult& round, const UncertainPeers& uncertain_peers,
+                         std::span<const uint32_t> samples, Matches& matches) {
+  const Asn origin = round.get_origin();
+  Matches exits;
+  Matches returns;
+  for (const LinkObservation* match : matches) {
+    if (match->link.asn == origin && match->kind == wire::LINK_KIND_CUSTOMER)
+      (match->is_inbound() ? returns : exits).push_back(match);
+  }
+  if (exits.empty() || returns.empty()) return false;
   const auto is_return = [&](const LinkObservation* match) {
-    return match->link.asn == origin && match->kind == wire::LINK_KIND_CUSTOMER &&
-           match->is_inbound() && std::ranges::any_of(matches, [&](const LinkObservation* other) {
-             return other->link == DirectedLink{origin, match->link.id, wire::DIRECTION_OUT};
-           });
+    return std::ranges::count(returns, match) > 0;
   };
-  Matches remaining;
-  std::ranges::remove_copy_if(matches, std::back_inserter(remaining), is_return);
-  const auto is_upstream = [&](const LinkObservation* match) {
+  const auto is_arrival = [&](const LinkObservation* match) {
     return (match->link.asn == origin ? match->is_inbound()
                                       : match->is_peer_link(wire::DIRECTION_OUT, origin)) &&
-           is_above_noise(match);
+           !is_return(match) && is_above_noise(match);
   };
-  if (remaining.size() == matches.size() || std::ranges::none_of(remaining, is_upstream))
-    return false;
-  matches = std::move(remaining);
+  // A packet that returns on a second link from a detour needs a further exit to be delivered.
+  const SampleGraph graph(round, uncertain_peers, samples[0], matches);
+  const auto has_further_exit = [&](const auto& element) {
+    const auto& [asn, node] = element;
+    return node.exit_count > (asn == origin ? 1 : 0);
+  };
+  if (const auto arrival = std::ranges::find_if(matches, is_arrival);
+      arrival == matches.end() || carries_copies(round, **arrival, samples) ||
+      graph.has_unobserved_edge(origin, wire::DIRECTION_OUT) ||
+      std::ranges::any_of(graph.get_nodes(), has_further_exit)) {
+    std::erase_if(returns, [&](const LinkObservation* match) {
+      return std::ranges::none_of(
+          exits, [&](const auto* exit) { return exit->link.id == match->link.id; });
+    });
+  }
+  if (returns.empty() || std::ranges::none_of(matches, is_arrival)) return false;
+  std::erase_if(matches, is_return);
   return true;
 }
 
@@ -334,7 +364,7 @@ RoundPaths attribute_samples(const RoundResult& round) {
   std::vector<bool> has_looped(groups.size());
   for (const auto& [group, samples] : samples_by_group) {
     const uint32_t sample = samples[0];
-    if (remove_loop_matches(round.get_origin(), *matches[sample])) {
+    if (remove_loop_matches(round, uncertain_peers, samples, *matches[sample])) {
       for (const uint32_t index : samples) has_looped[index] = true;
     }
     const SampleGraph graph(round, uncertain_peers, sample, *matches[sample]);

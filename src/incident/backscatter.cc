@@ -1,6 +1,7 @@
 #include "incident/backscatter.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace bifrost {
@@ -32,8 +33,29 @@ constexpr std::array<Exchange, 8> kExchanges = {
 struct RequestTally {
   size_t sample_count = 0;
   double max_reply_count = 0;
+  std::set<ReplySource> reply_sources;
+
+  // A copy of `request` must not pass for its reply.
+  void add_reply_sources(const DigestInput& request, Vector reply_vector) {
+    const bool resembles_reply = matches_vector(request, reply_vector);
+    if (!resembles_reply) reply_sources.emplace(request.get_destination());
+    const std::optional<uint16_t> port = request.get_destination_port();
+    if (port && !(resembles_reply && port == request.get_source_port()))
+      reply_sources.emplace(*port);
+  }
 };
 using RequestTallies = std::map<std::pair<DirectedLink, Vector>, RequestTally>;
+
+bool holds_for_most(const SampleSet& samples, const auto& predicate) {
+  return static_cast<double>(std::ranges::count_if(samples.samples, predicate, &Sample::input)) >
+         kMinOwnSourceFraction * static_cast<double>(samples.samples.size());
+}
+
+void add_customer_links(const RoundResult& round, std::set<DirectedLink>& links) {
+  for (const LinkObservation* link : round.find_arrival_links(round.get_origin())) {
+    if (link->kind == wire::LINK_KIND_CUSTOMER) links.insert(link->link);
+  }
+}
 
 void count_requests(const RoundResult& round, const Prefix& destination, RequestTallies& tallies) {
   const MemberObservation* origin = round.find_member(round.get_origin());
@@ -57,6 +79,7 @@ void count_requests(const RoundResult& round, const Prefix& destination, Request
         RequestTally& tally =
             tallies[{{exit.link.asn, exit.link.id, wire::DIRECTION_IN}, exchange.reply}];
         ++tally.sample_count;
+        tally.add_reply_sources(input, exchange.reply);
         tally.max_reply_count += exchange.max_reply_count * samples.details[index].weight;
       }
     }
@@ -72,10 +95,15 @@ void BackscatterBounds::add_window(const EvidenceWindow& window, const Prefix& d
   for (const EvidenceWindow::Round& round : window.get_rounds()) {
     batches.push_back(&round.result->get_samples());
     count_requests(*round.result, destination, tallies);
+    if (!tallies.empty()) add_customer_links(*round.result, customer_links_);
   }
   const TimePoint time = window.get_rounds().back().newest_time;
+  std::erase_if(request_times_,
+                [&](const auto& each) { return each.second < time - kMaxReplyDelay; });
   for (const auto& [key, tally] : tallies) {
     if (tally.sample_count < kMinGroupSampleCount) continue;
+    for (const ReplySource& source : tally.reply_sources)
+      request_times_[{key.second, source}] = time;
     std::map<TimePoint, double>& rates = max_reply_pps_[key];
     rates.erase(rates.begin(), rates.lower_bound(time - kMaxReplyDelay));
     rates[time] = tally.max_reply_count * get_pps_per_packet(batches);
@@ -84,15 +112,31 @@ void BackscatterBounds::add_window(const EvidenceWindow& window, const Prefix& d
 
 bool BackscatterBounds::explains_traffic(const DirectedLink& link, const TrafficFilter& filter,
                                          const SampleSet& samples, double pps) const {
-  const auto rates = max_reply_pps_.find({link, filter.vector});
-  if (rates == max_reply_pps_.end()) return false;
-  const auto own_source_count = std::ranges::count_if(samples.samples, [&](const Sample& sample) {
-    return filter.destination.contains(sample.input.get_source());
+  if (!customer_links_.contains(link) || !holds_for_most(samples, [&](const DigestInput& input) {
+        return filter.destination.contains(input.get_source());
+      })) {
+    return false;
+  }
+  // Another link than that of the requests may be another customer's.
+  const bool accepts_any_link = has_requested_sources(filter.vector, samples);
+  double max_pps = 0;
+  for (const auto& [key, rates] : max_reply_pps_) {
+    if (key.second != filter.vector || (key.first != link && !accepts_any_link)) continue;
+    const std::ranges::subrange recent_rates(
+        rates.lower_bound(samples.get_newest_time() - kMaxReplyDelay), rates.end());
+    if (recent_rates.empty()) continue;
+    max_pps += std::ranges::max(recent_rates | std::views::values);
+    if (pps <= max_pps) return true;
+  }
+  return false;
+}
+
+bool BackscatterBounds::has_requested_sources(Vector vector, const SampleSet& samples) const {
+  return holds_for_most(samples, [&](const DigestInput& input) {
+    const std::optional<uint16_t> port = input.get_source_port();
+    return request_times_.contains({vector, input.get_source()}) ||
+           (port && request_times_.contains({vector, *port}));
   });
-  return static_cast<double>(own_source_count) >
-             kMinOwnSourceFraction * static_cast<double>(samples.samples.size()) &&
-         std::any_of(rates->second.lower_bound(samples.get_newest_time() - kMaxReplyDelay),
-                     rates->second.end(), [&](const auto& rate) { return pps <= rate.second; });
 }
 
 bool may_include_backscatter(std::span<const Sample> samples, const Prefix& destination) {

@@ -1,10 +1,15 @@
 // Requests with forged sources in an incident's destination make the destination reply to itself.
-// The replies enter on the customer link that delivered the requests, and are no flood there.
+// The replies enter on a customer link of its member, and are no flood there.
 #pragma once
+
+#include <variant>
 
 #include "evidence/entries.h"
 
 namespace bifrost {
+
+// The address or the port from which a reply comes.
+using ReplySource = std::variant<IpAddress, uint16_t>;
 
 class BackscatterBounds {
  public:
@@ -15,6 +20,12 @@ class BackscatterBounds {
                         const SampleSet& samples, double pps) const;
 
  private:
+  // True if nearly all `samples` of `vector` come from where recent requests went.
+  bool has_requested_sources(Vector vector, const SampleSet& samples) const;
+
+  std::set<DirectedLink> customer_links_;  // Inbound, of the victim's member.
+  // By reply vector: the time of the latest request.
+  std::map<std::pair<Vector, ReplySource>, TimePoint> request_times_;
   // By inbound link, reply vector and the window's end: the highest rate of replies.
   std::map<std::pair<DirectedLink, Vector>, std::map<TimePoint, double>> max_reply_pps_;
 };

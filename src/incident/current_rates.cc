@@ -34,6 +34,52 @@ double estimate_other_vector_pps(const RateSources& sources,
   return 0;
 }
 
+// Rules may overlap, so the one that drops the most stands for all of `link`.
+double estimate_link_drops(const RateSources& sources, const DirectedLink& link) {
+  double dropped_pps = 0;
+  for (const auto& [key, lease] : sources.leases.find_link_leases(link)) {
+    if (lease.is_in_force() && lease.count)
+      dropped_pps =
+          std::max(dropped_pps, lease.count->offered_pps - lease.status->limit().rate_pps());
+  }
+  return dropped_pps;
+}
+
+// True if a routing loop, and not an entry, causes most of the sampled packets of `link`.
+bool returns_loop(const EvidenceWindow& window, const DirectedLink& link) {
+  size_t match_count = 0;
+  size_t entry_count = 0;
+  for (const EvidenceWindow::Round& round : window.get_rounds()) {
+    if (const LinkObservation* observation = round.result->find_link(link))
+      match_count += observation->matched_samples.size();
+    if (const auto entry = round.attributions.find({link}); entry != round.attributions.end())
+      entry_count += entry->second.samples.size();
+  }
+  return 2 * entry_count < match_count;
+}
+
+// The victim's probes count every pass of a routing loop, but a packet enters its member once.
+double estimate_delivered_pps(const RateSources& sources) {
+  const double counted_pps = sources.victim.offered_pps;
+  const EvidenceWindow& window = sources.stream.window;
+  size_t looped_count = 0;
+  for (const EvidenceWindow::Round& round : window.get_rounds())
+    looped_count += std::ranges::count(round.has_looped, true);
+  if (looped_count < kMinGroupSampleCount) return counted_pps;
+  const RoundResult& round = *window.get_rounds().back().result;
+  const MemberObservation* origin = round.find_member(round.get_origin());
+  if (origin == nullptr || origin->has_unprobed_edge_links || !origin->unprobed_peers.empty())
+    return counted_pps;
+  double arriving_pps = 0;
+  for (const LinkObservation& link : origin->links) {
+    if (!link.is_inbound() || (link.is_edge() && returns_loop(window, link.link))) continue;
+    const auto count = sources.counts.find_count(link.link, sources.filter, sources.now);
+    if (!count) return counted_pps;
+    arriving_pps += std::max(0.0, count->offered_pps - estimate_link_drops(sources, link.link));
+  }
+  return std::min(counted_pps, arriving_pps);
+}
+
 }  // namespace
 
 void add_current_rates(const RateSources& sources, wire::IncidentFindings& findings) {
@@ -56,11 +102,11 @@ void add_current_rates(const RateSources& sources, wire::IncidentFindings& findi
       }
     }
   }
+  const double delivered_pps = estimate_delivered_pps(sources);
   // The victim's mean still includes packets from before a new limit, which count as dropped too.
-  findings.set_offered_pps(
-      std::min(sources.victim.offered_pps + sources.leases.estimate_dropped_pps(),
-               std::max(sources.flood_pps, entering_pps)));
-  findings.set_delivered_pps(sources.victim.offered_pps);
+  findings.set_offered_pps(std::min(delivered_pps + sources.leases.estimate_dropped_pps(),
+                                    std::max(sources.flood_pps, entering_pps)));
+  findings.set_delivered_pps(delivered_pps);
   // The probes of idle links still answer when those that carry the traffic have failed.
   findings.set_is_delivered_unknown(!sources.victim.is_available ||
                                     (!sources.victim.is_complete && sources.has_local_gap));

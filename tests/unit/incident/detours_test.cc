@@ -122,25 +122,39 @@ TEST_F(RoutingLoopTest, KnownIssueLoopHidesAnUnprobedEntryOfTheVictimsMember) {
                           "DIRECTION_OUT");
 }
 
-TEST_F(RoutingLoopTest, KnownIssueIncidentRatesCountEveryPass) {
+TEST_F(RoutingLoopTest, IncidentRatesCountEachPacketOnce) {
   policies_['c'].requesters[get_asn('a')].mode = wire::POLICY_MODE_DRY_RUN;
   start_alliance();
   add_flow(append_loop(kFromC), 500);
   open_incident();
   run_for(10s);
-  const IncidentView view = get_view();
-  // Each packet crosses a-victim 11 times toward the victim.
-  for (const double pps : {view.findings.offered_pps(), view.findings.delivered_pps()}) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(pps, 500, 100), "pps");
-    EXPECT_NEAR(pps / 11, 500, 100);
-  }
+  EXPECT_NEAR(get_view().findings.offered_pps(), 500, 100);
+  EXPECT_NEAR(get_view().findings.delivered_pps(), 500, 100);
+  add_flow(append_loop({"a-edge", "a-victim"}), 1000);
+  run_for(15s);
+  ASSERT_EQ(get_limited_links(), Names{"a-edge"});
+  EXPECT_NEAR(get_view().findings.offered_pps(), 1500, 200);
+  EXPECT_NEAR(get_view().findings.delivered_pps(), 500, 100);
 }
 
-TEST_F(RoutingLoopTest, KnownIssueLoopOverASecondLinkIsLimited) {
+TEST_F(RoutingLoopTest, SecondLinkThatReturnsThePacketsIsNoEntry) {
   has_second_victim_link_ = true;
   play_flood({"a-edge", "a-victim", "a-victim2", "a-victim", "a-victim2", "a-victim", "a-victim2"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"a-edge"}),
-                          R"({ "a-edge", "a-victim2" })");
+  expect_limits_throughout({"a-edge"}, 30s);
+  EXPECT_EQ(get_named_links(), Names{"a-edge"});
+}
+
+TEST_F(RoutingLoopTest, CopiesFromAnotherCustomerAreNoLoop) {
+  has_second_victim_link_ = true;
+  start_alliance();
+  for (const char* link : {"a-edge", "a-victim2"}) {
+    Flow& flow = add_flow({link, "a-victim"}, 1000);
+    flow.has_identical_packets = true;
+    flow.packet_seed = 1;
+  }
+  open_incident();
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), (Names{"a-edge", "a-victim2"}));
 }
 
 }  // namespace

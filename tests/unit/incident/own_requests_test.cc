@@ -479,12 +479,29 @@ TEST_F(BackscatterTest, MoreRepliesThanTheRequestsExplainAreLimited) {
   EXPECT_TRUE(get_limited_links().contains("a-victim"));
 }
 
-TEST_F(BackscatterTest, KnownIssueRepliesOnASecondLinkAreLimited) {
+TEST_F(BackscatterTest, RepliesOnASecondLinkAreNoFlood) {
   start_syn_flood(1500);
   add_syn_acks({"a-victim2"}, 1500);
   open_prefix_incident();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}),
-                          R"({ "a-victim2", "c-edge" })");
+  expect_limits_throughout({"c-edge"}, 20s);
+}
+
+TEST_F(BackscatterTest, SecondLinkIsLimitedIfItsSourcesReceivedNoRequests) {
+  start_syn_flood(1500);
+  Flow& flood = add_syn_acks({"a-victim2"}, 1500);
+  flood.spec.source_prefixes = {*parse_prefix("198.18.0.64/26")};
+  flood.spec.source_port = 8443;
+  open_prefix_incident();
+  EXPECT_EQ(get_limited_links(), (Names{"a-victim2", "c-edge"}));
+}
+
+TEST_F(BackscatterTest, SameFloodOnACustomerLinkIsNoReply) {
+  Flow& flood = start_syn_flood(1500);
+  flood.spec.vector = wire::VECTOR_UDP;
+  flood.spec.source_prefixes = {*parse_prefix(kVictim)};
+  add_flow({"a-victim2", "a-victim"}, 1000).spec = flood.spec;
+  open_prefix_incident();
+  EXPECT_EQ(get_limited_links(), (Names{"a-victim2", "c-edge"}));
 }
 
 }  // namespace
