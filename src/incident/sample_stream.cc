@@ -102,11 +102,13 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
   }
   const double pps_per_packet = get_pps_per_packet(batches);
   std::vector<ObservedPacket> packets;
+  std::vector<TimePoint> times;
   SentRequests request_rates;
   for (const WeightedSamples* batch : batches) {
     add_requests(batch->requests, pps_per_packet, request_rates);
     for (size_t index = 0; index < batch->samples.size(); ++index) {
       packets.push_back(batch->get_packet(index, pps_per_packet > 0 ? pps_per_packet : 1));
+      times.push_back(batch->samples[index].time);
     }
   }
   const std::vector<TrafficGroup> previous_groups = std::move(groups);
@@ -116,7 +118,9 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .normal = normal,
                           .limited = limited,
                           .earlier_flood = earlier_flood,
-                          .request_rates = std::move(request_rates)});
+                          .request_rates = std::move(request_rates),
+                          .sample_times = times,
+                          .duration_s = pps_per_packet > 0 ? 1 / pps_per_packet : 0});
   // Only the destination's whole rate can show that a link's rise is rerouted traffic.
   if ((normal.is_partial || !normal.ceilings_pps) && earlier_flood == EarlierFlood::kNone &&
       !has_signature(groups)) {

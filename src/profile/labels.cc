@@ -156,6 +156,26 @@ TrafficFilter get_plain_filter(TrafficFilter filter, const TrafficFilter& narrow
   return filter;
 }
 
+// `counts` has each sample's time and packet count. Returns the most packets in 1 s, erring low.
+double bound_peak_count(std::vector<std::pair<TimePoint, double>> counts) {
+  constexpr double kDeviations = 3;
+  std::ranges::sort(counts);
+  double peak_count = 0;
+  double count = 0;
+  double variance = 0;
+  auto oldest = counts.begin();
+  for (const auto& [time, weight] : counts) {
+    count += weight;
+    variance += weight * weight;
+    for (; oldest->first <= time - 1s; ++oldest) {
+      count -= oldest->second;
+      variance -= oldest->second * oldest->second;
+    }
+    peak_count = std::max(peak_count, count - kDeviations * std::sqrt(std::max(0.0, variance)));
+  }
+  return peak_count;
+}
+
 bool is_catch_all(const TrafficFilter& filter) {
   return filter.vector == wire::VECTOR_ANY && !filter.pattern.protocol;
 }
@@ -238,7 +258,7 @@ class VectorLabeller {
     resets.pattern.tcp_flags = kTcpFlagRst;
     resets.pattern.tcp_window = 0;
     const double reset_pps = sum_weights(select_packets(rest_, resets));
-    if (reset_pps > 0 && reset_pps <= kMaxErrorsPerRequest * syn_labeller.delivered_pps_) {
+    if (reset_pps > 0 && reset_pps <= kMaxErrorsPerRequest * syn_labeller.bound_forged_pps()) {
       add_solicited_traffic(resets);
     }
   }
@@ -256,7 +276,7 @@ class VectorLabeller {
     std::erase_if(packets, [](const auto* packet) { return !is_port_unreachable(packet->input); });
     if (sum_weights(packets) > kMinPortErrorFraction * matched_pps &&
         matched_pps + vector_pps_ - delivered_pps_ <=
-            kMaxErrorsPerRequest * udp_labeller.delivered_pps_) {
+            kMaxErrorsPerRequest * udp_labeller.bound_forged_pps()) {
       add_solicited_traffic(errors);
     }
   }
@@ -283,7 +303,9 @@ class VectorLabeller {
     }
   }
 
-  bool find_signature() {
+  // With `is_alert_explained`, a service that the profile has must exceed a crowd to be a
+  // signature.
+  bool find_signature(bool is_alert_explained) {
     if (rest_.size() < kMinGroupSampleCount || (normal_.empty() && !can_lack_vector()))
       return false;
     const PacketPointers traffic = thin_packets(rest_);
@@ -310,10 +332,15 @@ class VectorLabeller {
       for (const TrafficFilter& candidate : find_learned_floods(traffic))
         consider(candidate, false);
     }
+    const bool may_be_crowd = input_.has_rates && plain_.ceiling_pps &&
+                              !exceeds_ceiling(rest_, kCrowdCeilingFactor, dropped_pps_);
     if (!plain_.uses_handshakes && best_weight < sum_weights(rest_) / 2) {
       best_weight *= 2;
-      consider(find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction),
-               false);
+      const auto loose =
+          find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction);
+      const bool is_possible_crowd = may_be_crowd && loose && matches_known_service(*loose);
+      if (!is_possible_crowd || !is_alert_explained) consider(loose, false);
+      has_possible_crowd_ |= is_possible_crowd && best == loose;
     }
     if (!best && has_rare_ports_ && signatures_.empty() && !resembles_transfer(rest_))
       best = plain_.filter;
@@ -349,6 +376,15 @@ class VectorLabeller {
   const std::vector<TrafficGroup>& get_solicited_groups() const { return solicited_; }
   double get_rest_pps() const { return sum_weights(rest_) + dropped_pps_; }
 
+  // Where handshakes show a flood and no SYN is normal, the TCP flags are its header value.
+  bool has_header_value() const {
+    return !signatures_.empty() ||
+           (has_handshake_flood() && normal_.empty() && !input_.normal.packets.empty() &&
+            plain_.ceiling_pps && !input_.normal.is_partial &&
+            *plain_.ceiling_pps <=
+                std::ranges::min(*input_.normal.ceilings_pps) + kCeilingMarginPps);
+  }
+
   // A limited signature remains a group without samples after its flood has ended.
   bool has_sampled_signature() const {
     return std::ranges::any_of(signatures_, [&](const TrafficGroup& signature) {
@@ -357,11 +393,17 @@ class VectorLabeller {
   }
 
   // True if handshakes or a signature show a flood, so that rates need not.
-  bool has_labelled_flood() const {
-    return !signatures_.empty() || (plain_.uses_handshakes && dropped_pps_ > sum_weights(rest_)) ||
-           count_handshakes(rest_, Handshake::kIncomplete) >
-               count_handshakes(rest_, Handshake::kComplete) + kMinGroupSampleCount;
+  bool has_labelled_flood() const { return !signatures_.empty() || has_handshake_flood(); }
+
+  // The same without the signatures that may be a service's.
+  bool has_distinct_flood() const {
+    return has_handshake_flood() ||
+           std::ranges::any_of(signatures_, [&](const TrafficGroup& group) {
+             return !matches_known_service(group.filter);
+           });
   }
+
+  bool has_possible_crowd() const { return has_possible_crowd_; }
 
   // Returns the group of the remaining packets, unless a signature is the whole vector.
   std::optional<TrafficGroup> build_plain_group(bool has_labelled_flood, bool has_signature) const {
@@ -379,7 +421,8 @@ class VectorLabeller {
           (has_labelled_flood || (!is_named() && shows_rise)) &&
           get_rest_pps() - (has_signature ? paused_pps_ : 0) <= scale_ceiling(ceiling_factor);
       if (group.is_outside_flood && !has_signature && !input_.normal.is_partial) {
-        group.surplus_pps = std::max(0.0, get_rest_pps() - estimate_normal_peak_pps());
+        group.surplus_pps =
+            std::max({0.0, get_rest_pps() - estimate_normal_peak_pps(), estimate_pulse_pps()});
       }
     } else {
       group.is_outside_flood = has_labelled_flood;
@@ -400,6 +443,34 @@ class VectorLabeller {
   }
 
  private:
+  bool has_handshake_flood() const {
+    return (plain_.uses_handshakes && dropped_pps_ > sum_weights(rest_)) ||
+           count_handshakes(rest_, Handshake::kIncomplete) >
+               count_handshakes(rest_, Handshake::kComplete) + kMinGroupSampleCount;
+  }
+
+  // Requests from the profile's networks, up to the profile's rate, are those of the usual clients.
+  double bound_forged_pps() const {
+    constexpr double kMaxClientErrorFraction = 0.1;  // Clients abandon some requests.
+    const auto get_network = [](const ObservedPacket* packet) {
+      return get_source_network(packet->input.get_source());
+    };
+    const PacketPointers established = select_established_packets(profile_);
+    std::set<Prefix> networks;
+    for (const ObservedPacket* packet : established) networks.insert(get_network(packet));
+    double known_pps = 0;
+    for (const ObservedPacket* packet : samples_) {
+      if (networks.contains(get_network(packet))) known_pps += packet->weight_pps;
+    }
+    return delivered_pps_ -
+           (1 - kMaxClientErrorFraction) * std::min(known_pps, sum_weights(established));
+  }
+
+  bool matches_known_service(const TrafficFilter& signature) const {
+    return sum_weights(select_packets(select_established_packets(profile_), signature)) >
+           kMaxNormalFraction * sum_weights(profile_);
+  }
+
   bool lacks_profile() const {
     return normal_.empty() && !can_lack_vector() && !plain_.uses_handshakes;
   }
@@ -419,10 +490,30 @@ class VectorLabeller {
                kMinRiseCeilingFactor * (*plain_.ceiling_pps - kCeilingMarginPps) + kMinNewVectorPps;
   }
 
-  // The highest second, less the part that chance adds to a steady rate.
+  // The highest second, less the part that chance adds to a steady rate and what `rest_` lacks.
   double estimate_normal_peak_pps() const {
     const double peak_pps = std::max(0.0, plain_.ceiling_pps.value_or(0) - kCeilingMarginPps) / 2;
-    return client_growth_ * std::max(sum_weights(profile_), peak_pps - 2 * std::sqrt(peak_pps));
+    return client_growth_ * (std::max(sum_weights(profile_), peak_pps - 2 * std::sqrt(peak_pps)) -
+                             usual_solicited_pps_);
+  }
+
+  // A link's rate is that of its highest second, so this returns the surplus of the destination's.
+  // A mirror's backlog has a high second too, but adds no packets to the total.
+  double estimate_pulse_pps() const {
+    if (input_.sample_times.empty()) return 0;
+    std::vector<std::pair<TimePoint, double>> counts;
+    for (const ObservedPacket* packet : rest_) {
+      counts.emplace_back(input_.sample_times[packet - input_.samples.data()],
+                          packet->weight_pps * input_.duration_s);
+    }
+    const double normal_peak_pps = estimate_normal_peak_pps();
+    const double normal_mean_pps =
+        profile_.empty() ? normal_peak_pps
+                         : client_growth_ * (sum_weights(profile_) - usual_solicited_pps_);
+    const double peak_pps = bound_peak_count(std::move(counts));
+    if (peak_pps + usual_solicited_pps_ <= scale_ceiling(kMinRiseCeilingFactor)) return 0;
+    return std::min(peak_pps - normal_peak_pps,
+                    (sum_weights(rest_) - normal_mean_pps) * input_.duration_s);
   }
 
   // Signatures must spare these packets like normal ones.
@@ -431,6 +522,8 @@ class VectorLabeller {
     group.filter = filter;
     group.is_solicited = group.is_outside_flood = true;
     group.requested_pps = requested_pps;
+    usual_solicited_pps_ += std::min(sum_weights(select_packets(rest_, filter)),
+                                     sum_weights(select_packets(profile_, filter)));
     std::ranges::copy(select_packets(rest_, filter), std::back_inserter(normal_));
     std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(filter); });
   }
@@ -547,10 +640,14 @@ class VectorLabeller {
     if (is_forged && !signature.pattern.sources.empty()) return true;
     if ((normal_.empty() && is_named()) || is_new_vector(matched)) return true;
     if (is_new_protocol() && sum_weights(matched) > kCeilingMarginPps) return true;
-    // A profile that was learned during a flood lacks the clients that remain after it.
-    if (!is_forged && input_.has_rates &&
-        vector_pps_ < kMinProfileRateFraction * sum_weights(profile_))
+    // A profile that was learned during a flood or a transfer lacks the clients that remain after
+    // it, but only those with less than the rate of a few of its samples.
+    const double profile_pps = sum_weights(profile_);
+    if (!is_forged && input_.has_rates && vector_pps_ < kMinProfileRateFraction * profile_pps &&
+        sum_weights(matched) * static_cast<double>(profile_.size()) <
+            2 * kCrowdCeilingFactor * kCountMargin * profile_pps) {
       return false;
+    }
     return is_absent_from(normal_, signature, matched) ||
            is_absent_from(select_baseline(signature), signature, matched);
   }
@@ -607,11 +704,14 @@ class VectorLabeller {
   std::vector<TrafficGroup> signatures_;
   std::optional<TrafficFilter> source_filter_;  // Of a lease that is no signature.
   std::vector<TrafficGroup> solicited_;
+  double usual_solicited_pps_ = 0;  // In both the samples and the profile.
   double dropped_pps_ = 0;
   double paused_pps_ = 0;  // The part of `dropped_pps_` that a plain rule no longer receives.
   double current_dropped_pps_ = 0;  // By all of the vector's rules.
   double client_growth_ = 1;
   bool follows_clients_ = false;
+  bool has_possible_crowd_ =
+      false;                     // A new signature matches a known service within a crowd's rate.
   bool has_rare_ports_ = false;  // The alert's ports match almost none of the vector's profile.
 };
 
@@ -675,9 +775,13 @@ std::vector<VectorLabeller> create_labellers(const LabelInput& input) {
   return labellers;
 }
 
-}  // namespace
+size_t count_free_signatures(std::span<const VectorLabeller> labellers) {
+  size_t count = kMaxSignatureCount;
+  for (const VectorLabeller& labeller : labellers) count -= labeller.get_solicited_groups().size();
+  return count;
+}
 
-std::vector<TrafficGroup> label_samples(const LabelInput& input) {
+std::vector<VectorLabeller> find_signatures(const LabelInput& input, bool is_alert_explained) {
   std::vector<VectorLabeller> labellers = create_labellers(input);
   std::vector<VectorLabeller*> searched;
   size_t signature_count = 0;
@@ -689,28 +793,40 @@ std::vector<TrafficGroup> label_samples(const LabelInput& input) {
       labeller.allow_for_forged_requests(request_labeller);
     }
   }
-  size_t free_signature_count = kMaxSignatureCount;
+  const size_t free_signature_count = count_free_signatures(labellers);
   for (VectorLabeller& labeller : labellers) {
     searched.push_back(&labeller);
     signature_count += labeller.get_signatures().size();
-    free_signature_count -= labeller.get_solicited_groups().size();
   }
   // The largest remaining traffic gets the next signature.
   while (!searched.empty() && signature_count < free_signature_count) {
     const auto largest = std::ranges::max_element(searched, {}, &VectorLabeller::get_rest_pps);
-    if ((*largest)->find_signature()) {
+    if ((*largest)->find_signature(is_alert_explained)) {
       ++signature_count;
     } else {
       searched.erase(largest);
     }
   }
+  return labellers;
+}
+
+}  // namespace
+
+std::vector<TrafficGroup> label_samples(const LabelInput& input) {
+  std::vector<VectorLabeller> labellers = find_signatures(input, false);
+  if (std::ranges::any_of(labellers, &VectorLabeller::has_possible_crowd) &&
+      std::ranges::any_of(labellers, &VectorLabeller::has_distinct_flood)) {
+    labellers = find_signatures(input, true);
+  }
+  size_t free_signature_count = count_free_signatures(labellers);
   const bool has_labelled_flood =
       input.earlier_flood != EarlierFlood::kNone ||
       std::ranges::any_of(labellers, &VectorLabeller::has_labelled_flood);
   const bool has_signature =
       input.earlier_flood == EarlierFlood::kEnded
           ? std::ranges::any_of(labellers, &VectorLabeller::has_sampled_signature)
-          : input.earlier_flood == EarlierFlood::kMayLast || signature_count > 0;
+          : input.earlier_flood == EarlierFlood::kMayLast ||
+                std::ranges::any_of(labellers, &VectorLabeller::has_header_value);
   std::vector<TrafficGroup> groups;
   for (const VectorLabeller& labeller : labellers) {
     std::ranges::copy(labeller.get_solicited_groups(), std::back_inserter(groups));

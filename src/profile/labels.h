@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "common/clock.h"
 #include "profile/observed_packet.h"
 #include "profile/solicited_replies.h"
 
@@ -102,6 +103,8 @@ struct LabelInput {
   std::span<const LimitedTraffic> limited;
   EarlierFlood earlier_flood = EarlierFlood::kNone;
   SentRequests request_rates;
+  std::span<const TimePoint> sample_times;  // One per sample, or none.
+  double duration_s = 0;                    // Over which the samples' weights are means.
 };
 
 // Returns at most kMaxGroupCount groups. A packet belongs to the first one that it fits, if any.

@@ -109,8 +109,7 @@ TEST_F(InnocentTrafficTest, RetransmissionsDoNotExcuseTenTimesThePeak) {
   expect_only_flooded("d-edge", 10s);
 }
 
-// The link's rate is that of its highest second, but the victim's rise is a mean over several.
-TEST_F(InnocentTrafficTest, KnownIssueShortPulsesPassForReroutedTraffic) {
+TEST_F(InnocentTrafficTest, ShortPulsesAreNoReroutedTraffic) {
   add_udp_flow(kFromB, 2000);
   add_udp_flow(kFromD, 30);
   start_alliance();
@@ -122,7 +121,7 @@ TEST_F(InnocentTrafficTest, KnownIssueShortPulsesPassForReroutedTraffic) {
     pulses.pps = 0;
     run_for(15s);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"d-edge"}), "Which is: {}");
+  EXPECT_EQ(get_named_links(), Names{"d-edge"});
 }
 
 TEST_F(InnocentTrafficTest, KnownIssueClientsThatAlwaysLoseAcksAreNamed) {

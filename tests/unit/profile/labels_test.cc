@@ -387,6 +387,82 @@ TEST_F(LabelsTest, ClientsAreNoSignatureAfterLearnedFloodEnds) {
   EXPECT_THAT(describe_groups(), ElementsAre("rate of tcp_syn"));
 }
 
+TEST_F(LabelsTest, EndedTransferDoesNotHideASignature) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_packets(normal_.packets, wire::VECTOR_UDP, 8000, 1024);
+  (*normal_.ceilings_pps)[wire::VECTOR_UDP] += 20'000;
+  add_flood(wire::VECTOR_UDP, 400, [](PacketSpec& spec) { spec.source_port = 123; });
+  const TrafficGroup group = get_groups().front();
+  EXPECT_TRUE(group.is_signature);
+  EXPECT_EQ(group.filter.source_port, 123);
+}
+
+TEST_F(LabelsTest, KnownServiceThatRisesBesideAFloodIsNoSignatureWithinACrowd) {
+  const auto edit_service = [](PacketSpec& spec) { spec.destination_port = 1194; };
+  const auto has_udp_signature = [&] {
+    return std::ranges::any_of(get_groups(), [](const TrafficGroup& group) {
+      return group.is_signature && group.filter.vector == wire::VECTOR_UDP;
+    });
+  };
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_clients(wire::VECTOR_UDP, 400);
+  add_packets(normal_.packets, wire::VECTOR_UDP, 20, 13, edit_service);
+  add_packets(samples_, wire::VECTOR_UDP, 1100, 275, edit_service);
+  EXPECT_TRUE(has_udp_signature());  // Nothing else explains the alert.
+  add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.tcp_window = 512; });
+  EXPECT_FALSE(has_udp_signature());
+  EXPECT_EQ(describe_groups().size(), 1);
+  add_packets(samples_, wire::VECTOR_UDP, 3000, 750, edit_service);
+  EXPECT_TRUE(has_udp_signature());
+}
+
+TEST_F(LabelsTest, SteadyTransferDoesNotHideTheSurplus) {
+  const auto edit_transfer = [](PacketSpec& spec) { spec.source = *parse_address("192.0.2.1"); };
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_SYN, 40);
+  add_clients(wire::VECTOR_TCP_ACK, 400);
+  add_packets(normal_.packets, wire::VECTOR_TCP_ACK, 400, 256, edit_transfer);
+  add_packets(samples_, wire::VECTOR_TCP_ACK, 800, 200, edit_transfer);
+  (*normal_.ceilings_pps)[wire::VECTOR_TCP_ACK] += 800;
+  normal_.connected_hosts[wire::VECTOR_TCP_ACK].hosts = {*parse_prefix("192.0.2.1")};
+  EXPECT_NEAR(get_groups().back().surplus_pps, 0, 1);
+  add_packets(samples_, wire::VECTOR_TCP_ACK, 500, 125);
+  EXPECT_NEAR(get_groups().back().surplus_pps, 500, 1);
+}
+
+TEST_F(LabelsTest, SynFloodAtAVictimWithoutTcpClientsExplainsTheAlert) {
+  filter_.vector = wire::VECTOR_ANY;
+  normal_.are_answers_visible = true;
+  add_clients(wire::VECTOR_UDP, 100);
+  add_packets(samples_, wire::VECTOR_UDP, 200, 50);
+  add_flood(wire::VECTOR_TCP_SYN, 2000, {}, Handshake::kIncomplete);
+  const TrafficGroup group = get_groups().back();
+  ASSERT_EQ(group.filter.vector, wire::VECTOR_UDP);
+  EXPECT_TRUE(group.is_outside_flood);
+  EXPECT_EQ(group.surplus_pps, 0);
+}
+
+TEST_F(LabelsTest, UsualClientsSolicitNoResets) {
+  const auto has_solicited_group = [&] {
+    return std::ranges::any_of(get_groups(), &TrafficGroup::is_solicited);
+  };
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_SYN, 200);
+  add_flood(wire::VECTOR_TCP_RST, 240, [](PacketSpec& spec) {
+    spec.tcp_flags = kTcpFlagRst;
+    spec.tcp_window = 0;
+  });
+  EXPECT_FALSE(has_solicited_group());
+  add_packets(samples_, wire::VECTOR_TCP_SYN, 200, 50);  // Forges the clients' networks.
+  EXPECT_TRUE(has_solicited_group());
+  std::erase_if(samples_, [](const ObservedPacket& packet) {
+    return matches_vector(packet.input, wire::VECTOR_TCP_SYN);
+  });
+  add_flood(wire::VECTOR_TCP_SYN, 200);  // Replaces the clients.
+  EXPECT_TRUE(has_solicited_group());
+}
+
 TEST_F(LabelsTest, NamedVectorThatProfileLacksIsSignatureWithinMargin) {
   add_clients(wire::VECTOR_TCP_SYN, 200);
   add_packets(samples_, wire::VECTOR_ICMP, 7, 40);
