@@ -14,6 +14,7 @@ other link.
 
 **Cost.** Such incidents' first limits need a separate order, which takes one more round trip.
 
-**Open.** Replies that return on another customer link than their requests took are still limited.
+**A second link.** Replies on another customer link of the member count too, if they come from the addresses or ports to which
+the requests went. A customer's flood that imitates them waits until 45 s after the requests are limited.
 
 **Test.** `BackscatterTest`.

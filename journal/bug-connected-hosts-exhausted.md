@@ -8,6 +8,6 @@ check's requests were not passive, so the probes stopped learning that host's tr
 
 **Fix.** A host without a sample in the evidence window yields to a new one. The requests are passive.
 
-**Cost.** None. More than 16 hosts within 10 s still exceed what one filter can name.
+**Cost.** None.
 
 **Test.** `ConnectedHostsTest.EndedDownloadsYieldToNewOnes`; that fixture also rejects a request that is not passive.

@@ -11,9 +11,15 @@ probe, limited the link as well.
 query leaves out a customer link that delivers 16 samples, so that the requester decides. Shares scale the passes down to
 the entry's count, and handshakes do not stand for them: the clients' rate was otherwise so high that the count renewed no limit.
 
-**Cost.** A flood that does start on the victim's link needs a separate order, which takes one more local round trip.
+A return on a second customer link is a loop too, if the packet has only one exit and is no copy. The order in a query therefore leaves
+out all customer links of the victim's member. The incident's delivered rate is at most what enters that member.
 
-**Open.** If the flood enters on an unprobed link of the victim's member, or the customer returns it on a second link, the
-returning link is still limited. The delivered rate and the incident's offered rate include the passes.
+**Cost.** A flood from a customer of the victim's member needs a separate order, which takes one more local round trip.
 
-**Test.** `RoutingLoopTest`. Its expected failure `KnownIssueIncidentRatesCountEveryPass` shows the rates.
+**Open.** At a member with an unprobed link, the rates include the passes, and the returning link is limited if it is a second one or the
+flood entered unprobed.
+
+**Failed attempt.** For an unprobed entry, the direction with the higher mean TTL was taken as the first. That named the outbound direction,
+but the member refused the order, because every sample has an inbound match. Accepting it would weaken the check that protects transit.
+
+**Test.** `RoutingLoopTest`, with the expected failure `KnownIssueLoopHidesAnUnprobedEntryOfTheVictimsMember`.

@@ -17,6 +17,9 @@ read. Nine have the rules of a host and of its prefix on one link, which suggest
 That confirms the cause, but was not kept: nftables, XDP and the [socket protocol](../docs/socket-protocol.md) would have to
 change too, or the simulator would test a router that does not exist. Rules on different links would still add up.
 
+**Two ground truths:** To the second router, a client's retransmission whose first SYN the first router dropped is a new SYN from an unverified
+network. So is each SYN of the flood that enters between them. No rule there passes one without the other.
+
 **Test:** The seed, and `KnownIssueNewClientsBehindTwoRulesTimeOut`, as expected failures.
 
 ## 990100192: a rule is raised for 19 s after a partition

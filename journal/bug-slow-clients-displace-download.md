@@ -8,7 +8,9 @@
 
 **Cost:** None measured.
 
-**Open:** A 17th download of the others' rate is judged by the ceiling. A filter has at most 16 sources, also for members of 0.4.0, and
-merging hosts into prefixes would excuse floods that forge their neighbors. No fix was tried.
+**A 17th download** was judged by the ceiling, because a filter has at most 16 sources. Hosts of 100 pps or more now extend the list to 128.
+Probes do not count a list of over 16, so the rest of the vector is then judged by its samples.
 
-**Test:** `FullHostTableTest.SlowClientYieldsToADownload`, and `KnownIssueSeventeenthDownloadIsNotConnected`.
+**Open:** A 129th download, or a 17th under 100 pps, is judged by the ceiling. Each host's check takes one of a probe's 256 pending requests.
+
+**Test:** `FullHostTableTest` and `ManyTransfersTest`.

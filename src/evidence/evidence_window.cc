@@ -5,6 +5,7 @@
 
 #include "common/protocol_limits.h"
 #include "evidence/sample_graph.h"
+#include "profile/labels.h"
 
 namespace bifrost {
 namespace {
@@ -13,6 +14,8 @@ constexpr size_t kMaxWindowSampleCount = 16384;
 constexpr double kMinOwnCopyFraction = 0.75;
 constexpr Duration kMaxBurstDuration = 100ms;
 constexpr size_t kMinBurstTransitCount = 3;  // Fewer may be false matches.
+// Covers the oldest bucket of the first lookup, the path before it and a mirror's delay.
+constexpr Duration kSecondLookupMargin = 2500ms;
 
 // Returns the start of an interval of kMaxBurstDuration that holds most of `times`, if any.
 std::optional<TimePoint> find_burst_start(std::vector<TimePoint> times) {
@@ -54,8 +57,10 @@ void EvidenceWindow::Round::update_attributions() {
 }
 
 void EvidenceWindow::add_round(std::shared_ptr<const RoundResult> round) {
-  if (const auto known = std::ranges::find(rounds_, round, &Round::result);
-      known != rounds_.end()) {
+  if (round->get_samples().is_second_lookup) {
+    add_second_lookup(*round);
+  } else if (const auto known = std::ranges::find(rounds_, round, &Round::result);
+             known != rounds_.end()) {
     known->update_attributions();
   } else {
     const WeightedSamples& samples = round->get_samples();
@@ -105,6 +110,7 @@ void EvidenceWindow::remove_possible_arrivals(const EntryKey& key) {
 
 // A mirror that has stalled delivers its backlog at once, and its older packets are then looked up
 // at the wrong time. They lack their inbound match, while the newer ones show as transit.
+// Those of a true pulse also lack it in the second lookup.
 void EvidenceWindow::remove_transit_burst(const EntryKey& key) {
   const auto has_probe_samples = [&](const Round& round) {
     return round.attributions.contains(key) && round.result->get_samples().duration > 0s;
@@ -118,6 +124,7 @@ void EvidenceWindow::remove_transit_burst(const EntryKey& key) {
     for (const uint32_t sample : round.attributions.at(key).samples)
       times.push_back(get_time(round, sample));
   }
+  if (times.size() < kMinGroupSampleCount) return;  // They confirm no link.
   const std::optional<TimePoint> start = find_burst_start(std::move(times));
   if (!start) return;
   const auto is_in_burst = [&](const Round& round, uint32_t sample) {
@@ -134,8 +141,40 @@ void EvidenceWindow::remove_transit_burst(const EntryKey& key) {
   }
   if (transit_count < kMinBurstTransitCount) return;
   for (Round& round : rounds) {
-    std::erase_if(round.attributions.at(key).samples,
-                  [&](uint32_t sample) { return is_in_burst(round, sample); });
+    std::span<const uint32_t> verified_samples;
+    if (round.second_attributions && round.second_attributions->contains(key))
+      verified_samples = round.second_attributions->at(key).samples;
+    const size_t removed_count =
+        std::erase_if(round.attributions.at(key).samples, [&](uint32_t sample) {
+          return is_in_burst(round, sample) &&
+                 !std::ranges::binary_search(verified_samples, sample);
+        });
+    round.awaits_second_lookup |= removed_count > 0 && !round.second_attributions;
+    // The origin's link may be the stalled one, which matches a backlog of any age.
+    round.second_lookup_margin = std::max(
+        round.second_lookup_margin,
+        key.link.asn == round.result->get_origin() ? kRetentionWindow : kSecondLookupMargin);
+  }
+}
+
+bool EvidenceWindow::awaits_second_lookup() const {
+  return std::ranges::any_of(rounds_, &Round::awaits_second_lookup);
+}
+
+WeightedSamples EvidenceWindow::start_second_lookup() {
+  Round& round = *std::ranges::find_if(rounds_, &Round::awaits_second_lookup);
+  round.awaits_second_lookup = false;
+  round.second_attributions.emplace();
+  WeightedSamples samples = round.result->get_samples();
+  samples.error_before += round.second_lookup_margin;
+  samples.is_second_lookup = true;
+  return samples;
+}
+
+void EvidenceWindow::add_second_lookup(const RoundResult& lookup) {
+  for (Round& round : rounds_) {
+    if (round.second_attributions && round.result->get_input_hashes() == lookup.get_input_hashes())
+      round.second_attributions = attribute_samples(lookup).attributions;
   }
 }
 

@@ -20,6 +20,10 @@ class EvidenceWindow {
     std::vector<bool> has_looped;
     // The outbound attributions before copies in transit were removed.
     std::map<EntryKey, std::vector<uint32_t>> outbound_samples;
+    bool awaits_second_lookup = false;  // A burst of its samples may be a mirror's backlog.
+    Duration second_lookup_margin{};
+    // The attributions of that lookup. Absent before its start.
+    std::optional<std::map<EntryKey, Attribution>> second_attributions;
 
     void update_attributions();
   };
@@ -27,12 +31,17 @@ class EvidenceWindow {
   // `round` must have samples. Call again with the same round after it has gained answers. Older
   // rounds leave when the samples would span more than kEvidenceWindow or become too many.
   void add_round(std::shared_ptr<const RoundResult> round);
+  // The samples of a burst name an outbound link only after a second lookup over a longer time.
+  bool awaits_second_lookup() const;
+  // Requires awaits_second_lookup(). Pass the round of the returned samples to add_round().
+  WeightedSamples start_second_lookup();
   // Returns true if it removed a round whose samples are all older than `time`.
   bool remove_rounds_before(TimePoint time);
 
   const std::deque<Round>& get_rounds() const { return rounds_; }  // Oldest first.
 
  private:
+  void add_second_lookup(const RoundResult& lookup);
   void remove_old_rounds();
   size_t count_rounds_with_own_copies(const DirectedLink& link) const;
   void remove_transit_copies();

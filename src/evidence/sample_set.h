@@ -53,8 +53,9 @@ struct WeightedSamples : SampleSet {
   // For this long before `unanswered_end`, the probes had no gap and the victim answered no SYN.
   Duration unanswered_duration{};
   TimePoint unanswered_end;
-  SentRequests requests;    // Those of the victim during `duration`.
-  bool is_partial = false;  // A probe did not answer, so the samples may lack whole entries.
+  SentRequests requests;          // Those of the victim during `duration`.
+  bool is_partial = false;        // A probe did not answer, so the samples may lack whole entries.
+  bool is_second_lookup = false;  // See EvidenceWindow::start_second_lookup().
 
   void add_sample(const Sample& sample, const SampleDetail& detail = {});
   // `pps_per_packet` converts the weight to a rate.

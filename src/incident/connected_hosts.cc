@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMinHostSampleCount = 8;
 // Hosts of similar rates do not replace each other, because each new list restarts its count.
 constexpr double kMinEvictionRateRatio = 2;
+// Probes count only a list that fits into a filter, so slower hosts do not extend it beyond that.
+constexpr double kMinTransferPps = 100;
 // Successive samples of a connection are this close in both numbers. Random ones are in 0.1%.
 constexpr uint32_t kMaxSequenceStep = 1U << 26;
 // A probe samples a foreign destination only from the first request on.
@@ -172,7 +174,11 @@ void ConnectedHostTracker::add_hosts(const PacketsByHost& packets_by_host,
   for (const HostKey& key : new_hosts | std::views::values) {
     const std::vector<HostPacket>& packets = packets_by_host.at(key);
     const double pps = measure_pps(packets, samples);
-    if (hosts_.size() == HeaderPattern::kMaxSourceCount && !evict_host(pps)) return;
+    const size_t max_count =
+        pps >= kMinTransferPps ? kMaxHostCount : HeaderPattern::kMaxSourceCount;
+    if (hosts_.size() >= HeaderPattern::kMaxSourceCount && !evict_host(pps) &&
+        hosts_.size() >= max_count)
+      return;
     hosts_[key] = {.is_connected = refutation_time_ < now - kRetentionWindow,
                    .sample_time = now,
                    .pps = pps,
@@ -194,7 +200,10 @@ bool ConnectedHostTracker::evict_host(double pps) {
                                        [](const auto& each) { return each.second.sample_time; });
   if (host->second.sample_time >= loop_.now() - kEvidenceWindow) {
     host = std::ranges::min_element(hosts_, {}, [](const auto& each) { return each.second.pps; });
-    if (pps <= kMinEvictionRateRatio * host->second.pps) return false;
+    if (pps <= kMinEvictionRateRatio * host->second.pps ||
+        (host->second.pps >= kMinTransferPps && hosts_.size() < kMaxHostCount)) {
+      return false;
+    }
   }
   hosts_.erase(host);
   return true;

@@ -18,6 +18,9 @@ namespace bifrost {
 // flood that changes its source gains nothing.
 class ConnectedHostTracker {
  public:
+  // Each host's check takes one of a probe's 256 pending sample requests.
+  static constexpr size_t kMaxHostCount = 128;
+
   // `on_replies` asks for the victim's next samples, with which the replies are compared.
   ConnectedHostTracker(EventLoop& loop, ProbeClient& probes, std::function<void()> on_replies)
       : loop_(loop), probes_(probes), on_replies_(std::move(on_replies)) {}

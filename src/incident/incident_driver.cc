@@ -163,6 +163,12 @@ void IncidentDriver::run_step() {
 }
 
 void IncidentDriver::advance_stream(SampleStream& stream) {
+  if (stream.window.awaits_second_lookup()) {
+    rounds_.start_round(
+        build_request(false), stream.window.start_second_lookup(),
+        std::bind_front(&IncidentDriver::handle_round_outcome, this, std::ref(stream)));
+    return record_round_start(stream);
+  }
   if (const auto samples = std::exchange(stream.unsent_samples, std::nullopt)) {
     return start_round(stream, *samples);
   }
@@ -230,7 +236,7 @@ TimePoint IncidentDriver::get_history_due_time() const {
 }
 
 TimePoint IncidentDriver::get_due_time(const SampleStream& stream) const {
-  if (stream.unsent_samples) return TimePoint::min();
+  if (stream.unsent_samples || stream.window.awaits_second_lookup()) return TimePoint::min();
   bool has_samples = !stream.is_collecting;
   switch (stream.source) {
     case SampleSource::kVictim:
@@ -536,6 +542,8 @@ void IncidentDriver::start_status_round() {
 RoundRequest IncidentDriver::build_request(bool has_priority) const {
   std::vector<TrafficFilter> filters{settings_.filter};
   const auto add_filter = [&](const TrafficFilter& filter) {
+    // Without a count of the connected hosts, the rest of their vector is judged by its samples.
+    if (filter.pattern.sources.size() > HeaderPattern::kMaxSourceCount) return;
     if (filters.size() <= kMaxFurtherFilterCount && std::ranges::count(filters, filter) == 0 &&
         settings_.filter.destination.contains(filter.destination)) {
       filters.push_back(filter);

@@ -44,6 +44,7 @@ class IncidentDriver {
   // Continues from the previous driver's last report. Call before the driver starts.
   void inherit_findings(const wire::IncidentFindings& findings,
                         std::vector<UnreachedMember> unreached, TimePoint report_time);
+  void inherit_profile(NormalTraffic normal) { profile_.normal = std::move(normal); }
   // The destination must stay the same. The id changes after a merge.
   void update_settings(IncidentSettings settings);
   void set_callbacks(DriverCallbacks callbacks) { callbacks_ = std::move(callbacks); }

@@ -10,6 +10,8 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
+// A profile has up to 2,048 packets per probe.
+constexpr Duration kProfileReportInterval = 10s;
 constexpr Duration kChangeReportDelay = 25ms;
 constexpr Duration kReportTimeout = 4s;
 // A replica that knows of no driver waits this long for a report from a responsive replica.
@@ -198,6 +200,7 @@ void IncidentReplica::start_driving(IncidentSettings settings) {
                                              callbacks_);
   driver_->inherit_findings(report_.findings(), decode_unreached(report_.unreached()),
                             report_time_);
+  if (auto normal = decode_held_profile(profile_)) driver_->inherit_profile(std::move(*normal));
   send_report();
 }
 
@@ -253,6 +256,14 @@ void IncidentReplica::send_report() {
   if (loop_.now() - active_time_ > kReportTimeout + replicas_.get_overload_allowance()) {
     message.mutable_report()->set_is_impaired(true);
   }
+  const NormalTraffic& normal = driver_->get_normal_traffic();
+  const bool causes_takeover = message.report().is_impaired() && !report_.is_impaired();
+  if (normal.ceilings_pps && message.report().has_completed_round() &&
+      replicas_.has_responsive_replica() &&
+      (causes_takeover || loop_.now() >= next_profile_time_)) {
+    next_profile_time_ = loop_.now() + kProfileReportInterval;
+    *message.mutable_report()->mutable_profile() = encode_held_profile(normal);
+  }
   for (const std::string& name : replicas_.get_other_names())
     replicas_.send_message(name, envelope);
   store_report(replicas_.get_local_name(), std::move(*message.mutable_report()));
@@ -264,6 +275,8 @@ void IncidentReplica::send_report() {
 
 void IncidentReplica::store_report(std::string driver_name, wire::DriverReport report) {
   driver_name_ = std::move(driver_name);
+  if (report.has_profile()) profile_ = std::move(*report.mutable_profile());
+  report.clear_profile();
   report_ = std::move(report);
   has_driver_missed_ping_ = false;
   expected_driver_name_.clear();

@@ -105,6 +105,8 @@ class IncidentReplica {
 
   std::string driver_name_;           // The author of `report_`.
   std::string expected_driver_name_;  // Until the first report.
+  wire::HeldProfile profile_;         // The latest that a driver reported.
+  TimePoint next_profile_time_ = TimePoint::min();
   wire::DriverReport report_;
   bool has_completed_round_ = false;
   bool has_unshared_opening_ = false;

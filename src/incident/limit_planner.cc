@@ -550,7 +550,10 @@ class LimitPlanner {
         judged.reason = decision.reason;
         judged.ceiling_pps = traffic.ceiling_pps ? traffic.ceiling_pps : group.ceiling_pps;
       }
-      if (is_limit_allowed && (!group.is_solicited || decision.filter == group.filter))
+      const bool has_own_rule =
+          decision.filter == group.filter &&
+          group.filter.pattern.sources.size() <= HeaderPattern::kMaxSourceCount;
+      if (is_limit_allowed && (!group.is_solicited || has_own_rule))
         add_judgement({link, decision.filter}, judgement);
     }
     const bool is_listed = entry.key.kind <= EntryKind::kReentry ||

@@ -8,6 +8,7 @@
 
 #include "common/protocol_limits.h"
 #include "packet/packet_identity.h"
+#include "profile/profile_encoding.h"
 
 namespace bifrost {
 namespace {
@@ -168,9 +169,19 @@ void add_rate(std::optional<double>& sum, double pps) {
   sum = sum.value_or(0) + pps;
 }
 
-void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
-  const wire::NormalProfile& message = response.profile();
-  NormalTraffic& normal = profile.normal;
+bool is_rate(double value) {
+  return std::isfinite(value) && value >= 0;
+}
+
+bool is_valid_profile(const wire::NormalProfile& profile) {
+  return SampleBatchView::create(profile.samples()) &&
+         decode_index_set(profile.provisional(), profile.samples().ages_ms_size()) &&
+         profile.weights_pps_size() == profile.samples().ages_ms_size() &&
+         std::ranges::all_of(profile.weights_pps(), is_rate) &&
+         std::ranges::all_of(profile.ceilings_pps(), is_rate);
+}
+
+void add_profile_packets(const wire::NormalProfile& message, NormalTraffic& normal) {
   const SampleBatchView batch = *SampleBatchView::create(message.samples());
   for (size_t index = 0; index < batch.size(); ++index) {
     normal.packets.push_back({.input = batch.get_input(index),
@@ -181,7 +192,13 @@ void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
   for (const uint32_t index : provisional_indexes) {
     std::span(normal.packets).last(batch.size())[index].is_provisional = true;
   }
-  normal.is_silent &= message.learned_ms() > 0 && batch.empty();
+}
+
+void add_profile(const wire::SampleResponse& response, VictimProfile& profile) {
+  const wire::NormalProfile& message = response.profile();
+  NormalTraffic& normal = profile.normal;
+  add_profile_packets(message, normal);
+  normal.is_silent &= message.learned_ms() > 0 && message.weights_pps().empty();
   normal.is_recent |= 1ms * message.learned_ms() < kMinLearnedDuration;
   if (message.ceilings_pps_size() < wire::Vector_ARRAYSIZE) normal.ceilings_pps.reset();
   if (normal.ceilings_pps) {
@@ -238,28 +255,48 @@ std::optional<double> VictimProfile::estimate_capacity_pps() const {
 }
 
 bool is_valid_response(const wire::SampleResponse& response) {
-  const auto is_rate = [](double value) { return std::isfinite(value) && value >= 0; };
   const auto is_valid_report = [&](const wire::RequestReport& report) {
     return std::isfinite(report.count()) && is_rate(report.variance()) &&
            is_rate(report.drawn_count()) && (!report.has_server() || from_wire(report.server()));
   };
   const wire::HandshakeReport& handshakes = response.handshakes();
-  const wire::NormalProfile& profile = response.profile();
   return SampleBatchView::create(response.samples()) &&
-         SampleBatchView::create(handshakes.samples()) &&
-         SampleBatchView::create(profile.samples()) &&
+         SampleBatchView::create(handshakes.samples()) && is_valid_profile(response.profile()) &&
          decode_index_set(handshakes.completed(), handshakes.samples().ages_ms_size()) &&
-         decode_index_set(profile.provisional(), profile.samples().ages_ms_size()) &&
          decode_source_networks(response.verified_sources()) &&
          std::ranges::all_of(response.requests(), is_valid_report) &&
-         profile.weights_pps_size() == profile.samples().ages_ms_size() &&
-         std::ranges::all_of(profile.weights_pps(), is_rate) &&
-         std::ranges::all_of(profile.ceilings_pps(), is_rate) &&
          std::ranges::all_of(
              std::array{response.rates().offered_pps(), response.rates().peak_pps(),
                         handshakes.answered_pps(), handshakes.peak_answered_pps(),
                         handshakes.completed_pps(), handshakes.usual_completed_pps()},
              is_rate);
+}
+
+wire::HeldProfile encode_held_profile(const NormalTraffic& normal) {
+  wire::HeldProfile message;
+  *message.mutable_packets() = encode_profile_packets(normal.packets);
+  message.mutable_ceilings_pps()->Assign(normal.ceilings_pps->begin(), normal.ceilings_pps->end());
+  message.set_is_silent(normal.is_silent);
+  message.set_is_recent(normal.is_recent);
+  message.set_is_partial(normal.is_partial);
+  message.set_has_all_probes(normal.has_all_probes);
+  return message;
+}
+
+std::optional<NormalTraffic> decode_held_profile(const wire::HeldProfile& message) {
+  if (!is_valid_profile(message.packets()) ||
+      message.ceilings_pps_size() < wire::Vector_ARRAYSIZE ||
+      !std::ranges::all_of(message.ceilings_pps(), is_rate)) {
+    return std::nullopt;
+  }
+  NormalTraffic normal{.is_silent = message.is_silent(),
+                       .is_partial = message.is_partial(),
+                       .has_all_probes = message.has_all_probes(),
+                       .is_recent = message.is_recent()};
+  std::copy_n(message.ceilings_pps().begin(), wire::Vector_ARRAYSIZE,
+              normal.ceilings_pps.emplace().begin());
+  add_profile_packets(message.packets(), normal);
+  return normal;
 }
 
 void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleResponse& response) {

@@ -3,6 +3,7 @@
 
 #include "evidence/sample_set.h"
 #include "profile/labels.h"
+#include "proto/incident.pb.h"
 #include "proto/probe.pb.h"
 
 namespace bifrost {
@@ -33,6 +34,10 @@ struct Measurement {
 };
 
 bool is_valid_response(const wire::SampleResponse& response);
+
+// These convert what the probes have learned. `normal` must have ceilings.
+wire::HeldProfile encode_held_profile(const NormalTraffic& normal);
+std::optional<NormalTraffic> decode_held_profile(const wire::HeldProfile& message);
 
 // Removes what `rules` match from the samples and from the current rate. The
 // answered SYNs stay, because they passed.

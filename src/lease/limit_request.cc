@@ -18,7 +18,11 @@ constexpr size_t kEvidenceFactor = 4;
 
 GroupMessage encode_group(const TrafficGroup& group) {
   GroupMessage message;
-  *message.mutable_filter() = to_wire(group.filter);
+  // Only connected hosts can be more. They get no rule, and the request lists their samples.
+  TrafficFilter filter = group.filter;
+  filter.pattern.sources.resize(
+      std::min(filter.pattern.sources.size(), HeaderPattern::kMaxSourceCount));
+  *message.mutable_filter() = to_wire(filter);
   *message.mutable_plain_filter() = to_wire(group.plain_filter);
   message.set_is_signature(group.is_signature);
   message.set_normal_pps(group.normal_pps);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/protocol_limits.h"
+#include "profile/profile_encoding.h"
 
 namespace bifrost {
 
@@ -171,18 +172,8 @@ wire::NormalProfile SampleResponder::build_profile(const Prefix& destination, Di
   const std::optional<VectorRates> ceilings = find_ceilings(destination, direction);
   if (!ceilings) return {};
   ProfileTable& table = profiles_.get_table(direction);
-  wire::NormalProfile profile;
-  std::vector<uint32_t> provisional_indexes;
-  std::vector<Sample> samples;
-  for (const ObservedPacket& packet :
-       table.draw_packets(destination, std::min(max_count, kMaxSamplesPerQuery))) {
-    if (packet.is_provisional) provisional_indexes.push_back(samples.size());
-    samples.push_back({packet.input});
-    profile.mutable_ttls()->push_back(char(*packet.ttl));
-    profile.add_weights_pps(float(packet.weight_pps));
-  }
-  *profile.mutable_samples() = encode_sample_batch(samples, {}, 0s, 0s);
-  *profile.mutable_provisional() = encode_index_set(provisional_indexes);
+  wire::NormalProfile profile = encode_profile_packets(
+      table.draw_packets(destination, std::min(max_count, kMaxSamplesPerQuery)));
   profile.set_learned_ms(to_milliseconds(table.get_learned_time(destination)));
   profile.mutable_ceilings_pps()->Assign(ceilings->begin(), ceilings->end());
   return profile;

@@ -338,7 +338,8 @@ class VectorLabeller {
       best_weight *= 2;
       const auto loose =
           find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction);
-      const bool is_possible_crowd = may_be_crowd && loose && matches_known_service(*loose);
+      const bool is_possible_crowd = may_be_crowd && loose && matches_known_service(*loose) &&
+                                     !has_new_header_value(select_packets(traffic, *loose));
       if (!is_possible_crowd || !is_alert_explained) consider(loose, false);
       has_possible_crowd_ |= is_possible_crowd && best == loose;
     }
@@ -376,13 +377,14 @@ class VectorLabeller {
   const std::vector<TrafficGroup>& get_solicited_groups() const { return solicited_; }
   double get_rest_pps() const { return sum_weights(rest_) + dropped_pps_; }
 
-  // Where handshakes show a flood and no SYN is normal, the TCP flags are its header value.
+  // Without normal SYNs, no signature is searched. But every client's SYN has TCP options.
   bool has_header_value() const {
+    constexpr size_t kMinTcpHeaderLength = 20;
+    const size_t optionless_count = std::ranges::count_if(rest_, [](const ObservedPacket* packet) {
+      return packet->input.get_upper_layer_length() == kMinTcpHeaderLength;
+    });
     return !signatures_.empty() ||
-           (has_handshake_flood() && normal_.empty() && !input_.normal.packets.empty() &&
-            plain_.ceiling_pps && !input_.normal.is_partial &&
-            *plain_.ceiling_pps <=
-                std::ranges::min(*input_.normal.ceilings_pps) + kCeilingMarginPps);
+           (normal_.empty() && has_handshake_flood() && 2 * optionless_count > rest_.size());
   }
 
   // A limited signature remains a group without samples after its flood has ended.
@@ -453,7 +455,8 @@ class VectorLabeller {
   double bound_forged_pps() const {
     constexpr double kMaxClientErrorFraction = 0.1;  // Clients abandon some requests.
     const auto get_network = [](const ObservedPacket* packet) {
-      return get_source_network(packet->input.get_source());
+      const IpAddress source = packet->input.get_source();
+      return make_prefix(source, source.is_ipv6 ? 32 : 16);
     };
     const PacketPointers established = select_established_packets(profile_);
     std::set<Prefix> networks;
@@ -467,8 +470,16 @@ class VectorLabeller {
   }
 
   bool matches_known_service(const TrafficFilter& signature) const {
-    return sum_weights(select_packets(select_established_packets(profile_), signature)) >
-           kMaxNormalFraction * sum_weights(profile_);
+    const PacketPointers established = select_established_packets(profile_);
+    return sum_weights(select_packets(established, signature)) >
+           kMaxNormalFraction * sum_weights(established);
+  }
+
+  // True if most of `packets` have a header value that the profile has at most provisionally.
+  bool has_new_header_value(const PacketPointers& packets) const {
+    const auto signature = find_header_signature(
+        plain_.filter, packets, thin_packets(select_established_packets(profile_)), 0);
+    return signature && 2 * sum_weights(select_packets(packets, *signature)) > sum_weights(packets);
   }
 
   bool lacks_profile() const {
@@ -522,8 +533,10 @@ class VectorLabeller {
     group.filter = filter;
     group.is_solicited = group.is_outside_flood = true;
     group.requested_pps = requested_pps;
+    TrafficFilter networks = filter;  // The profile has only the sources' networks.
+    for (Prefix& source : networks.pattern.sources) source = get_source_network(source.address);
     usual_solicited_pps_ += std::min(sum_weights(select_packets(rest_, filter)),
-                                     sum_weights(select_packets(profile_, filter)));
+                                     sum_weights(select_packets(profile_, networks)));
     std::ranges::copy(select_packets(rest_, filter), std::back_inserter(normal_));
     std::erase_if(rest_, [&](const ObservedPacket* packet) { return packet->fits(filter); });
   }

@@ -1,6 +1,5 @@
 #include "evidence/entries.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -36,9 +35,10 @@ class EntriesTest : public testing::Test {
     wire::DirectionResult& outbound = add_edge_link(answer, "outbound");
     outbound.set_direction(wire::DIRECTION_OUT);
     for (const uint32_t bucket_id : {1, 2}) add_matches(outbound, bucket_id, make_range(0, 20));
-    const auto round = make_round(make_range(first_packet_number, 20), {}, 150ms);
+    const auto round = make_round(make_range(first_packet_number, 20));
     round->add_answer(Asn{1}, answer);
     window_.add_round(round);
+    answer_second_lookups(answer);
   }
 
   // All 100 samples leave a member with unprobed edge links on one link. Copies of 40 leave on the
@@ -60,7 +60,7 @@ class EntriesTest : public testing::Test {
 
   // 200 samples, `interval` apart, leave a member with unprobed edge links. Of those,
   // `arrival_count` have an inbound match.
-  void add_departures(Duration interval, size_t arrival_count) {
+  wire::QueryAnswer add_departures(Duration interval, size_t arrival_count) {
     WeightedSamples samples{.duration = 3s};
     for (uint32_t number = 0; number < 200; ++number)
       samples.add_sample(make_sample(number, TimePoint(number * interval)));
@@ -74,6 +74,15 @@ class EntriesTest : public testing::Test {
     round->add_answer(Asn{1}, answer);
     window_ = {};
     window_.add_round(round);
+    return answer;
+  }
+
+  void answer_second_lookups(const wire::QueryAnswer& answer) {
+    while (window_.awaits_second_lookup()) {
+      const auto lookup = std::make_shared<RoundResult>(Asn{1}, window_.start_second_lookup());
+      lookup->add_answer(Asn{1}, answer);
+      window_.add_round(lookup);
+    }
   }
 
   size_t count_outbound_samples() const {
@@ -160,9 +169,10 @@ TEST_F(EntriesTest, OutboundLinkHasOnlyTheRateOfItsOwnSamples) {
   outbound.set_direction(wire::DIRECTION_OUT);
   outbound.mutable_rates()->set_offered_pps(1000);
   add_matches(outbound, 1, make_range(0, 1000));
-  const auto round = make_round(make_range(0, 1000), TimePoint(-999ms), 1ms);
+  const auto round = make_round(make_range(0, 1000));
   round->add_answer(Asn{1}, answer);
   window_.add_round(round);
+  answer_second_lookups(answer);
   const TrafficGroup group{.filter = {parse_prefix("0.0.0.0/0").value()}};
   const FoundEntries found = find_entries(window_, std::span(&group, 1));
   const ConfirmedEntry& entry = found.entries.at(0);
@@ -174,9 +184,10 @@ TEST_F(EntriesTest, OutboundLinkHasOnlyTheRateOfItsOwnSamples) {
   // After a limit upstream, the inbound count falls before the outbound one.
   for (const double transit_pps : {950, 10}) {
     transit.mutable_rates()->set_offered_pps(transit_pps);
-    const auto later_round = make_round(make_range(0, 1000), TimePoint(-999ms), 1ms);
+    const auto later_round = make_round(make_range(0, 1000));
     later_round->add_answer(Asn{1}, answer);
     window_.add_round(later_round);
+    answer_second_lookups(answer);
   }
   EXPECT_EQ(find_entries(window_, {}).entries.at(0).max_own_pps, 50);
 }
@@ -240,14 +251,19 @@ TEST(RoundResultTest, AttributionTimeIsNotQuadraticInThePeerCount) {
 }
 
 // A true pulse of 80 ms gives the same samples as a mirror's backlog.
-TEST_F(EntriesTest, KnownIssueShortPulseOfUnprobedEntryBesideTransitIsMissed) {
-  add_departures(-400us, 50);  // The samples in transit are the newest.
-  ASSERT_EQ(get_entries().back().key.link.id.value, "transit");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_entries().size(), 2), "Which is: 1");
+TEST_F(EntriesTest, ShortPulseOfUnprobedEntryBesideTransitIsFound) {
+  const wire::QueryAnswer answer = add_departures(-400us, 50);  // The newest are in transit.
+  ASSERT_EQ(get_entries().size(), 1);
+  answer_second_lookups(answer);
+  EXPECT_EQ(get_entries().size(), 2);
 }
 
 TEST_F(EntriesTest, BacklogOfAMirrorIsNoUnprobedEntry) {
+  const wire::QueryAnswer answer_with_all_arrivals = add_departures(0s, 200);
   add_departures(0s, 50);
+  EXPECT_EQ(get_entries().size(), 1);
+  ASSERT_TRUE(window_.awaits_second_lookup());
+  answer_second_lookups(answer_with_all_arrivals);
   EXPECT_EQ(get_entries().size(), 1);
   add_departures(10ms, 50);
   EXPECT_EQ(get_entries().size(), 2);

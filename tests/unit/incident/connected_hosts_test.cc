@@ -187,10 +187,11 @@ TEST_F(ConnectedHostsTest, EndedDownloadsYieldToNewOnes) {
 
 class FullHostTableTest : public ConnectedHostsTest {
  protected:
-  // Returns whether a new host counts as connected beside 16 that have `weight` per sample.
-  bool add_host_to_full_table(double weight) {
+  // Returns whether a new host counts as connected beside `host_count` that have `weight` per
+  // sample.
+  bool add_host_to_full_table(double weight, int host_count) {
     is_probe_up_ = false;  // No check refutes a host.
-    other_host_count_ = 16;
+    other_host_count_ = host_count;
     other_host_weight_ = weight;
     has_only_other_hosts_ = true;
     receive_for(2s);
@@ -200,11 +201,17 @@ class FullHostTableTest : public ConnectedHostsTest {
 };
 
 TEST_F(FullHostTableTest, SlowClientYieldsToADownload) {
-  EXPECT_TRUE(add_host_to_full_table(1));
+  EXPECT_TRUE(add_host_to_full_table(1, ConnectedHostTracker::kMaxHostCount));
 }
 
-TEST_F(FullHostTableTest, KnownIssueSeventeenthDownloadIsNotConnected) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(add_host_to_full_table(10)), "add_host_to_full_table");
+TEST_F(FullHostTableTest, SeventeenthDownloadIsConnected) {
+  EXPECT_TRUE(add_host_to_full_table(10, 16));
+}
+
+TEST_F(FullHostTableTest, KnownIssueDownloadBeyondAFullTableIsNotConnected) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(add_host_to_full_table(10, ConnectedHostTracker::kMaxHostCount)),
+      "add_host_to_full_table");
 }
 
 TEST_F(ConnectedHostsTest, PulsesAreCheckedForReplies) {

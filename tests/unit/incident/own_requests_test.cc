@@ -410,6 +410,45 @@ TEST_F(EndedSignatureTest, TransferThatIgnoresLossDoesNotKeepSignatureOfEndedFlo
   expect_limits_throughout({}, 5s);
 }
 
+class ManyTransfersTest : public OwnRequestTest {
+ protected:
+  // Each transfer has its own server and socket.
+  void add_transfers(bool is_answered) {
+    for (int index = 0; index < 24; ++index) {
+      const std::string server = "203.0.113." + std::to_string(8 * index);
+      Flow& transfer = add_replies(wire::VECTOR_UDP, 150);
+      transfer.spec.source_prefixes = {*parse_prefix(server)};
+      Flow& acknowledgments = add_flow({"a-victim", "a-edge"}, is_answered ? 75 : 0, server);
+      acknowledgments.spec.vector = wire::VECTOR_UDP;
+      acknowledgments.spec.source_prefixes = {*parse_prefix(kVictim)};
+      acknowledgments.spec.destination_port = transfer.spec.source_port = 443;
+      acknowledgments.spec.source_port = transfer.spec.destination_port = 50000 + index;
+    }
+  }
+
+  void play_transfers(bool is_answered) {
+    add_flow(kFromB, 20).spec.vector = wire::VECTOR_ICMP;
+    start_alliance();
+    add_transfers(is_answered);
+    open_incident_for(wire::VECTOR_ANY);
+  }
+};
+
+TEST_F(ManyTransfersTest, AnsweredTransfersAreNoFloodAndHideNone) {
+  play_transfers(true);
+  expect_limits_throughout({}, 12s);
+  add_flow(kFromD, 2000).spec.vector = wire::VECTOR_UDP;
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), Names{"d-edge"});
+  EXPECT_THAT(get_view().unreached, testing::IsEmpty());
+}
+
+TEST_F(ManyTransfersTest, UnansweredStreamsAreLimited) {
+  play_transfers(false);
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), Names{"d-edge"});
+}
+
 TEST_F(OwnRequestTest, TransferDoesNotKeepRuleOfEndedFlood) {
   play_flood(kFromD, wire::VECTOR_UDP, wire::VECTOR_ANY);
   run_for(20s);

@@ -202,14 +202,31 @@ TEST_F(SampleStreamTest, WipedVictimProbeDoesNotReplaceProfile) {
   EXPECT_EQ(get_limited_links(), Names{"c-edge"});
 }
 
-// The driver has no probe left, so the standby takes over, and it has no copy of the profile.
-TEST_F(SampleStreamTest, KnownIssueTakeoverLosesProfileOfWipedProbe) {
+// The driver has no probe left, so the standby takes over.
+TEST_F(SampleStreamTest, TakeoverKeepsProfileOfWipedProbe) {
   unprobed_ends_ = {"a-b@a", "a-d@a", "a-edge@a", "a-edge2@a"};
   wipe_victim_probe_while_entry_is_down();
   run_for(15s);
   start_managers('c');
   run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"c-edge"}), "Which is: {}");
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
+TEST_F(SampleStreamTest, ShortPulseOfUnprobedEntryBesideTransitIsNamed) {
+  unprobed_ends_ = {"b-edge@b"};
+  add_flow(kFromD, 100);
+  start_alliance();
+  const std::array flows{&add_flow(kFromB, 5000), &add_flow(kFromC, 5000)};
+  for (Flow* flow : flows) flow->spec.headers.tcp_window = 512;
+  run_for(80ms);
+  for (Flow* flow : flows) flow->pps = 0;
+  run_for(1s);
+  id_ = submit_alert(make_alert()).value().incident.id;
+  run_for(5s);
+  EXPECT_EQ(get_named_links(), (Names{"a-b", "c-edge"}));
+  const IncidentView view = get_view();
+  ASSERT_EQ(view.findings.ingress_size(), 2);
+  EXPECT_NEAR(view.findings.ingress(0).share(), view.findings.ingress(1).share(), 0.15);
 }
 
 TEST_F(SampleStreamTest, BacklogOfEndedFloodDoesNotRestartHoldTime) {

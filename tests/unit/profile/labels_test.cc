@@ -321,6 +321,36 @@ TEST_F(LabelsTest, FloodOfManyProtocolsHasOneSignature) {
   EXPECT_THAT(describe_groups(), testing::Contains("any, length 900"));
 }
 
+TEST_F(LabelsTest, KnownIssueFloodOfManyProtocolsGetsARuleOnAllTraffic) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_UDP, 100);
+  add_flood(wire::VECTOR_ANY, 2000, [&](PacketSpec& spec) {
+    spec.protocol = 64 + random_() % 192;
+    spec.payload_size += 8;  // The clients' lengths include a UDP header.
+  });
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(describe_groups(), testing::Not(testing::Contains("rate of any"))),
+      "rate of any");
+}
+
+TEST_F(LabelsTest, KnownIssueFragmentedReflectionGetsALengthRuleThatMatchesClients) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 256);
+  add_packets(normal_.packets, wire::VECTOR_UDP, 24, 24,
+              [](PacketSpec& spec) { spec.payload_size = 1200; });
+  for (const uint16_t offset : {0, 185, 370}) {
+    add_flood(wire::VECTOR_UDP, 2000, [&](PacketSpec& spec) {
+      spec.source_port = 123;
+      spec.fragment_offset = offset;
+      spec.has_more_fragments = offset < 370;
+      spec.payload_size = offset == 0 ? 1200 : 1208;
+    });
+  }
+  const TrafficGroup group = get_groups().front();
+  ASSERT_TRUE(group.is_signature);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(normal_.packets.back().fits(group.filter)), "fits");
+}
+
 TEST_F(LabelsTest, SamplingErrorOfCeilingsHidesNoNewVector) {
   filter_.vector = wire::VECTOR_ANY;
   normal_.ceilings_pps->fill(720);
@@ -417,12 +447,25 @@ TEST_F(LabelsTest, KnownServiceThatRisesBesideAFloodIsNoSignatureWithinACrowd) {
   EXPECT_TRUE(has_udp_signature());
 }
 
+TEST_F(LabelsTest, KnownIssueRareServiceThatRisesIsASignature) {
+  const auto edit_service = [](PacketSpec& spec) { spec.destination_port = 53; };
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_TCP_SYN, 100);
+  add_clients(wire::VECTOR_UDP, 1200);
+  add_packets(normal_.packets, wire::VECTOR_UDP, 5, 1, edit_service);
+  add_packets(samples_, wire::VECTOR_UDP, 400, 100, edit_service);
+  add_flood(wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.tcp_window = 512; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_groups(), ElementsAre("tcp_syn, window 512")),
+                          "udp, destination port 53");
+}
+
 TEST_F(LabelsTest, SteadyTransferDoesNotHideTheSurplus) {
   const auto edit_transfer = [](PacketSpec& spec) { spec.source = *parse_address("192.0.2.1"); };
   filter_.vector = wire::VECTOR_ANY;
   add_clients(wire::VECTOR_TCP_SYN, 40);
   add_clients(wire::VECTOR_TCP_ACK, 400);
-  add_packets(normal_.packets, wire::VECTOR_TCP_ACK, 400, 256, edit_transfer);
+  add_packets(normal_.packets, wire::VECTOR_TCP_ACK, 400, 256,
+              [](PacketSpec& spec) { spec.source = *parse_address("192.0.2.0"); });
   add_packets(samples_, wire::VECTOR_TCP_ACK, 800, 200, edit_transfer);
   (*normal_.ceilings_pps)[wire::VECTOR_TCP_ACK] += 800;
   normal_.connected_hosts[wire::VECTOR_TCP_ACK].hosts = {*parse_prefix("192.0.2.1")};
@@ -436,7 +479,9 @@ TEST_F(LabelsTest, SynFloodAtAVictimWithoutTcpClientsExplainsTheAlert) {
   normal_.are_answers_visible = true;
   add_clients(wire::VECTOR_UDP, 100);
   add_packets(samples_, wire::VECTOR_UDP, 200, 50);
-  add_flood(wire::VECTOR_TCP_SYN, 2000, {}, Handshake::kIncomplete);
+  add_flood(
+      wire::VECTOR_TCP_SYN, 2000, [](PacketSpec& spec) { spec.tcp_mss = 0; },
+      Handshake::kIncomplete);
   const TrafficGroup group = get_groups().back();
   ASSERT_EQ(group.filter.vector, wire::VECTOR_UDP);
   EXPECT_TRUE(group.is_outside_flood);
