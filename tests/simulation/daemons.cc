@@ -5,6 +5,14 @@
 namespace bifrost::simulation {
 namespace {
 
+HttpResponse read_body_stream(HttpResponse response) {
+  if (const auto stream = std::exchange(response.body_stream, {})) {
+    const size_t size_bytes = response.body.size() + stream->size_bytes;
+    while (response.body.size() < size_bytes) response.body += stream->read_chunk();
+  }
+  return response;
+}
+
 std::vector<Link> list_links(const lab::Scenario& scenario, Asn asn) {
   std::vector<Link> links;
   for (const lab::LinkSpec& link : scenario.links) {
@@ -122,12 +130,13 @@ void ManagerProcess::handle_request(const HttpRequest& request,
                                     const std::function<void(HttpResponse)>& respond) {
   static const std::vector<Route> routes = make_routes();
   const RouteMatch match = match_route(routes, request).value();
-  const ApiCall call{match.route->path,
-                     match.id,
-                     match.query,
-                     request.body,
-                     {.name = "simulation", .role = TokenRole::kOperator},
-                     ApiReply([respond](const ResponseBuilder& build) { respond(build()); })};
+  const ApiCall call{
+      match.route->path,
+      match.id,
+      match.query,
+      request.body,
+      {.name = "simulation", .role = TokenRole::kOperator},
+      ApiReply([respond](const ResponseBuilder& build) { respond(read_body_stream(build())); })};
   const auto run = [this, route = match.route, call](const Result<>& admission) {
     const Result<> result = admission ? route->handle(manager_, call) : admission;
     if (!result) call.reply.send_error(result.error());
