@@ -636,6 +636,34 @@ TEST_F(RevocationTest, KnownIssueDropsBeforeARouterRestartAreLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 160), "Which is: 110\n");
 }
 
+TEST_F(RevocationTest, KnownIssueLeaseThatExpiresWithoutManagersLosesItsDrops) {
+  start_member();
+  place_order(make_order());
+  loop_.run_for(kSettleTime);
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  network_.disconnect(replicas_[1].node, enforcer_node_);
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  loop_.run_for(62s);
+  network_.connect(replicas_[0].node, enforcer_node_);
+  loop_.run_for(kSettleTime);
+  place_order(make_order());
+  loop_.run_for(6s);
+  const wire::LeaseStatus& end = restarted_log_.events.at(0).lease().leases(0);
+  ASSERT_EQ(end.state(), wire::LEASE_STATE_EXPIRED);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end.dropped_packet_count(), 100), "Which is: 0\n");
+}
+
+TEST_F(RevocationTest, KnownIssueRunningEnforcerCountsASavedRulesetTwice) {
+  start_member();
+  place_order(make_order());
+  for (const uint64_t listed_count : {1000, 600}) {
+    router_.get_rules().begin()->second.dropped_packet_count = listed_count;
+    loop_.run_for(6s);
+  }
+  const uint64_t drop_count = fetch_leases().first.at(0).dropped_packet_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 1000), "Which is: 1600\n");
+}
+
 class RouterRebootTest : public RevocationTest {
  protected:
   // The router runs the enforcer and the only manager that is up.
