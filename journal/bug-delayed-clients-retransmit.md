@@ -10,12 +10,13 @@ turned that off.
 - The retransmissions raise the link above its earlier peak, where failed handshakes counted at once.
 
 **Fix:** The delay counts from the first SYN-ACK, if the client acknowledges that one. If a link's samples show retransmissions, or no handshake completed while the others
-failed, failures must last 4 s up to five times the earlier peak.
+failed, failures must last 4 s up to five times the earlier peak. The second sign holds only for 3 s, after which the first must show.
 
 **Failed attempts:** Retransmissions alone come too late as a sign, because both SYNs must be samples. Waiting on every link within five
-times its peak delayed a flood that is as small as its link's clients.
+times its peak delayed a flood that is as small as its link's clients. Without the bound of 3 s, an independent tester (a model) showed that short
+pulses on a link without clients were never named, and `visibility` 881000076 missed its deadline.
 
-**Cost:** Such a flood is named up to 5 s later if it repeats its SYNs, or if its link's clients are absent. Where over 1% of the clients
+**Cost:** Such a flood is named up to 5 s later if it repeats its SYNs, and 3 s later if its link's clients are absent. Where over 1% of the clients
 lose a SYN-ACK, the wait for ACKs is 1 s longer.
 
 **Open:** A delay that rises by over 5 s at once can still be taken for a flood. Until its first ACK it equals a flood that repeats its SYNs

@@ -489,8 +489,9 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       const std::vector<uint64_t>& hashes = candidate.group_input_hashes[index];
       entry.groups[index].is_confirmed = hashes.size() == candidate.input_hashes.size() ||
                                          confirmer.confirm_link(key.link, hashes).has_value();
-      entry.traffic[index].has_stalled_handshakes = shows_stalled_handshakes(
-          candidate.incomplete_times[index], candidate.complete_times[index]);
+      entry.traffic[index].has_stalled_handshakes =
+          shows_stalled_handshakes(candidate.incomplete_times[index],
+                                   candidate.complete_times[index], rounds.back().newest_time);
       record_incomplete_times(std::move(candidate.incomplete_times[index]), entry.groups[index]);
     }
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;

@@ -9,6 +9,8 @@ constexpr Duration kMinRetransmissionInterval = 500ms;
 constexpr size_t kMinRetransmissionCount = 2;
 // In 3 s, a quarter of the SYNs repeat an earlier one even if the timeout doubles from 1 s on.
 constexpr double kMinRetransmittedFraction = 0.1;
+// After this time without answers, clients exceed that fraction in a whole window of samples.
+constexpr Duration kMaxRetransmissionSignDelay = 3s;
 
 // Returns the number of samples that repeat an earlier SYN, without those of SYNs that have copies.
 size_t count_retransmissions(std::span<const Sample> samples) {
@@ -49,11 +51,12 @@ bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& t
 }
 
 bool shows_stalled_handshakes(std::vector<TimePoint> incomplete_times,
-                              std::span<const TimePoint> complete_times) {
+                              std::span<const TimePoint> complete_times, TimePoint now) {
   if (incomplete_times.empty()) return false;
   std::ranges::sort(incomplete_times);
   const auto outlier_count = std::ssize(incomplete_times) / 10;
   const TimePoint start = incomplete_times.begin()[outlier_count];
+  if (start < now - kMaxRetransmissionSignDelay) return false;
   const TimePoint end = incomplete_times.rbegin()[outlier_count];
   return std::ranges::count_if(complete_times, [&](TimePoint time) {
            return start < time && time < end;

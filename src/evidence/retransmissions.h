@@ -12,9 +12,10 @@ namespace bifrost {
 // `traffic` has the sums of `samples`.
 bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& traffic);
 
-// True if hardly any handshake completed while the others failed. A flood leaves its link's clients
-// connecting, and a rise in their delay does not. The times are those of the SYNs.
+// True if hardly any handshake completed while the others failed, and these are too recent for
+// their retransmissions to show. A flood leaves its link's clients connecting, and a rise in their
+// delay does not. The times are those of the SYNs.
 bool shows_stalled_handshakes(std::vector<TimePoint> incomplete_times,
-                              std::span<const TimePoint> complete_times);
+                              std::span<const TimePoint> complete_times, TimePoint now);
 
 }  // namespace bifrost

@@ -164,7 +164,7 @@ Result<MatchedGroups> match_groups(const wire::Query& query, const wire::Directi
     }
     traffic.has_retransmissions = shows_retransmissions(samples, traffic);
     traffic.has_stalled_handshakes =
-        shows_stalled_handshakes(times[Handshake::kIncomplete], times[Handshake::kComplete]);
+        shows_stalled_handshakes(times[Handshake::kIncomplete], times[Handshake::kComplete], {});
     add_counts(query.watch(), result, matched.groups.back(), traffic);
   }
   sum_vector_traffic(matched.groups, matched.traffic);

@@ -47,6 +47,18 @@ TEST_F(DelayedAnswersTest, DelayOnASmallLinkIsNoFlood) {
   EXPECT_EQ(get_named_links(), Names{"b-edge"});
 }
 
+TEST_F(DelayedAnswersTest, PulseWithoutRetransmissionsIsAFloodAlthoughNoClientConnects) {
+  Flow& clients = start_flood_beside_clients(100);
+  open_incident();
+  clients.pps = 0;
+  run_for(12s);
+  Flow& pulse = add_flow(kFromD, 400);
+  run_for(2s);
+  pulse.pps = 0;
+  run_for(8s);
+  EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"}));
+}
+
 TEST_F(DelayedAnswersTest, KnownIssueSuddenDelayOfOverFiveSecondsIsAFlood) {
   Flow& clients = start_flood_beside_clients(10);
   open_incident();
