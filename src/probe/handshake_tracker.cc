@@ -198,8 +198,11 @@ void HandshakeTracker::complete_connection(Connection& connection, SegmentKey ac
   clients_.push_back(connection.client);
   ++busy_completion_count_;
   // A slow client retransmits its SYN, and the first one waits longest for its outcome.
+  // Beyond kLifetime its first answers were probably lost, and so long a wait would hide floods.
+  const bool acknowledges_first_answer = ack_key == connection.first_ack_key &&
+                                         missing_time - connection.first_answer_time < kLifetime;
   const TimePoint answer_time =
-      ack_key == connection.first_ack_key ? connection.first_answer_time : connection.answer_time;
+      acknowledges_first_answer ? connection.first_answer_time : connection.answer_time;
   Duration delay = missing_time - answer_time;
   // A quiet input is read rarely, so `read_time` alone does not show that a client is slow.
   if (delay >= kMinAckTimeout) delay = std::max(delay, read_time - answer_time);

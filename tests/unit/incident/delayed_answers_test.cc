@@ -59,7 +59,7 @@ TEST_F(DelayedAnswersTest, PulseWithoutRetransmissionsIsAFloodAlthoughNoClientCo
   EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"}));
 }
 
-TEST_F(DelayedAnswersTest, KnownIssueSuddenDelayOfOverFiveSecondsIsAFlood) {
+TEST_F(DelayedAnswersTest, KnownIssueSuddenDelayOfOverFourSecondsIsAFlood) {
   Flow& clients = start_flood_beside_clients(10);
   open_incident();
   run_for(10s);

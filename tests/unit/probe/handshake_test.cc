@@ -129,6 +129,15 @@ TEST_F(HandshakeTest, RetransmissionsShareOneOutcome) {
   EXPECT_EQ(request_outcomes(), Outcomes(3, 3));
 }
 
+TEST_F(HandshakeTest, OutageOfTheReturnPathDoesNotProlongTheAckTimeout) {
+  record_answered_syn(1000);
+  loop_.run_for(7s);
+  record_spec(make_ack(record_answered_syn(1000)));
+  ++syn_.source_port;
+  record_answered_syn(1000);
+  EXPECT_EQ(request_outcomes(1s), Outcomes(3, 1));
+}
+
 TEST_F(HandshakeTest, AnswerMayAcknowledgeTheDataOfTheSyn) {
   syn_.payload_size = 200;
   record_spec(syn_);
