@@ -9,13 +9,14 @@ turned that off.
 - A probe measured a client's delay from the last SYN-ACK, so its wait stayed under 1 s, but it judged each SYN from its own answer.
 - The retransmissions raise the link above its earlier peak, where failed handshakes counted at once.
 
-**Fix:** The delay counts from the first SYN-ACK, if the client acknowledges that one within 4 s. If a link's samples show retransmissions, or no handshake completed while the others
+**Fix:** The delay counts from the first SYN-ACK, if the client acknowledges that one within 4 s. If a link's failed SYNs are retransmitted, or no handshake completed while the others
 failed, failures must last 4 s up to five times the earlier peak. The second sign holds only for 3 s, after which the first must show.
 
 **Failed attempts:** Retransmissions alone come too late as a sign, because both SYNs must be samples. Waiting on every link within five
 times its peak delayed a flood that is as small as its link's clients. Without the bound of 3 s, an independent tester (a model) showed that short
 pulses on a link without clients were never named, and `visibility` 881000076 missed its deadline. Without that of 4 s, the same tester
-raised the wait to 7 s by an outage of one link, after which a small flood on another was never named.
+raised the wait to 7 s by an outage of one link, after which a small flood on another was never named. Accepting any retransmission
+on the link hid pulses at a saturated victim (`clients` 200003271, `floods` 200101463).
 
 **Cost:** Such a flood is named up to 5 s later if it repeats its SYNs, and 3 s later if its link's clients are absent. Where over 1% of the clients
 lose a SYN-ACK, the wait for ACKs is up to 4 s.

@@ -234,6 +234,7 @@ struct EntryCandidate {
   std::vector<std::vector<uint64_t>> group_input_hashes;
   std::vector<std::vector<TimePoint>> incomplete_times;  // By group.
   std::vector<std::vector<TimePoint>> complete_times;
+  std::vector<Sample> incomplete_samples;
   double weight = 0;
   size_t reentry_count = 0;
   size_t unique_count = 0;  // Of the samples that have no copies.
@@ -326,6 +327,7 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
     candidate.group_input_hashes[*group_index].push_back(candidate.input_hashes.back());
     if (detail.handshake == Handshake::kIncomplete) {
       candidate.incomplete_times[*group_index].push_back(samples.samples[index].time);
+      candidate.incomplete_samples.push_back(samples.samples[index]);
     } else if (detail.handshake == Handshake::kComplete) {
       candidate.complete_times[*group_index].push_back(samples.samples[index].time);
     }
@@ -489,6 +491,10 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       const std::vector<uint64_t>& hashes = candidate.group_input_hashes[index];
       entry.groups[index].is_confirmed = hashes.size() == candidate.input_hashes.size() ||
                                          confirmer.confirm_link(key.link, hashes).has_value();
+      entry.traffic[index].has_retransmitted_failures =
+          entry.traffic[index].has_retransmissions &&
+          shows_retransmitted_failures(entry.groups[index].samples.samples,
+                                       candidate.incomplete_samples, entry.traffic[index]);
       entry.traffic[index].has_stalled_handshakes =
           shows_stalled_handshakes(candidate.incomplete_times[index],
                                    candidate.complete_times[index], rounds.back().newest_time);

@@ -89,7 +89,7 @@ bool exceeds_normal_matches(const LinkTraffic& traffic, const TrafficGroup& grou
 // The link has no more clients than before, and the victim's usual ones could be all of them.
 bool may_have_delayed_clients(const LinkTraffic& traffic, const TrafficGroup& group) {
   const bool may_retransmit =
-      !group.is_signature && (traffic.has_retransmissions || traffic.has_stalled_handshakes);
+      !group.is_signature && (traffic.has_retransmitted_failures || traffic.has_stalled_handshakes);
   const double syns_per_client = may_retransmit ? kMaxSynsPerDelayedClient : 1;
   return !traffic.has_final_handshakes && traffic.ceiling_pps &&
          !exceeds_earlier_peak(traffic, syns_per_client) &&

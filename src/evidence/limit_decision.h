@@ -41,8 +41,9 @@ struct LinkTraffic {
   bool has_transit = false;            // The ceiling also covers packets that the counts leave out.
   // The incomplete handshakes are too old or too persistent to be those of delayed ACKs.
   bool has_final_handshakes = false;
-  bool has_retransmissions = false;     // See shows_retransmissions().
-  bool has_stalled_handshakes = false;  // See shows_stalled_handshakes().
+  bool has_retransmissions = false;         // See shows_retransmissions().
+  bool has_retransmitted_failures = false;  // See shows_retransmitted_failures().
+  bool has_stalled_handshakes = false;      // See shows_stalled_handshakes().
   // The sums over all groups with the same plain filter. See sum_vector_traffic().
   uint32_t vector_sample_count = 0;
   uint32_t vector_handshake_count = 0;

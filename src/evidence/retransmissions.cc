@@ -1,6 +1,7 @@
 #include "evidence/retransmissions.h"
 
 #include <algorithm>
+#include <set>
 
 namespace bifrost {
 namespace {
@@ -12,16 +13,20 @@ constexpr double kMinRetransmittedFraction = 0.1;
 // After this time without answers, clients exceed that fraction in a whole window of samples.
 constexpr Duration kMaxRetransmissionSignDelay = 3s;
 
+// The source, and the ports with the sequence number.
+using SynKey = std::pair<IpAddress, uint64_t>;
+
+SynKey get_syn_key(const DigestInput& input) {
+  return {input.get_source(), load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset])};
+}
+
 // Returns the number of samples that repeat an earlier SYN, without those of SYNs that have copies.
 size_t count_retransmissions(std::span<const Sample> samples) {
-  // The source, and the ports with the sequence number.
-  std::vector<std::pair<std::pair<IpAddress, uint64_t>, TimePoint>> syns;
+  std::vector<std::pair<SynKey, TimePoint>> syns;
   for (const Sample& sample : samples) {
     const DigestInput& input = sample.input;
     if (!matches_vector(input, wire::VECTOR_TCP_SYN)) continue;
-    syns.push_back(
-        {{input.get_source(), load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset])},
-         sample.time});
+    syns.emplace_back(get_syn_key(input), sample.time);
   }
   std::ranges::sort(syns);
   const auto is_copy = [](const auto& earlier, const auto& later) {
@@ -48,6 +53,16 @@ bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& t
   const double weight =
       std::max(1.0, traffic.delivered_pps * to_seconds(newest.time - oldest.time) / sample_count);
   return weight * static_cast<double>(count) > kMinRetransmittedFraction * sample_count;
+}
+
+bool shows_retransmitted_failures(std::vector<Sample> samples,
+                                  std::span<const Sample> incomplete_samples,
+                                  const LinkTraffic& traffic) {
+  std::set<SynKey> keys;
+  for (const Sample& sample : incomplete_samples) keys.insert(get_syn_key(sample.input));
+  std::erase_if(samples,
+                [&](const Sample& sample) { return !keys.contains(get_syn_key(sample.input)); });
+  return shows_retransmissions(samples, traffic);
 }
 
 bool shows_stalled_handshakes(std::vector<TimePoint> incomplete_times,

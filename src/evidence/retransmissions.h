@@ -12,6 +12,12 @@ namespace bifrost {
 // `traffic` has the sums of `samples`.
 bool shows_retransmissions(std::span<const Sample> samples, const LinkTraffic& traffic);
 
+// The same for the connections of `incomplete_samples`. The clients of a saturated victim
+// retransmit too, but the failed handshakes are not theirs.
+bool shows_retransmitted_failures(std::vector<Sample> samples,
+                                  std::span<const Sample> incomplete_samples,
+                                  const LinkTraffic& traffic);
+
 // True if hardly any handshake completed while the others failed, and these are too recent for
 // their retransmissions to show. A flood leaves its link's clients connecting, and a rise in their
 // delay does not. The times are those of the SYNs.

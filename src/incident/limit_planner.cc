@@ -461,7 +461,7 @@ class LimitPlanner {
     traffic.has_transit = has_transit(entry.key.link, get_placement(entry.key.kind));
     traffic.has_final_handshakes =
         traffic.incomplete_count > 0 && !drops_acks(entry.key.link) &&
-        ((stream.source != SampleSource::kVictim && !traffic.has_retransmissions) ||
+        ((stream.source != SampleSource::kVictim && !traffic.has_retransmitted_failures) ||
          entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
     const TrafficGroup& group = stream.found_groups[group_index];
     const TrafficFilter& filter = group.filter;

@@ -163,6 +163,8 @@ Result<MatchedGroups> match_groups(const wire::Query& query, const wire::Directi
       matches.bucket_age = std::min(matches.bucket_age, *bucket_age);
     }
     traffic.has_retransmissions = shows_retransmissions(samples, traffic);
+    // In doubt, the order is left to the requester.
+    traffic.has_retransmitted_failures = traffic.has_retransmissions;
     traffic.has_stalled_handshakes =
         shows_stalled_handshakes(times[Handshake::kIncomplete], times[Handshake::kComplete], {});
     add_counts(query.watch(), result, matched.groups.back(), traffic);
