@@ -754,6 +754,16 @@ class LimitPlanner {
           continue;
         }
         if (input_.leases.has_unenforced_limit(entry.upstream_asn, TimePoint::max())) return false;
+        // A boundary inside that member stands for entries that no probe shows.
+        if (std::ranges::any_of(stream->found.entries, [&](const ConfirmedEntry& other) {
+              const auto judged = plan_.entries.find(other.key.link);
+              return other.key.kind == EntryKind::kBoundary &&
+                     other.key.link.asn == entry.upstream_asn &&
+                     (judged == plan_.entries.end() ||
+                      judged->second.verdict != wire::VERDICT_LEGITIMATE);
+            })) {
+          return false;
+        }
         is_lifted |= std::ranges::any_of(plan_.entries, [&](const auto& element) {
           const auto& [link, judged] = element;
           return link.asn == entry.upstream_asn && judged.verdict == wire::VERDICT_FLOOD &&

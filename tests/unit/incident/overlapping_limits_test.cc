@@ -93,6 +93,27 @@ TEST_F(FallbackTest, LiftKeepsFallbackOfAnotherEntry) {
   expect_limits_throughout({"b-c"}, 15s);
 }
 
+TEST_F(FallbackTest, LiftKeepsFallbackOfAnEntryWhoseProbeIsDown) {
+  start_with_dry_run_at_c();
+  kill_probe("c-edge2@c");
+  add_flow(kFromC, 500);
+  add_flow(kFromC2, 500);
+  open_incident();
+  run_for(15s);
+  ASSERT_EQ(get_limited_links(), Names{"b-c"});
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  expect_limits_throughout({"b-c"}, 15s);
+}
+
+TEST_F(FallbackTest, KnownIssueEntryWhoseProbeIsDownGetsNoFallback) {
+  start_with_dry_run_at_c();
+  kill_probe("c-edge2@c");
+  add_flow(kFromC2, 500);
+  open_incident();
+  run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"b-c"}), "Which is: {}");
+}
+
 TEST_F(FallbackTest, PassesItsShareOfToleratedRate) {
   start_with_dry_run_at_c();
   const Flow& flood = add_flow(kFromC, 1500);
