@@ -10,3 +10,5 @@
 Whether other header values are new depends on other hosts' clients, which the victim's profile lacks.
 
 **Test:** `LabelsTest.SynFloodAtAVictimWithoutTcpClientsExplainsTheAlert`.
+
+**Open:** If the SYNs have options, the crowd is still limited: `UdpCrowdTest.KnownIssueUdpCrowdBesideSynsWithOptionsIsLimited`.

@@ -16,3 +16,6 @@ after the update is a new request, whose rate replaces the update as the manual 
 Alertmanager still ends with the alert's rate, probably for that reason.
 
 **Test.** `DelayedRequestTest`.
+
+**Expected failure.** `DelayedRequestTest.KnownIssueRetriedAlertReplacesLaterRate` repeats an alert at a restarted
+replica, without a real Alertmanager.

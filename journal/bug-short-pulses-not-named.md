@@ -13,3 +13,6 @@ highest second with a surplus that is a mean over up to 10 s.
 **Open:** The tester's script still fails. Probably its web clients are connected hosts, and `count_group` discards the peak of a group that overlaps another.
 
 **Test:** `InnocentTrafficTest.ShortPulsesAreNoReroutedTraffic`.
+
+**Expected failure:** `AckFloodTest.KnownIssueAckPulseBesideAConnectedHostIsMissed`. It shows only a missed first pulse: on simulated time,
+a second one 30 s later is named.

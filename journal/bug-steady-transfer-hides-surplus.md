@@ -10,3 +10,6 @@ networks, so a first attempt that matched the hosts' addresses had no effect on 
 **Open:** The tester's script now named the flood in two of three runs, once with a signature that covered only half of it. Those causes were not traced.
 
 **Test:** `LabelsTest.SteadyTransferDoesNotHideTheSurplus`.
+
+**Expected failure:** `AckFloodTest.KnownIssueSteadyTransferHidesAnAckFlood`, in which the entry gets `negligible_share`. Its upload has 1,500 pps.
+On simulated time the tester's 400 pps hide nothing, so that run's cause may differ.

@@ -1,4 +1,6 @@
 // Which incident an alert gets: widening, aggregation and eviction.
+#include <gtest/gtest-spi.h>
+
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/incident/incident_fixture.h"
 
@@ -269,6 +271,23 @@ TEST_F(DelayedRequestTest, AlertReplacesOnlyEarlierUpdate) {
   set_tolerated_pps(300);
   ASSERT_TRUE(submit_alert(alert, 1));
   EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
+}
+
+// Alertmanager notifies each replica, and its retry at the second one has a new `arrival_time`.
+TEST_F(DelayedRequestTest, KnownIssueRetriedAlertReplacesLaterRate) {
+  Alert alert = make_alert();
+  alert.arrival_time = loop_.now();
+  alert.tolerated_rate = PacketRate{10};
+  kill_manager('a', 1);
+  ASSERT_TRUE(submit_alert(alert));
+  set_tolerated_pps(300);
+  start_manager('a', 1);
+  run_for(10s);
+  ASSERT_EQ(get_view().findings.tolerated_pps(), 300);
+  alert.arrival_time = loop_.now();
+  ASSERT_TRUE(submit_alert(alert, 1));
+  run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_view().findings.tolerated_pps(), 300), "Which is: 10\n");
 }
 
 }  // namespace

@@ -142,6 +142,11 @@ void IncidentTraffic::generate_packets(Sender& sender,
   sender.source->generate_packets(0, 1, loop_.now(), generated);
   for (lab::Packet& packet : generated) {
     if (flow.payload_prefix) packet.spec.payload_prefix = *flow.payload_prefix;
+    if (flow.tcp_sequence) {
+      packet.spec.tcp_sequence = *flow.tcp_sequence;
+      packet.spec.tcp_acknowledgment = 1;
+      *flow.tcp_sequence += packet.spec.payload_size;
+    }
     packets.emplace_back(&sender, packet);
   }
   const lab::ConnectionCounts counts = sender.source->take_connection_counts();

@@ -35,6 +35,8 @@ class IncidentTraffic {
     uint64_t packet_seed = 0;
     bool has_ip_options = false;             // Routers count them in the length, and probes do not.
     std::optional<uint64_t> payload_prefix;  // The first 8 bytes after a UDP header.
+    // If set, the packets are one TCP stream, and this is its next sequence number.
+    std::optional<uint32_t> tcp_sequence;
     std::string ack_link;  // If not empty, replaces the last link of `path` for clients' ACKs.
     Path answer_path;      // If not empty, the SYN-ACKs cross it in reverse instead of `path`.
     bool is_answered = true;

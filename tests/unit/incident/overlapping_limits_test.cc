@@ -240,5 +240,48 @@ TEST_F(OverlappingLimitsTest, KnownIssueMovedFloodLeavesHalfOfCapacityUnused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_pps, 800), "delivered_pps");
 }
 
+TEST_F(OverlappingLimitsTest, KnownIssueOutboundOfferedRateIncludesTransit) {
+  unprobed_ends_ = {"b-edge@b"};
+  policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
+  start_alliance();
+  add_flow(kFromB, 1000);
+  open_incident();
+  const auto get_offered_pps = [&] {
+    const IncidentView view = get_view();
+    const auto& entries = view.findings.ingress();
+    const auto entry =
+        std::ranges::find_if(entries, [](const auto& each) { return each.link() == "a-b"; });
+    return entry == entries.end() ? 0 : entry->offered_pps();
+  };
+  run_for(10s);
+  ASSERT_NEAR(get_offered_pps(), 1000, 150);
+  add_flow(kFromC, 1000);
+  run_for(15s);
+  ASSERT_THAT(get_offered_pps(), testing::AllOf(testing::Gt(850), testing::Lt(2300)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_offered_pps(), 1700), "get_offered_pps");
+}
+
+TEST_F(OverlappingLimitsTest, KnownIssueUdpAndFragmentRulesPassLessThanToleratedRate) {
+  start_alliance();
+  add_udp_flow(kFromC, 1500, wire::VECTOR_FRAGMENT);
+  Flow& unfragmented = add_udp_flow(kFromC, 500);
+  open_tolerant_incident(1000, wire::VECTOR_ANY);
+  run_for(15s);
+  ASSERT_NEAR(measure_total_pps(), 1000, 50);
+  // The same mean rate, in one burst per second.
+  constexpr int kDurationSeconds = 20;
+  size_t delivered_count = 0;
+  for (int second = 0; second < kDurationSeconds; ++second) {
+    unfragmented.pps = 25'000;
+    delivered_count += capture_delivered(20ms).samples.size();
+    unfragmented.pps = 0;
+    delivered_count += capture_delivered(980ms).samples.size();
+  }
+  const double delivered_pps = static_cast<double>(delivered_count) / kDurationSeconds;
+  ASSERT_EQ(get_rules().size(), 2);
+  ASSERT_GT(delivered_pps, 700);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_pps, 950), "delivered_pps");
+}
+
 }  // namespace
 }  // namespace bifrost
