@@ -16,12 +16,13 @@ failed, failures must last 4 s up to five times the earlier peak. The second sig
 times its peak delayed a flood that is as small as its link's clients. Without the bound of 3 s, an independent tester (a model) showed that short
 pulses on a link without clients were never named, and `visibility` 881000076 missed its deadline. Without that of 4 s, the same tester
 raised the wait to 7 s by an outage of one link, after which a small flood on another was never named. Accepting any retransmission
-on the link hid pulses at a saturated victim (`clients` 200003271, `floods` 200101463).
+on the link hid pulses at a saturated victim (`floods` 200101463).
 
 **Cost:** Such a flood is named up to 5 s later if it repeats its SYNs, and 3 s later if its link's clients are absent. Where over 1% of the clients
 lose a SYN-ACK, the wait for ACKs is up to 4 s.
 
 **Open:** A delay of over 4 s can still be taken for a flood. Until its first ACK it equals a flood that repeats its SYNs
-while the clients are absent, and L4 allows that one 10 s, including the time to collect its samples.
+while the clients are absent, and L4 allows that one 10 s, including the time to collect its samples. `clients` 200003271, with pulses of 2 s at a
+saturated victim, misses its deadline in 2 of 4 timings, probably since this fix.
 
 **Tests:** `DelayedAnswersTest`, with `KnownIssueSuddenDelayOfOverFourSecondsIsAFlood`.

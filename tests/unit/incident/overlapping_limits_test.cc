@@ -114,6 +114,22 @@ TEST_F(FallbackTest, KnownIssueEntryWhoseProbeIsDownGetsNoFallback) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"b-c"}), "Which is: {}");
 }
 
+TEST_F(FallbackTest, KnownIssueLiftKeepsFallbackBesideAnotherVector) {
+  start_with_dry_run_at_c();
+  const Flow& lifted_flood = add_flow(kFromC, 1000);
+  add_flow(kFromC2, 1000).spec.vector = wire::VECTOR_UDP;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  open_incident(alert);
+  run_for(20s);
+  ASSERT_GT(lifted_flood.dropped_count, 0);
+  override_link("c-edge", LinkOverride::MODE_LIFTED);
+  run_for(5s);
+  const size_t dropped_count = lifted_flood.dropped_count;
+  run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lifted_flood.dropped_count, dropped_count), "dropped_count");
+}
+
 TEST_F(FallbackTest, PassesItsShareOfToleratedRate) {
   start_with_dry_run_at_c();
   const Flow& flood = add_flow(kFromC, 1500);
