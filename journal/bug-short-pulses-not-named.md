@@ -10,9 +10,10 @@ highest second with a surplus that is a mean over up to 10 s.
 
 **Fix:** The surplus also comes from the victim's highest second. It is at most the packets that the window has gained, so that a mirror's backlog gives none.
 
-**Open:** The tester's script still fails. Probably its web clients are connected hosts, and `count_group` discards the peak of a group that overlaps another.
-
-**Test:** `InnocentTrafficTest.ShortPulsesAreNoReroutedTraffic`.
+**Open:** The fix [limited bursts of clients](bug-client-burst-limited-as-pulse.md), so it is reverted beside another flood, and for ACKs and resets
+while SYNs arrive. The tester's script failed even before that. Probably its web clients are connected hosts, and `count_group` discards the peak of a group that overlaps another.
 
 **Expected failure:** `AckFloodTest.KnownIssueAckPulseBesideAConnectedHostIsMissed`. It shows only a missed first pulse: on simulated time,
 a second one 30 s later is named.
+
+**Test:** `InnocentTrafficTest.ShortPulsesAreNoReroutedTraffic`; `KnownIssueShortPulsesPassForReroutedTraffic` for the open part.

@@ -423,8 +423,10 @@ class VectorLabeller {
           (has_labelled_flood || (!is_named() && shows_rise)) &&
           get_rest_pps() - (has_signature ? paused_pps_ : 0) <= scale_ceiling(ceiling_factor);
       if (group.is_outside_flood && !has_signature && !input_.normal.is_partial) {
-        group.surplus_pps =
-            std::max({0.0, get_rest_pps() - estimate_normal_peak_pps(), estimate_pulse_pps()});
+        // A pulse may be a burst of clients: `client_growth_` is a mean over the window, and beside
+        // a labelled flood the alert is no evidence against this group.
+        const double pulse_pps = follows_clients_ || has_labelled_flood ? 0 : estimate_pulse_pps();
+        group.surplus_pps = std::max({0.0, get_rest_pps() - estimate_normal_peak_pps(), pulse_pps});
       }
     } else {
       group.is_outside_flood = has_labelled_flood;

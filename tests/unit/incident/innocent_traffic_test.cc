@@ -124,6 +124,49 @@ TEST_F(InnocentTrafficTest, ShortPulsesAreNoReroutedTraffic) {
   EXPECT_EQ(get_named_links(), Names{"d-edge"});
 }
 
+// Beside another flood, the victim's surplus is a mean over several seconds.
+TEST_F(InnocentTrafficTest, KnownIssueShortPulsesPassForReroutedTraffic) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 20);
+  add_udp_flow(kFromB, 2000);
+  add_udp_flow(kFromD, 30);
+  start_alliance();
+  add_flow(kFromB, 1000);
+  Flow& pulses = add_udp_flow(kFromD, 0);
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(12s);
+  for (int index = 0; index < 2; ++index) {
+    pulses.pps = 2000;
+    run_for(500ms);
+    pulses.pps = 0;
+    run_for(15s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"})),
+                          R"(Which is: { "b-edge" })");
+}
+
+TEST_F(InnocentTrafficTest, BurstOfTcpClientsBesideSynFlood) {
+  constexpr double kAcksPerClient = 4;
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 20);
+  add_flow(kFromB, 20 * kAcksPerClient).spec.vector = wire::VECTOR_TCP_ACK;
+  Flow& clients = add_clients(kFromD, 0.5);
+  Flow& acks = add_flow(kFromD, clients.pps * kAcksPerClient);
+  acks.spec.vector = wire::VECTOR_TCP_ACK;
+  start_alliance();
+  add_flow(kFromB, 1000);
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(12s);
+  for (int index = 0; index < 3; ++index) {
+    clients.pps = 100;
+    acks.pps = clients.pps * kAcksPerClient;
+    run_for(1s);
+    clients.pps = 0.5;
+    acks.pps = clients.pps * kAcksPerClient;
+    expect_only_flooded("b-edge", 10300ms);
+  }
+}
+
 TEST_F(InnocentTrafficTest, KnownIssueClientsThatAlwaysLoseAcksAreNamed) {
   traffic_.are_answers_visible = true;
   add_clients(kFromD, 200).spec.ack_loss_fraction = 0.3;
