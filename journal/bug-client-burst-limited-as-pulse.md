@@ -13,6 +13,7 @@ applied where another flood explained the alert.
 **Cost:** In these cases, short pulses without a signature are missed again.
 
 **Open:** Before the fix for short pulses, the tester's script failed in one of four runs. The cause of that failure is unknown.
-In simulation, UDP clients that rise from 5 to 800 pps for 1 s beside a SYN flood are limited with and without this fix.
+In simulation, UDP clients that rise from 5 to 800 pps for 1 s beside a SYN flood are limited with and without this fix
+(`KnownIssueBurstOfUdpClientsBesideSynFloodIsNamed`).
 
 **Test:** `InnocentTrafficTest.BurstOfTcpClientsBesideSynFlood`.

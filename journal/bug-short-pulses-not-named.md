@@ -16,4 +16,4 @@ while SYNs arrive. The tester's script failed even before that. Probably its web
 **Expected failure:** `AckFloodTest.KnownIssueAckPulseBesideAConnectedHostIsMissed`. It shows only a missed first pulse: on simulated time,
 a second one 30 s later is named.
 
-**Test:** `InnocentTrafficTest.ShortPulsesAreNoReroutedTraffic`; `KnownIssueShortPulsesPassForReroutedTraffic` for the open part.
+**Test:** `InnocentTrafficTest.ShortPulsesAreNoReroutedTraffic`; `KnownIssueShortPulsesPassForReroutedTraffic` and `KnownIssueAckPulseBesideSynsIsMissed` for the open part.

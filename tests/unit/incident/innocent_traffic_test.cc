@@ -145,6 +145,22 @@ TEST_F(InnocentTrafficTest, KnownIssueShortPulsesPassForReroutedTraffic) {
                           R"(Which is: { "b-edge" })");
 }
 
+TEST_F(InnocentTrafficTest, KnownIssueBurstOfUdpClientsBesideSynFloodIsNamed) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 20);
+  Flow& clients = add_udp_flow(kFromD, 5);
+  start_alliance();
+  add_flow(kFromB, 1000);
+  open_incident_for(wire::VECTOR_ANY);
+  run_for(12s);
+  ASSERT_EQ(get_named_links(), Names{"b-edge"});
+  clients.pps = 800;
+  run_for(1s);
+  clients.pps = 5;
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"b-edge"}), R"("b-edge", "d-edge")");
+}
+
 TEST_F(InnocentTrafficTest, BurstOfTcpClientsBesideSynFlood) {
   constexpr double kAcksPerClient = 4;
   traffic_.are_answers_visible = true;
