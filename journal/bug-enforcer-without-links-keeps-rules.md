@@ -6,11 +6,10 @@
 
 **Cause:** A manager took its enforcers from its links, and ignored the messages of any other.
 
-**Fix:** A manager ends the leases of a connected enforcer that has no link. Treating it like the others was rejected: one that is
-still listed but shut down would make every close and `revoke --all` fail.
+**Fix:** A manager lists and controls the leases of a connected enforcer that has no link. Depending on it like on the others was
+rejected: one that is still listed but shut down would make every close and `revoke --all` fail. The first fix ended these leases at
+once, which [left a gap](bug-replaced-enforcer-leaves-gap.md).
 
-**Not fixed:** The drop counts of these leases are not recorded (`KnownIssueEnforcerWithoutLinksLosesItsDropCounts`). No fix was tried.
+**Cost:** If that enforcer is unreachable or no longer listed, its rules still last until they expire.
 
-**Cost:** A move to another enforcer leaves a gap, of 0.5 s in a tester's runs. If that enforcer is unreachable or no longer listed, its rules still last until they expire.
-
-**Test:** `ReloadTest.LeaseLeavesAnEnforcerThatHasNoLinkLeft`.
+**Test:** `ReloadTest.LeaseLeavesAnEnforcerThatHasNoLinkLeft`, `MovedLinkTest.OldRuleIsListedAndRevocableWhileTheNewEnforcerIsDown`.

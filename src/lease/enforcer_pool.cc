@@ -34,19 +34,14 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
       callbacks_(std::move(callbacks)),
       next_command_id_(loop.generate_random()) {
   for (const Link& link : links_) {
-    if (link.enforcer_name.empty()) continue;
-    Enforcer& enforcer = enforcers_[link.enforcer_name];
-    enforcer.node = {transport_.get_local_node().asn, Role::kEnforcer, link.enforcer_name};
-    enforcer.view.name = link.enforcer_name;
+    if (!link.enforcer_name.empty()) find_or_add_enforcer(link.enforcer_name).has_links = true;
   }
   const auto find_node = [this](const NodeId& node) -> Enforcer* {
     const auto entry = enforcers_.find(node.name);
     return entry != enforcers_.end() && entry->second.node == node ? &entry->second : nullptr;
   };
-  transport_.set_handler(wire::Envelope::kEnforcerStatus, [=, this](auto& sender, auto& message) {
-    Enforcer* enforcer = find_node(sender);
-    enforcer != nullptr ? handle_status(*enforcer, message.enforcer_status())
-                        : terminate_all_leases(sender, message.enforcer_status());
+  transport_.set_handler(wire::Envelope::kEnforcerStatus, [this](auto& sender, auto& message) {
+    handle_status(find_or_add_enforcer(sender.name), message.enforcer_status());
   });
   transport_.set_handler(wire::Envelope::kEnforcerResponse, [=, this](auto& sender, auto& message) {
     if (Enforcer* enforcer = find_node(sender)) {
@@ -59,26 +54,31 @@ EnforcerPool::EnforcerPool(EventLoop& loop, Transport& transport, const std::vec
   });
 }
 
-// An enforcer without a link is no part of the pool, because it may have been shut down for good.
-// It sends its leases again on the next connection, so no result is awaited.
-void EnforcerPool::terminate_all_leases(const NodeId& node, const wire::EnforcerStatus& status) {
-  if (status.nonce_key().empty()) return;
-  wire::Envelope message;
-  wire::EnforcerRequest& request = *message.mutable_enforcer_request();
-  request.set_history(wire::DECISION_HISTORY_EMPTY);
-  for (const wire::LeaseStatus& lease : status.leases()) {
-    if (!is_live(lease.state())) continue;
-    auto& termination = *request.add_commands()->mutable_termination();
-    termination.set_lease_id(lease.lease_id());
-    termination.set_detail(fmt::format("enforcer {} has no link any more", node.name));
+EnforcerPool::Enforcer& EnforcerPool::find_or_add_enforcer(const std::string& name) {
+  const auto [entry, is_new] = enforcers_.try_emplace(name);
+  if (is_new) {
+    entry->second.node = {transport_.get_local_node().asn, Role::kEnforcer, name};
+    entry->second.view.name = name;
   }
-  if (request.commands().empty()) return;
-  // The enforcer assumes that it has the decisions of each manager that sent it a request.
-  const std::vector<wire::Decision> decisions = decisions_.list_decisions(loop_.now());
-  request.mutable_decisions()->Assign(decisions.begin(), decisions.end());
-  if (!transport_.send(node, message)) {
-    spdlog::warn("the send queue to {} is full, so its rules last until they expire", node);
-  }
+  return entry->second;
+}
+
+bool EnforcerPool::is_required(const Enforcer& enforcer) const {
+  return enforcer.has_links || std::ranges::any_of(enforcer.leases, [&](const auto& entry) {
+           return holds_live_lease(enforcer, entry.first);
+         });
+}
+
+bool EnforcerPool::holds_live_lease(const Enforcer& enforcer, const std::string& lease_id) const {
+  const auto entry = enforcer.leases.find(lease_id);
+  return entry != enforcer.leases.end() && is_live(entry->second.status.state()) &&
+         entry->second.expiry > loop_.now();
+}
+
+bool EnforcerPool::is_superseded(const LeaseCopy& copy) const {
+  if (!copy.has_link_moved) return false;
+  const auto successor = enforcers_.find(find_enforcer("", copy.lease.match.link.value));
+  return successor != enforcers_.end() && holds_live_lease(successor->second, copy.lease.id);
 }
 
 void EnforcerPool::begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status) {
@@ -116,9 +116,13 @@ void EnforcerPool::complete_status(const Enforcer& enforcer, TimePoint expiry,
     status.set_dropped_packet_count(
         std::max(status.dropped_packet_count(), copy->second.status.dropped_packet_count()));
   }
+  const wire::LeaseStatus& previous = copy->second.status;
+  // The record of the new enforcer's rule may precede that of this end.
+  if (copy->second.has_link_moved && !is_live(status.state())) {
+    status.set_drop_counter_id(previous.drop_counter_id());
+  }
   // A restored lease lacks its requested rate. An order that this replica missed changes the
   // expiry.
-  const wire::LeaseStatus& previous = copy->second.status;
   if (!status.has_requested_pps() && previous.has_requested_pps() && is_live(status.state()) &&
       expiry < copy->second.expiry + kMaxRestoredExpiryError) {
     status.set_requested_pps(previous.requested_pps());
@@ -158,11 +162,13 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
     complete_status(enforcer, expiry, lease_status);
     enforcer.final_drop_counts.add_status(lease_status);
     enforcer.unlisted_leases.erase(lease->id);
+    const bool has_link_moved = find_enforcer("", lease->match.link.value) != enforcer.node.name;
     if (is_live(lease_status.state())) {
-      LeaseCopy& copy = enforcer.leases[lease->id] = {*lease, lease_status, expiry};
+      LeaseCopy& copy = enforcer.leases[lease->id] = {*lease, lease_status, expiry, has_link_moved};
       add_affected_links(enforcer, copy.status);
     } else if (lease_status.state() == wire::LEASE_STATE_REVOKED) {
-      enforcer.leases[lease->id] = {*lease, lease_status, now + kDefaultLeaseLifetime};
+      enforcer.leases[lease->id] = {*lease, lease_status, now + kDefaultLeaseLifetime,
+                                    has_link_moved};
     } else {
       enforcer.leases.erase(lease->id);
     }
@@ -212,6 +218,7 @@ void EnforcerPool::handle_disconnection(Enforcer& enforcer) {
   enforcer.view.is_data_plane_ready = false;
   enforcer.view.warnings.clear();
   enforcer.final_drop_counts = {};
+  if (!enforcer.has_links) enforcer.leases.clear();
   enforcer.unsent_request.Clear();
   enforcer.send_timer.cancel();
   for (auto& [command_id, command] : std::exchange(enforcer.pending_commands, {})) {
@@ -292,6 +299,7 @@ void EnforcerPool::confirm_decisions(std::function<void(bool is_confirmed)> on_d
 void EnforcerPool::refresh_leases(std::function<void(Result<>)> on_done) {
   confirm_decisions([this, on_done = std::move(on_done)](bool is_confirmed) {
     for (const auto& [name, enforcer] : enforcers_) {
+      if (!is_required(enforcer)) continue;
       if (!enforcer.view.is_connected) return on_done(make_unavailable_error(name));
       if (!enforcer.view.is_restoring) continue;
       return on_done(make_error(ErrorCode::kUnavailable,
@@ -398,7 +406,7 @@ std::optional<TimePoint> EnforcerPool::get_enforcer_time(const Enforcer& enforce
 std::string EnforcerPool::create_nonce(Asn requester, Duration age) const {
   std::string nonce;
   for (const auto& [name, enforcer] : enforcers_) {
-    if (const auto time = get_enforcer_time(enforcer)) {
+    if (const auto time = get_enforcer_time(enforcer); time && is_required(enforcer)) {
       nonce += bifrost::create_nonce(enforcer.nonce_key, requester, *time - age);
     }
   }
@@ -417,17 +425,24 @@ Result<> EnforcerPool::check_nonce(const std::string& enforcer_name, Asn request
 
 std::string EnforcerPool::find_enforcer(const std::string& lease_id,
                                         const std::string& link) const {
+  std::string previous_holder;
   for (const auto& [name, enforcer] : enforcers_) {
-    if (enforcer.leases.contains(lease_id)) return name;
+    const auto copy = enforcer.leases.find(lease_id);
+    if (copy == enforcer.leases.end()) continue;
+    if (!copy->second.has_link_moved) return name;
+    if (copy->second.expiry > loop_.now()) previous_holder = name;
   }
+  if (!previous_holder.empty()) return previous_holder;
   const auto entry = std::ranges::find(links_, LinkId{link}, &Link::id);
   return entry == links_.end() ? "" : entry->enforcer_name;
 }
 
-std::vector<std::string> EnforcerPool::list_holders(const std::string& lease_id) const {
+std::vector<std::string> EnforcerPool::list_previous_holders(const std::string& lease_id) const {
   std::vector<std::string> names;
   for (const auto& [name, enforcer] : enforcers_) {
-    if (find_live_lease(lease_id, name)) names.push_back(name);
+    if (holds_live_lease(enforcer, lease_id) && enforcer.leases.at(lease_id).has_link_moved) {
+      names.push_back(name);
+    }
   }
   return names;
 }
@@ -436,11 +451,9 @@ std::optional<wire::LeaseStatus> EnforcerPool::find_live_lease(
     const std::string& lease_id, const std::string& enforcer_name) const {
   for (const auto& [name, enforcer] : enforcers_) {
     if (!enforcer_name.empty() && name != enforcer_name) continue;
-    const auto entry = enforcer.leases.find(lease_id);
-    if (entry != enforcer.leases.end() && is_live(entry->second.status.state()) &&
-        entry->second.expiry > loop_.now()) {
-      return get_status(enforcer, entry->second);
-    }
+    if (!holds_live_lease(enforcer, lease_id)) continue;
+    const LeaseCopy& copy = enforcer.leases.at(lease_id);
+    if (!enforcer_name.empty() || !is_superseded(copy)) return get_status(enforcer, copy);
   }
   return std::nullopt;
 }
@@ -452,6 +465,7 @@ std::vector<wire::LeaseStatus> EnforcerPool::list_leases(const LeasePredicate& i
   for (const auto& [name, enforcer] : enforcers_) {
     if (!enforcer_name.empty() && name != enforcer_name) continue;
     for (const auto& [lease_id, copy] : enforcer.leases) {
+      if (enforcer_name.empty() && is_superseded(copy)) continue;
       if (copy.expiry > now && is_selected(copy.lease, get_state(enforcer, copy))) {
         leases.push_back(get_status(enforcer, copy));
       }
@@ -475,7 +489,9 @@ std::set<std::string_view> EnforcerPool::list_live_incident_ids(Asn requester) c
 std::vector<EnforcerView> EnforcerPool::list_enforcers() const {
   std::vector<EnforcerView> views;
   views.reserve(enforcers_.size());
-  for (const auto& [name, enforcer] : enforcers_) views.push_back(enforcer.view);
+  for (const auto& [name, enforcer] : enforcers_) {
+    if (is_required(enforcer)) views.push_back(enforcer.view);
+  }
   return views;
 }
 

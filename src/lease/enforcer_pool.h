@@ -1,6 +1,9 @@
 // A manager's connections to its own enforcers. It keeps a copy of each lease table, creates
 // nonces, batches commands, and gives every enforcer all known decisions before any command.
 // It also merges the enforcers' decisions, which another replica may have made.
+//
+// An enforcer without a link may have been shut down for good, so the pool depends on it only while
+// it is connected and holds a live lease.
 #pragma once
 
 #include <functional>
@@ -69,7 +72,8 @@ class EnforcerPool {
 
   // Returns the enforcer that holds the lease, or else the enforcer of `link`, or else "".
   std::string find_enforcer(const std::string& lease_id, const std::string& link) const;
-  std::vector<std::string> list_holders(const std::string& lease_id) const;  // Of a live lease.
+  // Returns the enforcers that hold the live lease although its link has moved to another.
+  std::vector<std::string> list_previous_holders(const std::string& lease_id) const;
   // Searches only the enforcer `enforcer_name`, unless that is empty.
   std::optional<wire::LeaseStatus> find_live_lease(const std::string& lease_id,
                                                    const std::string& enforcer_name = "") const;
@@ -89,6 +93,7 @@ class EnforcerPool {
     Lease lease;
     wire::LeaseStatus status;
     TimePoint expiry;
+    bool has_link_moved = false;  // The link now has another enforcer, or none.
   };
   struct PendingCommand {
     CommandCallback on_done;
@@ -106,6 +111,7 @@ class EnforcerPool {
     std::vector<std::string> missing_link_warnings;
     wire::EnforcerRequest unsent_request;
     size_t unsent_command_bytes = 0;
+    bool has_links = false;
     bool has_sent_whole_table = false;  // At least once since this process started.
     bool needs_all_decisions = false;
     bool has_command_timeout = false;          // Since its latest status.
@@ -116,7 +122,11 @@ class EnforcerPool {
 
   void handle_status(Enforcer& enforcer, const wire::EnforcerStatus& status);
   std::set<LinkId> list_links(const Enforcer& enforcer) const;
-  void terminate_all_leases(const NodeId& node, const wire::EnforcerStatus& status);
+  Enforcer& find_or_add_enforcer(const std::string& name);
+  bool is_required(const Enforcer& enforcer) const;
+  bool holds_live_lease(const Enforcer& enforcer, const std::string& lease_id) const;
+  // True if the lease's link has moved to another enforcer, which holds the lease too.
+  bool is_superseded(const LeaseCopy& copy) const;
   void begin_whole_table(Enforcer& enforcer, const wire::EnforcerStatus& status);
   static void complete_status(const Enforcer& enforcer, TimePoint expiry,
                               wire::LeaseStatus& status);

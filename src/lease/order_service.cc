@@ -26,6 +26,7 @@ constexpr Duration kBusyRetryDelay = 500ms;
 constexpr Duration kLostLeaseAuditInterval = 5s;
 // Leaves an answered grant's record to the replica that received the order.
 constexpr Duration kUnansweredGrantAuditDelay = 1s;
+constexpr Duration kMovedLeaseOrderWindow = 5s;
 
 using CommandResult = EnforcerPool::CommandResult;
 
@@ -89,18 +90,10 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
   enforcers_ = std::make_unique<EnforcerPool>(
       loop, transport, links_,
       EnforcerPool::Callbacks{
-          .on_change =
-              [this](const wire::LeaseStatus& status, bool is_auditor) {
-                if (is_live(status.state())) {
-                  if (!is_auditor) return;
-                  audit_rule_change(status);
-                  return expect_grant_record(status);
-                }
-                if (is_auditor) return audit_lease_end(status);
-                unaudited_ends_[status.lease_id()] = status;
-              },
+          .on_change = std::bind_front(&OrderService::handle_lease_change, this),
           .on_connected =
               [this] {
+                enforcer_connection_time_ = loop_.now();
                 complete_restored_leases();
                 terminate_forbidden_leases();
               },
@@ -117,6 +110,29 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
 }
 
 OrderService::~OrderService() = default;
+
+void OrderService::handle_lease_change(const wire::LeaseStatus& status, bool is_auditor) {
+  const std::string& id = status.lease_id();
+  if (moving_lease_ids_.contains(id) && (enforcers_->list_previous_holders(id).empty() ||
+                                         terminate_moved_lease(*enforcers_, *from_wire(status)))) {
+    moving_lease_ids_.erase(id);
+  }
+  if (is_live(status.state())) {
+    if (!is_auditor) return;
+    audit_rule_change(status);
+    return expect_grant_record(status);
+  }
+  const auto remaining = enforcers_->find_live_lease(id);  // At another enforcer, after a move.
+  if (!is_auditor) {
+    if (!remaining) unaudited_ends_[id] = status;
+    return;
+  }
+  audit_lease_end(status);
+  if (remaining && status.state() != wire::LEASE_STATE_REVOKED &&
+      status.state() != wire::LEASE_STATE_WITHDRAWN) {
+    audit_->record_outcome(*remaining);
+  }
+}
 
 void OrderService::handle_order(const IncomingRequest& request, ReplyFunction reply) {
   const wire::Order& order = request.request->order();
@@ -209,7 +225,7 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
     return on_done(make_refusal(*lease, get_refusal(result.error()), result.error().message));
   }
 
-  terminate_moved_lease(*enforcers_, *lease);
+  if (!enforcers_->list_previous_holders(lease->id).empty()) moving_lease_ids_.insert(lease->id);
 
   wire::LeaseCommand command;
   command.mutable_grant()->set_nonce(order.nonce());
@@ -224,11 +240,11 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
         translate_time(order.latest_alert(), request.reference, TimeBound::kUpper);
   }
   const bool is_renewal = enforcers_->find_live_lease(lease->id, enforcer).has_value();
-  if (const auto wider = is_renewal ? std::nullopt : find_lease_with_fewer_exemptions(*lease)) {
+  if (const auto predecessor = is_renewal ? std::nullopt : find_predecessor(*lease)) {
     Lease confirmed = *lease;
-    confirmed.evidence = wider->evidence;
+    confirmed.evidence = predecessor->evidence;
     command.mutable_grant()->set_has_evidence(true);
-    command.mutable_grant()->add_replaceable_lease_ids(wider->id);
+    command.mutable_grant()->add_replaceable_lease_ids(predecessor->id);
     return grant_lease(confirmed, std::move(command), on_done);
   }
   if (limit.evidence().ages_ms().empty() || is_renewal) {
@@ -317,7 +333,10 @@ void OrderService::complete_restored_leases() {
   }
 }
 
-std::optional<Lease> OrderService::find_lease_with_fewer_exemptions(const Lease& lease) const {
+// Returns a live lease whose evidence holds for `lease`: itself at its link's previous enforcer, or
+// one with fewer exemptions.
+std::optional<Lease> OrderService::find_predecessor(const Lease& lease) const {
+  if (const auto moved = enforcers_->find_live_lease(lease.id)) return *from_wire(*moved);
   if (lease.match.filter.pattern.excluded_sources.empty()) return std::nullopt;
   const auto leases = enforcers_->list_leases([&](const Lease& other, wire::LeaseState state) {
     return is_live(state) && other.requester == lease.requester &&
@@ -326,6 +345,17 @@ std::optional<Lease> OrderService::find_lease_with_fewer_exemptions(const Lease&
            adds_only_exemptions(other.match.filter, lease.match.filter);
   });
   return leases.empty() ? std::nullopt : std::optional(*from_wire(leases.front()));
+}
+
+// A requester orders a lease at once if a report omits it. The omission is temporary, because a
+// requester withdraws only the leases that it knows.
+bool OrderService::needs_order_after_move(const Lease& lease) const {
+  if (loop_.now() >= enforcer_connection_time_ + kMovedLeaseOrderWindow ||
+      enforcers_->list_previous_holders(lease.id).empty()) {
+    return false;
+  }
+  const EnforcerView enforcer = get_link_enforcer(lease.match.link);
+  return enforcer.is_connected && !enforcers_->find_live_lease(lease.id, enforcer.name);
 }
 
 bool OrderService::lacks_rule_capacity(const Lease& lease) const {
@@ -358,7 +388,8 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
                                               lease.merged_incident_ids.end());
   grant.set_mode(policy.mode);
   grant.set_max_requester_rules(policy.max_rules);
-  const bool was_recorded = has_grant_record(lease.id);
+  const bool was_recorded =
+      has_grant_record(lease.id) && enforcers_->list_previous_holders(lease.id).empty();
   enforcers_->send_command(
       enforcers_->find_enforcer("", lease.match.link.value), std::move(command),
       [this, lease, was_recorded, on_done = std::move(on_done)](const CommandResult& result) {
@@ -388,10 +419,13 @@ void OrderService::withdraw_lease(const IncomingRequest& request, const std::str
   command.mutable_withdrawal()->set_lease_id(lease_id);
   command.mutable_withdrawal()->set_requester_asn(request.origin.value);
   command.mutable_withdrawal()->set_nonce(request.request->order().nonce());
-  // The order for an unknown lease may still be in flight, so every enforcer needs the tombstone.
+  // The order for an unknown or moved lease may still be in flight, so every enforcer needs the
+  // tombstone.
   const std::string holder = enforcers_->find_enforcer(lease_id, "");
   std::vector<EnforcerView> targets = enforcers_->list_enforcers();
-  if (!holder.empty()) targets = {{.name = holder}};
+  if (!holder.empty() && enforcers_->list_previous_holders(lease_id).empty()) {
+    targets = {{.name = holder}};
+  }
   collect_results<CommandResult>(
       targets.size(),
       [&](size_t index, auto on_result) {
@@ -508,7 +542,7 @@ wire::EnforcementReport OrderService::build_report(Asn origin, const Prefix& wat
   int64_t free_requester_rules = policy.max_rules;
   std::map<std::string, Lease> blocked_leases;  // A status lacks the merged identifiers.
   const auto is_reported = [&](const Lease& lease, wire::LeaseState state) {
-    if (lease.requester != origin) return false;
+    if (lease.requester != origin || needs_order_after_move(lease)) return false;
     if (is_live(state)) --free_requester_rules;
     if (!lease.match.filter.destination.overlaps(watched)) return false;
     if (!has_rule(state)) blocked_leases.emplace(lease.id, lease);

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -70,6 +71,7 @@ class OrderService {
  private:
   using StatusCallback = std::function<void(wire::LeaseStatus status)>;
 
+  void handle_lease_change(const wire::LeaseStatus& status, bool is_auditor);
   void process_waiting_orders(TimePoint deadline);
   void process_order(const IncomingRequest& request, ReplyFunction reply);
   void handle_limit(const IncomingRequest& request, const wire::LimitOrder& limit,
@@ -78,7 +80,8 @@ class OrderService {
   std::vector<Result<Lease>> create_ordered_leases(const IncomingRequest& request) const;
   void record_merges(const Lease& lease);
   void complete_restored_leases();
-  std::optional<Lease> find_lease_with_fewer_exemptions(const Lease& lease) const;
+  std::optional<Lease> find_predecessor(const Lease& lease) const;
+  bool needs_order_after_move(const Lease& lease) const;
   bool lacks_rule_capacity(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
   void record_outcome(const wire::LeaseStatus& status, const std::vector<std::string>& merged_ids);
@@ -127,6 +130,9 @@ class OrderService {
   std::optional<TimePoint> unanswered_grant_time_;  // Of this replica's latest failed command.
   // Final statuses that another replica should record, by lease id, until it has.
   std::map<std::string, wire::LeaseStatus> unaudited_ends_;
+  // Ordered through this replica at a link's new enforcer while the previous one holds them.
+  std::set<std::string> moving_lease_ids_;
+  TimePoint enforcer_connection_time_;  // The latest.
   // Orders wait for the event log's first catch-up, because it may lack a revocation.
   std::vector<std::pair<IncomingRequest, ReplyFunction>> waiting_orders_;
   Timer catch_up_timer_;

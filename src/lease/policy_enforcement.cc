@@ -63,8 +63,9 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
       const RequesterPolicy& requester = policy.get_requester_policy(lease->requester);
       if (const auto refusal = check_limit(*lease, roster, links, policy)) {
         send_termination(enforcers, enforcer.name, *lease, refusal->detail());
-      } else if (enforcers.find_enforcer("", lease->match.link.value) != enforcer.name) {
-        terminate_moved_lease(enforcers, *lease);
+      } else if (enforcers.find_enforcer("", lease->match.link.value) != enforcer.name &&
+                 terminate_moved_lease(enforcers, *lease)) {
+        continue;
       } else if (++lease_counts[lease->requester] > requester.max_rules) {
         send_termination(
             enforcers, enforcer.name, *lease,
@@ -76,14 +77,16 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
   }
 }
 
-void terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease) {
+bool terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease) {
   const std::string link_enforcer = enforcers.find_enforcer("", lease.match.link.value);
-  for (const std::string& holder : enforcers.list_holders(lease.id)) {
-    if (holder == link_enforcer) continue;
+  const auto replacement = enforcers.find_live_lease(lease.id, link_enforcer);
+  if (!replacement || replacement->state() == wire::LEASE_STATE_PENDING) return false;
+  for (const std::string& holder : enforcers.list_previous_holders(lease.id)) {
     send_termination(
         enforcers, holder, lease,
         fmt::format("link {} has moved to enforcer {}", lease.match.link, link_enforcer));
   }
+  return true;
 }
 
 }  // namespace bifrost

@@ -9,13 +9,14 @@
 
 namespace bifrost {
 
-// Ends the leases that are forbidden, exceed their requester's max_rules or are at the wrong
-// enforcer, and applies the lowest rate, and a mode that is stricter than in one of
-// `previous_policies`. Every replica selects the same leases.
+// Ends the leases that are forbidden, exceed their requester's max_rules or have a replacement at
+// their link's new enforcer, and applies the lowest rate, and a mode that is stricter than in one
+// of `previous_policies`. Every replica selects the same leases.
 void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vector<Link>& links,
                   const Policy& policy, const std::vector<Policy>& previous_policies);
 
-// Ends `lease` at every enforcer other than that of its link.
-void terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease);
+// Ends the lease at every enforcer other than that of its link, provided that the latter holds it
+// and its rule is not pending. Returns false otherwise, because that would interrupt the limit.
+bool terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease);
 
 }  // namespace bifrost

@@ -1,6 +1,4 @@
 // A changed policy applies to existing leases, and requesters share an enforcer fairly.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/enforcer/member_fixture.h"
 
 namespace bifrost {
@@ -156,16 +154,104 @@ TEST_F(ReloadTest, AppliesToLeasesThatAreRestoredLate) {
   EXPECT_EQ(count_rules(), 0);
 }
 
-TEST_F(ReloadTest, LeaseLeavesTheEnforcerThatItsLinkHasLeft) {
-  start_member();
-  place_order(make_order());
-  probes_.links[0].enforcer_name = "1";
-  MemoryEventLog log(loop_);
-  restart_manager(0, log, replicas_[0].log.events);
-  network_.connect(replicas_[0].node, enforcer_node_);
+// The limited link moves to enforcer "1". If the parameter is true, so do all other links.
+class MovedLinkTest : public ReloadTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_member();
+    lease_ = place_order(make_order());
+    for (Link& link : probes_.links) {
+      if (GetParam() || link.id.value == "edge") link.enforcer_name = new_node_.name;
+    }
+    log_.copy_count = 2;
+    restart_manager(0, log_, replicas_[0].log.events);
+    network_.disconnect(replicas_[1].node, enforcer_node_);
+  }
+  void TearDown() override { replicas_[0].service.reset(); }
+
+  void connect_enforcer(const NodeId& node) {
+    network_.connect(replicas_[0].node, node);
+    loop_.run_for(kSettleTime);
+  }
+
+  void connect_both_enforcers() {
+    connect_enforcer(enforcer_node_);
+    connect_enforcer(new_node_);
+  }
+
+  NodeId new_node_{kIngress, Role::kEnforcer, "1"};
+  MemoryDataPlane new_router_{loop_};
+  EnforcerService new_enforcer_{loop_, network_.get_transport(new_node_), new_router_, max_rules_};
+  MemoryEventLog log_{loop_};
+  wire::LeaseStatus lease_;
+};
+
+INSTANTIATE_TEST_SUITE_P(MovesAllLinks, MovedLinkTest, testing::Bool());
+
+TEST_P(MovedLinkTest, OldRuleLastsUntilTheNewOneIsConfirmed) {
+  connect_both_enforcers();
+  EXPECT_TRUE(get_report().leases().empty());
+  new_router_.reply_delay = 900ms;
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_PENDING);
+  EXPECT_EQ(count_rules(), 1);
+  EXPECT_EQ(get_service().list_leases().size(), 1);
+  loop_.run_for(500ms);
+  EXPECT_EQ(count_rules(), 0);
+  EXPECT_EQ(new_router_.get_rules().size(), 1);
+  EXPECT_EQ(get_report().leases().size(), 1);
+}
+
+TEST_P(MovedLinkTest, OldRulesDropsAreRecordedUnderItsCounter) {
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  connect_enforcer(new_node_);
+  loop_.run_for(5s);
+  const wire::LeaseStatus moved = place_order(make_order());
+  connect_enforcer(enforcer_node_);
+  EXPECT_EQ(count_rules(), 0);
+  const wire::LeaseStatus& end = log_.events.at(log_.events.size() - 2).lease().leases(0);
+  EXPECT_EQ(end.dropped_packet_count(), 100);
+  EXPECT_EQ(end.drop_counter_id(), lease_.drop_counter_id());
+  EXPECT_EQ(log_.events.back().lease().leases(0).state(), wire::LEASE_STATE_ACTIVE);
+  EXPECT_EQ(log_.events.back().lease().leases(0).drop_counter_id(), moved.drop_counter_id());
+}
+
+TEST_P(MovedLinkTest, RenewalWithoutSamplesMovesTheLease) {
+  connect_both_enforcers();
+  EXPECT_EQ(place_order(make_renewal()).match_count(), lease_.match_count());
   loop_.run_for(kSettleTime);
   EXPECT_EQ(count_rules(), 0);
-  replicas_[0].service.reset();
+  EXPECT_EQ(new_router_.get_rules().size(), 1);
+}
+
+TEST_P(MovedLinkTest, LeaseThatIsNotOrderedAgainIsReportedAndCanBeWithdrawn) {
+  connect_both_enforcers();
+  loop_.run_for(6s);
+  EXPECT_EQ(get_report().leases().size(), 1);
+  const wire::Order delayed_order = make_order();
+  EXPECT_EQ(place_order(make_withdrawal(lease_)).state(), wire::LEASE_STATE_WITHDRAWN);
+  EXPECT_EQ(place_order(delayed_order).refusal(), wire::REFUSAL_STALE_NONCE);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_P(MovedLinkTest, OldRuleIsListedAndRevocableWhileTheNewEnforcerIsDown) {
+  connect_enforcer(enforcer_node_);
+  EXPECT_EQ(count_rules(), 1);
+  EXPECT_EQ(get_report().leases().size(), 1);
+  EXPECT_TRUE(revoke_lease(lease_).value().is_applied);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_P(MovedLinkTest, CloseEndsTheOldRule) {
+  connect_both_enforcers();
+  EXPECT_EQ(send_order(make_close()).order().leases().size(), 1);
+  EXPECT_EQ(count_rules(), 0);
+}
+
+TEST_P(MovedLinkTest, OnlyAnEnforcerWithLinksIsMissedAfterItsShutdown) {
+  connect_both_enforcers();
+  kill_enforcer();
+  loop_.run_for(kSettleTime);
+  EXPECT_EQ(revoke_all_leases().has_value(), GetParam());
 }
 
 TEST_F(ReloadTest, LeaseLeavesAnEnforcerThatHasNoLinkLeft) {
@@ -180,7 +266,7 @@ TEST_F(ReloadTest, LeaseLeavesAnEnforcerThatHasNoLinkLeft) {
   replicas_[0].service.reset();
 }
 
-TEST_F(ReloadTest, KnownIssueEnforcerWithoutLinksLosesItsDropCounts) {
+TEST_F(ReloadTest, DropCountOfAnEnforcerWithoutLinksIsRecorded) {
   start_member();
   place_order(make_order());
   router_.get_rules().begin()->second.dropped_packet_count = 100;
@@ -191,7 +277,7 @@ TEST_F(ReloadTest, KnownIssueEnforcerWithoutLinksLosesItsDropCounts) {
   loop_.run_for(11s);
   const uint64_t drop_count =
       log.events.empty() ? 0 : log.events.back().lease().leases(0).dropped_packet_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 100), "Which is: 0\n");
+  EXPECT_EQ(drop_count, 100);
   replicas_[0].service.reset();
 }
 
