@@ -87,9 +87,19 @@ void RoundSender::record_recoveries(const RoundOutcome& outcome) {
   }
 }
 
+bool RoundSender::has_late_answer(Asn asn) const {
+  const auto time = late_answer_times_.find(asn);
+  return time != late_answer_times_.end() && time->second > latest_round_time_;
+}
+
 bool RoundSender::has_reached_majority() const {
-  const size_t silent_count = std::ranges::count(unreached_, false, &UnreachedMember::is_partial);
-  return answer_count_ > silent_count;
+  size_t reached_count = answer_count_;
+  size_t silent_count = 0;
+  for (const UnreachedMember& member : unreached_) {
+    if (member.is_partial()) continue;
+    ++(!is_round_final_ && has_late_answer(member.asn) ? reached_count : silent_count);
+  }
+  return reached_count > silent_count;
 }
 
 void RoundSender::send_round_query(RoundRequest request, std::shared_ptr<RoundResult> result,
@@ -107,12 +117,11 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
   for (const UnreachedMember& member : unreached_) {
     // In a congested alliance, a member that timed out is more likely slow than dead.
     if (member.failure && !recovered_members_.contains(member.asn) &&
-        !slow_members_.contains(member.asn) &&
+        !has_late_answer(member.asn) &&
         !(pacer_.is_congested() && member.failure->reason == wire::FAILURE_REASON_TIMEOUT)) {
       request.silent_members.insert(member.asn);
     }
   }
-  if (request.is_alliance_wide) slow_members_.clear();
   run_query_round(
       loop_, requester_, std::move(request), std::move(result),
       guard_.wrap_callback([this, on_outcome = std::move(on_outcome)](const RoundOutcome& outcome) {
@@ -123,14 +132,13 @@ void RoundSender::send_query(RoundRequest request, std::shared_ptr<RoundResult> 
 
 void RoundSender::record_outcome(const RoundOutcome& outcome) {
   pacer_.record_outcome(outcome);
-  if (outcome.start_time < latest_round_time_) {
-    // Unless the next round awaits such a member, its answers stay one round behind.
-    for (const UnreachedMember& member : unreached_) {
-      if (outcome.reports.contains(member.asn)) slow_members_.insert(member.asn);
-    }
-    return;
+  // Unless the next round awaits such a member, its answers stay one round behind.
+  for (const UnreachedMember& member : unreached_) {
+    if (outcome.reports.contains(member.asn)) late_answer_times_[member.asn] = loop_.now();
   }
+  if (outcome.start_time < latest_round_time_) return;
   latest_round_time_ = outcome.start_time;
+  is_round_final_ = outcome.is_final;
   unreached_ = outcome.unreached;
   has_traced_recovery_ |= std::ranges::any_of(
       recovered_members_, [&](Asn asn) { return outcome.reports.contains(asn); });

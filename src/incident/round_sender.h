@@ -43,6 +43,8 @@ class RoundSender {
   bool has_reached_majority() const;
 
  private:
+  // True if the member has answered an earlier round since the latest one started.
+  bool has_late_answer(Asn asn) const;
   void add_members_with_outage(std::set<Asn>& members);
   void send_round_query(RoundRequest request, std::shared_ptr<RoundResult> result,
                         OutcomeHandler on_outcome);
@@ -58,7 +60,9 @@ class RoundSender {
   RoundPacer pacer_{loop_};
   std::vector<UnreachedMember> unreached_;
   std::set<Asn> recovered_members_;  // Among `unreached_`.
-  std::set<Asn> slow_members_;       // Among `unreached_`, but they have answered an earlier round.
+  // When each member last answered a round while it was among `unreached_`.
+  std::map<Asn, TimePoint> late_answer_times_;
+  bool is_round_final_ = false;
   bool has_new_recovery_ = false;
   bool has_traced_recovery_ = false;
   size_t answer_count_ = 0;

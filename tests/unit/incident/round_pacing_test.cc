@@ -259,6 +259,34 @@ TEST_F(RoundPacingTest, MemberThatAnswersASupersededRoundIsAwaitedAgain) {
   EXPECT_TRUE(sender.get_unreached().empty());
 }
 
+// The distant majority answers each round just before the next round's first outcome. A driver that
+// loses its majority causes a takeover.
+TEST_F(RoundPacingTest, MembersThatAnswerDuringTheNextRoundAreAwaitedAgain) {
+  RoundSender sender(loop_, *this, *roster_, Asn{1});
+  std::vector<UnreachedMember> unreached;
+  for (uint32_t asn = 3; asn <= kMemberCount; ++asn) {
+    unreached.push_back({Asn{asn}, MemberFailure{.asn = Asn{asn}}});
+  }
+  sender.inherit_state({}, unreached);
+  std::vector<bool> majorities;
+  const auto run_round = [&] {
+    const auto has_outcome = std::make_shared<bool>(false);
+    sender.start_round({.filters = {{}}}, {}, [&, has_outcome](const RoundOutcome& /*outcome*/) {
+      *has_outcome = true;
+      majorities.push_back(sender.has_reached_majority());
+    });
+    while (!*has_outcome) loop_.run_for(20ms);
+  };
+  set_latencies([](uint32_t asn) { return asn <= 2 ? 300ms : 600ms; });
+  for (int round = 0; round < 5; ++round) run_round();
+  EXPECT_TRUE(sender.get_unreached().empty());
+  EXPECT_EQ(std::ranges::count(majorities, false), 1);
+
+  set_latencies([](uint32_t asn) { return asn <= 2 ? std::optional(300ms) : std::nullopt; });
+  run_round();
+  EXPECT_FALSE(sender.has_reached_majority());
+}
+
 // One processor takes 5 ms per answer in random order, so one round of each incident takes 20 s in
 // all. An incident ends with its first complete round.
 TEST_F(RoundPacingTest, OverloadedAllianceCompletesEveryIncident) {
