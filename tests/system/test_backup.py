@@ -21,9 +21,25 @@ def start_victim_managers(start_lab, count):
     return [lab.get_manager(VICTIM_ASN, index) for index in range(count)]
 
 
-def test_backup_of_running_manager_restores_acknowledged_changes(start_lab, tmp_path):
+def read_manual_scripts():
     section = MANUAL.read_text().partition("## Back up and restore")[2].partition("\n## ")[0]
-    backup_script, restore_script = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+    return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+
+
+def test_backup_of_a_symbolic_link_includes_the_archive(tmp_path):
+    volume = tmp_path / "volume"
+    (volume / "events.archive").mkdir(parents=True)
+    names = ["events.sqlite", "events.archive/segment", "member_joins.toml"]
+    for name in names:
+        (volume / name).touch()
+    (tmp_path / "manager").symlink_to(volume)
+    variables = {"DATA_DIRECTORY": str(tmp_path / "manager"), "BACKUP": str(tmp_path / "backup")}
+    subprocess.run(["sh", "-ec", read_manual_scripts()[0]], env=os.environ | variables, check=True)
+    assert [name for name in names if (tmp_path / "backup" / name).exists()] == names
+
+
+def test_backup_of_running_manager_restores_acknowledged_changes(start_lab, tmp_path):
+    backup_script, restore_script = read_manual_scripts()
     (manager,) = start_victim_managers(start_lab, 1)
     variables = {"DATA_DIRECTORY": manager.data_directory, "BACKUP": str(tmp_path / "backup")}
     alert = {"destination": VICTIM, "vector": "tcp_syn"}
