@@ -9,6 +9,10 @@ traces, `bifrost trace` put a link with only clients on the path, with 20 matche
 Markov bound and a Chernoff bound that weights each distinct packet by its copies. Counting only distinct packets would
 hide a flood of one packet among other traffic.
 
+**Regression.** Another tester (a model) showed that 20,000 copies of one packet then hid a second entry with 200 distinct
+packets, because one false match could have explained that count. A link now also passes on the number of distinct packets
+that it matched. The two tests share the bound of 1%.
+
 **Cost.** The command parses the capture and keeps it in memory.
 
-**Test.** `TraceSignificanceTest.CopiesOfOnePacketAreOneTrial`.
+**Test.** `TraceSignificanceTest.CopiesOfOnePacketAreOneTrial`, `CopiesOfOnePacketDoNotExplainDistinctMatches`.

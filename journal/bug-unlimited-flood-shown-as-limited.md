@@ -8,6 +8,13 @@ console did the same for two hosts of one incident.
 
 **Fix.** A rule covers an order only if it contains that destination, and no port, length, protocol, flags or window conflict.
 
-**Left.** Signatures that differ only in ranges or source prefixes, or that have different fields, count as one flood's.
+**Incomplete fix.** Another tester (a model) showed the same for a rule on a source port beside an order on a destination
+port. Signatures with different fields now count as one flood's only if their matched rates differ by at most 25%.
 
-**Test.** `UnlimitedEntriesTest.RuleCoversOnlyItsOwnPorts`, `test_rule_covers_only_its_destination_and_ports`.
+**Regression.** A host's rule dropped the whole flood, but the entry was shown as unlimited while its prefix's lease awaited approval.
+Rules for parts of a destination now cover its order if they match 90% of its rate.
+
+**Left.** Two such floods of the same rate count as one. The console does not compare ranges or source prefixes.
+
+**Test.** `UnlimitedEntriesTest.RuleCoversOnlyItsOwnPorts`, `RuleCoversAnotherSignatureOnlyAtTheSameRate`,
+`HostRuleCoversAPrefixWithoutOtherTraffic`, `test_rule_covers_only_its_destination_and_ports`.

@@ -69,7 +69,32 @@ function listHeaderValues(limit) {
 }
 
 /**
- * Two signatures of one flood may have different fields, but no conflicting values.
+ * True if `limit` lacks a header value of `rule`.
+ * @param {Limit} rule
+ * @param {Limit} limit
+ */
+function hasFurtherCondition(rule, limit) {
+  const values = listHeaderValues(limit);
+  return listHeaderValues(rule).some((value, index) =>
+    value !== undefined && value !== values[index]);
+}
+
+/**
+ * True if `rule` has a condition that `limit` lacks, and their counts show different floods.
+ * @param {Limit} rule
+ * @param {Limit} limit
+ */
+function hasConflictingRate(rule, limit) {
+  const maxRatio = 1.25;
+  const rulePps = rule.matched_pps || 0;
+  const limitPps = limit.matched_pps || 0;
+  return limitPps > 0 && hasFurtherCondition(rule, limit) &&
+    (limitPps > maxRatio * rulePps ||
+      (rulePps > maxRatio * limitPps && rule.destination === limit.destination));
+}
+
+/**
+ * Two signatures of one flood may have different fields, but no conflicting values or rates.
  * @param {Limit} rule
  * @param {Limit} limit
  */
@@ -78,7 +103,30 @@ function coversLimit(rule, limit) {
   return rule.vector === limit.vector && rule.destination !== null && limit.destination !== null &&
     listHeaderValues(rule).every((value, index) =>
       value === undefined || values[index] === undefined || value === values[index]) &&
+    !hasConflictingRate(rule, limit) &&
     formatPrefixBits(limit.destination).startsWith(formatPrefixBits(rule.destination));
+}
+
+/**
+ * True if the rules for parts of the limit's destination match all of its traffic.
+ * @param {Limit[]} rules
+ * @param {Limit} limit
+ */
+function isCoveredByParts(rules, limit) {
+  const minMatchedFraction = 0.9; // The counts are not simultaneous.
+  if (!limit.matched_pps || limit.destination === null) return false;
+  const prefixBits = formatPrefixBits(limit.destination);
+  /** @type {Map<string, number>} */
+  const partRates = new Map();
+  for (const rule of rules) {
+    const part = rule.destination;
+    if (part !== null && part !== limit.destination && rule.vector === limit.vector &&
+      formatPrefixBits(part).startsWith(prefixBits) && !hasFurtherCondition(limit, rule)) {
+      partRates.set(part, Math.max(partRates.get(part) || 0, rule.matched_pps || 0));
+    }
+  }
+  const totalPps = [...partRates.values()].reduce((sum, pps) => sum + pps, 0);
+  return totalPps >= minMatchedFraction * limit.matched_pps;
 }
 
 /**
@@ -88,7 +136,8 @@ function coversLimit(rule, limit) {
 function findMissingLimit(source) {
   const rules = source.limits.filter(isInForce);
   return source.limits.find((limit) =>
-    !isInForce(limit) && !rules.some((rule) => coversLimit(rule, limit)));
+    !isInForce(limit) && !isCoveredByParts(rules, limit) &&
+    !rules.some((rule) => coversLimit(rule, limit)));
 }
 
 /** @param {Source} source */

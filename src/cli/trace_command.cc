@@ -42,7 +42,7 @@ struct TracePath {
 };
 
 TracePath find_path(const Json& trace, const CaptureIndex& capture) {
-  const CopyHistogram copies = count_packet_copies(trace, capture);
+  const PacketCopies copies = count_packet_copies(trace, capture);
   TracePath path;
   for (const Json& link : trace.at("links")) {
     if (!is_link_significant(trace, link, copies)) continue;

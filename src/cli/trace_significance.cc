@@ -12,6 +12,8 @@ namespace {
 constexpr double kMaxPathFalseMatchBound = 1e-2;
 // Every link is a chance to replace the trace, so a partial gain needs more.
 constexpr double kMaxGainFalseMatchBound = 1e-4;
+// Two tests share each bound if packets are repeated. That of the distinct packets gets this part.
+constexpr double kDistinctTestFraction = 0.05;
 
 // The Chernoff bound for independent distinct packets, each weighted by its number of copies.
 double bound_weighted_matches(const CopyHistogram& copies, double match_count,
@@ -38,15 +40,29 @@ double bound_weighted_matches(const CopyHistogram& copies, double match_count,
   return std::exp(log_bound);
 }
 
-double bound_false_matches(const Json& link, int64_t match_count, const CopyHistogram& copies) {
+std::tuple<uint32_t, std::string, std::string> get_link_key(const Json& link) {
+  return {link.at("asn").get<uint32_t>(), link.at("link").get<std::string>(),
+          link.at("direction").get<std::string>()};
+}
+
+double bound_false_matches(const Json& link, int64_t match_count, const PacketCopies& copies) {
   const double expected_count = link.value("expected_false_matches", 0.0);
   if (double(match_count) <= expected_count) return 1;
-  if (copies.upper_bound(1) == copies.end() || expected_count == 0) {
+  if (copies.histogram.upper_bound(1) == copies.histogram.end() || expected_count == 0) {
     return compute_false_match_bound(match_count, expected_count);
   }
   const double markov_bound = expected_count / double(match_count);
-  return std::min(markov_bound,
-                  bound_weighted_matches(copies, double(match_count), expected_count));
+  const double weighted_bound = std::min(
+      markov_bound, bound_weighted_matches(copies.histogram, double(match_count), expected_count));
+  const auto distinct = copies.distinct_match_counts.find(get_link_key(link));
+  if (distinct == copies.distinct_match_counts.end()) return weighted_bound;
+  // The copies of one packet cannot explain matches of many distinct ones. At least this many of
+  // `match_count` are distinct.
+  const int64_t distinct_count = std::max<int64_t>(
+      0, distinct->second - (link.at("match_count").get<int64_t>() - match_count));
+  return std::min(
+      weighted_bound / (1 - kDistinctTestFraction),
+      compute_false_match_bound(distinct_count, expected_count) / kDistinctTestFraction);
 }
 
 int64_t get_link_match_count(const Json& trace, const Json& link) {
@@ -60,13 +76,13 @@ int64_t get_link_match_count(const Json& trace, const Json& link) {
 
 // Returns the bound on `match_count` false matches on any searched link that is like `link`.
 double bound_trace_false_matches(const Json& trace, const Json& link, int64_t match_count,
-                                 const CopyHistogram& copies) {
+                                 const PacketCopies& copies) {
   return std::max(1.0, trace.value("searched_link_count", 1.0)) *
          bound_false_matches(link, match_count, copies);
 }
 
 // One packet proves nothing on one of many links, but it matches on every link of its path.
-bool has_complete_path(const Json& trace, const CopyHistogram& copies) {
+bool has_complete_path(const Json& trace, const PacketCopies& copies) {
   const int64_t packet_count = std::ssize(trace.at("packets"));
   uint32_t link_count = 0;
   double expected_link_count = 0;
@@ -82,25 +98,27 @@ bool has_complete_path(const Json& trace, const CopyHistogram& copies) {
 
 }  // namespace
 
-CopyHistogram count_packet_copies(const Json& trace, const CaptureIndex& capture) {
+PacketCopies count_packet_copies(const Json& trace, const CaptureIndex& capture) {
   std::vector<size_t> copy_counts(capture.size());
+  PacketCopies copies;
   for (const Json& packet : trace.at("packets")) {
-    ++copy_counts[capture.at(packet.at("index")).first_copy_index];
+    if (++copy_counts[capture.at(packet.at("index")).first_copy_index] > 1) continue;
+    for (const Json& link : get_field(packet, "matches"))
+      ++copies.distinct_match_counts[get_link_key(link)];
   }
-  CopyHistogram copies;
   for (const size_t copy_count : copy_counts) {
-    if (copy_count > 0) ++copies[copy_count];
+    if (copy_count > 0) ++copies.histogram[copy_count];
   }
   return copies;
 }
 
-bool is_link_significant(const Json& trace, const Json& link, const CopyHistogram& copies) {
+bool is_link_significant(const Json& trace, const Json& link, const PacketCopies& copies) {
   const int64_t match_count = link.at("match_count");
   return bound_trace_false_matches(trace, link, match_count, copies) <= kMaxPathFalseMatchBound ||
          (match_count == std::ssize(trace.at("packets")) && has_complete_path(trace, copies));
 }
 
-bool has_significant_gain(const Json& trace, const Json& wider_trace, const CopyHistogram& copies) {
+bool has_significant_gain(const Json& trace, const Json& wider_trace, const PacketCopies& copies) {
   const int64_t packet_count = std::ssize(wider_trace.at("packets"));
   return std::ranges::any_of(wider_trace.at("links"), [&](const Json& link) {
     const int64_t gain = link.at("match_count").get<int64_t>() - get_link_match_count(trace, link);

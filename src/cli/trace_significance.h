@@ -13,16 +13,22 @@ namespace bifrost {
 // every copy of a packet. Empty means that no packet is repeated.
 using CopyHistogram = std::map<size_t, size_t>;
 
-CopyHistogram count_packet_copies(const Json& trace, const CaptureIndex& capture);
+struct PacketCopies {
+  CopyHistogram histogram;
+  // The number of distinct matched packets, by the link's "asn", "link" and "direction".
+  std::map<std::tuple<uint32_t, std::string, std::string>, int64_t> distinct_match_counts;
+};
+
+PacketCopies count_packet_copies(const Json& trace, const CaptureIndex& capture);
 
 // True unless false matches can explain the match count of `link`, an element of "links",
 // on any of the links that `trace` searched.
-bool is_link_significant(const Json& trace, const Json& link, const CopyHistogram& copies = {});
+bool is_link_significant(const Json& trace, const Json& link, const PacketCopies& copies = {});
 
 // True if `wider_trace`, of the same capture at any time, finds packets that `trace` missed, and
 // false matches cannot explain them.
 bool has_significant_gain(const Json& trace, const Json& wider_trace,
-                          const CopyHistogram& copies = {});
+                          const PacketCopies& copies = {});
 
 // Returns the earliest of `match_times` that false matches cannot explain, or else the latest.
 // `match_times` has one timestamp for each distinct packet with a match, and is not empty.

@@ -22,20 +22,51 @@ MemberLinks collect_links(const Entries& entries) {
   return links;
 }
 
-// Whether each filter that was ordered on a link has a rule.
-using OrderedTraffic = std::map<TrafficFilter, bool>;
+struct OrderState {
+  bool is_in_force = false;
+  double matched_pps = 0;  // Zero if unknown.
+};
+
+// The filters that were ordered on a link.
+using OrderedTraffic = std::map<TrafficFilter, OrderState>;
+
+// Two signatures of one flood may have different fields, but no conflicting values or rates.
+bool covers_order(const OrderedTraffic::value_type& rule, const OrderedTraffic::value_type& order) {
+  constexpr double kMaxRateRatio = 1.25;
+  const Prefix& destination = order.first.destination;
+  if (!rule.second.is_in_force || rule.first.vector != order.first.vector ||
+      !rule.first.destination.contains(destination) || are_disjoint(rule.first, order.first)) {
+    return false;
+  }
+  const double rule_pps = rule.second.matched_pps;
+  const double order_pps = order.second.matched_pps;
+  return includes_filter(rule.first, order.first) || order_pps == 0 ||
+         (order_pps <= kMaxRateRatio * rule_pps &&
+          (rule_pps <= kMaxRateRatio * order_pps || rule.first.destination != destination));
+}
+
+// True if the rules for parts of the order's destination match all of its traffic.
+bool is_covered_by_parts(const OrderedTraffic& traffic, const OrderedTraffic::value_type& order) {
+  constexpr double kMinMatchedFraction = 0.9;  // The counts are not simultaneous.
+  const Prefix& destination = order.first.destination;
+  std::map<Prefix, double> part_pps;
+  for (const auto& [rule, state] : traffic) {
+    if (state.is_in_force && rule.destination != destination &&
+        includes_filter(order.first, rule)) {
+      part_pps[rule.destination] = std::max(part_pps[rule.destination], state.matched_pps);
+    }
+  }
+  double total_pps = 0;
+  for (const auto& [part, pps] : part_pps) total_pps += pps;
+  return order.second.matched_pps > 0 &&
+         total_pps >= kMinMatchedFraction * order.second.matched_pps;
+}
 
 bool is_fully_limited(const OrderedTraffic& traffic) {
-  const auto is_covered = [&](const TrafficFilter& filter) {
-    return std::ranges::any_of(traffic, [&](const auto& item) {
-      const auto& [rule, is_in_force] = item;
-      // Two signatures of one flood may have different fields, but no conflicting values.
-      return is_in_force && rule.vector == filter.vector &&
-             rule.destination.contains(filter.destination) && !are_disjoint(rule, filter);
-    });
-  };
-  return !traffic.empty() && std::ranges::all_of(traffic, [&](const auto& item) {
-    return item.second || is_covered(item.first);
+  return !traffic.empty() && std::ranges::all_of(traffic, [&](const auto& order) {
+    return order.second.is_in_force || is_covered_by_parts(traffic, order) ||
+           std::ranges::any_of(traffic,
+                               [&](const auto& rule) { return covers_order(rule, order); });
   });
 }
 
@@ -99,9 +130,10 @@ size_t count_unlimited_entries(const IncidentView& incident) {
   for (const auto& limit : findings.limits()) {
     const wire::LeaseStatus& status = limit.status();
     if (const auto filter = from_wire(status.limit().filter())) {
-      ordered_traffic[{limit.asn(), status.limit().link()}][*filter] |=
-          status.state() == wire::LEASE_STATE_ACTIVE ||
-          status.state() == wire::LEASE_STATE_ANNOUNCED;
+      OrderState& order = ordered_traffic[{limit.asn(), status.limit().link()}][*filter];
+      order.matched_pps = std::max(order.matched_pps, limit.matched_pps());
+      order.is_in_force |= status.state() == wire::LEASE_STATE_ACTIVE ||
+                           status.state() == wire::LEASE_STATE_ANNOUNCED;
     }
   }
   MemberLinks links;

@@ -68,6 +68,19 @@ def test_rule_covers_only_its_destination_and_ports(start_lab, console):
         if rule_port:
             limits[0]["source_port"] = rule_port
         assert console.driver.execute_async_script(script, limits) == expected, limits
+    for matched_pps, expected in ((100, False), (420, True), (1500, False)):
+        limits = [
+            {"state": "active", "source_port": 123, "matched_pps": 400},
+            {"state": "awaiting_approval", "destination_port": 80, "matched_pps": matched_pps},
+        ]
+        limits = [{**limit, "destination": "198.18.0.1/32"} for limit in limits]
+        assert console.driver.execute_async_script(script, limits) == expected, limits
+    for matched_pps, expected in ((410, True), (600, False), (None, False)):
+        limits = [
+            {"state": "active", "destination": "198.18.0.1/32", "matched_pps": 400},
+            {"state": "refused", "destination": "198.18.0.0/24", "matched_pps": matched_pps},
+        ]
+        assert console.driver.execute_async_script(script, limits) == expected, limits
 
 
 def test_new_prefix_incident_keeps_tolerated_rate_of_its_host(start_lab, console):

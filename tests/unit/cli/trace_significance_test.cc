@@ -62,6 +62,23 @@ TEST(TraceSignificanceTest, CopiesOfOnePacketAreOneTrial) {
   EXPECT_TRUE(is_significant(2000, 1, 2000));
 }
 
+TEST(TraceSignificanceTest, CopiesOfOnePacketDoNotExplainDistinctMatches) {
+  // The link matches the first 30 packets, and the other 1,970 are copies of one.
+  for (const size_t distinct_count : {1, 30}) {
+    Json trace = make_trace(2000, 30);
+    CaptureIndex capture;
+    for (size_t index = 0; index < 2000; ++index) {
+      trace["packets"][index]["index"] = index;
+      if (index < 30) trace["packets"][index]["matches"] = trace["links"];
+      capture.push_back({.first_copy_index = index < 30 ? index % distinct_count : 30});
+    }
+    const auto copies = count_packet_copies(trace, capture);
+    EXPECT_EQ(is_link_significant(trace, trace["links"][0], copies), distinct_count == 30);
+    EXPECT_EQ(has_significant_gain(make_trace(2000, 0), trace, copies), distinct_count == 30);
+    EXPECT_FALSE(has_significant_gain(make_trace(2000, 26), trace, copies));
+  }
+}
+
 TEST(TraceSignificanceTest, FalseMatchesDoNotDateTheRetentionWindow) {
   std::vector<WallTime> match_times(100, WallTime(60s));
   match_times[5] = match_times[50] = WallTime(1s);

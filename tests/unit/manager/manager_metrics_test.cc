@@ -50,6 +50,41 @@ TEST(UnlimitedEntriesTest, RuleCoversOnlyItsOwnDestination) {
   }
 }
 
+TEST(UnlimitedEntriesTest, RuleCoversAnotherSignatureOnlyAtTheSameRate) {
+  for (const double order_pps : {100, 420, 1500}) {
+    IncidentView incident;
+    incident.findings.add_ingress()->set_link("edge");
+    for (const bool is_active : {true, false}) {
+      TrafficFilter filter{*parse_prefix("10.0.0.1"), wire::VECTOR_UDP};
+      (is_active ? filter.source_port : filter.destination_port) = 123;
+      wire::IncidentFindings::Lease& lease = *incident.findings.add_limits();
+      lease.set_matched_pps(is_active ? 400 : order_pps);
+      wire::LeaseStatus& status = *lease.mutable_status();
+      status.set_state(is_active ? wire::LEASE_STATE_ACTIVE : wire::LEASE_STATE_AWAITING_APPROVAL);
+      status.mutable_limit()->set_link("edge");
+      *status.mutable_limit()->mutable_filter() = to_wire(filter);
+    }
+    EXPECT_EQ(count_unlimited_entries(incident), order_pps == 420 ? 0 : 1) << order_pps;
+  }
+}
+
+TEST(UnlimitedEntriesTest, HostRuleCoversAPrefixWithoutOtherTraffic) {
+  for (const double prefix_pps : {410, 600}) {
+    IncidentView incident;
+    incident.findings.add_ingress()->set_link("edge");
+    for (const bool is_host : {true, false}) {
+      wire::IncidentFindings::Lease& lease = *incident.findings.add_limits();
+      lease.set_matched_pps(is_host ? 400 : prefix_pps);
+      wire::LeaseStatus& status = *lease.mutable_status();
+      status.set_state(is_host ? wire::LEASE_STATE_ACTIVE : wire::LEASE_STATE_REFUSED);
+      status.mutable_limit()->set_link("edge");
+      *status.mutable_limit()->mutable_filter() =
+          to_wire(TrafficFilter{*parse_prefix(is_host ? "10.0.0.1" : "10.0.0.0/24")});
+    }
+    EXPECT_EQ(count_unlimited_entries(incident), prefix_pps == 410 ? 0 : 1) << prefix_pps;
+  }
+}
+
 TEST(UnlimitedEntriesTest, RuleCoversOnlyItsOwnPorts) {
   for (const char* destination : {"10.0.0.1", "10.0.0.0/24"}) {
     IncidentView incident;
