@@ -106,7 +106,9 @@ HandshakeRates HandshakeMonitor::measure_rates(const TrafficFilter& filter, Dire
     if (seconds[age + 1].count > 0 && seconds[age + 2].count > 0)
       peak_pps = std::max(peak_pps, seconds[age].get_min_count());
   }
+  // A silence may have begun before the oldest retained second.
   std::array<double, 2> max_late_counts{};
+  max_late_counts.fill(double(seconds.size()) * peak_pps);
   for (const SecondCount& second : std::views::reverse(seconds)) {
     peak_pps = std::max(peak_pps, second.get_min_count() - std::ranges::max(max_late_counts));
     max_late_counts = {second.count == 0 ? max_late_counts[0] + peak_pps : 0, max_late_counts[0]};

@@ -438,6 +438,18 @@ TEST_F(HandshakeTest, BacklogThatHoldsAFloodsStartDoesNotInflateThePeak) {
   EXPECT_NEAR(request_report(3s).peak_answered_pps(), 200, 30);
 }
 
+TEST_F(HandshakeTest, BacklogDoesNotInflateThePeakWhileItsSilenceExpires) {
+  Flow& flood = add_flow({.spec = syn_, .pps = 50, .answered_share = 1});
+  for (const auto& [pps, duration] : {std::pair(50, 4s), {0, 10s}, {500, 1s}, {50, 48s}}) {
+    flood.pps = pps;
+    loop_.run_for(duration);
+  }
+  for (int second = 0; second < 15; ++second) {
+    loop_.run_for(1s);
+    ASSERT_NEAR(request_report(3s).peak_answered_pps(), 50, 15) << second;
+  }
+}
+
 TEST_F(HandshakeTest, AnswerJustBeforeBusyInputFallsSilentHasNoOutcome) {
   for (uint32_t index = 0; index < 20; ++index) {
     syn_.tcp_sequence = index;
