@@ -101,7 +101,8 @@ double count_untraced_packets(const EvidenceWindow::Round& round, std::span<cons
   return count;
 }
 
-// Returns the sum of the counts of the first entries whose packets reenter on `link`.
+// Returns the sum of the counts of the first entries whose packets reenter on `link`, or of their
+// exits if that is less. A first entry may also carry a flood that takes another path.
 double sum_upstream_pps(const EvidenceWindow::Round& round, const DirectedLink& link) {
   const auto reentry = round.attributions.find({link, EntryKind::kReentry});
   if (reentry == round.attributions.end()) return 0;
@@ -113,7 +114,19 @@ double sum_upstream_pps(const EvidenceWindow::Round& round, const DirectedLink& 
     if (is_first_entry(key) && std::ranges::any_of(attribution.samples, reenters))
       pps += round.result->find_link(key.link)->get_offered_pps();
   }
-  return pps;
+  double exit_pps = 0;
+  std::set<uint32_t> exited_samples;
+  for (const auto& [asn, member] : round.result->get_members()) {
+    if (asn == round.result->get_origin()) continue;
+    for (const LinkObservation& exit : member.links) {
+      if (!exit.is_edge() || exit.is_inbound() || exit.get_offered_pps() == 0) continue;
+      auto samples = exit.matched_samples | std::views::filter(reenters);
+      if (samples.empty()) continue;
+      exit_pps += exit.get_offered_pps();
+      exited_samples.insert(samples.begin(), samples.end());
+    }
+  }
+  return exited_samples.size() == reentry->second.samples.size() ? std::min(pps, exit_pps) : pps;
 }
 
 // Returns the counts of the inbound edge links that too few samples of `round` have matched.

@@ -174,7 +174,9 @@ bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outboun
   }
   const double missed_count = inbound.packet_count - outbound.packet_count;
   const double min_count = kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count;
-  if ((!request_.end_time && has_surplus(inbound.offered_pps, outbound.offered_pps)) ||
+  // In a flood's first second, the probes' rates lag behind their samples by different times.
+  if ((!request_.end_time && missed_count >= 0 &&
+       has_surplus(inbound.offered_pps, outbound.offered_pps)) ||
       missed_count > std::max(min_count, outbound.packet_count)) {
     // Traffic that arrives on an unprobed link passes only the outbound probes.
     const bool has_unprobed_arrival = std::ranges::any_of(
@@ -260,7 +262,7 @@ bool VictimMonitor::has_active_customer(const Survey& survey) const {
   return std::ranges::any_of(probes_.get_links(), [&](const Link& link) {
     const auto response = survey.responses.find({link.id, wire::DIRECTION_OUT});
     return link.kind == wire::LINK_KIND_CUSTOMER && response != survey.responses.end() &&
-           response->second.rates().peak_pps() > 0;
+           has_traffic(response->second);
   });
 }
 

@@ -229,5 +229,33 @@ TEST_F(ShareTest, FailedLookupsDoNotLowerShareOfTheirLink) {
   EXPECT_NEAR(get_share("c-edge"), 0.75, 0.08);
 }
 
+// The outbound probe has samples of the flood before it has a rate.
+TEST_F(ShareTest, FirstRoundOfAYoungFloodIncludesAnUnprobedEntry) {
+  unprobed_ends_ = {"a-edge@a"};
+  start_alliance();
+  add_flow(kFromD, 3000);
+  add_flow({"a-edge", "a-victim"}, 3000);
+  network_.set_interceptor([](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+    if (sender.name == "a-victim" && message.has_sample_response())
+      message.mutable_sample_response()->clear_rates();
+    return true;
+  });
+  run_for(300ms);
+  id_ = submit_alert(make_alert()).value().incident.id;
+  run_until([&] { return get_share("d-edge") > 0; });
+  EXPECT_NEAR(get_share("d-edge"), 0.5, 0.1);
+}
+
+TEST_F(ShareTest, ClientsThatReenterFromAFloodedLinkDoNotInflateShares) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromCViaD, 50);
+  start_alliance();
+  add_flow(kFromC, 1000);
+  add_flow(kFromD, 1000);
+  open_incident();
+  run_for(30s);
+  EXPECT_NEAR(get_share("c-edge"), 0.52, 0.05);
+}
+
 }  // namespace
 }  // namespace bifrost
