@@ -44,9 +44,15 @@ std::optional<double> get_ceiling(const LinkTraffic& traffic, const TrafficGroup
   return ceiling_pps;
 }
 
+// The clients' mean rate lags behind the count of their ACKs, but not behind the ACKs' mean rate.
+bool are_client_acks(const LinkTraffic& traffic, const TrafficGroup& group) {
+  return group.filter.vector == wire::VECTOR_TCP_ACK && traffic.delivered_pps > 0 &&
+         traffic.delivered_pps <= 2 * traffic.sampled_client_pps;
+}
+
 bool exceeds_ceiling(const LinkTraffic& traffic, const TrafficGroup& group) {
   const std::optional<double> ceiling_pps = get_ceiling(traffic, group);
-  return ceiling_pps && traffic.get_rate_pps() > *ceiling_pps;
+  return ceiling_pps && traffic.get_rate_pps() > *ceiling_pps && !are_client_acks(traffic, group);
 }
 
 // Tests the whole vector, of which the group's samples give the other groups' part.
@@ -63,6 +69,12 @@ bool exceeds_earlier_peak(const LinkTraffic& traffic, double factor = 1) {
 // A few SYNs of a link with hidden answers still get an outcome, from an equal SYN on another link.
 bool has_visible_answers(const LinkTraffic& traffic, uint32_t handshake_count) {
   return traffic.expected_handshake_count < kMinHandshakeCount * (handshake_count + 1.0);
+}
+
+// Such outcomes do not show that the link lacks clients.
+bool has_only_stray_failures(const LinkTraffic& traffic) {
+  return traffic.vector_complete_count == 0 &&
+         traffic.vector_handshake_count < kFewHandshakeCount && !has_visible_answers(traffic, 0);
 }
 
 // A gap at the victim hides every link's answers, but asymmetric routes hide those of single links.
@@ -175,7 +187,7 @@ LimitDecision choose_rule(const LinkTraffic& traffic, const TrafficGroup& group,
             .flood_threshold_pps = get_threshold_pps(2 * normal_pps)};
   }
 
-  const bool knows_clients = group.uses_handshakes &&
+  const bool knows_clients = group.uses_handshakes && !has_only_stray_failures(traffic) &&
                              (traffic.vector_handshake_count > 0 || traffic.sample_count == 0) &&
                              has_visible_answers(traffic, traffic.vector_handshake_count);
   const double client_pps = traffic.vector_client_pps;
@@ -259,6 +271,11 @@ void sum_vector_traffic(std::span<const TrafficGroup> groups, std::span<LinkTraf
   for (size_t index = 0; index < groups.size(); ++index) {
     for (size_t other = 0; other < groups.size(); ++other) {
       traffic[index].link_client_pps += traffic[other].client_pps;
+      if (traffic[other].complete_count >= kFewHandshakeCount) {
+        traffic[index].sampled_client_pps += traffic[other].delivered_pps *
+                                             traffic[other].complete_count /
+                                             traffic[other].get_handshake_count();
+      }
       if (traffic[other].sample_count == 0 ||
           groups[other].plain_filter != groups[index].plain_filter)
         continue;
@@ -291,12 +308,13 @@ LimitDecision decide_limit(const LinkTraffic& traffic, const TrafficGroup& label
   decision.verified_pps = std::ceil(decision.verified_pps);
   decision.retransmitted_pps = std::ceil(decision.retransmitted_pps);
 
-  // A peak that the victim never received is a paused probe's backlog.
   LinkTraffic received = traffic;
+  if (traffic.is_peak_stale)
+    received.peak_pps = std::min(traffic.peak_pps, traffic.recent_peak_pps);
+  // A peak that the victim never received is a paused probe's backlog.
   if ((traffic.delivered_pps > 0 || traffic.reaches_victim_probes) && figures.victim_pps > 0 &&
-      traffic.peak_pps > kMaxPeakRatio * figures.victim_pps)
+      received.peak_pps > kMaxPeakRatio * figures.victim_pps)
     received.peak_pps = 0;
-  if (traffic.is_peak_stale) received.peak_pps = 0;
   std::tie(decision.verdict, decision.reason) = judge_traffic(received, group);
   if (decision.is_flood() && traffic.get_rate_pps() < figures.get_negligible_pps()) {
     decision.verdict = wire::VERDICT_LEGITIMATE;

@@ -32,6 +32,7 @@ struct LinkTraffic {
   double offered_pps = 0;
   double peak_pps = 0;         // Of the retention window.
   bool is_peak_stale = false;  // It precedes the samples, which therefore cannot confirm it.
+  double recent_peak_pps = 0;  // Replaces a stale peak.
   // The peak of a count that covers this traffic and its samples' time. Samples can overstate a
   // link: a backlog compresses them, and identical packets match on every link that carries one.
   double max_pps = INFINITY;
@@ -50,6 +51,8 @@ struct LinkTraffic {
   uint32_t vector_complete_count = 0;
   double vector_client_pps = 0;
   double link_client_pps = 0;  // The sum over all groups.
+  // The same over the time of all samples, of which the newest have no outcomes yet.
+  double sampled_client_pps = 0;
 
   void add_sample(Handshake handshake, double weight_pps, double handshake_weight_pps);
   uint32_t get_handshake_count() const { return complete_count + incomplete_count; }

@@ -71,6 +71,27 @@ bool needs_more_handshakes(const LinkTraffic& traffic) {
          traffic.incomplete_count > kMinIncompleteFraction * traffic.get_handshake_count();
 }
 
+// True if the group has ACKs that may complete SYNs whose outcomes are not known yet.
+bool may_be_new_client_acks(const SampleStream& stream, const ConfirmedEntry& entry,
+                            size_t group_index) {
+  constexpr Duration kMaxOutcomeDelay = 2s;
+  if (stream.source != SampleSource::kVictim ||
+      stream.found_groups[group_index].filter.vector != wire::VECTOR_TCP_ACK) {
+    return false;
+  }
+  uint32_t syn_count = 0;
+  for (size_t index = 0; index < entry.groups.size(); ++index) {
+    const LinkTraffic& syns = entry.traffic[index];
+    if (stream.found_groups[index].uses_handshakes && syns.sample_count > 0 &&
+        syns.incomplete_count == 0 &&
+        entry.groups[index].samples.get_oldest_time() >
+            stream.window.get_rounds().back().newest_time - kMaxOutcomeDelay) {
+      syn_count += syns.sample_count;
+    }
+  }
+  return entry.traffic[group_index].sample_count <= 2 * syn_count;
+}
+
 int get_rank(wire::Verdict verdict) {
   return verdict == wire::VERDICT_FLOOD ? 2 : verdict == wire::VERDICT_UNDECIDED ? 1 : 0;
 }
@@ -281,6 +302,7 @@ class LimitPlanner {
     if (std::optional<LinkCount>& count = judgement.count) {
       judgement.traffic.offered_pps = count->offered_pps *= own_fraction;
       judgement.traffic.peak_pps = count->peak_pps *= own_fraction;
+      judgement.traffic.recent_peak_pps = count->recent_peak_pps * own_fraction;
       judgement.traffic.silent_ceiling_pps = count->min_ceiling_pps;
       if (is_current && count->counted_duration >= kEvidenceWindow) {
         judgement.traffic.max_pps = input_.counts.find_count(link, group.filter, now_)->peak_pps;
@@ -522,7 +544,8 @@ class LimitPlanner {
       judgement.decision.is_provisional |=
           stream.source == SampleSource::kOffered && group.uses_handshakes;
       // The samples of other groups confirm the link, but not that it carries this one.
-      if (judgement.decision.is_flood() && !evidence.is_confirmed) {
+      if (judgement.decision.is_flood() &&
+          (!evidence.is_confirmed || may_be_new_client_acks(stream, entry, index))) {
         judgement.decision.verdict = wire::VERDICT_UNDECIDED;
         judgement.decision.reason = wire::VERDICT_REASON_TOO_FEW_LABELS;
       }

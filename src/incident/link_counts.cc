@@ -44,6 +44,20 @@ std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> 
   return counts;
 }
 
+void keep_recent_peaks(const std::map<TrafficFilter, LinkCount>& previous_counts,
+                       std::map<TrafficFilter, LinkCount>& counts) {
+  for (auto& [filter, count] : counts) {
+    const auto previous = previous_counts.find(filter);
+    if (previous == previous_counts.end() ||
+        previous->second.recent_peak_pps <= count.offered_pps ||
+        previous->second.recent_peak_time < count.time - kEvidenceWindow) {
+      continue;
+    }
+    count.recent_peak_pps = previous->second.recent_peak_pps;
+    count.recent_peak_time = previous->second.recent_peak_time;
+  }
+}
+
 }  // namespace
 
 void LinkCounts::record_outcome(const RoundOutcome& outcome) {
@@ -63,8 +77,9 @@ void LinkCounts::record_outcome(const RoundOutcome& outcome) {
       }
     }
     for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
-      const auto& counts = member.links[link.link] =
-          decode_counts(*outcome.filters, link.rates, time);
+      auto& counts = member.links[link.link] = decode_counts(*outcome.filters, link.rates, time);
+      if (const auto previous = previous_links.find(link.link); previous != previous_links.end())
+        keep_recent_peaks(previous->second, counts);
       if (!has_capacity_for(ceilings_pps_, link.link)) continue;
       for (const auto& [filter, count] : counts) {
         if (count.ceiling_pps)

@@ -16,6 +16,9 @@ struct LinkCount {
   Duration counted_duration{};
   std::optional<double> ceiling_pps;
   double min_ceiling_pps = 0;
+  // The highest `offered_pps` of the member's answers, which is kept for kEvidenceWindow.
+  double recent_peak_pps = offered_pps;
+  TimePoint recent_peak_time = time;
 };
 
 class LinkCounts {

@@ -173,6 +173,18 @@ Result<MatchedGroups> match_groups(const wire::Query& query, const wire::Directi
   return matched;
 }
 
+// One round may lack the outcomes that show SYNs to be clients. The requester has the earlier ones.
+bool may_be_client_acks(const MatchedGroups& matched, size_t group_index) {
+  if (matched.groups[group_index].filter.vector != wire::VECTOR_TCP_ACK) return false;
+  uint32_t syn_count = 0;
+  for (size_t index = 0; index < matched.groups.size(); ++index) {
+    const LinkTraffic& traffic = matched.traffic[index];
+    if (matched.groups[index].uses_handshakes && traffic.incomplete_count == 0)
+      syn_count += traffic.sample_count;
+  }
+  return matched.traffic[group_index].sample_count <= 2 * syn_count;
+}
+
 wire::SampleBatch select_evidence(const wire::SampleBatch& batch, const SampleBatchView& view,
                                   std::span<const uint32_t> indexes) {
   std::vector<Sample> samples;
@@ -265,6 +277,7 @@ Result<std::vector<RequestedLimit>> decide_requested_limits(const wire::Query& q
     const LimitDecision decision = decide_limit(
         traffic, group, figures, get_rule_layers(group, features & ~kFeatureVerifiedClass));
     if (!decision.is_flood() || matched.samples.size() < required_count) continue;
+    if (may_be_client_acks(link_groups, index)) continue;
     RequestedLimit& limit = limits.emplace_back(
         RequestedLimit{.bucket_age = matched.bucket_age, .match_count = traffic.sample_count});
     wire::Limit message =

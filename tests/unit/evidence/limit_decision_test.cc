@@ -307,5 +307,32 @@ TEST(LimitDecisionTest, CompletedHandshakesRaiseCeilingOfAcks) {
   EXPECT_TRUE(decide_limit(acks, groups[1], {}, {}).is_flood());
 }
 
+// The samples' mean rates are a fifth of the counts, because the clients have only just arrived.
+TEST(LimitDecisionTest, AcksOfNewlyArrivedClientsAreNoFlood) {
+  const std::array groups = {make_handshake_group(), make_group(wire::VECTOR_TCP_ACK)};
+  const auto is_flood = [&](double ack_pps) {
+    std::array traffic = {make_syn_traffic(200, 0), LinkTraffic{.sample_count = 100,
+                                                                .delivered_pps = ack_pps / 5,
+                                                                .offered_pps = ack_pps,
+                                                                .ceiling_pps = 20}};
+    traffic[0].offered_pps = traffic[0].peak_pps = 1000;
+    sum_vector_traffic(groups, traffic);
+    return decide_limit(traffic[1], groups[1], {}, {}).is_flood();
+  };
+  EXPECT_FALSE(is_flood(1000));
+  EXPECT_TRUE(is_flood(2500));
+}
+
+TEST(LimitDecisionTest, StrayFailedHandshakesDoNotLowerARuleBelowTheCeiling) {
+  std::array traffic = {LinkTraffic{.sample_count = 70,
+                                    .incomplete_count = 2,
+                                    .expected_handshake_count = 25,
+                                    .offered_pps = 900,
+                                    .ceiling_pps = 320}};
+  const TrafficGroup group = make_handshake_group();
+  sum_vector_traffic(std::array{group}, traffic);
+  EXPECT_GE(decide_limit(traffic[0], group, {}, {}).rate_pps, 320);
+}
+
 }  // namespace
 }  // namespace bifrost

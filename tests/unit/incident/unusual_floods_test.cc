@@ -134,5 +134,38 @@ TEST_F(IncidentTest, SmallEntryOfALimitedSignatureDoesNotWaitForDelayedAcks) {
   EXPECT_EQ(clients.dropped_count, 0);
 }
 
+TEST_F(IncidentTest, EarlierHigherPeakDoesNotHideAPulse) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromB, 100);
+  Flow& clients = add_clients(kFromD, 60);
+  start_alliance();
+  open_incident();
+  for (const auto& [pps, duration] : {std::pair(300, 1s), {10, 25s}}) {
+    clients.pps = pps;
+    run_for(duration);
+  }
+  ASSERT_EQ(get_named_links(), Names{});
+  Flow& pulse = add_flow(kFromD, 200);
+  run_for(2s);
+  pulse.pps = 0;
+  run_for(9s);
+  EXPECT_EQ(get_named_links(), Names{"d-edge"});
+}
+
+TEST_F(IncidentTest, AcksOfClientsThatArriveOnAnIdleLinkAreNotLimited) {
+  traffic_.are_answers_visible = true;
+  start_alliance();
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  add_flow(kFromC, 1000).spec.vector = wire::VECTOR_UDP;
+  open_incident(alert);
+  run_for(12s);
+  add_clients(kFromD, 200);
+  expect_limits_throughout({"c-edge"}, 5s);
+  add_flow(kFromD, 3000).spec.vector = wire::VECTOR_TCP_ACK;
+  run_for(5s);
+  EXPECT_EQ(get_limited_links(), (Names{"c-edge", "d-edge"}));
+}
+
 }  // namespace
 }  // namespace bifrost
