@@ -71,7 +71,8 @@ Result<> set_tolerated_rate(Manager& manager, const ApiCall& call) {
 }
 
 // P2: an operator may limit only a link that the trace has confirmed as an entry.
-Result<> check_override_target(const IncidentView& incident, const LinkOverride& choice) {
+Result<> check_override_target(const IncidentView& incident, const LinkOverride& choice,
+                               HistoryState history) {
   if (choice.mode() == LinkOverride::MODE_AUTOMATIC) return {};
   const auto is_target = [&](uint32_t asn, const auto& link) {
     return asn == choice.asn() && link.link() == choice.link() &&
@@ -87,14 +88,18 @@ Result<> check_override_target(const IncidentView& incident, const LinkOverride&
     if (is_target(limit.asn(), limit.status().limit())) return {};
   }
   if (std::ranges::any_of(incident.link_overrides, is_target_entry)) return {};
-  return make_input_error("link {} of AS{}, direction {}, is not a confirmed entry of incident {}",
-                          choice.link(), choice.asn(), to_string(choice.direction()), incident.id);
+  const std::string message =
+      fmt::format("link {} of AS{}, direction {}, is not a confirmed entry of incident {}",
+                  choice.link(), choice.asn(), to_string(choice.direction()), incident.id);
+  if (history == HistoryState::kCurrent) return make_input_error("{}", message);
+  return make_error(ErrorCode::kUnavailable,
+                    "{} at this replica, but another replica may have confirmed it", message);
 }
 
 Result<> set_link_override(Manager& manager, const ApiCall& call) {
   BIFROST_ASSIGN(const IncidentView incident, manager.get_incidents().get_incident(call.id));
   BIFROST_ASSIGN(const LinkOverride choice, parse_override_request(call.body));
-  BIFROST_TRY(check_override_target(incident, choice));
+  BIFROST_TRY(check_override_target(incident, choice, manager.get_log().get_state()));
   manager.get_incidents().set_link_override(call.id, choice, call.token.name,
                                             make_change_callback(manager, call), call.arrival_time);
   return {};

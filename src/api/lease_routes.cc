@@ -87,6 +87,13 @@ Result<> get_abuse_report(Manager& manager, const ApiCall& call) {
       [&manager, find_lease, id = call.id, is_json = format == "json",
        reply = call.reply](const Result<std::vector<wire::Event>>& events) {
         if (!events) return reply.send_error(events.error());
+        if (events->empty() && manager.get_log().get_state() != HistoryState::kCurrent) {
+          return reply.send_error(
+              {ErrorCode::kUnavailable,
+               fmt::format(
+                   "this replica's history has no lease {}, but another replica may have it",
+                   quote_text(id))});
+        }
         if (events->empty()) {
           return reply.send_error({ErrorCode::kNotFound, "there is no lease " + quote_text(id)});
         }

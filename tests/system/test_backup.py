@@ -73,6 +73,22 @@ def test_backup_of_running_manager_restores_acknowledged_changes(start_lab, tmp_
     assert len(manager.get("/v1/audit?action=tolerated_rate_set&limit=1000")["records"]) >= 20
 
 
+def test_stale_replica_does_not_deny_a_lease_or_an_entry(start_lab):
+    first, second = start_victim_managers(start_lab, 2)
+    alert = {"destination": VICTIM, "vector": "tcp_syn"}
+    path = "/v1/incidents/" + first.request("POST", "/v1/incidents", alert).body["id"]
+    lift = {"asn": VICTIM_ASN + 1, "link": "b-edge", "mode": "lifted"}
+
+    def get_statuses():
+        report = first.request("GET", "/v1/leases/0123456789abcdef/report")
+        return report.status, first.request("POST", path + "/overrides", lift).status
+
+    wait_until(lambda: get_statuses() == (404, 400))
+    second.kill()
+    wait_until(lambda: first.get("/v1/status")["history"] == "possibly_stale")
+    assert get_statuses() == (503, 503)
+
+
 def test_replica_that_cannot_store_is_not_ready(start_lab):
     first, second = start_victim_managers(start_lab, 2)
     health_url = first.metrics_url.replace("/metrics", "/healthz")
