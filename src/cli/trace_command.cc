@@ -88,8 +88,8 @@ std::optional<WallTime> find_retention_start(const Json& trace, const CaptureInd
 }
 
 // A trace at any time ignores the timestamps, so it reports an expired packet as not seen.
-void mark_expired_packets(const CaptureIndex& capture, const Json& members, Json& trace) {
-  const std::optional<WallTime> retention_start = find_retention_start(trace, capture);
+void mark_expired_packets(const CaptureIndex& capture, const Json& members,
+                          std::optional<WallTime> retention_start, Json& trace) {
   std::set<uint32_t> asns;
   for (const Json& member : members) asns.insert(member.at("asn").get<uint32_t>());
   bool has_expired_packets = false;
@@ -125,11 +125,25 @@ Result<Json> widen_trace(ApiClient& client, const std::string& capture, const Ca
   if (!has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
     return trace;
   }
-  mark_expired_packets(index, members, wider_trace);
+  mark_expired_packets(index, members, find_retention_start(wider_trace, index), wider_trace);
   fmt::print(stderr,
              "note: packets were seen at other times than the capture's timestamps; showing the "
              "result of --time any\n");
   return wider_trace;
+}
+
+// Returns the retention start for `wider_trace`, the result of --time any. The capture's clock
+// counts as correct unless a trace at its timestamps misses packets of `wider_trace`.
+Result<WallTime> fetch_retention_start(ApiClient& client, const std::string& capture,
+                                       const CaptureIndex& index, const Json& wider_trace) {
+  if (const std::optional<WallTime> start = find_retention_start(wider_trace, index)) {
+    BIFROST_ASSIGN(const Json trace, request_trace(client, capture, false));
+    if (has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
+      return *start;
+    }
+  }
+  BIFROST_ASSIGN(const Json status, client.fetch_json({"GET", "/v1/status"}));
+  return WallTime(from_seconds(status.at("unix_s").get<double>())) - kRetentionWindow;
 }
 
 Section describe_counts(const Json& trace, const PacketCounts& counts) {
@@ -206,6 +220,11 @@ Result<CommandOutput> trace_file(ApiClient& client, const std::string& file,
   const Json& members = roster.at("members");
   if (time == "auto") {
     BIFROST_ASSIGN(trace, widen_trace(client, capture, index, members, std::move(trace)));
+  }
+  const auto is_unmatched = [](const Json& packet) { return packet.at("matches").empty(); };
+  if (time == "any" && std::ranges::any_of(trace.at("packets"), is_unmatched)) {
+    BIFROST_ASSIGN(const WallTime start, fetch_retention_start(client, capture, index, trace));
+    mark_expired_packets(index, members, start, trace);
   }
   std::string text =
       render_text(describe_trace(trace, find_path(trace, index), MemberDirectory(members)));

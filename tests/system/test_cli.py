@@ -144,11 +144,24 @@ def test_packets_before_the_oldest_match_are_expired_with_a_wrong_clock(start_la
         + build_pcap(frames[30:], unix_s=time.time() - 100).removeprefix(build_pcap([]))
     )
     wait_until(lambda: "link b-edge (6" in run_cli(manager, "trace", capture_file))
-    trace = run_cli(manager, "trace", capture_file, "--json")
-    unmatched = [packet for packet in trace["packets"] if not packet["matches"]]
-    assert len(unmatched) > 30 and not trace["complete"] and trace["unreached"]
-    for packet in unmatched:
-        assert packet.get("expired", False) == (packet["index"] < 30)
+    for mode in ("auto", "any"):
+        trace = run_cli(manager, "trace", capture_file, "--time", mode, "--json")
+        unmatched = [packet for packet in trace["packets"] if not packet["matches"]]
+        assert len(unmatched) > 30 and not trace["complete"] and trace["unreached"]
+        for packet in unmatched:
+            assert packet.get("expired", False) == (packet["index"] < 30)
+
+
+def test_any_time_trace_without_matches_reports_old_packets_as_expired(start_lab, tmp_path):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    capture_file = tmp_path / "old.pcap"
+    capture_file.write_bytes(
+        build_pcap([build_syn_frame(1)], unix_s=time.time() - 200)
+        + build_pcap([build_syn_frame(2)], unix_s=time.time()).removeprefix(build_pcap([]))
+    )
+    trace = run_cli(manager, "trace", capture_file, "--time", "any", "--json")
+    assert [packet.get("expired", False) for packet in trace["packets"]] == [True, False]
+    assert not trace["complete"]
 
 
 def test_manager_is_selected_by_flags_or_environment(start_lab):
