@@ -808,6 +808,7 @@ components:
             name: {type: string}
             role: {enum: [operator, read_only]}
         probes: {type: array, items: {$ref: "#/components/schemas/Probe"}}
+        has_unprobed_edge_links: {type: boolean, description: Floods from such links are limited outbound.}
         replicas: {type: array, items: {$ref: "#/components/schemas/PeerManager"}}
         neighbors: {type: array, items: {$ref: "#/components/schemas/PeerManager"}}
         enforcers:

@@ -155,6 +155,9 @@ Result<> get_status(Manager& manager, const ApiCall& call) {
       {"neighbors", Json::array()},
       {"replicas", Json::array()},
       {"probes", convert_all(manager.get_probes().get_probes(), convert_probe)},
+      {"has_unprobed_edge_links",
+       std::ranges::any_of(manager.get_probes().get_links(),
+                           [](const Link& link) { return link.is_edge() && !link.probe; })},
       {"enforcers", convert_all(manager.get_orders().list_enforcers(), convert_enforcer)}};
   if (member) {
     status["prefixes"] = convert_prefixes(member->prefixes);

@@ -179,9 +179,11 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
     enforcers.report(Severity::kError, "enforcer {} cannot program its data plane; see its log",
                      get_text(enforcer, "name"));
   }
+  // A flood from an unprobed edge link is limited outbound, on a member link.
+  const bool needs_outbound_limits = status.value("has_unprobed_edge_links", false);
   for (const Json& probe : status.at("probes")) {
     if (status.at("enforcers").empty() || probe.value("has_enforcer", true) ||
-        probe.at("kind") == "member") {
+        (probe.at("kind") == "member" && !needs_outbound_limits)) {
       continue;
     }
     enforcers.report(Severity::kWarning,

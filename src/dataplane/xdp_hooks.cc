@@ -22,6 +22,8 @@ namespace bifrost {
 namespace {
 
 constexpr std::string_view kProgramPinPrefix = "program_";
+constexpr std::string_view kIngressQdiscError =
+    "outbound rules need a clsact qdisc instead of the ingress qdisc";
 // Precedes the default priorities, which start at 49152.
 constexpr uint32_t kFilterPriority = 0xb1f;
 // Enforcers on the VLANs of one port have a filter each, in one of these slots.
@@ -105,6 +107,36 @@ Result<uint32_t> find_xdp_interface(const XdpLink& link, BpfHook hook) {
   return index;
 }
 
+Result<std::set<uint32_t>> list_ingress_qdisc_interfaces() {
+  std::set<uint32_t> interface_indexes;
+  BIFROST_TRY(dump_netlink_objects(
+      NETLINK_ROUTE,
+      [](nlmsghdr* request) {
+        request->nlmsg_type = RTM_GETQDISC;
+        mnl_nlmsg_put_extra_header(request, sizeof(tcmsg));
+      },
+      [&](const nlmsghdr* message) {
+        const auto* qdisc = static_cast<const tcmsg*>(mnl_nlmsg_get_payload(message));
+        const auto stop_at_ingress_kind = [](const nlattr* attribute, void*) {
+          const bool is_ingress = mnl_attr_get_type(attribute) == TCA_KIND &&
+                                  std::string_view(mnl_attr_get_str(attribute)) == "ingress";
+          return is_ingress ? MNL_CB_STOP : MNL_CB_OK;
+        };
+        if (mnl_attr_parse(message, sizeof(tcmsg), stop_at_ingress_kind, nullptr) == MNL_CB_STOP) {
+          interface_indexes.insert(qdisc->tcm_ifindex);
+        }
+      }));
+  return interface_indexes;
+}
+
+Result<> check_egress_hook(uint32_t interface_index,
+                           const std::set<uint32_t>& ingress_qdisc_interfaces) {
+  if (ingress_qdisc_interfaces.contains(interface_index)) {
+    return make_input_error("{}", kIngressQdiscError);
+  }
+  return check_no_earlier_filter(static_cast<int>(interface_index), BpfHook::kTcEgress);
+}
+
 Result<XdpHooks> XdpHooks::create(const XdpProgram& program, std::filesystem::path pin_directory) {
   XdpHooks hooks;
   hooks.program_ = &program;
@@ -173,7 +205,7 @@ Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {
   misplaced.hook.attach_point = BPF_TC_INGRESS;
   if (misplaced.query_program() == 0) return {};
   TcFilter(interface_index, BpfHook::kTcEgress, *slot).detach_program();
-  return make_input_error("outbound rules need a clsact qdisc instead of the ingress qdisc");
+  return make_input_error("{}", kIngressQdiscError);
 }
 
 void XdpHooks::remove_previous_programs() const {

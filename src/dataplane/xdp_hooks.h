@@ -2,12 +2,21 @@
 // replace those of the previous process, and never another application's program.
 #pragma once
 
+#include <set>
+
 #include "dataplane/xdp_program.h"
 
 namespace bifrost {
 
 // Returns the index of the link's interface, if the program for `hook` can limit the link there.
 Result<uint32_t> find_xdp_interface(const XdpLink& link, BpfHook hook);
+
+// Returns the indexes of the interfaces that have an ingress qdisc, which excludes a clsact qdisc.
+Result<std::set<uint32_t>> list_ingress_qdisc_interfaces();
+
+// Fails if a qdisc or a tc filter of the interface prevents outbound rules. Attaches nothing.
+Result<> check_egress_hook(uint32_t interface_index,
+                           const std::set<uint32_t>& ingress_qdisc_interfaces);
 
 class XdpHooks {
  public:

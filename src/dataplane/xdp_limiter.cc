@@ -83,8 +83,20 @@ Result<> XdpLimiter::attach_links() {
 
 std::vector<std::string> XdpLimiter::list_warnings() const {
   std::vector<std::string> warnings;
+  const std::set<uint32_t> ingress_qdisc_interfaces =
+      list_ingress_qdisc_interfaces().value_or(std::set<uint32_t>());
   for (const auto& [id, error] : link_errors_) {
-    if (!error.empty()) warnings.push_back(fmt::format("link {} cannot be limited: {}", id, error));
+    if (!error.empty()) {
+      warnings.push_back(fmt::format("link {} cannot be limited: {}", id, error));
+      continue;
+    }
+    const Result<uint32_t> index = find_xdp_interface(config_.links.at(id), BpfHook::kTcEgress);
+    if (!index) continue;  // The next attach_links() reports it.
+    if (const Result<> result = check_egress_hook(*index, ingress_qdisc_interfaces); !result) {
+      warnings.push_back(
+          fmt::format("floods from unprobed edge links cannot be limited outbound on link {}: {}",
+                      id, result.error().message));
+    }
   }
   return warnings;
 }

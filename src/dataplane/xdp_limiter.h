@@ -22,7 +22,7 @@ class XdpLimiter {
   // Attaches the XDP program wherever it is missing. Attaching can reset a NIC's queues, so it does
   // not wait for the first rule. Logs each change, and fails if no link can be limited.
   Result<> attach_links();
-  // Describes the links that the last call could not attach.
+  // Describes the links that the last call could not attach, and those that allow no outbound rule.
   std::vector<std::string> list_warnings() const;
 
  private:

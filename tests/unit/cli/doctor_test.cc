@@ -52,6 +52,16 @@ TEST(DoctorTest, ReportsEdgeLinkWithoutAnEnforcer) {
                           reports(Severity::kWarning, "link feed cannot be limited")));
 }
 
+TEST(DoctorTest, ReportsMemberLinkWithoutAnEnforcerIfAnEdgeLinkIsUnprobed) {
+  const Json status = Json::parse(R"({"has_unprobed_edge_links": true, "probes": [
+      {"link": "a-b", "kind": "member", "recording": true, "has_enforcer": false},
+      {"link": "b-c", "kind": "member", "recording": true, "has_enforcer": true}],
+    "enforcers": [{"name": "0", "connected": true, "data_plane_ready": true}]})");
+  EXPECT_THAT(diagnose_status(status),
+              ElementsAre(reports(Severity::kOk, "recording"),
+                          reports(Severity::kWarning, "link a-b cannot be limited")));
+}
+
 TEST(DoctorTest, ReportsNeighborThatMissedPacket) {
   const Json trace = Json::parse(R"({"complete": true, "unreached": [], "packets": [{}], "links": [
     {"asn": 1, "link": "victim", "direction": "out"},

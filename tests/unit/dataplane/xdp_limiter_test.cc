@@ -219,6 +219,24 @@ TEST_F(XdpLimiterTest, RuleBehindEarlierTcFilterIsRefusedAndNotListed) {
   }
 }
 
+TEST_F(XdpLimiterTest, WarnsOfEgressConflictsBeforeTheFirstOutboundRule) {
+  restart_limiter();
+  EXPECT_THAT(limiter_->list_warnings(), testing::IsEmpty());
+  run_script(
+      "tc qdisc add dev edge clsact\n"
+      "tc filter add dev edge egress prio 49152 bpf bytecode '1,6 0 0 0'\n"
+      "tc filter add dev edge ingress prio 1 bpf bytecode '1,6 0 0 0'");
+  EXPECT_THAT(limiter_->list_warnings(), testing::IsEmpty());
+  run_script(
+      "tc filter add dev edge egress prio 10 bpf bytecode '1,6 0 0 0'\n"
+      "tc qdisc add dev other ingress");
+  EXPECT_THAT(limiter_->list_warnings(),
+              testing::ElementsAre(HasSubstr("link edge: the egress tc filter with priority 10"),
+                                   HasSubstr("link other: outbound rules need a clsact qdisc")));
+  run_script("tc filter del dev edge egress prio 10\ntc qdisc del dev other ingress");
+  EXPECT_THAT(limiter_->list_warnings(), testing::IsEmpty());
+}
+
 TEST_F(XdpLimiterTest, SecondEnforcerDoesNotReplaceTcFilter) {
   config_.uses_tc_ingress = true;
   restart_limiter();
