@@ -9,6 +9,10 @@ pulses, right after the replica's restart, or while the ingress's managers were 
 so does a flood whose end is not stored. A limited flood that has resumed after a pause before is held until 51 s after
 its last sign, which covers the promises' pause of 45 s. Another flood of that destination and vector within that time is held too.
 
+**Incomplete fix.** Another tester (a model) showed that a pulsed flood got no hold after a lift, a revocation or a takeover.
+Only a lease dated its last sign, and a new driver forgot that it had paused. The reports now date it too, and a driver
+inherits that flag.
+
 **Failed attempt.** Holding on any sign of the last 65 s also covered pulses. But a close 40 s after a flood's end then hid
 the next flood for as long as that lasted, which another tester (a model) showed. It was undone.
 

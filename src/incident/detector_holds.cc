@@ -70,12 +70,21 @@ void DetectorHolds::add_held_floods(const IncidentRecord& target, const Incident
     replica->fill_view(view, false);
     if (view.findings.is_flooded()) flood_time = now;
   }
+  // A flood that was seen to stop is backdated, so that its hold covers only a pause.
+  constexpr Duration kPausedExtraAge = kDetectorSilenceTimeout - kMaxHeldPauseDuration;
+  // A lifted or revoked limit no longer dates its flood. The reports, one per second, show a flood
+  // for kEvidenceWindow after its last sign.
+  if (replica != nullptr && view.findings.is_pulsed() &&
+      replica->get_flood_time() > now - kDetectorSilenceTimeout &&
+      std::ranges::none_of(view.findings.limits(), limits_flood)) {
+    flood_time =
+        std::max(flood_time, replica->get_flood_time() + 1s - kEvidenceWindow - kPausedExtraAge);
+  }
   for (const wire::IncidentFindings::Lease& lease : view.findings.limits()) {
     // A rule hides its flood, so only its member can show that it has ended.
     const bool is_unobserved =
         std::ranges::count(view.unreached, Asn{lease.asn()}, &UnreachedMember::asn) > 0;
-    // A flood that was seen to stop is backdated, so that its hold covers only a pause.
-    const Duration extra_age = is_unobserved ? 0s : kDetectorSilenceTimeout - kMaxHeldPauseDuration;
+    const Duration extra_age = is_unobserved ? 0s : kPausedExtraAge;
     if ((is_unobserved || view.findings.is_pulsed()) && limits_flood(lease))
       flood_time = std::max(flood_time, now - 1ms * lease.flood_age_ms() - extra_age);
   }

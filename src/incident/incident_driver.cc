@@ -65,6 +65,7 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
   for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
   victim_.offered_pps = findings.delivered_pps();
+  if (findings.is_pulsed()) first_pause_time_ = TimePoint::min();
   if (findings.has_saturation_pps()) profile_.saturation_pps = findings.saturation_pps();
 }
 

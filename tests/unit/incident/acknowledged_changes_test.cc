@@ -1109,35 +1109,56 @@ TEST_F(AcknowledgedChangeTest, SuccessorOfAlertBeforeCloseRestoresNoLiftOrRate) 
   EXPECT_LT(get_view().findings.tolerated_pps(), 100);
 }
 
-class PulsedFloodCloseTest : public AcknowledgedChangeTest {
+enum class PauseEvent : uint8_t { kNone, kLift, kRevocation, kRollingRestart };
+
+class PulsedFloodCloseTest : public AcknowledgedChangeTest,
+                             public testing::WithParamInterface<PauseEvent> {
  protected:
   void close_in_second_pause() {
     start_limited_flood();
-    for (const double pps : {0, 2000, 0}) {
+    for (const double pps : {0, 2000}) {
       flood_->pps = pps;
       run_for(pps == 0 ? 25s : 3s);
     }
+    flood_->pps = 0;
+    const TimePoint close_time = loop_.now() + 25s;
+    if (GetParam() == PauseEvent::kLift) override_link("c-edge", LinkOverride::MODE_LIFTED);
+    if (GetParam() == PauseEvent::kRevocation) revoke_lease('c');
+    for (int index = 0; index < 2 && GetParam() == PauseEvent::kRollingRestart; ++index) {
+      kill_manager('a', index);
+      run_for(1s);
+      start_manager('a', index);
+      run_for(4s);
+    }
+    run_for(close_time - loop_.now());
     ASSERT_TRUE(close_incident());
   }
 };
 
-TEST_F(PulsedFloodCloseTest, HoldsAgainstDetectorAtNextPulse) {
+TEST_P(PulsedFloodCloseTest, HoldsAgainstDetectorAtNextPulse) {
   enable_detector();
   close_in_second_pause();
   run_for(19s);
   flood_->pps = 2000;
   run_for(15s);
   EXPECT_EQ(get_limited_links(), Names{});
+  EXPECT_EQ(count_open_incidents(), 0);
 }
 
-TEST_F(PulsedFloodCloseTest, DoesNotHideFloodAfterLongerPause) {
+TEST_P(PulsedFloodCloseTest, DoesNotHideFloodAfterLongerPause) {
   enable_detector();
   close_in_second_pause();
   run_for(30s);
   flood_->pps = 2000;
   run_for(5s);
-  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+  EXPECT_EQ(count_open_incidents(), 1);
+  // A revocation also holds for the requester's next incident.
+  EXPECT_EQ(get_limited_links(), GetParam() == PauseEvent::kRevocation ? Names{} : Names{"c-edge"});
 }
+
+INSTANTIATE_TEST_SUITE_P(Events, PulsedFloodCloseTest,
+                         testing::Values(PauseEvent::kNone, PauseEvent::kLift,
+                                         PauseEvent::kRevocation, PauseEvent::kRollingRestart));
 
 TEST_F(AcknowledgedChangeTest, KnownIssueCloseBetweenTwoPulsesDoesNotHold) {
   start_limited_flood();
