@@ -10,7 +10,11 @@ complete.
 again. The third attempt widens the window by the timeout, which no shift can exceed. Still open: a shift of up to 1 s,
 which matters for a capture whose clock is over 3 s off, and the queries of incidents.
 
-**Cost.** Members that are constantly that slow get three queries, the last with more false matches and gaps, and a
+**Regression.** An honest slow path also got the third attempt. Its window exceeded the digests, so healthy members were
+listed with gaps, as the simulator and another tester (a model) showed. The second attempt now allows for the first one's delay
+of up to 3 s. Repeated answers no longer add to `searched_link_count`.
+
+**Cost.** Members that are constantly over 3 s slow get three queries, the last with more false matches and gaps, and a
 trace can take 24 s.
 
 **Test.** `DelayedTraceAnswerTest`. `MisbehaviorTest.KnownIssueRelayShiftsReferenceWithinItsDelay` shows the rest.

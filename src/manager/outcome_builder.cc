@@ -49,8 +49,10 @@ Result<> OutcomeBuilder::add_answer(Asn responder, const wire::QueryAnswer& answ
       }
     }
   }
-  searched_link_count_ +=
-      answer.links_size() + std::min(answer.omitted_link_count(), kMaxOmittedLinkCount);
+  if (responders_.insert(responder).second) {
+    searched_link_count_ +=
+        answer.links_size() + std::min(answer.omitted_link_count(), kMaxOmittedLinkCount);
+  }
   for (auto& [match, indexes] : matches) add_label(std::move(match), indexes);
   for (const wire::LinkResult& link : answer.links()) {
     for (const wire::DirectionResult& result : link.results()) {

@@ -3,6 +3,7 @@
 // samples that have had the same outcome so far.
 #pragma once
 
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -56,6 +57,7 @@ class OutcomeBuilder {
   std::vector<Label> labels_;
   std::map<TraceMatch, double> false_match_rates_;  // Expected false matches per sample.
   size_t searched_link_count_ = 0;
+  std::set<Asn> responders_;
 };
 
 }  // namespace bifrost

@@ -26,6 +26,9 @@ constexpr Duration kTraceTimeout = 8s;
 // allows for any shift, at the cost of further gaps and false matches.
 constexpr Duration kMaxRoundTrip = 2 * kMaxPathDelay;
 constexpr int kMaxAttemptCount = 3;
+// The second attempt allows for the first one's delay, up to this. A failover takes longer, but
+// does not recur.
+constexpr Duration kMaxSlowPathDelay = 3s;
 
 constexpr size_t kMinWindow = 1 << 14;
 constexpr size_t kMaxWindow = 1 << 17;
@@ -124,16 +127,25 @@ struct TraceService::Batch {
   std::vector<MemberFailure> failures;
   int attempt_count = 0;
   std::vector<Asn> delayed_members;  // The targets of the next attempt.
+  Duration max_shift{};              // The largest bound among the answers of delayed members.
+  Duration margin{};                 // Has been added to both ends of the window.
 
   void begin_attempt() {
-    wire::Query& query = *request.mutable_query();
-    if (++attempt_count > 1) query.set_recursion(wire::RECURSION_COMPLETE);
-    if (attempt_count < kMaxAttemptCount) return;
-    window = {window.before + kTraceTimeout, window.after + kTraceTimeout};
-    query.mutable_samples()->set_window_before_ms(query.samples().window_before_ms() +
-                                                  to_milliseconds(kTraceTimeout));
-    query.mutable_samples()->set_window_after_ms(query.samples().window_after_ms() +
-                                                 to_milliseconds(kTraceTimeout));
+    if (++attempt_count == 1) return;
+    request.mutable_query()->set_recursion(wire::RECURSION_COMPLETE);
+    if (attempt_count == kMaxAttemptCount) {
+      widen_window(kTraceTimeout - margin);
+    } else if (max_shift <= kMaxSlowPathDelay) {
+      widen_window(std::chrono::ceil<std::chrono::milliseconds>(max_shift));
+    }
+  }
+
+  void widen_window(Duration increment) {
+    margin += increment;
+    window = {window.before + increment, window.after + increment};
+    wire::SampleBatch& batch = *request.mutable_query()->mutable_samples();
+    batch.set_window_before_ms(batch.window_before_ms() + to_milliseconds(increment));
+    batch.set_window_after_ms(batch.window_after_ms() + to_milliseconds(increment));
   }
 
   // The largest error of the responder's reference time that its signed ages allow.
@@ -358,8 +370,10 @@ void TraceService::send_batch(const std::shared_ptr<Batch>& batch) {
   const TimePoint send_time = loop_.now();
   const auto on_answer = [this, batch, send_time](Asn responder, const wire::Answer& answer) {
     batch->add_answer(responder, answer.query());
+    const Duration shift = batch->bound_reference_shift(answer, send_time, loop_.now());
     if (responder != local_asn_ && batch->attempt_count < kMaxAttemptCount &&
-        batch->bound_reference_shift(answer, send_time, loop_.now()) > kMaxRoundTrip) {
+        shift > kMaxRoundTrip + batch->margin) {
+      batch->max_shift = std::max(batch->max_shift, shift);
       batch->delayed_members.push_back(responder);
     }
   };

@@ -204,6 +204,24 @@ TEST_F(DelayedTraceAnswerTest, ShiftedReferenceHidesNoMatch) {
   EXPECT_EQ(results_.at(0)["packets"][0]["matches"].size(), 1);
 }
 
+TEST_F(DelayedTraceAnswerTest, SlowPathWidensWindowOnlyByItsDelay) {
+  upload_packets(1);
+  const uint32_t window_ms = requester_.calls.at(0).samples.window_before_ms();
+  answer_query(1400ms);
+  EXPECT_EQ(requester_.calls.at(0).samples.window_before_ms(), window_ms + 1400);
+  answer_query(2s);
+  ASSERT_TRUE(requester_.calls.empty());
+  EXPECT_EQ(results_.at(0)["searched_link_count"], 1);
+}
+
+TEST_F(DelayedTraceAnswerTest, GrowingShiftGetsTheWidestWindow) {
+  upload_packets(1);
+  const uint32_t window_ms = requester_.calls.at(0).samples.window_after_ms();
+  answer_query(2s, 2s);
+  answer_query(3100ms, 3100ms);
+  EXPECT_EQ(requester_.calls.at(0).samples.window_after_ms(), window_ms + 8000);
+}
+
 TEST_F(DelayedTraceAnswerTest, SingleDelayDoesNotWidenWindowOrRepeatMatches) {
   upload_packets(1);
   const uint32_t window_ms = requester_.calls.at(0).samples.window_before_ms();
