@@ -9,13 +9,18 @@ the other. The operator later reset the link. The first replica resumed and lift
 **Fix.** A request that has waited over 2 s waits for a current history. It gets status 409 if the same setting was
 changed over 2 s after its arrival. Such an alert is accepted without its rate.
 
-**Cost.** Such a request waits up to 3 s longer. Of two that waited with the same setting, the second can get 409.
+**Incomplete fix.** Another tester (a model) showed that an alert's rate still replaced a later one if it had waited for a
+stalled disk, if both had waited at one replica, or if the later one was an alert's. The rate is stored after the alert, so it is
+now checked again then. A replica orders its own rates by their arrival, also before they are stored.
 
-**Left.** A replica that resumes into a partition does not know the later change. An alert that its sender retries
-after the update is a new request, whose rate replaces the update as the manual says. The tester's case with a real
-Alertmanager still ends with the alert's rate, probably for that reason.
+Alertmanager's retries and repetitions are new requests, and also replaced an update. A notification whose rate is the record's
+latest alerted one now yields to an update after its `startsAt`.
+
+A delayed lift also replaced a reset if the other replica was down on resumption. A change that has waited over 8 s now needs
+a current history. And a delayed alert was compared with only the last 200 closes; it is now compared with all during its wait.
+
+**Cost.** Such a request waits up to 3 s longer. While a replica is down, a change that has waited that long gets status 503.
+
+**Left.** Without a current history, a change that waited under 8 s and an alert's rate still apply.
 
 **Test.** `DelayedRequestTest`.
-
-**Expected failure.** `DelayedRequestTest.KnownIssueRetriedAlertReplacesLaterRate` repeats an alert at a restarted
-replica, without a real Alertmanager.

@@ -1,5 +1,7 @@
 #include "api/alert_request.h"
 
+#include <ctime>
+
 #include "api/json.h"
 #include "common/decimal_text.h"
 #include "common/text.h"
@@ -45,6 +47,21 @@ Json convert_label_value(const Json& value) {
   return number ? Json::parse(*number) : Json(text);
 }
 
+// Parses an RFC 3339 time of the years 1970 to 2199, without its fraction of a second.
+std::optional<WallTime> parse_timestamp(const Json& value) {
+  if (!value.is_string()) return std::nullopt;
+  std::string text = value.get<std::string>();
+  if (const size_t start = text.find('.'); start != std::string::npos)
+    text.erase(start, text.find_first_not_of("0123456789", start + 1) - start);
+  std::tm fields{};
+  if (strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &fields) == nullptr || fields.tm_year < 70 ||
+      fields.tm_year >= 300) {
+    return std::nullopt;
+  }
+  const std::chrono::seconds utc_offset(fields.tm_gmtoff);
+  return WallTime(std::chrono::seconds(timegm(&fields)) - utc_offset);
+}
+
 // Alertmanager does not repeat a refused notification, so only the destination is essential. Each
 // other field is kept if the alert stays valid with it.
 Result<AlertmanagerAlert> read_alertmanager_alert(const Json& element) {
@@ -69,6 +86,7 @@ Result<AlertmanagerAlert> read_alertmanager_alert(const Json& element) {
     }
     BIFROST_TRY(alert);
   }
+  alert->start_time = parse_timestamp(get_field(element, "startsAt"));
   return AlertmanagerAlert{std::move(*alert), std::move(ignored_fields)};
 }
 

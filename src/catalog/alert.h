@@ -29,6 +29,7 @@ struct Alert {
   std::optional<PacketRate> tolerated_rate;
   std::string actor;                      // The token name or the component, for the audit log.
   std::optional<TimePoint> arrival_time;  // At this host; by default, the current time. Not stored.
+  std::optional<WallTime> start_time;     // Alertmanager's `startsAt`. Not stored.
   // Present if the alert had joined an incident that was closed.
   std::optional<wire::IncidentEvent::Succession> succession;
 };

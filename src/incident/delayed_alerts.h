@@ -28,8 +28,13 @@ class DelayedAlerts {
   // Fails with kConflict if an operator closed a covering incident while `alert` waited, and with
   // kTimeout for a detector's alert whose packets and holds have expired.
   Result<> check_alert(const Alert& alert) const;
-  // True if an update set the rate of a covering incident while `alert` waited.
-  bool has_later_rate(const Alert& alert) const;
+  // True if an update set the rate of a covering incident while `alert` waited, or another alert
+  // set that of `joined`, which may be null. A repeated notification dates from its `start_time`.
+  bool has_later_rate(const Alert& alert, const IncidentRecord* joined) const;
+  // Call before appending `change`. This replica's own rates are ordered by their arrival.
+  void record_arrival(const wire::IncidentEvent& change, std::optional<TimePoint> arrival_time);
+  // Call after the catalog has applied `event`. `is_local`: this replica wrote it.
+  void apply_event(const wire::Event& event, bool is_local);
   // Fails with kConflict if the incident of `change` was closed, or its rate or the same link's
   // override was set, after `arrival_time`.
   Result<> check_change(const wire::IncidentEvent& change,
@@ -39,6 +44,8 @@ class DelayedAlerts {
  private:
   bool is_within_delay(WallTime time, Duration delay) const;
   bool is_within_delay(EventRank order, Duration delay) const;
+  bool has_later_rate(const IncidentRecord& record, bool is_alert_rate,
+                      TimePoint arrival_time) const;
   void poll_history(TimePoint deadline);
 
   EventLoop& loop_;
@@ -46,6 +53,9 @@ class DelayedAlerts {
   const IncidentCatalog& catalog_;
   BatchRunner& runner_;
   BatchRunner::Batch callbacks_;
+  std::set<uint64_t> local_writer_ids_;
+  // Of the latest rate that this replica accepted, by record identifier and `is_alert_rate`.
+  std::map<std::pair<std::string, bool>, TimePoint> rate_arrival_times_;
   Timer timer_;
 };
 

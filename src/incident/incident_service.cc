@@ -86,10 +86,12 @@ void IncidentService::process_alert(Alert alert, ChangeCallback on_done) {
   if (const Result<> validity = validate_alert(alert); !validity) {
     return post_result(std::move(on_done), tl::unexpected(validity.error()));
   }
-  if (alert.tolerated_rate && delayed_alerts_.has_later_rate(alert)) alert.tolerated_rate.reset();
   // While catching up, the covering incident may already be closed, so the alert needs a record.
   const IncidentRecord* covering =
       is_catching_up() ? nullptr : catalog_.find_covering_incident(alert);
+  if (!alert.arrival_time) alert.arrival_time = loop_.now();
+  if (alert.tolerated_rate && delayed_alerts_.has_later_rate(alert, covering))
+    alert.tolerated_rate.reset();
   if (is_detector(alert.actor)) {
     if (!alert.holds.empty()) schedule_update(kUpdateInterval);
     if (const std::string* id = detector_holds_.extend_matching_hold(alert)) {
@@ -151,9 +153,17 @@ IncidentService::ChangeCallback IncidentService::chain_alert_changes(const Alert
   }
   change.set_tolerated_pps(alert.tolerated_rate->pps);
   change.set_is_alert_rate(true);
-  return [this, change, actor = alert.actor, on_done](Result<IncidentChange> result) {
+  const auto record_rate = [this, change, alert, on_done](int copy_count) {
+    if (delayed_alerts_.has_later_rate(alert, catalog_.find_record(change.incident_id())))
+      return make_reply(change.incident_id(), on_done)(copy_count);
+    delayed_alerts_.record_arrival(change, alert.arrival_time);
+    record_decision(change, alert.actor, on_done);
+  };
+  return [this, record_rate, on_done, start_time = loop_.now()](Result<IncidentChange> result) {
     if (!result) return post_result(on_done, std::move(result));
-    record_decision(change, actor, on_done);
+    // A stalled disk may have delayed the alert since `start_time`.
+    if (!delayed_alerts_.needs_history(start_time)) return record_rate(result->copy_count);
+    delayed_alerts_.wait_for_history(std::bind_front(record_rate, result->copy_count));
   };
 }
 
@@ -643,6 +653,7 @@ void IncidentService::record_delayed_decision(wire::IncidentEvent change, const 
                         arrival_time] {
     const Result<> validity = delayed_alerts_.check_change(change, arrival_time);
     if (!validity) return post_result(on_done, tl::unexpected(validity.error()));
+    delayed_alerts_.record_arrival(change, arrival_time);
     record_decision(change, actor, on_done);
   };
   if (!delayed_alerts_.needs_history(arrival_time)) return record_change();
@@ -675,9 +686,10 @@ void IncidentService::handle_event(const wire::Event& event) {
   catalog_.apply_event(event);
   detector_holds_.apply_event(event);
   const wire::IncidentEvent& change = event.incident();
+  const bool is_local = change.writer_clock().replica_name() == transport_.get_local_node().name;
+  delayed_alerts_.apply_event(event, is_local);
   if (change.has_opened() || change.has_repeated_alert()) {
     const WallTime time = from_unix_ms(event.unix_ms());
-    const bool is_local = change.writer_clock().replica_name() == transport_.get_local_node().name;
     if (!is_local) remote_alert_times_[change.incident_id()] = time;
     stored_alert_times_[change.incident_id()].add_alert({time, change.writer_clock()}, is_local,
                                                         loop_);

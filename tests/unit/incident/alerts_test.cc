@@ -255,6 +255,32 @@ TEST_F(DelayedRequestTest, OverrideDoesNotReplaceLaterOneOfSameLink) {
   EXPECT_TRUE(lift_link("d-edge"));
 }
 
+TEST_F(DelayedRequestTest, ChangeNeedsARetryWhileTheOtherReplicaIsDown) {
+  kill_manager('a', 0);
+  run_for(3s);
+  const Result<IncidentChange> change = lift_link("c-edge");
+  ASSERT_FALSE(change);
+  EXPECT_EQ(change.error().code, ErrorCode::kUnavailable);
+  arrival_time_ = loop_.now() - 4s;
+  EXPECT_TRUE(lift_link("c-edge"));
+}
+
+TEST_F(DelayedRequestTest, AlertDoesNotUndoCloseThatIsNoLongerListed) {
+  ASSERT_TRUE(close_incident());
+  for (size_t index = 0; index < kMaxListedClosedIncidents; ++index) {
+    Alert other = make_alert();
+    other.filter.vector = wire::VECTOR_ICMP;
+    other.infers_vector = false;
+    id_ = submit_alert(other).value().incident.id;
+    ASSERT_TRUE(close_incident());
+  }
+  Alert alert = make_alert();
+  alert.arrival_time = arrival_time_;
+  const Result<IncidentChange> change = submit_alert(alert, 1);
+  ASSERT_FALSE(change);
+  EXPECT_EQ(change.error().code, ErrorCode::kConflict);
+}
+
 TEST_F(DelayedRequestTest, RateDoesNotReplaceLaterUpdate) {
   ASSERT_TRUE(update_rate(200));
   set_tolerated_pps(300);
@@ -273,9 +299,46 @@ TEST_F(DelayedRequestTest, AlertReplacesOnlyEarlierUpdate) {
   EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
 }
 
-// Alertmanager notifies each replica, and its retry at the second one has a new `arrival_time`.
-TEST_F(DelayedRequestTest, KnownIssueRetriedAlertReplacesLaterRate) {
+TEST_F(DelayedRequestTest, AlertDoesNotReplaceRateOfLaterAlert) {
   Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{300};
+  ASSERT_TRUE(submit_alert(alert));
+  alert.arrival_time = arrival_time_;
+  alert.tolerated_rate = PacketRate{10};
+  ASSERT_TRUE(submit_alert(alert, 1));
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
+}
+
+TEST_F(DelayedRequestTest, RatesThatWaitedAtOneReplicaApplyInOrderOfArrival) {
+  Alert alert = make_alert();
+  alert.arrival_time = arrival_time_;
+  alert.tolerated_rate = PacketRate{10};
+  get_service(1).submit_alert(alert, [](const auto& change) { EXPECT_TRUE(change); });
+  for (const double pps : {300, 400}) {
+    arrival_time_ += 1s;
+    EXPECT_TRUE(update_rate(pps));
+    run_for(1s);
+    EXPECT_EQ(get_view().findings.tolerated_pps(), pps);
+  }
+}
+
+TEST_F(DelayedRequestTest, AlertThatWaitedForItsDiskDoesNotReplaceLaterUpdate) {
+  loop_.set_blocking_duration(15s);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{10};
+  get_service(1).submit_alert(alert, [](const auto& change) { EXPECT_TRUE(change); });
+  run_for(1ms);
+  loop_.set_blocking_duration(1ms);
+  run_for(8s);
+  set_tolerated_pps(300);
+  run_for(12s);
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
+}
+
+// Alertmanager notifies each replica, and its retry at the second one has a new `arrival_time`.
+TEST_F(DelayedRequestTest, RetriedAlertDoesNotReplaceLaterRate) {
+  Alert alert = make_alert();
+  alert.start_time = loop_.wall_now() - 1s;
   alert.arrival_time = loop_.now();
   alert.tolerated_rate = PacketRate{10};
   kill_manager('a', 1);
@@ -287,7 +350,16 @@ TEST_F(DelayedRequestTest, KnownIssueRetriedAlertReplacesLaterRate) {
   alert.arrival_time = loop_.now();
   ASSERT_TRUE(submit_alert(alert, 1));
   run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_view().findings.tolerated_pps(), 300), "Which is: 10\n");
+  EXPECT_EQ(get_view().findings.tolerated_pps(), 300);
+
+  // A changed rate is no repetition, and neither is an alert that fires anew.
+  alert.tolerated_rate = PacketRate{20};
+  EXPECT_EQ(submit_alert(alert).value().incident.findings.tolerated_pps(), 20);
+  set_tolerated_pps(300);
+  run_for(1s);
+  alert.arrival_time = loop_.now();
+  alert.start_time = loop_.wall_now();
+  EXPECT_EQ(submit_alert(alert).value().incident.findings.tolerated_pps(), 20);
 }
 
 }  // namespace
