@@ -17,7 +17,15 @@ in the number of links that a member reports. For the same reason, the planner c
 **Incomplete fix:** A test that counts comparisons showed two further searches, each over all leases for every entry. With 2,000
 entries, the first 0.5 s of an incident took 68 million comparisons. The planner now indexes the leases once per plan, which leaves 12 million.
 
-**Cost:** A member is unreached in a round of 4,096 samples if over 128 of its probes are down.
+**Memory:** The run still peaked at up to 313 MiB, because rounds of at most 128 samples pass the limit on pairs. A heap
+profile showed 139 MiB of samples that were copied for each entry, and 51 MiB of decoded answers in the window. The entries of one member
+now share 2^18 copies per group of traffic, and a window drops its older rounds once one member's answers exceed 32 MiB.
 
-**Test:** `MisbehaviorTest.IncidentRefusesAnswerInWhichAllLinksMatchAllSamples`,
+**Left:** These bounds apply to each window, so such answers to many incidents at once still exceed 256 MiB.
+`KnownIssueLargeAnswersToManyIncidentsExceedTheMemoryLimit` extrapolates that from one window.
+
+**Cost:** A member is unreached in a round of 4,096 samples if over 128 of its probes are down. A member with such large answers
+can shorten the window to one round, which hides entries that have too few samples in it.
+
+**Test:** `EvidenceMemoryTest`, `MisbehaviorTest.IncidentRefusesAnswerInWhichAllLinksMatchAllSamples`,
 `MisbehavingMemberTest.ComparisonCountIsNotQuadraticInReportedEntries`.

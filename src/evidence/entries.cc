@@ -347,6 +347,34 @@ void add_attribution(const Round& round, const Attribution& attribution, bool is
   }
 }
 
+// A member can report each sample on thousands of links. Returns the number of samples that each
+// entry of such a member may copy per group.
+std::map<Asn, size_t> compute_evidence_limits(const std::deque<Round>& rounds) {
+  constexpr size_t kMaxCopyCountPerMember = 1 << 18;
+  constexpr size_t kMinCopyCountPerEntry = 64;
+  std::map<Asn, size_t> sample_counts;
+  for (const Round& round : rounds) {
+    for (const auto& [key, attribution] : round.attributions)
+      sample_counts[key.link.asn] += attribution.samples.size();
+  }
+  std::map<Asn, std::set<EntryKey>> keys;
+  for (const Round& round : rounds) {
+    for (const EntryKey& key : round.attributions | std::views::keys) {
+      if (sample_counts[key.link.asn] > kMaxCopyCountPerMember) keys[key.link.asn].insert(key);
+    }
+  }
+  std::map<Asn, size_t> limits;
+  for (const auto& [asn, member_keys] : keys)
+    limits[asn] = std::max(kMinCopyCountPerEntry, kMaxCopyCountPerMember / member_keys.size());
+  return limits;
+}
+
+void limit_evidence(size_t max_sample_count, EntryCandidate& candidate) {
+  for (GroupEvidence& group : candidate.entry.groups)
+    group.samples.samples = select_evenly(group.samples.samples, max_sample_count);
+  candidate.incomplete_samples = select_evenly(candidate.incomplete_samples, max_sample_count);
+}
+
 // Whoever supplies the samples also dates them, and digests check a time only to within a bucket
 // and the errors. The minimum duration keeps the result under twice the true rate.
 void raise_min_rates(const Round& round, const Attribution& attribution,
@@ -426,6 +454,7 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
   const HandshakeCoverage handshakes(batches);
   FoundEntries found{.totals = std::vector<LinkTraffic>(groups.size())};
   TransitCounter transit(groups);
+  const std::map<Asn, size_t> evidence_limits = compute_evidence_limits(rounds);
   std::map<EntryKey, EntryCandidate> candidates;
   double total_weight = 0;
   for (const Round& round : rounds) {
@@ -462,6 +491,8 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
       raise_min_rates(round, attribution, group_indexes, entry);
       add_attribution(round, attribution, key.kind == EntryKind::kReentry, group_indexes,
                       pps_per_packet, handshakes, candidate->second);
+      if (const auto limit = evidence_limits.find(key.link.asn); limit != evidence_limits.end())
+        limit_evidence(limit->second, candidate->second);
     }
     transit.add_round(round, group_indexes);
     add_detours(round, group_indexes, pps_per_packet, candidates);

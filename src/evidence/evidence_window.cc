@@ -11,6 +11,8 @@ namespace bifrost {
 namespace {
 
 constexpr size_t kMaxWindowSampleCount = 16384;
+// Of one member's decoded answers. A full window whose samples all match 50 link directions fits.
+constexpr size_t kMaxWindowBytesPerMember = 32 << 20;
 constexpr double kMinOwnCopyFraction = 0.75;
 constexpr Duration kMaxBurstDuration = 100ms;
 constexpr size_t kMinBurstTransitCount = 3;  // Fewer may be false matches.
@@ -195,12 +197,19 @@ void EvidenceWindow::remove_old_rounds() {
   TimePoint oldest_time = TimePoint::max();
   TimePoint newest_time = TimePoint::min();
   size_t sample_count = 0;
+  std::map<Asn, size_t> byte_counts;
+  size_t max_byte_count = 0;
   for (auto round = rounds_.rbegin(); round != rounds_.rend(); ++round) {
     oldest_time = std::min(oldest_time, round->oldest_time);
     newest_time = std::max(newest_time, round->newest_time);
     sample_count += round->result->get_sample_count();
-    const bool fits =
-        newest_time - oldest_time <= kEvidenceWindow && sample_count <= kMaxWindowSampleCount;
+    for (const auto& [asn, member] : round->result->get_members()) {
+      if (member.links.empty()) continue;
+      max_byte_count = std::max(max_byte_count, byte_counts[asn] += member.estimate_memory_size());
+    }
+    const bool fits = newest_time - oldest_time <= kEvidenceWindow &&
+                      sample_count <= kMaxWindowSampleCount &&
+                      max_byte_count <= kMaxWindowBytesPerMember;
     if (!fits && round != rounds_.rbegin()) {
       rounds_.erase(rounds_.begin(), round.base());
       return;

@@ -21,6 +21,17 @@ std::vector<uint32_t> decode_indexes(const wire::IndexSet& indexes, size_t sampl
 
 }  // namespace
 
+size_t MemberObservation::estimate_memory_size() const {
+  size_t byte_count = 0;
+  for (const LinkObservation& link : links) {
+    byte_count +=
+        sizeof(link) + link.matched_trials.capacity() * sizeof(MatchedTrial) +
+        (link.matched_samples.capacity() + link.unknown_samples.capacity()) * sizeof(uint32_t) +
+        link.rates.capacity() * sizeof(wire::RateReport);
+  }
+  return byte_count;
+}
+
 RoundResult::RoundResult(Asn origin, WeightedSamples samples)
     : origin_(origin), samples_(std::move(samples)) {
   boost::unordered_flat_map<uint64_t, uint32_t> first_indexes;

@@ -65,6 +65,8 @@ struct MemberObservation {
   bool has_unprobed_edge_links = false;
   std::set<Asn> unprobed_peers;
   std::map<Asn, Circuits> circuits;
+
+  size_t estimate_memory_size() const;
 };
 
 class RoundResult {

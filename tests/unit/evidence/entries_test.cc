@@ -1,5 +1,6 @@
 #include "evidence/entries.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -204,6 +205,50 @@ TEST(RoundResultTest, BoundsTheTrialsOfAnAnswerWithManyLinks) {
   const LinkObservation& link = *round->find_link({Asn{2}, {"255"}, wire::DIRECTION_IN});
   EXPECT_EQ(link.matched_samples, indexes);
   EXPECT_EQ(link.matched_trials.size(), (1 << 21) / 256);
+}
+
+// Each of `link_count` edge links of member 2 matches all 256 samples.
+std::shared_ptr<RoundResult> make_fully_matched_round(int link_count) {
+  const std::vector<uint32_t> indexes = make_range(0, 256);
+  wire::QueryAnswer answer;
+  for (int index = 0; index < link_count; ++index)
+    add_matches(add_edge_link(answer, std::to_string(index)), 1, indexes);
+  const auto round = make_round(indexes);
+  round->add_answer(Asn{2}, answer);
+  return round;
+}
+
+TEST(EvidenceMemoryTest, WindowDropsRoundsWithLargeAnswers) {
+  for (const int link_count : {50, 3000}) {
+    EvidenceWindow window;
+    for (int count = 0; count < 3; ++count) window.add_round(make_fully_matched_round(link_count));
+    EXPECT_EQ(window.get_rounds().size(), link_count == 50 ? 3 : 2);
+  }
+}
+
+TEST(EvidenceMemoryTest, EntriesOfOneMemberCopyABoundedNumberOfSamples) {
+  const auto round = make_fully_matched_round(2048);
+  wire::QueryAnswer answer;
+  add_matches(add_edge_link(answer, "edge"), 1, make_range(0, 256));
+  round->add_answer(Asn{3}, answer);
+  EvidenceWindow window;
+  window.add_round(round);
+  const std::vector<TrafficGroup> groups = {{.filter = {parse_prefix("0.0.0.0/0").value()}}};
+  const FoundEntries found = find_entries(window, groups);
+  ASSERT_EQ(found.entries.size(), 2049);
+  EXPECT_EQ(found.entries.front().confirmation.match_count, 256);
+  EXPECT_EQ(found.entries.front().groups.at(0).samples.samples.size(), 128);
+  EXPECT_EQ(found.entries.back().groups.at(0).samples.samples.size(), 256);
+}
+
+// The bounds apply to each window, and every incident keeps at least its latest round.
+TEST(EvidenceMemoryTest, KnownIssueLargeAnswersToManyIncidentsExceedTheMemoryLimit) {
+  constexpr size_t kIncidentCount = 16;
+  EvidenceWindow window;
+  window.add_round(make_fully_matched_round(4096));
+  const size_t byte_count =
+      window.get_rounds().at(0).result->find_member(Asn{2})->estimate_memory_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kIncidentCount * byte_count, 256 << 20), "byte_count");
 }
 
 // Returns the CPU time for one member's `answer`.
