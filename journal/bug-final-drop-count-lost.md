@@ -13,11 +13,8 @@ records those that its log lacks, and the answer to a revoked lease's order has 
 
 **Cost:** About 130 kB more per connection, at most. Both daemons must be upgraded.
 
-**What remains:** A counter is part of its rule. If the router restarts, or its own timer ends the rule while the enforcer is
-paused, the drops since the last listing can no longer be read.
-
-**Not fixed:** A later tester (a model) stopped the only manager for 62 s, and the report had 19,537 of 95,327 drops. The lease expired and was
-granted again before its end was recorded with a count (`KnownIssueLeaseThatExpiresWithoutManagersLosesItsDrops`). No fix was tried.
+**What remains:** A counter is part of its rule. If the router restarts, the drops since the last listing can no longer be read.
+[Expired rules](bug-expired-rule-loses-drops.md) were fixed later.
 
 **Test:** `RevocationTest.FinalDropCountThatReachesNoManagerIsRecordedAfterReconnection` and
 `FinalDropCountDoesNotApplyToALaterRuleOfTheLease`. `KnownIssueDropsBeforeARouterRestartAreLost` shows what remains.

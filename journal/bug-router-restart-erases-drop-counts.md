@@ -10,8 +10,9 @@
 count, and the record of one that does not gets it as its final count. Periodic audit records were rejected, because the log is never pruned.
 
 **Regression:** A later tester (a model) loaded a saved ruleset at the restart, and its drops counted twice. A restored rule's lower count now
-adds nothing. A running enforcer still takes it for a reset, which looks the same (`KnownIssueRunningEnforcerCountsASavedRulesetTwice`).
+adds nothing. A running enforcer tells such a load from a reset by the table's new handle.
 
 **Cost:** One small file write every 5 s while a rule drops packets. The drops since the last listing are still lost.
 
-**Test:** `RouterRebootTest`.
+**Test:** `RouterRebootTest`, `RevocationTest.RunningEnforcerDistinguishesASavedRulesetFromAReset`,
+`NftablesKernelTest.CounterOfASavedRulesetIsMarkedOnce`.

@@ -61,6 +61,9 @@ class DataPlane {
   virtual void remove_rule(const RuleMatch& match, Callback on_done) = 0;
   // A failure makes the back end unavailable.
   virtual void list_rules(ListCallback on_done) = 0;
+  // Call from a listing's callback. Returns the counters of the rules that this listing was the
+  // first to omit, if the back end can still read them.
+  virtual DropCounts get_ended_drop_counts() const { return {}; }
 };
 
 }  // namespace bifrost

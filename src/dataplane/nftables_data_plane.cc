@@ -161,12 +161,27 @@ void NftablesDataPlane::start_listing() {
         if (!*listing) return handle_failure(listing->error());
         rules_ = std::move((*listing)->rules);
         are_rules_known_ = true;
-        submit_script(std::move((*listing)->cleanup_script), [this, have_warnings_changed] {
-          stale_links_.clear();
-          finish_operations(1);
-          if (have_warnings_changed) on_change_({});
-        });
+        submit_script(std::move((*listing)->cleanup_script),
+                      [this, listing, have_warnings_changed] {
+                        update_counter_states(**listing);
+                        stale_links_.clear();
+                        finish_operations(1);
+                        if (have_warnings_changed) on_change_({});
+                      });
       });
+}
+
+// A listing precedes the first rule in a table that this process creates, so the rules in a new
+// table come from a saved ruleset.
+void NftablesDataPlane::update_counter_states(const NftablesListing& listing) {
+  const auto previous_handles = std::exchange(table_handles_, listing.table_handles);
+  ended_drop_counts_ =
+      previous_handles == table_handles_ ? listing.ended_drop_counts : DropCounts();
+  for (auto& [match, entry] : rules_) {
+    const auto previous = previous_handles.find(get_nftables_table(config_, entry));
+    entry.rule.is_counter_restored = previous != previous_handles.end() &&
+                                     previous->second != table_handles_.at(previous->first);
+  }
 }
 
 void NftablesDataPlane::start_changes() {

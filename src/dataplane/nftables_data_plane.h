@@ -36,6 +36,7 @@ class NftablesDataPlane final : public DataPlane {
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
+  DropCounts get_ended_drop_counts() const override { return ended_drop_counts_; }
 
  private:
   struct Operation {
@@ -52,6 +53,7 @@ class NftablesDataPlane final : public DataPlane {
   std::set<LinkDirection> resolve_interfaces();
   Result<> check_interface(const LinkId& link) const;
   void start_listing();
+  void update_counter_states(const NftablesListing& listing);
   void start_changes();
   void finish_operations(size_t count);
   // Calls `on_success`, or else makes the back end unavailable.
@@ -68,6 +70,8 @@ class NftablesDataPlane final : public DataPlane {
   std::vector<Operation> operations_;  // The running ones come first.
   std::map<LinkId, Result<RoutedInterface>> interfaces_;  // At the last listing.
   std::map<LinkId, std::string> inbound_bypasses_;        // Likewise.
+  std::map<std::string, uint64_t> table_handles_;         // Likewise.
+  DropCounts ended_drop_counts_;                          // Likewise.
   std::set<LinkDirection> stale_links_;  // Until a listing has deleted their rules.
   Timer timer_;
 };

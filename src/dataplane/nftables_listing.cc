@@ -149,6 +149,10 @@ Result<Rule> parse_gate(const NftablesConfig& config, const json& entries, TimeP
   return rule;
 }
 
+NftablesObject get_counter_object(const NftablesConfig& config, const NftablesRule& entry) {
+  return {"counter", get_nftables_table(config, entry), entry.get_object_name("rule")};
+}
+
 bool has_reference(const NftablesTables& tables, const NftablesObject& chain,
                    const std::string& name) {
   const auto entry = tables.references.find(chain);
@@ -256,10 +260,15 @@ Result<NftablesListing> build_nftables_listing(const NftablesConfig& config,
     if (!is_in_force(config, contents, entry)) continue;
     const RuleMatch match = entry.rule.match;
     if (stale_links.contains({match.link, match.direction})) continue;
-    entry.rule.dropped_packet_count = contents.packet_counts.at(
-        {"counter", get_nftables_table(config, entry), entry.get_object_name("rule")});
+    entry.rule.dropped_packet_count = contents.packet_counts.at(get_counter_object(config, entry));
     listing.rules.try_emplace(match, std::move(entry));
   }
+  for (const auto& [match, entry] : known) {
+    const auto count = contents.packet_counts.find(get_counter_object(config, entry));
+    if (count == contents.packet_counts.end() || listing.rules.contains(match)) continue;
+    listing.ended_drop_counts[match] = count->second;
+  }
+  listing.table_handles = contents.handles;
   listing.cleanup_script = build_cleanup_script(config, listing.rules, contents.objects);
   return listing;
 }

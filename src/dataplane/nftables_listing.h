@@ -12,8 +12,10 @@ namespace bifrost {
 using NftablesRunner = std::function<Result<std::string>(const std::string& script)>;
 
 struct NftablesListing {
-  NftablesRules rules;         // Those that are in force.
-  std::string cleanup_script;  // Deletes the objects of all others; empty if there are none.
+  NftablesRules rules;           // Those that are in force.
+  std::string cleanup_script;    // Deletes the objects of all others; empty if there are none.
+  DropCounts ended_drop_counts;  // Of the known rules that are not in force.
+  std::map<std::string, uint64_t> table_handles;
 };
 
 // Creates the rule's gate, which starts its timeout but affects no packet yet.

@@ -69,11 +69,12 @@ class TableReader {
 
   Result<> read_table() {
     bool is_active = false;
-    BIFROST_TRY(dump_objects(NFT_MSG_GETTABLE, nftnl_table_alloc, nftnl_table_free,
-                             nftnl_table_nlmsg_parse, [&](nftnl_table* table) {
-                               is_active = (nftnl_table_get_u32(table, NFTNL_TABLE_FLAGS) &
-                                            NFT_TABLE_F_DORMANT) == 0;
-                             }));
+    BIFROST_TRY(dump_objects(
+        NFT_MSG_GETTABLE, nftnl_table_alloc, nftnl_table_free, nftnl_table_nlmsg_parse,
+        [&](nftnl_table* table) {
+          is_active = (nftnl_table_get_u32(table, NFTNL_TABLE_FLAGS) & NFT_TABLE_F_DORMANT) == 0;
+          tables_.handles[table_] = nftnl_table_get_u64(table, NFTNL_TABLE_HANDLE);
+        }));
     if (!is_active)
       return make_error(ErrorCode::kNotFound, "table {} is missing or dormant", table_);
     BIFROST_TRY(dump_objects(NFT_MSG_GETCHAIN, nftnl_chain_alloc, nftnl_chain_free,

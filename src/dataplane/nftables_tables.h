@@ -17,6 +17,8 @@ struct NftablesTables {
   std::map<NftablesObject, uint64_t> packet_counts;  // Of each counter.
   // The keys in the gates that were read. Of very many, only those with the lowest names are.
   std::map<NftablesObject, std::set<std::string>> gate_keys;
+  // By table. A table that is deleted and created again has another handle.
+  std::map<std::string, uint64_t> handles;
 };
 
 using NetlinkDumper = std::function<decltype(dump_netlink_objects)>;

@@ -44,15 +44,18 @@ void XdpDataPlane::remove_rule(const RuleMatch& match, Callback on_done) {
 void XdpDataPlane::list_rules(ListCallback on_done) {
   const auto rules = std::make_shared<std::vector<Rule>>();
   const auto warnings = std::make_shared<std::vector<std::string>>();
+  const auto ended_counts = std::make_shared<DropCounts>();
   run_operation(
-      [this, rules, warnings, now = loop_.now()]() -> Result<> {
+      [this, rules, warnings, ended_counts, now = loop_.now()]() -> Result<> {
         BIFROST_TRY(limiter_->attach_links());
         *warnings = limiter_->list_warnings();
         BIFROST_ASSIGN(*rules, limiter_->list_rules(now));
+        *ended_counts = limiter_->get_ended_drop_counts();
         return {};
       },
-      [this, rules, warnings, on_done = std::move(on_done)](const Result<>& result) {
+      [this, rules, warnings, ended_counts, on_done = std::move(on_done)](const Result<>& result) {
         if (!result) return handle_outage(result.error());
+        ended_drop_counts_ = std::move(*ended_counts);
         on_done(*rules);
         if (std::exchange(warnings_, *warnings) != *warnings) on_change_({});
       });

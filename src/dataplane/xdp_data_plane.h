@@ -24,6 +24,7 @@ class XdpDataPlane final : public DataPlane {
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;
+  DropCounts get_ended_drop_counts() const override { return ended_drop_counts_; }
 
  private:
   // Calls `work` on the background thread, and then `on_done` unless an outage came between.
@@ -36,6 +37,7 @@ class XdpDataPlane final : public DataPlane {
   AvailabilityHandler on_change_;
   std::unique_ptr<XdpLimiter> limiter_;  // Used only on the background thread.
   std::vector<std::string> warnings_;
+  DropCounts ended_drop_counts_;
   uint64_t outage_count_ = 0;
   Timer retry_timer_;
 };

@@ -125,15 +125,17 @@ Result<std::vector<Rule>> XdpLimiter::list_rules(TimePoint now) {
   std::map<std::pair<LinkId, Direction>, uint32_t> interface_indexes;  // 0: not attached.
   std::vector<Rule> rules;
   std::vector<RuleMatch> inert_matches;
+  ended_drop_counts_.clear();
   for (const auto& [match, entry] : table_->get_entries()) {
     const auto [index, is_new] = interface_indexes.try_emplace({match.link, match.direction});
     if (is_new) index->second = attach_link(match.link, match.direction).value_or(0);
+    BIFROST_ASSIGN(const uint64_t drop_count, program_->read_drop_count(entry.slot));
     if (entry.rule.expiry <= now || entry.interface_index != index->second) {
       inert_matches.push_back(match);
+      ended_drop_counts_[match] = drop_count;
       continue;
     }
-    BIFROST_ASSIGN(rules.emplace_back(entry.rule).dropped_packet_count,
-                   program_->read_drop_count(entry.slot));
+    rules.emplace_back(entry.rule).dropped_packet_count = drop_count;
   }
   for (const RuleMatch& match : inert_matches) BIFROST_TRY(remove_rule(match));
   return rules;

@@ -18,6 +18,8 @@ class XdpLimiter {
   Result<> remove_rule(const RuleMatch& match);
   // Removes the rules that have expired at `now` or whose hook cannot be attached again.
   Result<std::vector<Rule>> list_rules(TimePoint now);
+  // Of the rules that the last listing removed.
+  const DropCounts& get_ended_drop_counts() const { return ended_drop_counts_; }
 
   // Attaches the XDP program wherever it is missing. Attaching can reset a NIC's queues, so it does
   // not wait for the first rule. Logs each change, and fails if no link can be limited.
@@ -38,6 +40,7 @@ class XdpLimiter {
   XdpHooks hooks_;
   std::optional<XdpRuleTable> table_;
   std::map<LinkId, std::string> link_errors_;
+  DropCounts ended_drop_counts_;
 };
 
 }  // namespace bifrost

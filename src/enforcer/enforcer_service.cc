@@ -263,6 +263,7 @@ void EnforcerService::process_changes() {
     const wire::LeaseStatus& status = change.status;
     if (!is_live(status.state())) {
       spdlog::info("lease {} has ended: {}", status.lease_id(), status.detail());
+      synchronizer_.retain_final_drop_count(change.rule_match);
     }
     synchronizer_.mark_dirty(change.rule_match);
     get_pending_update(change.rule_match).changed_leases[status.lease_id()] = status;

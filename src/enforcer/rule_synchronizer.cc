@@ -96,13 +96,33 @@ void RuleSynchronizer::read_final_drop_counts() {
   next_final_count_time_ = TimePoint::max();
   data_plane_.list_rules([this, start_time = loop_.now()](const std::vector<Rule>& rules) {
     next_final_count_time_ = loop_.now() + kFinalCountBackoffFactor * (loop_.now() - start_time);
-    final_drop_counts_.clear();
-    for (const Rule& rule : rules) {
-      if (!rule.dropped_packet_count || !table_.list_lease_ids(rule.match).empty()) continue;
-      final_drop_counts_[rule.match] =
-          drop_counters_[rule.match].record_count(*rule.dropped_packet_count);
-    }
+    record_counts(rules);
   });
+}
+
+void RuleSynchronizer::record_counts(const std::vector<Rule>& rules) {
+  std::erase_if(final_drop_counts_,
+                [this](const auto& entry) { return !is_in_flight(entry.first); });
+  for (const auto& [match, count] : data_plane_.get_ended_drop_counts()) {
+    if (drop_counters_.contains(match)) drop_counters_[match].record_count(count);
+    retain_final_drop_count(match);
+  }
+  for (const Rule& rule : rules) {
+    if (!rule.dropped_packet_count) continue;
+    DropCounter& counter = drop_counters_[rule.match];
+    if (rule.is_counter_restored) counter.restore_count(*rule.dropped_packet_count);
+    counter.record_count(*rule.dropped_packet_count);
+    if (table_.list_lease_ids(rule.match).empty())
+      final_drop_counts_[rule.match] = counter.get_total();
+  }
+}
+
+void RuleSynchronizer::retain_final_drop_count(const RuleMatch& match) {
+  const auto counter = drop_counters_.find(match);
+  if (counter != drop_counters_.end() && counter->second.get_total() > 0 &&
+      table_.list_lease_ids(match).empty()) {
+    final_drop_counts_[match] = counter->second.get_total();
+  }
 }
 
 std::optional<uint64_t> RuleSynchronizer::take_final_drop_count(const RuleMatch& match) {
@@ -132,10 +152,14 @@ std::optional<double> RuleSynchronizer::find_drop_pps(const RuleMatch& match) co
   return rate == drop_rates_.end() ? std::nullopt : rate->second.pps;
 }
 
-uint64_t RuleSynchronizer::DropCounter::record_count(uint64_t count) {
+void RuleSynchronizer::DropCounter::record_count(uint64_t count) {
   if (count < listed_count) earlier_count += listed_count;
   listed_count = count;
-  return earlier_count + count;
+}
+
+void RuleSynchronizer::DropCounter::restore_count(uint64_t count) {
+  earlier_count = std::max(get_total(), count) - count;
+  listed_count = count;
 }
 
 void RuleSynchronizer::attach_counter_storage(const wire::StoredDropCounters& stored,
@@ -163,6 +187,7 @@ std::optional<RuleSynchronizer::DropCounter> RuleSynchronizer::take_inherited_co
 // Readers add the counts of different identifiers, so a count continues only under its own.
 void RuleSynchronizer::start_drop_counter(const RuleMatch& match) {
   if (drop_counters_.contains(match)) return;
+  final_drop_counts_.erase(match);
   const std::optional<DropCounter> inherited = take_inherited_counter(match);
   DropCounter& counter = drop_counters_[match] =
       inherited && inherited->id != 0 ? *inherited : DropCounter{++last_counter_id_};
@@ -173,7 +198,7 @@ void RuleSynchronizer::store_drop_counters() {
   if (loop_.now() > start_time_ + kInheritedCounterLifetime) inherited_counters_.clear();
   CountersByLease counters = inherited_counters_;
   for (const auto& [match, counter] : drop_counters_) {
-    if (counter.earlier_count + counter.listed_count == 0) continue;
+    if (counter.get_total() == 0) continue;
     for (const std::string& lease_id : table_.list_lease_ids(match)) counters[lease_id] = counter;
   }
   if (!store_counters_ || counters == stored_counters_) return;
@@ -193,24 +218,27 @@ uint64_t RuleSynchronizer::get_drop_counter_id(const RuleMatch& match) const {
   return counter == drop_counters_.end() ? 0 : counter->second.id;
 }
 
+void RuleSynchronizer::restore_leases(const std::vector<Rule>& rules) {
+  for (const Rule& rule : rules) {
+    table_.restore_leases(rule, loop_.now());
+    if (auto counter = take_inherited_counter(rule.match)) {
+      const uint64_t count = rule.dropped_packet_count.value_or(0);
+      if (count < counter->listed_count) counter->restore_count(count);
+      drop_counters_[rule.match] = *counter;
+    }
+  }
+}
+
 void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   if (!readiness_) spdlog::info("the data plane is ready and has {} rules", rules.size());
   readiness_ = {};
   table_.expire_leases(loop_.now());
   std::map<RuleMatch, Rule> missing_rules = std::exchange(installed_rules_, {});
+  if (!has_restored_leases_) restore_leases(rules);
+  record_counts(rules);
   for (Rule rule : rules) {
-    if (!has_restored_leases_) {
-      table_.restore_leases(rule, loop_.now());
-      if (auto counter = take_inherited_counter(rule.match)) {
-        // A lower count comes from a saved ruleset, whose drops the stored count includes.
-        const uint64_t kept_count =
-            std::min(counter->listed_count, rule.dropped_packet_count.value_or(0));
-        counter->earlier_count += std::exchange(counter->listed_count, kept_count) - kept_count;
-        drop_counters_[rule.match] = *counter;
-      }
-    }
-    if (auto& count = rule.dropped_packet_count)
-      count = drop_counters_[rule.match].record_count(*count);
+    if (rule.dropped_packet_count)
+      rule.dropped_packet_count = drop_counters_[rule.match].get_total();
     const auto previous = missing_rules.extract(rule.match);
     if (!previous || previous.mapped().dropped_packet_count != rule.dropped_packet_count) {
       updated_matches_.insert(rule.match);
@@ -229,7 +257,9 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
   has_restored_leases_ = true;
   measure_drop_rates();
   for (auto& [match, counter] : drop_counters_) {
-    if (!installed_rules_.contains(match)) counter.record_count(0);
+    if (installed_rules_.contains(match)) continue;
+    counter.record_count(0);
+    retain_final_drop_count(match);
   }
   std::erase_if(drop_counters_, [this](const auto& element) {
     return !installed_rules_.contains(element.first) &&

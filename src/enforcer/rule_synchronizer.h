@@ -28,6 +28,8 @@ class RuleSynchronizer {
   void send_changes();
   // Returns the matches whose installed rule or error has changed since the last call.
   std::set<RuleMatch> take_updated_matches() { return std::exchange(updated_matches_, {}); }
+  // Makes the latest count of a rule without leases its final one, until a listing raises it.
+  void retain_final_drop_count(const RuleMatch& match);
   // Returns, once, what a rule had dropped just before its removal.
   std::optional<uint64_t> take_final_drop_count(const RuleMatch& match);
   // See wire::LeaseStatus. It is unknown for an earlier process's rule that has no stored count.
@@ -65,8 +67,10 @@ class RuleSynchronizer {
     uint64_t earlier_count = 0;
     uint64_t listed_count = 0;
 
-    // Returns the total.
-    uint64_t record_count(uint64_t count);
+    uint64_t get_total() const { return earlier_count + listed_count; }
+    void record_count(uint64_t count);
+    // For a counter from a saved ruleset, whose drops the total includes.
+    void restore_count(uint64_t count);
     bool operator==(const DropCounter&) const = default;
   };
   using CountersByLease = std::map<std::string, DropCounter>;
@@ -79,6 +83,8 @@ class RuleSynchronizer {
   void request_listing();
   void schedule_listing();
   void read_final_drop_counts();
+  void record_counts(const std::vector<Rule>& rules);
+  void restore_leases(const std::vector<Rule>& rules);
   void handle_listing(const std::vector<Rule>& rules);
   void send_change(const RuleMatch& match, const std::optional<Rule>& rule);
   void handle_result(const RuleMatch& match, const std::optional<Rule>& rule,

@@ -390,11 +390,18 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
   grant.set_max_requester_rules(policy.max_rules);
   const bool was_recorded =
       has_grant_record(lease.id) && enforcers_->list_previous_holders(lease.id).empty();
+  wire::LeaseStatus previous;  // The new rule erases the final count of the previous one.
+  previous.set_lease_id(lease.id);
+  previous.set_state(wire::LEASE_STATE_EXPIRED);
+  enforcers_->add_final_drop_count(previous);
   enforcers_->send_command(
       enforcers_->find_enforcer("", lease.match.link.value), std::move(command),
-      [this, lease, was_recorded, on_done = std::move(on_done)](const CommandResult& result) {
+      [this, lease, was_recorded, drop_count = previous.dropped_packet_count(),
+       on_done = std::move(on_done)](const CommandResult& result) {
         if (!result) unanswered_grant_time_ = loop_.now();
-        if (result && result->is_new_lease() && was_recorded) audit_previous_lease_end(lease);
+        if (result && result->is_new_lease() && was_recorded) {
+          audit_previous_lease_end(lease, drop_count);
+        }
         on_done(result ? result->lease()
                        : make_refusal(lease, get_refusal(result.error()), result.error().message));
       });
@@ -653,7 +660,10 @@ void OrderService::audit_lease_end(wire::LeaseStatus status) {
   const wire::LeaseStatus* recorded = audit_->find_status(status.lease_id());
   const Result<Lease> lease = from_wire(status);
   if (lease && status.state() == wire::LEASE_STATE_EXPIRED) {
-    if (recorded != nullptr && !is_live(recorded->state())) return;
+    if (recorded != nullptr && !is_live(recorded->state())) {
+      if (const auto end = find_undercounted_end(lease->id)) audit_->record_outcome(*end);
+      return;
+    }
     if (const auto decided = get_final_status(*lease, enforcers_->get_verdict(*lease))) {
       status.set_state(decided->state());
       status.set_detail(decided->detail());
@@ -664,13 +674,18 @@ void OrderService::audit_lease_end(wire::LeaseStatus status) {
 }
 
 // An order can create a lease again before the end of the previous one with its id is recorded.
-void OrderService::audit_previous_lease_end(const Lease& lease) {
+void OrderService::audit_previous_lease_end(const Lease& lease, uint64_t drop_count) {
   if (!has_grant_record(lease.id)) return;
   const auto end = unaudited_ends_.extract(lease.id);
   if (end && !get_link_enforcer(lease.match.link).is_auditor) {
     return audit_->expect_record(end.mapped());
   }
-  audit_->record_outcome(end ? end.mapped() : make_lost_status(*audit_->find_status(lease.id)));
+  wire::LeaseStatus status = end ? end.mapped() : make_lost_status(*audit_->find_status(lease.id));
+  // The new rule may continue the count, which only the identifier shows.
+  if (status.drop_counter_id() != 0 && drop_count > status.dropped_packet_count()) {
+    status.set_dropped_packet_count(drop_count);
+  }
+  audit_->record_outcome(status);
 }
 
 // A log that may be stale lacks the records of the other replica's answered grants.
@@ -723,21 +738,25 @@ void OrderService::audit_unanswered_grants() {
   }
 }
 
-// Returns the records of the ends whose final count reached no auditor, with that count.
+// Returns the record of an end that lacks its final count, with that count.
+std::optional<wire::LeaseStatus> OrderService::find_undercounted_end(
+    const std::string& lease_id) const {
+  const wire::LeaseStatus* recorded = audit_->find_status(lease_id);
+  if (recorded == nullptr) return std::nullopt;
+  // That is a later order's refusal, and not the lease's end.
+  if (recorded->state() == wire::LEASE_STATE_REFUSED && !recorded->has_dropped_packet_count()) {
+    return std::nullopt;
+  }
+  wire::LeaseStatus status = *recorded;
+  enforcers_->add_final_drop_count(status);
+  if (status.dropped_packet_count() == recorded->dropped_packet_count()) return std::nullopt;
+  return status;
+}
+
 std::vector<wire::LeaseStatus> OrderService::list_undercounted_ends() const {
   std::vector<wire::LeaseStatus> ends;
   for (const std::string& lease_id : enforcers_->list_lease_ids_with_final_count()) {
-    const wire::LeaseStatus* recorded = audit_->find_status(lease_id);
-    if (recorded == nullptr) continue;
-    // That is a later order's refusal, and not the lease's end.
-    if (recorded->state() == wire::LEASE_STATE_REFUSED && !recorded->has_dropped_packet_count()) {
-      continue;
-    }
-    wire::LeaseStatus status = *recorded;
-    enforcers_->add_final_drop_count(status);
-    if (status.dropped_packet_count() > recorded->dropped_packet_count()) {
-      ends.push_back(std::move(status));
-    }
+    if (auto end = find_undercounted_end(lease_id)) ends.push_back(std::move(*end));
   }
   return ends;
 }

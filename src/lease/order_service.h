@@ -97,13 +97,14 @@ class OrderService {
   wire::DecisionHistory get_history() const;
   void audit_rule_change(const wire::LeaseStatus& status);
   void audit_lease_end(wire::LeaseStatus status);
-  void audit_previous_lease_end(const Lease& lease);
+  void audit_previous_lease_end(const Lease& lease, uint64_t drop_count);
   bool may_audit_grants() const;
   bool has_grant_record(const std::string& lease_id) const;
   void expect_grant_record(const wire::LeaseStatus& status);
   void audit_grant(const std::string& lease_id);
   void audit_grant_before_end(const wire::LeaseStatus& status);
   void audit_unanswered_grants();
+  std::optional<wire::LeaseStatus> find_undercounted_end(const std::string& lease_id) const;
   std::vector<wire::LeaseStatus> list_undercounted_ends() const;
   void audit_lost_leases();
   void terminate_forbidden_leases();

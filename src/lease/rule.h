@@ -3,6 +3,7 @@
 
 #include <array>
 #include <compare>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -89,6 +90,10 @@ struct Rule {
   std::optional<uint64_t> dropped_packet_count;  // Only in a data plane's listing.
   std::optional<ClientClasses> classes;
   uint16_t mean_length = 0;  // Of the matching packets' upper layers. 0 if unknown.
+  // Only in a listing: a saved ruleset has replaced the counter since the previous listing.
+  bool is_counter_restored = false;
 };
+
+using DropCounts = std::map<RuleMatch, uint64_t>;
 
 }  // namespace bifrost

@@ -40,8 +40,12 @@ class MemoryDataPlane final : public DataPlane {
       rules.push_back(rule);
       if (drop_counts.contains(match)) rules.back().dropped_packet_count = drop_counts.at(match);
     }
-    send_reply([=] { on_done(rules); });
+    send_reply([=, this, counts = std::exchange(unlisted_drop_counts, {})] {
+      ended_drop_counts_ = counts;
+      on_done(rules);
+    });
   }
+  DropCounts get_ended_drop_counts() const override { return ended_drop_counts_; }
 
   // The rules in force.
   std::map<RuleMatch, Rule>& get_rules() {
@@ -68,6 +72,7 @@ class MemoryDataPlane final : public DataPlane {
   size_t capacity = SIZE_MAX;
   size_t set_count = 0;
   std::map<RuleMatch, std::optional<uint64_t>> drop_counts;  // For the listings.
+  DropCounts unlisted_drop_counts;  // Of ended rules, for the next listing.
 
  private:
   void send_reply(std::function<void()> callback) {
@@ -82,6 +87,7 @@ class MemoryDataPlane final : public DataPlane {
   bool is_available_ = true;
   uint64_t connection_number_ = 0;
   std::map<RuleMatch, Rule> rules_;
+  DropCounts ended_drop_counts_;
 };
 
 }  // namespace bifrost

@@ -617,6 +617,26 @@ TEST_P(NftablesKernelTest, GateOmitsMacvlanOfAnotherLink) {
   EXPECT_FALSE(KernelRouter::run_command("nft list ruleset | grep -q '\"tenant\"'"));
 }
 
+TEST_P(NftablesKernelTest, CounterOfAnExpiredRuleIsReportedOnce) {
+  const Rule rule = make_strict_rule();
+  set_rule(rule);
+  ASSERT_EQ(forward_packets(make_syn(), 20), kBurstSize);
+  loop_.run_for(61s);
+  EXPECT_TRUE(list_rules().empty());
+  EXPECT_EQ(data_plane_->get_ended_drop_counts(), (DropCounts{{rule.match, 20 - kBurstSize}}));
+  list_rules();
+  EXPECT_TRUE(data_plane_->get_ended_drop_counts().empty());
+}
+
+TEST_P(NftablesKernelTest, CounterOfASavedRulesetIsMarkedOnce) {
+  set_rule(make_strict_rule());
+  ASSERT_TRUE(KernelRouter::run_command("nft reset counters >/dev/null"));
+  EXPECT_FALSE(list_rules().at(0).is_counter_restored);
+  ASSERT_TRUE(KernelRouter::run_command("echo \"flush ruleset; $(nft list ruleset)\" | nft -f -"));
+  EXPECT_TRUE(list_rules().at(0).is_counter_restored);
+  EXPECT_FALSE(list_rules().at(0).is_counter_restored);
+}
+
 TEST_P(NftablesKernelTest, RuleWithFlushedGateIsNotListed) {
   const Rule rule = make_strict_rule();
   set_rule(rule);

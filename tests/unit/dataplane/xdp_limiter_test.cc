@@ -91,6 +91,17 @@ TEST_F(XdpLimiterTest, RuleEndsWithoutTheProcess) {
   EXPECT_TRUE(list_rules().empty());
 }
 
+TEST_F(XdpLimiterTest, CounterOfAnExpiredRuleIsReportedOnce) {
+  restart_limiter();
+  const Rule rule = make_strict_rule();
+  ASSERT_EQ(get_refusal(rule), "");
+  ASSERT_EQ(count_delivered("edge-peer"), 5);
+  EXPECT_TRUE(limiter_->list_rules(rule.expiry).value().empty());
+  EXPECT_EQ(limiter_->get_ended_drop_counts(), (DropCounts{{rule.match, 15}}));
+  list_rules();
+  EXPECT_TRUE(limiter_->get_ended_drop_counts().empty());
+}
+
 TEST_F(XdpLimiterTest, RestartKeepsRulesCountersAndRecordedSyns) {
   restart_limiter();
   std::map<RuleMatch, Rule> expected_rules;

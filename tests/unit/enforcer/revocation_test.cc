@@ -636,7 +636,7 @@ TEST_F(RevocationTest, KnownIssueDropsBeforeARouterRestartAreLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 160), "Which is: 110\n");
 }
 
-TEST_F(RevocationTest, KnownIssueLeaseThatExpiresWithoutManagersLosesItsDrops) {
+TEST_F(RevocationTest, LeaseThatExpiresWithoutManagersKeepsItsDrops) {
   start_member();
   place_order(make_order());
   loop_.run_for(kSettleTime);
@@ -650,18 +650,36 @@ TEST_F(RevocationTest, KnownIssueLeaseThatExpiresWithoutManagersLosesItsDrops) {
   loop_.run_for(6s);
   const wire::LeaseStatus& end = restarted_log_.events.at(0).lease().leases(0);
   ASSERT_EQ(end.state(), wire::LEASE_STATE_EXPIRED);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end.dropped_packet_count(), 100), "Which is: 0\n");
+  EXPECT_EQ(end.dropped_packet_count(), 100);
 }
 
-TEST_F(RevocationTest, KnownIssueRunningEnforcerCountsASavedRulesetTwice) {
+TEST_F(RevocationTest, RunningEnforcerDistinguishesASavedRulesetFromAReset) {
   start_member();
   place_order(make_order());
-  for (const uint64_t listed_count : {1000, 600}) {
-    router_.get_rules().begin()->second.dropped_packet_count = listed_count;
+  const auto list_count = [this](uint64_t count, bool is_restored) {
+    Rule& rule = router_.get_rules().begin()->second;
+    rule.dropped_packet_count = count;
+    rule.is_counter_restored = is_restored;
     loop_.run_for(6s);
-  }
-  const uint64_t drop_count = fetch_leases().first.at(0).dropped_packet_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 1000), "Which is: 1600\n");
+    return fetch_leases().first.at(0).dropped_packet_count();
+  };
+  EXPECT_EQ(list_count(1000, false), 1000);
+  EXPECT_EQ(list_count(600, true), 1000);
+  EXPECT_EQ(list_count(610, false), 1010);
+  EXPECT_EQ(list_count(5, false), 1015);
+  EXPECT_EQ(list_count(600, true), 1015);
+}
+
+TEST_F(RevocationTest, EndOfAnExpiredLeaseHasTheDropsSinceTheLastListing) {
+  replicas_[0].log.copy_count = 2;
+  start_member();
+  place_order(make_order());
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  const Rule rule = get_only_rule();
+  loop_.run_for(rule.expiry - loop_.now() - 1ms);
+  router_.unlisted_drop_counts[rule.match] = 400;
+  loop_.run_for(1s);
+  EXPECT_EQ(replicas_[0].log.events.back().lease().leases(0).dropped_packet_count(), 400);
 }
 
 class RouterRebootTest : public RevocationTest {
