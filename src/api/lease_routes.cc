@@ -44,8 +44,8 @@ Result<> approve_lease(Manager& manager, const ApiCall& call) {
     condition.revocation_id = parse_unsigned(text->second, UINT64_MAX);
     if (!condition.revocation_id) return make_input_error("revocation_id must be an integer");
   }
-  manager.get_orders().get_decisions().approve_lease(call.id, condition, call.token.name,
-                                                     make_decision_callback(call));
+  manager.get_orders().get_decisions().approve_lease(
+      call.id, condition, call.token.name, make_decision_callback(call), call.arrival_time);
   return {};
 }
 

@@ -66,13 +66,24 @@ std::optional<wire::LeaseStatus> DecisionService::find_lease(const std::string& 
   return leases.front();
 }
 
-// A lease that an enforcer's restart has lost returns with its requester's next order.
+// A lease that an enforcer's restart has lost, or whose revocation is lifted, returns with its
+// requester's next order.
 std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
   std::vector<wire::LeaseStatus> leases =
       enforcers_.list_leases([](const Lease&, wire::LeaseState state) { return is_live(state); });
   std::ranges::move(audit_.list_live_leases(), std::back_inserter(leases));
   std::ranges::move(audit_.list_recently_ended_leases(wire::LEASE_STATE_EXPIRED),
                     std::back_inserter(leases));
+  for (wire::LeaseStatus& status : audit_.list_ended_leases(SIZE_MAX)) {
+    if (status.state() != wire::LEASE_STATE_REVOKED &&
+        status.state() != wire::LEASE_STATE_REFUSED) {
+      continue;
+    }
+    const Result<Lease> lease = from_wire(status);
+    if (lease && enforcers_.get_verdict(*lease) == LeaseVerdict::kApproved) {
+      leases.push_back(std::move(status));
+    }
+  }
   std::set<std::string> lease_ids;
   std::erase_if(leases, [&](const wire::LeaseStatus& status) {
     return !lease_ids.insert(status.lease_id()).second;
@@ -81,7 +92,8 @@ std::vector<wire::LeaseStatus> DecisionService::list_revocable_leases() const {
 }
 
 void DecisionService::approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
-                                    const std::string& actor, const Callback& on_done) {
+                                    const std::string& actor, const Callback& on_done,
+                                    std::optional<TimePoint> arrival_time) {
   enforcers_.refresh_leases([=, this](const Result<>& refresh) {
     const auto status = find_lease(lease_id, refresh.has_value());
     if (!status) return on_done(make_unknown_lease_error(lease_id, refresh));
@@ -89,6 +101,7 @@ void DecisionService::approve_lease(const std::string& lease_id, const ApprovalC
     if (const Result<> result = check_approval(lease, status->state(), condition); !result) {
       return on_done(tl::make_unexpected(result.error()));
     }
+    if (arrival_time) delayed_revocations_.record_approval(*status, *arrival_time);
     const bool is_conditional = condition.state || condition.revocation_id || !refresh;
     const DecisionTable& decisions = enforcers_.get_decisions();
     const uint64_t decision_time =

@@ -53,8 +53,9 @@ class DecisionService {
   // with kConflict unless `condition` holds. If the revocation may have followed an approval,
   // the request could be a repetition of that approval, and `condition` must name the revocation.
   void approve_lease(const std::string& lease_id, const ApprovalCondition& condition,
-                     const std::string& actor, const Callback& on_done);
-  // Both revocations fail with kConflict if another replica superseded them after `arrival_time`.
+                     const std::string& actor, const Callback& on_done,
+                     std::optional<TimePoint> arrival_time = {});
+  // Both revocations fail with kConflict if a decision superseded them after `arrival_time`.
   void revoke_lease(const std::string& lease_id, const std::string& actor, const Callback& on_done,
                     std::optional<TimePoint> arrival_time = {});
   // Is kUnavailable, after revoking the known leases, if an enforcer may hold others.

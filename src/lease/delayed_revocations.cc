@@ -28,7 +28,11 @@ void DelayedRevocations::record_decision(wire::LeaseAction action, const wire::L
   const TimePoint time =
       clock_.now() - 1ms * (now_ms - std::clamp(unix_ms, now_ms - UINT32_MAX, now_ms));
   latest_decision_time_ = std::max(latest_decision_time_, time);
-  if (action != wire::LEASE_ACTION_APPROVED) return;
+  if (action == wire::LEASE_ACTION_APPROVED) record_approval(lease, time);
+}
+
+void DelayedRevocations::record_approval(const wire::LeaseStatus& lease, TimePoint time) {
+  latest_decision_time_ = std::max(latest_decision_time_, time);
   const auto entry =
       approval_times_.try_emplace({lease.requester_asn(), lease.limit().link()}, time).first;
   entry->second = std::max(entry->second, time);
@@ -45,7 +49,7 @@ Result<> DelayedRevocations::check_revocation(const wire::LeaseStatus* lease,
   }
   if (decision_time <= *arrival_time) return {};
   return make_error(ErrorCode::kConflict,
-                    "an operator made a later decision at another replica while this revocation "
+                    "an operator made a later decision while this revocation "
                     "waited for {:.0f} s; send it again if it still applies",
                     to_seconds(clock_.now() - *arrival_time));
 }

@@ -18,12 +18,14 @@ class DelayedRevocations {
 
   // The local replica's decisions are dated by their processing, and may have waited even longer.
   void ignore_decision(uint64_t decision_time) { local_decision_times_.insert(decision_time); }
+  // For an approval that was requested at `time`. A local one can overtake a revocation.
+  void record_approval(const wire::LeaseStatus& lease, TimePoint time);
   void apply_event(const wire::Event& event);
   // For a decision that an enforcer has reported.
   void apply_decision(const wire::Decision& decision);
 
-  // Fails with kConflict if another replica superseded the request while it waited. `lease` is null
-  // for a revocation of all leases.
+  // Fails with kConflict if a later decision superseded the request while it waited. `lease` is
+  // null for a revocation of all leases.
   Result<> check_revocation(const wire::LeaseStatus* lease,
                             std::optional<TimePoint> arrival_time) const;
 
