@@ -55,7 +55,11 @@ void add_snapshot(const FindingsSnapshot& snapshot, EventRank order, IncidentRec
 }
 
 bool covers_record(const IncidentRecord* closed, const IncidentRecord& record) {
-  return closed != nullptr && closed->covers(record);
+  if (closed == nullptr || !closed->covers(record)) return false;
+  // Before release 0.4.0, an incident covered only the vector that it had inferred.
+  const Vector vector = record.legacy_vector ? record.legacy_vector->value : record.filter.vector;
+  return !closed->legacy_vector || vector == wire::VECTOR_ANY ||
+         vector == closed->legacy_vector->value;
 }
 
 }  // namespace

@@ -100,6 +100,21 @@ TEST_F(CatalogTest, MergesSiblingOfEarlierReleaseAndClosesItWithItsParent) {
   EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())).size(), 1);
 }
 
+TEST_F(CatalogTest, CloseOfEarlierReleaseCoversOnlyItsInferredVector) {
+  add_opening("other-vector", "10.0.0.1", wire::VECTOR_UDP).set_latest_close_unix_ms(0);
+  add_opening("duplicate", "10.0.0.2", wire::VECTOR_TCP_SYN).set_latest_close_unix_ms(0);
+  add_opening("inferred", "10.0.0.3", wire::VECTOR_ANY).set_latest_close_unix_ms(0);
+  add_event("inferred").set_inferred_vector(wire::VECTOR_ICMP);
+  add_opening("subnet", "10.0.0.0/28", wire::VECTOR_ANY).set_infers_vector(true);
+  add_event("subnet").set_inferred_vector(wire::VECTOR_TCP_SYN);
+  add_event("subnet").mutable_closed();
+  events_.back().set_unix_ms(60'000);
+  apply_events();
+  const SimulatedLoop loop;
+  EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())),
+            std::vector{catalog_.find_record("duplicate")});
+}
+
 TEST_F(CatalogTest, RecordThatTwoReplicasOpenedHasTheEarlierTime) {
   for (const int64_t unix_ms : {1000, 2000}) {
     add_opening("successor", "10.0.0.1");
