@@ -1,5 +1,8 @@
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include "api/api_server.h"
 #include "api/lease_sampler.h"
 #include "api/webhook_notifier.h"
@@ -48,6 +51,13 @@ Result<> run_manager(const std::filesystem::path& config_path) {
 
   BIFROST_ASSIGN(const auto roster_loader,
                  RosterLoader::create(loop, config.roster, config.node.id.asn, data_directory));
+  boost::asio::thread_pool roster_reader(1);
+  roster_loader->set_read_executor([&](const auto& work, const auto& on_done) {
+    boost::asio::post(roster_reader, [&loop, work, on_done] {
+      work();
+      loop.post(on_done);
+    });
+  });
   RosterHolder& roster = roster_loader->get_holder();
   Timer replica_removal_timer;
   const auto update_peers = [&] {

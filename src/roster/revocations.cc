@@ -25,12 +25,14 @@ std::vector<Prefix> intersect_prefixes(const Member& installed, const Member& ne
   return prefixes;
 }
 
-Member intersect_members(Member member, const Member& newer) {
+Member intersect_members(Member member, const Member& newer, bool is_local) {
   member.prefixes = intersect_prefixes(member, newer);
   member.signing_keys = intersect_lists(member.signing_keys, newer.signing_keys);
   member.ca_certificates = intersect_lists(member.ca_certificates, newer.ca_certificates);
   auto managers = intersect_lists(member.managers, newer.managers, &ManagerAddress::name);
-  if (managers.empty()) {
+  if (managers.empty() && is_local) {
+    member.managers = newer.managers;  // The local manager must see that it is not listed.
+  } else if (managers.empty()) {
     member.ca_certificates.clear();  // Every member lists a manager, but none may connect.
   } else {
     member.managers = std::move(managers);
@@ -48,7 +50,7 @@ Roster apply_revocations(const Roster& installed, const Roster& newer, Asn local
     const bool is_local = member.asn == local_asn;
     if (successor != nullptr &&
         (!is_local || std::ranges::count(successor->signing_keys, local_key) > 0)) {
-      members.push_back(intersect_members(member, *successor));
+      members.push_back(intersect_members(member, *successor, is_local));
     } else if (is_local) {
       members.push_back(member);
     }

@@ -194,17 +194,23 @@ RosterLoader::RosterLoader(EventLoop& loop, RosterConfig config, Asn local_asn,
 
 void RosterLoader::reload() {
   const auto membership = std::make_shared<Result<Membership>>();
-  const auto write_result = std::make_shared<Result<>>();
-  loop_.run_blocking(
-      [this, membership, write_result, newest = newest_, now_ms = to_unix_ms(loop_.wall_now())] {
+  run_read_(
+      [this, membership, newest = newest_] {
         *membership = accept_membership(config_, local_asn_, data_directory_, newest.get());
-        if (*membership)
-          *write_result = store_roster_history(*(*membership)->roster, data_directory_, now_ms);
       },
-      [this, membership, write_result] {
+      [this, membership] {
+        if (*membership) start_version_write((*membership)->roster);
         apply_membership(*membership);
-        handle_version_write(*write_result);
       });
+}
+
+void RosterLoader::start_version_write(const std::shared_ptr<const Roster>& roster) {
+  const auto result = std::make_shared<Result<>>();
+  loop_.run_blocking(
+      [this, roster, result, now_ms = to_unix_ms(loop_.wall_now())] {
+        *result = store_roster_history(*roster, data_directory_, now_ms);
+      },
+      [this, result] { handle_version_write(*result); });
 }
 
 void RosterLoader::handle_version_write(const Result<>& result) {
@@ -218,15 +224,21 @@ void RosterLoader::handle_version_write(const Result<>& result) {
 void RosterLoader::receive_roster(std::string text, const NodeId& sender,
                                   std::function<void()> on_done) {
   const auto roster = std::make_shared<Result<SignedRoster>>();
-  loop_.run_blocking(
+  run_read_(
       [this, roster, sender, text = std::move(text), trust = installed_.trust] {
         *roster = parse_verified_roster(text, to_string(sender), trust);
-        if (*roster) store_received_roster(data_directory_ / kReceivedRosterFile, **roster, trust);
       },
       [this, roster, trust = installed_.trust, on_done = std::move(on_done)] {
+        if (*roster) {
+          loop_.run_blocking(
+              [this, roster, trust] {
+                store_received_roster(data_directory_ / kReceivedRosterFile, **roster, trust);
+              },
+              nullptr);
+        }
         const uint64_t previous_version = get_newest_version();
         // A reload may have replaced the trust file meanwhile.
-        if (trust == installed_.trust) keep_if_newest(std::move(*roster));
+        if (trust == installed_.trust) keep_if_newest(*roster);
         // Without a roster that was installed just now, a key rotation would revoke every key.
         if (get_newest_version() > previous_version) reload();
         on_done();

@@ -58,7 +58,13 @@ class RosterLoader {
   RosterHolder& get_holder() { return holder_; }
   Signer& get_signer() { return signer_; }
 
-  // For SIGHUP. Works on the blocking thread; a failure is logged and changes nothing.
+  using ReadExecutor =
+      std::function<void(std::function<void()> work, std::function<void()> on_done)>;
+  // Replaces EventLoop::run_blocking() for reading and verifying rosters, so that a removal does
+  // not wait for a stalled write.
+  void set_read_executor(ReadExecutor executor) { run_read_ = std::move(executor); }
+
+  // For SIGHUP. Works in the background; a failure is logged and changes nothing.
   void reload();
 
   // The installed roster, or a newer one from a peer. The holder notifies of each change.
@@ -75,11 +81,13 @@ class RosterLoader {
 
   void poll_files();
   void apply_membership(const Result<Membership>& membership);
+  void start_version_write(const std::shared_ptr<const Roster>& roster);
   void handle_version_write(const Result<>& result);
   void keep_if_newest(Result<SignedRoster> roster);
   void update_holder();
 
   EventLoop& loop_;
+  ReadExecutor run_read_ = std::bind_front(&EventLoop::run_blocking, &loop_);
   const RosterConfig config_;
   const Asn local_asn_;
   const std::filesystem::path data_directory_;

@@ -142,6 +142,14 @@ TEST_F(RemovedManagerTest, KnownIssueRemovedManagerWithoutAPathToAReplicaMissesI
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_learned_of_removal()), "has_learned_of_removal");
 }
 
+TEST_F(RosterExchangeTest, ManagerLearnsThatAllManagersOfItsMemberWereReplaced) {
+  members_[1].managers.resize(1);
+  members_[1].managers[0].name = "replacement";
+  install_roster(1, 2);
+  connect_managers(1, 2);
+  EXPECT_FALSE(get_roster(2).check_membership(get_node(2)));
+}
+
 TEST_F(RosterExchangeTest, RevokedManagerKeepsItsOwnEntry) {
   members_ = {members_[0]};
   install_roster(1, 2);

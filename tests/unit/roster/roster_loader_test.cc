@@ -87,6 +87,26 @@ TEST_F(RosterLoaderTest, NotifiesOnceWhenFileChanges) {
   EXPECT_EQ(change_count, 1);
 }
 
+TEST_F(RosterLoaderTest, RostersTakeEffectWhileAWriteIsStalled) {
+  loader_->set_read_executor([this](const auto& work, const auto& on_done) {
+    loop_.post(work);
+    loop_.post(on_done);
+  });
+  loop_.set_blocking_duration(1min);
+  write_roster(7);
+  EXPECT_EQ(loader_->get_holder().get()->get_version(), 7);
+  write_roster(6);
+  EXPECT_EQ(loader_->get_holder().get()->get_version(), 7);
+  const Roster received(8, {member_});
+  loader_->receive_roster(format_roster({received, {sign_roster(received, key_)}}), {}, [] {});
+  loop_.run_for(1s);
+  EXPECT_EQ(loader_->get_newest_version(), 8);
+  loop_.run_for(2min);
+  EXPECT_FALSE(create_loader().has_value());
+  write_roster(7);
+  EXPECT_EQ(create_loader().value()->get_newest_version(), 8);
+}
+
 TEST_F(RosterLoaderTest, RefusesRollback) {
   write_roster(6);
   expect_refusal(5, "has accepted a different roster with version 6");
