@@ -7,7 +7,9 @@ for 53 s although the revocation was `applied`.
 
 **Fix.** It stores its table's name, and deletes that table when the configuration no longer names it.
 
-**What remains.** The rules of a previous XDP program or socket router last until they expire. The enforcer may lack the
-privileges or the address to remove them.
+It does the same with its `pin_directory`, whose programs it detaches over netlink, without `CAP_BPF`.
 
-**Test.** `test_changed_data_plane_deletes_the_previous_tables`.
+**What remains.** The rules of a previous socket router last until they expire. So do XDP rules of 0.4.0, which stored no path, if the
+upgrade and the change are one restart.
+
+**Test.** `test_changed_data_plane_deletes_the_previous_tables`, `test_changed_data_plane_removes_xdp_rules`.

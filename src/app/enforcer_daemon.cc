@@ -6,6 +6,7 @@
 #include "app/enforcer_config.h"
 #include "app/node_runtime.h"
 #include "app/previous_nftables_table.h"
+#include "app/previous_xdp_programs.h"
 #include "dataplane/nftables_data_plane.h"
 #include "dataplane/socket_data_plane.h"
 #include "dataplane/xdp_data_plane.h"
@@ -46,6 +47,13 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
           config.node.data_directory, nftables != nullptr ? nftables->table : "");
       !result) {
     spdlog::warn("rules of a previous nftables table may last until they expire: {}",
+                 result.error().message);
+  }
+  const auto* xdp = std::get_if<XdpConfig>(&config.data_plane);
+  if (const Result<> result = detach_previous_xdp_programs(
+          config.node.data_directory, xdp != nullptr ? xdp->pin_directory : "");
+      !result) {
+    spdlog::warn("rules of a previous XDP program may last until they expire: {}",
                  result.error().message);
   }
   const std::unique_ptr<DataPlane> data_plane = std::visit(

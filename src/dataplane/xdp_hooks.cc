@@ -81,6 +81,29 @@ Result<> check_no_earlier_filter(int interface_index, BpfHook hook) {
                     is_ingress ? "ingress" : "egress", first_priority, kFilterPriority);
 }
 
+Result<> detach_programs(const std::vector<uint32_t>& program_ids,
+                         const std::function<void(int interface_index)>& detach_xdp_program) {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> interfaces(
+      if_nameindex(), if_freenameindex);
+  if (program_ids.empty()) return {};
+  if (!interfaces) return make_system_error("list", "the interfaces");
+  for (const auto* interface = interfaces.get(); interface->if_index != 0; ++interface) {
+    const int index = static_cast<int>(interface->if_index);
+    // After a failure, the program's rules still expire.
+    if (std::ranges::count(program_ids, query_xdp_program(index)) > 0) {
+      detach_xdp_program(index);
+    }
+    for (const BpfHook hook : {BpfHook::kTcIngress, BpfHook::kTcEgress}) {
+      for (uint32_t slot = 0; slot < kFilterSlotCount; ++slot) {
+        if (std::ranges::count(program_ids, TcFilter(index, hook, slot).query_program()) == 0)
+          continue;
+        TcFilter(index, hook, slot).detach_program();
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<uint32_t> find_xdp_interface(const XdpLink& link, BpfHook hook) {
@@ -211,24 +234,25 @@ Result<> XdpHooks::attach_tc_filter(int interface_index, BpfHook hook) const {
 void XdpHooks::remove_previous_programs() const {
   std::vector<uint32_t> previous_ids = list_pin_numbers(pin_directory_, kProgramPinPrefix);
   for (const auto& [hook, id] : program_ids_) std::erase(previous_ids, id);
-  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> interfaces(
-      if_nameindex(), if_freenameindex);
-  if (previous_ids.empty() || !interfaces) return;
-  for (const auto* interface = interfaces.get(); interface->if_index != 0; ++interface) {
-    const int index = static_cast<int>(interface->if_index);
-    // After a failure, the program's rules still expire.
-    if (std::ranges::count(previous_ids, query_xdp_program(index)) > 0) {
-      std::ignore = replace_xdp_program(index, -1);
-    }
-    for (const BpfHook hook : {BpfHook::kTcIngress, BpfHook::kTcEgress}) {
-      for (uint32_t slot = 0; slot < kFilterSlotCount; ++slot) {
-        if (std::ranges::count(previous_ids, TcFilter(index, hook, slot).query_program()) == 0)
-          continue;
-        TcFilter(index, hook, slot).detach_program();
-      }
-    }
-  }
+  const auto detach_xdp_program = [this](int index) {
+    std::ignore = replace_xdp_program(index, -1);
+  };
+  if (!detach_programs(previous_ids, detach_xdp_program)) return;
   for (const uint32_t id : previous_ids) unlink(get_pin_path(id).c_str());
+}
+
+Result<> detach_pinned_programs(const std::filesystem::path& pin_directory) {
+  std::error_code error;
+  if (!std::filesystem::exists(pin_directory, error) && !error) return {};
+  BIFROST_ASSIGN(const FileDescriptor lock, lock_pin_directory(pin_directory));
+  Result<> result;
+  const auto detach_xdp_program = [&](int index) {
+    if (bpf_xdp_detach(index, XDP_FLAGS_DRV_MODE, nullptr) == 0) return;
+    result = make_system_error("detach", "the XDP program");
+  };
+  BIFROST_TRY(
+      detach_programs(list_pin_numbers(pin_directory, kProgramPinPrefix), detach_xdp_program));
+  return result;
 }
 
 }  // namespace bifrost
