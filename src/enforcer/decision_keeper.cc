@@ -110,6 +110,7 @@ void DecisionKeeper::start_write() {
   stored.set_has_no_lease_history(!has_granted_lease_);
   store_(stored, [this, callbacks = std::exchange(callbacks_, {})](bool is_stored) mutable {
     is_writing_ = false;
+    if (std::exchange(has_last_write_failed_, !is_stored) == is_stored) on_write_state_change_();
     if (is_dirty_) {
       start_write();
     } else {

@@ -23,8 +23,12 @@ class DecisionKeeper {
   // Replaces the stored decisions. `on_done` runs on the loop, after the call.
   using StoreFunction = std::function<void(const wire::StoredDecisions&, StoreCallback on_done)>;
 
-  DecisionKeeper(EventLoop& loop, Asn local_asn, LeaseTable& table)
-      : loop_(loop), local_asn_(local_asn), table_(table) {}
+  DecisionKeeper(EventLoop& loop, Asn local_asn, LeaseTable& table,
+                 std::function<void()> on_write_state_change)
+      : loop_(loop),
+        local_asn_(local_asn),
+        table_(table),
+        on_write_state_change_(std::move(on_write_state_change)) {}
 
   // `stored` is absent if the file is missing or corrupt.
   void attach_storage(const std::optional<wire::StoredDecisions>& stored, StoreFunction store);
@@ -34,6 +38,7 @@ class DecisionKeeper {
                                             const wire::EnforcerRequest& request);
   // The operators' decisions and the local member's closed incidents.
   std::vector<wire::Decision> list_shared_decisions() const;
+  bool has_last_write_failed() const { return has_last_write_failed_; }
   bool is_complete() const { return is_complete_; }
   bool is_complete(Asn requester) const {
     return is_complete_ && !requesters_with_missing_revocation_.contains(requester);
@@ -53,6 +58,7 @@ class DecisionKeeper {
   EventLoop& loop_;
   Asn local_asn_;
   LeaseTable& table_;
+  std::function<void()> on_write_state_change_;
   StoreFunction store_;
   std::set<std::string> reported_managers_;
   std::set<Asn> requesters_with_missing_revocation_;
@@ -62,6 +68,7 @@ class DecisionKeeper {
   bool has_granted_lease_ = false;
   bool is_dirty_ = false;
   bool is_writing_ = false;
+  bool has_last_write_failed_ = false;
   std::vector<StoreCallback> callbacks_;  // Wait for the end of the next write.
   Timer retry_timer_;
 };

@@ -381,6 +381,9 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
   status.set_rule_features(synchronizer_.get_features());
   status.set_may_lack_decisions(!keeper_.is_complete());
   for (const std::string& warning : synchronizer_.list_warnings()) status.add_warnings(warning);
+  if (keeper_.has_last_write_failed()) {
+    status.add_warnings("cannot store decisions in its data_directory; see its log");
+  }
   status.set_is_router_wide(traits_.is_router_wide);
   status.set_is_data_plane_ready(synchronizer_.get_readiness().has_value());
   return status;

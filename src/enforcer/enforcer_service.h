@@ -93,7 +93,8 @@ class EnforcerService {
   // Until then, or until the data plane is ready, the table is incomplete and is not published.
   std::optional<TimePoint> startup_deadline_;
   LeaseTable table_;
-  DecisionKeeper keeper_{loop_, transport_.get_local_node().asn, table_};
+  DecisionKeeper keeper_{loop_, transport_.get_local_node().asn, table_,
+                         [this] { schedule_processing(); }};
   std::vector<wire::Decision> unsent_decisions_;
   // Grants that await approval only because the decisions may be incomplete, by lease id.
   std::map<std::string, LeaseGrant> held_grants_;

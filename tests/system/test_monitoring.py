@@ -5,6 +5,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
 import yaml
 
 from support.lab import REPOSITORY, send_request, wait_until
@@ -71,18 +72,27 @@ def test_daemons_export_valid_metrics_that_fire_expected_alerts(start_lab, tmp_p
     run_promtool("test", "rules", test_file)
 
 
-def test_short_sflow_headers_and_ignored_alerts_fire_alerts(tmp_path):
-    values_by_series = {
-        'bifrost_sflow_samples_total{outcome="truncated"}': "1+60x10",
-        'bifrost_sflow_samples_total{outcome="accepted"}': "1+60x10",
-        'bifrost_ignored_alerts_total{source="detector"}': "_x5 1+0x5",
-    }
+@pytest.mark.parametrize(
+    "values_by_series, expected_alerts",
+    [
+        (
+            {
+                'bifrost_sflow_samples_total{outcome="truncated"}': "1+60x10",
+                'bifrost_sflow_samples_total{outcome="accepted"}': "1+60x10",
+                'bifrost_ignored_alerts_total{source="detector"}': "_x5 1+0x5",
+            },
+            ["BifrostAlertIgnored", "BifrostSflowUnusable"],
+        ),
+        ({"bifrost_store_stalled_commits_total": "_x5 1+0x5"}, ["BifrostStorageFailing"]),
+        ({"bifrost_decision_file_errors_total": "_x5 1+60x5"}, ["BifrostStorageFailing"]),
+    ],
+)
+def test_fault_counters_fire_alerts(tmp_path, values_by_series, expected_alerts):
     expectation = {
         "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
         "eval_time": "8m",
         "exp_samples": [
-            {"labels": f'{{alertname="{name}"}}', "value": 1}
-            for name in ("BifrostAlertIgnored", "BifrostSflowUnusable")
+            {"labels": f'{{alertname="{name}"}}', "value": 1} for name in expected_alerts
         ],
     }
     inputs = [{"series": series, "values": values} for series, values in values_by_series.items()]

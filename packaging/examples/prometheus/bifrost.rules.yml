@@ -95,8 +95,12 @@ groups:
         expr: >
           increase(bifrost_store_write_errors_total[10m]) > 0
           or (bifrost_store_write_errors_total > 0 unless bifrost_store_write_errors_total offset 10m)
+          or increase(bifrost_store_stalled_commits_total[10m]) > 0
+          or (bifrost_store_stalled_commits_total > 0 unless bifrost_store_stalled_commits_total offset 10m)
+          or increase(bifrost_decision_file_errors_total[10m]) > 0
+          or (bifrost_decision_file_errors_total > 0 unless bifrost_decision_file_errors_total offset 10m)
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} cannot store incidents"}
+        annotations: {summary: "{{ $labels.instance }} cannot store incidents or decisions"}
       - alert: BifrostDigestStoreDegraded
         expr: >
           increase(bifrost_digest_degraded_total[10m]) > 0

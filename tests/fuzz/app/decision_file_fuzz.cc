@@ -15,7 +15,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   SimulatedLoop loop;
   LeaseTable table({});
-  DecisionKeeper keeper(loop, Asn{1}, table);
+  DecisionKeeper keeper(loop, Asn{1}, table, [] {});
   keeper.attach_storage(stored, nullptr);
   for (const wire::Decision& decision : keeper.list_shared_decisions()) {
     if (!table.get_decisions().contains(decision)) std::abort();

@@ -80,6 +80,22 @@ TEST_F(DelayedRevocationTest, DoesNotUndoLaterApproval) {
   EXPECT_EQ(count_rules(), 1);
 }
 
+TEST_F(DelayedRevocationTest, YieldsOnlyToALocalApprovalThatArrivedLater) {
+  ASSERT_TRUE(revoke_lease(lease_));
+  const TimePoint approval_time = arrival_time_ + 100ms;
+  ASSERT_TRUE(wait_for_result<Result<DecisionOutcome>>([&](auto on_done) {
+    replicas_[1].service->get_decisions().approve_lease(lease_.lease_id(), {}, "noc", on_done,
+                                                        approval_time);
+  }));
+  place_order(make_order());
+  EXPECT_FALSE(process_revocation(false));
+  EXPECT_FALSE(process_revocation(true));
+  EXPECT_EQ(count_rules(), 1);
+  arrival_time_ = approval_time;
+  EXPECT_TRUE(process_revocation(false));
+  EXPECT_EQ(count_rules(), 0);
+}
+
 TEST_F(DelayedRevocationTest, LearnsItsRepetitionFromEnforcer) {
   ASSERT_TRUE(revoke_all_leases());
   requester_ = kOtherVictim;
@@ -233,6 +249,32 @@ TEST_F(RouterWideDecisionTest, RevocationSparesTheLinksOfAnotherEnforcer) {
   network_.connect(replicas_[0].node, enforcer_node_);
   loop_.run_for(1s);
   EXPECT_TRUE(has_rule(order_on_second_link().state()));
+}
+
+TEST_F(RevocationTest, RevokeAllCoversAnApprovedLeaseThatHasNotReturned) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  uint64_t revocation_id = revoke_lease(lease).value().leases.at(0).revocation_id();
+  for (const bool has_refused_order : {false, true}) {
+    loop_.run_for(5min);
+    EXPECT_TRUE(revoke_all_leases().value().leases.empty());
+    ASSERT_TRUE(approve_lease(lease, {}, revocation_id));
+    if (has_refused_order) place_order(make_renewal());
+    EXPECT_EQ(revoke_all_leases().value().leases.size(), 1);
+    revocation_id = place_order(make_order()).revocation_id();
+    ASSERT_EQ(count_rules(), 0);
+  }
+}
+
+TEST_F(RevocationTest, EnforcerWarnsWhileItCannotStoreDecisions) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  is_enforcer_disk_full_ = true;
+  std::ignore = revoke_lease(lease);
+  EXPECT_EQ(get_service().list_enforcers().at(0).warnings.size(), 1);
+  is_enforcer_disk_full_ = false;
+  loop_.run_for(6s);
+  EXPECT_TRUE(get_service().list_enforcers().at(0).warnings.empty());
 }
 
 TEST_F(RevocationTest, RecordIsRecoveredFromEnforcersFile) {
