@@ -196,6 +196,13 @@ EnforcerService::CommandOutcome EnforcerService::grant_lease(const wire::LeaseCo
   const bool is_new = table_.find_lease(lease->id) == nullptr;
   keeper_.check_reported_revocation(lease->requester, grant.revocation_id());
   hold_grant(validated);
+  // No manager can supply a revocation that a restore of all nodes has lost.
+  const auto previous = table_.find_status(lease->id, now);
+  if (grant.revocation_id() != 0 && validated.mode == wire::POLICY_MODE_AUTOMATIC &&
+      (!previous || !has_rule(previous->state())) &&
+      !table_.get_decisions().has_revocation(lease->requester, grant.revocation_id())) {
+    validated.mode = wire::POLICY_MODE_MANUAL;
+  }
   if (auto final_status = table_.grant_lease(validated, now)) return {std::move(*final_status)};
   keeper_.record_lease();
   if (is_new) spdlog::info("granted {}", *lease);

@@ -16,6 +16,7 @@ namespace {
 // enforcer has to replace the rate without a gap.
 constexpr Duration kRateHandoverTime = 2s;
 constexpr size_t kMaxLeaseCount = 20'000;
+constexpr size_t kMaxLeasedIncidentCount = 1024;  // For each requester.
 constexpr size_t kMaxTombstoneCount = 65'536;
 // So no rule gets less than a tenth of the policy's lowest rate.
 constexpr size_t kMaxRateSharingRuleCount = 10;
@@ -318,6 +319,11 @@ void LeaseTable::end_lease(const wire::LeaseStatus& final_status) {
   const Lease* lease = find_lease(final_status.lease_id());
   if (lease == nullptr) return;
   changes_.push_back({get_rule_match(*lease), final_status});
+  std::set<std::string>& incident_ids = leased_incident_ids_[lease->requester];
+  if (!decisions_.is_closed(lease->requester, lease->incident_id)) {
+    if (incident_ids.size() == kMaxLeasedIncidentCount) incident_ids.erase(incident_ids.begin());
+    incident_ids.insert(lease->incident_id);
+  }
   const RateGroup group = get_rate_group(*lease);
   erase_entry(final_status.lease_id());
   share_min_rate(group);
@@ -420,7 +426,11 @@ bool LeaseTable::apply_decisions(
         entry != entries_.end() && decision.action() == wire::LEASE_ACTION_APPROVED) {
       entry->second.needs_new_approval = false;
     }
-    needs_storing |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED;
+    // A saved ruleset may still have the rule of an ended lease.
+    const auto ids = leased_incident_ids_.find(Asn{decision.lease().requester_asn()});
+    needs_storing |= decision.action() != wire::LEASE_ACTION_INCIDENT_CLOSED ||
+                     (ids != leased_incident_ids_.end() &&
+                      ids->second.erase(decision.lease().incident_id()) > 0);
   }
   return has_new_decision && (apply_verdicts(now) || needs_storing);
 }

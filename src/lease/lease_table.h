@@ -65,8 +65,9 @@ class LeaseTable {
   void set_min_rate(const std::string& lease_id, PacketRate min_rate, TimePoint now);
   // Returns true if the hold of a revocation has changed.
   bool set_hold_duration(Duration duration, TimePoint now);
-  // Returns true if an operator's decision was new, or if a close ended a lease. Every close in the
-  // alliance reaches every enforcer, so the other closes do not justify a disk write.
+  // Returns true if an operator's decision was new, or the close of an incident that had a lease
+  // here. Every close in the alliance reaches every enforcer, so the others do not justify a disk
+  // write.
   bool apply_decisions(const google::protobuf::RepeatedPtrField<wire::Decision>& decisions,
                        TimePoint now);
   void expire_leases(TimePoint now);
@@ -156,6 +157,7 @@ class LeaseTable {
   std::set<std::pair<TimePoint, TombstoneKey>> tombstone_order_;
   // Time of each requester's newest evicted tombstone; it applies to all of its leases.
   std::map<Asn, TimePoint> evicted_tombstone_times_;
+  std::map<Asn, std::set<std::string>> leased_incident_ids_;  // Of ended leases, until closed.
   std::vector<LeaseChange> changes_;
 };
 

@@ -540,6 +540,33 @@ TEST_F(SnapshotTest, KnownIssueSnapshotsUndoRevocationThatTheRequesterLacks) {
   EXPECT_EQ(count_rules(), 0);
 }
 
+TEST_F(RevocationTest, ReportedRevocationThatAllNodesLackRequiresApproval) {
+  start_member();
+  wire::Order order = make_order();
+  order.set_revocation_id(7);
+  const wire::LeaseStatus lease = place_order(order);
+  reconnect_manager(0);
+  EXPECT_EQ(count_rules(), 0);
+  ASSERT_TRUE(approve_lease(lease));
+  order.set_nonce(get_report().nonce());
+  EXPECT_EQ(place_order(order).state(), wire::LEASE_STATE_ACTIVE);
+}
+
+TEST_F(RevocationTest, SavedRulesetRevivesNoLeaseThatEndedBeforeItsClose) {
+  start_member();
+  const wire::LeaseStatus lease = place_order(make_order());
+  Rule saved_rule = get_only_rule();
+  place_order(make_withdrawal(lease));
+  send_order(make_close());
+  loop_.run_for(3min);
+  kill_enforcer();
+  restart_manager(0, restarted_log_, replicas_[0].log.events);
+  saved_rule.expiry += 3min;
+  router_.get_rules()[saved_rule.match] = saved_rule;
+  start_enforcer({0});
+  EXPECT_EQ(count_rules(), 0);
+}
+
 TEST_F(RevocationTest, RepeatedRevokeAllIsNotAppliedWhileARuleMayRemain) {
   start_member();
   place_order(make_order());
