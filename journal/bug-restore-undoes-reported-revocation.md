@@ -8,6 +8,7 @@
 
 **Fix:** An order that names an unknown revocation gets no new rule without an approval.
 
-**Cost:** The same holds if the revocation was evicted by 20,000 later decisions during its incident. An approval in the backup still counts.
+**Cost:** The same holds if the revocation was evicted by 20,000 later decisions during its incident. An approval in the backup still counts, and
+an order that waited for an unreachable replica takes effect when that replica returns, even without the revocation.
 
 **Test:** `RevocationTest.ReportedRevocationThatAllNodesLackRequiresApproval`.

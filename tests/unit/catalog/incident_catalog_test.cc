@@ -108,9 +108,13 @@ TEST_F(CatalogTest, CloseOfEarlierReleaseCoversOnlyItsInferredVector) {
   add_opening("subnet", "10.0.0.0/28", wire::VECTOR_ANY).set_infers_vector(true);
   add_event("subnet").set_inferred_vector(wire::VECTOR_TCP_SYN);
   add_event("subnet").mutable_closed();
-  events_.back().set_unix_ms(60'000);
+  SimulatedLoop loop;
+  for (wire::Event& event : events_) {
+    loop.run_for(1s);
+    event.set_unix_ms(to_unix_ms(loop.wall_now()));
+    *event.mutable_incident()->mutable_writer_clock() = make_writer_clock("0", loop);
+  }
   apply_events();
-  const SimulatedLoop loop;
   EXPECT_EQ(catalog_.find_duplicates_of_closed(ReplicaClocks("0", loop, TimePoint())),
             std::vector{catalog_.find_record("duplicate")});
 }
