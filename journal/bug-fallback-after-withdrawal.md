@@ -12,8 +12,5 @@ Found by an independent tester (a model), with `allow_fallback` at the next memb
 **Tests.** `FallbackTest.LiftPlacesNoFallback`, `EndOfOneFloodPlacesNoFallback` and `LiftEndsFallbackUntilItIsRemoved`.
 
 **Failed attempt.** The first fix overlooked boundaries inside the lifted entry's member, so a lift also ended the fallback of an entry whose
-probe was down (`LiftKeepsFallbackOfAnEntryWhoseProbeIsDown`). Another independent tester (a model) found that, and two bugs that are open,
-without an attempt:
-
-- An entry whose probe is down gets no fallback of its own, because its boundary is an outbound link (`KnownIssueEntryWhoseProbeIsDownGetsNoFallback`).
-- A lift does not end its fallback while that member has an unenforced lease of another vector, because `has_unenforced_limit` ignores the rule.
+probe was down (`LiftKeepsFallbackOfAnEntryWhoseProbeIsDown`). Another independent tester (a model) found that, and
+[two](bug-no-fallback-without-probe.md) [more](bug-fallback-ignores-vector.md).

@@ -17,8 +17,7 @@ two counts would be simpler, but would pass twice the tolerated rate if the frag
 applies only the first matching route, so its overlapping rules still divide the rate as if their floods were separate.
 
 **Remaining.** Two rules in series can still pass less than the wider one's rate: 780 of 1,000 pps at the end of one run on
-nftables. An outbound entry's `offered_pps` is still its link's count, transit included.
+nftables.
 
-**Expected failures.** `OverlappingLimitsTest.KnownIssueOutboundOfferedRateIncludesTransit` and
-`KnownIssueUdpAndFragmentRulesPassLessThanToleratedRate`. The latter passes 775 of 1,000 pps once the unfragmented packets
+**Expected failure.** `KnownIssueUdpAndFragmentRulesPassLessThanToleratedRate` passes 775 of 1,000 pps once the unfragmented packets
 arrive in bursts. Whether the run on nftables had that cause is unknown.

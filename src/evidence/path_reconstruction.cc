@@ -64,7 +64,11 @@ class SamplePath {
     std::set<Asn> ingress_members;
     for (const PathStart& start : starts_) {
       entries[{start.match->link, start.kind}] = start.upstream_asn;
-      if (start.kind == EntryKind::kIngress) ingress_members.insert(start.match->link.asn);
+      // An outbound boundary cannot be limited either, so it needs the next member's link too.
+      if (start.kind == EntryKind::kIngress ||
+          (start.kind == EntryKind::kBoundary && !start.match->is_inbound())) {
+        ingress_members.insert(start.match->link.asn);
+      }
     }
     for (const LinkObservation* match : matches_) {
       if (match->is_inbound() && !match->is_edge() && ingress_members.contains(match->peer_asn)) {

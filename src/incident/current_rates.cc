@@ -19,13 +19,66 @@ double sum_other_vectors(std::span<const LinkTraffic> traffic, std::span<const T
   return pps;
 }
 
+// Returns the fraction of the samples of `filter` on `link`, by weight, that entered elsewhere.
+double measure_transit_fraction(const EvidenceWindow& window, const DirectedLink& link,
+                                const TrafficFilter& filter) {
+  constexpr size_t kSufficientSampleCount = 1024;
+  size_t sample_count = 0;
+  double total_weight = 0;
+  double transit_weight = 0;
+  for (const EvidenceWindow::Round& round : window.get_rounds() | std::views::reverse) {
+    const LinkObservation* observation = round.result->find_link(link);
+    if (observation == nullptr || sample_count >= kSufficientSampleCount) continue;
+    const auto starts_here = [&](uint32_t sample, EntryKind kind) {
+      const auto entry = round.attributions.find({link, kind});
+      return entry != round.attributions.end() &&
+             std::ranges::binary_search(entry->second.samples, sample);
+    };
+    const WeightedSamples& samples = round.result->get_samples();
+    for (const uint32_t sample : observation->matched_samples) {
+      if (!filter.matches(samples.samples[sample].input)) continue;
+      ++sample_count;
+      total_weight += samples.details[sample].weight;
+      if (!starts_here(sample, EntryKind::kIngress) && !starts_here(sample, EntryKind::kBoundary) &&
+          !starts_here(sample, EntryKind::kReentry))
+        transit_weight += samples.details[sample].weight;
+    }
+  }
+  return sample_count >= kMinGroupSampleCount && total_weight > 0 ? transit_weight / total_weight
+                                                                  : 0;
+}
+
+double estimate_lease_drops(const TrackedLease& lease) {
+  if (!lease.is_in_force() || !lease.count) return 0;
+  return std::max(0.0, lease.count->offered_pps - lease.status->limit().rate_pps());
+}
+
+// Returns `counted_pps`, the count of `filter` on `link`, without the transit of an outbound link.
+double subtract_transit(const RateSources& sources, const DirectedLink& link,
+                        const TrafficFilter& filter, double counted_pps) {
+  if (link.direction != wire::DIRECTION_OUT) return counted_pps;
+  const EvidenceWindow& window = sources.stream.window;
+  double passed_pps = counted_pps;
+  double transit_pps = 0;
+  // The samples lack what a rule drops, which is like what it passes.
+  for (const auto& [key, lease] : sources.leases.find_link_leases(link)) {
+    if (!may_overlap(filter, key.rule)) continue;
+    const double dropped_pps = std::min(passed_pps, estimate_lease_drops(lease));
+    passed_pps -= dropped_pps;
+    transit_pps += dropped_pps * measure_transit_fraction(window, link, key.rule);
+  }
+  transit_pps += passed_pps * measure_transit_fraction(window, link, filter);
+  return std::max(0.0, counted_pps - transit_pps);
+}
+
 double estimate_other_vector_pps(const RateSources& sources,
                                  const wire::IncidentFindings::Entry& entry, Vector vector) {
   const DirectedLink link = get_directed_link(entry);
   TrafficFilter filter = sources.filter;
   filter.vector = vector;
   if (const auto count = sources.counts.find_count(link, filter, sources.now)) {
-    return std::max(0.0, entry.offered_pps() - count->offered_pps);
+    return std::max(
+        0.0, entry.offered_pps() - subtract_transit(sources, link, filter, count->offered_pps));
   }
   for (const ConfirmedEntry& found : sources.stream.found.entries) {
     if (found.key.link == link)
@@ -38,9 +91,7 @@ double estimate_other_vector_pps(const RateSources& sources,
 double estimate_link_drops(const RateSources& sources, const DirectedLink& link) {
   double dropped_pps = 0;
   for (const auto& [key, lease] : sources.leases.find_link_leases(link)) {
-    if (lease.is_in_force() && lease.count)
-      dropped_pps =
-          std::max(dropped_pps, lease.count->offered_pps - lease.status->limit().rate_pps());
+    dropped_pps = std::max(dropped_pps, estimate_lease_drops(lease));
   }
   return dropped_pps;
 }
@@ -58,6 +109,27 @@ bool returns_loop(const EvidenceWindow& window, const DirectedLink& link) {
   return 2 * entry_count < match_count;
 }
 
+// Returns the fraction of the samples, by weight, that match none of `links`.
+double measure_unmatched_fraction(const EvidenceWindow& window,
+                                  std::span<const DirectedLink> links) {
+  double total_weight = 0;
+  double unmatched_weight = 0;
+  for (const EvidenceWindow::Round& round : window.get_rounds()) {
+    std::vector<bool> is_matched(round.result->get_sample_count());
+    for (const DirectedLink& link : links) {
+      const LinkObservation* observation = round.result->find_link(link);
+      if (observation == nullptr) continue;
+      for (const uint32_t sample : observation->matched_samples) is_matched[sample] = true;
+    }
+    for (size_t sample = 0; sample < is_matched.size(); ++sample) {
+      const double weight = round.result->get_samples().details[sample].weight;
+      total_weight += weight;
+      if (!is_matched[sample]) unmatched_weight += weight;
+    }
+  }
+  return total_weight > 0 ? unmatched_weight / total_weight : 1;
+}
+
 // The victim's probes count every pass of a routing loop, but a packet enters its member once.
 double estimate_delivered_pps(const RateSources& sources) {
   const double counted_pps = sources.victim.offered_pps;
@@ -68,15 +140,18 @@ double estimate_delivered_pps(const RateSources& sources) {
   if (looped_count < kMinGroupSampleCount) return counted_pps;
   const RoundResult& round = *window.get_rounds().back().result;
   const MemberObservation* origin = round.find_member(round.get_origin());
-  if (origin == nullptr || origin->has_unprobed_edge_links || !origin->unprobed_peers.empty())
-    return counted_pps;
+  if (origin == nullptr) return counted_pps;
   double arriving_pps = 0;
+  std::vector<DirectedLink> arrival_links;
   for (const LinkObservation& link : origin->links) {
     if (!link.is_inbound() || (link.is_edge() && returns_loop(window, link.link))) continue;
     const auto count = sources.counts.find_count(link.link, sources.filter, sources.now);
     if (!count) return counted_pps;
     arriving_pps += std::max(0.0, count->offered_pps - estimate_link_drops(sources, link.link));
+    arrival_links.push_back(link.link);
   }
+  if (origin->has_unprobed_edge_links || !origin->unprobed_peers.empty())
+    arriving_pps += counted_pps * measure_unmatched_fraction(window, arrival_links);
   return std::min(counted_pps, arriving_pps);
 }
 
@@ -94,7 +169,9 @@ void add_current_rates(const RateSources& sources, wire::IncidentFindings& findi
     const bool is_first_entry =
         entries != &findings.reentries() && entries != &findings.boundaries();
     for (wire::IncidentFindings::Entry& entry : *entries) {
-      entry.set_is_offered_unknown(lacks_count(get_directed_link(entry)));
+      const DirectedLink link = get_directed_link(entry);
+      entry.set_is_offered_unknown(lacks_count(link));
+      entry.set_offered_pps(subtract_transit(sources, link, sources.filter, entry.offered_pps()));
       if (is_first_entry && entry.direction() == wire::DIRECTION_IN)
         entering_pps += entry.offered_pps();
       if (has_one_vector) {

@@ -83,6 +83,19 @@ void end_lease(TrackedLease& lease, wire::LeaseState state, TimePoint now) {
   if (lease.status) lease.status->set_state(state);
 }
 
+void record_own_count(const DirectedLink& link, TrackedLease& lease) {
+  if (link.direction != wire::DIRECTION_OUT || !lease.count) return;
+  const double own_fraction = 1 - lease.sum_upstream_fractions(link);
+  auto& peaks = lease.own_peaks;
+  if (peaks.empty() && own_fraction == 1) return;
+  const TimePoint time = lease.count->time;
+  const double own_pps = std::max(0.0, own_fraction) * lease.count->offered_pps;
+  std::erase_if(peaks, [&](const auto& peak) {
+    return peak.time < time - kRetentionWindow || peak.own_pps <= own_pps;
+  });
+  peaks.push_back({time, own_pps, lease.count->offered_pps});
+}
+
 // Of a link's rules for one vector that may match the same packets, only the one with the highest
 // rate counts.
 template <typename Function>
@@ -145,6 +158,18 @@ double TrackedLease::get_total_pps() const {
 double TrackedLease::get_passed_fraction() const {
   const double pps = count ? std::max(count->peak_pps, count->offered_pps) : 0;
   return pps > 0 ? std::min(1.0, requested.rate_pps() / pps) : 0;
+}
+
+double TrackedLease::sum_upstream_fractions(const DirectedLink& link) const {
+  double sum = 0;
+  for (const auto& [other, fraction] : overlaps) {
+    if (other.link != link) sum += fraction;
+  }
+  return sum;
+}
+
+double TrackedLease::bound_own_peak_pps() const {
+  return own_peaks.empty() ? INFINITY : own_peaks.front().own_pps;
 }
 
 void LeaseController::apply_settings(const IncidentSettings& settings) {
@@ -403,6 +428,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
       lease.is_foreign_override = false;
       lease.count = limit->count;
       lease.overlaps = limit->overlaps;
+      record_own_count(key.link, lease);
       lease.max_offered_pps = std::max(lease.max_offered_pps, limit->get_peak_pps());
       lease.legitimate_loss = limit->legitimate_loss;
       if (lease.count) {
@@ -638,15 +664,9 @@ bool LeaseController::has_held_lease(const LimitKey& key) const {
   });
 }
 
-bool LeaseController::has_unenforced_limit(Asn asn, TimePoint time) const {
-  return std::ranges::any_of(find_member_leases(leases_, asn), [&](const auto& element) {
-    const TrackedLease& lease = element.second;
-    return lease.is_desired && !lease.is_in_force() && lease.state_time <= time;
-  });
-}
-
 bool LeaseController::enforces_all_limits(Asn asn) const {
-  return !find_member_leases(leases_, asn).empty() && !has_unenforced_limit(asn, TimePoint::max());
+  const auto leases = find_member_leases(leases_, asn) | std::views::values;
+  return !leases.empty() && std::ranges::none_of(leases, &TrackedLease::is_unenforced);
 }
 
 const wire::EnforcementReport& LeaseController::get_report(Asn asn) const {
@@ -674,7 +694,7 @@ double LeaseController::get_exclusive_peak_pps(const DirectedLink& link, const T
     if (is_selected && !is_selected({other.link, other.rule, incident_id_})) continue;
     exclusive_pps -= std::min(fraction * peak_pps, get_entering_pps(find_counted_lease(other)));
   }
-  return std::max(0.0, exclusive_pps);
+  return std::clamp(exclusive_pps, 0.0, lease.bound_own_peak_pps());
 }
 
 double LeaseController::sum_peak_pps(const LeaseSelector& is_selected) const {

@@ -37,6 +37,12 @@ struct FloodPause {
 // those of a wider vector on the same link.
 using LimitOverlaps = std::map<LimitKey, double>;
 
+struct OwnCount {
+  TimePoint time;
+  double own_pps = 0;
+  double total_pps = 0;  // With the transit.
+};
+
 struct DesiredLimit {
   wire::Limit limit;
   const SampleSet* evidence = nullptr;      // Without it, an existing lease can only be renewed.
@@ -87,6 +93,9 @@ struct TrackedLease {
   TimePoint drop_time = state_time;  // When the rule's drop counter last changed.
   std::optional<LinkCount> count;
   LimitOverlaps overlaps;
+  // For an outbound link that has had transit: its counts without that transit, within the
+  // retention window. Each is higher than all later ones.
+  std::vector<OwnCount> own_peaks;
   FloodPause pause;
   double max_offered_pps = 0;  // Of all counts.
   std::optional<double> min_peak_pps;
@@ -94,6 +103,7 @@ struct TrackedLease {
   uint64_t reported_drop_count = 0;  // At `drop_time`.
 
   bool is_in_force() const;
+  bool is_unenforced() const { return is_desired && !is_in_force(); }
   // The member keeps the lease: it is in force, pending, awaiting approval or in dry run.
   bool is_held() const;
   // The member decided not to enforce the lease, at least for now.
@@ -102,6 +112,10 @@ struct TrackedLease {
   double get_total_pps() const;  // With the classes.
   double get_passed_fraction()
       const;  // Of the peak count, by the requested rate. 0 without a count.
+  double sum_upstream_fractions(const DirectedLink& link) const;  // `link` is the lease's.
+  // The peak of the count may include transit that has since been limited or rerouted, so a current
+  // fraction of it can exceed this bound on the link's own flood.
+  double bound_own_peak_pps() const;
 };
 
 class LeaseController {
@@ -151,8 +165,6 @@ class LeaseController {
   // Returns null unless a lease with this rule has a count.
   const TrackedLease* find_counted_lease(const LimitKey& key) const;
   bool has_held_lease(const LimitKey& key) const;
-  // True if a limit at `asn` has been desired but not in force since `time`.
-  bool has_unenforced_limit(Asn asn, TimePoint time) const;
   // The member has at least one lease, and all are in force.
   bool enforces_all_limits(Asn asn) const;
   bool allows_fallback(Asn asn) const { return get_report(asn).allows_fallback(); }

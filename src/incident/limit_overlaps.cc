@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "common/protocol_limits.h"
+
 namespace bifrost {
 namespace {
 
@@ -67,9 +69,10 @@ std::vector<const DirectedLink*> list_first_entries(const EvidenceWindow::Round&
 }
 
 OverlapTally count_overlaps(const EvidenceWindow& window, const LimitKey& key,
-                            const OverlapCandidates& candidates) {
+                            const OverlapCandidates& candidates, double sufficient_count) {
   OverlapTally tally;
-  for (const EvidenceWindow::Round& round : window.get_rounds()) {
+  for (const EvidenceWindow::Round& round : window.get_rounds() | std::views::reverse) {
+    if (static_cast<double>(tally.sample_count) >= sufficient_count) break;
     const LinkObservation* observation = round.result->find_link(key.link);
     if (observation == nullptr) continue;
     std::vector<const DirectedLink*> entries;
@@ -98,12 +101,21 @@ OverlapTally count_overlaps(const EvidenceWindow& window, const LimitKey& key,
   return tally;
 }
 
+// An outbound link's own flood takes the share of transit that has left, so only the newest samples
+// count. Returns how many give the transit's rate to within about 6% of the rule's rate.
+double get_sufficient_sample_count(const DirectedLink& link, const TrackedLease* lease) {
+  constexpr double kSamplesPerRuleRate = 256;
+  if (link.direction != wire::DIRECTION_OUT || lease == nullptr || !lease->count) return INFINITY;
+  return kSamplesPerRuleRate *
+         std::max(1.0, lease->count->offered_pps / std::max(1.0, lease->requested.rate_pps()));
+}
+
 // Uses the first stream that has enough samples, or else the victim's own.
 OverlapTally count_overlaps(std::span<SampleStream* const> streams, const LimitKey& key,
-                            const OverlapCandidates& candidates) {
+                            const OverlapCandidates& candidates, double sufficient_count) {
   OverlapTally own_tally;
   for (const SampleStream* stream : streams) {
-    OverlapTally tally = count_overlaps(stream->window, key, candidates);
+    OverlapTally tally = count_overlaps(stream->window, key, candidates, sufficient_count);
     if (tally.sample_count >= kMinGroupSampleCount) return tally;
     if (stream == streams.front()) own_tally = std::move(tally);
   }
@@ -150,6 +162,23 @@ LimitOverlaps update_overlaps(LimitOverlaps previous, const LimitKey& key,
   return overlaps;
 }
 
+// Counts are newer than samples. If they have fallen by no more than the sampled transit, returns
+// the fraction of it that they leave beside the link's own flood. Otherwise returns 1.
+double estimate_remaining_transit(const DirectedLink& link, const TrackedLease& lease) {
+  constexpr double kMaxCountError = 0.05;
+  if (!lease.count) return 1;
+  const LinkCount& count = *lease.count;
+  const auto own = std::ranges::find_if(
+      lease.own_peaks, [&](const auto& peak) { return peak.time >= count.time - kEvidenceWindow; });
+  if (own == lease.own_peaks.end()) return 1;
+  const double transit_pps = lease.sum_upstream_fractions(link) * count.offered_pps;
+  const double error_pps = kMaxCountError * own->own_pps;
+  const double remaining_pps = count.offered_pps - own->own_pps;
+  const double fall_pps = own->total_pps - count.offered_pps;
+  if (std::min(transit_pps, fall_pps) <= 2 * error_pps || remaining_pps < -3 * error_pps) return 1;
+  return std::clamp((remaining_pps + error_pps) / transit_pps, 0.0, 1.0);
+}
+
 }  // namespace
 
 bool has_transit(const DirectedLink& link, wire::Placement placement) {
@@ -162,8 +191,10 @@ void measure_overlaps(std::span<SampleStream* const> streams, const LeaseControl
     const OverlapCandidates candidates = list_candidates(limits, key);
     if (candidates.wider_limits.empty() && candidates.upstream_limits.empty()) continue;
     const TrackedLease* lease = leases.find_counted_lease(key);
+    OverlapTally tally =
+        count_overlaps(streams, key, candidates, get_sufficient_sample_count(key.link, lease));
     limit.overlaps = update_overlaps(lease == nullptr ? LimitOverlaps() : lease->overlaps, key,
-                                     candidates, count_overlaps(streams, key, candidates), leases);
+                                     candidates, std::move(tally), leases);
   }
 }
 
@@ -171,6 +202,7 @@ double sum_traversing_pps(const LeaseController& leases, const LimitKey& key, do
                           bool includes_other_vectors) {
   const TrackedLease* lease = leases.find_counted_lease(key);
   if (lease == nullptr || !lease->count) return judged_pps;
+  judged_pps = std::min(judged_pps, lease->bound_own_peak_pps());
   double sum_pps = judged_pps;
   if (includes_other_vectors && leases.applies_all_rules(key.link)) {
     for (const TrackedLease& other : leases.find_link_leases(key.link) | std::views::values) {
@@ -184,7 +216,8 @@ double sum_traversing_pps(const LeaseController& leases, const LimitKey& key, do
     const TrackedLease* upstream = leases.find_counted_lease(other);
     if (other.rule != key.rule || upstream == nullptr) continue;
     // Only a part of that flood may take this link.
-    const double arriving_pps = fraction * lease->count->offered_pps;
+    const double arriving_pps =
+        fraction * lease->count->offered_pps * estimate_remaining_transit(key.link, *lease);
     const double passed_fraction = upstream->is_in_force() ? upstream->get_passed_fraction() : 1;
     if (passed_fraction == 0) continue;
     sum_pps += std::min(arriving_pps / passed_fraction,

@@ -102,6 +102,10 @@ bool is_narrower_vector(const TrafficFilter& rule, const TrafficFilter& filter) 
          rule.destination == filter.destination && may_overlap(filter, rule);
 }
 
+bool may_share_vector(const TrafficFilter& first, const TrafficFilter& second) {
+  return may_overlap(first, second) || may_overlap(second, first);
+}
+
 // Returns the count of the filter of `group` on `link`, with the packets of the earlier groups.
 std::optional<LinkCount> count_filter(const LinkCounts& counts, const DirectedLink& link,
                                       std::span<const TrafficGroup> groups,
@@ -183,12 +187,19 @@ class LimitPlanner {
       leased_rules_.insert(key.rule);
       if (key.rule.destination != input.settings.filter.destination && lease.is_held())
         host_leases_.emplace_back(key, lease);
+      if (lease.is_in_force() && !input.counts.find_count(key.link, key.rule, now_))
+        uncounted_leases_.emplace_back(key, lease);
     }
   }
 
   LimitPlan plan_limits() {
     for (const SampleStream* stream : input_.streams) {
-      for (const ConfirmedEntry& entry : stream->found.entries) judge_entry(*stream, entry);
+      // An adjacent link needs the verdicts on the boundaries behind it.
+      for (const bool is_adjacent : {false, true}) {
+        for (const ConfirmedEntry& entry : stream->found.entries) {
+          if ((entry.key.kind == EntryKind::kAdjacent) == is_adjacent) judge_entry(*stream, entry);
+        }
+      }
     }
     for (const auto& [key, lease] : input_.leases.get_leases()) {
       if (lease.is_held()) keep_limit({key.link, key.rule}, lease);
@@ -233,16 +244,62 @@ class LimitPlanner {
     return choice == nullptr ? LinkOverride::MODE_AUTOMATIC : choice->mode();
   }
 
-  bool may_limit(const ConfirmedEntry& entry) const {
+  // True if `predicate` holds for a lease at `asn` that may match the same packets as `rule`.
+  template <typename Predicate>
+  bool has_related_lease(Asn asn, const TrafficFilter& rule, Predicate predicate) const {
+    const LeaseController::Leases& leases = input_.leases.get_leases();
+    for (auto lease = leases.lower_bound({.link = {.asn = asn}});
+         lease != leases.end() && lease->first.link.asn == asn; ++lease) {
+      if (predicate(lease->second) && may_share_vector(lease->first.rule, rule)) return true;
+    }
+    return false;
+  }
+
+  // True if such a lease has been desired but not in force since `time`.
+  bool has_unenforced_limit(Asn asn, const TrafficFilter& rule, TimePoint time) const {
+    return has_related_lease(asn, rule, [&](const TrackedLease& lease) {
+      return lease.is_unenforced() && lease.state_time <= time;
+    });
+  }
+
+  // A lease whose probe is down still limits its flood, and what it passes needs no fallback.
+  void record_boundary_flood(const SampleStream& stream, const ConfirmedEntry& entry,
+                             size_t group_index) {
+    if (entry.key.kind != EntryKind::kBoundary || entry.key.link.direction != wire::DIRECTION_OUT ||
+        stream.source != SampleSource::kVictim || !entry.is_in_latest_round ||
+        entry.confirmed_duration < kFallbackDelay) {
+      return;
+    }
+    const TrafficFilter& filter = stream.found_groups[group_index].filter;
+    double passed_pps = 0;
+    for (const auto& [key, lease] : uncounted_leases_) {
+      if (may_share_vector(key.rule, filter))
+        passed_pps += std::max(lease.get_total_pps(), lease.status->limit().rate_pps());
+    }
+    if (entry.traffic[group_index].get_rate_pps() <= kMinEvasionFactor * passed_pps) return;
+    const Asn next_asn =
+        stream.window.get_rounds().back().result->find_link(entry.key.link)->peer_asn;
+    boundary_floods_[{entry.key.link.asn, next_asn}].insert(filter);
+  }
+
+  bool needs_fallback(const ConfirmedEntry& adjacent, const TrafficFilter& rule) const {
+    if (has_unenforced_limit(adjacent.upstream_asn, rule, now_ - kFallbackDelay)) return true;
+    const auto floods = boundary_floods_.find({adjacent.upstream_asn, adjacent.key.link.asn});
+    return floods != boundary_floods_.end() &&
+           std::ranges::any_of(floods->second, [&](const TrafficFilter& flood) {
+             return may_share_vector(flood, rule);
+           });
+  }
+
+  bool may_limit(const ConfirmedEntry& entry, const TrafficFilter& rule) const {
     const DirectedLink& link = entry.key.link;
     if (entry.key.kind <= EntryKind::kReentry) return true;
     if (link.direction != wire::DIRECTION_IN || !input_.leases.allows_fallback(link.asn) ||
         !entry.is_in_latest_round) {
       return false;
     }
-    return entry.key.kind == EntryKind::kBoundary
-               ? entry.confirmed_duration >= kFallbackDelay
-               : input_.leases.has_unenforced_limit(entry.upstream_asn, now_ - kFallbackDelay);
+    return entry.key.kind == EntryKind::kBoundary ? entry.confirmed_duration >= kFallbackDelay
+                                                  : needs_fallback(entry, rule);
   }
 
   // The sources' samples are taken at different points of the path, and each may miss some. A
@@ -512,8 +569,7 @@ class LimitPlanner {
 
   void judge_entry(const SampleStream& stream, const ConfirmedEntry& entry) {
     const DirectedLink& link = entry.key.link;
-    const bool is_limit_allowed = may_limit(entry);
-    if (entry.key.kind == EntryKind::kAdjacent && !is_limit_allowed) return;
+    if (entry.key.kind == EntryKind::kAdjacent && !may_limit(entry, input_.settings.filter)) return;
     JudgedEntry judged{.kind = is_reentry(stream, entry) ? EntryKind::kReentry : entry.key.kind,
                        .upstream_asn = entry.upstream_asn,
                        .confirmation = entry.confirmation};
@@ -560,6 +616,7 @@ class LimitPlanner {
         judgement.flood_time = get_flood_time(judgement, evidence);
         plan_.flood_time = std::max(plan_.flood_time, judgement.flood_time);
         plan_.vectors.insert(group.filter.vector);
+        record_boundary_flood(stream, entry, index);
       }
       judged.normal_count += traffic.complete_count;
       judged.suspect_count += group.is_signature ? traffic.sample_count - traffic.complete_count
@@ -576,7 +633,7 @@ class LimitPlanner {
       const bool has_own_rule =
           decision.filter == group.filter &&
           group.filter.pattern.sources.size() <= HeaderPattern::kMaxSourceCount;
-      if (is_limit_allowed && (!group.is_solicited || has_own_rule))
+      if (may_limit(entry, group.filter) && (!group.is_solicited || has_own_rule))
         add_judgement({link, decision.filter}, judgement);
     }
     const bool is_listed = entry.key.kind <= EntryKind::kReentry ||
@@ -758,7 +815,7 @@ class LimitPlanner {
     bool is_superseded = false;
     for (const ConfirmedEntry& entry : input_.streams.front()->found.entries) {
       if (entry.key.link != link) continue;
-      if (may_limit(entry)) return false;
+      if (may_limit(entry, input_.settings.filter)) return false;
       is_superseded |= entry.key.kind == EntryKind::kAdjacent &&
                        input_.leases.enforces_all_limits(entry.upstream_asn);
     }
@@ -773,10 +830,10 @@ class LimitPlanner {
       for (const ConfirmedEntry& entry : stream->found.entries) {
         if (entry.key.link != key.link) continue;
         if (entry.key.kind != EntryKind::kAdjacent) {
-          if (stream->source == SampleSource::kVictim || may_limit(entry)) return false;
+          if (stream->source == SampleSource::kVictim || may_limit(entry, key.rule)) return false;
           continue;
         }
-        if (input_.leases.has_unenforced_limit(entry.upstream_asn, TimePoint::max())) return false;
+        if (has_unenforced_limit(entry.upstream_asn, key.rule, TimePoint::max())) return false;
         // A boundary inside that member stands for entries that no probe shows.
         if (std::ranges::any_of(stream->found.entries, [&](const ConfirmedEntry& other) {
               const auto judged = plan_.entries.find(other.key.link);
@@ -1299,6 +1356,9 @@ class LimitPlanner {
   // A member can report thousands of entries, so no step for one entry iterates over all leases.
   std::set<TrafficFilter> leased_rules_;
   std::vector<std::pair<const LeaseKey&, const TrackedLease&>> host_leases_;  // Only held ones.
+  std::vector<std::pair<const LeaseKey&, const TrackedLease&>> uncounted_leases_;  // In force.
+  // The unlimited floods at outbound boundaries, by their sending and their receiving member.
+  std::map<std::pair<Asn, Asn>, std::set<TrafficFilter>> boundary_floods_;
   std::map<LimitKey, Judgement> judgements_;
   LimitPlan plan_;
 };

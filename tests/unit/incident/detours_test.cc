@@ -137,16 +137,18 @@ TEST_F(RoutingLoopTest, IncidentRatesCountEachPacketOnce) {
   EXPECT_NEAR(get_view().findings.delivered_pps(), 500, 100);
 }
 
-TEST_F(RoutingLoopTest, KnownIssueRatesCountEveryPassBesideAnUnprobedLink) {
+TEST_F(RoutingLoopTest, RatesCountOnePassBesideAnUnprobedLink) {
   unprobed_ends_ = {"a-edge@a"};
   policies_['c'].requesters[get_asn('a')].mode = wire::POLICY_MODE_DRY_RUN;
   start_alliance();
   add_flow(append_loop(kFromC), 500);
   open_incident();
   run_for(10s);
-  const double pps = get_view().findings.delivered_pps();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(pps, 500, 100), "pps");
-  EXPECT_NEAR(pps / 11, 500, 100);  // Each packet crosses a-victim 11 times toward the victim.
+  EXPECT_NEAR(get_view().findings.delivered_pps(), 500, 100);
+  set_tolerated_pps(100'000);
+  add_flow({"a-edge", "a-victim"}, 1500);
+  run_for(15s);
+  EXPECT_NEAR(get_view().findings.delivered_pps(), 2000, 500);
 }
 
 TEST_F(RoutingLoopTest, SecondLinkThatReturnsThePacketsIsNoEntry) {

@@ -105,16 +105,48 @@ TEST_F(FallbackTest, LiftKeepsFallbackOfAnEntryWhoseProbeIsDown) {
   expect_limits_throughout({"b-c"}, 15s);
 }
 
-TEST_F(FallbackTest, KnownIssueEntryWhoseProbeIsDownGetsNoFallback) {
+TEST_F(FallbackTest, EntryWhoseProbeIsDownGetsAFallback) {
   start_with_dry_run_at_c();
   kill_probe("c-edge2@c");
   add_flow(kFromC2, 500);
   open_incident();
   run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"b-c"}), "Which is: {}");
+  EXPECT_EQ(get_limited_links(), Names{"b-c"});
 }
 
-TEST_F(FallbackTest, KnownIssueLiftKeepsFallbackBesideAnotherVector) {
+TEST_F(FallbackTest, EndsWhenProbeOfEntryReturns) {
+  start_alliance();
+  kill_probe("c-edge2@c");
+  add_flow(kFromC2, 500);
+  open_incident();
+  run_for(15s);
+  ASSERT_EQ(get_limited_links(), Names{"b-c"});
+  start_probe("c-edge2@c");
+  run_for(30s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge2"});
+}
+
+TEST_F(FallbackTest, LimitedEntryThatLosesItsProbeGetsNone) {
+  start_alliance();
+  add_flow(kFromC2, 500);
+  open_tolerant_incident(200);
+  run_for(5s);
+  kill_probe("c-edge2@c");
+  expect_limits_throughout({"c-edge2"}, 30s);
+}
+
+TEST_F(FallbackTest, ClientsWhoseProbeIsDownGetNone) {
+  traffic_.are_answers_visible = true;
+  add_clients(kFromC2, 50);
+  start_alliance();
+  kill_probe("c-edge2@c");
+  add_flow(kFromC, 500);
+  open_tolerant_incident(200);
+  run_for(5s);
+  expect_limits_throughout({"c-edge"}, 20s);
+}
+
+TEST_F(FallbackTest, LiftEndsFallbackBesideAnotherVector) {
   start_with_dry_run_at_c();
   const Flow& lifted_flood = add_flow(kFromC, 1000);
   add_flow(kFromC2, 1000).spec.vector = wire::VECTOR_UDP;
@@ -127,7 +159,8 @@ TEST_F(FallbackTest, KnownIssueLiftKeepsFallbackBesideAnotherVector) {
   run_for(5s);
   const size_t dropped_count = lifted_flood.dropped_count;
   run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lifted_flood.dropped_count, dropped_count), "dropped_count");
+  EXPECT_EQ(lifted_flood.dropped_count, dropped_count);
+  EXPECT_EQ(get_rule("b-c").match.filter.vector, wire::VECTOR_UDP);
 }
 
 TEST_F(FallbackTest, PassesItsShareOfToleratedRate) {
@@ -178,6 +211,37 @@ TEST_F(OverlappingLimitsTest, OutboundLimitGetsNoShareOfFloodOnAnotherPath) {
   open_tolerant_incident(600);
   run_for(20s);
   EXPECT_NEAR(measure_total_pps(), 570, 70);
+}
+
+TEST_F(OverlappingLimitsTest, OutboundLimitGetsShareOfSplitFloodOnce) {
+  unprobed_ends_ = {"a-edge@a"};
+  has_second_victim_link_ = true;
+  start_alliance();
+  add_flow({"a-edge", "a-victim"}, 1000);
+  add_flow(kFromD, 1500);
+  add_flow({"d-edge", "a-d", "a-victim2"}, 1500);
+  open_tolerant_incident(800);
+  run_for(5s);
+  ASSERT_EQ(get_limited_links(), (Names{"a-victim", "d-edge"}));
+  for (int step = 0; step < 3; ++step) EXPECT_NEAR(measure_total_pps(), 800, 100) << step;
+}
+
+TEST_F(OverlappingLimitsTest, OutboundLimitLosesShareOfReroutedFlood) {
+  unprobed_ends_ = {"a-edge@a"};
+  has_second_victim_link_ = true;
+  start_alliance();
+  add_flow({"a-edge", "a-victim"}, 1000);
+  Flow& transit = add_flow(kFromD, 3000);
+  Flow& rerouted = add_flow({"d-edge", "a-d", "a-victim2"}, 0);
+  open_tolerant_incident(800);
+  run_for(10s);
+  ASSERT_EQ(get_limited_links(), (Names{"a-victim", "d-edge"}));
+  std::swap(transit.pps, rerouted.pps);
+  run_for(4s);
+  for (int step = 0; step < 3; ++step) EXPECT_NEAR(measure_total_pps(3s), 780, 100) << step;
+  std::swap(transit.pps, rerouted.pps);
+  run_for(12s);
+  EXPECT_NEAR(measure_total_pps(), 780, 100);
 }
 
 TEST_F(OverlappingLimitsTest, FragmentsOfUdpFloodCountOnce) {
@@ -256,7 +320,7 @@ TEST_F(OverlappingLimitsTest, KnownIssueMovedFloodLeavesHalfOfCapacityUnused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered_pps, 800), "delivered_pps");
 }
 
-TEST_F(OverlappingLimitsTest, KnownIssueOutboundOfferedRateIncludesTransit) {
+TEST_F(OverlappingLimitsTest, OutboundOfferedRateExcludesTransit) {
   unprobed_ends_ = {"b-edge@b"};
   policies_['c'].defaults.mode = wire::POLICY_MODE_DRY_RUN;
   start_alliance();
@@ -273,8 +337,8 @@ TEST_F(OverlappingLimitsTest, KnownIssueOutboundOfferedRateIncludesTransit) {
   ASSERT_NEAR(get_offered_pps(), 1000, 150);
   add_flow(kFromC, 1000);
   run_for(15s);
-  ASSERT_THAT(get_offered_pps(), testing::AllOf(testing::Gt(850), testing::Lt(2300)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_offered_pps(), 1700), "get_offered_pps");
+  // The rule passes about 100 samples in an evidence window.
+  EXPECT_NEAR(get_offered_pps(), 1000, 300);
 }
 
 TEST_F(OverlappingLimitsTest, KnownIssueUdpAndFragmentRulesPassLessThanToleratedRate) {
