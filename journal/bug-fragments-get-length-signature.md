@@ -4,6 +4,9 @@
 
 **Cause:** Later fragments have no port, so a length that also matches some clients covers more of the flood than its source port.
 
-**Not fixed,** and no fix was tried. A `udp` incident would have to leave its fragments to a rule for that vector.
+**Fix:** "UDP fragments" replaces such a length if they are most of its packets and the normal traffic has none. The unfragmented packets get their own signature.
 
-**Test:** `LabelsTest.KnownIssueFragmentedReflectionGetsALengthRuleThatMatchesClients`.
+**Cost:** Beside a `fragment` incident, a link can have two rules on fragments. A victim with normal UDP fragments still gets the length.
+A back end that cannot match a protocol gets the plain rule.
+
+**Test:** `LabelsTest.FragmentedReflectionGetsNoLengthRuleThatMatchesClients`.

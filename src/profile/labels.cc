@@ -346,6 +346,7 @@ class VectorLabeller {
     if (!best && has_rare_ports_ && signatures_.empty() && !resembles_transfer(rest_))
       best = plain_.filter;
     if (!best) return false;
+    if (const auto fragments = find_fragment_signature(*best)) best = *fragments;
     // The victim's ceiling is exceeded only with what a plain limit drops, perhaps on another link.
     const PacketPointers matched = select_packets(rest_, *best);
     const bool may_be_transfer = resembles_transfer(matched) && !exceeds_ceiling(matched, 1);
@@ -577,6 +578,27 @@ class VectorLabeller {
     return count_handshakes(packets, Handshake::kIncomplete) >=
            kMinGroupSampleCount +
                kNormalCountFactor * count_handshakes(packets, Handshake::kComplete);
+  }
+
+  // Later fragments have no port, so a length covers more of a fragmented flood than its port does.
+  // Returns the UDP fragments if they are most of what `signature` matches and, unlike it, match no
+  // normal packet.
+  std::optional<TrafficFilter> find_fragment_signature(const TrafficFilter& signature) const {
+    if (plain_.filter.vector != wire::VECTOR_UDP || signature.source_port ||
+        signature.destination_port ||
+        (!signature.upper_layer_length && !signature.pattern.upper_layer_lengths) ||
+        select_packets(normal_, signature).empty()) {
+      return std::nullopt;
+    }
+    TrafficFilter fragments = plain_.filter;
+    fragments.vector = wire::VECTOR_FRAGMENT;
+    fragments.pattern.protocol = kProtocolUdp;
+    const PacketPointers matched = select_packets(rest_, signature);
+    if (!select_packets(normal_, fragments).empty() ||
+        2 * sum_weights(select_packets(matched, fragments)) <= sum_weights(matched)) {
+      return std::nullopt;
+    }
+    return fragments;
   }
 
   // A new client's prefix is as dense and as unknown as a flood's, so each must prove to be one.

@@ -142,6 +142,10 @@ void IncidentTraffic::generate_packets(Sender& sender,
   sender.source->generate_packets(0, 1, loop_.now(), generated);
   for (lab::Packet& packet : generated) {
     if (flow.payload_prefix) packet.spec.payload_prefix = *flow.payload_prefix;
+    if (flow.has_random_protocols) {
+      packet.spec.protocol = 64 + random() % 64;
+      packet.spec.payload_size += 8;  // In place of the UDP header.
+    }
     if (flow.tcp_sequence) {
       packet.spec.tcp_sequence = *flow.tcp_sequence;
       packet.spec.tcp_acknowledgment = 1;

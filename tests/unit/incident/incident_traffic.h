@@ -40,7 +40,8 @@ class IncidentTraffic {
     std::string ack_link;  // If not empty, replaces the last link of `path` for clients' ACKs.
     Path answer_path;      // If not empty, the SYN-ACKs cross it in reverse instead of `path`.
     bool is_answered = true;
-    Duration answer_delay{};  // Of the SYN-ACKs, after they have left the alliance.
+    bool has_random_protocols = false;  // From 64 to 127.
+    Duration answer_delay{};            // Of the SYN-ACKs, after they have left the alliance.
     size_t delivered_count = 0;
     size_t dropped_count = 0;
     lab::ConnectionCounts connections;

@@ -259,6 +259,27 @@ TEST_F(OverlappingLimitsTest, FragmentsOfUdpFloodCountOnce) {
   EXPECT_NEAR(get_view().findings.offered_pps(), 2000, 200);
 }
 
+TEST_F(OverlappingLimitsTest, RuleOnAllTrafficReportsLossOfClients) {
+  data_plane_traits_['c'] = {.features = 0};
+  const Flow& clients = add_udp_flow(kFromC, 200);
+  start_alliance();
+  add_udp_flow(kFromC, 4000).has_random_protocols = true;
+  Alert alert = make_alert();
+  alert.filter.vector = wire::VECTOR_ANY;
+  open_incident(alert);
+  run_for(3s);
+  // The three most frequent protocols change, and each new one's count starts from nothing.
+  for (int second = 0; second < 15; ++second) {
+    const double loss = 1 - measure_delivered_pps(clients, 1s) / clients.pps;
+    ASSERT_GT(loss, 0.5);
+    double reported_loss = 0;
+    const IncidentView view = get_view();
+    for (const auto& lease : view.findings.limits())
+      reported_loss = std::max(reported_loss, lease.legitimate_loss_fraction());
+    EXPECT_NEAR(reported_loss, loss, 0.2) << second;
+  }
+}
+
 TEST_F(OverlappingLimitsTest, PlainUdpRulePassesShareOfDnsFlood) {
   add_udp_flow(kFromC, 10);
   start_alliance();

@@ -333,7 +333,7 @@ TEST_F(LabelsTest, KnownIssueFloodOfManyProtocolsGetsARuleOnAllTraffic) {
       "rate of any");
 }
 
-TEST_F(LabelsTest, KnownIssueFragmentedReflectionGetsALengthRuleThatMatchesClients) {
+TEST_F(LabelsTest, FragmentedReflectionGetsNoLengthRuleThatMatchesClients) {
   filter_.vector = wire::VECTOR_UDP;
   add_clients(wire::VECTOR_UDP, 256);
   add_packets(normal_.packets, wire::VECTOR_UDP, 24, 24,
@@ -346,9 +346,16 @@ TEST_F(LabelsTest, KnownIssueFragmentedReflectionGetsALengthRuleThatMatchesClien
       spec.payload_size = offset == 0 ? 1200 : 1208;
     });
   }
-  const TrafficGroup group = get_groups().front();
-  ASSERT_TRUE(group.is_signature);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(normal_.packets.back().fits(group.filter)), "fits");
+  EXPECT_THAT(describe_groups(), ElementsAre("fragment, protocol 17"));
+  EXPECT_FALSE(normal_.packets.back().fits(get_groups().front().filter));
+  // The reflection's unfragmented packets get a signature of their own.
+  add_flood(wire::VECTOR_UDP, 2000, [](PacketSpec& spec) {
+    spec.source_port = 123;
+    spec.payload_size = 1200;
+  });
+  EXPECT_THAT(describe_groups(), testing::Contains(testing::HasSubstr("123")));
+  for (const TrafficGroup& group : get_groups())
+    EXPECT_FALSE(group.is_signature && normal_.packets.back().fits(group.filter));
 }
 
 TEST_F(LabelsTest, SamplingErrorOfCeilingsHidesNoNewVector) {
