@@ -715,7 +715,7 @@ bool IncidentDriver::reconcile_limits() {
   const bool has_new_name = record_.record_plan(settings_.id, plan, leases_);
   aggregate_scope_.remove_unneeded_limits(plan.limits, now);
   enclosing_rules_.remove_covered_limits(plan.limits);
-  measure_overlaps(streams_, leases_, plan.limits);
+  measure_overlaps(streams_, leases_, counts_, now, plan.limits);
   if (!callbacks_.is_suspended()) leases_.send_orders(plan.limits, !callbacks_.may_lack_close());
   return has_new_name;
 }

@@ -93,7 +93,7 @@ void record_own_count(const DirectedLink& link, TrackedLease& lease) {
   std::erase_if(peaks, [&](const auto& peak) {
     return peak.time < time - kRetentionWindow || peak.own_pps <= own_pps;
   });
-  peaks.push_back({time, own_pps, lease.count->offered_pps});
+  peaks.push_back({time, own_pps});
 }
 
 // Of a link's rules for one vector that may match the same packets, only the one with the highest

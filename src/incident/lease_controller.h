@@ -40,7 +40,6 @@ using LimitOverlaps = std::map<LimitKey, double>;
 struct OwnCount {
   TimePoint time;
   double own_pps = 0;
-  double total_pps = 0;  // With the transit.
 };
 
 struct DesiredLimit {

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "common/protocol_limits.h"
-
 namespace bifrost {
 namespace {
 
@@ -69,10 +67,9 @@ std::vector<const DirectedLink*> list_first_entries(const EvidenceWindow::Round&
 }
 
 OverlapTally count_overlaps(const EvidenceWindow& window, const LimitKey& key,
-                            const OverlapCandidates& candidates, double sufficient_count) {
+                            const OverlapCandidates& candidates) {
   OverlapTally tally;
-  for (const EvidenceWindow::Round& round : window.get_rounds() | std::views::reverse) {
-    if (static_cast<double>(tally.sample_count) >= sufficient_count) break;
+  for (const EvidenceWindow::Round& round : window.get_rounds()) {
     const LinkObservation* observation = round.result->find_link(key.link);
     if (observation == nullptr) continue;
     std::vector<const DirectedLink*> entries;
@@ -101,21 +98,12 @@ OverlapTally count_overlaps(const EvidenceWindow& window, const LimitKey& key,
   return tally;
 }
 
-// An outbound link's own flood takes the share of transit that has left, so only the newest samples
-// count. Returns how many give the transit's rate to within about 6% of the rule's rate.
-double get_sufficient_sample_count(const DirectedLink& link, const TrackedLease* lease) {
-  constexpr double kSamplesPerRuleRate = 256;
-  if (link.direction != wire::DIRECTION_OUT || lease == nullptr || !lease->count) return INFINITY;
-  return kSamplesPerRuleRate *
-         std::max(1.0, lease->count->offered_pps / std::max(1.0, lease->requested.rate_pps()));
-}
-
 // Uses the first stream that has enough samples, or else the victim's own.
 OverlapTally count_overlaps(std::span<SampleStream* const> streams, const LimitKey& key,
-                            const OverlapCandidates& candidates, double sufficient_count) {
+                            const OverlapCandidates& candidates) {
   OverlapTally own_tally;
   for (const SampleStream* stream : streams) {
-    OverlapTally tally = count_overlaps(stream->window, key, candidates, sufficient_count);
+    OverlapTally tally = count_overlaps(stream->window, key, candidates);
     if (tally.sample_count >= kMinGroupSampleCount) return tally;
     if (stream == streams.front()) own_tally = std::move(tally);
   }
@@ -162,21 +150,42 @@ LimitOverlaps update_overlaps(LimitOverlaps previous, const LimitKey& key,
   return overlaps;
 }
 
-// Counts are newer than samples. If they have fallen by no more than the sampled transit, returns
-// the fraction of it that they leave beside the link's own flood. Otherwise returns 1.
-double estimate_remaining_transit(const DirectedLink& link, const TrackedLease& lease) {
-  constexpr double kMaxCountError = 0.05;
-  if (!lease.count) return 1;
-  const LinkCount& count = *lease.count;
-  const auto own = std::ranges::find_if(
-      lease.own_peaks, [&](const auto& peak) { return peak.time >= count.time - kEvidenceWindow; });
-  if (own == lease.own_peaks.end()) return 1;
-  const double transit_pps = lease.sum_upstream_fractions(link) * count.offered_pps;
-  const double error_pps = kMaxCountError * own->own_pps;
-  const double remaining_pps = count.offered_pps - own->own_pps;
-  const double fall_pps = own->total_pps - count.offered_pps;
-  if (std::min(transit_pps, fall_pps) <= 2 * error_pps || remaining_pps < -3 * error_pps) return 1;
-  return std::clamp((remaining_pps + error_pps) / transit_pps, 0.0, 1.0);
+// Returns what the member of an outbound limit receives and does not send on a link without such a
+// limit. Infinite if a count is missing.
+double bound_transit_pps(const EvidenceWindow& window, const LinkCounts& counts, TimePoint now,
+                         const DesiredLimits& limits, const LimitKey& key) {
+  constexpr double kMaxCountRatio = 1.05;  // Probes count the same packets over different seconds.
+  if (window.get_rounds().empty()) return INFINITY;
+  const MemberObservation* member = window.get_rounds().back().result->find_member(key.link.asn);
+  if (member == nullptr || !member->unprobed_peers.empty()) return INFINITY;
+  double transit_pps = 0;
+  for (const LinkObservation& link : member->links) {
+    if (!link.is_inbound() && limits.contains({link.link, key.rule})) continue;
+    const std::optional<LinkCount> count = counts.find_count(link.link, key.rule, now);
+    if (!count) return INFINITY;
+    transit_pps += (link.is_inbound() ? kMaxCountRatio : -1) * count->offered_pps;
+  }
+  return std::max(0.0, transit_pps);
+}
+
+// Counts are newer than samples, so they show first that transit has been limited or rerouted.
+void reduce_transit(const DesiredLimits& limits, const LimitKey& key, double max_transit_pps,
+                    DesiredLimit& limit) {
+  if (!limit.count) return;
+  double transit_pps = 0;
+  for (const auto& [other, fraction] : limit.overlaps) {
+    if (other.link == key.link) continue;
+    transit_pps += fraction * limit.count->offered_pps;
+    // A paused flood uses its share on no other path, and needs it at its next pulse.
+    const auto upstream = limits.find(other);
+    if (upstream == limits.end()) continue;
+    if (const std::optional<LinkCount>& count = upstream->second.count)
+      max_transit_pps += std::max(0.0, upstream->second.limit.rate_pps() - count->offered_pps);
+  }
+  if (transit_pps <= max_transit_pps) return;
+  for (auto& [other, fraction] : limit.overlaps) {
+    if (other.link != key.link) fraction *= max_transit_pps / transit_pps;
+  }
 }
 
 }  // namespace
@@ -186,15 +195,17 @@ bool has_transit(const DirectedLink& link, wire::Placement placement) {
 }
 
 void measure_overlaps(std::span<SampleStream* const> streams, const LeaseController& leases,
-                      DesiredLimits& limits) {
+                      const LinkCounts& counts, TimePoint now, DesiredLimits& limits) {
   for (auto& [key, limit] : limits) {
     const OverlapCandidates candidates = list_candidates(limits, key);
     if (candidates.wider_limits.empty() && candidates.upstream_limits.empty()) continue;
     const TrackedLease* lease = leases.find_counted_lease(key);
-    OverlapTally tally =
-        count_overlaps(streams, key, candidates, get_sufficient_sample_count(key.link, lease));
     limit.overlaps = update_overlaps(lease == nullptr ? LimitOverlaps() : lease->overlaps, key,
-                                     candidates, std::move(tally), leases);
+                                     candidates, count_overlaps(streams, key, candidates), leases);
+    if (key.link.direction == wire::DIRECTION_OUT && !limit.overlaps.empty()) {
+      reduce_transit(limits, key,
+                     bound_transit_pps(streams.front()->window, counts, now, limits, key), limit);
+    }
   }
 }
 
@@ -216,8 +227,7 @@ double sum_traversing_pps(const LeaseController& leases, const LimitKey& key, do
     const TrackedLease* upstream = leases.find_counted_lease(other);
     if (other.rule != key.rule || upstream == nullptr) continue;
     // Only a part of that flood may take this link.
-    const double arriving_pps =
-        fraction * lease->count->offered_pps * estimate_remaining_transit(key.link, *lease);
+    const double arriving_pps = fraction * lease->count->offered_pps;
     const double passed_fraction = upstream->is_in_force() ? upstream->get_passed_fraction() : 1;
     if (passed_fraction == 0) continue;
     sum_pps += std::min(arriving_pps / passed_fraction,

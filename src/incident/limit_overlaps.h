@@ -12,7 +12,7 @@ bool has_transit(const DirectedLink& link, wire::Placement placement);
 
 // Sets the `overlaps` of each of `limits`. The victim's own stream is the first of `streams`.
 void measure_overlaps(std::span<SampleStream* const> streams, const LeaseController& leases,
-                      DesiredLimits& limits);
+                      const LinkCounts& counts, TimePoint now, DesiredLimits& limits);
 
 // Returns the peak rate of the flood, before any limit, whose share the rule of `key` must pass.
 // That is `judged_pps`, plus the floods of the other limits whose packets also have to pass it.
