@@ -6,6 +6,8 @@
 #include <map>
 #include <ranges>
 
+#include "profile/labels.h"
+
 namespace bifrost {
 namespace {
 
@@ -169,9 +171,10 @@ class HeaderSearch {
         normal_scale_(normal),
         max_normal_count_(max_normal_fraction * normal_count_) {}
 
-  std::optional<TrafficFilter> narrow_filter(TrafficFilter filter) {
+  // With `needs_new_value`, the first condition must exclude all normal packets.
+  std::optional<TrafficFilter> narrow_filter(TrafficFilter filter, bool needs_new_value) {
     for (size_t count = 0; count < kMaxConditionCount && !normal_.empty(); ++count) {
-      const std::optional<Condition> condition = select_condition(filter);
+      const std::optional<Condition> condition = select_condition(filter, needs_new_value);
       if (!condition) break;
       filter = add_condition(std::move(filter), *condition);
       traffic_ = select_packets(traffic_, filter);
@@ -191,7 +194,8 @@ class HeaderSearch {
   }
 
   // Maximizes FOIL's gain: the traffic that is kept, times the rise in log precision.
-  std::optional<Condition> select_condition(const TrafficFilter& filter) const {
+  std::optional<Condition> select_condition(const TrafficFilter& filter,
+                                            bool needs_new_value) const {
     const Coverage current{sum_weights(traffic_) / traffic_weight_,
                            normal_scale_.count_packets(normal_) / normal_count_};
     const double min_traffic = is_precise() ? kMinKeptFraction * current.traffic : 0;
@@ -201,7 +205,7 @@ class HeaderSearch {
       if (!can_add_field(filter, field)) continue;
       double min_gain = best_gain * kMinGainRatio;
       for (const auto& [value, coverage] : measure_values(field)) {
-        if (coverage.traffic <= min_traffic) continue;
+        if (coverage.traffic <= min_traffic || (needs_new_value && coverage.normal > 0)) continue;
         const double gain =
             coverage.traffic * (compute_log_precision(coverage) - compute_log_precision(current));
         if (gain <= min_gain) continue;
@@ -383,9 +387,18 @@ std::optional<TrafficFilter> find_header_signature(const TrafficFilter& base,
                                                    const PacketPointers& normal,
                                                    double max_normal_fraction) {
   HeaderSearch search(traffic, normal, max_normal_fraction);
-  std::optional<TrafficFilter> signature = search.narrow_filter(base);
-  if (signature && !base.upper_layer_length)
-    allow_for_inserted_mss(*signature, search.get_matched_traffic(), normal);
+  std::optional<TrafficFilter> signature = search.narrow_filter(base, false);
+  PacketPointers matched = signature ? search.get_matched_traffic() : PacketPointers();
+  // The first condition may have selected a service that has risen, and excluded a smaller flood.
+  if (matched.size() < kMinGroupSampleCount) {
+    HeaderSearch retry(traffic, normal, max_normal_fraction);
+    if (auto other = retry.narrow_filter(base, true);
+        other && retry.get_matched_traffic().size() >= kMinGroupSampleCount) {
+      signature = std::move(other);
+      matched = retry.get_matched_traffic();
+    }
+  }
+  if (signature && !base.upper_layer_length) allow_for_inserted_mss(*signature, matched, normal);
   return signature;
 }
 

@@ -333,6 +333,45 @@ TEST_F(LabelsTest, KnownIssueFloodOfManyProtocolsGetsARuleOnAllTraffic) {
       "rate of any");
 }
 
+TEST_F(LabelsTest, SmallReflectionHasASignatureBesideARisingService) {
+  filter_.vector = wire::VECTOR_UDP;
+  const auto use_dns_port = [](PacketSpec& spec) { spec.destination_port = 53; };
+  add_clients(wire::VECTOR_UDP, 500);
+  add_packets(normal_.packets, wire::VECTOR_UDP, 150, 77, use_dns_port);
+  add_packets(samples_, wire::VECTOR_UDP, 1000, 250, use_dns_port);
+  add_flood(wire::VECTOR_UDP, 120, [&](PacketSpec& spec) {
+    spec.source_port = 123;
+    spec.destination_port = 1024 + random_() % 60000;
+  });
+  EXPECT_EQ(get_groups().front().filter.source_port, 123);
+}
+
+TEST_F(LabelsTest, KnownIssueFloodFromANewPrefixIsMissedBesideAnotherFlood) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_UDP, 200);
+  add_flood(wire::VECTOR_UDP, 1200, [](PacketSpec& spec) {
+    spec.source.bytes[0] = 100;
+    spec.source.bytes[1] = 64;
+  });
+  const auto has_udp_group = testing::Contains(testing::HasSubstr("udp"));
+  ASSERT_THAT(describe_groups(), has_udp_group);
+  add_flood(wire::VECTOR_ICMP, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(describe_groups(), has_udp_group), R"({ "icmp" })");
+}
+
+TEST_F(LabelsTest, KnownIssueEarlierPeakOfAnotherLinkHidesAFlood) {
+  filter_.vector = wire::VECTOR_ANY;
+  add_clients(wire::VECTOR_UDP, 300);
+  add_flood(wire::VECTOR_UDP, 450);
+  const auto has_rate_test = [&] {
+    const TrafficGroup group = get_groups().back();
+    return !group.is_outside_flood || group.surplus_pps > 0;
+  };
+  ASSERT_TRUE(has_rate_test());
+  (*normal_.ceilings_pps)[wire::VECTOR_UDP] += 2 * 600;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_rate_test()), "has_rate_test");
+}
+
 TEST_F(LabelsTest, FragmentedReflectionGetsNoLengthRuleThatMatchesClients) {
   filter_.vector = wire::VECTOR_UDP;
   add_clients(wire::VECTOR_UDP, 256);
