@@ -4,6 +4,9 @@
 
 **Cause:** Protocols beyond the first three share one group. A filter cannot exclude TCP and UDP, so that group's matches everything.
 
-**Not fixed,** and no fix was tried. It needs a new rule feature in every back end.
+**The estimate is fixed.** It used the group's count, which is 0 while an earlier group's count is new, and the three most frequent protocols
+keep changing. It now uses the rule's own count (`OverlappingLimitsTest.RuleOnAllTrafficReportsLossOfClients`).
 
-**Test:** `LabelsTest.KnownIssueFloodOfManyProtocolsGetsARuleOnAllTraffic`, which does not cover the loss estimate.
+**The rule is not fixed.** It needs a new rule feature in every back end, because one rule for each protocol would fill a member's table. Placing no rule would pass the flood.
+
+**Test:** `LabelsTest.KnownIssueFloodOfManyProtocolsGetsARuleOnAllTraffic`.

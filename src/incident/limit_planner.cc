@@ -102,6 +102,10 @@ bool is_narrower_vector(const TrafficFilter& rule, const TrafficFilter& filter) 
          rule.destination == filter.destination && may_overlap(filter, rule);
 }
 
+bool is_catch_all_rule(const TrafficFilter& rule) {
+  return rule.vector == wire::VECTOR_ANY && !rule.pattern.protocol;
+}
+
 bool may_share_vector(const TrafficFilter& first, const TrafficFilter& second) {
   return may_overlap(first, second) || may_overlap(second, first);
 }
@@ -684,6 +688,17 @@ class LimitPlanner {
     limit.clear_classes();  // Their packets would pass in addition.
   }
 
+  // Returns a lower bound on the part of `count` that the link's other rules leave to that of
+  // `key`.
+  double bound_received_pps(const LimitKey& key, const LinkCount& count) const {
+    double received_pps = count.offered_pps;
+    for (const auto& [other, lease] : input_.leases.find_link_leases(key.link)) {
+      if (other.rule != key.rule && lease.is_in_force() && lease.count)
+        received_pps -= lease.count->offered_pps;
+    }
+    return received_pps;
+  }
+
   DesiredLimit build_limit(const LimitKey& key, const Judgement& judgement) const {
     DesiredLimit desired{.limit = build_wire_limit(key.link.id, key.link.direction,
                                                    judgement.decision, judgement.placement),
@@ -716,6 +731,9 @@ class LimitPlanner {
                              judgement.evidence->get_oldest_time() < lease->state_time)) {
       traffic.delivered_pps = 0;
     }
+    // A rule on all traffic also receives the other groups, which its group's count lacks.
+    if (is_catch_all_rule(key.rule) && desired.count)
+      traffic.offered_pps = std::max(traffic.offered_pps, bound_received_pps(key, *desired.count));
     desired.legitimate_loss =
         estimate_legitimate_loss(traffic, *judgement.group, key.rule, desired.limit);
     return desired;
@@ -1103,7 +1121,7 @@ class LimitPlanner {
   // Release 0.3.0 ordered one rule for all vectors. Its count includes the clients and what the
   // vectors' own rules drop, so it would never end.
   bool is_replaced_by_vector_rules(const LimitKey& key) const {
-    if (key.rule.vector != wire::VECTOR_ANY || key.rule.pattern.protocol) return false;
+    if (!is_catch_all_rule(key.rule)) return false;
     bool has_vector_rule = false;
     for (const auto& [other, lease] : input_.leases.find_link_leases(key.link)) {
       if (other.rule == key.rule || !includes_filter(key.rule, other.rule)) continue;
