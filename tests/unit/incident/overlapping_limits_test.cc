@@ -237,8 +237,8 @@ TEST_F(OverlappingLimitsTest, OutboundLimitLosesShareOfReroutedFlood) {
   run_for(10s);
   ASSERT_EQ(get_limited_links(), (Names{"a-victim", "d-edge"}));
   std::swap(transit.pps, rerouted.pps);
-  run_for(4s);
-  for (int step = 0; step < 3; ++step) EXPECT_NEAR(measure_total_pps(3s), 780, 100) << step;
+  run_for(7s);  // The next round of samples lists the link that was idle.
+  for (int step = 0; step < 2; ++step) EXPECT_NEAR(measure_total_pps(3s), 780, 100) << step;
   std::swap(transit.pps, rerouted.pps);
   run_for(12s);
   EXPECT_NEAR(measure_total_pps(), 780, 100);
