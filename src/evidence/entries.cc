@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "evidence/link_ends.h"
-#include "evidence/retransmissions.h"
 
 namespace bifrost {
 namespace {
@@ -416,12 +415,10 @@ void add_detours(const Round& round, std::span<const std::optional<size_t>> grou
   }
 }
 
-void record_incomplete_times(std::vector<TimePoint> times, GroupEvidence& group) {
-  if (times.empty()) return;
-  std::ranges::sort(times);
-  group.newest_incomplete_time = times.back();
-  group.incomplete_duration =
-      times[times.size() - 1 - times.size() / 10] - times[times.size() / 10];
+void record_handshake_times(const std::vector<TimePoint>& incomplete_times,
+                            std::span<const TimePoint> complete_times, GroupEvidence& group) {
+  if (!incomplete_times.empty()) group.newest_incomplete_time = std::ranges::max(incomplete_times);
+  group.failures = find_failure_interval(incomplete_times, complete_times);
 }
 
 // Scales the counts of covered SYNs by the part that has a handshake on the links with answers.
@@ -502,6 +499,11 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
   scale_expected_handshakes(candidates);
   const LinkConfirmer confirmer(window, test);
   for (auto& [key, candidate] : candidates) {
+    for (const std::vector<TimePoint>& times : candidate.complete_times) {
+      if (times.size() < kMinVisibleHandshakeCount) continue;
+      TimePoint& time = found.completion_times.try_emplace(key.link, times.front()).first->second;
+      time = std::max(time, std::ranges::max(times));
+    }
     const auto confirmation = confirmer.confirm_link(key.link, candidate.input_hashes);
     if (!confirmation) continue;
     candidate.entry.max_own_pps = bound_own_pps(rounds, key.link);
@@ -526,10 +528,10 @@ FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficG
           entry.traffic[index].has_retransmissions &&
           shows_retransmitted_failures(entry.groups[index].samples.samples,
                                        candidate.incomplete_samples, entry.traffic[index]);
+      record_handshake_times(candidate.incomplete_times[index], candidate.complete_times[index],
+                             entry.groups[index]);
       entry.traffic[index].has_stalled_handshakes =
-          shows_stalled_handshakes(candidate.incomplete_times[index],
-                                   candidate.complete_times[index], rounds.back().newest_time);
-      record_incomplete_times(std::move(candidate.incomplete_times[index]), entry.groups[index]);
+          shows_stalled_handshakes(entry.groups[index].failures, rounds.back().newest_time);
     }
     entry.sample_fraction = total_weight > 0 ? candidate.weight / total_weight : 0;
     entry.delivered_pps = candidate.weight * pps_per_packet;

@@ -6,8 +6,12 @@
 #include "evidence/evidence_window.h"
 #include "evidence/false_match_bound.h"
 #include "evidence/limit_decision.h"
+#include "evidence/retransmissions.h"
 
 namespace bifrost {
+
+// A single completed handshake may be a false match.
+inline constexpr uint32_t kMinVisibleHandshakeCount = 2;
 
 struct Confirmation {
   uint32_t match_count = 0;
@@ -17,7 +21,7 @@ struct Confirmation {
 struct GroupEvidence {
   SampleSet samples;
   TimePoint newest_incomplete_time = TimePoint::min();
-  Duration incomplete_duration{};  // The time that holds the middle 80% of those handshakes.
+  FailureInterval failures;
   // For an outbound link and relative weights: the rate of the distinct samples themselves.
   double min_pps = 0;
   bool is_confirmed = false;  // These samples alone pass the evidence test.
@@ -50,6 +54,8 @@ struct FoundEntries {
   std::vector<ConfirmedEntry> entries;  // Sorted by key.
   std::vector<LinkTraffic> totals;      // By group, of all samples.
   OwnFractions own_fractions;
+  // The newest completed SYN of each entry with clients, confirmed or not.
+  std::map<DirectedLink, TimePoint> completion_times;
 };
 
 FoundEntries find_entries(const EvidenceWindow& window, std::span<const TrafficGroup> groups,

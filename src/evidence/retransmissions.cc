@@ -7,6 +7,8 @@ namespace bifrost {
 namespace {
 
 constexpr Duration kMinRetransmissionInterval = 500ms;
+// Two rounds give one packet times that differ by less than this.
+constexpr Duration kMaxSampleTimeError = 10ms;
 constexpr size_t kMinRetransmissionCount = 2;
 // In 3 s, a quarter of the SYNs repeat an earlier one even if the timeout doubles from 1 s on.
 constexpr double kMinRetransmittedFraction = 0.1;
@@ -20,15 +22,29 @@ SynKey get_syn_key(const DigestInput& input) {
   return {input.get_source(), load_big_u64(&input.bytes[DigestInput::kUpperLayerOffset])};
 }
 
-// Returns the number of samples that repeat an earlier SYN, without those of SYNs that have copies.
-size_t count_retransmissions(std::span<const Sample> samples) {
-  std::vector<std::pair<SynKey, TimePoint>> syns;
+// Sorted. A SYN can be a sample twice: in one round without its outcome, and in the next with it.
+std::vector<std::pair<SynKey, TimePoint>> list_sent_syns(std::span<const Sample> samples) {
+  std::vector<std::pair<SynKey, TimePoint>> sampled_syns;
   for (const Sample& sample : samples) {
     const DigestInput& input = sample.input;
     if (!matches_vector(input, wire::VECTOR_TCP_SYN)) continue;
-    syns.emplace_back(get_syn_key(input), sample.time);
+    sampled_syns.emplace_back(get_syn_key(input), sample.time);
   }
-  std::ranges::sort(syns);
+  std::ranges::sort(sampled_syns);
+  std::vector<std::pair<SynKey, TimePoint>> syns;
+  for (auto next = sampled_syns.begin(); next != sampled_syns.end();) {
+    const auto& [key, time] = syns.emplace_back(*next++);
+    if (next != sampled_syns.end() && next->first == key &&
+        next->second - time < kMaxSampleTimeError) {
+      ++next;
+    }
+  }
+  return syns;
+}
+
+// Returns the number of samples that repeat an earlier SYN, without those of SYNs that have copies.
+size_t count_retransmissions(std::span<const Sample> samples) {
+  const std::vector<std::pair<SynKey, TimePoint>> syns = list_sent_syns(samples);
   const auto is_copy = [](const auto& earlier, const auto& later) {
     return later.second - earlier.second < kMinRetransmissionInterval;
   };
@@ -65,17 +81,21 @@ bool shows_retransmitted_failures(std::vector<Sample> samples,
   return shows_retransmissions(samples, traffic);
 }
 
-bool shows_stalled_handshakes(std::vector<TimePoint> incomplete_times,
-                              std::span<const TimePoint> complete_times, TimePoint now) {
-  if (incomplete_times.empty()) return false;
+FailureInterval find_failure_interval(std::vector<TimePoint> incomplete_times,
+                                      std::span<const TimePoint> complete_times) {
+  if (incomplete_times.empty()) return {};
   std::ranges::sort(incomplete_times);
   const auto outlier_count = std::ssize(incomplete_times) / 10;
   const TimePoint start = incomplete_times.begin()[outlier_count];
-  if (start < now - kMaxRetransmissionSignDelay) return false;
   const TimePoint end = incomplete_times.rbegin()[outlier_count];
-  return std::ranges::count_if(complete_times, [&](TimePoint time) {
-           return start < time && time < end;
-         }) <= outlier_count;
+  return {start, end, std::ssize(incomplete_times),
+          std::ranges::count_if(complete_times,
+                                [&](TimePoint time) { return start < time && time < end; })};
+}
+
+bool shows_stalled_handshakes(const FailureInterval& failures, TimePoint now) {
+  return failures.total_failure_count > 0 && failures.start >= now - kMaxRetransmissionSignDelay &&
+         failures.complete_count <= failures.total_failure_count / 10;
 }
 
 }  // namespace bifrost

@@ -18,10 +18,21 @@ bool shows_retransmitted_failures(std::vector<Sample> samples,
                                   std::span<const Sample> incomplete_samples,
                                   const LinkTraffic& traffic);
 
+// The time that holds the middle 80% of a link's incomplete handshakes.
+struct FailureInterval {
+  TimePoint start;
+  TimePoint end;
+  ptrdiff_t total_failure_count = 0;  // With those outside the interval.
+  ptrdiff_t complete_count = 0;       // Within the interval.
+};
+
+// The times are those of the SYNs.
+FailureInterval find_failure_interval(std::vector<TimePoint> incomplete_times,
+                                      std::span<const TimePoint> complete_times);
+
 // True if hardly any handshake completed while the others failed, and these are too recent for
 // their retransmissions to show. A flood leaves its link's clients connecting, and a rise in their
-// delay does not. The times are those of the SYNs.
-bool shows_stalled_handshakes(std::vector<TimePoint> incomplete_times,
-                              std::span<const TimePoint> complete_times, TimePoint now);
+// delay does not.
+bool shows_stalled_handshakes(const FailureInterval& failures, TimePoint now);
 
 }  // namespace bifrost

@@ -542,10 +542,13 @@ class LimitPlanner {
                             size_t group_index) const {
     LinkTraffic traffic = entry.traffic[group_index];
     traffic.has_transit = has_transit(entry.key.link, get_placement(entry.key.kind));
+    const GroupEvidence& evidence = entry.groups[group_index];
+    const bool has_outage = input_.streams.front()->shows_outage(entry.key.link, evidence, traffic);
+    traffic.has_stalled_handshakes |= has_outage;
     traffic.has_final_handshakes =
-        traffic.incomplete_count > 0 && !drops_acks(entry.key.link) &&
+        traffic.incomplete_count > 0 && !has_outage && !drops_acks(entry.key.link) &&
         ((stream.source != SampleSource::kVictim && !traffic.has_retransmitted_failures) ||
-         entry.groups[group_index].incomplete_duration >= kMaxAckDelay);
+         evidence.failures.end - evidence.failures.start >= kMaxAckDelay);
     const TrafficGroup& group = stream.found_groups[group_index];
     const TrafficFilter& filter = group.filter;
     // The victim's usual clients lack the signature of a flood that is already limited.

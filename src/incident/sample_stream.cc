@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kMinHiddenAnswerDuration = 2s;
 // The evidence window adds 10 s to this time after a link's last handshakes.
 constexpr Duration kAnswerMemory = 5s;
-// A single completed handshake may be a false match.
-constexpr uint32_t kMinVisibleHandshakeCount = 2;
+// A flood that resembles an outage must still be limited within 30 s.
+constexpr Duration kMaxOutageDuration = 20s;
 // Two estimates of a steady rate differ by less than this factor.
 constexpr double kMaxSteadyRateRatio = 1.25;
 // A crowd has up to 8 times the earlier peak, which is half of a ceiling.
@@ -223,10 +223,20 @@ void SampleStream::check_missing_outcomes() {
   }
 }
 
+bool SampleStream::shows_outage(const DirectedLink& link, const GroupEvidence& evidence,
+                                const LinkTraffic& traffic) const {
+  const auto completion = completion_times.find(link);
+  return traffic.incomplete_count > 0 && traffic.has_retransmissions &&
+         std::cmp_less(evidence.failures.complete_count, kMinVisibleHandshakeCount) &&
+         completion != completion_times.end() &&
+         evidence.newest_incomplete_time < completion->second + kMaxOutageDuration;
+}
+
 void SampleStream::update_entries() {
   found_groups = groups;
   detour_exits = find_detour_exits(window);
   found = find_entries(window, found_groups);
+  for (const auto& [link, time] : found.completion_times) completion_times[link] = time;
   if (!groups.empty()) backscatter.add_window(window, groups.front().filter.destination);
   check_missing_outcomes();
   if (std::ranges::none_of(found.totals, &LinkTraffic::get_handshake_count)) return;

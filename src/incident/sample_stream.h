@@ -32,6 +32,8 @@ struct SampleStream {
   BackscatterBounds backscatter;
   // The newest sample of each entry whose latest handshakes all completed.
   std::map<DirectedLink, TimePoint> client_times;
+  // The latest values of FoundEntries::completion_times, which outlast the window.
+  std::map<DirectedLink, TimePoint> completion_times;
   // For how long the window has had SYNs without any handshake, up to `outcome_check_time`.
   Duration missing_outcome_duration{};
   TimePoint outcome_check_time = TimePoint::max();
@@ -55,6 +57,10 @@ struct SampleStream {
   // handshakes of `victim` on the same link, if those show that its packets may be clients'.
   void adopt_handshakes(const SampleStream& victim);
   void update_entries();
+  // True if the clients of `link` connected until shortly before the failures of `evidence`, and
+  // then all failed and retransmitted, as when their SYN-ACKs are held or lost.
+  bool shows_outage(const DirectedLink& link, const GroupEvidence& evidence,
+                    const LinkTraffic& traffic) const;
   // Leaves the SYNs to their ceilings once a gap has hidden every outcome for too long.
   void check_missing_outcomes();
 };

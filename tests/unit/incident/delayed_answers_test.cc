@@ -18,6 +18,12 @@ class DelayedAnswersTest : public IncidentTest {
     run_for(2s);
     return clients;
   }
+
+  // Delivers the SYN-ACKs of the next `duration` together at its end.
+  void hold_answers(Flow& clients, Duration duration) {
+    for (clients.answer_delay = duration; clients.answer_delay > 0s; clients.answer_delay -= 100ms)
+      run_for(100ms);
+  }
 };
 
 TEST_F(DelayedAnswersTest, DelayThatRisesDuringAnIncidentIsNoFlood) {
@@ -59,12 +65,58 @@ TEST_F(DelayedAnswersTest, PulseWithoutRetransmissionsIsAFloodAlthoughNoClientCo
   EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"}));
 }
 
-TEST_F(DelayedAnswersTest, KnownIssueSuddenDelayOfOverFourSecondsIsAFlood) {
+// The parameters are the clients' rate and the seconds for which their SYN-ACKs are held.
+class HeldAnswersTest : public DelayedAnswersTest,
+                        public testing::WithParamInterface<std::tuple<int, int>> {};
+
+TEST_P(HeldAnswersTest, OutageOfTheReturnPathIsNoFlood) {
+  Flow& clients = start_flood_beside_clients(std::get<0>(GetParam()));
+  open_incident();
+  run_for(10s);
+  hold_answers(clients, 1s * std::get<1>(GetParam()));
+  run_for(12s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+  EXPECT_EQ(get_limited_links(), Names{"b-edge"});
+}
+
+INSTANTIATE_TEST_SUITE_P(RatesAndDurations, HeldAnswersTest,
+                         testing::Values(std::tuple(3, 12), std::tuple(30, 6), std::tuple(30, 12),
+                                         std::tuple(200, 4)));
+
+TEST_F(DelayedAnswersTest, RetransmittingFloodBesideConnectingClientsIsNamedInTime) {
+  start_flood_beside_clients(100).pps = 10;
+  open_incident();
+  run_for(10s);
+  add_flow(kFromD, 150).spec.retransmits = true;
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"}));
+}
+
+TEST_F(DelayedAnswersTest, RetransmittingFloodThatReplacesTheClientsIsLimitedInTime) {
+  Flow& clients = start_flood_beside_clients(100);
+  open_incident();
+  run_for(10s);
+  clients.pps = 0;
+  add_flow(kFromD, 150).spec.retransmits = true;
+  run_for(30s);
+  EXPECT_EQ(get_limited_links(), (Names{"b-edge", "d-edge"}));
+}
+
+TEST_F(DelayedAnswersTest, DelayOfOverEightSecondsOnASmallLinkIsNoFlood) {
   Flow& clients = start_flood_beside_clients(10);
   open_incident();
   run_for(10s);
   clients.answer_delay = 8500ms;
   run_for(15s);
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_F(DelayedAnswersTest, KnownIssueLastingDelayOfOverFourSecondsIsAFlood) {
+  Flow& clients = start_flood_beside_clients(100);
+  open_incident();
+  run_for(10s);
+  clients.answer_delay = 8500ms;
+  run_for(30s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"b-edge"}), R"("b-edge", "d-edge")");
 }
 
