@@ -171,6 +171,8 @@ TEST_F(TlsTransportTest, DetectsOneWayPartitionOnBothSidesAndRedials) {
   ASSERT_TRUE(run_until(
       [&] { return !dialer_.is_responsive(kManagerB) && !acceptor_.is_responsive(kManagerA); }));
   EXPECT_TRUE(acceptor_.is_connected(kManagerA));
+  // On a busy host, a growing overload allowance can make the old connection responsive again.
+  ASSERT_TRUE(run_until([&] { return dialer_.connection_changes.size() > 1; }));
   ASSERT_TRUE(wait_until_connected(dialer_, acceptor_));
   EXPECT_EQ(dialer_.get_last_error(), "heartbeat timeout");
   EXPECT_THAT(acceptor_.connection_changes, ElementsAre(true, false, true));
