@@ -21,8 +21,8 @@ on the link hid pulses at a saturated victim (`floods` 200101463).
 **Cost:** Such a flood is named up to 5 s later if it repeats its SYNs, and 3 s later if its link's clients are absent. Where over 1% of the clients
 lose a SYN-ACK, the wait for ACKs is up to 4 s.
 
-**Open:** A delay of over 4 s that outlasts [an outage](bug-held-answers-limit-clients.md) can still be taken for a flood. Until its first ACK it equals a flood that repeats its SYNs
+**Open:** A delay of over 4 s that is not recognized as [an outage](bug-held-answers-limit-clients.md) can still be taken for a flood. Until its first ACK it equals a flood that repeats its SYNs
 while the clients are absent, and L4 allows that one 10 s, including the time to collect its samples. `clients` 200003271, with pulses of 2 s at a
 saturated victim, misses its deadline in 2 of 4 timings, probably since this fix.
 
-**Tests:** `DelayedAnswersTest`, with `KnownIssueLastingDelayOfOverFourSecondsIsAFlood`.
+**Tests:** `DelayedAnswersTest`.

@@ -13,7 +13,8 @@ about 5 s. All three were named and limited.
 handshakes complete among the failures. Within five times its earlier peak, these failures are not final until 20 s after its last completed handshake.
 
 **Cost:** A flood of that size that retransmits its SYNs is named after about 7 s instead of 3 s. If it also begins as the link's
-clients stop, it equals an outage. It is then named and limited after about 23 s, which misses L4's deadline for the name.
+clients stop, it equals an outage. It is then named and limited after about 23 s, which misses L4's deadline for the name
+(`KnownIssueRetransmittingFloodThatReplacesClientsIsNamedLate`).
 
 **Open:** The driver must have seen the link's clients connect. Clients that lose or delay only their ACKs retransmit no SYN, and keep the bound of 4 s.
 

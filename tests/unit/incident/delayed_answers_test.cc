@@ -92,13 +92,16 @@ TEST_F(DelayedAnswersTest, RetransmittingFloodBesideConnectingClientsIsNamedInTi
   EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"}));
 }
 
-TEST_F(DelayedAnswersTest, RetransmittingFloodThatReplacesTheClientsIsLimitedInTime) {
+TEST_F(DelayedAnswersTest, KnownIssueRetransmittingFloodThatReplacesClientsIsNamedLate) {
   Flow& clients = start_flood_beside_clients(100);
   open_incident();
   run_for(10s);
   clients.pps = 0;
   add_flow(kFromD, 150).spec.retransmits = true;
-  run_for(30s);
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), (Names{"b-edge", "d-edge"})),
+                          R"(Which is: { "b-edge" })");
+  run_for(20s);
   EXPECT_EQ(get_limited_links(), (Names{"b-edge", "d-edge"}));
 }
 
@@ -111,13 +114,13 @@ TEST_F(DelayedAnswersTest, DelayOfOverEightSecondsOnASmallLinkIsNoFlood) {
   EXPECT_EQ(get_named_links(), Names{"b-edge"});
 }
 
-TEST_F(DelayedAnswersTest, KnownIssueLastingDelayOfOverFourSecondsIsAFlood) {
+TEST_F(DelayedAnswersTest, LastingDelayOfOverEightSecondsIsNoFlood) {
   Flow& clients = start_flood_beside_clients(100);
   open_incident();
   run_for(10s);
   clients.answer_delay = 8500ms;
   run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_named_links(), Names{"b-edge"}), R"("b-edge", "d-edge")");
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
 }
 
 }  // namespace
