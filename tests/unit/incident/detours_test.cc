@@ -158,6 +158,19 @@ TEST_F(RoutingLoopTest, SecondLinkThatReturnsThePacketsIsNoEntry) {
   EXPECT_EQ(get_named_links(), Names{"a-edge"});
 }
 
+// The packets may also have left on the link whose probe is down, and returned from a detour.
+TEST_F(RoutingLoopTest, KnownIssueSecondLinkOfALoopIsLimitedWhileAnEdgeProbeIsDown) {
+  has_second_victim_link_ = true;
+  start_alliance();
+  kill_probe("a-edge2@a");
+  add_flow({"a-edge", "a-victim", "a-victim2", "a-victim", "a-victim2"}, 2000);
+  open_incident();
+  run_for(5s);
+  ASSERT_TRUE(get_limited_links().contains("a-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_limited_links(), Names{"a-edge"}),
+                          R"({ "a-edge", "a-victim2" })");
+}
+
 TEST_F(RoutingLoopTest, CopiesFromAnotherCustomerAreNoLoop) {
   has_second_victim_link_ = true;
   start_alliance();
