@@ -19,13 +19,19 @@ traced through its verdicts. Other listed seeds may have further causes.
 | Seeds | Cause |
 |---|---|
 | `floods` 240101999; probably `clients` 230006913, 230010002, 250004600, `visibility` 250205831 | A crowd starts in the fifth second of traffic, which is the sixth of the simulated probe |
+| `degraded` 220506321, 220507698, 240511980, 250503581, 250512214 | The simulated transport dials only at instants at which a slow manager is paused. All five pass if it also connects to a process that ran in the last 0.1 s |
+| Probably `degraded` 7600014, 200504882 | Two overlapping `slow` faults leave the victim's only manager no time at all |
+| `degraded` 58 | The entry is named at once, but the alert gets 503 while the disks are full, so the simulated operator does not see it |
+| `operator` 220400413 | The link's second lease awaits an approval that the schedule never gives |
 
 ## A fix may exist
 
 | Seeds | Cause | Attempt |
 |---|---|---|
 | `operator` 230405928, `clients` 240001376, 250000035, `backlog` 250300201, 250308568, `degraded` 230505516 | A class rule downstream passes an entry's clients and drops its flood, so its handshakes complete | Failed: naming a link above its ceiling and 4 times its clients, with 3 failed handshakes and few retransmissions, fixed 2 of the 6 seeds. It would also name a crowd that does not retransmit |
-| `degraded` 7600014, 200504882, 220506321, 220507698, 250503581 | A manager that runs 5 to 50 ms in 900 misses its timeouts | None |
+| `early` 200603950 | The victim's link is unprobed, so its profile is partial, and ACKs get no rate test after an alert without a vector | None |
+| `floods` 230103120 | An outbound plain rule of 10 pps starves the clients, whose retransmissions renew the rule upstream | None |
+| `restart` 240706121 | A wiped probe makes normal ACKs a signature, which turns the rate test off | None |
 | `degraded` 250501861 | The backlog of the victim's mirror doubles its sampled rate, which turns the rate test on for a crowd | None |
 | `visibility` 250203995 | A saturated victim gives too few outcomes to show that a link's answers are hidden | None |
 | `early` 230608163, `irregular` 250810593 | An unprobed entry stays `within_ceiling` behind its limited reentry | Failed: using the balance of its member's counts for a detour. In 250810593 an unobserved member link leaves no balance |
