@@ -23,6 +23,8 @@ constexpr double kInitialSeconds = 7;
 constexpr uint32_t kMaxUnansweredSecondCount = 600;
 constexpr double kMaxRarePortSampleCount = 3;  // Expected after resampling.
 constexpr size_t kSamplesPerRarePort = 16;
+// A small stratum keeps this many rare ports, in at most half of its samples.
+constexpr size_t kMinRarePortCount = 4;
 constexpr size_t kNetworkOffset = DigestInput::kIpv4SourceOffset;
 constexpr size_t kHeaderSize = DigestInput::kIpv4Size;
 
@@ -125,7 +127,9 @@ std::vector<Weighted> extract_rare_ports(std::vector<Weighted>& samples, size_t 
     }
   }
   std::ranges::sort(rare, {}, get_destination_port);
-  rare.resize(std::min(rare.size(), max_count / kSamplesPerRarePort));
+  const size_t max_port_count =
+      std::max(max_count / kSamplesPerRarePort, std::min(kMinRarePortCount, max_count / 2));
+  rare.resize(std::min(rare.size(), max_port_count));
   std::erase_if(samples, [&](const Weighted& sample) {
     return is_eligible(sample) &&
            std::ranges::binary_search(rare, get_destination_port(sample), {}, get_destination_port);
@@ -156,6 +160,12 @@ std::vector<std::pair<uint64_t, float>> rank_sources(const auto& counts, size_t 
                     [](const auto& entry) { return std::pair(-entry.second, entry.first); });
   ranked.resize(std::min(ranked.size(), max_count));
   return ranked;
+}
+
+double sum_packet_counts(std::span<const ProfileSample> samples) {
+  double packet_count = 0;
+  for (const ProfileSample& sample : samples) packet_count += sample.packet_count;
+  return packet_count;
 }
 
 bool is_valid_count(float count) {
@@ -297,9 +307,7 @@ void ProfileTable::limit_hosts() {
   std::vector<double> weights;
   for (const auto& [address, host] : hosts_) {
     double& weight = weights.emplace_back(1 + host.source_counts.size());
-    for (const auto& [mask, stratum] : host.strata) {
-      for (const ProfileSample& sample : stratum) weight += sample.packet_count;
-    }
+    for (const auto& [mask, stratum] : host.strata) weight += sum_packet_counts(stratum);
   }
   const std::vector<double> new_weights = resample_weights(weights, kMaxHostCount / 2, random_);
   auto entry = hosts_.begin();
@@ -323,20 +331,35 @@ void ProfileTable::limit_hosts() {
       .Increment(double(weights.size() - hosts_.size()));
 }
 
+// Half of the capacity is divided equally among the strata, and a quarter by their packet counts.
 void ProfileTable::limit_samples() {
   if (sample_count_ <= kMaxSampleCount) return;
+  struct WeightedStratum {
+    std::vector<ProfileSample>* samples = nullptr;
+    double packet_count = 0;
+  };
+  std::vector<WeightedStratum> strata;
   std::vector<size_t> counts;
-  for (const auto& [address, host] : hosts_) {
-    for (const auto& [mask, stratum] : host.strata) counts.push_back(stratum.size());
-  }
-  const size_t share = std::max<size_t>(find_fair_share(counts, kMaxSampleCount / 2), 1);
-  sample_count_ = 0;
+  double remaining_packet_count = 0;
   for (auto& [address, host] : hosts_) {
     for (auto& [mask, stratum] : host.strata) {
-      resample(stratum, share, random_);
-      stratum.shrink_to_fit();
-      sample_count_ += stratum.size();
+      counts.push_back(stratum.size());
+      strata.push_back({&stratum, sum_packet_counts(stratum)});
+      remaining_packet_count += strata.back().packet_count;
     }
+  }
+  const size_t share = std::max<size_t>(find_fair_share(counts, kMaxSampleCount / 2), 1);
+  // The capacity that a heavy stratum cannot use passes to the lighter ones.
+  std::ranges::stable_sort(strata, std::greater(), &WeightedStratum::packet_count);
+  size_t spare_count = kMaxSampleCount / 4;
+  sample_count_ = 0;
+  for (const auto& [samples, packet_count] : strata) {
+    const double fraction = packet_count / std::max({remaining_packet_count, packet_count, 1.0});
+    resample(*samples, share + size_t(fraction * double(spare_count)), random_);
+    samples->shrink_to_fit();
+    sample_count_ += samples->size();
+    spare_count -= std::max(samples->size(), share) - share;
+    remaining_packet_count -= packet_count;
   }
 }
 

@@ -1,6 +1,6 @@
 // The normal traffic toward the member's own hosts on one direction of a link: a weighted sample of
 // headers for each host and set of vectors, and the networks of clients that completed a handshake.
-// Every host and vector set gets the same share of the memory, so quiet ones stay represented.
+// Every host and vector set gets a minimum share of the memory, so quiet ones stay represented.
 #pragma once
 
 #include <array>

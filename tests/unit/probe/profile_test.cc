@@ -206,6 +206,44 @@ TEST_F(ProfileTest, KeepsARareServiceBesideALargeStream) {
   EXPECT_NEAR(rates_pps[51820], 997.5, 10);
 }
 
+class CrowdedProfileTest : public ProfileTest {
+ protected:
+  // 2,000 other hosts each get `neighbor_pps`. Returns the rate of the victim's profile samples
+  // that have the TTL and destination port of `service`, which has 20 of its 300 pps.
+  static double learn_service_pps(const PacketSpec& service, uint8_t ttl, float neighbor_pps) {
+    ProfileTable table(1);
+    DigestInput input = build_digest_input(make_spec(kVictim, wire::VECTOR_UDP));
+    ProfileSecond second{1s, std::vector<RetainedSample>(280, {{input}})};
+    RetainedSample service_sample{{build_digest_input(service)}};
+    service_sample.ttl = ttl;
+    second.packets.insert(second.packets.end(), 20, service_sample);
+    for (uint32_t index = 0; index < 4000; ++index) {
+      store_big_u32(&input.bytes[DigestInput::kIpv4DestinationOffset], 0x0a000000 + index / 2);
+      second.packets.push_back({{input}});
+      second.packets.back().probability = 2 / neighbor_pps;
+    }
+    for (int index = 0; index < 40; ++index) table.add_second(second);
+    EXPECT_LE(table.draw_packets(*parse_prefix("0.0.0.0/0"), 1'000'000).size(),
+              ProfileTable::kMaxSampleCount);
+    double pps = 0;
+    for (const ObservedPacket& packet : table.draw_packets(*parse_prefix(kVictim), 512)) {
+      if (packet.ttl == ttl && packet.input.get_destination_port() == service.destination_port)
+        pps += packet.weight_pps;
+    }
+    return pps;
+  }
+};
+
+TEST_F(CrowdedProfileTest, BusyHostKeepsAMinorHeaderValueBesideQuietHosts) {
+  EXPECT_NEAR(learn_service_pps(make_spec(kVictim, wire::VECTOR_UDP), 120, 2), 20, 8);
+}
+
+TEST_F(CrowdedProfileTest, HostKeepsAMinorServiceBesideEquallyBusyHosts) {
+  PacketSpec service = make_spec(kVictim, wire::VECTOR_UDP);
+  service.destination_port = 53;
+  EXPECT_NEAR(learn_service_pps(service, 0, 300), 20, 8);
+}
+
 TEST_F(ProfileTest, StaysBoundedAndUnbiasedAtAMillionDestinations) {
   const CounterWatcher evictions("probe_evicted_profiles_total");
   ProfileTable table(1);
