@@ -79,9 +79,8 @@ void CeilingKeeper::learn_legacy_rates() {
   restart_learning_if_old(legacy_rates_.write_time_ms, legacy_rates_.write_unix_ms);
 }
 
-void CeilingKeeper::set_watched_ranges(RangeSet ranges) {
-  watched_ = std::move(ranges);
-  for (CeilingTable& table : tables_) table.set_watched_ranges(watched_);
+void CeilingKeeper::set_watched_filters(std::span<const TrafficFilter> filters) {
+  for (CeilingTable& table : tables_) table.set_watched_filters(filters);
 }
 
 std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
@@ -100,7 +99,7 @@ std::vector<RecordedSecond> CeilingKeeper::learn_seconds(Direction direction,
     if (!is_dominated_by_incidents(sample)) {
       seconds.push_back(
           {start, last.end, tables_[direction].add_second(sample, last.end - start, last.end)});
-      seconds.back().exceeded_ranges.insert(watched_);
+      seconds.back().exceeded_ranges.insert(get_watched_ranges());
     }
     start = last.end;
   }
@@ -134,10 +133,10 @@ void CeilingKeeper::learn_last_second(Direction direction, const RateTable& rate
 
 // A flood makes the sample coarse, and that sampling error would raise every ceiling of the link.
 bool CeilingKeeper::is_dominated_by_incidents(const RateSample& sample) const {
-  if (sample.get_resolution() <= 1 || watched_.empty()) return false;
+  if (sample.get_resolution() <= 1 || get_watched_ranges().empty()) return false;
   double watched_count = 0;
   for (const RateEntry& entry : sample.get_entries()) {
-    if (watched_.contains(entry.destination)) watched_count += entry.packet_count;
+    if (get_watched_ranges().contains(entry.destination)) watched_count += entry.packet_count;
   }
   return watched_count > sample.get_link_packet_count() / 2;
 }

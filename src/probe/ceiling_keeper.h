@@ -26,8 +26,8 @@ class CeilingKeeper {
   CeilingKeeper(EventLoop& loop, const std::shared_ptr<FileSystem>& file_system);
 
   void set_protected_prefixes(const std::shared_ptr<const PrefixIndex>& prefixes);
-  void set_watched_ranges(RangeSet ranges);
-  const RangeSet& get_watched_ranges() const { return watched_; }
+  void set_watched_filters(std::span<const TrafficFilter> filters);
+  const RangeSet& get_watched_ranges() const { return tables_[0].get_watched_ranges(); }
 
   // Learns from the seconds that `rates` has gained since the last call, and returns them. Until
   // the protected prefixes are known, the seconds wait in `rates`.
@@ -51,7 +51,6 @@ class CeilingKeeper {
   SamplingRandom random_;
   std::shared_ptr<const PrefixIndex> prefixes_;
   LegacyRates legacy_rates_;
-  RangeSet watched_;
   std::array<CeilingTable, 2> tables_;  // These arrays are indexed by Direction.
   std::array<TimePoint, 2> learned_through_;
   uint64_t written_version_ = 0;

@@ -56,6 +56,20 @@ bool are_rates_within(const VectorRates& rates, const VectorRates& maximums) {
   return std::ranges::equal(rates, maximums, std::less_equal());
 }
 
+// Returns the destinations at which a flood that fits one of `filters` may change the rate of
+// `vector`. Only TCP and UDP are independent: both have fragments and cause ICMP errors.
+RangeSet find_affected_ranges(std::span<const TrafficFilter> filters, Vector vector) {
+  const auto get_protocol = [](Vector each) { return get_vector_definition(each, false).protocol; };
+  std::vector<AddressRange> ranges;
+  for (const TrafficFilter& filter : filters) {
+    if (!has_ports(vector) || !has_ports(filter.vector) ||
+        get_protocol(vector) == get_protocol(filter.vector)) {
+      ranges.push_back(to_address_range(filter.destination));
+    }
+  }
+  return RangeSet(std::move(ranges));
+}
+
 // Returns the counts of each host, subnet and protected prefix that has traffic.
 std::vector<RangeCount> count_by_range(const RateSample& sample, const PrefixIndex& prefixes) {
   std::vector<RangeCount> hosts;
@@ -146,12 +160,18 @@ void CeilingTable::restart_learning() {
   learning_time_ = {};
 }
 
-void CeilingTable::set_watched_ranges(const RangeSet& ranges) {
-  watched_ = ranges;
-  open_watched_.insert(ranges);
-  const auto is_watched = [&](const auto& item) { return ranges.overlaps(item.first); };
-  if (std::erase_if(pending_raises_, is_watched) > 0) ++version_;
-  if (learning_time_ > 0s) interrupted_.insert(ranges);
+void CeilingTable::set_watched_filters(std::span<const TrafficFilter> filters) {
+  RangeSet added_ranges;
+  for (size_t vector = 0; vector < affected_ranges_.size(); ++vector) {
+    RangeSet ranges = find_affected_ranges(filters, Vector(vector));
+    added_ranges.insert(ranges.subtract(affected_ranges_[vector]));
+    affected_ranges_[vector] = std::move(ranges);
+  }
+  watched_ = affected_ranges_[wire::VECTOR_ANY];
+  open_watched_.insert(watched_);
+  const auto is_added = [&](const auto& item) { return added_ranges.overlaps(item.first); };
+  if (std::erase_if(pending_raises_, is_added) > 0) ++version_;
+  if (learning_time_ > 0s) interrupted_.insert(watched_);
 }
 
 RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, TimePoint end) {
@@ -176,17 +196,24 @@ RangeSet CeilingTable::add_second(const RateSample& sample, Duration duration, T
   const double max_skipped_count =
       resolution > 1 ? max_unseen_count : kMaxNegligiblePps * duration_s;
   for (const auto& [range, packet_counts] : count_by_range(sample, *prefixes_)) {
-    if (packet_counts[wire::VECTOR_ANY] <= max_skipped_count || watched_.overlaps(range)) continue;
+    if (packet_counts[wire::VECTOR_ANY] <= max_skipped_count) continue;
+    VectorRates peaks{};
+    std::ranges::transform(packet_counts, peaks.begin(), [&](double count) {
+      return count > max_unseen_count ? float(compute_max_count(count, resolution) / duration_s)
+                                      : 0;
+    });
+    if (watched_.overlaps(range)) {
+      raise_unwatched_vectors(range, peaks, end);
+      continue;
+    }
     Entry& entry = entries_.try_emplace(range, defaults_[get_level(range)]).first->second;
     const bool is_unlearned = unlearned_.overlaps(range);
     bool is_exceeded = false;
-    VectorRates peaks{};
     for (size_t vector = 0; vector < packet_counts.size(); ++vector) {
       const double count = packet_counts[vector];
       const double max_pps = compute_max_count(count, resolution) / duration_s;
       float& base = entry.bases[vector];
       entry.open_peaks[vector] = std::max(entry.open_peaks[vector], float(max_pps));
-      if (count > max_unseen_count) peaks[vector] = float(max_pps);
       if (is_unlearned) base = std::max(base, compute_ceiling(max_pps));
       is_exceeded |= count > base * duration_s &&
                      compute_min_count(count, count * (resolution - 1)) > base * duration_s;
@@ -240,6 +267,16 @@ bool CeilingTable::add_raise(const AddressRange& range, const Entry& entry,
   if (raised == current) return false;
   pending_raises_[range].push_back({time, raised});
   return true;
+}
+
+void CeilingTable::raise_unwatched_vectors(const AddressRange& range, VectorRates peaks,
+                                           TimePoint time) {
+  if (unlearned_.overlaps(range)) return;
+  for (size_t vector = 0; vector < peaks.size(); ++vector) {
+    if (affected_ranges_[vector].overlaps(range)) peaks[vector] = 0;
+  }
+  const Entry& entry = get_entry(range);
+  if (add_raise(range, entry, peaks, time) && !are_rates_within(peaks, entry.bases)) ++version_;
 }
 
 void CeilingTable::apply_due_raises(TimePoint now) {

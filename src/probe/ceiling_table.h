@@ -15,6 +15,7 @@
 
 #include "common/clock.h"
 #include "common/protocol_limits.h"
+#include "packet/traffic_filter.h"
 #include "probe/range_set.h"
 #include "probe/rate_sample.h"
 #include "proto/probe_state.pb.h"
@@ -37,9 +38,11 @@ class CeilingTable {
   // Withholds every ceiling until it also covers the traffic of the next seconds.
   void restart_learning();
 
-  // Sets the destinations with an open incident. Their ceilings, and those of the prefixes that
-  // contain them, do not change until it ends, and their bases ignore the minute before it.
-  void set_watched_ranges(const RangeSet& ranges);
+  // Sets the filters of the open incidents. The ceilings of their destinations, and of the prefixes
+  // that contain those, change only by raises of vectors that are independent of the filters'.
+  // Their bases also ignore the minute before the incident.
+  void set_watched_filters(std::span<const TrafficFilter> filters);
+  const RangeSet& get_watched_ranges() const { return watched_; }
 
   // Adds about one second without a gap or a stall. `sample` is compacted. Returns the unwatched
   // destinations that exceeded a base. Requires protected prefixes.
@@ -88,6 +91,7 @@ class CeilingTable {
   VectorRates sum_ceilings(const AddressRange& range) const;
   bool add_raise(const AddressRange& range, const Entry& entry, const VectorRates& peaks,
                  TimePoint time);
+  void raise_unwatched_vectors(const AddressRange& range, VectorRates peaks, TimePoint time);
   void add_network_entries();
   void finish_learning_period(TimePoint end);
   void finish_minute();
@@ -104,6 +108,8 @@ class CeilingTable {
   bool has_closed_minute_ = false;
   bool has_logged_eviction_ = false;
   RangeSet watched_;
+  // By Vector: the part of `watched_` in which an incident may affect that vector's rate.
+  std::array<RangeSet, wire::Vector_ARRAYSIZE> affected_ranges_;
   RangeSet open_watched_;
   RangeSet closed_watched_;
   RangeSet unlearned_;

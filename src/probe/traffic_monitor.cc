@@ -113,12 +113,9 @@ void TrafficMonitor::collect_counts(bool have_watches_changed) {
   const std::shared_ptr<const FilterSet> previous = counted_filters_;
   if (have_watches_changed) {
     std::vector<TrafficFilter> filters;
-    std::vector<AddressRange> destinations;
-    for (const auto& [filter, watch] : watches_) {
-      filters.push_back(filter);
-      destinations.push_back(to_address_range(filter.destination));
-    }
-    ceilings_.set_watched_ranges(RangeSet(std::move(destinations)));
+    filters.reserve(watches_.size());
+    for (const auto& [filter, watch] : watches_) filters.push_back(filter);
+    ceilings_.set_watched_filters(filters);
     counted_filters_ = filters.empty() ? nullptr : std::make_shared<FilterSet>(std::move(filters));
     get_gauge("probe_watches", "Filters that are counted exactly.").Set(double(watches_.size()));
   }

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -125,6 +126,37 @@ TEST_F(CeilingTest, IncidentAndTheSecondsBeforeItDoNotRaiseIt) {
   loop_.run_for(5min);
   EXPECT_NEAR(query_ceiling(kVictim), 120, 3);
   EXPECT_NEAR(query_ceiling("198.18.0.0/16"), 120, 3);
+}
+
+TEST_F(CeilingTest, IncidentDoesNotPreventARaiseOfAnotherProtocol) {
+  Flow& clients = add_initial_flow({make_spec(kVictim, wire::VECTOR_UDP), 100});
+  Flow& syns = learn_flow({make_spec(kVictim), 50});
+  loop_.run_for(10s);
+  drain_flows();
+  syns.pps = 1000;
+  clients.pps = 200;
+  for (int index = 1; index <= 12; ++index) {
+    query_ceiling(kVictim);
+    query_ceiling("198.18.9." + std::to_string(index));  // Changes the set of watches.
+    loop_.run_for(1s);
+  }
+  EXPECT_NEAR(query_ceiling(kVictim), 120, 3);
+  EXPECT_NEAR(query_ceiling(kVictim, wire::VECTOR_UDP), 420, 10);
+  clients.pps = 3000;
+  loop_.run_for(12s);
+  EXPECT_NEAR(query_ceiling(kVictim, wire::VECTOR_UDP), 420, 10);
+  EXPECT_NEAR(query_ceiling(kVictim, wire::VECTOR_ANY), 320, 6);
+}
+
+TEST_F(CeilingTest, KnownIssueRiseSoonAfterAnIncidentOfItsProtocolIsNotLearned) {
+  Flow& clients = learn_flow({make_spec(kVictim), 100});
+  loop_.run_for(10s);
+  query_ceiling(kVictim);
+  loop_.run_for(30s);
+  drain_flows();
+  clients.pps = 330;
+  loop_.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(query_ceiling(kVictim), clients.pps), "clients.pps");
 }
 
 TEST_F(CeilingTest, StaysUnknownWhileAnIncidentPredatesIt) {
