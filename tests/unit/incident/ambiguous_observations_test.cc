@@ -73,6 +73,66 @@ TEST_F(AmbiguousObservationTest, KnownIssueFloodThatPredatesItsProbesIsNormal) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("c-edge")), "c-edge");
 }
 
+// The victim has 100 pps of UDP clients on d-edge, and its UDP rate rises before the alert.
+class RiseBeforeAlertTest : public IncidentTest {
+ protected:
+  Flow& add_udp_service(const auto& route, double pps, uint16_t port) {
+    Flow& flow = add_flow(route, pps);
+    flow.spec.vector = wire::VECTOR_UDP;
+    flow.spec.destination_port = port;
+    return flow;
+  }
+
+  void learn_clients() {
+    add_udp_service(kFromD, 100, 443);
+    start_alliance();
+    run_for(10s);
+  }
+
+  void open_vector_incident(Vector vector) {
+    open_incident({.filter = {make_alert().filter.destination, vector}});
+  }
+};
+
+// Equals a pulsed flood to port 53 whose alert is 45 s late.
+TEST_F(RiseBeforeAlertTest, KnownIssueJobAboveTwiceThePeakIsASignature) {
+  learn_clients();
+  Flow& job = add_udp_service(kFromD, 0, 53);
+  for (int run = 0; run < 3; ++run) {
+    job.pps = 250;
+    run_for(3s);
+    job.pps = 0;
+    run_for(12s);
+  }
+  add_flow(kFromC, 1000);
+  open_vector_incident(wire::VECTOR_ANY);
+  job.pps = 200;
+  run_for(3s);
+  ASSERT_TRUE(get_named_links().contains("c-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_named_links().contains("d-edge")), "d-edge");
+}
+
+TEST_F(RiseBeforeAlertTest, FloodWithAHeaderValueIsNamedWithinTheCeilingThatItRaised) {
+  learn_clients();
+  add_udp_service(kFromD, 250, 53);
+  run_for(30s);
+  open_vector_incident(wire::VECTOR_UDP);
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"d-edge"});
+}
+
+// At the victim, this equals a crowd of under 8 times a peak that has just quadrupled.
+TEST_F(RiseBeforeAlertTest, KnownIssueLateAlertHidesASecondFlood) {
+  learn_clients();
+  add_udp_service(kFromB, 1300, 443);
+  add_flow(kFromC, 1000);
+  run_for(15s);
+  open_vector_incident(wire::VECTOR_ANY);
+  run_for(10s);
+  ASSERT_TRUE(get_named_links().contains("c-edge"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("b-edge")), "b-edge");
+}
+
 // After a flood with a header value, another one copies the clients, at 30 times its link's peak
 // and 4 times the destination's.
 class FloodAfterSignatureTest : public IncidentTest {
