@@ -133,6 +133,17 @@ TEST_F(RiseBeforeAlertTest, KnownIssueLateAlertHidesASecondFlood) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_named_links().contains("b-edge")), "b-edge");
 }
 
+TEST_F(RiseBeforeAlertTest, CrowdIsComparedWithTheRaisedPeak) {
+  learn_clients();
+  Flow& crowd = add_udp_service(kFromD, 250, 443);
+  run_for(15s);
+  crowd.pps = 1300;
+  add_flow(kFromC, 1000);
+  open_vector_incident(wire::VECTOR_ANY);
+  run_for(10s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 // After a flood with a header value, another one copies the clients, at 30 times its link's peak
 // and 4 times the destination's.
 class FloodAfterSignatureTest : public IncidentTest {
