@@ -5,3 +5,5 @@
 **Cause.** Release 0.3.0 does not know a rule's limit chain, which references its counter, so each deletion fails.
 
 **Fix.** None: the fault is in that release. The manual's downgrade steps now delete the tables.
+
+**Test.** `NftablesKernelTest.KnownIssueRelease030CannotDeleteARule` runs that release's deletion commands on both layouts.

@@ -11,3 +11,8 @@ reads and 0.3.0 rejects.
 **Cost.** 11 more characters per annotation.
 
 **Test.** `LeaseAnnotationTest.PatternNeedsVersionTwo`.
+
+**Two dropped SYNs.** Under load, the script that showed this dropped 2 or 3 client SYNs in 4 of 7 runs. Each time that was in the second in
+which the victim's plain rule was installed, at a rate above the clients'. The lab's router starts a token bucket empty, and charges it with
+a batch of packets that began before the rule. A trial build whose bucket starts full dropped none in 4 runs. The router was left
+as it is, because the recorded schedules use it.

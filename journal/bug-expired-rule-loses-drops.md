@@ -12,5 +12,9 @@ final. A manager reads the final count before it sends a grant.
 
 **Cost:** None measured. Both daemons must be upgraded.
 
+**Not fixed:** The victim's incident still lacks the drops since the last report before the expiry: 43,358 of 92,862 in that case.
+No message has the count of a lease's previous rule (`KnownIssueVictimLacksTheLastDropsOfAnExpiredRule`). An enforcer that starts after a rule
+has expired does not read its counter (`KnownIssueRuleThatExpiresWithoutItsEnforcerLosesItsCounter`). No fix was tried for either.
+
 **Test:** `RevocationTest.LeaseThatExpiresWithoutManagersKeepsItsDrops` and `EndOfAnExpiredLeaseHasTheDropsSinceTheLastListing`, and
 `CounterOfAnExpiredRuleIsReportedOnce` for both back ends.

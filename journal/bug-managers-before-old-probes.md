@@ -7,4 +7,5 @@ three runs, at a commit before that release. The limits dropped nothing.
 member. The victim's managers were upgraded, and its probes 1 or 20 s later. Three runs upgraded to this release and two
 to 0.4.0, four of them after the other members. None limited a clients' link.
 
-**Result.** Not reproduced, so it has no diagnosis, fix or test. The documented order upgrades the probes first.
+**Result.** Not reproduced, so it has no diagnosis, fix or test. A test that imitates old probes would only show an invented cause.
+The documented order upgrades the probes first.

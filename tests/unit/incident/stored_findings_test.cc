@@ -1,5 +1,7 @@
 // Findings survive restarts and takeovers, and every replica shows the same closed incident.
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {
@@ -57,6 +59,19 @@ TEST_F(StoredFindingsTest, OpenIncidentKeepsEndedFloodOverRestartOfAllReplicas) 
   restart_victim_managers();
   expect_flood_at_each_replica();
   EXPECT_THAT(get_view().findings.limits(), testing::IsEmpty());
+}
+
+TEST_F(StoredFindingsTest, KnownIssueVictimLacksTheLastDropsOfAnExpiredRule) {
+  run_for(6s);
+  kill_managers('c');
+  run_for(62s);
+  const auto expired_rule_drop_count = static_cast<double>(flood_->dropped_count);
+  start_managers('c');
+  run_for(15s);
+  ASSERT_EQ(get_limited_links(), Names{"c-edge"});
+  const auto missing_count = static_cast<double>(flood_->dropped_count - get_drop_count());
+  ASSERT_LT(missing_count, expired_rule_drop_count + 7 * kFloodPps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(missing_count, 7 * kFloodPps), "missing_count");
 }
 
 TEST_F(StoredFindingsTest, FirstNameOutlastsACrashWithinASecond) {
