@@ -6,6 +6,7 @@
 
 **Fix:** Those counts always apply. The samples that match none of these links add their fraction of the victim's count.
 
-**Remaining:** A packet that itself enters on the unprobed link still counts at every pass. No probe has a count of those packets alone.
+**Remaining:** A packet that itself enters on the unprobed link still counts at every pass. No probe has a count of those packets alone
+(`KnownIssueRatesCountEveryPassOfAnUnprobedEntry`).
 
 **Test:** `RoutingLoopTest.RatesCountOnePassBesideAnUnprobedLink`.

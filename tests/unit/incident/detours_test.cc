@@ -137,6 +137,19 @@ TEST_F(RoutingLoopTest, IncidentRatesCountEachPacketOnce) {
   EXPECT_NEAR(get_view().findings.delivered_pps(), 500, 100);
 }
 
+TEST_F(RoutingLoopTest, KnownIssueRatesCountEveryPassOfAnUnprobedEntry) {
+  unprobed_ends_ = {"a-edge@a"};
+  start_alliance();
+  add_flow(append_loop({"a-edge", "a-victim"}), 500);
+  Alert alert = make_alert();
+  alert.tolerated_rate = PacketRate{100'000};
+  open_incident(alert);
+  run_for(5s);
+  const double pps = get_view().findings.delivered_pps();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(pps, 500, 100), "pps");
+  EXPECT_NEAR(pps / 11, 500, 100);  // Each packet crosses a-victim 11 times toward the victim.
+}
+
 TEST_F(RoutingLoopTest, RatesCountOnePassBesideAnUnprobedLink) {
   unprobed_ends_ = {"a-edge@a"};
   policies_['c'].requesters[get_asn('a')].mode = wire::POLICY_MODE_DRY_RUN;
