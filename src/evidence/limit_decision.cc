@@ -126,6 +126,13 @@ Judgement judge_traffic(const LinkTraffic& traffic, const TrafficGroup& group) {
     }
     return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_HANDSHAKES_INCOMPLETE};
   }
+  // The handshakes of the link's clients say nothing about these SYNs.
+  const LinkTraffic unserved{.offered_pps = std::min(traffic.unserved_pps, traffic.get_rate_pps()),
+                             .ceiling_pps = traffic.ceiling_pps};
+  if (!group.is_signature && traffic.complete_count > 0 && exceeds_ceiling(unserved, group) &&
+      exceeds_crowd(unserved, group)) {
+    return {wire::VERDICT_FLOOD, wire::VERDICT_REASON_ABOVE_CEILING};
+  }
   if (completes_handshakes(traffic)) {
     return {wire::VERDICT_LEGITIMATE, wire::VERDICT_REASON_HANDSHAKES_COMPLETE};
   }

@@ -28,6 +28,7 @@ struct LinkTraffic {
   double delivered_pps = 0;
   double client_pps = 0;          // Of the SYNs whose handshakes complete.
   double transit_client_pps = 0;  // The same for other entries' SYNs that cross the link.
+  double unserved_pps = 0;        // Of SYNs to many addresses or ports that answer no SYN.
   // The probe's counts, which are before any limit. Both are 0 if unknown.
   double offered_pps = 0;
   double peak_pps = 0;         // Of the retention window.

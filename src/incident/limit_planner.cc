@@ -778,6 +778,8 @@ class LimitPlanner {
 
   // Clients can exceed a limit too, but then the handshakes that pass it complete.
   bool passes_only_clients(const DirectedLink& link, const Judgement& judgement) const {
+    // A flood to closed ports fills the rule's plain rate without any failed handshake.
+    if (judgement.traffic.unserved_pps > judgement.decision.rate_pps / 2) return false;
     // Few of them may pass, so that some windows lack the link.
     const auto& client_times = input_.streams.front()->client_times;
     if (const auto time = client_times.find(link);

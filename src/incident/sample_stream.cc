@@ -111,6 +111,9 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
       times.push_back(batch->samples[index].time);
     }
   }
+  const TimePoint outcome_end_time = source == SampleSource::kVictim && !samples.samples.empty()
+                                         ? newest_time - kMinHiddenAnswerDuration
+                                         : TimePoint::max();
   const std::vector<TrafficGroup> previous_groups = std::move(groups);
   groups = label_samples({.filter = filter,
                           .samples = packets,
@@ -120,7 +123,8 @@ bool SampleStream::update_groups(const WeightedSamples& samples, const TrafficFi
                           .earlier_flood = earlier_flood,
                           .request_rates = std::move(request_rates),
                           .sample_times = times,
-                          .duration_s = pps_per_packet > 0 ? 1 / pps_per_packet : 0});
+                          .duration_s = pps_per_packet > 0 ? 1 / pps_per_packet : 0,
+                          .outcome_end_time = outcome_end_time});
   // Only the destination's whole rate can show that a link's rise is rerouted traffic.
   if ((normal.is_partial || !normal.ceilings_pps) && earlier_flood == EarlierFlood::kNone &&
       !has_signature(groups)) {

@@ -57,8 +57,19 @@ bool is_port_unreachable(const DigestInput& icmp) {
   return type_and_code == (icmp.is_ipv6() ? 0x0104 : 0x0303);
 }
 
+bool is_destination_unreachable(const DigestInput& icmp) {
+  return icmp.bytes[DigestInput::kUpperLayerOffset] == (icmp.is_ipv6() ? 1 : 3);
+}
+
 size_t count_handshakes(const PacketPointers& packets, Handshake handshake) {
   return std::ranges::count(packets, handshake, &ObservedPacket::handshake);
+}
+
+// Of the known handshakes, erring low.
+double estimate_failed_fraction(const PacketPointers& packets) {
+  const auto failed_count = static_cast<double>(count_handshakes(packets, Handshake::kIncomplete));
+  const auto complete_count = static_cast<double>(count_handshakes(packets, Handshake::kComplete));
+  return failed_count / (complete_count + failed_count + 1);
 }
 
 // One host's transfer has constant ports and lengths too, but it is not a spoofed flood.
@@ -263,21 +274,26 @@ class VectorLabeller {
     }
   }
 
-  // Such a host answers a reply to a forged UDP request with "port unreachable".
-  void allow_for_forged_requests(const VectorLabeller& udp_labeller) {
-    if (plain_.filter.vector != wire::VECTOR_ICMP ||
-        udp_labeller.plain_.filter.vector != wire::VECTOR_UDP || plain_.filter.upper_layer_length) {
-      return;
-    }
+  // Such a host answers a reply to a forged UDP request with "port unreachable". Its firewall or
+  // router may answer a SYN-ACK with any "destination unreachable".
+  void allow_for_forged_requests(const VectorLabeller& requests) {
+    if (plain_.filter.vector != wire::VECTOR_ICMP || plain_.filter.upper_layer_length) return;
     TrafficFilter errors = plain_.filter;
     errors.pattern.upper_layer_lengths = {kMinPortErrorLength, UINT16_MAX};
-    PacketPointers packets = select_packets(rest_, errors);
-    const double matched_pps = sum_weights(packets);
-    std::erase_if(packets, [](const auto* packet) { return !is_port_unreachable(packet->input); });
-    if (sum_weights(packets) > kMinPortErrorFraction * matched_pps &&
-        matched_pps + vector_pps_ - delivered_pps_ <=
-            kMaxErrorsPerRequest * udp_labeller.bound_forged_pps()) {
-      add_solicited_traffic(errors);
+    const auto add_errors = [&](const auto& is_error, double forged_pps) {
+      PacketPointers packets = select_packets(rest_, errors);
+      const double matched_pps = sum_weights(packets);
+      std::erase_if(packets, [&](const auto* packet) { return !is_error(packet->input); });
+      if (sum_weights(packets) > kMinPortErrorFraction * matched_pps &&
+          matched_pps + vector_pps_ - delivered_pps_ <= kMaxErrorsPerRequest * forged_pps) {
+        add_solicited_traffic(errors);
+      }
+    };
+    if (requests.plain_.filter.vector == wire::VECTOR_UDP) {
+      add_errors(is_port_unreachable, requests.bound_forged_pps());
+    } else if (requests.plain_.filter.vector == wire::VECTOR_TCP_SYN) {
+      add_errors(is_destination_unreachable,
+                 requests.delivered_pps_ * estimate_failed_fraction(requests.samples_));
     }
   }
 
@@ -358,10 +374,7 @@ class VectorLabeller {
   // The SYNs that are not shown to be forged, as a multiple of the usual ones.
   double estimate_client_growth() const {
     if (plain_.filter.vector != wire::VECTOR_TCP_SYN || !input_.has_rates) return 0;
-    const auto incomplete_count =
-        static_cast<double>(count_handshakes(rest_, Handshake::kIncomplete));
-    const auto complete_count = static_cast<double>(count_handshakes(rest_, Handshake::kComplete));
-    const double client_fraction = (complete_count + 1) / (complete_count + incomplete_count + 1);
+    const double client_fraction = 1 - estimate_failed_fraction(rest_);
     return client_fraction * sum_weights(rest_) / std::max(1.0, sum_weights(profile_));
   }
 
@@ -454,7 +467,8 @@ class VectorLabeller {
                count_handshakes(rest_, Handshake::kComplete) + kMinGroupSampleCount;
   }
 
-  // Requests from the profile's networks, up to the profile's rate, are those of the usual clients.
+  // Requests from the profile's networks, up to the profile's rate, are those of the usual clients,
+  // unless their handshakes fail.
   double bound_forged_pps() const {
     constexpr double kMaxClientErrorFraction = 0.1;  // Clients abandon some requests.
     const auto get_network = [](const ObservedPacket* packet) {
@@ -464,10 +478,10 @@ class VectorLabeller {
     const PacketPointers established = select_established_packets(profile_);
     std::set<Prefix> networks;
     for (const ObservedPacket* packet : established) networks.insert(get_network(packet));
-    double known_pps = 0;
-    for (const ObservedPacket* packet : samples_) {
-      if (networks.contains(get_network(packet))) known_pps += packet->weight_pps;
-    }
+    PacketPointers known = samples_;
+    std::erase_if(known,
+                  [&](const auto* packet) { return !networks.contains(get_network(packet)); });
+    const double known_pps = sum_weights(known) * (1 - estimate_failed_fraction(known));
     return delivered_pps_ -
            (1 - kMaxClientErrorFraction) * std::min(known_pps, sum_weights(established));
   }
@@ -656,9 +670,26 @@ class VectorLabeller {
     return NormalScale(normal).count_packets(select_packets(normal, signature));
   }
 
+  // True if only their port tells the SYNs of `signature` from the clients', and they began too
+  // recently for their handshakes to show that they are clients too.
+  bool awaits_handshakes(TrafficFilter signature, const PacketPointers& matched) const {
+    if (!plain_.uses_handshakes || input_.sample_times.empty() ||
+        signature.destination_port == plain_.filter.destination_port ||
+        count_handshakes(matched, Handshake::kIncomplete) > 0) {
+      return false;
+    }
+    signature.destination_port.reset();
+    const size_t older_count = std::ranges::count_if(matched, [&](const ObservedPacket* packet) {
+      return packet->handshake == Handshake::kUnknown &&
+             input_.sample_times[packet - input_.samples.data()] < input_.outcome_end_time;
+    });
+    return older_count < kMinGroupSampleCount && !select_packets(normal_, signature).empty();
+  }
+
   bool is_flood_signature(const TrafficFilter& signature, const PacketPointers& matched,
                           bool may_be_new_clients) const {
-    if (matched.size() < kMinGroupSampleCount) return false;
+    if (matched.size() < kMinGroupSampleCount || awaits_handshakes(signature, matched))
+      return false;
     const bool exceeds_crowd =
         !plain_.uses_handshakes && exceeds_ceiling(matched, kCrowdCeilingFactor);
     const bool is_forged = fails_handshakes(matched);

@@ -103,8 +103,9 @@ struct LabelInput {
   std::span<const LimitedTraffic> limited;
   EarlierFlood earlier_flood = EarlierFlood::kNone;
   SentRequests request_rates;
-  std::span<const TimePoint> sample_times;  // One per sample, or none.
-  double duration_s = 0;                    // Over which the samples' weights are means.
+  std::span<const TimePoint> sample_times;        // One per sample, or none.
+  double duration_s = 0;                          // Over which the samples' weights are means.
+  TimePoint outcome_end_time = TimePoint::max();  // Later SYNs may get their outcomes next round.
 };
 
 // Returns at most kMaxGroupCount groups. A packet belongs to the first one that it fits, if any.

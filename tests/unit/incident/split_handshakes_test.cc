@@ -216,6 +216,74 @@ TEST_F(IncidentTest, FloodThatSaturatesTheVictimsLinkIsJudgedByThatLinksHandshak
   EXPECT_EQ(get_named_links(), Names{"c-edge"});
 }
 
+class UnansweredServicesTest : public IncidentTest {
+ protected:
+  UnansweredServicesTest() {
+    traffic_.are_answers_visible = true;
+    for (const Path& path : {kFromC, kFromD}) add_clients(path, 10);
+  }
+
+  void open_subnet_incident() {
+    Alert alert = make_alert();
+    alert.filter.destination = make_prefix(alert.filter.destination.address, 24);
+    open_incident(alert);
+  }
+};
+
+TEST_F(UnansweredServicesTest, FloodToUnusedAddressesIsLimitedAlthoughItsLinksClientsConnect) {
+  start_alliance();
+  Flow& flood = add_flow(kFromC, 500);
+  flood.host_count = 200;
+  flood.is_answered = false;
+  run_for(2s);
+  open_subnet_incident();
+  run_for(8s);
+  flood.delivered_count = flood.dropped_count = 0;
+  expect_limits_throughout({"c-edge"}, 80s);
+  EXPECT_GT(flood.dropped_count, 5 * flood.delivered_count);
+  flood.pps = 0;
+  run_for(75s);
+  EXPECT_EQ(get_limited_links(), Names{});
+}
+
+TEST_F(UnansweredServicesTest, CrowdOfManySaturatedServersIsNoFlood) {
+  traffic_.victim_answer_pps = 2;
+  Flow& crowd = add_clients(kFromB, 10);
+  crowd.host_count = 100;
+  start_alliance();
+  crowd.pps = 500;
+  run_for(2s);
+  open_subnet_incident();
+  run_for(12s);
+  EXPECT_EQ(get_named_links(), Names{});
+}
+
+TEST_F(UnansweredServicesTest, BurstOfConnectionsToAnotherPortIsNoSignature) {
+  Flow& burst = add_clients(kFromD, 0);
+  burst.spec.destination_port = 9000;
+  start_alliance();
+  add_flow(kFromB, 1000).spec.headers = {.tcp_window = 512};
+  open_incident();
+  for (int index = 0; index < 3; ++index) {
+    run_for(10300ms);
+    burst.pps = 100;
+    run_for(1500ms);
+    burst.pps = 0;
+  }
+  EXPECT_EQ(get_named_links(), Names{"b-edge"});
+}
+
+TEST_F(UnansweredServicesTest, FloodToOneClosedPortGetsItsSignature) {
+  start_alliance();
+  open_incident();
+  run_for(12s);
+  Flow& flood = add_flow(kFromC, 500);
+  flood.spec.destination_port = 9000;
+  flood.is_answered = false;
+  run_for(10s);
+  EXPECT_EQ(get_limited_links(), Names{"c-edge"});
+}
+
 // The inbound probes see answers only to the clients. Those to forged sources take another route.
 TEST_F(IncidentTest, KnownIssueSynFloodIsLegitimateWithoutTheVictimsProbe) {
   traffic_.are_answers_visible = true;

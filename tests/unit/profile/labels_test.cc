@@ -534,6 +534,37 @@ TEST_F(LabelsTest, SynFloodAtAVictimWithoutTcpClientsExplainsTheAlert) {
   EXPECT_EQ(group.surplus_pps, 0);
 }
 
+TEST_F(LabelsTest, FailedSynsFromTheClientsNetworksSolicitResets) {
+  filter_.vector = wire::VECTOR_ANY;
+  normal_.are_answers_visible = true;
+  add_packets(normal_.packets, wire::VECTOR_TCP_SYN, 100, 256);
+  add_packets(samples_, wire::VECTOR_TCP_SYN, 20, 40, {}, Handshake::kComplete);
+  add_packets(samples_, wire::VECTOR_TCP_SYN, 50, 100, {}, Handshake::kIncomplete);
+  add_packets(samples_, wire::VECTOR_TCP_RST, 50, 100,
+              [](PacketSpec& spec) { spec.tcp_window = 0; });
+  const std::vector<TrafficGroup> groups = get_groups();
+  EXPECT_TRUE(groups[find_group(groups, samples_.back()).value()].is_solicited);
+}
+
+TEST_F(LabelsTest, UnreachableErrorsAreSolicitedUpToTheRateOfFailedSyns) {
+  filter_.vector = wire::VECTOR_ANY;
+  for (const auto& [type_and_code, pps, handshake, is_solicited] :
+       {std::tuple(0x030d, 100, Handshake::kIncomplete, true),
+        {0x0301, 100, Handshake::kIncomplete, true},
+        {0x030d, 3000, Handshake::kIncomplete, false},
+        {0x030d, 100, Handshake::kComplete, false},
+        {0x0800, 100, Handshake::kIncomplete, false}}) {
+    reset_traffic();
+    normal_.are_answers_visible = true;
+    add_clients(wire::VECTOR_TCP_SYN, 100);
+    add_flood(wire::VECTOR_TCP_SYN, 1000, {}, handshake);
+    add_flood(wire::VECTOR_ICMP, pps,
+              [value = type_and_code](PacketSpec& spec) { spec.icmp_type_and_code = value; });
+    const std::vector<TrafficGroup> groups = get_groups();
+    EXPECT_EQ(groups[find_group(groups, samples_.back()).value()].is_solicited, is_solicited);
+  }
+}
+
 TEST_F(LabelsTest, UsualClientsSolicitNoResets) {
   const auto has_solicited_group = [&] {
     return std::ranges::any_of(get_groups(), &TrafficGroup::is_solicited);
