@@ -12,7 +12,8 @@ which matters for a capture whose clock is over 3 s off, and the queries of inci
 
 **Regression.** An honest slow path also got the third attempt. Its window exceeded the digests, so healthy members were
 listed with gaps, as the simulator and another tester (a model) showed. The second attempt now allows for the first one's delay
-of up to 3 s. Repeated answers no longer add to `searched_link_count`.
+of up to 3 s. Repeated answers no longer add to `searched_link_count`. A longer or growing delay still gets the third attempt, and
+so a trace of old packets or at any time can list a healthy member as `expired` (`KnownIssueLastAttemptSearchesBeyondTheDigests`).
 
 **Cost.** Members that are constantly over 3 s slow get three queries, the last with more false matches and gaps, and a
 trace can take 24 s.

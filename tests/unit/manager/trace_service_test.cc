@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/protocol_limits.h"
 #include "manager/outcome_builder.h"
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
@@ -220,6 +221,17 @@ TEST_F(DelayedTraceAnswerTest, GrowingShiftGetsTheWidestWindow) {
   answer_query(2s, 2s);
   answer_query(3100ms, 3100ms);
   EXPECT_EQ(requester_.calls.at(0).samples.window_after_ms(), window_ms + 8000);
+}
+
+// A healthy member then reports the oldest part of the window as expired.
+TEST_F(DelayedTraceAnswerTest, KnownIssueLastAttemptSearchesBeyondTheDigests) {
+  add_packet("10.1.0.1", 0s);
+  start_trace({TraceTime::kAny});
+  answer_query(1400ms);
+  answer_query(4200ms);
+  const Duration searched_age =
+      loop_.now() - reference_ + 1ms * requester_.calls.at(0).samples.window_before_ms();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(searched_age, kBucketLifetime), "searched_age");
 }
 
 TEST_F(DelayedTraceAnswerTest, SingleDelayDoesNotWidenWindowOrRepeatMatches) {
