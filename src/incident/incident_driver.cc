@@ -114,7 +114,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   if (profile_.usual_completed_pps) {
     findings.set_usual_handshakes_per_s(*profile_.usual_completed_pps);
   }
-  findings.set_is_pulsed(flood_time_ > first_pause_time_);
+  findings.set_is_pulsed(first_pause_time_ == TimePoint::min() || flood_time_ > first_pause_time_);
   findings.set_is_flooded(std::max(flood_time_, verdict_time_) > now - kEvidenceWindow);
   if (profile_.saturation_pps) findings.set_saturation_pps(*profile_.saturation_pps);
   findings.set_round_count(rounds_.get_round_count());

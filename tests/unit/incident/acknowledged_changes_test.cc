@@ -1109,7 +1109,7 @@ TEST_F(AcknowledgedChangeTest, SuccessorOfAlertBeforeCloseRestoresNoLiftOrRate) 
   EXPECT_LT(get_view().findings.tolerated_pps(), 100);
 }
 
-enum class PauseEvent : uint8_t { kNone, kLift, kRevocation, kRollingRestart };
+enum class PauseEvent : uint8_t { kNone, kLift, kRevocation, kRollingRestart, kLiftAndTakeover };
 
 class PulsedFloodCloseTest : public AcknowledgedChangeTest,
                              public testing::WithParamInterface<PauseEvent> {
@@ -1122,7 +1122,16 @@ class PulsedFloodCloseTest : public AcknowledgedChangeTest,
     }
     flood_->pps = 0;
     const TimePoint close_time = loop_.now() + 25s;
-    if (GetParam() == PauseEvent::kLift) override_link("c-edge", LinkOverride::MODE_LIFTED);
+    if (GetParam() == PauseEvent::kLift || GetParam() == PauseEvent::kLiftAndTakeover)
+      override_link("c-edge", LinkOverride::MODE_LIFTED);
+    int closing_index = 0;
+    if (GetParam() == PauseEvent::kLiftAndTakeover) {
+      run_for(2s);
+      closing_index = get_view().driver_name == "0" ? 1 : 0;
+      kill_manager('a', 1 - closing_index);
+      run_for(4s);
+      start_manager('a', 1 - closing_index);
+    }
     if (GetParam() == PauseEvent::kRevocation) revoke_lease('c');
     for (int index = 0; index < 2 && GetParam() == PauseEvent::kRollingRestart; ++index) {
       kill_manager('a', index);
@@ -1131,7 +1140,7 @@ class PulsedFloodCloseTest : public AcknowledgedChangeTest,
       run_for(4s);
     }
     run_for(close_time - loop_.now());
-    ASSERT_TRUE(close_incident());
+    ASSERT_TRUE(close_incident(closing_index));
   }
 };
 
@@ -1158,7 +1167,8 @@ TEST_P(PulsedFloodCloseTest, DoesNotHideFloodAfterLongerPause) {
 
 INSTANTIATE_TEST_SUITE_P(Events, PulsedFloodCloseTest,
                          testing::Values(PauseEvent::kNone, PauseEvent::kLift,
-                                         PauseEvent::kRevocation, PauseEvent::kRollingRestart));
+                                         PauseEvent::kRevocation, PauseEvent::kRollingRestart,
+                                         PauseEvent::kLiftAndTakeover));
 
 TEST_F(AcknowledgedChangeTest, KnownIssueCloseBetweenTwoPulsesDoesNotHold) {
   start_limited_flood();
