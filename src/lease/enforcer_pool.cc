@@ -349,7 +349,13 @@ std::set<LinkId> EnforcerPool::list_links(const Enforcer& enforcer) const {
 }
 
 void EnforcerPool::add_final_drop_count(wire::LeaseStatus& status) const {
-  for (const auto& [name, enforcer] : enforcers_) enforcer.final_drop_counts.update_status(status);
+  // The rule at a link's previous enforcer has another counter, and its own record.
+  const std::string& link = status.limit().link();
+  const std::string link_enforcer = link.empty() ? "" : find_enforcer("", link);
+  for (const auto& [name, enforcer] : enforcers_) {
+    if (link_enforcer.empty() || name == link_enforcer)
+      enforcer.final_drop_counts.update_status(status);
+  }
 }
 
 std::vector<std::string> EnforcerPool::list_lease_ids_with_final_count() const {

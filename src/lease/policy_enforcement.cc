@@ -80,7 +80,10 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
 bool terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease) {
   const std::string link_enforcer = enforcers.find_enforcer("", lease.match.link.value);
   const auto replacement = enforcers.find_live_lease(lease.id, link_enforcer);
-  if (!replacement || replacement->state() == wire::LEASE_STATE_PENDING) return false;
+  if (!replacement || replacement->state() == wire::LEASE_STATE_PENDING ||
+      replacement->state() == wire::LEASE_STATE_AWAITING_APPROVAL) {
+    return false;
+  }
   for (const std::string& holder : enforcers.list_previous_holders(lease.id)) {
     send_termination(
         enforcers, holder, lease,

@@ -16,7 +16,7 @@ void apply_policy(EnforcerPool& enforcers, const Roster& roster, const std::vect
                   const Policy& policy, const std::vector<Policy>& previous_policies);
 
 // Ends the lease at every enforcer other than that of its link, provided that the latter holds it
-// and its rule is not pending. Returns false otherwise, because that would interrupt the limit.
+// and awaits neither its rule nor an approval. Otherwise it returns false, to keep the limit.
 bool terminate_moved_lease(EnforcerPool& enforcers, const Lease& lease);
 
 }  // namespace bifrost

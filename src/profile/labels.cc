@@ -356,7 +356,9 @@ class VectorLabeller {
           find_header_signature(plain_.filter, traffic, normal, kMaxLooseNormalFraction);
       const bool is_possible_crowd = may_be_crowd && loose && matches_known_service(*loose) &&
                                      !has_new_header_value(select_packets(traffic, *loose));
-      if (!is_possible_crowd || !is_alert_explained) consider(loose, false);
+      // A crowd of clients that send no fragments does not explain fragments.
+      consider(is_possible_crowd && is_alert_explained ? find_fragment_signature(*loose) : loose,
+               false);
       has_possible_crowd_ |= is_possible_crowd && best == loose;
     }
     if (!best && has_rare_ports_ && signatures_.empty() && !resembles_transfer(rest_))

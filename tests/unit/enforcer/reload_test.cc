@@ -215,6 +215,29 @@ TEST_P(MovedLinkTest, OldRulesDropsAreRecordedUnderItsCounter) {
   EXPECT_EQ(log_.events.back().lease().leases(0).drop_counter_id(), moved.drop_counter_id());
 }
 
+TEST_P(MovedLinkTest, NewRulesEndLacksTheOldRulesDrops) {
+  router_.get_rules().begin()->second.dropped_packet_count = 100;
+  connect_both_enforcers();
+  place_order(make_order());
+  loop_.run_for(6s);
+  ASSERT_EQ(count_rules(), 0);
+  new_router_.get_rules().begin()->second.dropped_packet_count = 30;
+  loop_.run_for(6s);
+  place_order(make_withdrawal(lease_));
+  loop_.run_for(6s);
+  EXPECT_EQ(log_.events.back().lease().leases(0).dropped_packet_count(), 30);
+}
+
+TEST_P(MovedLinkTest, OldRuleLastsWhileTheNewLeaseAwaitsApproval) {
+  new_enforcer_.attach_decision_storage(std::nullopt, [](auto&&...) {});
+  log_.state = HistoryState::kPossiblyStale;
+  connect_both_enforcers();
+  place_order(make_order());
+  loop_.run_for(3s);
+  ASSERT_TRUE(new_router_.get_rules().empty());
+  EXPECT_EQ(count_rules(), 1);
+}
+
 TEST_P(MovedLinkTest, RenewalWithoutSamplesMovesTheLease) {
   connect_both_enforcers();
   EXPECT_EQ(place_order(make_renewal()).match_count(), lease_.match_count());

@@ -397,6 +397,25 @@ TEST_F(LabelsTest, FragmentedReflectionGetsNoLengthRuleThatMatchesClients) {
     EXPECT_FALSE(group.is_signature && normal_.packets.back().fits(group.filter));
 }
 
+TEST_F(LabelsTest, LaterFragmentsOfASmallReflectionAreNoCrowd) {
+  filter_.vector = wire::VECTOR_UDP;
+  add_clients(wire::VECTOR_UDP, 300);
+  add_packets(normal_.packets, wire::VECTOR_UDP, 24, 24,
+              [](PacketSpec& spec) { spec.payload_size = 1200; });
+  for (const uint16_t offset : {0, 185, 370}) {
+    add_flood(wire::VECTOR_UDP, 800, [&](PacketSpec& spec) {
+      spec.source_port = 389;
+      spec.fragment_offset = offset;
+      spec.has_more_fragments = offset < 370;
+      spec.payload_size = offset == 0 ? 1200 : 1208;
+    });
+  }
+  TrafficFilter port_rule = filter_;
+  port_rule.source_port = 389;
+  limited_.push_back({.filter = port_rule});
+  EXPECT_THAT(describe_groups(), testing::Contains("fragment, protocol 17"));
+}
+
 TEST_F(LabelsTest, SamplingErrorOfCeilingsHidesNoNewVector) {
   filter_.vector = wire::VECTOR_ANY;
   normal_.ceilings_pps->fill(720);
