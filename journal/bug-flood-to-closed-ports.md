@@ -9,6 +9,9 @@
 **Fix:** SYNs to 16 or more addresses or ports without any handshake in the window get a rate test of their own: the link's ceiling, and 8 times its earlier
 peak. They do not count as clients in the rule's rates or at its renewal. This needs over 8 handshakes per answering service, so that saturated servers do not look unused.
 
-**Open:** A flood to 2 to 15 such services needs a signature.
+**Regression:** Another tester (a model) showed that clients of many hosts were then limited after a reroute, because a flood's handshakes at one service
+satisfied that mean. The test now needs most of the link's completed handshakes to be at such services (`ReroutedClientsOfManyHostsAreNoFlood`).
+
+**Open:** A flood to 2 to 15 such services, or on a link with clients of many hosts, needs a signature.
 
 **Tests:** `UnansweredServicesTest.FloodToUnusedAddressesIsLimitedAlthoughItsLinksClientsConnect` and `CrowdOfManySaturatedServersIsNoFlood`.

@@ -449,7 +449,7 @@ void measure_unserved_syns(const std::deque<Round>& rounds, std::span<const Traf
   const auto get_service = [](const Sample& sample) {
     return Service(sample.input.get_destination(), sample.input.get_destination_port());
   };
-  std::set<Service> answering_services;
+  std::map<Service, size_t> answering_services;  // With their handshake counts.
   size_t handshake_count = 0;
   double syn_count = kCountMargin;
   for (const Round& round : rounds) {
@@ -458,7 +458,7 @@ void measure_unserved_syns(const std::deque<Round>& rounds, std::span<const Traf
       if (!matches_vector(samples.samples[index].input, wire::VECTOR_TCP_SYN)) continue;
       if (samples.details[index].uniform_weight > 0) ++syn_count;
       if (samples.details[index].handshake == Handshake::kUnknown) continue;
-      answering_services.insert(get_service(samples.samples[index]));
+      ++answering_services[get_service(samples.samples[index])];
       ++handshake_count;
     }
   }
@@ -468,6 +468,9 @@ void measure_unserved_syns(const std::deque<Round>& rounds, std::span<const Traf
     std::set<Service> services;  // At most kMinGroupSampleCount.
     double sample_count = 0;
     double pps = 0;
+    // The link's completed handshakes, and those of them at services with few handshakes.
+    size_t complete_count = 0;
+    size_t sparse_complete_count = 0;
   };
   std::map<std::pair<EntryKey, size_t>, UnservedSyns> unserved;  // By entry and group.
   for (const Round& round : rounds) {
@@ -477,13 +480,19 @@ void measure_unserved_syns(const std::deque<Round>& rounds, std::span<const Traf
       for (const uint32_t index : attribution.samples) {
         const Sample& sample = samples.samples[index];
         const double weight = samples.details[index].uniform_weight;
-        if (weight == 0 || !matches_vector(sample.input, wire::VECTOR_TCP_SYN) ||
-            answering_services.contains(get_service(sample))) {
+        if (!matches_vector(sample.input, wire::VECTOR_TCP_SYN)) continue;
+        const bool is_complete = samples.details[index].handshake == Handshake::kComplete;
+        if (!is_complete && (weight == 0 || answering_services.contains(get_service(sample))))
           continue;
-        }
         const std::optional<size_t> group_index = find_group(groups, samples.get_packet(index));
         if (!group_index) continue;
         UnservedSyns& syns = unserved[{{key.link}, *group_index}];
+        if (is_complete) {
+          ++syns.complete_count;
+          if (answering_services.at(get_service(sample)) <= kMinHandshakesPerService)
+            ++syns.sparse_complete_count;
+          continue;
+        }
         if (syns.services.size() < kMinGroupSampleCount) syns.services.insert(get_service(sample));
         ++syns.sample_count;
         syns.pps += weight * pps_per_packet;
@@ -492,7 +501,11 @@ void measure_unserved_syns(const std::deque<Round>& rounds, std::span<const Traf
   }
   double served_count = syn_count;
   for (const auto& [key, syns] : unserved) {
-    if (syns.services.size() < kMinGroupSampleCount) continue;
+    // Clients of many services also reach some that have no outcome among the samples yet.
+    if (syns.services.size() < kMinGroupSampleCount ||
+        2 * syns.sparse_complete_count > syns.complete_count) {
+      continue;
+    }
     candidates.at(key.first).entry.traffic[key.second].unserved_pps = syns.pps;
     // A reentering packet is counted on two links.
     served_count = std::max(kCountMargin, served_count - syns.sample_count);

@@ -258,6 +258,19 @@ TEST_F(UnansweredServicesTest, CrowdOfManySaturatedServersIsNoFlood) {
   EXPECT_EQ(get_named_links(), Names{});
 }
 
+TEST_F(UnansweredServicesTest, ReroutedClientsOfManyHostsAreNoFlood) {
+  Flow& clients = add_clients(kFromD, 80);
+  clients.host_count = 250;
+  start_alliance();
+  add_flow(kFromC, 3000);
+  clients.pps = 0;
+  add_clients(kFromB, 80).host_count = 250;
+  run_for(1s);
+  open_subnet_incident();
+  run_for(12s);
+  EXPECT_EQ(get_named_links(), Names{"c-edge"});
+}
+
 TEST_F(UnansweredServicesTest, BurstOfConnectionsToAnotherPortIsNoSignature) {
   Flow& burst = add_clients(kFromD, 0);
   burst.spec.destination_port = 9000;
