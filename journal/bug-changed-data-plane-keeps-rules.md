@@ -12,4 +12,6 @@ It does the same with its `pin_directory`, whose programs it detaches over netli
 **What remains.** The rules of a previous socket router last until they expire. So do XDP rules of 0.4.0, which stored no path, if the
 upgrade and the change are one restart.
 
+The detachment precedes the new back end's rules, so a flood passes for 0.3 to 1.7 s. Returning to XDP within a lease's lifetime counts its drops twice.
+
 **Test.** `test_changed_data_plane_deletes_the_previous_tables`, `test_changed_data_plane_removes_xdp_rules`.
