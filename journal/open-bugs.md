@@ -16,3 +16,4 @@ Most of these remain from a partial fix, whose `bug-*.md` file has the details. 
 | A flood to closed ports is missed | Reading | [Its targets cannot be told from services without a sampled handshake](bug-flood-to-closed-ports.md) |
 | A flood of ICMP errors is late or missed | Real daemons | [It passes for the backscatter of the SYN flood](bug-firewall-errors-name-link.md), whichever link the SYN-ACKs took |
 | Alertmanager's repeated rate replaces an update | Real daemons | Only the latest alert's rate counts as a repetition, and only with a current history. `startsAt` is read in whole seconds |
+| One side of a partition closes an incident. The other acknowledges an alert and a rate, and the successor lacks the rate | Once, in a checked history of real daemons | Probably the rate is stored under the closed identifier. No fix was tried |
