@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "incident/incident_view.h"
+#include "incident/findings/incident_view.h"
 
 namespace bifrost {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "api/json.h"
-#include "incident/incident_view.h"
+#include "incident/findings/incident_view.h"
 
 namespace bifrost {
 

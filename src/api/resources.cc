@@ -5,7 +5,7 @@
 #include "api/override_request.h"
 #include "api/sample_header.h"
 #include "api/verdict_text.h"
-#include "incident/limit_harm.h"
+#include "incident/planning/limit_harm.h"
 #include "lease/lease.h"
 #include "lease/order_service.h"
 

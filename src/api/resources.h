@@ -3,7 +3,7 @@
 
 #include "api/json.h"
 #include "common/event_log.h"
-#include "incident/incident_view.h"
+#include "incident/findings/incident_view.h"
 #include "roster/roster.h"
 
 namespace bifrost {

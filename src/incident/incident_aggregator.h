@@ -4,7 +4,7 @@
 
 #include "catalog/alert_aggregation.h"
 #include "incident/incident_supervisor.h"
-#include "incident/unlimited_hosts.h"
+#include "incident/planning/unlimited_hosts.h"
 
 namespace bifrost {
 

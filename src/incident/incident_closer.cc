@@ -4,7 +4,7 @@
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
-#include "incident/reported_status.h"
+#include "incident/leasing/reported_status.h"
 
 namespace bifrost {
 namespace {

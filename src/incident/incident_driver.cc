@@ -7,9 +7,9 @@
 
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
-#include "incident/current_rates.h"
-#include "incident/limit_overlaps.h"
-#include "incident/link_sample_request.h"
+#include "incident/planning/current_rates.h"
+#include "incident/planning/limit_overlaps.h"
+#include "incident/sampling/link_sample_request.h"
 #include "lease/limit_request.h"
 #include "trace/surveying_requester.h"
 #include "trace/validation.h"

@@ -7,14 +7,14 @@
 #include <functional>
 
 #include "common/token_bucket.h"
-#include "incident/aggregate_scope.h"
-#include "incident/connected_hosts.h"
-#include "incident/enclosing_rules.h"
-#include "incident/entry_record.h"
-#include "incident/incident_view.h"
-#include "incident/offered_sample_queue.h"
-#include "incident/round_sender.h"
-#include "incident/victim_monitor.h"
+#include "incident/findings/entry_record.h"
+#include "incident/findings/incident_view.h"
+#include "incident/planning/aggregate_scope.h"
+#include "incident/planning/enclosing_rules.h"
+#include "incident/sampling/connected_hosts.h"
+#include "incident/sampling/offered_sample_queue.h"
+#include "incident/sampling/round_sender.h"
+#include "incident/sampling/victim_monitor.h"
 #include "roster/roster.h"
 
 namespace bifrost {

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/fault_counter.h"
-#include "incident/driver_report.h"
-#include "incident/merged_findings.h"
+#include "incident/findings/driver_report.h"
+#include "incident/findings/merged_findings.h"
 
 namespace bifrost {
 namespace {

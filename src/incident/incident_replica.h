@@ -9,9 +9,9 @@
 
 #include <memory>
 
+#include "incident/findings/incident_view.h"
+#include "incident/findings/limit_history.h"
 #include "incident/incident_driver.h"
-#include "incident/incident_view.h"
-#include "incident/limit_history.h"
 #include "incident/replica_set.h"
 
 namespace bifrost {

@@ -9,7 +9,7 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "common/text.h"
-#include "incident/stored_findings.h"
+#include "incident/findings/stored_findings.h"
 
 namespace bifrost {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "catalog/alert_aggregation.h"
 #include "common/protocol_limits.h"
-#include "incident/driver_report.h"
-#include "incident/merged_findings.h"
-#include "incident/stored_findings.h"
+#include "incident/findings/driver_report.h"
+#include "incident/findings/merged_findings.h"
+#include "incident/findings/stored_findings.h"
 #include "lease/lease.h"
 #include "packet/filter_inclusion.h"
 

@@ -8,7 +8,7 @@
 #include "catalog/incident_catalog.h"
 #include "catalog/prefix_settings.h"
 #include "common/event_log.h"
-#include "incident/findings_recorder.h"
+#include "incident/findings/findings_recorder.h"
 #include "incident/incident_closer.h"
 #include "incident/incident_replica.h"
 

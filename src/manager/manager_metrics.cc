@@ -4,7 +4,7 @@
 
 #include "catalog/override_scope.h"
 #include "common/metrics.h"
-#include "incident/limit_harm.h"
+#include "incident/planning/limit_harm.h"
 #include "manager/manager.h"
 #include "packet/filter_inclusion.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/event_loop.h"
-#include "incident/incident_view.h"
+#include "incident/findings/incident_view.h"
 
 namespace bifrost {
 

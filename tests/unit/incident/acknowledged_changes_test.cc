@@ -1,7 +1,7 @@
 // An acknowledged change is stored with all that it depends on, and the later of two changes wins.
 #include <gtest/gtest-spi.h>
 
-#include "incident/limit_history.h"
+#include "incident/findings/limit_history.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {

@@ -1,4 +1,4 @@
-#include "incident/connected_hosts.h"
+#include "incident/sampling/connected_hosts.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>

@@ -1,5 +1,5 @@
 // Floods that only the victim's retained samples show.
-#include "incident/history_queue.h"
+#include "incident/sampling/history_queue.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {

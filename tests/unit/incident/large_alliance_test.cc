@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "incident/query_round.h"
-#include "incident/round_schedule.h"
+#include "incident/sampling/query_round.h"
+#include "incident/sampling/round_schedule.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {

@@ -1,4 +1,4 @@
-#include "incident/link_counts.h"
+#include "incident/sampling/link_counts.h"
 
 #include <gtest/gtest.h>
 

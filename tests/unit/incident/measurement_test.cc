@@ -1,4 +1,4 @@
-#include "incident/measurement.h"
+#include "incident/sampling/measurement.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "incident/merged_findings.h"
+#include "incident/findings/merged_findings.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // L1: each entry's share of the traffic before the limits.
-#include "incident/entry_rates.h"
+#include "incident/sampling/entry_rates.h"
 #include "tests/unit/incident/incident_fixture.h"
 
 namespace bifrost {

@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "incident/victim_monitor.h"
+#include "incident/sampling/victim_monitor.h"
 #include "tests/unit/incident/incident_fixture.h"
 #include "tests/unit/probe/probe_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "incident/victim_monitor.h"
+#include "incident/sampling/victim_monitor.h"
 
 #include <gtest/gtest.h>
 

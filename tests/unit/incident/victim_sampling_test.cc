@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "incident/victim_monitor.h"
+#include "incident/sampling/victim_monitor.h"
 #include "packet/packet_builder.h"
 #include "tests/support/simulated_loop.h"
 

@@ -1,0 +1,123 @@
+#include "incident/findings/stored_findings.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "incident/findings/driver_report.h"
+#include "incident/findings/limit_history.h"
+#include "incident/findings/merged_findings.h"
+
+namespace bifrost {
+namespace {
+
+constexpr size_t kMaxStoredFindingsBytes = 256 << 10;
+constexpr size_t kMaxStoredGapCount = 1024;
+
+std::string serialize_findings(wire::IncidentFindings findings) {
+  for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
+    mark_withdrawn(*lease.mutable_status());
+  }
+  const auto truncate_list = [&](auto* list) {
+    while (!list->empty() && findings.ByteSizeLong() > kMaxStoredFindingsBytes) {
+      list->erase(list->begin() + list->size() / 2, list->end());
+    }
+  };
+  truncate_list(findings.mutable_limit_history());
+  truncate_list(findings.mutable_minor_entries());
+  truncate_list(findings.mutable_path());
+  truncate_list(findings.mutable_undecided_entries());
+  truncate_list(findings.mutable_reentries());
+  truncate_list(findings.mutable_boundaries());
+  truncate_list(findings.mutable_limits());
+  truncate_list(findings.mutable_ingress());
+  return findings.SerializeAsString();
+}
+
+void load_snapshot(const FindingsSnapshot& snapshot, IncidentView& view) {
+  view.findings.ParseFromString(snapshot.findings());
+  view.unreached = decode_unreached(snapshot.unreached());
+  if (snapshot.has_peak_pps()) view.peak_rate = PacketRate{snapshot.peak_pps()};
+  view.rate_history.clear();
+  for (const auto& point : snapshot.rate_history()) {
+    view.rate_history.push_back({from_unix_ms(point.unix_ms()), PacketRate{point.offered_pps()},
+                                 PacketRate{point.delivered_pps()}, point.is_offered_unknown(),
+                                 point.is_delivered_unknown(),
+                                 PacketRate{point.other_vector_pps()}});
+  }
+}
+
+IncidentView decode_snapshot(const FindingsSnapshot& snapshot) {
+  IncidentView view;
+  load_snapshot(snapshot, view);
+  return view;
+}
+
+}  // namespace
+
+void store_snapshot(const IncidentView& view, FindingsSnapshot& snapshot) {
+  snapshot.set_findings(serialize_findings(view.findings));
+  if (view.peak_rate) snapshot.set_peak_pps(view.peak_rate->pps);
+  for (UnreachedMember member : view.unreached) {
+    const size_t max_gap_count = std::max<size_t>(1, kMaxStoredGapCount / view.unreached.size());
+    member.gaps.resize(std::min(member.gaps.size(), max_gap_count));
+    *snapshot.add_unreached() = encode_unreached(member);
+  }
+  for (const RatePoint& point : thin_rate_history(view.rate_history)) {
+    auto& message = *snapshot.add_rate_history();
+    message.set_unix_ms(to_unix_ms(point.time));
+    message.set_offered_pps(static_cast<float>(point.offered.pps));
+    message.set_delivered_pps(static_cast<float>(point.delivered.pps));
+    message.set_is_offered_unknown(point.is_offered_unknown);
+    message.set_is_delivered_unknown(point.is_delivered_unknown);
+    message.set_other_vector_pps(static_cast<float>(point.other_vectors.pps));
+  }
+}
+
+void add_stored_findings(const IncidentRecord& record, IncidentView& view) {
+  for (const FindingsSnapshot& snapshot :
+       record.snapshots | std::views::values | std::views::reverse) {
+    add_earlier_findings(decode_snapshot(snapshot), view);
+  }
+}
+
+void load_final_findings(const IncidentCatalog& catalog, const IncidentRecord& primary,
+                         IncidentView& view) {
+  const FindingsSnapshot* close = catalog.find_final_state(primary);
+  if (close == nullptr) return;
+  load_snapshot(*close, view);
+  const IncidentView closed = view;
+  // A replica that lacked the close has continued its chart.
+  WallTime end_time = primary.closure->value.time;
+  for (const RatePoint& point : closed.rate_history) end_time = std::max(end_time, point.time);
+  // The close's writer may have lacked the driver's reports.
+  for (const FindingsSnapshot& snapshot : primary.snapshots | std::views::values) {
+    IncidentView other = decode_snapshot(snapshot);
+    truncate_rate_history(end_time, other);
+    if (view.findings.round_count() == 0 || is_outdated_by(view, other)) {
+      load_snapshot(snapshot, view);
+      truncate_rate_history(end_time, view);
+    }
+  }
+  add_earlier_findings(closed, view);
+  for (const IncidentRecord* record : catalog.get_records(primary)) {
+    add_stored_findings(*record, view);
+  }
+  truncate_rate_history(end_time, view);
+  LimitHistory history;
+  history.merge_history(view.findings);
+  history.write_totals(view.findings);
+  view.rate_history = thin_rate_history(view.rate_history);
+}
+
+void truncate_rate_history(WallTime end_time, IncidentView& view) {
+  std::erase_if(view.rate_history, [&](const RatePoint& point) { return point.time > end_time; });
+}
+
+bool is_outdated_by(const IncidentView& view, const IncidentView& other) {
+  constexpr Duration kMaxSnapshotLag = 5s;
+  return !other.rate_history.empty() &&
+         (view.rate_history.empty() ||
+          other.rate_history.back().time - view.rate_history.back().time > kMaxSnapshotLag);
+}
+
+}  // namespace bifrost

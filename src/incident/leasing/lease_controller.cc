@@ -1,0 +1,758 @@
+#include "incident/leasing/lease_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+#include <ranges>
+
+#include "common/metrics.h"
+#include "common/protocol_limits.h"
+#include "common/text.h"
+#include "evidence/limit_decision.h"
+#include "incident/leasing/reported_status.h"
+#include "incident/planning/limit_planner.h"
+#include "lease/lease.h"
+#include "lease/lease_table.h"
+#include "lease/limit_checks.h"
+#include "packet/filter_inclusion.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kOrderTimeout = 2s;
+constexpr Duration kMaxNonceAge = kNonceLifetime - kOrderTimeout;
+// Another replica of the member may learn of an order's result this much later.
+constexpr Duration kMaxReportLag = 1s;
+// A replica of release 0.3.0 reports no rule features and omits the leases that use them. Its
+// reports count only once the member's upgraded replicas have sent none for this long.
+constexpr Duration kRuleSupportHoldTime = 10s;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kDeclinedRetryDelay = 10s;
+// If an unknown duplicate's lease ends early, another replica has probably closed that duplicate.
+// The close gets this long to arrive before the limit is ordered again.
+constexpr Duration kCloseArrivalDelay = 3s;
+// A changed rate is sent before the next renewal only if it differs by this factor.
+constexpr double kMinRateChangeFactor = 1.3;
+constexpr double kMinClassReductionFactor = 3;
+// A high rate is a victim's capacity, and each percent that it lacks drops as many clients' SYNs.
+constexpr double kMinHighRateRaiseFactor = 1.02;
+constexpr double kMinHighRateRaisePps = 100;
+constexpr Duration kMinRateChangeInterval = 2s;
+// Clocks drift by up to 1,000 ppm during the age of an alert, and again during that of a close.
+constexpr int kAlertAgeDriftDivisor = 500;
+constexpr size_t kInitialEvidenceCount = 64;
+constexpr size_t kMaxEvidenceCount = 1024;
+constexpr int kMaxTimeoutExponent = 2;
+constexpr size_t kMaxLeasesPerMember = 1024;
+// Each other replica, and each lost disk, can leave one duplicate that this replica lacks.
+constexpr size_t kMaxAdoptedIdsPerMember = 8;
+
+template <typename Leases, typename Value, typename Projection>
+auto find_leases(Leases& leases, const DirectedLink& first_link, const Value& value,
+                 Projection get_value) {
+  const auto begin = leases.lower_bound(LeaseKey{.link = first_link});
+  auto end = begin;
+  while (end != leases.end() && std::invoke(get_value, end->first.link) == value) ++end;
+  return std::ranges::subrange(begin, end);
+}
+
+template <typename Leases>
+auto find_member_leases(Leases& leases, Asn asn) {
+  return find_leases(leases, {.asn = asn}, asn, &DirectedLink::asn);
+}
+
+// The clients' rate is an estimate, so a class is lowered more reluctantly than it is raised.
+bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
+  const auto has_changed = [](double old_pps, double new_pps, double min_reduction_factor) {
+    return new_pps > std::min(kMinRateChangeFactor * old_pps + 1,
+                              kMinHighRateRaiseFactor * old_pps + kMinHighRateRaisePps) ||
+           old_pps > min_reduction_factor * new_pps + 1;
+  };
+  const wire::Limit& old = lease.requested;
+  return has_changed(old.rate_pps(), limit.rate_pps(), kMinRateChangeFactor) ||
+         has_changed(old.classes().verified_pps(), limit.classes().verified_pps(),
+                     kMinClassReductionFactor) ||
+         has_changed(old.classes().retransmitted_pps(), limit.classes().retransmitted_pps(),
+                     kMinClassReductionFactor) ||
+         old.placement() != limit.placement();
+}
+
+void end_lease(TrackedLease& lease, wire::LeaseState state, TimePoint now) {
+  if (lease.is_in_force()) lease.state_time = now;
+  if (lease.status) lease.status->set_state(state);
+}
+
+void record_own_count(const DirectedLink& link, TrackedLease& lease) {
+  if (link.direction != wire::DIRECTION_OUT || !lease.count) return;
+  const double own_fraction = 1 - lease.sum_upstream_fractions(link);
+  auto& peaks = lease.own_peaks;
+  if (peaks.empty() && own_fraction == 1) return;
+  const TimePoint time = lease.count->time;
+  const double own_pps = std::max(0.0, own_fraction) * lease.count->offered_pps;
+  std::erase_if(peaks, [&](const auto& peak) {
+    return peak.time < time - kRetentionWindow || peak.own_pps <= own_pps;
+  });
+  peaks.push_back({time, own_pps});
+}
+
+// Of a link's rules for one vector that may match the same packets, only the one with the highest
+// rate counts.
+template <typename Function>
+double sum_link_maxima(const LeaseController::Leases& leases, Function get_pps) {
+  using RuleRate = std::pair<double, const TrafficFilter*>;
+  std::map<std::pair<DirectedLink, Vector>, std::vector<RuleRate>> link_rates;
+  for (const auto& [key, lease] : leases) {
+    if (lease.count)
+      link_rates[{key.link, key.rule.vector}].emplace_back(get_pps(key, lease, *lease.count),
+                                                           &key.rule);
+  }
+  double sum_pps = 0;
+  for (std::vector<RuleRate>& rates : link_rates | std::views::values) {
+    std::ranges::stable_sort(rates, std::greater{}, &RuleRate::first);
+    std::vector<const TrafficFilter*> counted_rules;
+    for (const auto& [pps, rule] : rates) {
+      const auto is_disjoint = [&](const auto* counted) { return are_disjoint(*counted, *rule); };
+      if (pps <= 0 || !std::ranges::all_of(counted_rules, is_disjoint)) continue;
+      counted_rules.push_back(rule);
+      sum_pps += pps;
+    }
+  }
+  return sum_pps;
+}
+
+}  // namespace
+
+std::optional<LimitKey> parse_limit_key(const wire::IncidentFindings::Lease& lease) {
+  const wire::Limit& limit = lease.status().limit();
+  const auto rule = from_wire(limit.filter());
+  if (!rule) return std::nullopt;
+  return LimitKey{{Asn{lease.asn()}, LinkId{limit.link()}, limit.direction()}, *rule};
+}
+
+bool TrackedLease::is_in_force() const {
+  return status && (status->state() == wire::LEASE_STATE_ACTIVE ||
+                    status->state() == wire::LEASE_STATE_ANNOUNCED);
+}
+
+bool TrackedLease::is_held() const {
+  return status && status->state() <= wire::LEASE_STATE_DRY_RUN;
+}
+
+bool TrackedLease::is_declined() const {
+  return status && (status->state() == wire::LEASE_STATE_AWAITING_APPROVAL ||
+                    status->state() == wire::LEASE_STATE_DRY_RUN ||
+                    status->state() == wire::LEASE_STATE_REVOKED ||
+                    status->refusal() >= wire::REFUSAL_CAPACITY);
+}
+
+bool TrackedLease::is_refused_for(wire::Refusal refusal) const {
+  return status && status->state() == wire::LEASE_STATE_REFUSED && status->refusal() == refusal;
+}
+
+double TrackedLease::get_total_pps() const {
+  return requested.rate_pps() + requested.classes().verified_pps() +
+         requested.classes().retransmitted_pps();
+}
+
+double TrackedLease::get_passed_fraction() const {
+  const double pps = count ? std::max(count->peak_pps, count->offered_pps) : 0;
+  return pps > 0 ? std::min(1.0, requested.rate_pps() / pps) : 0;
+}
+
+double TrackedLease::sum_upstream_fractions(const DirectedLink& link) const {
+  double sum = 0;
+  for (const auto& [other, fraction] : overlaps) {
+    if (other.link != link) sum += fraction;
+  }
+  return sum;
+}
+
+double TrackedLease::bound_own_peak_pps() const {
+  return own_peaks.empty() ? INFINITY : own_peaks.front().own_pps;
+}
+
+void LeaseController::apply_settings(const IncidentSettings& settings) {
+  filter_ = settings.filter;
+  scope_ = settings.members;
+  may_lack_override_ = settings.may_lack_override;
+  merged_ids_ = settings.merged_ids;
+  merged_ids_.insert(settings.id);
+  overlapping_ids_ = settings.overlapping_ids;
+  overlapping_ids_.insert(merged_ids_.begin(), merged_ids_.end());
+  legacy_vector_ids_ = settings.legacy_vector_ids;
+  is_known_id_ = settings.is_known_id;
+  // A new lease keeps the first id while that is open, so that a merge does not order it again.
+  if (!is_own_id(incident_id_)) incident_id_ = settings.id;
+  const std::optional<TimePoint>& time = settings.latest_alert_time;
+  if (std::exchange(latest_alert_time_, time) >= time) return;
+  // A new alert must not wait for the backoff of the orders that a close has rejected.
+  for (auto& [key, lease] : leases_) {
+    if (lease.status && lease.status->state() == wire::LEASE_STATE_WITHDRAWN) {
+      lease.failure_count = 0;
+    }
+  }
+}
+
+std::optional<wire::AgedFilter> LeaseController::encode_latest_alert() const {
+  if (!latest_alert_time_) return std::nullopt;
+  const Duration age = loop_.now() - *latest_alert_time_;
+  wire::AgedFilter alert;
+  *alert.mutable_filter() = to_wire(filter_);
+  alert.set_age_ms(
+      std::min<int64_t>(to_milliseconds(age - age / kAlertAgeDriftDivisor), UINT32_MAX));
+  return alert;
+}
+
+google::protobuf::RepeatedPtrField<std::string> LeaseController::list_other_ids(
+    const std::string& incident_id) const {
+  google::protobuf::RepeatedPtrField<std::string> ids;
+  for (const std::string& id : overlapping_ids_) {
+    if (id != incident_id && ids.size() < kMaxMergedIncidentIdCount) *ids.Add() = id;
+  }
+  return ids;
+}
+
+void LeaseController::add_revocations(wire::LimitRequest& request) const {
+  for (const auto& [asn, member] : members_) {
+    if (member.revocation_id == 0) continue;
+    wire::LimitRequest::Revocation& revocation = *request.add_revocations();
+    revocation.set_asn(asn.value);
+    revocation.set_revocation_id(member.revocation_id);
+  }
+}
+
+TrackedLease& LeaseController::track_lease(const LeaseKey& key) {
+  return leases_.try_emplace(key, TrackedLease{.state_time = loop_.now()}).first->second;
+}
+
+bool LeaseController::is_own_id(const std::string& incident_id) const {
+  return merged_ids_.contains(incident_id);
+}
+
+bool LeaseController::owns_lease(const LeaseKey& key) const {
+  if (!scope_.includes(key.link.asn)) return false;
+  if (is_own_id(key.incident_id)) return true;
+  return !is_known_id_(key.incident_id) &&
+         (filter_ == TrafficFilter{key.rule.destination, key.rule.vector} ||
+          filter_ == TrafficFilter{key.rule.destination});
+}
+
+// The hosts of an aggregate with a sole member keep their drivers, which set their leases' rates.
+bool LeaseController::is_shared_with_host(const LeaseKey& key) const {
+  return scope_.sole_member && key.rule.destination != filter_.destination;
+}
+
+// A member can invent leases and ids, so each has its own bounds.
+bool LeaseController::has_room_for(const LeaseKey& key) const {
+  size_t lease_count = 0;
+  std::set<std::string_view> adopted_ids{key.incident_id};
+  for (const LeaseKey& other : find_member_leases(leases_, key.link.asn) | std::views::keys) {
+    ++lease_count;
+    if (!is_own_id(other.incident_id)) adopted_ids.insert(other.incident_id);
+  }
+  return lease_count < kMaxLeasesPerMember &&
+         (is_own_id(key.incident_id) || adopted_ids.size() <= kMaxAdoptedIdsPerMember);
+}
+
+std::optional<LeaseKey> LeaseController::parse_key(Asn asn, const wire::LeaseStatus& status) const {
+  const wire::Limit& limit = status.limit();
+  const auto rule = from_wire(limit.filter());
+  if (!rule || !validate_name(limit.link()) || !validate_name(status.incident_id()) ||
+      !wire::Direction_IsValid(limit.direction())) {
+    return std::nullopt;
+  }
+  LeaseKey key{{asn, LinkId{limit.link()}, limit.direction()}, *rule, status.incident_id()};
+  return owns_lease(key) ? std::optional(std::move(key)) : std::nullopt;
+}
+
+void LeaseController::record_status(const LeaseKey& key, const wire::LeaseStatus& status,
+                                    TimePoint time) {
+  const double rate_pps = status.limit().rate_pps();
+  const wire::ClassRates& classes = status.limit().classes();
+  const auto is_rate = [](double pps) { return std::isfinite(pps) && pps >= 0; };
+  if (!wire::LeaseState_IsValid(status.state()) || !is_rate(rate_pps) ||
+      !is_rate(classes.verified_pps()) || !is_rate(classes.retransmitted_pps())) {
+    return;
+  }
+  const bool is_new = !leases_.contains(key);
+  if (is_new && !has_room_for(key)) return;
+  if (status.revocation_id() != 0) {
+    uint64_t& revocation_id = members_[key.link.asn].revocation_id;
+    revocation_id = std::max(revocation_id, status.revocation_id());
+  }
+  TrackedLease& lease = track_lease(key);
+  if (is_new && status.limit().lacks_flood()) {
+    lease.flood_time -= kMaxRuleLifetime;
+    lease.is_foreign_override = true;
+  }
+  const bool was_held = lease.is_held();
+  const bool was_in_force = lease.is_in_force();
+  if (!lease.status || lease.status->state() != status.state()) {
+    spdlog::info("incident {}: limit of {:.0f} pps at {} link {} is {}{}", incident_id_, rate_pps,
+                 key.link.asn, key.link.id, to_string(status.state()),
+                 status.detail().empty() ? "" : ": " + quote_text(status.detail()));
+  }
+  const bool is_lowered =
+      was_in_force && kMinRateChangeFactor * rate_pps < lease.status->limit().rate_pps();
+  const bool has_new_rate = was_held && rate_pps != lease.status->limit().rate_pps();
+  lease.status = bound_lease_status(status, key.rule);
+  if (lease.is_in_force() != was_in_force || is_lowered) lease.state_time = loop_.now();
+  const TimePoint assumed_expiry_time = lease.expiry_time;
+  lease.expiry_time = time + std::min<Duration>(std::chrono::milliseconds(status.expires_in_ms()),
+                                                kMaxRuleLifetime);
+  if (!lease.is_held()) return;
+  // Another driver has ordered the lease, or changed its rate.
+  if ((!was_held || has_new_rate) && lease.last_order_time < time)
+    lease.requested = lease.status->limit();
+  const TimePoint renewal_time =
+      lease.expiry_time - (kDefaultLeaseLifetime - kLeaseRenewalInterval);
+  if (is_shared_with_host(key)) {
+    // Renews only if that driver does not, as with release 0.4.0 or a smaller aggregate's lease.
+    lease.next_order_time = std::max(lease.expiry_time - kDefaultLeaseLifetime / 2,
+                                     lease.last_order_time + kMaxRetryDelay);
+    lease.requested = lease.status->limit();
+  } else if (!was_held) {
+    lease.next_order_time = renewal_time;
+  } else if (lease.expiry_time < assumed_expiry_time - kOrderTimeout) {
+    // An inherited expiry is too late by the time that the report waited at a paused replica.
+    lease.next_order_time = std::min(lease.next_order_time, renewal_time);
+  }
+}
+
+void LeaseController::record_report(Asn asn, const wire::EnforcementReport& report,
+                                    TimePoint query_time) {
+  MemberState& member = members_[asn];
+  if (member.nonce_time > query_time) return;
+  if (is_valid_nonce(report.nonce())) member.nonce = report.nonce();
+  member.nonce_time = query_time;
+  member.has_refused_query = false;
+  if (!report.rule_support().empty()) {
+    member.rule_support_time = query_time;
+  } else if (member.rule_support_time > query_time - kRuleSupportHoldTime) {
+    return;
+  }
+  member.report = bound_enforcement_report(report);
+  const bool may_be_outdated =
+      member.has_order_in_flight || member.last_answer_time > query_time - kMaxReportLag;
+
+  std::set<LeaseKey> reported_keys;
+  for (const wire::LeaseStatus& status : report.leases()) {
+    const auto key = parse_key(asn, status);
+    if (!key) continue;
+    if (const auto known = leases_.find(*key); known != leases_.end() && known->second.status) {
+      // An outdated report cannot have a higher count, and retried orders may outdate every report.
+      if (known->second.status->dropped_packet_count() < status.dropped_packet_count() &&
+          std::exchange(known->second.reported_drop_count, status.dropped_packet_count()) !=
+              status.dropped_packet_count()) {
+        known->second.drop_time = query_time;
+      }
+      if (may_be_outdated) continue;
+    }
+    reported_keys.insert(*key);
+    record_status(*key, status, query_time);
+  }
+  // Without a nonce, the responder had no enforcer to ask.
+  if (may_be_outdated || report.nonce().empty()) return;
+  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+    if (!lease.is_held() || reported_keys.contains(key)) continue;
+    if (!is_own_id(key.incident_id) && lease.expiry_time > loop_.now()) {
+      member.next_order_time = loop_.now() + kCloseArrivalDelay;
+    }
+    lease.expiry_time = query_time;
+  }
+}
+
+void LeaseController::record_query_refusal(Asn asn) {
+  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+    if (!lease.is_held()) continue;
+    members_[asn].has_refused_query = true;
+    lease.next_order_time = std::min(lease.next_order_time, lease.last_order_time + kMaxRetryDelay);
+  }
+}
+
+void LeaseController::inherit_lease(const wire::IncidentFindings::Lease& lease,
+                                    TimePoint report_time) {
+  if (const auto key = parse_key(Asn{lease.asn()}, lease.status())) {
+    record_status(*key, lease.status(), report_time);
+    // A pulse may have passed since the report, so only a recent one continues the hold time.
+    if (leases_.contains(*key) && report_time > loop_.now() - kEvidenceWindow) {
+      leases_.at(*key).flood_time = report_time - 1ms * lease.flood_age_ms();
+    }
+  }
+}
+
+void LeaseController::expire_leases() {
+  std::erase_if(leases_, [&](const auto& element) {
+    return !owns_lease(element.first) && !members_[element.first.link.asn].has_order_in_flight;
+  });
+  for (auto& [key, lease] : leases_) {
+    if (!lease.is_held() || lease.expiry_time > loop_.now()) continue;
+    end_lease(lease, wire::LEASE_STATE_EXPIRED, loop_.now());
+  }
+}
+
+void LeaseController::send_orders(const DesiredLimits& desired, bool may_create) {
+  if (scope_.only_withdraws && !desired.empty()) return send_orders({}, false);
+  std::map<LimitKey, LeaseKey> primary_keys;
+  for (const auto& [key, limit] : desired) {
+    if (!scope_.includes(key.link.asn)) continue;
+    const bool is_held =
+        std::ranges::any_of(find_link_leases(key.link), [&key = key](const auto& element) {
+          return element.second.is_held() && (element.first.rule == key.rule ||
+                                              adds_only_exemptions(element.first.rule, key.rule));
+        });
+    if (is_held || (may_create && limit.evidence != nullptr)) {
+      primary_keys.emplace(key, select_primary_lease(key));
+    }
+  }
+  const auto find_value = [](const auto& values, const LeaseKey& key) {
+    const auto found = values.find({key.link, key.rule});
+    return found == values.end() ? nullptr : &found->second;
+  };
+  std::erase_if(leases_, [&](const auto& element) {
+    const auto& [key, lease] = element;
+    const LeaseKey* primary_key = find_value(primary_keys, key);
+    return !lease.is_held() && !members_[key.link.asn].has_order_in_flight &&
+           (primary_key == nullptr || *primary_key != key);
+  });
+
+  std::map<std::pair<Asn, std::string>, OrderPlan> plans;
+  for (auto& [key, lease] : leases_) {
+    const DesiredLimit* limit = find_value(desired, key);
+    lease.is_desired = limit != nullptr;
+    if (limit != nullptr) {
+      if (limit->corrects_flood_time || limit->flood_time > lease.flood_time)
+        lease.flood_time = limit->flood_time;
+      lease.pause = limit->pause;
+      lease.is_foreign_override = false;
+      lease.count = limit->count;
+      lease.overlaps = limit->overlaps;
+      record_own_count(key.link, lease);
+      lease.max_offered_pps = std::max(lease.max_offered_pps, limit->get_peak_pps());
+      lease.legitimate_loss = limit->legitimate_loss;
+      if (lease.count) {
+        lease.count_time = lease.count->time;
+        lease.min_peak_pps =
+            std::min(lease.min_peak_pps.value_or(lease.max_offered_pps), lease.count->peak_pps);
+      }
+    }
+    const Action action = select_action(key, lease, limit, find_value(primary_keys, key));
+    if (action == Action::kNone) continue;
+    OrderPlan& plan = plans[{key.link.asn, key.incident_id}];
+    (action == Action::kOrder ? plan.limits : plan.withdrawals).push_back(key);
+  }
+  for (auto& [target, plan] : plans) {
+    const MemberState& member = members_[target.first];
+    if (member.has_order_in_flight) continue;
+    if (member.nonce_time < loop_.now() - kMaxNonceAge && !member.has_refused_query) continue;
+    if (loop_.now() < member.next_order_time) continue;
+    send_order(target.first, target.second, std::move(plan), desired);
+  }
+}
+
+LeaseKey LeaseController::select_primary_lease(const LimitKey& limit_key) {
+  for (const auto is_selected : {&TrackedLease::is_held, &TrackedLease::is_declined}) {
+    for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
+      if (key.rule == limit_key.rule && (lease.*is_selected)()) return key;
+    }
+  }
+  LeaseKey key{limit_key.link, limit_key.rule, incident_id_};
+  for (const auto& [vector, id] : legacy_vector_ids_) {
+    if (includes_filter({key.rule.destination, vector}, key.rule)) key.incident_id = id;
+  }
+  // The desired limit gives the time of its flood, and an operator's limit has none.
+  if (!leases_.contains(key)) track_lease(key).flood_time -= kMaxRuleLifetime;
+  return key;
+}
+
+LeaseController::Action LeaseController::select_action(const LeaseKey& key,
+                                                       const TrackedLease& lease,
+                                                       const DesiredLimit* limit,
+                                                       const LeaseKey* primary_key) const {
+  const TimePoint now = loop_.now();
+  const bool is_primary = primary_key != nullptr && *primary_key == key;
+  bool is_obsolete = limit == nullptr;
+  if (is_obsolete && lease.is_foreign_override && may_lack_override_) return Action::kNone;
+  if (primary_key != nullptr && !is_primary) {
+    const TrackedLease& primary = leases_.at(*primary_key);
+    is_obsolete = primary.is_in_force() || primary.is_refused_for(wire::REFUSAL_CAPACITY) ||
+                  (primary.is_held() && !lease.is_in_force());
+  }
+  if (is_obsolete) {
+    return lease.is_held() && now >= lease.next_withdrawal_time ? Action::kWithdraw : Action::kNone;
+  }
+  bool is_due = now >= lease.next_order_time;
+  if (!lease.is_held()) {
+    const bool has_ended = lease.status && lease.status->state() >= wire::LEASE_STATE_WITHDRAWN;
+    is_due = is_primary && (is_due || (has_ended && lease.failure_count == 0));
+  } else if (is_primary &&
+             (needs_update(lease, limit->limit) ||
+              (limit->has_operator_rate && limit->limit.rate_pps() != lease.get_total_pps()))) {
+    is_due |= now >= lease.last_order_time + kMinRateChangeInterval;
+  }
+  return is_due ? Action::kOrder : Action::kNone;
+}
+
+void LeaseController::send_order(Asn asn, const std::string& incident_id, OrderPlan plan,
+                                 const DesiredLimits& desired) {
+  const TimePoint now = loop_.now();
+  const auto get_limit = [&](const LeaseKey& key) -> const DesiredLimit& {
+    return desired.at({key.link, key.rule});
+  };
+  std::ranges::stable_sort(plan.limits, std::greater<>{},
+                           [&](const LeaseKey& key) { return get_limit(key).get_peak_pps(); });
+  wire::Request request;
+  request.set_priority(wire::PRIORITY_ORDER);
+  request.set_incident_id(incident_id);
+  wire::Order& order = *request.mutable_order();
+  order.set_incident_id(incident_id);
+  order.set_target_asn(asn.value);
+  order.set_revocation_id(members_[asn].revocation_id);
+  // Without a nonce, the order only asks for the state of its leases.
+  if (members_[asn].nonce_time >= now - kMaxNonceAge) order.set_nonce(members_[asn].nonce);
+  members_[asn].has_refused_query = false;
+  *order.mutable_merged_incident_ids() = list_other_ids(incident_id);
+  if (const auto alert = encode_latest_alert()) *order.mutable_latest_alert() = *alert;
+  for (const LeaseKey& key : plan.limits) {
+    const DesiredLimit& limit = get_limit(key);
+    *order.add_limits() = build_limit_order(key, limit, now);
+    if (limit.limit.classes().verified_pps() > 0 && !verified_sources_.addresses().empty()) {
+      *order.mutable_verified_sources() = verified_sources_;
+    }
+  }
+  for (const LeaseKey& key : plan.withdrawals) {
+    TrackedLease& lease = leases_.at(key);
+    order.add_withdrawn_lease_ids(lease.status->lease_id());
+    lease.next_withdrawal_time = now + kMaxRetryDelay;
+  }
+  members_[asn].has_order_in_flight = true;
+  requester_.send_request(
+      std::move(request),
+      {.targets = {asn},
+       .reference = {now},
+       .timeout = std::max(kOrderTimeout * (1 << members_[asn].timeout_count), min_order_timeout_)},
+      guard_.wrap_callback([this, plan, now](Asn responder, const wire::Answer& answer) {
+        handle_answer(responder, plan, answer.order(), now);
+      }),
+      guard_.wrap_callback([this, asn, plan](const std::vector<MemberFailure>& failures) {
+        handle_completion(asn, plan, failures);
+      }));
+}
+
+wire::LimitOrder LeaseController::build_limit_order(const LeaseKey& key, const DesiredLimit& limit,
+                                                    TimePoint now) {
+  TrackedLease& lease = leases_.at(key);
+  lease.requested = limit.limit;
+  lease.requested.set_lacks_flood(limit.is_manual && lease.flood_time < now - kLimitHoldTime);
+  wire::LimitOrder order;
+  order.set_lifetime_ms(to_milliseconds(kDefaultLeaseLifetime));
+  set_ordered_limit(order, lease.requested);
+  if (!lease.is_held() && limit.evidence != nullptr) {
+    SampleSet evidence{select_evenly(limit.evidence->samples, lease.failure_count == 0
+                                                                  ? kInitialEvidenceCount
+                                                                  : kMaxEvidenceCount)};
+    evidence.widen_errors(*limit.evidence);
+    *order.mutable_evidence() = evidence.encode_batch(now);
+    for (const std::string& id :
+         limit.replaceable_lease_ids | std::views::take(kMaxReplaceableLeaseCount)) {
+      order.add_replaceable_lease_ids(id);
+    }
+  }
+  // The order counts as failed until its answer says otherwise.
+  lease.last_order_time = now;
+  lease.next_order_time =
+      now + std::min(kMaxRetryDelay, kMinRetryDelay * (1 << std::min(lease.failure_count++, 16)));
+  return order;
+}
+
+void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::OrderAnswer& answer,
+                                    TimePoint order_time) {
+  MemberState& member = members_[asn];
+  member.last_answer_time = loop_.now();
+  if (loop_.now() - order_time < kOrderTimeout / 2) member.timeout_count = 0;
+  if (is_valid_nonce(answer.nonce())) member.nonce = answer.nonce();
+  if (std::cmp_not_equal(answer.leases_size(), plan.limits.size() + plan.withdrawals.size())) {
+    return;
+  }
+  auto status = answer.leases().begin();
+  for (const LeaseKey& key : plan.limits) record_order_result(key, *status++, order_time);
+  for (const LeaseKey& key : plan.withdrawals) {
+    if ((status++)->state() != wire::LEASE_STATE_REFUSED) {
+      end_lease(leases_.at(key), wire::LEASE_STATE_WITHDRAWN, loop_.now());
+      spdlog::info("incident {}: withdrew the limit at {} link {}", incident_id_, asn, key.link.id);
+    }
+  }
+  if (plan.withdrawals.empty()) return;
+  // The withdrawals may have made room for the limits that replace them.
+  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+    if (lease.is_refused_for(wire::REFUSAL_CAPACITY)) lease.next_order_time = loop_.now();
+  }
+}
+
+void LeaseController::record_order_result(const LeaseKey& key, wire::LeaseStatus status,
+                                          TimePoint order_time) {
+  TrackedLease& lease = leases_.at(key);
+  if (parse_key(key.link.asn, status) != key) {
+    status.set_incident_id(key.incident_id);
+    *status.mutable_limit() = lease.requested;
+  }
+  const bool is_refused = status.state() == wire::LEASE_STATE_REFUSED;
+  // A refused renewal leaves the lease as it was, unless the member no longer knows it.
+  const bool is_unknown =
+      status.refusal() == wire::REFUSAL_INSUFFICIENT_EVIDENCE ||
+      (status.refusal() == wire::REFUSAL_FORBIDDEN && status.expires_in_ms() == 0);
+  if (!is_refused || !lease.is_held() || is_unknown) {
+    record_status(key, status, order_time);
+  }
+  if (lease.is_held() && !is_refused) {
+    lease.failure_count = 0;
+    lease.next_order_time = order_time + std::clamp((lease.expiry_time - order_time) / 3,
+                                                    Duration(1s), kLeaseRenewalInterval);
+  } else if (lease.is_declined()) {
+    // An approval or a free rule can end these at any time.
+    const bool is_transient =
+        status.state() == wire::LEASE_STATE_REVOKED || status.refusal() == wire::REFUSAL_CAPACITY;
+    lease.next_order_time = order_time + (is_transient ? kMaxRetryDelay : kDeclinedRetryDelay);
+  }
+}
+
+void LeaseController::handle_completion(Asn asn, const OrderPlan& plan,
+                                        const std::vector<MemberFailure>& failures) {
+  members_[asn].has_order_in_flight = false;
+  for (const MemberFailure& failure : failures) {
+    static auto& counter =
+        get_counter("incident_unanswered_orders_total", "Orders that no member answered.");
+    counter.Increment();
+    // A slow member must be given the time to finish, or every retry starts over.
+    if (int& count = members_[asn].timeout_count; failure.reason == wire::FAILURE_REASON_TIMEOUT) {
+      count = std::min(count + 1, kMaxTimeoutExponent);
+    }
+    spdlog::warn("incident {}: order to {} failed: {} {}", incident_id_, asn,
+                 to_string(failure.reason), failure.detail);
+    for (const LeaseKey& key : plan.limits) {
+      TimePoint& next_order_time = leases_.at(key).next_order_time;
+      next_order_time =
+          std::max(next_order_time, loop_.now() + std::min(failure.retry_after, kMaxRetryDelay));
+    }
+  }
+  on_change_();
+}
+
+std::ranges::subrange<LeaseController::Leases::const_iterator> LeaseController::find_link_leases(
+    const DirectedLink& link) const {
+  return find_leases(leases_, link, link, std::identity{});
+}
+
+const TrackedLease* LeaseController::find_enforced_lease(const LimitKey& limit_key) const {
+  for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
+    if (key.rule == limit_key.rule && lease.is_in_force()) return &lease;
+  }
+  return nullptr;
+}
+
+const TrackedLease* LeaseController::find_counted_lease(const LimitKey& limit_key) const {
+  for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
+    if (key.rule == limit_key.rule && lease.count) return &lease;
+  }
+  return nullptr;
+}
+
+bool LeaseController::has_held_lease(const LimitKey& key) const {
+  return std::ranges::any_of(find_link_leases(key.link), [&](const auto& element) {
+    return element.first.rule == key.rule && element.second.is_held();
+  });
+}
+
+bool LeaseController::enforces_all_limits(Asn asn) const {
+  const auto leases = find_member_leases(leases_, asn) | std::views::values;
+  return !leases.empty() && std::ranges::none_of(leases, &TrackedLease::is_unenforced);
+}
+
+const wire::EnforcementReport& LeaseController::get_report(Asn asn) const {
+  const auto member = members_.find(asn);
+  return member == members_.end() ? wire::EnforcementReport::default_instance()
+                                  : member->second.report;
+}
+
+const wire::RuleSupport& LeaseController::get_rule_support(const DirectedLink& link) const {
+  return find_rule_support(get_report(link.asn), link.id);
+}
+
+double LeaseController::get_exclusive_peak_pps(const DirectedLink& link, const TrackedLease& lease,
+                                               const LeaseSelector& is_selected) const {
+  const auto get_entering_pps = [](const TrackedLease* each) {
+    return each != nullptr && each->count && each->requested.placement() != wire::PLACEMENT_REENTRY
+               ? each->count->peak_pps
+               : 0;
+  };
+  const double peak_pps = get_entering_pps(&lease);
+  double exclusive_pps = peak_pps;
+  for (const auto& [other, fraction] : lease.overlaps) {
+    // Rules that pass their rates independently each need a share for the common packets.
+    if (other.link == link && !applies_all_rules(link)) continue;
+    if (is_selected && !is_selected({other.link, other.rule, incident_id_})) continue;
+    exclusive_pps -= std::min(fraction * peak_pps, get_entering_pps(find_counted_lease(other)));
+  }
+  return std::clamp(exclusive_pps, 0.0, lease.bound_own_peak_pps());
+}
+
+double LeaseController::sum_peak_pps(const LeaseSelector& is_selected) const {
+  return sum_link_maxima(
+      leases_, [&](const LeaseKey& key, const TrackedLease& lease, const LinkCount& /*count*/) {
+        if (is_selected && !is_selected(key)) return 0.0;
+        return get_exclusive_peak_pps(key.link, lease, is_selected);
+      });
+}
+
+double LeaseController::estimate_dropped_pps() const {
+  return sum_link_maxima(leases_, [&](const LeaseKey& key, const TrackedLease& lease,
+                                      const LinkCount& count) {
+    if (!lease.is_in_force()) return 0.0;
+    // A wider rule's count includes this rule's drops, but an upstream rule's does not.
+    double exclusive_fraction = 1;
+    for (const auto& [other, fraction] : lease.overlaps) {
+      const TrackedLease* wider = other.link == key.link ? find_enforced_lease(other) : nullptr;
+      if (wider != nullptr && wider->count && wider->count->offered_pps > wider->get_total_pps())
+        exclusive_fraction -= fraction;
+    }
+    const wire::Limit& limit = lease.status->limit();
+    // A new signature has no count yet, but its limit is a known part of the flood.
+    if (count.counted_duration < 1s)
+      return exclusive_fraction * limit.rate_pps() / kDefaultToleratedFraction;
+    return exclusive_fraction *
+           (count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2);
+  });
+}
+
+bool LeaseController::lacks_evidence() const {
+  return std::ranges::any_of(leases_ | std::views::values, [](const TrackedLease& lease) {
+    return lease.is_refused_for(wire::REFUSAL_INSUFFICIENT_EVIDENCE);
+  });
+}
+
+void LeaseController::add_limits(wire::IncidentFindings& findings) const {
+  for (const auto& [key, lease] : leases_) {
+    if (!lease.status && lease.requested.link().empty()) continue;
+    wire::IncidentFindings::Lease& limit = *findings.add_limits();
+    limit.set_asn(key.link.asn.value);
+    limit.set_flood_age_ms(
+        std::clamp<int64_t>(to_milliseconds(loop_.now() - lease.flood_time), 0, UINT32_MAX));
+    if (lease.count) limit.set_matched_pps(lease.count->offered_pps);
+    limit.set_passed_fraction(lease.get_passed_fraction());
+    if (lease.legitimate_loss && lease.is_in_force()) {
+      limit.set_legitimate_loss_fraction(*lease.legitimate_loss);
+    }
+    wire::LeaseStatus& status = *limit.mutable_status();
+    if (lease.status) {
+      status = *lease.status;
+    } else {
+      *status.mutable_limit() = lease.requested;
+      status.set_detail("the member has not answered the order");
+    }
+    const Duration remaining = std::max(lease.expiry_time - loop_.now(), Duration::zero());
+    status.set_expires_in_ms(lease.is_held() ? to_milliseconds(remaining) : 0);
+  }
+}
+
+}  // namespace bifrost

@@ -1,0 +1,265 @@
+#include "incident/sampling/link_counts.h"
+
+#include <ranges>
+
+#include "common/protocol_limits.h"
+#include "evidence/limit_decision.h"
+#include "evidence/link_map.h"
+#include "lease/rule.h"
+#include "packet/filter_inclusion.h"
+
+namespace bifrost {
+namespace {
+
+// The longest status interval, plus the longest timeout.
+constexpr Duration kMaxCountAge = 15s;
+constexpr Duration kMinDropInterval = kEvidenceWindow;
+// The enforcer reads a counter every 5 s, or later if it stalls, so a rate of drops can be too high
+// by up to this factor.
+constexpr double kMaxDropRateError = 3;
+// Behind a rule that is dropping, a second's count is within this factor of the rule's rates.
+constexpr double kMaxPassedRateError = 1.5;
+constexpr Duration kMaxCountLag =
+    3s;  // Until then, a count may include packets from before a limit.
+
+std::map<TrafficFilter, LinkCount> decode_counts(std::span<const TrafficFilter> filters,
+                                                 std::span<const wire::RateReport> reports,
+                                                 TimePoint time) {
+  std::map<TrafficFilter, LinkCount> counts;
+  for (size_t index = 0; index < std::min(filters.size(), reports.size()); ++index) {
+    const wire::RateReport& report = reports[index];
+    if (report.counted_ms() == 0 && report.offered_pps() == 0 && !report.has_ceiling_pps())
+      continue;
+    counts[filters[index]] = {
+        .time = time,
+        .offered_pps = report.offered_pps(),
+        // Release 0.3.0 does not date its peak.
+        .peak_pps = report.counted_ms() > 0 ? report.peak_pps() : report.offered_pps(),
+        .peak_time = time - 1ms * report.peak_age_ms(),
+        .counted_duration = 1ms * report.counted_ms(),
+        .ceiling_pps =
+            report.has_ceiling_pps() ? std::optional(report.ceiling_pps()) : std::nullopt,
+        .min_ceiling_pps = report.min_ceiling_pps()};
+  }
+  return counts;
+}
+
+void keep_recent_peaks(const std::map<TrafficFilter, LinkCount>& previous_counts,
+                       std::map<TrafficFilter, LinkCount>& counts) {
+  for (auto& [filter, count] : counts) {
+    const auto previous = previous_counts.find(filter);
+    if (previous == previous_counts.end() ||
+        previous->second.recent_peak_pps <= count.offered_pps ||
+        previous->second.recent_peak_time < count.time - kEvidenceWindow) {
+      continue;
+    }
+    count.recent_peak_pps = previous->second.recent_peak_pps;
+    count.recent_peak_time = previous->second.recent_peak_time;
+  }
+}
+
+}  // namespace
+
+void LinkCounts::record_outcome(const RoundOutcome& outcome) {
+  for (const auto& [asn, report] : outcome.reports) {
+    MemberCounts& member = members_[asn];
+    if (member.time > outcome.query_time) continue;
+    const TimePoint time = outcome.query_time;
+    auto previous_links = std::move(member.links);
+    const HidingRules previous_hiding_rules = std::move(member.hiding_rules);
+    member = {time, outcome.filters, {}, measure_drops(asn, report, member.drops, time)};
+    for (const wire::LeaseStatus& lease : report.leases()) {
+      const auto filter = from_wire(lease.limit().filter());
+      if (filter && (lease.state() == wire::LEASE_STATE_ACTIVE ||
+                     lease.state() == wire::LEASE_STATE_ANNOUNCED)) {
+        member.rules.emplace_back(
+            DirectedLink{asn, LinkId{lease.limit().link()}, lease.limit().direction()}, *filter);
+      }
+    }
+    for (const LinkObservation& link : outcome.result->find_member(asn)->links) {
+      auto& counts = member.links[link.link] = decode_counts(*outcome.filters, link.rates, time);
+      if (const auto previous = previous_links.find(link.link); previous != previous_links.end())
+        keep_recent_peaks(previous->second, counts);
+      if (!has_capacity_for(ceilings_pps_, link.link)) continue;
+      for (const auto& [filter, count] : counts) {
+        if (count.ceiling_pps)
+          ceilings_pps_[link.link][{filter.destination, filter.vector}] = *count.ceiling_pps;
+      }
+    }
+    // A member omits a link that has been idle for a few seconds, but its earlier peaks still hold.
+    for (auto& [link, counts] : previous_links) {
+      std::erase_if(counts, [&](const auto& element) {
+        return element.second.peak_pps == 0 || element.second.peak_time < time - kRetentionWindow;
+      });
+      if (counts.empty() || member.links.contains(link)) continue;
+      for (const TrafficFilter& filter : *outcome.filters) {
+        counts[filter].time = time;
+        counts[filter].offered_pps = 0;
+      }
+      member.links[link] = std::move(counts);
+    }
+    member.hiding_rules = estimate_hidden_drops(asn, report, member, previous_hiding_rules);
+  }
+}
+
+LinkCounts::DropsByRule LinkCounts::measure_drops(Asn asn, const wire::EnforcementReport& report,
+                                                  const DropsByRule& previous, TimePoint time) {
+  DropsByRule rules;
+  for (const wire::LeaseStatus& lease : report.leases()) {
+    const auto filter = from_wire(lease.limit().filter());
+    if (!filter || !lease.has_dropped_packet_count()) continue;
+    const std::pair key(DirectedLink{asn, LinkId{lease.limit().link()}, lease.limit().direction()},
+                        *filter);
+    RuleDrops& drops = rules[key] = {lease.dropped_packet_count(), time};
+    const auto known = previous.find(key);
+    if (known == previous.end() || drops.packet_count < known->second.packet_count) continue;
+    // The enforcer reads the counter only now and then, so a short interval gives no rate.
+    const Duration interval = time - known->second.change_time;
+    if (interval < kMinDropInterval) {
+      drops = known->second;
+    } else if (drops.packet_count == known->second.packet_count) {
+      drops.change_time = known->second.change_time;
+    } else {
+      drops.pps = static_cast<double>(drops.packet_count - known->second.packet_count) /
+                  to_seconds(interval);
+    }
+  }
+  return rules;
+}
+
+LinkCounts::HidingRules LinkCounts::estimate_hidden_drops(Asn asn,
+                                                          const wire::EnforcementReport& report,
+                                                          const MemberCounts& member,
+                                                          const HidingRules& previous) {
+  HidingRules rules;
+  for (const wire::LeaseStatus& lease : report.leases()) {
+    if (!lease.has_hidden_drops()) continue;
+    const wire::Limit& limit = lease.limit();
+    const DirectedLink link{asn, LinkId{limit.link()}, limit.direction()};
+    const auto filter = from_wire(limit.filter());
+    const auto count = filter ? find_probe_count(member, link, *filter) : std::nullopt;
+    if (!count) continue;
+    const auto known = previous.find({link, *filter});
+    HidingRule& rule = rules[{link, *filter}] =
+        known == previous.end() ? HidingRule{.limit_time = member.time} : known->second;
+    const double total_pps =
+        limit.rate_pps() + limit.classes().verified_pps() + limit.classes().retransmitted_pps();
+    if (total_pps < std::exchange(rule.max_passed_pps, total_pps)) rule.limit_time = member.time;
+    // The class for retransmissions is mostly idle, so drops that fit a count explain it better.
+    const double measured_pps = lease.hidden_drops().rate_pps();
+    const bool may_include_drops =
+        count->offered_pps > measured_pps && count->offered_pps < kMaxDropRateError * measured_pps;
+    const double passed_pps =
+        total_pps - (may_include_drops ? limit.classes().retransmitted_pps() : 0);
+    const bool has_excess = count->offered_pps > kMaxPassedRateError * passed_pps + kMinFloodPps;
+    if (has_excess && member.time > rule.limit_time + kMaxCountLag) rule.excess_time = member.time;
+    // Until the counter is read, the flood is assumed to keep the rate from before its limit.
+    const double dropped_pps = lease.hidden_drops().has_rate_pps()
+                                   ? lease.hidden_drops().rate_pps()
+                                   : count->peak_pps - count->offered_pps;
+    rule.is_saturated = kMaxPassedRateError * count->offered_pps >= limit.rate_pps();
+    const bool is_hiding = dropped_pps > 0 &&
+                           !(has_excess && lease.hidden_drops().has_rate_pps()) &&
+                           rule.excess_time < member.time - kRetentionWindow;
+    rule.hidden_pps = is_hiding ? std::min(dropped_pps, kMaxRuleRate.pps) : 0;
+  }
+  // A drop rate outlasts its flood. A wider rule may drop most of what a narrower one passes.
+  for (auto& [key, rule] : rules) {
+    const auto shows_flood = [&key = key](const HidingRules::value_type& other) {
+      return other.second.is_saturated && other.first.first == key.first &&
+             includes_filter(other.first.second, key.second);
+    };
+    if (std::ranges::none_of(rules, shows_flood)) rule.hidden_pps = 0;
+  }
+  return rules;
+}
+
+double LinkCounts::sum_hidden_pps(const MemberCounts& member, const LinkCount& count,
+                                  const DirectedLink& link, const TrafficFilter& filter) {
+  double sum_pps = 0;
+  double max_pps = 0;
+  bool may_count_twice = false;
+  std::vector<std::pair<const TrafficFilter*, TimePoint>> added_rules;
+  for (const auto& [key, rule] : member.hiding_rules) {
+    if (key.first != link || rule.hidden_pps == 0 || !includes_filter(filter, key.second)) continue;
+    sum_pps += rule.hidden_pps;
+    max_pps = std::max(max_pps, rule.hidden_pps);
+    // A rule's rate includes the drops of a new, overlapping one until it has been measured again.
+    for (const auto& [other, first_time] : added_rules) {
+      may_count_twice |= std::max(first_time, rule.first_time) > member.time - kMinDropInterval &&
+                         !are_disjoint(*other, key.second);
+    }
+    added_rules.emplace_back(&key.second, rule.first_time);
+  }
+  return may_count_twice ? std::clamp(count.peak_pps - count.offered_pps, max_pps, sum_pps)
+                         : sum_pps;
+}
+
+std::optional<LinkCount> LinkCounts::find_count(const DirectedLink& link,
+                                                const TrafficFilter& filter, TimePoint now) const {
+  const auto found = members_.find(link.asn);
+  if (found == members_.end() || found->second.time < now - kMaxCountAge) return std::nullopt;
+  std::optional<LinkCount> count = find_probe_count(found->second, link, filter);
+  if (!count) return count;
+  if (const double hidden_pps = sum_hidden_pps(found->second, *count, link, filter);
+      hidden_pps > 0) {
+    count->offered_pps += hidden_pps;
+    if (count->offered_pps > count->peak_pps) {
+      count->peak_pps = count->offered_pps;
+      count->peak_time = count->time;
+    }
+    return count;
+  }
+  const auto drops = found->second.drops.find({link, filter});
+  if (drops != found->second.drops.end() &&
+      drops->second.pps > kMaxDropRateError * count->peak_pps) {
+    count->offered_pps += drops->second.pps;
+    count->peak_pps = count->offered_pps;
+    count->time = count->peak_time = drops->second.change_time - kMinDropInterval;
+  }
+  return count;
+}
+
+std::optional<LinkCount> LinkCounts::find_narrowed_count(const DirectedLink& link,
+                                                         const TrafficFilter& filter,
+                                                         TimePoint now) const {
+  const std::optional<LinkCount> count = find_count(link, filter, now);
+  if (!count) return std::nullopt;
+  const MemberCounts& member = members_.at(link.asn);
+  if (count->offered_pps > find_probe_count(member, link, filter)->offered_pps) return std::nullopt;
+  for (const TrafficFilter& narrowed : *member.filters | std::views::reverse) {
+    TrafficFilter widened = narrowed;
+    widened.pattern.excluded_sources = filter.pattern.excluded_sources;
+    if (widened == filter && narrowed != filter && includes_filter(filter, narrowed))
+      return find_probe_count(member, link, narrowed);
+  }
+  return std::nullopt;
+}
+
+std::optional<double> LinkCounts::find_ceiling(const DirectedLink& link,
+                                               const TrafficFilter& filter) const {
+  const auto ceilings = ceilings_pps_.find(link);
+  if (ceilings == ceilings_pps_.end()) return std::nullopt;
+  const auto ceiling = ceilings->second.find({filter.destination, filter.vector});
+  return ceiling == ceilings->second.end() ? std::nullopt : std::optional(ceiling->second);
+}
+
+std::vector<std::pair<DirectedLink, TrafficFilter>> LinkCounts::list_rules() const {
+  std::vector<std::pair<DirectedLink, TrafficFilter>> rules;
+  for (const auto& [asn, member] : members_) {
+    rules.insert(rules.end(), member.rules.begin(), member.rules.end());
+  }
+  return rules;
+}
+
+std::optional<LinkCount> LinkCounts::find_probe_count(const MemberCounts& member,
+                                                      const DirectedLink& link,
+                                                      const TrafficFilter& filter) {
+  if (std::ranges::count(*member.filters, filter) == 0) return std::nullopt;
+  const auto counts = member.links.find(link);
+  if (counts == member.links.end()) return LinkCount{.time = member.time};
+  const auto count = counts->second.find(filter);
+  return count == counts->second.end() ? std::nullopt : std::optional(count->second);
+}
+
+}  // namespace bifrost

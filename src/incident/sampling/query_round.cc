@@ -1,0 +1,210 @@
+#include "incident/sampling/query_round.h"
+
+#include "trace/surveying_requester.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kRoundTimeout = 3s;
+// As long as a member waits for a probe that has just frozen.
+constexpr Duration kProbeFailureDelay = 200ms;
+// Many missing members indicate overload or a partition, which an early evaluation does not help.
+constexpr Duration kMinOverdueDelay = 1s;
+// Of one hop of the delegation tree.
+constexpr Duration kMaxHopRoundTrip = 500ms;
+// Answers that arrive after an evaluation are collected for up to this long.
+constexpr Duration kMaxUpdateDelay = 500ms;
+
+// A large alliance is surveyed first, which takes a second pass over the delegation tree.
+Duration get_survey_allowance(const RoundRequest& request) {
+  const bool has_samples = request.is_alliance_wide || request.resumed_round;
+  return has_samples && request.members.size() >= kMinSurveyMemberCount ? 1s : 0s;
+}
+
+// A burst of first rounds can exceed a large alliance's CPU before any round has shown that it is
+// slow. A deadline that they all miss would discard their work. Evaluations do not wait for it.
+Duration get_min_lifetime(size_t member_count) {
+  return std::min<Duration>(int64_t(member_count) * 10ms, kMaxRequestTimeout);
+}
+
+class QueryRound {
+ public:
+  QueryRound(EventLoop& loop, RoundRequest request, std::shared_ptr<RoundResult> result,
+             std::function<void(const RoundOutcome&)> on_outcome)
+      : loop_(loop),
+        usual_timeout_(kRoundTimeout + get_survey_allowance(request)),
+        timeout_(std::max(usual_timeout_, request.min_timeout)),
+        min_overdue_delay_(
+            from_seconds(to_seconds(kMinOverdueDelay + get_survey_allowance(request)) *
+                         to_seconds(timeout_) / to_seconds(usual_timeout_))),
+        member_count_(request.members.size()),
+        pending_members_(std::move(request.members)),
+        awaited_members_(pending_members_),
+        start_wall_time_(loop.wall_now()),
+        outcome_{
+            .query_time = loop.now(),
+            .deadline = loop.now() + std::max(timeout_, get_min_lifetime(member_count_)),
+            .filters = std::make_shared<std::vector<TrafficFilter>>(std::move(request.filters)),
+            .result = std::move(result)},
+        on_outcome_(std::move(on_outcome)) {
+    outcome_.start_time = outcome_.last_answer_time = outcome_.query_time;
+    for (const Asn asn : request.silent_members) awaited_members_.erase(asn);
+    if (request.resumed_round) resume_round(*request.resumed_round);
+    if (!request.is_alliance_wide && !awaited_members_.empty()) schedule_first_outcome();
+  }
+
+  Duration get_lifetime() const { return outcome_.deadline - outcome_.query_time; }
+
+  void handle_answer(Asn responder, wire::QueryAnswer answer) {
+    pending_members_.erase(responder);
+    has_remote_answer_ |= responder != outcome_.result->get_origin();
+    answers_.emplace_back(responder, std::move(answer));
+    outcome_.last_answer_time = loop_.now();
+    count_response(get_elapsed_time() > usual_timeout_ / 2);
+    if (outcome_.is_update && answers_.size() == 1) {
+      schedule_outcome(std::min(kMaxUpdateDelay, get_elapsed_time() / 2));
+    }
+    stop_awaiting(responder);
+  }
+
+  void handle_missing_route(Asn asn) {
+    unroutable_members_.insert(asn);
+    stop_awaiting(asn);
+  }
+
+  void handle_completion(const std::vector<MemberFailure>& failures) {
+    timer_.cancel();
+    pending_members_.clear();
+    tracker_.add_failures(failures);
+    for (const MemberFailure& failure : failures) {
+      const bool is_busy = failure.reason == wire::FAILURE_REASON_BUSY;
+      if (is_busy) count_response(true);
+      if (is_busy || (failure.reason == wire::FAILURE_REASON_TIMEOUT &&
+                      !unroutable_members_.contains(failure.asn))) {
+        outcome_.late_members.insert(failure.asn);
+      }
+    }
+    outcome_.is_final = true;
+    deliver_outcome();
+  }
+
+ private:
+  Duration get_elapsed_time() const { return loop_.now() - outcome_.query_time; }
+
+  void resume_round(const RoundOutcome& earlier) {
+    outcome_.start_time = earlier.start_time;
+    for (const UnreachedMember& member : earlier.unreached) {
+      if (pending_members_.contains(member.asn)) continue;
+      if (member.failure) tracker_.add_failures({*member.failure});
+      for (const LinkGap& gap : member.gaps) tracker_.add_gap(member.asn, gap);
+    }
+  }
+
+  // One slow member does not make the alliance slow.
+  void count_response(bool is_late) {
+    ++response_count_;
+    late_response_count_ += is_late ? 1 : 0;
+    outcome_.is_slow = late_response_count_ >= std::max<size_t>(2, response_count_ / 4);
+  }
+
+  void stop_awaiting(Asn asn) {
+    if (awaited_members_.erase(asn) > 0 && !outcome_.is_update) schedule_first_outcome();
+  }
+
+  // The more members are missing, the longer the answers must have stopped arriving.
+  void schedule_first_outcome() {
+    const Duration elapsed = get_elapsed_time();
+    if (awaited_members_.empty()) {
+      schedule_outcome(elapsed / 2);
+    } else if (awaited_members_.size() <= std::max<size_t>(2, member_count_ / 10)) {
+      // A healthy member may be one hop beyond the latest responder, and may await a failed probe.
+      const Duration hop_round_trip =
+          has_remote_answer_ ? std::min(elapsed, kMaxHopRoundTrip) : kMaxHopRoundTrip;
+      // Only a survey or a slow earlier round raises `min_overdue_delay_`.
+      const Duration overdue_delay = std::max(
+          min_overdue_delay_ > kMinOverdueDelay ? min_overdue_delay_ : 0s,
+          kProbeFailureDelay + 2 * hop_round_trip +
+              std::min(compute_overload_allowance(loop_.get_scheduling_delay()), kMinOverdueDelay));
+      schedule_outcome(std::max({overdue_delay - elapsed, elapsed / 4, hop_round_trip}));
+    } else if (awaited_members_.size() < member_count_ / 2) {
+      schedule_outcome(std::max(min_overdue_delay_, elapsed));
+    } else if (get_lifetime() > timeout_) {
+      schedule_outcome(std::max(min_overdue_delay_, timeout_ - elapsed));
+    }
+  }
+
+  void schedule_outcome(Duration delay) {
+    timer_ = loop_.schedule(delay, [this] { deliver_outcome(); });
+  }
+
+  void deliver_outcome() {
+    outcome_.end_time = loop_.now();
+    // In a burst, the members on the flood's paths answer long before the survey reaches the rest.
+    outcome_.is_slow |= !outcome_.is_final && has_remote_answer_ &&
+                        member_count_ >= kMinSurveyMemberCount &&
+                        awaited_members_.size() > member_count_ / 2;
+    outcome_.reports.clear();
+    for (auto& [responder, answer] : std::exchange(answers_, {})) {
+      outcome_.result->add_answer(responder, answer);
+      tracker_.add_answer(responder, answer, start_wall_time_);
+      outcome_.reports[responder] = std::move(*answer.mutable_enforcement());
+    }
+    UnreachedTracker tracker = tracker_;
+    for (const Asn asn : pending_members_) tracker.add_failures({{.asn = asn}});
+    outcome_.unreached = tracker.get_members();
+    on_outcome_(outcome_);
+    outcome_.is_update = true;
+  }
+
+  EventLoop& loop_;
+  const Duration usual_timeout_;
+  const Duration timeout_;
+  const Duration min_overdue_delay_;
+  const size_t member_count_;
+  std::set<Asn> pending_members_;
+  std::set<Asn> awaited_members_;
+  std::set<Asn> unroutable_members_;
+  bool has_remote_answer_ = false;
+  size_t response_count_ = 0;
+  size_t late_response_count_ = 0;
+  WallTime start_wall_time_;
+  RoundOutcome outcome_;
+  std::function<void(const RoundOutcome&)> on_outcome_;
+  std::vector<std::pair<Asn, wire::QueryAnswer>> answers_;  // Not yet part of an outcome.
+  UnreachedTracker tracker_;
+  Timer timer_;
+};
+
+}  // namespace
+
+void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request,
+                     std::shared_ptr<RoundResult> result,
+                     std::function<void(const RoundOutcome&)> on_outcome) {
+  const TimePoint now = loop.now();
+  wire::Request message;
+  message.set_priority(request.priority);
+  message.set_incident_id(request.incident_id);
+  wire::Query& query = *message.mutable_query();
+  *query.mutable_samples() = result->get_samples().encode_batch(now);
+  *query.mutable_watch()->mutable_filter() = to_wire(request.filters.front());
+  for (const TrafficFilter& filter : std::span(request.filters).subspan(1)) {
+    *query.mutable_watch()->add_further_filters() = to_wire(filter);
+  }
+  if (request.limit_request) *query.mutable_limit_request() = std::move(*request.limit_request);
+  RequestOptions options{.reference = {now}};
+  if (!request.is_alliance_wide) {
+    options.targets.assign(request.members.begin(), request.members.end());
+  }
+  const auto round = std::make_shared<QueryRound>(loop, std::move(request), std::move(result),
+                                                  std::move(on_outcome));
+  options.timeout = round->get_lifetime();
+  options.on_no_route = [round](Asn asn) { round->handle_missing_route(asn); };
+  requester.send_request(
+      std::move(message), std::move(options),
+      [round](Asn responder, wire::Answer& answer) {
+        round->handle_answer(responder, std::move(*answer.mutable_query()));
+      },
+      [round](const std::vector<MemberFailure>& failures) { round->handle_completion(failures); });
+}
+
+}  // namespace bifrost

@@ -1,0 +1,59 @@
+#include "incident/sampling/round_schedule.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace bifrost {
+namespace {
+
+// An entry with 1% of the flood expects 41 samples, and has fewer than 16 with probability 3e-6.
+constexpr size_t kLargeSampleCount = 4096;
+constexpr size_t kRepeatSampleCount = 2048;
+constexpr size_t kSteadySampleCount = 512;
+constexpr int kLargeRoundCount = 3;
+
+constexpr Duration kMinUrgentInterval = 100ms;
+constexpr Duration kMaxUrgentInterval = 4s;
+constexpr int kMaxBackoffExponent = 16;
+
+}  // namespace
+
+TimePoint RoundSchedule::get_due_time(bool is_urgent, size_t member_count) const {
+  if (!last_round_time_ || is_round_requested_) return TimePoint::min();
+  if (!is_urgent) return *last_round_time_ + std::clamp<Duration>(member_count * 100ms, 5s, 30s);
+  const Duration interval =
+      from_seconds(to_seconds(kMinUrgentInterval) * std::pow(backoff_factor_, backoff_exponent_));
+  // A round's cost and latency grow with the alliance, so short intervals would be no backoff.
+  const Duration min_interval = std::min(backoff_exponent_, 3) * int64_t(member_count) * 800us;
+  return std::max(min_due_time_, *last_round_time_ + std::min(std::max(interval, min_interval),
+                                                              kMaxUrgentInterval));
+}
+
+size_t RoundSchedule::get_sample_count(bool is_urgent) const {
+  if (last_round_time_ && !is_urgent) return kSteadySampleCount;
+  return expects_progress() ? kLargeSampleCount : kRepeatSampleCount;
+}
+
+bool RoundSchedule::expects_progress() const {
+  return backoff_exponent_ < kLargeRoundCount;
+}
+
+void RoundSchedule::record_round(TimePoint start_time) {
+  last_round_time_ = start_time;
+  is_round_requested_ = false;
+  backoff_exponent_ = std::min(backoff_exponent_ + 1, kMaxBackoffExponent);
+}
+
+Duration get_min_repeat_interval(size_t member_count) {
+  return std::clamp<Duration>((int64_t(member_count) - 100) * 3ms, 0s, kMaxUrgentInterval);
+}
+
+Duration get_sampling_timeout(size_t member_count) {
+  return std::clamp<Duration>(member_count * 2ms, 250ms, 2s);
+}
+
+Duration get_status_interval(size_t member_count) {
+  return std::clamp<Duration>(member_count * 50ms, 2s, 5s);
+}
+
+}  // namespace bifrost

@@ -1,0 +1,392 @@
+#include "incident/sampling/victim_monitor.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "common/protocol_limits.h"
+
+namespace bifrost {
+namespace {
+
+constexpr Duration kProbeTimeout = 1s;
+// Inbound samples are used if the outbound probes miss more than a fifth of the traffic.
+constexpr double kMinInboundRateRatio = 1.25;
+// They take turns if it is at least the smallest entry that must be found.
+constexpr double kMinMissedFraction = 0.01;
+constexpr double kMinMissedPps = 5;
+// Time from a member's inbound probe to its outbound probe.
+constexpr Duration kMaxForwardingDelay = 50ms;
+// A probe answers "not seen" only after its mirror delay, so newer samples would delay the round.
+constexpr Duration kMinSampleAge = 60ms;
+// A slow client's ACK corrects its outcome later. The newest outcomes are therefore a small part of
+// a long interval, but would be all that a sequence of short ones contains.
+constexpr Duration kMinLaterHandshakeAge = 1s;
+// Show which part of a limited link's rate its rules do not match.
+constexpr size_t kPolledSampleCount = 256;
+constexpr size_t kMaxProfileCount = 2048;
+constexpr Duration kInboundCheckInterval = 1s;
+// A probe's count lacks its newest time slice.
+constexpr Duration kMaxUncountedDuration = 1s;
+
+bool has_surplus(double inbound_pps, double outbound_pps) {
+  return inbound_pps > kMinInboundRateRatio * outbound_pps + kMinMissedPps;
+}
+
+bool has_traffic(const wire::SampleResponse& response) {
+  return response.rates().peak_pps() > 0 || response.offered_count() > 0;
+}
+
+}  // namespace
+
+struct VictimMonitor::Survey {
+  std::map<SamplingPoint, wire::SampleResponse> responses;
+  size_t point_count = 0;
+  size_t failure_count = 0;
+  double offered_pps = 0;
+  double peak_pps = 0;
+  double packet_count = 0;  // In the sampled interval.
+  SurveyCallback on_done;
+
+  void add_response(const SamplingPoint& point, Result<wire::SampleResponse> response) {
+    if (!response) {
+      ++failure_count;
+      return;
+    }
+    offered_pps += response->rates().offered_pps();
+    peak_pps += response->rates().peak_pps();
+    packet_count += static_cast<double>(response->offered_count());
+    responses.emplace(point, std::move(*response));
+  }
+
+  double sum_incomplete_pps() const {
+    double pps = 0;
+    for (const auto& [point, response] : responses) pps += estimate_incomplete_pps(response);
+    return pps;
+  }
+
+  // After a failover, only the idle link has a profile of the traffic.
+  std::vector<const wire::SampleResponse*> list_useful_responses() const {
+    std::vector<const wire::SampleResponse*> useful;
+    for (const auto& [point, response] : responses) {
+      if (has_traffic(response) || response.profile().weights_pps_size() > 0)
+        useful.push_back(&response);
+    }
+    return useful;
+  }
+
+  std::vector<SamplingPoint> list_active_points() const {
+    std::vector<SamplingPoint> points;
+    for (const auto& [point, response] : responses) {
+      if (has_traffic(response)) points.push_back(point);
+    }
+    return points;
+  }
+
+  void finish() { std::exchange(on_done, nullptr)(*this); }
+};
+
+void VictimMonitor::measure_traffic(MeasurementRequest request, Callback on_done) {
+  request_ = std::move(request);
+  on_done_ = std::move(on_done);
+  end_time_ = std::min(request_.end_time.value_or(TimePoint::max()), loop_.now() - kMinSampleAge);
+  start_time_ = end_time_ - (request_.end_time ? kHistoryStep : kMaxSampledDuration);
+  start_time_ = std::clamp(request_.end_time ? loop_.now() - kMaxFloodSampleAge : sampled_through_,
+                           start_time_, end_time_);
+  if (request_.max_sample_count == 0 && !active_points_.empty()) {
+    const auto finish = active_points_[0].second == wire::DIRECTION_OUT
+                            ? &VictimMonitor::finish_outbound_measurement
+                            : &VictimMonitor::finish_measurement;
+    return survey_points(active_points_, 0, std::bind_front(finish, this));
+  }
+  survey_points(
+      get_points(wire::DIRECTION_OUT), request_.max_sample_count, [this](const Survey& outbound) {
+        const bool has_unprobed_edge = std::ranges::any_of(
+            probes_.get_links(), [](const Link& link) { return link.is_edge() && !link.probe; });
+        if (outbound.failure_count > 0) failure_time_ = loop_.now();
+        victim_links_.clear();
+        for (const auto& [point, response] : outbound.responses) {
+          if (has_traffic(response)) victim_links_.insert(point.first);
+        }
+        if (!has_unprobed_edge && !has_inbound_surplus_ &&
+            (request_.end_time ? covers_history(outbound)
+                               : failure_time_ < end_time_ && outbound.offered_pps > 0)) {
+          return finish_outbound_measurement(outbound);
+        }
+        const auto kept = std::make_shared<Survey>(Survey{.responses = outbound.responses,
+                                                          .failure_count = outbound.failure_count,
+                                                          .offered_pps = outbound.offered_pps,
+                                                          .peak_pps = outbound.peak_pps,
+                                                          .packet_count = outbound.packet_count});
+        survey_points(get_points(wire::DIRECTION_IN), request_.max_sample_count,
+                      [this, kept](const Survey& inbound) {
+                        has_inbound_surplus_ &= inbound.failure_count > 0 ||
+                                                has_surplus(inbound.offered_pps, kept->offered_pps);
+                        is_inbound_turn_ ^= request_.max_sample_count > 0 && !request_.end_time;
+                        if (!prefers_inbound(inbound, *kept)) return finish_measurement(*kept);
+                        // Answers to forged sources may leave on another link than their SYNs
+                        // entered.
+                        const bool lacks_answers =
+                            kept->sum_incomplete_pps() >
+                            kMinInboundRateRatio * inbound.sum_incomplete_pps();
+                        combine_surveys(inbound, lacks_answers ? *kept : inbound);
+                      });
+      });
+}
+
+// A probe may have restarted while no manager asked it, and a filtered flood may have ended.
+bool VictimMonitor::covers_history(const Survey& outbound) const {
+  const Duration age = loop_.now() - start_time_;
+  return failure_time_ < start_time_ && !had_inbound_surplus_ &&
+         std::ranges::all_of(
+             outbound.responses | std::views::values,
+             [&](const auto& response) {
+               return 1ms * response.rates().counted_ms() + kMaxUncountedDuration >= age;
+             });
+}
+
+// A SYN proxy or a filter inside the member hides a flood from the outbound probes. The check
+// delays no measurement, because any of the member's probes may be frozen.
+void VictimMonitor::finish_outbound_measurement(const Survey& outbound) {
+  if (!has_inbound_surplus_ && outbound.failure_count == 0 &&
+      loop_.now() >= next_inbound_check_time_) {
+    next_inbound_check_time_ = loop_.now() + kInboundCheckInterval;
+    // A probe's rate may be a time slice old, so a falling rate must not count as a surplus.
+    const double outbound_pps =
+        std::max(outbound.offered_pps, std::exchange(checked_outbound_pps_, outbound.offered_pps));
+    survey_points(get_points(wire::DIRECTION_IN), 0,
+                  [this, outbound_pps, peak_pps = outbound.peak_pps](const Survey& inbound) {
+                    had_inbound_surplus_ = has_surplus(inbound.peak_pps, peak_pps);
+                    if (!has_surplus(inbound.offered_pps, outbound_pps)) return;
+                    has_inbound_surplus_ = true;
+                    active_points_.clear();
+                  });
+  }
+  finish_measurement(outbound);
+}
+
+// If each direction may miss some traffic, they take turns.
+bool VictimMonitor::prefers_inbound(const Survey& inbound, const Survey& outbound) const {
+  if (!has_active_customer(outbound)) {
+    // The outbound probes may see only a detour.
+    return outbound.responses.empty() ||
+           kMinInboundRateRatio * inbound.peak_pps > outbound.peak_pps ||
+           (is_inbound_turn_ && inbound.peak_pps > 0);
+  }
+  const double missed_count = inbound.packet_count - outbound.packet_count;
+  const double min_count = kMinGroupSampleCount + kMinMissedFraction * outbound.packet_count;
+  // In a flood's first second, the probes' rates lag behind their samples by different times.
+  if ((!request_.end_time && missed_count >= 0 &&
+       has_surplus(inbound.offered_pps, outbound.offered_pps)) ||
+      missed_count > std::max(min_count, outbound.packet_count)) {
+    // Traffic that arrives on an unprobed link passes only the outbound probes.
+    const bool has_unprobed_arrival = std::ranges::any_of(
+        probes_.get_links(),
+        [](const Link& link) { return link.kind != wire::LINK_KIND_CUSTOMER && !link.probe; });
+    return is_inbound_turn_ || request_.end_time || !has_unprobed_arrival ||
+           outbound.packet_count == 0;
+  }
+  // Traffic that the inbound probes miss can offset what leaves on an unprobed link.
+  const bool may_be_offset = std::ranges::any_of(probes_.get_links(), [](const Link& link) {
+    return link.kind == wire::LINK_KIND_CUSTOMER && !link.probe;
+  });
+  return is_inbound_turn_ && inbound.packet_count > 0 &&
+         (may_be_offset ? std::abs(missed_count) : missed_count) > min_count;
+}
+
+TimePoint VictimMonitor::get_handshake_start() const {
+  const Duration min_age = std::max(kMinLaterHandshakeAge, ack_timeout_);
+  return std::max(handshakes_through_, end_time_ - kMaxSampledDuration - min_age);
+}
+
+wire::SampleRequest VictimMonitor::build_request(size_t max_sample_count) const {
+  wire::SampleRequest request;
+  *request.mutable_filter() = to_wire(request_.filter);
+  request.set_after_ns(start_time_.time_since_epoch().count());
+  request.set_before_ns(end_time_.time_since_epoch().count());
+  if (max_sample_count == 0) return request;
+  request.set_max_count(max_sample_count);
+  request.set_max_handshake_count(max_sample_count);
+  if (!request_.end_time) {
+    request.set_max_profile_count(kMaxProfileCount);
+    request.set_max_verified_source_count(kMaxVerifiedSourceCount);
+    request.set_handshakes_after_ns(get_handshake_start().time_since_epoch().count());
+  }
+  return request;
+}
+
+std::vector<VictimMonitor::SamplingPoint> VictimMonitor::get_points(Direction direction) const {
+  std::vector<SamplingPoint> points;
+  for (const Link& link : probes_.get_links()) {
+    if (link.probe && (direction == wire::DIRECTION_IN || link.is_edge())) {
+      points.emplace_back(link.id, direction);
+    }
+  }
+  return points;
+}
+
+void VictimMonitor::survey_points(const std::vector<SamplingPoint>& points, size_t max_sample_count,
+                                  SurveyCallback on_done) {
+  send_requests(points, build_request(max_sample_count), std::move(on_done));
+}
+
+void VictimMonitor::send_requests(const std::vector<SamplingPoint>& points,
+                                  wire::SampleRequest request, SurveyCallback on_done) {
+  const auto survey = std::make_shared<Survey>();
+  survey->point_count = points.size();
+  survey->on_done = std::move(on_done);
+  if (points.empty()) return loop_.post(guard_.wrap_callback([survey] { survey->finish(); }));
+  const auto handle_response = [this, survey](const SamplingPoint& point,
+                                              Result<wire::SampleResponse> result) {
+    if (result && !is_valid_response(*result)) result = make_input_error("invalid sample response");
+    if (const auto rules = request_.inbound_rules.find(point.first);
+        result && point.second == wire::DIRECTION_IN && rules != request_.inbound_rules.end()) {
+      remove_limited_traffic(rules->second, *result);
+    }
+    survey->add_response(point, std::move(result));
+    if (survey->responses.size() + survey->failure_count == survey->point_count) survey->finish();
+  };
+  const bool is_poll = request.max_count() == 0 && !request.has_awaited_acks();
+  for (const SamplingPoint& point : points) {
+    request.set_direction(point.second);
+    if (is_poll) {
+      const bool has_rules =
+          point.second == wire::DIRECTION_IN && request_.inbound_rules.contains(point.first);
+      request.set_max_count(has_rules ? kPolledSampleCount : 0);
+    }
+    probes_.request_samples(point.first, request, kProbeTimeout,
+                            guard_.wrap_callback(std::bind_front(handle_response, point)));
+  }
+}
+
+bool VictimMonitor::has_active_customer(const Survey& survey) const {
+  return std::ranges::any_of(probes_.get_links(), [&](const Link& link) {
+    const auto response = survey.responses.find({link.id, wire::DIRECTION_OUT});
+    return link.kind == wire::LINK_KIND_CUSTOMER && response != survey.responses.end() &&
+           has_traffic(response->second);
+  });
+}
+
+bool VictimMonitor::is_complete(const Survey& survey) const {
+  if (active_points_.empty()) return false;
+  const std::vector<Link>& links = probes_.get_links();
+  if (active_points_[0].second == wire::DIRECTION_IN) {
+    return survey.responses.size() == links.size();
+  }
+  // Any edge link may carry only a detour, while the victim's own link has no working probe.
+  bool has_unobserved_edge = false;
+  for (const Link& link : links) {
+    const bool is_observed = survey.responses.contains({link.id, wire::DIRECTION_OUT});
+    if (link.kind == wire::LINK_KIND_CUSTOMER && link.probe && !is_observed) return false;
+    has_unobserved_edge |= link.is_edge() && !is_observed;
+  }
+  return has_active_customer(survey) || !has_unobserved_edge;
+}
+
+void VictimMonitor::finish_measurement(const Survey& survey) {
+  combine_surveys(survey, survey);
+}
+
+void VictimMonitor::combine_surveys(const Survey& survey, const Survey& answering) {
+  const bool is_poll = request_.max_sample_count == 0 && !active_points_.empty();
+  active_points_ = survey.list_active_points();
+  const std::vector<SamplingPoint> answering_points = answering.list_active_points();
+  const bool precedes_limit =
+      std::ranges::any_of(answering_points, [&](const SamplingPoint& point) {
+        return request_.limited_outbound_links.contains(point.first);
+      });
+  SentRequests requests;
+  for (const auto& [point, response] : survey.responses) {
+    const bool is_active = has_traffic(response);
+    // Requests that enter on a link other than the victim's are forged.
+    if (point.second == wire::DIRECTION_IN ? is_active || !victim_links_.contains(point.first)
+                                           : is_active)
+      add_reported_requests(response, requests);
+  }
+  const TimePoint now = loop_.now();
+  const bool is_first = sampled_through_ == TimePoint::min();
+  const bool has_two_surveys = &answering != &survey;
+  const SampleSelection selection{request_.max_sample_count / (has_two_surveys ? 2 : 1),
+                                  std::max<Duration>(end_time_ - start_time_, 1ms),
+                                  is_first ? end_time_ : now - kMinLaterHandshakeAge,
+                                  precedes_limit};
+  Measurement measurement = combine_responses(survey.list_useful_responses(), selection);
+  const std::vector<const wire::SampleResponse*> responses = answering.list_useful_responses();
+  if (has_two_surveys) replace_handshakes(combine_responses(responses, selection), measurement);
+  measurement.is_available = !survey.responses.empty();
+  // A poll omits the links without traffic, which does not make them unobserved.
+  is_complete_ = is_complete(survey) ||
+                 (is_poll && is_complete_ && survey.failure_count == 0 && !active_points_.empty());
+  measurement.is_complete = is_complete_;
+  if (measurement.profile) {
+    measurement.profile->normal.has_all_probes =
+        failure_time_ == TimePoint::min() && survey.responses.size() >= survey.point_count;
+  }
+  WeightedSamples& samples = measurement.samples;
+  samples.requests = std::move(requests);
+  samples.is_partial = survey.failure_count > 0;
+  if (!active_points_.empty() && active_points_[0].second == wire::DIRECTION_IN) {
+    samples.widen_errors({.error_after = kMaxForwardingDelay});
+  }
+  if (request_.max_sample_count > 0 && !request_.end_time && measurement.is_available) {
+    const Duration duration = end_time_ - kMinLaterHandshakeAge - get_handshake_start();
+    const auto is_unanswered = [&](const wire::SampleResponse* response) {
+      return response->handshakes().answered_pps() == 0 &&
+             1ms * response->handshakes().known_ms() >= duration;
+    };
+    if (duration >= 1s && survey.failure_count == 0 &&
+        std::ranges::all_of(responses, is_unanswered)) {
+      samples.unanswered_duration = duration;
+      samples.unanswered_end = end_time_ - kMinLaterHandshakeAge;
+    }
+    ack_timeout_ = {};
+    for (const wire::SampleResponse* response : responses) {
+      ack_timeout_ = std::max<Duration>(
+          ack_timeout_, get_max_ack_lag(responses) + 1ms * response->handshakes().ack_timeout_ms());
+    }
+    // A silence stays in the next interval, because a backlog may follow it.
+    if (!samples.samples.empty()) sampled_through_ = end_time_;
+    for (size_t index = 0; index < samples.samples.size(); ++index) {
+      if (samples.details[index].handshake == Handshake::kUnknown) continue;
+      handshakes_through_ = std::max(handshakes_through_, samples.samples[index].time);
+    }
+  }
+  join_handshakes(answering_points, std::move(measurement));
+}
+
+// With per-packet load balancing, a client's ACK may take another link than its SYN. To each probe
+// alone, that handshake is a flood's.
+void VictimMonitor::join_handshakes(const std::vector<SamplingPoint>& points,
+                                    Measurement measurement) {
+  std::vector<size_t> indexes;
+  std::vector<Sample> syns;
+  wire::AwaitedAcks awaited;
+  for (size_t index = 0; index < measurement.samples.details.size(); ++index) {
+    const SampleDetail& detail = measurement.samples.details[index];
+    if (detail.handshake != Handshake::kIncomplete || !detail.ack_number) continue;
+    indexes.push_back(index);
+    syns.push_back(measurement.samples.samples[index]);
+    awaited.add_ack_numbers(*detail.ack_number);
+  }
+  if (points.size() < 2 || syns.empty()) {
+    return std::exchange(on_done_, nullptr)(std::move(measurement));
+  }
+  *awaited.mutable_syns() = encode_sample_batch(syns, end_time_, 0s, 0s);
+  wire::SampleRequest request = build_request(0);
+  *request.mutable_awaited_acks() = std::move(awaited);
+  request.set_handshakes_after_ns(
+      std::ranges::min(syns, {}, &Sample::time).time.time_since_epoch().count());
+  send_requests(
+      points, std::move(request),
+      [this, indexes, measurement = std::move(measurement)](const Survey& survey) mutable {
+        for (const wire::SampleResponse& response : survey.responses | std::views::values) {
+          const auto found = decode_index_set(response.found_acks(), indexes.size());
+          if (!found) continue;
+          for (const uint32_t index : *found) {
+            measurement.samples.details[indexes[index]].handshake = Handshake::kComplete;
+          }
+        }
+        std::exchange(on_done_, nullptr)(std::move(measurement));
+      });
+}
+
+}  // namespace bifrost
