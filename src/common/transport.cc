@@ -21,6 +21,8 @@ bool is_authorized(const NodeId& sender, Asn local_asn, wire::Envelope::BodyCase
       return sender.role == Role::kManager;
     case Envelope::kRosterSync:
       return sender.role == Role::kManager || is_own(Role::kEnforcer);
+    case Envelope::kRegisterSync:
+      return is_own(Role::kManager) || is_own(Role::kEnforcer);
     case Envelope::kReplicaSync:
     case Envelope::kIncidentSync:
     case Envelope::kProbeSetup:

@@ -30,10 +30,12 @@ Duration compute_overload_allowance(Duration scheduling_delay);
 // `allowance` where a limit waits for the timeout, and a false verdict only duplicates one round.
 Duration discount_burst(Duration allowance);
 
-// Measured on heartbeats. A peer counts as connected only after the first measurement.
-// Rises with each release whose managers understand more of a request than earlier ones.
-inline constexpr uint32_t kProtocolRevision = 1;
+// Rises with each release whose nodes understand more of a message than earlier ones.
+inline constexpr uint32_t kProtocolRevision = 2;
+// A peer with a lower revision is disconnected.
+inline constexpr uint32_t kMinProtocolRevision = 1;
 
+// Measured on heartbeats. A peer counts as connected only after the first measurement.
 struct PeerStatus {
   bool is_responsive = true;  // False while a heartbeat reply is overdue.
   Duration round_trip{};

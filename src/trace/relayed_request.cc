@@ -13,25 +13,6 @@ constexpr Duration kReplyAlignment = 4ms;
 // A survey has the most answers, and its origin collects the candidates for at least this long.
 constexpr Duration kSurveyReplyAlignment = 20ms;
 
-// A manager of version 0.1.0 sends no routes, and expects the relay to compute them.
-RouteTree get_routes(DelegationContext& context, const wire::Delegation& delegation) {
-  const Asn local_asn = context.get_local_asn();
-  if (!delegation.route_asns().empty()) return RouteTree::read_from(delegation, local_asn);
-  std::vector<Asn> targets;
-  for (const uint32_t asn : delegation.delegated_asns()) {
-    if (asn != local_asn.value) targets.push_back({asn});
-  }
-  if (targets.empty()) return RouteTree(local_asn);
-  std::vector<Asn> upstream;
-  for (const uint32_t asn : delegation.upstream_asns()) upstream.push_back({asn});
-  RouteCosts costs = context.compute_route_costs();
-  for (const wire::FailedHop& message : delegation.failed_hops()) {
-    const Hop hop{{message.from_asn()}, {message.to_asn()}};
-    if (context.graph->has_hop(hop)) costs.hops.try_emplace(hop, kReportedHopCost);
-  }
-  return context.graph->find_routes(local_asn, targets, costs, upstream);
-}
-
 }  // namespace
 
 RelayedRequest::RelayedRequest(DelegationContext& context, NodeId sender,
@@ -46,7 +27,7 @@ RelayedRequest::RelayedRequest(DelegationContext& context, NodeId sender,
       delegation_(make_delegation(std::move(*delegation.mutable_request()), request_.reference)),
       task_(context, request_, delegation_,
             follows_matches(request_) ? RouteTree(context.get_local_asn())
-                                      : get_routes(context, delegation),
+                                      : RouteTree::read_from(delegation, context.get_local_asn()),
             delegation.replica_offset(),
             {.on_answer = [this](wire::Signed& answer) -> Result<> {
                add_outcome(std::move(answer));

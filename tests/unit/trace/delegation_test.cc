@@ -55,14 +55,15 @@ TEST(DelegationTest, FollowingMatchesStopsAtTheFirstMemberWithoutOne) {
   EXPECT_EQ(alliance.delegation_count, 1);
 }
 
-TEST(DelegationTest, RelayComputesRoutesForDelegationThatHasNone) {
+TEST(DelegationTest, OriginListsTheMembersOfADelegationWithoutRoutes) {
   TestAlliance alliance(generate_edges(40, 7));
   alliance.interceptor = [](const NodeId&, const NodeId&, wire::Envelope& message) {
     if (message.has_delegation()) message.mutable_delegation()->clear_route_asns();
     return true;
   };
-  EXPECT_EQ(alliance.run_request().answered.size(), 40);
-  EXPECT_EQ(alliance.delegation_count, 39);
+  const RequestResult result = alliance.run_request();
+  EXPECT_LT(result.answered.size(), 40);
+  EXPECT_EQ(result.answered.size() + result.failures.size(), 40);
 }
 
 TEST(DelegationTest, HubCoalescesAnswers) {
