@@ -47,6 +47,15 @@ Result<std::optional<ClientClasses>> read_classes(const wire::ClassRates& rates,
   return make_input_error("classes require the vector tcp_syn, but it is {}", to_string(vector));
 }
 
+Result<std::optional<BitRate>> read_bit_rate(double rate_bps) {
+  if (!std::isfinite(rate_bps) || rate_bps < 0) {
+    return make_input_error("rate_bps must be finite and not negative, but is {}", rate_bps);
+  }
+  if (rate_bps == 0) return std::nullopt;
+  return BitRate{
+      static_cast<float>(std::clamp(rate_bps, kMinRuleBitRate.bps, kMaxRuleBitRate.bps))};
+}
+
 }  // namespace
 
 bool has_incident_id(const Lease& lease, const std::string& incident_id) {
@@ -62,14 +71,17 @@ void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::
 }
 
 const wire::Limit& get_ordered_limit(const wire::LimitOrder& order) {
+  if (order.has_extended_limit()) return order.extended_limit();
   return order.has_classified_limit() ? order.classified_limit() : order.limit();
 }
 
 void set_ordered_limit(wire::LimitOrder& order, wire::Limit limit) {
   order.clear_limit();
   order.clear_classified_limit();
-  wire::Limit* field =
-      limit.has_classes() ? order.mutable_classified_limit() : order.mutable_limit();
+  order.clear_extended_limit();
+  wire::Limit* field = limit.rate_bps() != 0 || limit.is_dry_run() ? order.mutable_extended_limit()
+                       : limit.has_classes() ? order.mutable_classified_limit()
+                                             : order.mutable_limit();
   *field = std::move(limit);
 }
 
@@ -101,7 +113,9 @@ Result<Lease> create_lease(Asn requester, const std::string& incident_id,
       .rate = std::clamp(PacketRate{limit.rate_pps()}, kMinRuleRate, kMaxRuleRate),
       .placement = limit.placement(),
       .mean_length = static_cast<uint16_t>(std::min<uint32_t>(limit.mean_length(), UINT16_MAX)),
-      .lacks_flood = limit.lacks_flood()};
+      .lacks_flood = limit.lacks_flood(),
+      .is_dry_run = limit.is_dry_run()};
+  BIFROST_ASSIGN(lease.bit_rate, read_bit_rate(limit.rate_bps()));
   BIFROST_ASSIGN(lease.match.filter, from_wire(limit.filter()));
   BIFROST_ASSIGN(lease.classes, read_classes(limit.classes(), lease.match.filter.vector));
   lease.id = compute_lease_id(lease);
@@ -126,6 +140,8 @@ wire::LeaseStatus to_wire(const Lease& lease, wire::LeaseState state, std::strin
   limit.set_direction(lease.match.direction);
   *limit.mutable_filter() = to_wire(lease.match.filter);
   limit.set_rate_pps(lease.rate.pps);
+  if (lease.bit_rate) limit.set_rate_bps(lease.bit_rate->bps);
+  limit.set_is_dry_run(lease.is_dry_run);
   limit.set_placement(lease.placement);
   limit.set_mean_length(lease.mean_length);
   limit.set_lacks_flood(lease.lacks_flood);
@@ -181,9 +197,10 @@ std::string to_string(const Lease& lease) {
           ? fmt::format(" plus {:g} verified and {:g} retransmitted",
                         lease.classes->verified_rate.pps, lease.classes->retransmitted_rate.pps)
           : "";
-  return fmt::format("lease {} of {} (link {} {}, {}, {:g} pps{})", lease.id, lease.requester,
+  const std::string bits = lease.bit_rate ? fmt::format(", {:g} bit/s", lease.bit_rate->bps) : "";
+  return fmt::format("lease {} of {} (link {} {}, {}, {:g} pps{}{})", lease.id, lease.requester,
                      lease.match.link, to_string(lease.match.direction), lease.match.filter,
-                     lease.rate.pps, classes);
+                     lease.rate.pps, classes, bits);
 }
 
 }  // namespace bifrost

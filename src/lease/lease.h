@@ -33,12 +33,15 @@ struct Lease {
   bool lacks_flood = false;
   // The incident's other identifiers that have or may get a decision. Sorted, and not in a status.
   std::vector<std::string> merged_incident_ids;
+  std::optional<BitRate> bit_rate;  // With the precision of a float, like the classes' rates.
+  bool is_dry_run = false;          // By the requester's choice. The policy can also make it one.
 };
 
 bool has_incident_id(const Lease& lease, const std::string& incident_id);  // Own or merged.
 void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::string>& ids);
 
-// A limit with classes is in a field of its own, which older nodes refuse instead of misreading.
+// A limit with classes, a bit rate or a dry run is in a field of its own, which older nodes refuse
+// instead of misreading.
 const wire::Limit& get_ordered_limit(const wire::LimitOrder& order);
 void set_ordered_limit(wire::LimitOrder& order, wire::Limit limit);
 

@@ -27,7 +27,34 @@ RuleFeatures get_required_features(const HeaderPattern& pattern) {
          select_feature(pattern.upper_layer_lengths.has_value(), kFeatureLengthRange) |
          select_feature(pattern.tcp_flags.has_value(), kFeatureTcpFlags) |
          select_feature(pattern.tcp_window.has_value(), kFeatureTcpWindow) |
-         select_feature(pattern.ttls.has_value(), kFeatureTtlRange);
+         select_feature(pattern.ttls.has_value(), kFeatureTtlRange) |
+         select_feature(!pattern.source_ports.empty() || !pattern.destination_ports.empty(),
+                        kFeaturePortRanges) |
+         select_feature(!pattern.excluded_protocols.empty(), kFeatureExcludedProtocols) |
+         select_feature(pattern.is_fragment.has_value(), kFeatureIsFragment);
+}
+
+TrafficFilter project_filter(TrafficFilter filter, RuleFeatures supported) {
+  HeaderPattern& pattern = filter.pattern;
+  // A condition on a transport field is valid only with its protocol.
+  if (pattern.protocol && (supported & kFeatureProtocol) == 0) {
+    supported &= ~(kFeatureTcpFlags | kFeatureTcpWindow | kFeaturePortRanges);
+  }
+  const auto keep_condition = [&](RuleFeature feature, auto& condition) {
+    if ((supported & feature) == 0) condition = {};
+  };
+  keep_condition(kFeatureSources, pattern.sources);
+  keep_condition(kFeatureExcludedSources, pattern.excluded_sources);
+  keep_condition(kFeatureProtocol, pattern.protocol);
+  keep_condition(kFeatureLengthRange, pattern.upper_layer_lengths);
+  keep_condition(kFeatureTcpFlags, pattern.tcp_flags);
+  keep_condition(kFeatureTcpWindow, pattern.tcp_window);
+  keep_condition(kFeatureTtlRange, pattern.ttls);
+  keep_condition(kFeaturePortRanges, pattern.source_ports);
+  keep_condition(kFeaturePortRanges, pattern.destination_ports);
+  keep_condition(kFeatureExcludedProtocols, pattern.excluded_protocols);
+  keep_condition(kFeatureIsFragment, pattern.is_fragment);
+  return filter;
 }
 
 RuleFeatures get_required_features(const ClientClasses& classes) {

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/bit_rate.h"
 #include "common/clock.h"
 #include "common/identifiers.h"
 #include "common/packet_rate.h"
@@ -18,6 +19,8 @@ namespace bifrost {
 
 inline constexpr PacketRate kMinRuleRate{1e-6};
 inline constexpr PacketRate kMaxRuleRate{1e9};
+inline constexpr BitRate kMinRuleBitRate{8};
+inline constexpr BitRate kMaxRuleBitRate{1e13};
 inline constexpr size_t kMaxAnnotationLength = 127;
 inline constexpr size_t kMaxLeasesPerMatch = 32;
 
@@ -55,19 +58,31 @@ enum RuleFeature : uint32_t {
   kFeatureTtlRange = 1U << 6,
   kFeatureVerifiedClass = 1U << 7,
   kFeatureRetransmittedClass = 1U << 8,
+  kFeaturePortRanges = 1U << 9,
+  kFeatureExcludedProtocols = 1U << 10,
+  kFeatureIsFragment = 1U << 11,
+  kFeatureBitRate = 1U << 12,
+  kFeatureCountOnly = 1U << 13,
 };
 using RuleFeatures = uint32_t;
 inline constexpr RuleFeatures kAllRuleFeatures = (1U << 9) - 1;
 
 // Indexed by bit number. The socket protocol uses these names.
-inline constexpr std::array<std::string_view, 9> kRuleFeatureNames = {
-    "sources",    "excluded_sources", "protocol",       "length_range",       "tcp_flags",
-    "tcp_window", "ttl_range",        "verified_class", "retransmitted_class"};
+inline constexpr std::array<std::string_view, 14> kRuleFeatureNames = {
+    "sources",      "excluded_sources",   "protocol",
+    "length_range", "tcp_flags",          "tcp_window",
+    "ttl_range",    "verified_class",     "retransmitted_class",
+    "port_ranges",  "excluded_protocols", "is_fragment",
+    "bit_rate",     "count_only"};
 
 std::vector<std::string_view> list_feature_names(RuleFeatures features);
 
 RuleFeatures get_required_features(const HeaderPattern& pattern);
 RuleFeatures get_required_features(const ClientClasses& classes);
+
+// Removes the conditions that need a feature outside `supported`. The result contains `filter`, so
+// the caller must estimate again what a rule with it would drop.
+TrafficFilter project_filter(TrafficFilter filter, RuleFeatures supported);
 
 // Fails with the names of the features that the pattern or the classes need and `supported` lacks.
 Result<> check_features(const HeaderPattern& pattern, const std::optional<ClientClasses>& classes,
@@ -92,6 +107,9 @@ struct Rule {
   uint16_t mean_length = 0;  // Of the matching packets' upper layers. 0 if unknown.
   // Only in a listing: a saved ruleset has replaced the counter since the previous listing.
   bool is_counter_restored = false;
+  // A second limit, on the bits of the IP packets. A packet passes only if both have room.
+  std::optional<BitRate> bit_rate;
+  bool is_count_only = false;  // The packets above the rates are counted as dropped, but pass.
 };
 
 using DropCounts = std::map<RuleMatch, uint64_t>;

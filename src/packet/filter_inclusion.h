@@ -4,8 +4,7 @@
 
 namespace bifrost {
 
-// True only if `outer` matches every packet that `inner` matches. It compares each condition with
-// the same one of the other filter, and so may miss an inclusion that only their combination gives.
+// Like contains(), but compares the vectors by name.
 bool includes_filter(const TrafficFilter& outer, const TrafficFilter& inner);
 
 // True only if no packet matches both filters, because they require different values of a field.

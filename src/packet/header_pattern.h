@@ -9,21 +9,15 @@
 
 #include "common/address.h"
 #include "packet/digest_input.h"
+#include "packet/range_set.h"
 #include "proto/traffic.pb.h"
 
 namespace bifrost {
 
-// Includes both bounds.
-struct FieldRange {
-  uint16_t min = 0;
-  uint16_t max = 0;
-
-  bool contains(uint16_t value) const { return min <= value && value <= max; }
-  auto operator<=>(const FieldRange&) const = default;
-};
-
 struct HeaderPattern {
-  static constexpr size_t kMaxSourceCount = 16;  // For each of the two lists.
+  static constexpr size_t kMaxSourceCount = 16;     // For each of the two lists.
+  static constexpr size_t kMaxPortRangeCount = 16;  // For each of the two sets.
+  static constexpr size_t kMaxExcludedProtocolCount = 8;
 
   // Both lists are sorted, hold disjoint prefixes and have the destination's address family.
   std::vector<Prefix> sources;  // The source is in one of them. Empty: no condition.
@@ -35,8 +29,19 @@ struct HeaderPattern {
   std::optional<uint8_t> tcp_flags;  // The whole byte.
   std::optional<uint16_t> tcp_window;
   std::optional<FieldRange> ttls;  // The hop limit for IPv6.
+  // Normalized. Empty: no condition. complement_ranges() gives an exclusion. These two need TCP or
+  // UDP as the vector's or the pattern's protocol, and fail for a fragment whose offset is not 0.
+  FieldSet source_ports;
+  FieldSet destination_ports;
+  std::vector<uint8_t> excluded_protocols;  // Ascending. Only without a protocol.
+  std::optional<bool> is_fragment;          // Not with the vector fragment.
 
   bool is_empty() const { return *this == HeaderPattern{}; }
+  // True if it has a condition of protocol revision 2.
+  bool is_extended() const {
+    return !source_ports.empty() || !destination_ports.empty() || !excluded_protocols.empty() ||
+           is_fragment;
+  }
   bool matches(const DigestInput& input) const;  // Ignores `ttls`.
   bool matches_ttl(uint8_t ttl) const { return !ttls || ttls->contains(ttl); }
   auto operator<=>(const HeaderPattern&) const = default;
@@ -54,7 +59,7 @@ std::vector<Prefix> normalize_prefixes(std::vector<Prefix> prefixes);
 wire::HeaderPattern to_wire(const HeaderPattern& pattern);
 Result<HeaderPattern> from_wire(const wire::HeaderPattern& message);
 
-// "from 192.0.2.0/24, window 512, TTL 129-255"
+// "from 192.0.2.0/24, window 512, TTL 129-255, destination port not 51820"
 std::string to_string(const HeaderPattern& pattern);
 
 // Returns the /24 or /48 of `address`.

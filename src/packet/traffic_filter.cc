@@ -87,7 +87,25 @@ bool has_ports(Vector vector) {
   return protocol == kProtocolTcp || protocol == kProtocolUdp;
 }
 
+std::optional<uint8_t> get_protocol(const TrafficFilter& filter) {
+  if (filter.pattern.protocol) return filter.pattern.protocol;
+  return get_vector_definition(filter.vector, filter.destination.address.is_ipv6).protocol;
+}
+
+uint16_t get_required_header_size(const TrafficFilter& filter) {
+  const VectorDefinition vector = get_vector_definition(filter.vector, false);
+  const HeaderPattern& pattern = filter.pattern;
+  if (pattern.tcp_window) return 16;
+  if (pattern.tcp_flags || vector.tcp_flags_mask != 0) return 14;
+  const bool reads_port = vector.source_port || filter.source_port || filter.destination_port ||
+                          !pattern.source_ports.empty() || !pattern.destination_ports.empty();
+  return reads_port ? 4 : 0;
+}
+
 Result<> validate_filter(const TrafficFilter& filter) {
+  if (filter.vector == wire::VECTOR_FRAGMENT && filter.pattern.is_fragment) {
+    return make_input_error("is_fragment requires another vector than fragment");
+  }
   if ((filter.source_port || filter.destination_port) && !has_ports(filter.vector)) {
     return make_input_error("a port requires a TCP or UDP vector, but the vector is {}",
                             to_string(filter.vector));
@@ -107,14 +125,29 @@ wire::TrafficFilter to_wire(const TrafficFilter& filter) {
   if (filter.pattern.is_empty()) {
     *message.mutable_destination() = to_wire(filter.destination);
   } else {
-    *message.mutable_pattern() = to_wire(filter.pattern);
-    *message.mutable_pattern()->mutable_destination() = to_wire(filter.destination);
+    wire::HeaderPattern& pattern = *message.mutable_pattern() = to_wire(filter.pattern);
+    *(pattern.has_extension() ? pattern.mutable_extension()->mutable_destination()
+                              : pattern.mutable_destination()) = to_wire(filter.destination);
   }
   message.set_vector(filter.vector);
   if (filter.source_port) message.set_source_port(*filter.source_port);
   if (filter.destination_port) message.set_destination_port(*filter.destination_port);
   if (filter.upper_layer_length) message.set_upper_layer_length(*filter.upper_layer_length);
   return message;
+}
+
+wire::TrafficFilter encode_watched_filter(const TrafficFilter& filter) {
+  wire::TrafficFilter message = to_wire(filter);
+  if (filter.pattern.is_extended()) {
+    *message.mutable_pattern()->mutable_destination() = to_wire(filter.destination);
+  }
+  return message;
+}
+
+const wire::Prefix& get_destination(const wire::TrafficFilter& message) {
+  if (!message.has_pattern()) return message.destination();
+  const wire::HeaderPattern& pattern = message.pattern();
+  return pattern.has_extension() ? pattern.extension().destination() : pattern.destination();
 }
 
 Result<TrafficFilter> from_wire(const wire::TrafficFilter& message) {

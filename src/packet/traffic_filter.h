@@ -61,13 +61,22 @@ struct TrafficFilter {
 // True if a filter with `vector` may set ports.
 bool has_ports(Vector vector);
 
+// Returns the protocol that the vector or the pattern requires.
+std::optional<uint8_t> get_protocol(const TrafficFilter& filter);
+
+// Returns how many bytes of the TCP or UDP header the conditions read. If that is not 0, the filter
+// matches no shorter packet, and no fragment whose offset is not 0.
+uint16_t get_required_header_size(const TrafficFilter& filter);
+
 // Rejects a port on a vector without ports, and a field that contradicts the vector.
 Result<> validate_filter(const TrafficFilter& filter);
 
+// A node that does not know one of the conditions rejects the result.
 wire::TrafficFilter to_wire(const TrafficFilter& filter);
-inline const wire::Prefix& get_destination(const wire::TrafficFilter& message) {
-  return message.has_pattern() ? message.pattern().destination() : message.destination();
-}
+// For a watch, whose rejection would fail the whole query: a node before protocol revision 2
+// accepts the result, and counts without the extended conditions.
+wire::TrafficFilter encode_watched_filter(const TrafficFilter& filter);
+const wire::Prefix& get_destination(const wire::TrafficFilter& message);
 // Includes validate_filter().
 Result<TrafficFilter> from_wire(const wire::TrafficFilter& message);
 
