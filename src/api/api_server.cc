@@ -127,7 +127,8 @@ class ThreadedApiServer final : public ApiServer {
                  std::move(request.body),
                  std::move(token),
                  create_reply(route, std::move(respond)),
-                 request.arrival_time};
+                 request.arrival_time,
+                 std::string(get_header(request.headers, "if-match"))};
     queue_.push(
         {.run =
              [this, &route, call = std::move(call)](Result<> result) {

@@ -40,6 +40,7 @@ struct ApiCall {
   TokenConfig token;
   ApiReply reply;
   std::optional<TimePoint> arrival_time;  // See HttpRequest.
+  std::string if_match;                   // See api/versions.h.
 
   // Returns the query parameter's value, which must be one of `choices`; by default the first.
   Result<std::string_view> get_choice(const std::string& name,
