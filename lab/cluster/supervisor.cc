@@ -106,10 +106,14 @@ Result<> Supervisor::add_daemon(const NodeId& node, const std::set<FaultAction>&
   const double skew_ms = node.role == Role::kProbe
                              ? scenario_.get_link(node.name).find_end(node.asn)->clock_skew_ms
                              : scenario_.get_network(node.asn).clock_skew_ms;
-  const double delay_ms = node.role == Role::kManager ? scenario_.round_trip_ms / 2 : 0;
-  const bool needs_library = skew_ms != 0 || delay_ms > 0 || actions.contains(kPowerLoss) ||
-                             actions.contains(kPartition) || actions.contains(kPartitionOutbound) ||
-                             actions.contains(kStepClock) || actions.contains(kFullDisk);
+  // The WAN adds the delay itself, but needs the source address that the library binds.
+  const bool uses_wan = node.role == Role::kManager && needs_wan(scenario_);
+  const double delay_ms =
+      node.role == Role::kManager && !uses_wan ? scenario_.round_trip_ms / 2 : 0;
+  const bool needs_library = uses_wan || skew_ms != 0 || delay_ms > 0 ||
+                             actions.contains(kPowerLoss) || actions.contains(kPartition) ||
+                             actions.contains(kPartitionOutbound) || actions.contains(kStepClock) ||
+                             actions.contains(kFullDisk);
   if (!needs_library) return {};
 
   const Path directory = layout_.paths.get_node_directory(node);
@@ -201,6 +205,9 @@ Result<> Supervisor::apply_fault(const FaultSpec& fault, Daemon& daemon, int ste
       return {};
     case FaultAction::kSlow:        // The player calls suspend_nodes() in every period.
     case FaultAction::kHoldMirror:  // The router follows the scenario by itself.
+      return {};
+    case FaultAction::kImpair:
+      wan_.set_fault_active(fault, step > 0);
       return {};
     case FaultAction::kFullDisk:
       daemon.control->full_disk_count += step;

@@ -7,6 +7,7 @@
 
 #include "lab/cluster/cpu_assignment.h"
 #include "lab/cluster/processes.h"
+#include "lab/cluster/wan.h"
 #include "lab/preload/control_block.h"
 
 namespace bifrost::lab {
@@ -24,6 +25,8 @@ class Supervisor {
 
   Supervisor(const Scenario& scenario, const Layout& layout);
 
+  // Call before the first daemon starts, while no other thread waits for child processes.
+  Result<> start_wan() { return needs_wan(scenario_) ? wan_.start_relay() : Result<>(); }
   void add_router(Asn asn, pid_t pid);
   // Starts only a few networks at a time. With thousands of concurrent TLS handshakes, all of them
   // time out and repeat. `wait_for_network` returns once a network's own nodes are connected.
@@ -74,6 +77,7 @@ class Supervisor {
   const Layout& layout_;
   std::mutex mutex_;
   CpuAssignment cpu_assignment_;
+  Wan wan_{scenario_, layout_};
   std::map<NodeId, Daemon> daemons_;
   std::map<Asn, pid_t> router_pids_;
   std::map<pid_t, ProcessExit> children_;  // Those that are expected to keep running.

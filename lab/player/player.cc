@@ -55,6 +55,7 @@ class Player {
 
   [[noreturn]] void run(std::optional<pid_t> owner_pid) {
     if (const Result<> result = fork_routers(); !result) stop_lab(result);
+    if (const Result<> result = supervisor_.start_wan(); !result) stop_lab(result);
     sigset_t signals;
     sigemptyset(&signals);
     for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD}) sigaddset(&signals, number);
@@ -195,6 +196,10 @@ Result<> run_player(const LabOptions& options) {
 
   BIFROST_ASSIGN(const Scenario scenario, load_scenario(options.scenario_file));
   BIFROST_ASSIGN(const HostList hosts, load_host_list(options.hosts_file, options.host));
+  if (needs_wan(scenario)) {
+    if (!hosts.names.empty()) return make_input_error("an impair fault needs a lab on one machine");
+    BIFROST_TRY(enter_wan_namespace());
+  }
   BIFROST_ASSIGN(const Layout layout, create_layout(scenario, {options.directory}, hosts));
   Player(scenario, layout).run(options.owner_pid);
 }

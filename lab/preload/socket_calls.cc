@@ -1,6 +1,7 @@
 // Delays and partitions the process's mutual TLS connections. A partition holds bytes and delivers
 // them when it ends, as TCP's retransmission does. Bytes in flight when a socket closes are lost.
-// The daemons' streams use send() and recv() on non-blocking sockets, so no other call is covered.
+// The daemons' streams use send() and recv() on non-blocking sockets, and their datagram
+// sockets sendto() and recvfrom(), so no other call is covered. A partition drops datagrams.
 #include <netinet/in.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -12,6 +13,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
@@ -41,6 +43,25 @@ ssize_t reset_connection() {
   return -1;
 }
 
+std::chrono::nanoseconds get_send_delay(const sockaddr_in& local, const sockaddr_in& peer) {
+  const uint32_t peer_address = peer.sin_addr.s_addr;
+  const bool is_remote = peer_address != local.sin_addr.s_addr &&
+                         peer_address != control_block->listen_address &&
+                         peer_address != control_block->source_address;
+  return std::chrono::nanoseconds(is_remote ? control_block->send_delay_ns : 0);
+}
+
+// Returns the local address of a socket that is bound to a TLS port.
+std::optional<sockaddr_in> find_tls_address(int descriptor) {
+  sockaddr_in local{};
+  socklen_t size = sizeof(local);
+  if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&local), &size) != 0 ||
+      local.sin_family != AF_INET || !is_tls_port(ntohs(local.sin_port))) {
+    return std::nullopt;
+  }
+  return local;
+}
+
 Connection classify_socket(int descriptor) {
   sockaddr_in local{};
   sockaddr_in peer{};
@@ -54,14 +75,10 @@ Connection classify_socket(int descriptor) {
   int is_accepted = 0;
   size = sizeof(is_accepted);
   getsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_accepted, &size);
-  const uint32_t peer_address = peer.sin_addr.s_addr;
-  const bool is_remote = peer_address != local.sin_addr.s_addr &&
-                         peer_address != control_block->listen_address &&
-                         peer_address != control_block->source_address;
   return {descriptor,
           is_tls_port(ntohs(is_accepted ? local.sin_port : peer.sin_port)) &&
               local.sin_addr.s_addr != htonl(INADDR_LOOPBACK),
-          std::chrono::nanoseconds(is_remote ? control_block->send_delay_ns : 0)};
+          get_send_delay(local, peer)};
 }
 
 class NetworkEmulator {
@@ -85,6 +102,14 @@ class NetworkEmulator {
                          std::string(static_cast<const char*>(bytes), size)});
     schedule_sender(segments_.back().due_time);
     return static_cast<ssize_t>(size);
+  }
+
+  void delay_datagram(int descriptor, std::string bytes, const sockaddr_in& destination,
+                      std::chrono::nanoseconds delay) {
+    const std::lock_guard lock(mutex_);
+    segments_.push_back(
+        {Clock::now() + delay, get_connection(descriptor), std::move(bytes), destination});
+    schedule_sender(segments_.back().due_time);
   }
 
   ssize_t receive_bytes(int descriptor, void* buffer, size_t size, int flags) {
@@ -112,6 +137,7 @@ class NetworkEmulator {
     Clock::time_point due_time;
     ConnectionPointer connection;
     std::string bytes;
+    std::optional<sockaddr_in> destination;  // Of a datagram.
   };
 
   const ConnectionPointer& get_connection(int descriptor) {
@@ -181,8 +207,14 @@ class NetworkEmulator {
       wakeup_time_ = Clock::time_point::max();
       const Clock::time_point now = Clock::now();
       for (; !segments_.empty() && segments_.front().due_time <= now; segments_.pop_front()) {
-        segments_.front().connection->due_output += segments_.front().bytes;
-        due_connections.insert(segments_.front().connection);
+        const auto& [due_time, connection, bytes, destination] = segments_.front();
+        if (destination) {
+          syscall(SYS_sendto, connection->descriptor, bytes.data(), bytes.size(), MSG_DONTWAIT,
+                  &*destination, sizeof(*destination));
+        } else {
+          connection->due_output += bytes;
+          due_connections.insert(connection);
+        }
       }
       std::erase_if(due_connections, flush_output);
       if (control_block->inbound_partition_count == 0) wake_readers();
@@ -231,6 +263,32 @@ BIFROST_INTERPOSE ssize_t send(int descriptor, const void* bytes, size_t size, i
 
 BIFROST_INTERPOSE ssize_t recv(int descriptor, void* buffer, size_t size, int flags) {
   return bifrost::lab::get_emulator().receive_bytes(descriptor, buffer, size, flags);
+}
+
+BIFROST_INTERPOSE ssize_t sendto(int descriptor, const void* bytes, size_t size, int flags,
+                                 const sockaddr* address, socklen_t address_size) {
+  using namespace bifrost::lab;
+  if (const auto local = address != nullptr ? find_tls_address(descriptor) : std::nullopt) {
+    if (control_block->outbound_partition_count > 0) return static_cast<ssize_t>(size);
+    const auto& destination = *reinterpret_cast<const sockaddr_in*>(address);
+    if (const auto delay = get_send_delay(*local, destination); delay.count() > 0) {
+      get_emulator().delay_datagram(descriptor, {static_cast<const char*>(bytes), size},
+                                    destination, delay);
+      return static_cast<ssize_t>(size);
+    }
+  }
+  return BIFROST_NEXT(sendto)(descriptor, bytes, size, flags, address, address_size);
+}
+
+BIFROST_INTERPOSE ssize_t recvfrom(int descriptor, void* buffer, size_t size, int flags,
+                                   sockaddr* address, socklen_t* address_size) {
+  const bool is_dropped = bifrost::lab::control_block->inbound_partition_count > 0 &&
+                          bifrost::lab::find_tls_address(descriptor);
+  while (true) {
+    const ssize_t result =
+        BIFROST_NEXT(recvfrom)(descriptor, buffer, size, flags, address, address_size);
+    if (result < 0 || !is_dropped) return result;
+  }
 }
 
 // Asio re-arms a socket before each wait. With held input, that would report it again at once and

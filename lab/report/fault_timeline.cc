@@ -27,6 +27,8 @@ std::vector<FaultEffect> list_effects(FaultAction action) {
       return {kDisconnected, kNotRecording, kNotRunning, kMemoryLost, kDiskLost};
     case FaultAction::kStepClock:
       return {kClockStepped};
+    case FaultAction::kImpair:  // Every promise holds while some packets pass.
+      return {};
   }
   return {};
 }

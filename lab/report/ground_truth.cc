@@ -48,11 +48,12 @@ void GroundTruth::index_faults() {
   }
   for (const auto& [index, times] : fault_times) {
     const FaultSpec& fault = scenario_.faults.at(index);
+    const FaultAction action =
+        fault.impairment.is_partition() ? FaultAction::kPartition : fault.action;
     for (const NodeId& node : fault.nodes) {
-      faults_.add_fault(node, fault.action, times);
-      const bool keeps_working =
-          fault.action == FaultAction::kFullDisk || fault.action == FaultAction::kSlow;
-      if (!keeps_working) outages_.add_fault(node, fault.action, times);
+      faults_.add_fault(node, action, times);
+      const bool keeps_working = action == FaultAction::kFullDisk || action == FaultAction::kSlow;
+      if (!keeps_working) outages_.add_fault(node, action, times);
     }
   }
   for (FaultTimeline* timeline : {&faults_, &outages_}) {

@@ -121,16 +121,29 @@ enum class FaultAction {
   kSlow,
   kFullDisk,
   kHoldMirror,
+  kImpair,
 };
 
 // Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 11> kFaultActionNames = {
+inline constexpr std::array<std::string_view, 12> kFaultActionNames = {
     "kill",       "pause",     "wipe_disk",          "restore_old_disk",
     "power_loss", "partition", "partition_outbound", "step_clock",
-    "slow",       "full_disk", "hold_mirror"};
+    "slow",       "full_disk", "hold_mirror",        "impair"};
 
 // The actions that generators draw unless others are named. Adding one changes every seed's faults.
 inline constexpr auto kDefaultFaultActionNames = std::span(kFaultActionNames).first<8>();
+
+// What happens to the packets between one member's managers and those of other members.
+struct Impairment {
+  double inbound_loss = 0;
+  double outbound_loss = 0;
+  double queue_ms = 0;             // Added to the delay of inbound packets.
+  double rate_bps = 1e12;          // In each direction.
+  size_t path_mtu = 1500;          // Larger packets are dropped without an ICMP error.
+  bool drops_connections = false;  // Like a firewall that has lost the state of TCP connections.
+
+  bool is_partition() const { return inbound_loss == 1 || outbound_loss == 1; }
+};
 
 struct FaultSpec {
   size_t index = 0;
@@ -142,6 +155,7 @@ struct FaultSpec {
   double value_ms = 0;        // The step of kStepClock, or the running time per period of kSlow.
   double period_ms = 1000;    // For kSlow.
   double snapshot_s = 0;      // For kRestoreOldDisk.
+  Impairment impairment;      // For kImpair.
 };
 
 // Every reference between the parts of a parsed scenario is valid.

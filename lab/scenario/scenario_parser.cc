@@ -348,6 +348,20 @@ class ScenarioParser {
       reader.fail("hold_mirror needs a probe as its target");
     }
     reader.read_number("snapshot_s", fault.snapshot_s, 0, fault.at_s);
+    if (fault.action == FaultAction::kImpair && !reader.has_error()) read_impairment(reader, fault);
+  }
+
+  static void read_impairment(JsonReader& reader, FaultSpec& fault) {
+    if (fault.nodes[0].role != Role::kManager || fault.target.find('/') != std::string::npos) {
+      reader.fail("impair needs a target of the form manager:ASN");
+    }
+    Impairment& impairment = fault.impairment;
+    reader.read_number("inbound_loss", impairment.inbound_loss, 0, 1);
+    reader.read_number("outbound_loss", impairment.outbound_loss, 0, 1);
+    reader.read_number("queue_ms", impairment.queue_ms, 0, 10000);
+    reader.read_number("rate_bps", impairment.rate_bps, 1e3, 1e12);
+    reader.read_number("path_mtu", impairment.path_mtu, 576, 1500);
+    reader.read_bool("drops_connections", impairment.drops_connections);
   }
 
   Scenario scenario_;

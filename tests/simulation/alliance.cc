@@ -155,6 +155,9 @@ void Alliance::update_fault_counts(const lab::FaultSpec& fault, Host& host, int 
     case FaultAction::kHoldMirror:
       host.mirror_hold_count += change;
       break;
+    case FaultAction::kImpair:
+      host.partitions.update_impairments(fault.impairment, change);
+      break;
   }
   update_process(host);
 }

@@ -13,7 +13,39 @@ Duration get_heartbeat_timeout(const NodeId& left, const NodeId& right) {
   return left.role == Role::kManager && right.role == Role::kManager ? 1200ms : 7200ms;
 }
 
+// The sender notices the loss, and then repeats each missing segment once per round trip, with
+// enough copies for nine of ten to arrive.
+Duration draw_impairment_delay(const lab::Impairment& impairment, bool is_inbound, size_t size,
+                               Duration round_trip, lab::Random& random) {
+  constexpr size_t kSegmentBytes = 1000;
+  constexpr double kRoundLoss = 0.1;
+  constexpr double kMaxRateBps = 20e6;
+  const double loss = is_inbound ? impairment.inbound_loss : impairment.outbound_loss;
+  const bool is_blocked = impairment.drops_connections || size > impairment.path_mtu;
+  int max_round_count = 0;
+  for (size_t offset = 0; offset <= size; offset += kSegmentBytes) {
+    int round_count = is_blocked || random.draw_chance(loss);
+    while (round_count > 0 && loss > 0 && random.draw_chance(kRoundLoss)) ++round_count;
+    max_round_count = std::max(max_round_count, round_count);
+  }
+  const double rate_bps =
+      max_round_count == 0 ? impairment.rate_bps : std::min(impairment.rate_bps, kMaxRateBps);
+  return max_round_count * (round_trip + 60ms) + from_seconds(8 * size / (rate_bps * (1 - loss))) +
+         from_seconds(is_inbound ? impairment.queue_ms / 1000 : 0);
+}
+
 }  // namespace
+
+void PartitionCounts::update_impairments(const lab::Impairment& impairment, int change) {
+  if (impairment.is_partition()) {
+    inbound += impairment.inbound_loss == 1 ? change : 0;
+    outbound += impairment.outbound_loss == 1 ? change : 0;
+  } else if (change > 0) {
+    impairments.push_back(&impairment);
+  } else {
+    std::erase(impairments, &impairment);
+  }
+}
 
 struct ProcessTransport::Connection {
   struct Side {
@@ -149,6 +181,15 @@ void ProcessTransport::transmit(const End& end, std::shared_ptr<wire::Envelope> 
   TimePoint arrival = world_.loop.now() + side.peer_status.round_trip / 2 +
                       draw_duration(*side.delay_random, 0s, max_jitter);
   if (!side.incoming.empty()) arrival = std::max(arrival, side.incoming.back().first);
+  for (const Connection::Side& impaired : remote.connection->sides) {
+    if (!message || side.node.asn == get_local_node().asn) break;
+    for (const lab::Impairment* impairment : impaired.partitions->impairments) {
+      const Duration delay =
+          draw_impairment_delay(*impairment, &impaired == &side, message->ByteSizeLong(),
+                                side.peer_status.round_trip, *side.delay_random);
+      arrival = std::max(arrival, world_.loop.now() + side.peer_status.round_trip / 2 + delay);
+    }
+  }
   side.incoming.emplace_back(arrival, std::move(message));
   world_.loop.post_after(arrival - world_.loop.now(), [remote, &side] {
     if (side.transport != nullptr) side.transport->receive_messages(remote);

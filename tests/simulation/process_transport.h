@@ -1,12 +1,13 @@
 // A model of the TLS transport: ordered connections with random delay, clock offsets that are wrong
 // by up to their stated error, and heartbeat timeouts. A partition holds messages and delivers them
-// late, as TCP does.
+// late, as TCP does. An impairment delays them by the time that datagrams need to repair the loss.
 #pragma once
 
 #include <array>
 #include <deque>
 
 #include "common/transport.h"
+#include "lab/scenario/scenario.h"
 #include "tests/simulation/process_loop.h"
 
 namespace bifrost::simulation {
@@ -15,6 +16,10 @@ namespace bifrost::simulation {
 struct PartitionCounts {
   int inbound = 0;
   int outbound = 0;
+  std::vector<const lab::Impairment*> impairments;  // Those that let some packets pass.
+
+  // `change` is 1 at the beginning of the fault and -1 at its end.
+  void update_impairments(const lab::Impairment& impairment, int change);
 };
 
 class ProcessTransport final : public Transport {
