@@ -1,5 +1,7 @@
 #include "app/node_config.h"
 
+#include "roster/revocation_list.h"
+
 namespace bifrost {
 
 NodeConfig read_node_config(const TomlTable& root, Role role) {
@@ -19,6 +21,7 @@ Result<TlsCredentials> load_credentials(const NodeConfig& config) {
   const TlsConfig& tls = config.tls;
   TlsCredentials credentials;
   BIFROST_ASSIGN(credentials.ca_certificates, read_certificates(tls.ca_file));
+  BIFROST_TRY(read_revocation_lists(tls.ca_file));
   BIFROST_ASSIGN(const auto certificates, read_certificates(tls.certificate_file));
   credentials.node.certificate = certificates.front();
   BIFROST_ASSIGN(credentials.node.key, read_private_key(tls.key_file));

@@ -36,9 +36,19 @@ struct NodeRuntime::State {
   prometheus::Counter& reload_failures =
       get_counter("tls_reload_failures_total", "Reloads of the TLS files that were refused.");
 
+  Result<> load_revocation_lists() const {
+    BIFROST_ASSIGN(const auto lists, read_revocation_lists(config.tls.ca_file));
+    for (const RevocationList& list : lists) transport->add_revocation_list(list);
+    return {};
+  }
+
+  // A new certificate goes to the peers before the list that revokes the old one.
   void reload_files() {
-    const Result<> result = load_credentials(config).and_then(
-        [&](const TlsCredentials& credentials) { return transport->set_credentials(credentials); });
+    const Result<> result = load_credentials(config)
+                                .and_then([&](const TlsCredentials& credentials) {
+                                  return transport->set_credentials(credentials);
+                                })
+                                .and_then([&] { return load_revocation_lists(); });
     if (result) {
       spdlog::info("reloaded the TLS files");
     } else {
@@ -51,6 +61,9 @@ struct NodeRuntime::State {
   Result<> check_health() const {
     if (loop.wall_now() > transport->get_certificate_expiry()) {
       return make_error(ErrorCode::kUnavailable, "this node's certificate has expired");
+    }
+    if (transport->is_own_certificate_revoked()) {
+      return make_error(ErrorCode::kUnavailable, "this node's certificate is revoked");
     }
     for (const auto& check : health_checks) BIFROST_TRY(check());
     return {};
@@ -91,6 +104,8 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const NodeConfig& confi
   BIFROST_ASSIGN(const TlsCredentials credentials, load_credentials(config));
   BIFROST_ASSIGN(state->directory_lock, lock_data_directory(config.data_directory));
   BIFROST_ASSIGN(state->transport, TlsTransport::create(state->loop, config.listen, credentials));
+  BIFROST_TRY(state->transport->open_revocation_directory(config.data_directory / "revocations"));
+  BIFROST_TRY(state->load_revocation_lists());
   if (config.metrics_listen) BIFROST_TRY(state->start_metrics_server());
   return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(state)));
 }

@@ -31,7 +31,19 @@ Result<MemberKeys> read_member_keys(const path& directory) {
   MemberKeys keys;
   BIFROST_ASSIGN(keys.cas, read_cas(directory));
   BIFROST_ASSIGN(keys.signing_keys, read_private_keys(directory / kSigningKeyFile));
+  BIFROST_ASSIGN(keys.revocation_lists, read_revocation_lists(directory / kCaCertificateFile));
   return keys;
+}
+
+FileChange format_ca_file(const path& directory, const MemberKeys& keys) {
+  FileChange change{directory / kCaCertificateFile};
+  for (const CertifiedKey& ca : keys.cas) {
+    change.content += to_pem(ca.certificate);
+    for (const RevocationList& list : keys.revocation_lists) {
+      if (list.ca_certificate == ca.certificate) change.content += to_pem(list);
+    }
+  }
+  return change;
 }
 
 // Returns an empty Member when no roster is installed or it does not list `asn`.
@@ -66,20 +78,19 @@ FileChange format_member_file(const path& directory, const Member& member) {
 
 FileChanges format_member_keys(const path& directory, Member member, const MemberKeys& keys) {
   FileChange ca_keys{directory / kCaKeyFile, "", FileMode::kOwnerSecret};
-  FileChange ca_certificates{directory / kCaCertificateFile};
   FileChange signing_keys{directory / kSigningKeyFile, "", FileMode::kDaemonSecret};
   member.ca_certificates.clear();
   member.signing_keys.clear();
   for (const CertifiedKey& ca : keys.cas) {
     ca_keys.content += to_pem(ca.key);
-    ca_certificates.content += to_pem(ca.certificate);
     member.ca_certificates.push_back(ca.certificate);
   }
   for (const PrivateKey& key : keys.signing_keys) {
     signing_keys.content += to_pem(key);
     member.signing_keys.push_back(key.public_key);
   }
-  return {ca_keys, ca_certificates, signing_keys, format_member_file(directory, member)};
+  return {ca_keys, format_ca_file(directory, keys), signing_keys,
+          format_member_file(directory, member)};
 }
 
 Result<FileChange> issue_credential_file(const path& directory, const CertifiedKey& ca,
@@ -147,6 +158,35 @@ Result<FileChanges> renew_certificates(const path& directory, Duration lifetime)
   return changes;
 }
 
+Result<FileChanges> revoke_node_certificate(const path& directory, Role role,
+                                            const std::string& name, Duration lifetime,
+                                            const std::vector<SerialNumber>& serial_numbers) {
+  BIFROST_TRY(validate_name(name));
+  const path file = directory / get_credential_file({{}, role, name});
+  std::set<SerialNumber> revoked(serial_numbers.begin(), serial_numbers.end());
+  FileChanges changes;
+  if (revoked.empty() || !require_absent(file)) {
+    BIFROST_ASSIGN(const auto certificates, read_certificates(file));
+    BIFROST_ASSIGN(const SerialNumber current, get_serial_number(certificates.front()));
+    if (revoked.empty()) revoked.insert(current);
+    if (revoked.contains(current)) {
+      BIFROST_ASSIGN(changes, issue_node_certificate(directory, role, name, lifetime));
+    }
+  }
+  BIFROST_ASSIGN(MemberKeys keys, read_member_keys(directory));
+  for (RevocationList& list : std::exchange(keys.revocation_lists, {})) {
+    revoked.merge(list.serial_numbers);
+  }
+  // A serial number is random, and does not say which CA of a rotation has issued it.
+  for (const CertifiedKey& ca : keys.cas) {
+    BIFROST_ASSIGN(keys.revocation_lists.emplace_back(),
+                   sign_revocation_list(ca, revoked, SystemClock().wall_now()));
+  }
+  // The list comes first: after an interruption, the old serial number is then never lost.
+  changes.insert(changes.begin(), format_ca_file(directory, keys));
+  return changes;
+}
+
 Result<FileChanges> rotate_keys(const path& directory) {
   BIFROST_ASSIGN(const Member member, read_member_file(directory / kMemberFile));
   BIFROST_ASSIGN(MemberKeys keys, read_member_keys(directory));
@@ -171,7 +211,8 @@ Result<FileChanges> retire_keys(const path& directory) {
                             (directory / kRosterFile).native());
   }
   BIFROST_TRY(check_all_issued_by(directory, keys.cas.back()));
-  return format_member_keys(directory, member, {{keys.cas.back()}, {keys.signing_keys.back()}});
+  return format_member_keys(directory, member,
+                            {{keys.cas.back()}, {keys.signing_keys.back()}, keys.revocation_lists});
 }
 
 }  // namespace bifrost

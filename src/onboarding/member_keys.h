@@ -6,14 +6,16 @@
 #pragma once
 
 #include "onboarding/file_changes.h"
+#include "roster/revocation_list.h"
 #include "roster/roster.h"
 
 namespace bifrost {
 
-// Both lists are ordered from oldest to newest.
+// `cas` and `signing_keys` are ordered from oldest to newest.
 struct MemberKeys {
   std::vector<CertifiedKey> cas;
   std::vector<PrivateKey> signing_keys;
+  std::vector<RevocationList> revocation_lists;
 };
 
 struct NodeCertificate {
@@ -37,6 +39,11 @@ Result<std::vector<NodeCertificate>> list_certificates(const std::filesystem::pa
 Result<FileChanges> issue_node_certificate(const std::filesystem::path& directory, Role role,
                                            const std::string& name, Duration lifetime);
 Result<FileChanges> renew_certificates(const std::filesystem::path& directory, Duration lifetime);
+// Revokes the node's current certificate and issues another. With `serial_numbers`, it revokes
+// those instead, and issues one only if they include the current one.
+Result<FileChanges> revoke_node_certificate(const std::filesystem::path& directory, Role role,
+                                            const std::string& name, Duration lifetime,
+                                            const std::vector<SerialNumber>& serial_numbers);
 Result<FileChanges> rotate_keys(const std::filesystem::path& directory);
 Result<FileChanges> retire_keys(const std::filesystem::path& directory);
 

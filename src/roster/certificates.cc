@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 #include <sodium.h>
 
+#include <cctype>
 #include <span>
 
 #include "roster/openssl.h"
@@ -97,7 +98,7 @@ CertifiedKey create_ca(Asn asn, const PrivateKey& key, WallTime now, Duration li
   const CertificateProfile profile{
       .subject = {{NID_organizationName, to_string(asn)}, {NID_commonName, name}},
       .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                     {NID_key_usage, "critical,keyCertSign"},
+                     {NID_key_usage, "critical,keyCertSign,cRLSign"},
                      {NID_subject_key_identifier, "hash"}},
       .now = now,
       .lifetime = lifetime};
@@ -130,6 +131,26 @@ Result<NodeId> get_claimed_node(const Certificate& certificate) {
 Result<WallTime> get_expiry_time(const Certificate& certificate) {
   BIFROST_ASSIGN(const X509Pointer parsed, to_openssl(certificate));
   return get_expiry_time(*parsed);
+}
+
+Result<SerialNumber> get_serial_number(const Certificate& certificate) {
+  BIFROST_ASSIGN(const X509Pointer parsed, to_openssl(certificate));
+  return to_serial_number(*X509_get0_serialNumber(parsed.get()));
+}
+
+Result<SerialNumber> parse_serial_number(std::string_view text) {
+  constexpr size_t kMaxDigitCount = 40;  // RFC 5280, section 4.1.2.2.
+  std::string hex;
+  for (const unsigned char character : text.substr(text.starts_with("0x") ? 2 : 0)) {
+    if (character == ':' || (character == '0' && hex.empty())) continue;
+    hex += static_cast<char>(std::toupper(character));
+  }
+  if (hex.empty() || hex.size() > kMaxDigitCount ||
+      hex.find_first_not_of("0123456789ABCDEF") != std::string::npos) {
+    return make_input_error("expected a serial number of 1 to {} hexadecimal digits",
+                            kMaxDigitCount);
+  }
+  return SerialNumber{std::move(hex)};
 }
 
 Result<PublicKey> get_public_key(const Certificate& certificate) {

@@ -18,6 +18,11 @@ struct Certificate {
   auto operator<=>(const Certificate&) const = default;
 };
 
+struct SerialNumber {
+  std::string hex;  // In upper case, without leading zeros.
+  auto operator<=>(const SerialNumber&) const = default;
+};
+
 struct CertifiedKey {
   Certificate certificate;
   PrivateKey key;
@@ -45,6 +50,9 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& ca, const NodeId& nod
 // Returns the identity that `certificate` claims, without verifying it.
 Result<NodeId> get_claimed_node(const Certificate& certificate);
 Result<WallTime> get_expiry_time(const Certificate& certificate);
+Result<SerialNumber> get_serial_number(const Certificate& certificate);
+// Accepts hexadecimal digits in either case, with colons or "0x", as `openssl x509` prints them.
+Result<SerialNumber> parse_serial_number(std::string_view text);
 Result<PublicKey> get_public_key(const Certificate& certificate);
 // Returns the first host name or address among the subject's alternative names.
 Result<std::string> get_server_name(const Certificate& certificate);

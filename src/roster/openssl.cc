@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ctime>
 #include <map>
+#include <span>
 
 #include "common/files.h"
 
@@ -76,6 +77,13 @@ WallTime get_expiry_time(const X509& certificate) {
   return WallTime(std::chrono::seconds(std::clamp<time_t>(timegm(&time), 0, kMaxUnixSeconds)));
 }
 
+SerialNumber to_serial_number(const ASN1_INTEGER& integer) {
+  const std::span bytes(ASN1_STRING_get0_data(&integer), ASN1_STRING_length(&integer));
+  std::string hex = fmt::format("{:02X}", fmt::join(bytes, ""));
+  hex.erase(0, hex.find_first_not_of('0'));
+  return {std::move(hex)};
+}
+
 Result<VerifiedChain> verify_certificate(X509& certificate,
                                          const std::vector<Certificate>& ca_certificates,
                                          WallTime now) {
@@ -105,7 +113,8 @@ Result<VerifiedChain> verify_certificate(X509& certificate,
   BIFROST_TRY(check_key_usage(certificate));
   const X509* issuer = sk_X509_value(chain, 1);
   return VerifiedChain{*encodings.at(issuer),
-                       std::min(get_expiry_time(certificate), get_expiry_time(*issuer))};
+                       std::min(get_expiry_time(certificate), get_expiry_time(*issuer)),
+                       to_serial_number(*X509_get0_serialNumber(&certificate))};
 }
 
 std::string encode_pem(const char* label, std::string_view der) {
@@ -117,8 +126,8 @@ std::string encode_pem(const char* label, std::string_view der) {
   return {text, size};
 }
 
-Result<std::vector<std::string>> read_pem_blocks(const std::filesystem::path& path,
-                                                 const char* label) {
+Result<std::vector<std::string>> read_optional_pem_blocks(const std::filesystem::path& path,
+                                                          const char* label) {
   constexpr size_t kMaxFileBytes = 1 << 20;
   BIFROST_ASSIGN(const std::string text, read_file(path, kMaxFileBytes));
   const BioPointer input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
@@ -133,6 +142,12 @@ Result<std::vector<std::string>> read_pem_blocks(const std::filesystem::path& pa
   const bool is_at_end = ERR_GET_REASON(ERR_peek_error()) == PEM_R_NO_START_LINE;
   const std::string cause = take_openssl_error();
   if (!is_at_end) return make_input_error("{}: invalid PEM data: {}", path.native(), cause);
+  return blocks;
+}
+
+Result<std::vector<std::string>> read_pem_blocks(const std::filesystem::path& path,
+                                                 const char* label) {
+  BIFROST_ASSIGN(std::vector<std::string> blocks, read_optional_pem_blocks(path, label));
   if (blocks.empty()) {
     return make_input_error("{}: expected a PEM block \"-----BEGIN {}-----\"", path.native(),
                             label);

@@ -36,10 +36,12 @@ Result<X509Pointer> to_openssl(const Certificate& certificate);
 
 Result<NodeId> get_claimed_node(const X509& certificate);
 WallTime get_expiry_time(const X509& certificate);
+SerialNumber to_serial_number(const ASN1_INTEGER& integer);
 
 struct VerifiedChain {
   Certificate ca_certificate;
   WallTime expiry_time;  // Of the certificate or its CA, whichever is earlier.
+  SerialNumber serial_number;
 };
 
 // Checks that one of `ca_certificates` issued `certificate` and that both are valid at `now`.
@@ -48,6 +50,9 @@ Result<VerifiedChain> verify_certificate(X509& certificate,
                                          WallTime now);
 
 std::string encode_pem(const char* label, std::string_view der);
+// Returns the content of the PEM blocks with `label`, possibly none.
+Result<std::vector<std::string>> read_optional_pem_blocks(const std::filesystem::path& path,
+                                                          const char* label);
 // Returns the content of the one or more PEM blocks with `label`.
 Result<std::vector<std::string>> read_pem_blocks(const std::filesystem::path& path,
                                                  const char* label);

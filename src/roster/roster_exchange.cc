@@ -27,10 +27,8 @@ RosterExchange::RosterExchange(EventLoop& loop, Transport& transport, RosterLoad
 void RosterExchange::handle_connection_change(const NodeId& node, bool is_connected) {
   peers_.erase(node);
   if (!is_connected) return;
-  // An enforcer has a RosterRelay after release 0.4.0.
-  const auto status = transport_.get_peer_status(node);
-  const bool is_relay = node.role == Role::kEnforcer && status && status->protocol_revision > 0;
-  if (node.role == Role::kManager || is_relay) announce_version(node, peers_[node]);
+  // An enforcer has a RosterRelay.
+  if (node.role != Role::kProbe) announce_version(node, peers_[node]);
 }
 
 void RosterExchange::handle_message(const NodeId& sender, wire::RosterSync& message) {

@@ -14,7 +14,12 @@
 namespace bifrost {
 
 // A receiver skips frames of other types.
-enum class FrameType : uint8_t { kEnvelope = 1, kHeartbeat = 2, kCertificateUpdate = 3 };
+enum class FrameType : uint8_t {
+  kEnvelope = 1,
+  kHeartbeat = 2,
+  kCertificateUpdate = 3,
+  kRevocationList = 4
+};
 
 inline constexpr size_t kFrameHeaderBytes = 4;
 inline constexpr size_t kMaxFramePayloadBytes = 8 << 20;

@@ -22,7 +22,7 @@ class HandshakeLimiter {
 
   explicit HandshakeLimiter(TimePoint now) : total_budget_(kTotalBurst, now) {}
 
-  // Takes one element per peer. Ignores DNS names.
+  // Takes one element per address of each peer.
   void set_peer_hosts(const std::vector<std::string>& hosts);
   bool admit_handshake(std::string_view source_host, TimePoint now);
 

@@ -81,6 +81,15 @@ void PeerConnection::send_certificate_update(const CertifiedKey& node) {
   flush_frames();
 }
 
+void PeerConnection::send_revocation_list(const RevocationList& list) {
+  if (is_queue_full()) return;
+  wire::RevocationList message;
+  message.set_ca_certificate(list.ca_certificate.der);
+  message.set_list(list.der);
+  append_frame(FrameType::kRevocationList, message, unsent_frames_);
+  flush_frames();
+}
+
 void PeerConnection::apply_pending_certificate() {
   if (!pending_certificate_) return;
   const Result<PeerIdentity> identity = owner_.authenticate_peer(*this, *pending_certificate_);
@@ -136,6 +145,7 @@ Result<> PeerConnection::process_frame(const Frame& frame) {
   if (!peer_clock_.has_estimate()) return make_input_error("message before the first heartbeat");
   if (frame.type == FrameType::kEnvelope) return process_envelope(frame.payload);
   if (frame.type == FrameType::kCertificateUpdate) return process_certificate_update(frame.payload);
+  if (frame.type == FrameType::kRevocationList) return process_revocation_list(frame.payload);
   return {};
 }
 
@@ -144,11 +154,15 @@ Result<> PeerConnection::process_heartbeat(std::string_view payload) {
   if (!heartbeat.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_input_error("malformed heartbeat");
   }
+  if (heartbeat.protocol_revision() < kMinProtocolRevision) {
+    return make_input_error(
+        "{} has protocol revision {} (release 0.4.0 or earlier), and this node needs at least {}; "
+        "upgrade that node",
+        peer_.node, heartbeat.protocol_revision(), kMinProtocolRevision);
+  }
   BIFROST_ASSIGN(const bool is_round_trip, peer_clock_.add_heartbeat(heartbeat, loop_.now()));
   peer_protocol_revision_ = heartbeat.protocol_revision();
-  if (heartbeat.has_scheduling_delay_ms()) {
-    peer_scheduling_delay_ = std::chrono::milliseconds(heartbeat.scheduling_delay_ms());
-  }
+  peer_scheduling_delay_ = std::chrono::milliseconds(heartbeat.scheduling_delay_ms());
   if (heartbeat.expects_reply()) send_heartbeat(!peer_clock_.has_estimate());
   if (is_round_trip) {
     close_timer_.cancel();
@@ -174,6 +188,15 @@ Result<> PeerConnection::process_certificate_update(std::string_view payload) {
   }
   BIFROST_ASSIGN(pending_certificate_, to_openssl(certificate));
   apply_pending_certificate();
+  return {};
+}
+
+Result<> PeerConnection::process_revocation_list(std::string_view payload) {
+  wire::RevocationList message;
+  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return make_input_error("malformed revocation list");
+  }
+  owner_.handle_revocation_list(*this, message);
   return {};
 }
 

@@ -25,6 +25,9 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
     // A heartbeat has completed a round trip. The first call precedes all messages.
     virtual void handle_round_trip(PeerConnection& connection) = 0;
     virtual void handle_message(PeerConnection& connection, wire::Envelope& message) = 0;
+    // The list is not verified.
+    virtual void handle_revocation_list(PeerConnection& connection,
+                                        wire::RevocationList& message) = 0;
     virtual void handle_close(PeerConnection& connection, const std::string& cause) = 0;
 
    protected:
@@ -50,6 +53,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   void send_ping();
   // Proves possession of a renewed certificate. A peer that rejects it keeps using the old one.
   void send_certificate_update(const CertifiedKey& node);
+  void send_revocation_list(const RevocationList& list);
   // Checks the peer's rejected update again: it may have arrived before the roster with its CA.
   void apply_pending_certificate();
 
@@ -63,8 +67,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   // These are valid from the first round trip.
   const PeerIdentity& get_peer() const { return peer_; }
   const PeerClock& get_peer_clock() const { return peer_clock_; }
-  // From the latest heartbeat. Absent for a peer of version 0.2.0 or earlier.
-  std::optional<Duration> get_peer_scheduling_delay() const { return peer_scheduling_delay_; }
+  // From the latest heartbeat.
+  Duration get_peer_scheduling_delay() const { return peer_scheduling_delay_; }
   uint32_t get_peer_protocol_revision() const { return peer_protocol_revision_; }
   Duration get_sent_scheduling_delay() const { return sent_scheduling_delay_; }
 
@@ -75,6 +79,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   Result<> process_frame(const Frame& frame);
   Result<> process_heartbeat(std::string_view payload);
   Result<> process_certificate_update(std::string_view payload);
+  Result<> process_revocation_list(std::string_view payload);
   Result<> process_envelope(std::string_view payload);
   Result<> write_frames();
   void write_ciphertext();
@@ -87,7 +92,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   PeerIdentity peer_;
   X509Pointer pending_certificate_;
   PeerClock peer_clock_;
-  std::optional<Duration> peer_scheduling_delay_;
+  Duration peer_scheduling_delay_{};
   uint32_t peer_protocol_revision_ = 0;
   Duration sent_scheduling_delay_{};
   std::optional<TimePoint> ping_time_;  // Reset by any input.

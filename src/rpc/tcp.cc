@@ -319,6 +319,19 @@ std::unique_ptr<TcpStream> connect_tcp(AsioLoop& loop, const Endpoint& endpoint,
       std::make_shared<StreamState>(loop, endpoint, std::move(options)));
 }
 
+void resolve_host(AsioLoop& loop, const std::string& name,
+                  std::function<void(std::vector<std::string> addresses)> on_done) {
+  const auto resolver = std::make_shared<tcp::resolver>(loop.get_io_context());
+  resolver->async_resolve(name, "",
+                          [resolver, on_done = std::move(on_done)](
+                              error_code, const tcp::resolver::results_type& results) {
+                            std::vector<std::string> addresses;
+                            for (const auto& result : results)
+                              addresses.push_back(result.endpoint().address().to_string());
+                            on_done(std::move(addresses));
+                          });
+}
+
 Result<std::unique_ptr<TcpListener>> listen_tcp(AsioLoop& loop, const Endpoint& endpoint,
                                                 TcpListener::AcceptHandler on_accept) {
   try {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/address.h"
 #include "common/result.h"
@@ -65,6 +66,10 @@ inline constexpr size_t kMaxTcpPasswordLength = 80;
 // The connection attempt begins with start() and tries each address of the host for 2 s.
 std::unique_ptr<TcpStream> connect_tcp(AsioLoop& loop, const Endpoint& endpoint,
                                        TcpConnectOptions options = {});
+
+// Resolves `name` on a background thread. `on_done` runs on the loop, with no address on a failure.
+void resolve_host(AsioLoop& loop, const std::string& name,
+                  std::function<void(std::vector<std::string> addresses)> on_done);
 
 Result<std::unique_ptr<TcpListener>> listen_tcp(AsioLoop& loop, const Endpoint& endpoint,
                                                 TcpListener::AcceptHandler on_accept);

@@ -7,6 +7,7 @@
 #include "common/callback_guard.h"
 #include "common/log_throttle.h"
 #include "rpc/handshake_limiter.h"
+#include "rpc/host_resolver.h"
 #include "rpc/peer_connection.h"
 #include "rpc/transport_metrics.h"
 
@@ -28,6 +29,8 @@ constexpr Duration kMaxRoundTripAllowance = 1s;
 constexpr Duration kMinRedialDelay = 20ms;
 constexpr Duration kMaxRedialDelay = 1s;
 constexpr Duration kWarningInterval = 5s;
+// A peer ignores a list that arrives before the roster with its CA.
+constexpr Duration kRevocationResendInterval = 30s;
 
 // Inbound handshakes allowed in addition to one per configured peer.
 constexpr size_t kSpareHandshakeCount = 128;
@@ -117,10 +120,10 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       if (node == get_local_node()) continue;
       Peer& peer = peers_[node];
       peer.address = address;
-      hosts.push_back(address.host);
+      if (!is_dialed(node)) hosts.push_back(address.host);
       if (is_dialed(node) && !peer.connection && !peer.dial_attempt) dial_peer(node);
     }
-    handshake_limiter_.set_peer_hosts(hosts);
+    inbound_host_resolver_.set_hosts(std::move(hosts));
     std::erase_if(peers_, [](const auto& entry) {
       return !entry.second.address && !entry.second.connection;
     });
@@ -147,12 +150,28 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     }
     credentials_ = credentials;
     update_trust_store();
-    BIFROST_ASSIGN(
-        const PeerIdentity identity,
-        trust_store_.verify_identity(*SSL_CTX_get0_certificate(context_.get()), loop_.wall_now()));
-    certificate_expiry_ = identity.expiry_time;
-    metrics_.certificate_expiry.Set(to_unix_seconds(certificate_expiry_));
+    BIFROST_ASSIGN(own_chain_, verify_certificate(*SSL_CTX_get0_certificate(context_.get()),
+                                                  credentials.ca_certificates, loop_.wall_now()));
+    metrics_.certificate_expiry.Set(to_unix_seconds(own_chain_.expiry_time));
     return {};
+  }
+
+  Result<> open_revocation_directory(const std::filesystem::path& directory) override {
+    return revocations_.open_directory(directory);
+  }
+
+  void add_revocation_list(const RevocationList& list) override {
+    if (!revocations_.add_list(list)) return;
+    spdlog::info("applied a revocation list with {} certificates", list.serial_numbers.size());
+    if (is_own_certificate_revoked()) spdlog::error("this node's certificate is revoked");
+    for (const ConnectionPointer& connection : list_established_connections()) {
+      send_revocation_list(*connection, list);
+      close_if_revoked(*connection);
+    }
+  }
+
+  bool is_own_certificate_revoked() const override {
+    return revocations_.is_revoked(own_chain_.ca_certificate, own_chain_.serial_number);
   }
 
   std::vector<PeerReport> list_peers() const override {
@@ -171,7 +190,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   }
 
   Endpoint get_listen_endpoint() const override { return listener_->get_endpoint(); }
-  WallTime get_certificate_expiry() const override { return certificate_expiry_; }
+  WallTime get_certificate_expiry() const override { return own_chain_.expiry_time; }
 
  private:
   Result<PeerIdentity> authenticate_peer(const PeerConnection& connection,
@@ -202,6 +221,31 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     log_throttled_warning(fmt::format("{} is not authorized to send message type {}",
                                       connection.get_peer().node,
                                       static_cast<int>(message.body_case())));
+  }
+
+  void handle_revocation_list(PeerConnection& connection, wire::RevocationList& message) override {
+    const Certificate ca_certificate{std::move(*message.mutable_ca_certificate())};
+    if (revocations_.has_list(ca_certificate, message.list()) ||
+        !trust_store_.has_ca(ca_certificate)) {
+      return;
+    }
+    const auto list = verify_revocation_list(ca_certificate, std::move(*message.mutable_list()));
+    list ? add_revocation_list(*list) : connection.close(list.error().message);
+  }
+
+  // Probes and enforcers accept only their own member's certificates.
+  void send_revocation_list(PeerConnection& connection, const RevocationList& list) const {
+    const bool is_own = std::ranges::count(credentials_.ca_certificates, list.ca_certificate) > 0;
+    if (is_own || (connection.get_peer().node.role == Role::kManager &&
+                   trust_store_.has_ca(list.ca_certificate))) {
+      connection.send_revocation_list(list);
+    }
+  }
+
+  void send_revocation_lists(PeerConnection& connection) const {
+    for (const auto& [ca_certificate, lists] : revocations_.get_lists()) {
+      for (const RevocationList& list : lists) send_revocation_list(connection, list);
+    }
   }
 
   void handle_close(PeerConnection& connection, const std::string& cause) override {
@@ -345,7 +389,9 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       peer.heartbeat_phase = own_node_connection_count_++ / kHeartbeatGroupSize;
     remove_inbound_handshake(connection);
     if (!connection.uses_context(*context_)) connection.send_certificate_update(credentials_.node);
-    spdlog::info("connected to {}", node);
+    send_revocation_lists(connection);
+    spdlog::info("connected to {}, certificate serial number {}", node,
+                 connection.get_peer().serial_number.hex);
     dispatch_connection_change(node, true);
   }
 
@@ -387,8 +433,8 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   }
 
   Duration get_overload_allowance(const PeerConnection& connection) const {
-    return compute_overload_allowance(std::max(
-        loop_.get_scheduling_delay(), connection.get_peer_scheduling_delay().value_or(0s)));
+    return compute_overload_allowance(
+        std::max(loop_.get_scheduling_delay(), connection.get_peer_scheduling_delay()));
   }
 
   // A clock that stops while a tick is late. Measuring a peer's silence on it keeps a pause or
@@ -421,6 +467,10 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       }
     }
     send_heartbeats();
+    if (tick_count_ % (kRevocationResendInterval / tick_interval_) != 0) return;
+    for (const auto& [node, peer] : peers_) {
+      if (peer.connection) send_revocation_lists(*peer.connection);
+    }
   }
 
   // Updates the gauges. Returns the connections that have timed out or whose certificate has
@@ -451,8 +501,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   // of the allowance that the previous one has announced.
   int64_t get_heartbeat_period_ticks(const PeerConnection& connection) const {
     const NodeId& node = connection.get_peer().node;
-    const bool is_extended =
-        node.asn != get_local_node().asn && connection.get_peer_scheduling_delay();
+    const bool is_extended = node.asn != get_local_node().asn;
     const Duration extension =
         is_extended ? compute_overload_allowance(connection.get_sent_scheduling_delay()) / 3 : 0s;
     return (get_heartbeat_interval(node.role) + extension) / tick_interval_;
@@ -476,12 +525,15 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   AsioLoop& loop_;
   TransportMetrics& metrics_ = get_transport_metrics();
   TlsCredentials credentials_;
-  WallTime certificate_expiry_;
+  VerifiedChain own_chain_;
   TlsContext context_;
   TrustedMembers other_members_;
-  TrustStore trust_store_;
+  RevocationStore revocations_{loop_};
+  TrustStore trust_store_{revocations_};
   std::unique_ptr<TcpListener> listener_;
   HandshakeLimiter handshake_limiter_{loop_.now()};
+  HostResolver inbound_host_resolver_{
+      loop_, std::bind_front(&HandshakeLimiter::set_peer_hosts, &handshake_limiter_)};
   std::vector<InboundHandshake> inbound_handshakes_;  // Oldest first.
   std::map<NodeId, Peer> peers_;
   std::vector<ConnectionPointer> unflushed_connections_;  // In the order of their first message.

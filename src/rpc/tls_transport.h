@@ -12,6 +12,7 @@
 #include "common/address.h"
 #include "common/transport.h"
 #include "roster/certificates.h"
+#include "roster/revocation_list.h"
 #include "roster/roster.h"
 #include "rpc/asio_loop.h"
 
@@ -40,6 +41,13 @@ class TlsTransport : public Transport {
   // For a rotation, which keeps the connections. The identity must stay the same. A failure changes
   // nothing.
   virtual Result<> set_credentials(const TlsCredentials& credentials) = 0;
+
+  // Applies the lists that were stored in `directory`, and stores further ones there.
+  virtual Result<> open_revocation_directory(const std::filesystem::path& directory) = 0;
+  // Closes the connections of the revoked certificates, and sends `list` to the other peers, which
+  // do the same.
+  virtual void add_revocation_list(const RevocationList& list) = 0;
+  virtual bool is_own_certificate_revoked() const = 0;
 
   virtual Endpoint get_listen_endpoint() const = 0;
 

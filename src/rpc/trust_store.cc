@@ -17,7 +17,9 @@ Result<PeerIdentity> TrustStore::verify_identity(X509& certificate, WallTime now
   if (member == members_.end()) return make_rejection(node, "its member is not a neighbor");
   Result<VerifiedChain> chain = verify_certificate(certificate, member->second, now);
   if (!chain) return make_rejection(node, chain.error().message);
-  return PeerIdentity{std::move(*chain), std::move(node)};
+  PeerIdentity identity{std::move(*chain), std::move(node)};
+  BIFROST_TRY(check_still_valid(identity, now));
+  return identity;
 }
 
 Result<> TrustStore::check_still_valid(const PeerIdentity& identity, WallTime now) const {
@@ -27,7 +29,17 @@ Result<> TrustStore::check_still_valid(const PeerIdentity& identity, WallTime no
     return make_rejection(identity.node, "its CA is no longer trusted");
   }
   if (now > identity.expiry_time) return make_rejection(identity.node, "certificate has expired");
+  if (revocations_.is_revoked(identity.ca_certificate, identity.serial_number)) {
+    return make_rejection(identity.node,
+                          fmt::format("serial number {} is revoked", identity.serial_number.hex));
+  }
   return {};
+}
+
+bool TrustStore::has_ca(const Certificate& ca_certificate) const {
+  return std::ranges::any_of(members_, [&](const auto& member) {
+    return std::ranges::count(member.second, ca_certificate) > 0;
+  });
 }
 
 }  // namespace bifrost

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "roster/openssl.h"
+#include "rpc/revocation_store.h"
 
 namespace bifrost {
 
@@ -15,15 +16,20 @@ struct PeerIdentity : VerifiedChain {
 
 class TrustStore {
  public:
+  explicit TrustStore(const RevocationStore& revocations) : revocations_(revocations) {}
+
   void set_members(std::map<Asn, std::vector<Certificate>> members) {
     members_ = std::move(members);
   }
 
   Result<PeerIdentity> verify_identity(X509& certificate, WallTime now) const;
-  // Fails once a verified identity has expired or its CA was removed. Uses no cryptography.
+  // Fails once a verified identity has expired or was revoked, or its CA was removed. Uses no
+  // cryptography.
   Result<> check_still_valid(const PeerIdentity& identity, WallTime now) const;
+  bool has_ca(const Certificate& ca_certificate) const;
 
  private:
+  const RevocationStore& revocations_;
   std::map<Asn, std::vector<Certificate>> members_;
 };
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "proto/connection.pb.h"
 #include "rpc/frame.h"
 #include "rpc/tls_session.h"
@@ -231,6 +229,7 @@ TEST_F(AuthenticationTest, UpdateSignedForAnotherSessionClosesConnection) {
   acceptor.transport->set_peers({{kManagerA, kAnyPort}});
   const CertifiedKey renewed = issue_credentials(kManagerA, cas_[kAsnA]).node;
   wire::Heartbeat heartbeat;
+  heartbeat.set_protocol_revision(kProtocolRevision);
   heartbeat.mutable_echo();
   wire::CertificateUpdate update;
   update.set_certificate(renewed.certificate.der);
@@ -249,14 +248,51 @@ TEST_F(AuthenticationTest, RefusesCredentialsOfAnotherNodeOrExpiredOnes) {
   EXPECT_FALSE(transport.set_credentials(issue_credentials(kManagerA, cas_[kAsnA], -1h)));
 }
 
-TEST_F(AuthenticationTest, KnownIssueReplacedCertificateStillConnects) {
+TEST_F(AuthenticationTest, DialerNamesAPeerBelowTheMinimumRevision) {
+  const auto context = make_tls_context(issue_credentials(kProbeA, cas_[kAsnA]).node).value();
+  std::list<TlsSession> sessions;
+  std::vector<std::unique_ptr<TcpStream>> streams;
+  const auto reply_with_revision_zero = [&](std::unique_ptr<TcpStream> accepted) {
+    TlsSession& session = sessions.emplace_back(*context, false, [](X509&) { return Result<>(); });
+    TcpStream& stream = *streams.emplace_back(std::move(accepted));
+    stream.start({.on_data = [&](std::string_view input) {
+      std::string plaintext;
+      if (session.decrypt(input, plaintext) && !plaintext.empty()) {
+        plaintext.clear();
+        append_frame(FrameType::kHeartbeat, wire::Heartbeat(), plaintext);
+        EXPECT_TRUE(session.encrypt(plaintext));
+      }
+      stream.write(session.take_output());
+      return input.size();
+    }});
+  };
+  const auto listener = listen_tcp(loop_, kAnyPort, reply_with_revision_zero).value();
   TestNode& manager = start_node(kManagerA);
-  TestNode& replaced = start_node(kProbeA);
-  TestNode& successor = start_node(kProbeA);
-  ASSERT_TRUE(connect_nodes(manager, successor));
-  manager.transport->set_peers({});
-  ASSERT_TRUE(run_until([&] { return !manager.is_connected(kProbeA); }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(connect_nodes(manager, replaced)), "Actual: true");
+  manager.transport->set_peers({{kProbeA, listener->get_endpoint()}});
+  expect_dial_error(manager, "protocol revision 0 (release 0.4.0 or earlier)");
+  expect_no_connection();
+}
+
+TEST_F(AuthenticationTest, ForgedRevocationListClosesOnlyItsSendersConnection) {
+  const TlsCredentials credentials = issue_credentials(kManagerB, cas_[kAsnB]);
+  TestNode& acceptor = start_node(credentials);
+  acceptor.transport->set_peers({{kManagerA, kAnyPort}});
+  wire::Heartbeat heartbeat;
+  heartbeat.set_protocol_revision(kMinProtocolRevision);
+  heartbeat.mutable_echo();
+  wire::RevocationList forged;
+  forged.set_ca_certificate(cas_[kAsnB].certificate.der);
+  forged.set_list(sign_revocation_list(cas_[kAsnA],
+                                       {*get_serial_number(credentials.node.certificate)},
+                                       loop_.wall_now())
+                      ->der);
+  std::string plaintext;
+  append_frame(FrameType::kHeartbeat, heartbeat, plaintext);
+  append_frame(FrameType::kRevocationList, forged, plaintext);
+  const auto context = make_tls_context(issue_credentials(kManagerA, cas_[kAsnA]).node).value();
+  run_raw_client(*context, acceptor, plaintext);
+  EXPECT_EQ(acceptor.get_last_error(), "the CA has not signed the revocation list");
+  EXPECT_FALSE(acceptor.transport->is_own_certificate_revoked());
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 #include "rpc/handshake_limiter.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include "rpc/host_resolver.h"
 
 namespace bifrost {
 namespace {
@@ -31,18 +32,26 @@ TEST_F(HandshakeLimiterTest, OneSourceDoesNotExcludeAnother) {
 }
 
 TEST_F(HandshakeLimiterTest, ManySourcesShareOneBudgetAndDoNotExcludeAPeer) {
-  limiter_.set_peer_hosts({"192.0.2.1", "manager.example"});
+  limiter_.set_peer_hosts({"192.0.2.1"});
   EXPECT_EQ(count_admitted("2001:db8:{}::1"), HandshakeLimiter::kTotalBurst);
   now_ += 1s;
   EXPECT_EQ(count_admitted("2001:db8:{}::1"), HandshakeLimiter::kTotalRatePerSecond);
   EXPECT_EQ(count_admitted("192.0.2.1"), HandshakeLimiter::kSourceBurst);
 }
 
-TEST_F(HandshakeLimiterTest, KnownIssueManySourcesExcludeAPeerWithAHostName) {
-  limiter_.set_peer_hosts({"manager.example"});
+TEST_F(HandshakeLimiterTest, ManySourcesDoNotExcludeAPeerWithAHostName) {
+  AsioLoop loop;
+  HostResolver resolver(loop, [&](const std::vector<std::string>& addresses) {
+    limiter_.set_peer_hosts(addresses);
+    if (addresses.size() > 1) loop.stop();
+  });
+  resolver.set_hosts({"192.0.2.1", "localhost"});
+  const Timer timeout = loop.schedule(30s, [&] { loop.stop(); });
+  loop.run();
   count_admitted("2001:db8:{}::1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(limiter_.admit_handshake("192.0.2.1", now_)),
-                          "Actual: false");
+  EXPECT_TRUE(limiter_.admit_handshake("127.0.0.1", now_));
+  EXPECT_TRUE(limiter_.admit_handshake("192.0.2.1", now_));
+  EXPECT_FALSE(limiter_.admit_handshake("192.0.2.2", now_));
 }
 
 }  // namespace
