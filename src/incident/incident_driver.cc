@@ -9,6 +9,7 @@
 #include "common/protocol_limits.h"
 #include "incident/planning/current_rates.h"
 #include "incident/planning/limit_overlaps.h"
+#include "incident/planning/observations.h"
 #include "incident/sampling/link_sample_request.h"
 #include "lease/limit_request.h"
 #include "trace/surveying_requester.h"
@@ -46,11 +47,11 @@ IncidentDriver::IncidentDriver(const DriverEnvironment& environment, IncidentSet
       loop_(environment.loop),
       offered_samples_(offered_samples),
       callbacks_(std::move(callbacks)),
-      leases_(loop_, environment.requester,
-              [this] {
-                reconcile_limits();
-                callbacks_.on_findings();
-              }),
+      lease_controller_(loop_, environment.requester,
+                        [this] {
+                          reconcile_limits();
+                          callbacks_.on_findings();
+                        }),
       reset_budget_(kBackoffResetBurst, loop_.now()) {
   for (const Link& link : environment.probes.get_links()) has_probes_ |= link.probe.has_value();
   update_settings(std::move(settings));
@@ -62,7 +63,7 @@ void IncidentDriver::inherit_findings(const wire::IncidentFindings& findings,
                                       std::vector<UnreachedMember> unreached,
                                       TimePoint report_time) {
   record_.inherit_findings(findings);
-  for (const auto& lease : findings.limits()) leases_.inherit_lease(lease, report_time);
+  for (const auto& lease : findings.limits()) lease_controller_.inherit_lease(lease, report_time);
   rounds_.inherit_state(findings, std::move(unreached));
   victim_.offered_pps = findings.delivered_pps();
   if (findings.is_pulsed()) first_pause_time_ = TimePoint::min();
@@ -73,7 +74,7 @@ void IncidentDriver::update_settings(IncidentSettings settings) {
   const bool has_new_scope =
       settings.filter != settings_.filter || settings.exempt_sources != settings_.exempt_sources;
   settings_ = std::move(settings);
-  leases_.apply_settings(settings_);
+  lease_controller_.apply_settings(settings_);
   if (!has_new_scope) return;
   own_stream_.schedule.reset_backoff();
   own_stream_.schedule.request_round();
@@ -93,7 +94,7 @@ wire::IncidentFindings IncidentDriver::get_findings() const {
   const TimePoint now = loop_.now();
   wire::IncidentFindings findings;
   record_.add_to_findings(make_count_finder(), findings);
-  leases_.add_limits(findings);
+  lease_controller_.add_limits(findings);
   aggregate_scope_.add_to_findings(findings);
   for (wire::IncidentFindings::Lease& lease : *findings.mutable_limits()) {
     const std::optional<LimitKey> key = parse_limit_key(lease);
@@ -376,7 +377,7 @@ void IncidentDriver::update_profile(VictimProfile profile, bool is_complete) {
   } else {
     normal.is_partial = !is_complete;
   }
-  leases_.set_verified_sources(normal.verified_sources);
+  lease_controller_.set_verified_sources(normal.verified_sources);
   profile.update_saturation(profile_.saturation_pps);
   profile_ = std::move(profile);
 }
@@ -465,9 +466,9 @@ void IncidentDriver::start_round(SampleStream& stream, const WeightedSamples& ba
       !may_include_backscatter(samples.samples, filter.destination)) {
     request.limit_request = encode_limit_request(samples, stream.groups, get_figures());
     *request.limit_request->mutable_merged_incident_ids() =
-        leases_.list_other_ids(request.incident_id);
-    leases_.add_revocations(*request.limit_request);
-    if (const auto alert = leases_.encode_latest_alert()) {
+        lease_controller_.list_other_ids(request.incident_id);
+    lease_controller_.add_revocations(*request.limit_request);
+    if (const auto alert = lease_controller_.encode_latest_alert()) {
       *request.limit_request->mutable_latest_alert() = *alert;
     }
   }
@@ -573,7 +574,7 @@ RoundRequest IncidentDriver::build_request(bool has_priority) const {
   }
   std::ranges::for_each(enclosing_rules_.list_counted_filters(), add_filter);
   std::ranges::for_each(aggregate_scope_.list_counted_filters(), add_filter);
-  return {.incident_id = leases_.get_incident_id(),
+  return {.incident_id = lease_controller_.get_incident_id(),
           .priority = has_priority ? wire::PRIORITY_FIRST_ROUND : wire::PRIORITY_LATER_ROUND,
           .filters = std::move(filters)};
 }
@@ -587,7 +588,7 @@ void IncidentDriver::record_round_start(SampleStream& stream) {
 
 void IncidentDriver::handle_round_outcome(SampleStream& stream, const RoundOutcome& outcome) {
   record_reports(outcome);
-  leases_.set_min_order_timeout(rounds_.get_pacer().get_min_timeout());
+  lease_controller_.set_min_order_timeout(rounds_.get_pacer().get_min_timeout());
   // A second driver would add to the congestion that makes probes and members time out.
   is_impaired_ = !rounds_.get_pacer().is_congested() &&
                  ((has_probes_ && !has_reachable_probe_) || !rounds_.has_reached_majority());
@@ -633,11 +634,11 @@ void IncidentDriver::handle_status_outcome(const RoundOutcome& outcome) {
 
 void IncidentDriver::record_reports(const RoundOutcome& outcome) {
   for (const auto& [asn, report] : outcome.reports) {
-    leases_.record_report(asn, report, outcome.query_time);
+    lease_controller_.record_report(asn, report, outcome.query_time);
   }
   for (const UnreachedMember& member : outcome.unreached) {
     if (member.failure && member.failure->reason == wire::FAILURE_REASON_REFUSED) {
-      leases_.record_query_refusal(member.asn);
+      lease_controller_.record_query_refusal(member.asn);
     }
   }
   counts_.record_outcome(outcome);
@@ -691,7 +692,7 @@ double IncidentDriver::get_sought_pps() const {
 // Returns true if an entry is newly named.
 bool IncidentDriver::reconcile_limits() {
   const TimePoint now = loop_.now();
-  leases_.expire_leases();
+  lease_controller_.expire_leases();
   for (SampleStream* stream : streams_) {
     if (stream->window.remove_rounds_before(now - kRetentionWindow)) stream->update_entries();
   }
@@ -716,7 +717,8 @@ bool IncidentDriver::reconcile_limits() {
   aggregate_scope_.remove_unneeded_limits(plan.limits, now);
   enclosing_rules_.remove_covered_limits(plan.limits);
   measure_overlaps(streams_, leases_, counts_, now, plan.limits);
-  if (!callbacks_.is_suspended()) leases_.send_orders(plan.limits, !callbacks_.may_lack_close());
+  if (!callbacks_.is_suspended())
+    lease_controller_.send_orders(plan.limits, !callbacks_.may_lack_close());
   return has_new_name;
 }
 

@@ -9,6 +9,7 @@
 #include "common/token_bucket.h"
 #include "incident/findings/entry_record.h"
 #include "incident/findings/incident_view.h"
+#include "incident/leasing/lease_controller.h"
 #include "incident/planning/aggregate_scope.h"
 #include "incident/planning/enclosing_rules.h"
 #include "incident/sampling/connected_hosts.h"
@@ -53,7 +54,7 @@ class IncidentDriver {
   const IncidentSettings& get_settings() const { return settings_; }
   const SampleStream& get_victim_stream() const { return own_stream_; }
   const NormalTraffic& get_normal_traffic() const { return profile_.normal; }
-  const LeaseController& get_leases() const { return leases_; }
+  const LeaseSet& get_leases() const { return leases_; }
   const AggregateScope& get_aggregate_scope() const { return aggregate_scope_; }
   wire::IncidentFindings get_findings() const;
   const std::vector<UnreachedMember>& get_unreached() const { return rounds_.get_unreached(); }
@@ -126,7 +127,8 @@ class IncidentDriver {
                                               &link_stream_};
   LinkCounts counts_;
   RoundSender rounds_{loop_, environment_.requester, environment_.roster, environment_.local_asn};
-  LeaseController leases_;
+  LeaseController lease_controller_;
+  const LeaseSet& leases_ = lease_controller_.get_lease_set();
   AggregateScope aggregate_scope_{settings_, counts_, leases_};
   EnclosingRules enclosing_rules_{settings_, counts_, leases_};
   EntryRecord record_;

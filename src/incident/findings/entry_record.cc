@@ -18,7 +18,7 @@ constexpr size_t kMaxSampleInputCount = 16;
 constexpr Duration kCountSettlingTime = 2s;
 constexpr double kMinCountedFraction = 0.75;
 
-bool is_named(const JudgedEntry& entry) {
+bool is_named(const EntryVerdict& entry) {
   return entry.verdict == wire::VERDICT_FLOOD && entry.kind <= EntryKind::kReentry;
 }
 
@@ -31,7 +31,7 @@ void set_link(const DirectedLink& link, const Confirmation& confirmation, Messag
   message.set_false_match_bound(confirmation.false_match_bound);
 }
 
-EntryMessage encode_entry(const DirectedLink& link, const JudgedEntry& entry) {
+EntryMessage encode_entry(const DirectedLink& link, const EntryVerdict& entry) {
   EntryMessage message;
   set_link(link, entry.confirmation, message);
   message.set_boundary_asn(entry.upstream_asn.value);
@@ -43,7 +43,7 @@ EntryMessage encode_entry(const DirectedLink& link, const JudgedEntry& entry) {
   return message;
 }
 
-JudgedEntry decode_named_entry(const EntryMessage& message, EntryKind kind) {
+EntryVerdict decode_named_entry(const EntryMessage& message, EntryKind kind) {
   const bool has_verdict = message.verdict() == wire::VERDICT_FLOOD;
   return {.kind = kind,
           .confirmation = {message.match_count(), message.false_match_bound()},
@@ -78,7 +78,7 @@ bool has_fallen(const RoundResult& round) {
 }
 
 void report_verdict(const std::string& incident_id, const DirectedLink& link,
-                    const JudgedEntry& entry) {
+                    const EntryVerdict& entry) {
   const std::string verdict = to_string(entry.verdict);
   const std::string reason = to_string(entry.reason);
   get_counter("incident_verdicts_total", "Verdicts on entries, counted when they change.",
@@ -89,7 +89,7 @@ void report_verdict(const std::string& incident_id, const DirectedLink& link,
                entry.suspect_count, entry.normal_count);
 }
 
-auto& select_list(const JudgedEntry& entry, wire::IncidentFindings& findings) {
+auto& select_list(const EntryVerdict& entry, wire::IncidentFindings& findings) {
   if (entry.kind == EntryKind::kBoundary) return *findings.mutable_boundaries();
   if (entry.verdict == wire::VERDICT_LEGITIMATE) return *findings.mutable_minor_entries();
   if (entry.verdict == wire::VERDICT_UNDECIDED) return *findings.mutable_undecided_entries();
@@ -132,8 +132,8 @@ void EntryRecord::inherit_findings(const wire::IncidentFindings& findings) {
 }
 
 // A limit hides its entry from a driver that did not order it.
-void EntryRecord::add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
-                                      std::map<DirectedLink, JudgedEntry>& entries) {
+void EntryRecord::add_limited_entries(const LimitPlan& plan, const LeaseSet& leases,
+                                      std::map<DirectedLink, EntryVerdict>& entries) {
   for (const auto& [key, lease] : leases.get_leases()) {
     const auto desired = plan.limits.find({key.link, key.rule});
     if (!lease.is_held() || desired == plan.limits.end() ||
@@ -141,7 +141,7 @@ void EntryRecord::add_limited_entries(const LimitPlan& plan, const LeaseControll
         lease.requested.placement() == wire::PLACEMENT_FALLBACK) {
       continue;
     }
-    JudgedEntry& entry = entries[key.link];
+    EntryVerdict& entry = entries[key.link];
     if (is_named(entry)) continue;
     entry = {.kind = lease.requested.placement() == wire::PLACEMENT_REENTRY ? EntryKind::kReentry
                                                                             : EntryKind::kIngress,
@@ -168,16 +168,16 @@ void EntryRecord::add_hidden_rates(const CountFinder& find_count) {
 }
 
 bool EntryRecord::record_plan(const std::string& incident_id, const LimitPlan& plan,
-                              const LeaseController& leases) {
+                              const LeaseSet& leases) {
   flooded_links_.clear();
   for (const auto& [link, entry] : plan.entries) {
     if (is_named(entry)) flooded_links_.insert(link);
   }
   for (const LimitKey& key : plan.limits | std::views::keys) flooded_links_.insert(key.link);
-  std::map<DirectedLink, JudgedEntry> entries = plan.entries;
+  std::map<DirectedLink, EntryVerdict> entries = plan.entries;
   for (const auto& [link, previous] : entries_) {
     if (!is_named(previous) || !has_capacity_for(entries, link)) continue;
-    if (JudgedEntry& entry = entries[link]; !is_named(entry)) entry = previous;
+    if (EntryVerdict& entry = entries[link]; !is_named(entry)) entry = previous;
   }
   add_limited_entries(plan, leases, entries);
   bool has_new_name = false;
@@ -316,7 +316,7 @@ void EntryRecord::add_to_findings(const CountFinder& find_count,
   std::ranges::stable_sort(sorted, std::greater{},
                            [](const auto& element) { return element.first; });
   for (const auto& [pps, link] : sorted) {
-    const JudgedEntry& entry = entries_.at(*link);
+    const EntryVerdict& entry = entries_.at(*link);
     EntryMessage& message = *select_list(entry, findings).Add() = encode_entry(*link, entry);
     message.set_unlimited_pps(pps);
     message.set_has_flood_ended(is_named(entry) && !flooded_links_.contains(*link));

@@ -19,8 +19,7 @@ class EntryRecord {
   // Continues from the previous driver's last report.
   void inherit_findings(const wire::IncidentFindings& findings);
   // Logs and counts each new verdict. Returns true if an entry is newly named.
-  bool record_plan(const std::string& incident_id, const LimitPlan& plan,
-                   const LeaseController& leases);
+  bool record_plan(const std::string& incident_id, const LimitPlan& plan, const LeaseSet& leases);
   // Adds the links that carried the named entries' samples, and a few of those samples.
   void record_path(const SampleStream& stream);
   // Call after record_plan().
@@ -31,13 +30,13 @@ class EntryRecord {
   void add_to_findings(const CountFinder& find_count, wire::IncidentFindings& findings) const;
 
  private:
-  void add_limited_entries(const LimitPlan& plan, const LeaseController& leases,
-                           std::map<DirectedLink, JudgedEntry>& entries);
+  void add_limited_entries(const LimitPlan& plan, const LeaseSet& leases,
+                           std::map<DirectedLink, EntryVerdict>& entries);
   void add_hidden_rates(const CountFinder& find_count);
   void add_missing_rates(const SampleStream& stream, const RoundOutcome& outcome,
                          const CountFinder& find_count, double flood_pps);
 
-  std::map<DirectedLink, JudgedEntry> entries_;
+  std::map<DirectedLink, EntryVerdict> entries_;
   std::set<DirectedLink> flooded_links_;    // Those that the latest plan names or limits.
   std::set<DirectedLink> uncounted_links_;  // Only their limits have shown them so far.
   EntryRates rates_;

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "incident/leasing/lease_controller.h"
+#include "incident/planning/lease_set.h"
 
 namespace bifrost {
 

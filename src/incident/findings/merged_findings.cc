@@ -7,7 +7,7 @@
 
 #include "evidence/round_result.h"
 #include "incident/findings/limit_history.h"
-#include "incident/leasing/lease_controller.h"
+#include "incident/planning/lease_set.h"
 #include "lease/lease.h"
 #include "packet/filter_inclusion.h"
 

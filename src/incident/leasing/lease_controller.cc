@@ -8,9 +8,7 @@
 #include "common/metrics.h"
 #include "common/protocol_limits.h"
 #include "common/text.h"
-#include "evidence/limit_decision.h"
 #include "incident/leasing/reported_status.h"
-#include "incident/planning/limit_planner.h"
 #include "lease/lease.h"
 #include "lease/lease_table.h"
 #include "lease/limit_checks.h"
@@ -48,20 +46,6 @@ constexpr size_t kMaxLeasesPerMember = 1024;
 // Each other replica, and each lost disk, can leave one duplicate that this replica lacks.
 constexpr size_t kMaxAdoptedIdsPerMember = 8;
 
-template <typename Leases, typename Value, typename Projection>
-auto find_leases(Leases& leases, const DirectedLink& first_link, const Value& value,
-                 Projection get_value) {
-  const auto begin = leases.lower_bound(LeaseKey{.link = first_link});
-  auto end = begin;
-  while (end != leases.end() && std::invoke(get_value, end->first.link) == value) ++end;
-  return std::ranges::subrange(begin, end);
-}
-
-template <typename Leases>
-auto find_member_leases(Leases& leases, Asn asn) {
-  return find_leases(leases, {.asn = asn}, asn, &DirectedLink::asn);
-}
-
 // The clients' rate is an estimate, so a class is lowered more reluctantly than it is raised.
 bool needs_update(const TrackedLease& lease, const wire::Limit& limit) {
   const auto has_changed = [](double old_pps, double new_pps, double min_reduction_factor) {
@@ -96,81 +80,7 @@ void record_own_count(const DirectedLink& link, TrackedLease& lease) {
   peaks.push_back({time, own_pps});
 }
 
-// Of a link's rules for one vector that may match the same packets, only the one with the highest
-// rate counts.
-template <typename Function>
-double sum_link_maxima(const LeaseController::Leases& leases, Function get_pps) {
-  using RuleRate = std::pair<double, const TrafficFilter*>;
-  std::map<std::pair<DirectedLink, Vector>, std::vector<RuleRate>> link_rates;
-  for (const auto& [key, lease] : leases) {
-    if (lease.count)
-      link_rates[{key.link, key.rule.vector}].emplace_back(get_pps(key, lease, *lease.count),
-                                                           &key.rule);
-  }
-  double sum_pps = 0;
-  for (std::vector<RuleRate>& rates : link_rates | std::views::values) {
-    std::ranges::stable_sort(rates, std::greater{}, &RuleRate::first);
-    std::vector<const TrafficFilter*> counted_rules;
-    for (const auto& [pps, rule] : rates) {
-      const auto is_disjoint = [&](const auto* counted) { return are_disjoint(*counted, *rule); };
-      if (pps <= 0 || !std::ranges::all_of(counted_rules, is_disjoint)) continue;
-      counted_rules.push_back(rule);
-      sum_pps += pps;
-    }
-  }
-  return sum_pps;
-}
-
 }  // namespace
-
-std::optional<LimitKey> parse_limit_key(const wire::IncidentFindings::Lease& lease) {
-  const wire::Limit& limit = lease.status().limit();
-  const auto rule = from_wire(limit.filter());
-  if (!rule) return std::nullopt;
-  return LimitKey{{Asn{lease.asn()}, LinkId{limit.link()}, limit.direction()}, *rule};
-}
-
-bool TrackedLease::is_in_force() const {
-  return status && (status->state() == wire::LEASE_STATE_ACTIVE ||
-                    status->state() == wire::LEASE_STATE_ANNOUNCED);
-}
-
-bool TrackedLease::is_held() const {
-  return status && status->state() <= wire::LEASE_STATE_DRY_RUN;
-}
-
-bool TrackedLease::is_declined() const {
-  return status && (status->state() == wire::LEASE_STATE_AWAITING_APPROVAL ||
-                    status->state() == wire::LEASE_STATE_DRY_RUN ||
-                    status->state() == wire::LEASE_STATE_REVOKED ||
-                    status->refusal() >= wire::REFUSAL_CAPACITY);
-}
-
-bool TrackedLease::is_refused_for(wire::Refusal refusal) const {
-  return status && status->state() == wire::LEASE_STATE_REFUSED && status->refusal() == refusal;
-}
-
-double TrackedLease::get_total_pps() const {
-  return requested.rate_pps() + requested.classes().verified_pps() +
-         requested.classes().retransmitted_pps();
-}
-
-double TrackedLease::get_passed_fraction() const {
-  const double pps = count ? std::max(count->peak_pps, count->offered_pps) : 0;
-  return pps > 0 ? std::min(1.0, requested.rate_pps() / pps) : 0;
-}
-
-double TrackedLease::sum_upstream_fractions(const DirectedLink& link) const {
-  double sum = 0;
-  for (const auto& [other, fraction] : overlaps) {
-    if (other.link != link) sum += fraction;
-  }
-  return sum;
-}
-
-double TrackedLease::bound_own_peak_pps() const {
-  return own_peaks.empty() ? INFINITY : own_peaks.front().own_pps;
-}
 
 void LeaseController::apply_settings(const IncidentSettings& settings) {
   filter_ = settings.filter;
@@ -247,7 +157,7 @@ bool LeaseController::is_shared_with_host(const LeaseKey& key) const {
 bool LeaseController::has_room_for(const LeaseKey& key) const {
   size_t lease_count = 0;
   std::set<std::string_view> adopted_ids{key.incident_id};
-  for (const LeaseKey& other : find_member_leases(leases_, key.link.asn) | std::views::keys) {
+  for (const LeaseKey& other : lease_set_.find_member_leases(key.link.asn) | std::views::keys) {
     ++lease_count;
     if (!is_own_id(other.incident_id)) adopted_ids.insert(other.incident_id);
   }
@@ -332,7 +242,7 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   } else if (member.rule_support_time > query_time - kRuleSupportHoldTime) {
     return;
   }
-  member.report = bound_enforcement_report(report);
+  lease_set_.set_report(asn, bound_enforcement_report(report));
   const bool may_be_outdated =
       member.has_order_in_flight || member.last_answer_time > query_time - kMaxReportLag;
 
@@ -354,7 +264,7 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
   }
   // Without a nonce, the responder had no enforcer to ask.
   if (may_be_outdated || report.nonce().empty()) return;
-  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+  for (auto& [key, lease] : lease_set_.find_member_leases(asn)) {
     if (!lease.is_held() || reported_keys.contains(key)) continue;
     if (!is_own_id(key.incident_id) && lease.expiry_time > loop_.now()) {
       member.next_order_time = loop_.now() + kCloseArrivalDelay;
@@ -364,7 +274,7 @@ void LeaseController::record_report(Asn asn, const wire::EnforcementReport& repo
 }
 
 void LeaseController::record_query_refusal(Asn asn) {
-  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+  for (auto& [key, lease] : lease_set_.find_member_leases(asn)) {
     if (!lease.is_held()) continue;
     members_[asn].has_refused_query = true;
     lease.next_order_time = std::min(lease.next_order_time, lease.last_order_time + kMaxRetryDelay);
@@ -397,8 +307,8 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
   std::map<LimitKey, LeaseKey> primary_keys;
   for (const auto& [key, limit] : desired) {
     if (!scope_.includes(key.link.asn)) continue;
-    const bool is_held =
-        std::ranges::any_of(find_link_leases(key.link), [&key = key](const auto& element) {
+    const bool is_held = std::ranges::any_of(
+        lease_set_.find_link_leases(key.link), [&key = key](const auto& element) {
           return element.second.is_held() && (element.first.rule == key.rule ||
                                               adds_only_exemptions(element.first.rule, key.rule));
         });
@@ -453,7 +363,7 @@ void LeaseController::send_orders(const DesiredLimits& desired, bool may_create)
 
 LeaseKey LeaseController::select_primary_lease(const LimitKey& limit_key) {
   for (const auto is_selected : {&TrackedLease::is_held, &TrackedLease::is_declined}) {
-    for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
+    for (const auto& [key, lease] : lease_set_.find_link_leases(limit_key.link)) {
       if (key.rule == limit_key.rule && (lease.*is_selected)()) return key;
     }
   }
@@ -585,7 +495,7 @@ void LeaseController::handle_answer(Asn asn, const OrderPlan& plan, const wire::
   }
   if (plan.withdrawals.empty()) return;
   // The withdrawals may have made room for the limits that replace them.
-  for (auto& [key, lease] : find_member_leases(leases_, asn)) {
+  for (auto& [key, lease] : lease_set_.find_member_leases(asn)) {
     if (lease.is_refused_for(wire::REFUSAL_CAPACITY)) lease.next_order_time = loop_.now();
   }
 }
@@ -637,98 +547,6 @@ void LeaseController::handle_completion(Asn asn, const OrderPlan& plan,
     }
   }
   on_change_();
-}
-
-std::ranges::subrange<LeaseController::Leases::const_iterator> LeaseController::find_link_leases(
-    const DirectedLink& link) const {
-  return find_leases(leases_, link, link, std::identity{});
-}
-
-const TrackedLease* LeaseController::find_enforced_lease(const LimitKey& limit_key) const {
-  for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
-    if (key.rule == limit_key.rule && lease.is_in_force()) return &lease;
-  }
-  return nullptr;
-}
-
-const TrackedLease* LeaseController::find_counted_lease(const LimitKey& limit_key) const {
-  for (const auto& [key, lease] : find_link_leases(limit_key.link)) {
-    if (key.rule == limit_key.rule && lease.count) return &lease;
-  }
-  return nullptr;
-}
-
-bool LeaseController::has_held_lease(const LimitKey& key) const {
-  return std::ranges::any_of(find_link_leases(key.link), [&](const auto& element) {
-    return element.first.rule == key.rule && element.second.is_held();
-  });
-}
-
-bool LeaseController::enforces_all_limits(Asn asn) const {
-  const auto leases = find_member_leases(leases_, asn) | std::views::values;
-  return !leases.empty() && std::ranges::none_of(leases, &TrackedLease::is_unenforced);
-}
-
-const wire::EnforcementReport& LeaseController::get_report(Asn asn) const {
-  const auto member = members_.find(asn);
-  return member == members_.end() ? wire::EnforcementReport::default_instance()
-                                  : member->second.report;
-}
-
-const wire::RuleSupport& LeaseController::get_rule_support(const DirectedLink& link) const {
-  return find_rule_support(get_report(link.asn), link.id);
-}
-
-double LeaseController::get_exclusive_peak_pps(const DirectedLink& link, const TrackedLease& lease,
-                                               const LeaseSelector& is_selected) const {
-  const auto get_entering_pps = [](const TrackedLease* each) {
-    return each != nullptr && each->count && each->requested.placement() != wire::PLACEMENT_REENTRY
-               ? each->count->peak_pps
-               : 0;
-  };
-  const double peak_pps = get_entering_pps(&lease);
-  double exclusive_pps = peak_pps;
-  for (const auto& [other, fraction] : lease.overlaps) {
-    // Rules that pass their rates independently each need a share for the common packets.
-    if (other.link == link && !applies_all_rules(link)) continue;
-    if (is_selected && !is_selected({other.link, other.rule, incident_id_})) continue;
-    exclusive_pps -= std::min(fraction * peak_pps, get_entering_pps(find_counted_lease(other)));
-  }
-  return std::clamp(exclusive_pps, 0.0, lease.bound_own_peak_pps());
-}
-
-double LeaseController::sum_peak_pps(const LeaseSelector& is_selected) const {
-  return sum_link_maxima(
-      leases_, [&](const LeaseKey& key, const TrackedLease& lease, const LinkCount& /*count*/) {
-        if (is_selected && !is_selected(key)) return 0.0;
-        return get_exclusive_peak_pps(key.link, lease, is_selected);
-      });
-}
-
-double LeaseController::estimate_dropped_pps() const {
-  return sum_link_maxima(leases_, [&](const LeaseKey& key, const TrackedLease& lease,
-                                      const LinkCount& count) {
-    if (!lease.is_in_force()) return 0.0;
-    // A wider rule's count includes this rule's drops, but an upstream rule's does not.
-    double exclusive_fraction = 1;
-    for (const auto& [other, fraction] : lease.overlaps) {
-      const TrackedLease* wider = other.link == key.link ? find_enforced_lease(other) : nullptr;
-      if (wider != nullptr && wider->count && wider->count->offered_pps > wider->get_total_pps())
-        exclusive_fraction -= fraction;
-    }
-    const wire::Limit& limit = lease.status->limit();
-    // A new signature has no count yet, but its limit is a known part of the flood.
-    if (count.counted_duration < 1s)
-      return exclusive_fraction * limit.rate_pps() / kDefaultToleratedFraction;
-    return exclusive_fraction *
-           (count.offered_pps - limit.rate_pps() - limit.classes().verified_pps() / 2);
-  });
-}
-
-bool LeaseController::lacks_evidence() const {
-  return std::ranges::any_of(leases_ | std::views::values, [](const TrackedLease& lease) {
-    return lease.is_refused_for(wire::REFUSAL_INSUFFICIENT_EVIDENCE);
-  });
 }
 
 void LeaseController::add_limits(wire::IncidentFindings& findings) const {

@@ -2,15 +2,14 @@
 // not flooded, so it needs a flood of many hosts, or a member without capacity for the host rules.
 #pragma once
 
-#include "incident/planning/limit_planner.h"
+#include "incident/planning/plan_input.h"
 
 namespace bifrost {
 
 class AggregateScope {
  public:
   // The references are those of one driver, and must outlive this object.
-  AggregateScope(const IncidentSettings& settings, const LinkCounts& counts,
-                 const LeaseController& leases)
+  AggregateScope(const IncidentSettings& settings, const LinkCounts& counts, const LeaseSet& leases)
       : settings_(settings), counts_(counts), leases_(leases) {}
 
   // Removes the prefix rules from `limits` whose floods are left to host rules.
@@ -62,7 +61,7 @@ class AggregateScope {
 
   const IncidentSettings& settings_;
   const LinkCounts& counts_;
-  const LeaseController& leases_;
+  const LeaseSet& leases_;
   std::set<Prefix> dominant_hosts_;
   std::map<LimitKey, double> min_host_rule_rates_pps_;
   std::map<LimitKey, FloodOnsets> flood_onsets_;

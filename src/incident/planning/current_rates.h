@@ -1,7 +1,7 @@
 // The offered and delivered rates that an incident shows. No decision reads them.
 #pragma once
 
-#include "incident/planning/limit_planner.h"
+#include "incident/planning/plan_input.h"
 #include "incident/sampling/measurement.h"
 
 namespace bifrost {
@@ -9,7 +9,7 @@ namespace bifrost {
 struct RateSources {
   const TrafficFilter& filter;
   const LinkCounts& counts;
-  const LeaseController& leases;
+  const LeaseSet& leases;
   const SampleStream& stream;  // The victim's own.
   const Measurement& victim;
   bool has_local_gap = false;  // The victim's own member is unreached.

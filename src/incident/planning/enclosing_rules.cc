@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "incident/planning/limit_planner.h"
+#include "incident/planning/rule_replacement.h"
 #include "incident/sampling/host_traffic.h"
 #include "packet/filter_inclusion.h"
 

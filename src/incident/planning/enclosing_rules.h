@@ -2,15 +2,15 @@
 // by its own traffic, so a wider rule counts only as far as it matches and limits that traffic.
 #pragma once
 
-#include "incident/leasing/lease_controller.h"
+#include "incident/incident_settings.h"
+#include "incident/planning/lease_set.h"
 
 namespace bifrost {
 
 class EnclosingRules {
  public:
   // The references are those of one driver, and must outlive this object.
-  EnclosingRules(const IncidentSettings& settings, const LinkCounts& counts,
-                 const LeaseController& leases)
+  EnclosingRules(const IncidentSettings& settings, const LinkCounts& counts, const LeaseSet& leases)
       : settings_(settings), counts_(counts), leases_(leases) {}
 
   // Removes the new rules from `limits` for which one of `settings.aggregate_leases` stands in.
@@ -30,7 +30,7 @@ class EnclosingRules {
 
   const IncidentSettings& settings_;
   const LinkCounts& counts_;
-  const LeaseController& leases_;
+  const LeaseSet& leases_;
   std::set<LimitKey> unmatched_parts_;  // Of list_signature_parts(), by their latest counts.
 };
 

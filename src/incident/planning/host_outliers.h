@@ -3,7 +3,8 @@
 // rule. An outlier only gets its own driver, which then decides, so a false one limits nothing.
 #pragma once
 
-#include "incident/leasing/lease_controller.h"
+#include "incident/incident_settings.h"
+#include "incident/planning/lease_set.h"
 #include "incident/sampling/host_traffic.h"
 #include "incident/sampling/sample_stream.h"
 
@@ -12,7 +13,7 @@ namespace bifrost {
 struct AggregateObservations {
   const SampleStream& stream;  // The victim's own samples.
   const NormalTraffic& normal;
-  const LeaseController& leases;
+  const LeaseSet& leases;
   const IncidentSettings& settings;
   const wire::IncidentFindings& findings;
   // The destinations of the records that the aggregate serves, sorted.

@@ -128,7 +128,7 @@ double update_fraction(double previous_fraction, double sampled_fraction, size_t
 
 LimitOverlaps update_overlaps(LimitOverlaps previous, const LimitKey& key,
                               const OverlapCandidates& candidates, OverlapTally tally,
-                              const LeaseController& leases) {
+                              const LeaseSet& leases) {
   if (tally.sample_count == 0) return previous;
   LimitOverlaps overlaps;
   for (const LimitKey* wider : candidates.wider_limits) {
@@ -194,7 +194,7 @@ bool has_transit(const DirectedLink& link, wire::Placement placement) {
   return link.direction == wire::DIRECTION_OUT || placement == wire::PLACEMENT_FALLBACK;
 }
 
-void measure_overlaps(std::span<SampleStream* const> streams, const LeaseController& leases,
+void measure_overlaps(std::span<SampleStream* const> streams, const LeaseSet& leases,
                       const LinkCounts& counts, TimePoint now, DesiredLimits& limits) {
   for (auto& [key, limit] : limits) {
     const OverlapCandidates candidates = list_candidates(limits, key);
@@ -209,7 +209,7 @@ void measure_overlaps(std::span<SampleStream* const> streams, const LeaseControl
   }
 }
 
-double sum_traversing_pps(const LeaseController& leases, const LimitKey& key, double judged_pps,
+double sum_traversing_pps(const LeaseSet& leases, const LimitKey& key, double judged_pps,
                           bool includes_other_vectors) {
   const TrackedLease* lease = leases.find_counted_lease(key);
   if (lease == nullptr || !lease->count) return judged_pps;

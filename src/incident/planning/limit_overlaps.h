@@ -2,7 +2,7 @@
 // vectors. The samples show to which extent, so that rates and shares count each packet once.
 #pragma once
 
-#include "incident/leasing/lease_controller.h"
+#include "incident/planning/lease_set.h"
 #include "incident/sampling/sample_stream.h"
 
 namespace bifrost {
@@ -11,12 +11,12 @@ namespace bifrost {
 bool has_transit(const DirectedLink& link, wire::Placement placement);
 
 // Sets the `overlaps` of each of `limits`. The victim's own stream is the first of `streams`.
-void measure_overlaps(std::span<SampleStream* const> streams, const LeaseController& leases,
+void measure_overlaps(std::span<SampleStream* const> streams, const LeaseSet& leases,
                       const LinkCounts& counts, TimePoint now, DesiredLimits& limits);
 
 // Returns the peak rate of the flood, before any limit, whose share the rule of `key` must pass.
 // That is `judged_pps`, plus the floods of the other limits whose packets also have to pass it.
-double sum_traversing_pps(const LeaseController& leases, const LimitKey& key, double judged_pps,
+double sum_traversing_pps(const LeaseSet& leases, const LimitKey& key, double judged_pps,
                           bool includes_other_vectors);
 
 }  // namespace bifrost

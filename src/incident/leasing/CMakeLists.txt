@@ -1,0 +1,1 @@
+bifrost_add_module(leasing bifrost_planning)

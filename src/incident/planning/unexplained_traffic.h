@@ -1,0 +1,12 @@
+// Measures the suspect traffic whose entries further rounds must find.
+#pragma once
+
+#include "incident/planning/assessment.h"
+
+namespace bifrost {
+
+// Returns the rate of the victim's suspect traffic that is from no limited or legitimate entry.
+double measure_unexplained_traffic(const PlanInput& input, const Verdicts& verdicts,
+                                   const DesiredLimits& limits);
+
+}  // namespace bifrost

@@ -1,0 +1,1 @@
+bifrost_add_module(sampling bifrost_catalog bifrost_evidence bifrost_lease bifrost_roster bifrost_trace)
