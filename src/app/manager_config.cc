@@ -4,8 +4,8 @@
 #include <set>
 
 #include "app/policy_config.h"
+#include "app/prefix_config.h"
 #include "common/text.h"
-#include "lease/rule.h"
 
 namespace bifrost {
 namespace {
@@ -59,40 +59,6 @@ Link read_link(const TomlTable& table, Asn local_asn,
   if (link.peer_asn == local_asn)
     table.reject_value("peer_asn", "must differ from this member's asn");
   return link;
-}
-
-PrefixSettings read_prefix_settings(const TomlTable& table) {
-  PrefixSettings settings{
-      .prefix = table.get("prefix", parse_prefix),
-      .exempt_sources = normalize_prefixes(table.get_list("never_limit_sources", parse_prefix))};
-  settings.clears_exempt_sources =
-      table.contains("never_limit_sources") && settings.exempt_sources.empty();
-  if (table.contains("capacity_pps")) {
-    settings.capacity =
-        PacketRate{table.get_number("capacity_pps", kMinRuleRate.pps, kMaxRuleRate.pps)};
-  }
-  // One list may serve a host's IPv4 and IPv6 entries.
-  std::erase_if(settings.exempt_sources, [&](const Prefix& source) {
-    return source.address.is_ipv6 != settings.prefix.address.is_ipv6;
-  });
-  if (settings.exempt_sources.size() > HeaderPattern::kMaxSourceCount) {
-    table.reject_value("never_limit_sources",
-                       fmt::format("has {} prefixes of one address family, but the limit is {}",
-                                   settings.exempt_sources.size(), HeaderPattern::kMaxSourceCount));
-  }
-  return settings;
-}
-
-std::vector<PrefixSettings> read_prefixes(const TomlTable& root) {
-  std::vector<PrefixSettings> entries;
-  std::set<Prefix> prefixes;
-  for (const TomlTable& table : root.get_tables("prefixes")) {
-    const Prefix& prefix = entries.emplace_back(read_prefix_settings(table)).prefix;
-    if (!prefixes.insert(prefix).second) {
-      table.reject_value("prefix", fmt::format("{} is listed twice", prefix));
-    }
-  }
-  return entries;
 }
 
 }  // namespace

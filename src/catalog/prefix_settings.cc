@@ -28,12 +28,17 @@ PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
                                        const Prefix& destination) {
   PrefixSettings result{destination};
   int capacity_length = -1;
+  int link_capacity_length = -1;
   int sources_length = -1;
   for (const PrefixSettings& entry : entries) {
     if (!entry.prefix.contains(destination)) continue;
     if (entry.capacity && entry.prefix.length > capacity_length) {
       capacity_length = entry.prefix.length;
       result.capacity = entry.capacity;
+    }
+    if (entry.link_capacity && entry.prefix.length > link_capacity_length) {
+      link_capacity_length = entry.prefix.length;
+      result.link_capacity = entry.link_capacity;
     }
     if ((!entry.exempt_sources.empty() || entry.clears_exempt_sources) &&
         entry.prefix.length > sources_length) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/address.h"
+#include "common/bit_rate.h"
 #include "common/packet_rate.h"
 
 namespace bifrost {
@@ -13,8 +14,9 @@ namespace bifrost {
 struct PrefixSettings {
   Prefix prefix;
   std::optional<PacketRate> capacity;
-  std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the family of `prefix`.
-  bool clears_exempt_sources = false;  // The entry has an empty list instead of none.
+  std::vector<Prefix> exempt_sources;    // Sorted, disjoint, and of the family of `prefix`.
+  bool clears_exempt_sources = false;    // The entry has an empty list instead of none.
+  std::optional<BitRate> link_capacity;  // Compare it with compute_line_rate().
 };
 
 // Takes each setting from the longest entry that contains `destination` and sets it. A rule for

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/bit_rate.h"
 #include "common/clock.h"
 #include "common/identifiers.h"
 #include "common/packet_rate.h"
@@ -59,7 +60,8 @@ struct IncidentSettings {
   std::vector<wire::IncidentFindings::Lease> enclosing_signatures;
   // From the manager's settings for the longest prefix that contains the destination.
   std::optional<PacketRate> capacity;
-  std::vector<Prefix> exempt_sources;  // Sorted, disjoint, and of the destination's family.
+  std::optional<BitRate> link_capacity;  // Compare it with compute_line_rate().
+  std::vector<Prefix> exempt_sources;    // Sorted, disjoint, and of the destination's family.
   MemberScope members;
   // True if this replica has a record with the id, whether open or closed.
   std::function<bool(const std::string& id)> is_known_id = [](const auto&) { return false; };

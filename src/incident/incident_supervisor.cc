@@ -453,6 +453,7 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .aggregate_leases = std::move(aggregate_leases),
           .enclosing_signatures = std::move(enclosing_signatures),
           .capacity = prefix.capacity,
+          .link_capacity = prefix.link_capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
           .members = std::move(members),
           .is_known_id = [this](const auto& id) { return catalog_.find_record(id) != nullptr; }};

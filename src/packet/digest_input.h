@@ -36,6 +36,11 @@ inline constexpr uint8_t kTcpFlagSyn = 0x02;
 inline constexpr uint8_t kTcpFlagRst = 0x04;
 inline constexpr uint8_t kTcpFlagAck = 0x10;
 
+// Without options and extension headers.
+constexpr uint32_t get_fixed_header_size(bool is_ipv6) {
+  return is_ipv6 ? 40 : 20;
+}
+
 struct DigestInput {
   static constexpr size_t kIpv4Size = 32;
   static constexpr size_t kIpv6Size = 64;
@@ -93,6 +98,9 @@ struct DigestInput {
   uint8_t get_protocol() const { return bytes[kProtocolOffset]; }
   // Bytes after the IP header, its options and its extension headers.
   uint16_t get_upper_layer_length() const { return load_big_u16(&bytes[kLengthOffset]); }
+  uint32_t get_packet_size() const {
+    return get_fixed_header_size(is_ipv6()) + get_upper_layer_length();
+  }
   // 0 for IPv6.
   uint16_t get_ipv4_identification() const {
     return load_big_u16(&bytes[kIpv4IdentificationOffset]);

@@ -185,6 +185,11 @@ void apply_vector(Vector vector, PacketSpec& spec) {
   spec.has_more_fragments = definition.requires_fragment;
 }
 
+size_t get_packet_size(const PacketSpec& spec) {
+  return get_fixed_header_size(spec.destination.is_ipv6) + get_upper_layer_header_size(spec) +
+         spec.payload_size;
+}
+
 size_t write_frame(const PacketSpec& spec, LinkType link_type, uint8_t* output) {
   FieldWriter writer(output);
   const size_t upper_layer_length = get_upper_layer_header_size(spec) + spec.payload_size;

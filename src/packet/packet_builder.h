@@ -49,6 +49,9 @@ inline constexpr size_t kMaxBuiltFrameSize = kMaxPayloadSize + 100;
 // Set `destination` first.
 void apply_vector(Vector vector, PacketSpec& spec);
 
+// Returns DigestInput::get_packet_size() of the packet, without building it.
+size_t get_packet_size(const PacketSpec& spec);
+
 // Writes the frame, with valid checksums, and returns its size. `output` must have room for
 // spec.payload_size + 100 bytes.
 size_t write_frame(const PacketSpec& spec, LinkType link_type, uint8_t* output);

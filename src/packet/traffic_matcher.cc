@@ -57,6 +57,14 @@ template <size_t kHalfCount, size_t kInputCount>
   return failures;
 }
 
+// Returns the upper-layer lengths of kMatchGroupSize inputs, in network order.
+[[BIFROST_AVX2_TARGET, gnu::always_inline]] inline __m128i load_lengths(const DigestInput* inputs) {
+  const auto load = [inputs](size_t index) {
+    return boost::endian::load_little_s16(&inputs[index].bytes[DigestInput::kLengthOffset]);
+  };
+  return _mm_setr_epi16(load(0), load(1), load(2), load(3), load(4), load(5), load(6), load(7));
+}
+
 // Checks the first 32 * kHalfCount bytes of a multiple of kMatchGroupSize inputs.
 template <size_t kHalfCount>
 [[BIFROST_AVX2_TARGET]] MatchCount count_matches_avx2(const WordRanges& ranges,
@@ -65,7 +73,8 @@ template <size_t kHalfCount>
   const __m128i zero{};
   const __m128i min_ttl = _mm_set1_epi8(char(ttl_range.min));
   const __m128i max_ttl = _mm_set1_epi8(char(ttl_range.max));
-  __m128i sums{};  // The packet count and the TTL sum.
+  __m128i sums{};         // The packet count and the TTL sum.
+  __m128i length_sums{};  // Of the upper-layer lengths.
   for (size_t index = 0; index < inputs.size(); index += kMatchGroupSize) {
     const __m256i failures = find_failures<kHalfCount, kMatchGroupSize>(ranges, &inputs[index]);
     const __m128i matches = _mm_cmpeq_epi16(
@@ -74,9 +83,16 @@ template <size_t kHalfCount>
     const __m128i ttl_matches = _mm_cmpeq_epi8(
         _mm_subs_epu8(min_ttl, group_ttls) | _mm_subs_epu8(group_ttls, max_ttl), zero);
     const __m128i terms = _mm_unpacklo_epi64(_mm_set1_epi8(1), group_ttls);
-    sums += _mm_sad_epu8(terms & ttl_matches & _mm_packs_epi16(matches, matches), zero);
+    const __m128i byte_matches = ttl_matches & _mm_packs_epi16(matches, matches);
+    if (_mm_testz_si128(byte_matches, byte_matches) != 0) continue;
+    sums += _mm_sad_epu8(terms & byte_matches, zero);
+    const __m128i lengths = load_lengths(&inputs[index]) & _mm_cvtepi8_epi16(byte_matches);
+    length_sums += _mm_sad_epu8(_mm_srli_epi16(lengths, 8), zero) +
+                   (_mm_sad_epu8(_mm_slli_epi16(lengths, 8), zero) << 8);
   }
-  return {static_cast<uint32_t>(sums[0]), static_cast<uint32_t>(sums[1])};
+  return {static_cast<uint32_t>(sums[0]), static_cast<uint32_t>(sums[1]),
+          static_cast<uint64_t>(length_sums[0] + length_sums[1] +
+                                sums[0] * get_fixed_header_size(kHalfCount > 1))};
 }
 
 #endif
@@ -127,6 +143,7 @@ MatchCount TrafficMatcher::count_matches(std::span<const DigestInput> inputs,
     const uint32_t match_count = is_match ? 1 : 0;
     count.packet_count += match_count;
     count.ttl_sum += match_count * ttls[index];
+    count.byte_count += uint64_t{match_count} * inputs[index].get_packet_size();
   }
   return count;
 }

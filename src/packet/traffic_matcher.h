@@ -16,6 +16,7 @@ namespace bifrost {
 struct MatchCount {
   uint32_t packet_count = 0;
   uint32_t ttl_sum = 0;
+  uint64_t byte_count = 0;  // The sum of DigestInput::get_packet_size().
 
   bool operator==(const MatchCount&) const = default;
 };

@@ -17,9 +17,9 @@ std::vector<Prefix> list_destinations(const std::vector<TrafficFilter>& filters)
 
 TrafficCount count_matches(const TrafficMatcher& matcher, const PacketBatch& batch, size_t start,
                            size_t end) {
-  const auto [packet_count, ttl_sum] =
+  const auto [packet_count, ttl_sum, byte_count] =
       matcher.count_matches(batch.get_inputs().subspan(start, end - start), &batch.ttls[start]);
-  return {double(packet_count), packet_count, double(ttl_sum)};
+  return {double(packet_count), packet_count, double(ttl_sum), double(byte_count)};
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "common/bit_rate.h"
 #include "common/protocol_limits.h"
 
 namespace bifrost {
@@ -65,6 +66,7 @@ void FilterRate::discount_backlog(CountedSlice& slice) {
   max_surplus_count_ -= late_count;
   const double kept_fraction = 1 - late_count / count.packet_count;
   count.ttl_sum *= kept_fraction;
+  count.byte_count *= kept_fraction;
   count.field_variance *= kept_fraction * kept_fraction;
   count.packet_count -= late_count;
 }
@@ -95,8 +97,9 @@ void FilterRate::fill_report(TimePoint reference_time, wire::RateReport& report)
     total += slice.count;
   }
   if (second.duration > 0s) {
-    report.set_offered_pps(second.count.packet_count /
-                           std::max(second.get_arrival_seconds(), kMinOfferedSeconds));
+    const double seconds = std::max(second.get_arrival_seconds(), kMinOfferedSeconds);
+    report.set_offered_pps(second.count.packet_count / seconds);
+    report.set_offered_bps(kBitsPerByte * second.count.byte_count / seconds);
     report.set_observed_packet_count(second.count.observed_count);
     report.set_is_exact(second.is_exact);
     report.set_mean_ttl(total.ttl_sum / std::max(total.packet_count, 1.0));

@@ -29,7 +29,7 @@ class FilterRate {
   // `slice` starts where the last one ended.
   void add_slice(CountedSlice slice);
 
-  // Sets the fields from offered_pps to mean_ttl, peak_pps and peak_age_ms.
+  // Sets the fields from offered_pps to mean_ttl, offered_bps, peak_pps and peak_age_ms.
   void fill_report(TimePoint reference_time, wire::RateReport& report) const;
 
  private:

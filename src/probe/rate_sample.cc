@@ -183,7 +183,7 @@ TrafficCount RateSample::count_packets(const TrafficFilter& filter) const {
     for (const RateEntry& entry : group) {
       if (!matches_entry(filter, entry)) continue;
       const double weight = entry.packet_count;
-      count += {weight, entry.observed_count, weight * entry.ttl};
+      count += {weight, entry.observed_count, weight * entry.ttl, entry.get_byte_count()};
       ++matched_count;
       square_sum += weight * weight * (1 - 1.0 / std::max<int>(entry.observed_count, 1));
     }

@@ -20,12 +20,14 @@ struct TrafficCount {
   double packet_count = 0;
   uint64_t observed_count = 0;  // Packets from which packet_count was estimated.
   double ttl_sum = 0;
+  double byte_count = 0;
   double field_variance = 0;  // Of packet_count, because entries keep only one packet's fields.
 
   TrafficCount& operator+=(const TrafficCount& other) {
     packet_count += other.packet_count;
     observed_count += other.observed_count;
     ttl_sum += other.ttl_sum;
+    byte_count += other.byte_count;
     field_variance += other.field_variance;
     return *this;
   }
@@ -50,6 +52,10 @@ struct RateEntry {
   uint8_t ttl = 0;
 
   bool has_vector(Vector vector) const { return (vector_mask >> vector & 1) != 0; }
+  double get_byte_count() const {
+    return double{packet_count} *
+           (get_fixed_header_size(to_address(destination).is_ipv6) + upper_layer_length);
+  }
 };
 
 // Packets, toward any destination, that ask for one reply.

@@ -265,11 +265,11 @@ bool is_valid_response(const wire::SampleResponse& response) {
          decode_index_set(handshakes.completed(), handshakes.samples().ages_ms_size()) &&
          decode_source_networks(response.verified_sources()) &&
          std::ranges::all_of(response.requests(), is_valid_report) &&
-         std::ranges::all_of(
-             std::array{response.rates().offered_pps(), response.rates().peak_pps(),
-                        handshakes.answered_pps(), handshakes.peak_answered_pps(),
-                        handshakes.completed_pps(), handshakes.usual_completed_pps()},
-             is_rate);
+         std::ranges::all_of(std::array{response.rates().offered_pps(), response.rates().peak_pps(),
+                                        response.rates().offered_bps(), handshakes.answered_pps(),
+                                        handshakes.peak_answered_pps(), handshakes.completed_pps(),
+                                        handshakes.usual_completed_pps()},
+                             is_rate);
 }
 
 wire::HeldProfile encode_held_profile(const NormalTraffic& normal) {
@@ -303,10 +303,14 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   const SampleBatchView batch = *SampleBatchView::create(response.samples());
   std::vector<Sample> samples;
   std::string ttls;
+  double total_size = 0;
+  double kept_size = 0;
   for (size_t index = 0; index < batch.size(); ++index) {
     const ObservedPacket packet{batch.get_input(index), get_ttl(response.ttls(), index)};
+    total_size += packet.input.get_packet_size();
     if (std::ranges::any_of(rules, [&](const TrafficFilter& rule) { return packet.fits(rule); }))
       continue;
+    kept_size += packet.input.get_packet_size();
     samples.push_back(batch.get_sample(index, {}));
     if (packet.ttl) ttls.push_back(static_cast<char>(*packet.ttl));
   }
@@ -321,6 +325,7 @@ void remove_limited_traffic(std::span<const TrafficFilter> rules, wire::SampleRe
   wire::RateReport& rates = *response.mutable_rates();
   rates.set_offered_pps(rates.offered_pps() * static_cast<double>(kept_count) /
                         static_cast<double>(batch_size));
+  rates.set_offered_bps(kept_count == 0 ? 0 : rates.offered_bps() * kept_size / total_size);
   rates.set_observed_packet_count(kept_count);
 }
 
@@ -355,6 +360,7 @@ Measurement combine_responses(std::span<const wire::SampleResponse* const> respo
   for (const wire::SampleResponse* response : responses) {
     const wire::RateReport& rates = response->rates();
     measurement.offered_pps += rates.offered_pps();
+    measurement.offered_bps += rates.offered_bps();
     measurement.packet_count += static_cast<double>(rates.observed_packet_count());
     measurement.peak_pps += rates.peak_pps();
     total_packet_count += get_count(response);

@@ -31,6 +31,7 @@ struct Measurement {
   double peak_pps = 0;
   WeightedSamples samples;
   std::optional<VictimProfile> profile;
+  double offered_bps = 0;  // The IP packets of offered_pps. Probes before revision 2 add nothing.
 };
 
 bool is_valid_response(const wire::SampleResponse& response);

@@ -119,6 +119,7 @@ TEST(TrafficMatcherTest, EqualsItsFilter) {
       if (!filter.matches_with_ttl(inputs[row], ttls[row])) continue;
       ++expected.packet_count;
       expected.ttl_sum += ttls[row];
+      expected.byte_count += inputs[row].get_packet_size();
     }
     for (const auto instruction_set : {InstructionSet::kPortable, detect_instruction_set()}) {
       ASSERT_EQ(TrafficMatcher(filter, instruction_set).count_matches(inputs, ttls.data()),

@@ -32,6 +32,21 @@ TEST_F(RatesTest, SwitchesToTheExactCountWithoutADip) {
   EXPECT_TRUE(report.is_exact());
 }
 
+TEST_F(RatesTest, ReportsTheBitsOfIpPackets) {
+  for (const auto& [destination, size] : {std::pair("198.18.0.1", 1028), {"2001:db8::1", 1048}}) {
+    PacketSpec spec = make_spec(destination, wire::VECTOR_UDP);
+    spec.payload_size = 1000;
+    add_flow({spec, 30'000});
+    loop_.run_for(3s);
+    for (const bool is_exact : {false, true}) {
+      const wire::RateReport report = watch_rates(make_filter(destination, wire::VECTOR_UDP));
+      EXPECT_EQ(report.is_exact(), is_exact);
+      EXPECT_NEAR(report.offered_bps() / report.offered_pps(), 8 * size, 0.1);
+      loop_.run_for(2s);
+    }
+  }
+}
+
 TEST_F(RatesTest, EstimatesAFilterWithAPort) {
   PacketSpec spec = make_spec(kVictim, wire::VECTOR_UDP);
   add_flow({spec, 1000});
