@@ -27,7 +27,7 @@ struct BitCondition {
 // field also restricts the protocol, the length and the fragment kinds to packets that have that
 // field, so the sets can be compared one by one.
 struct FieldSets {
-  RangeSet<AddressNumber> sources;
+  ValueSet<AddressNumber> sources;
   FieldSet protocols{kAnyU8};
   FieldSet lengths{kAnyU16};
   FieldSet ttls{kAnyU8};
@@ -42,8 +42,8 @@ constexpr std::array kRangeFields = {&FieldSets::protocols, &FieldSets::lengths,
                                      &FieldSets::source_ports, &FieldSets::destination_ports};
 
 // An IPv4 address takes the high bits, so that both families span the whole type.
-RangeSet<AddressNumber> to_number_ranges(const std::vector<Prefix>& prefixes) {
-  RangeSet<AddressNumber> ranges;
+ValueSet<AddressNumber> to_number_ranges(const std::vector<Prefix>& prefixes) {
+  ValueSet<AddressNumber> ranges;
   for (const auto& [address, length] : prefixes) {
     const AddressNumber first =
         AddressNumber{load_big_u64(&address.bytes[0])} << 64 | load_big_u64(&address.bytes[8]);

@@ -9,7 +9,7 @@
 
 #include "common/address.h"
 #include "packet/digest_input.h"
-#include "packet/range_set.h"
+#include "packet/value_set.h"
 #include "proto/traffic.pb.h"
 
 namespace bifrost {

@@ -20,20 +20,20 @@ struct ValueRange {
 };
 
 template <typename Value>
-using RangeSet = std::vector<ValueRange<Value>>;
+using ValueSet = std::vector<ValueRange<Value>>;
 
 using FieldRange = ValueRange<uint16_t>;
-using FieldSet = RangeSet<uint16_t>;
+using FieldSet = ValueSet<uint16_t>;
 
 template <typename Value>
-bool contains_value(const RangeSet<Value>& ranges, Value value) {
+bool contains_value(const ValueSet<Value>& ranges, Value value) {
   return std::ranges::any_of(ranges, [&](const auto& range) { return range.contains(value); });
 }
 
 template <typename Value>
-RangeSet<Value> normalize_ranges(RangeSet<Value> ranges) {
+ValueSet<Value> normalize_ranges(ValueSet<Value> ranges) {
   std::ranges::sort(ranges);
-  RangeSet<Value> merged;
+  ValueSet<Value> merged;
   for (const ValueRange<Value>& range : ranges) {
     if (!merged.empty() && (range.min <= merged.back().max || range.min - merged.back().max == 1)) {
       merged.back().max = std::max(merged.back().max, range.max);
@@ -46,8 +46,8 @@ RangeSet<Value> normalize_ranges(RangeSet<Value> ranges) {
 
 // The remaining functions require and return normalized lists.
 template <typename Value>
-RangeSet<Value> intersect_ranges(const RangeSet<Value>& first, const RangeSet<Value>& second) {
-  RangeSet<Value> common;
+ValueSet<Value> intersect_ranges(const ValueSet<Value>& first, const ValueSet<Value>& second) {
+  ValueSet<Value> common;
   for (auto left = first.begin(), right = second.begin();
        left != first.end() && right != second.end();) {
     const ValueRange<Value> range{std::max(left->min, right->min), std::min(left->max, right->max)};
@@ -59,9 +59,9 @@ RangeSet<Value> intersect_ranges(const RangeSet<Value>& first, const RangeSet<Va
 
 // Returns the other values of the type: complement_ranges(FieldSet{{53, 53}}) is "not 53".
 template <typename Value>
-RangeSet<Value> complement_ranges(const RangeSet<Value>& ranges) {
+ValueSet<Value> complement_ranges(const ValueSet<Value>& ranges) {
   constexpr auto kMax = static_cast<Value>(~Value{0});
-  RangeSet<Value> gaps;
+  ValueSet<Value> gaps;
   Value next = 0;
   for (const ValueRange<Value>& range : ranges) {
     if (range.min > next) gaps.push_back({next, static_cast<Value>(range.min - 1)});
@@ -73,7 +73,7 @@ RangeSet<Value> complement_ranges(const RangeSet<Value>& ranges) {
 }
 
 template <typename Value>
-bool contains_ranges(const RangeSet<Value>& outer, const RangeSet<Value>& inner) {
+bool contains_ranges(const ValueSet<Value>& outer, const ValueSet<Value>& inner) {
   return std::ranges::all_of(inner, [&](const ValueRange<Value>& part) {
     return std::ranges::any_of(outer, [&](const ValueRange<Value>& range) {
       return range.min <= part.min && part.max <= range.max;
