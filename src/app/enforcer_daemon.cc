@@ -1,9 +1,13 @@
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include "app/daemon_commands.h"
 #include "app/decision_file.h"
 #include "app/drop_counter_file.h"
 #include "app/enforcer_config.h"
+#include "app/enforcer_register_storage.h"
 #include "app/node_runtime.h"
 #include "app/previous_nftables_table.h"
 #include "app/previous_xdp_programs.h"
@@ -12,6 +16,7 @@
 #include "dataplane/xdp_data_plane.h"
 #include "enforcer/enforcer_service.h"
 #include "roster/roster_relay.h"
+#include "store/register_replica.h"
 
 namespace bifrost {
 namespace {
@@ -70,6 +75,17 @@ Result<> run_enforcer(const std::filesystem::path& config_path) {
       });
   service.attach_counter_storage(counter_file.read_counters(),
                                  std::bind_front(&DropCounterFile::write_counters, &counter_file));
+  EnforcerRegisterStorage register_storage(config.node.data_directory / "registers.sqlite");
+  // The data plane uses the loop's background thread, and a stalled disk must delay no rule change.
+  boost::asio::thread_pool register_writer(1);
+  RegisterReplica registers(loop, runtime->get_transport(), register_storage, {},
+                            [&](const auto& work, const auto& on_done) {
+                              boost::asio::post(register_writer, [&loop, work, on_done] {
+                                work();
+                                loop.post(on_done);
+                              });
+                            });
+  BIFROST_TRY(registers.start());
   RosterRelay roster_relay(runtime->get_transport());
   runtime->add_health_check([&] { return service.check_health(); });
   runtime->run();

@@ -87,7 +87,11 @@ Result<> run_manager(const std::filesystem::path& config_path) {
   if (config.sflow) BIFROST_TRY(sflow.start_listening(*config.sflow));
   ManagerMetrics metrics(manager);
 
-  runtime->add_health_check([&] { return check_history(manager.get_log()); });
+  runtime->add_health_check([&]() -> Result<> {
+    if (const auto& error = manager.get_registers().get_write_error())
+      return tl::unexpected(*error);
+    return check_history(manager.get_log());
+  });
   prometheus::Counter& reload_failures =
       get_counter("config_reload_failures_total",
                   "Reloads of [api], [policy] and [[prefixes]] that were refused.");

@@ -3,9 +3,29 @@
 #include "manager/ignored_alerts.h"
 
 namespace bifrost {
+namespace {
+
+RegisterSigner make_register_signer(const ManagerEnvironment& environment) {
+  return {
+      [environment](std::string content) {
+        return environment.signer.sign(SignatureDomain::kRegister, std::move(content)).signature();
+      },
+      [environment](std::string content, const std::string& signature) {
+        wire::Signed message;
+        message.set_signer_asn(environment.transport.get_local_node().asn.value);
+        message.set_payload(std::move(content));
+        message.set_signature(signature);
+        return environment.signer.verify(SignatureDomain::kRegister, message,
+                                         *environment.roster.get());
+      }};
+}
+
+}  // namespace
 
 Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links, Policy policy)
     : environment_(environment),
+      registers_(environment.loop, environment.transport, environment.storage,
+                 make_register_signer(environment)),
       log_(environment.loop, environment.transport, environment.storage),
       probes_(environment.loop, environment.transport, environment.roster, std::move(links)),
       delegation_(environment.loop, environment.transport, environment.roster, environment.signer),
@@ -44,6 +64,11 @@ Manager::Manager(const ManagerEnvironment& environment, std::vector<Link> links,
   update_replicas();
 }
 
+Result<> Manager::start() {
+  BIFROST_TRY(registers_.start());
+  return log_.start();
+}
+
 void Manager::add_flow_samples(SampleSet samples) {
   const std::shared_ptr<const Roster> roster = get_roster();
   const Member* member = roster->find_member(get_transport().get_local_node().asn);
@@ -64,6 +89,11 @@ void Manager::update_replicas() {
     }
   }
   log_.set_replicas(managers);
+  std::set<NodeId> nodes(managers.begin(), managers.end());
+  for (const Link& link : probes_.get_links()) {
+    if (!link.enforcer_name.empty()) nodes.insert({local_asn, Role::kEnforcer, link.enforcer_name});
+  }
+  registers_.set_members(std::move(nodes));
 }
 
 void Manager::handle_flood_alert(const LinkId& link, const wire::FloodAlert& message) {

@@ -12,6 +12,7 @@
 #include "manager/probe_pool.h"
 #include "manager/query_responder.h"
 #include "manager/trace_service.h"
+#include "store/register_replica.h"
 #include "store/replicated_log.h"
 #include "trace/delegation_service.h"
 #include "trace/surveying_requester.h"
@@ -31,8 +32,8 @@ class Manager {
  public:
   Manager(const ManagerEnvironment& environment, std::vector<Link> links, Policy policy);
 
-  // Loads the stored events. Call once, before the loop runs.
-  Result<> start() { return log_.start(); }
+  // Loads the stored registers, and then the stored events. Call once, before the loop runs.
+  Result<> start();
 
   // Offers the sFlow samples that are addressed to this member's prefixes to its incidents.
   void add_flow_samples(SampleSet samples);
@@ -41,6 +42,7 @@ class Manager {
   Transport& get_transport() const { return environment_.transport; }
   std::shared_ptr<const Roster> get_roster() const { return environment_.roster.get(); }
   ReplicatedLog& get_log() { return log_; }
+  RegisterReplica& get_registers() { return registers_; }
   ProbePool& get_probes() { return probes_; }
   OrderService& get_orders() { return orders_; }
   const CaptureClock& get_capture_clock() const { return capture_clock_; }
@@ -52,6 +54,7 @@ class Manager {
   void handle_flood_alert(const LinkId& link, const wire::FloodAlert& message);
 
   const ManagerEnvironment environment_;
+  RegisterReplica registers_;
   ReplicatedLog log_;
   ProbePool probes_;
   DelegationService delegation_;

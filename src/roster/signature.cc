@@ -15,6 +15,8 @@ std::string_view get_domain_name(SignatureDomain domain) {
       return "request";
     case SignatureDomain::kAnswer:
       return "answer";
+    case SignatureDomain::kRegister:
+      return "register";
     case SignatureDomain::kRoster:
       return "roster";
   }

@@ -10,7 +10,7 @@
 namespace bifrost {
 
 // A signature made in one domain is invalid in the others.
-enum class SignatureDomain { kRequest, kAnswer, kRoster };
+enum class SignatureDomain { kRequest, kAnswer, kRegister, kRoster };
 
 // Returns the 32 bytes that are signed: SHA-256 over the domain, `signer_asn` and `payload`.
 std::string hash_payload(SignatureDomain domain, Asn signer_asn, std::string_view payload);

@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "proto/event.pb.h"
+#include "store/register_storage.h"
 
 namespace bifrost {
 
@@ -22,12 +23,11 @@ inline EventOrder get_event_order(const wire::Event& event) {
   return {event.logical_time(), static_cast<int64_t>(event.writer_id())};
 }
 
-class EventStorage {
+// The same database has the registers, so that one backup has both.
+class EventStorage : public RegisterStorage {
  public:
   // Returns false to end the scan.
   using EventVisitor = std::function<bool(wire::Event&)>;
-
-  virtual ~EventStorage() = default;
 
   // Stores all of `events` durably, or none. After an error all may be present, until the next
   // write succeeds. Replaces an event with the same identity. Discards the checkpoint if it covers

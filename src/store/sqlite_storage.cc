@@ -72,6 +72,16 @@ constexpr const char* kCheckpointSchema = R"(
   DELETE FROM checkpoint;
 )";
 
+// Earlier releases ignore the table.
+constexpr const char* kRegisterSchema = R"(
+  BEGIN;
+  CREATE TABLE IF NOT EXISTS registers (
+    key TEXT PRIMARY KEY,
+    checksum INTEGER NOT NULL,
+    content BLOB NOT NULL
+  ) STRICT, WITHOUT ROWID;
+)";
+
 constexpr const char* kArchiveSchema = R"(
   BEGIN;
   CREATE TABLE IF NOT EXISTS archive_files (
@@ -197,6 +207,26 @@ class SqliteStorage final : public EventStorage {
     for (const wire::Event& event : events) event_byte_count_ += event.ByteSizeLong();
     report_archive_error(archive_excess_events());
     return {};
+  }
+
+  Result<std::vector<wire::Register>> read_registers() override {
+    std::vector<wire::Register> entries;
+    if (!has_table("registers")) return entries;
+    BIFROST_ASSIGN(const Statement row, prepare("SELECT content, checksum FROM registers", {}));
+    int status = SQLITE_DONE;
+    while ((status = sqlite3_step(row.get())) == SQLITE_ROW) {
+      const std::optional<std::string_view> bytes = get_verified_bytes(row);
+      if (!bytes || !parse_message(*bytes, entries.emplace_back())) {
+        return make_error(ErrorCode::kCorrupt, "{}: a register is corrupt", path_.native());
+      }
+    }
+    BIFROST_TRY(check_status(status, SQLITE_DONE));
+    return entries;
+  }
+
+  Result<> write_registers(const RegisterUpdate& update) override {
+    if (!has_rollback_journal_) enable_rollback_journal();
+    return end_transaction(update_registers(update));
   }
 
   Result<wire::LogCheckpoint> read_checkpoint() override {
@@ -347,6 +377,27 @@ class SqliteStorage final : public EventStorage {
       sqlite3_bind_blob64(statement.get(), 5, bytes.data(), bytes.size(), SQLITE_STATIC);
       BIFROST_TRY(check_status(sqlite3_step(statement.get()), SQLITE_DONE));
       sqlite3_reset(statement.get());
+    }
+    return {};
+  }
+
+  Result<> update_registers(const RegisterUpdate& update) {
+    BIFROST_TRY(execute(kRegisterSchema));
+    const auto execute_for_key = [&](const Statement& statement, const std::string& key) {
+      sqlite3_bind_text64(statement.get(), 1, key.data(), key.size(), SQLITE_STATIC, SQLITE_UTF8);
+      Result<> result = check_status(sqlite3_step(statement.get()), SQLITE_DONE);
+      sqlite3_reset(statement.get());
+      return result;
+    };
+    BIFROST_ASSIGN(const Statement deletion, prepare("DELETE FROM registers WHERE key = ?", {}));
+    for (const std::string& key : update.erased_keys) BIFROST_TRY(execute_for_key(deletion, key));
+    BIFROST_ASSIGN(const Statement insertion,
+                   prepare("REPLACE INTO registers VALUES (?, ?, ?)", {}));
+    for (const wire::Register& entry : update.entries) {
+      const std::string bytes = entry.SerializeAsString();
+      sqlite3_bind_int64(insertion.get(), 2, compute_checksum(bytes.data(), bytes.size()));
+      sqlite3_bind_blob64(insertion.get(), 3, bytes.data(), bytes.size(), SQLITE_STATIC);
+      BIFROST_TRY(execute_for_key(insertion, entry.key()));
     }
     return {};
   }

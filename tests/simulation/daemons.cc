@@ -183,7 +183,9 @@ void ProbeProcess::drain_input() {
 EnforcerProcess::EnforcerProcess(World& world, Host& host, lab::RuleTable& router)
     : Process(world, host),
       data_plane_(loop, [&] { return std::make_unique<RouterStream>(world, loop, router); }),
-      service_(loop, transport, data_plane_, world.scenario.get_network(host.node.asn).max_rules) {
+      service_(loop, transport, data_plane_, world.scenario.get_network(host.node.asn).max_rules),
+      registers_(loop, transport, host.disk.events) {
+  registers_.start().map_error([](const Error& error) { throw std::runtime_error(error.message); });
   // As in the daemon, the write is asynchronous, so a kill can lose it.
   service_.attach_decision_storage(
       host.disk.decisions,

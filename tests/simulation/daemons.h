@@ -58,6 +58,7 @@ class EnforcerProcess final : public Process {
  private:
   SocketDataPlane data_plane_;
   EnforcerService service_;
+  RegisterReplica registers_;
 };
 
 }  // namespace bifrost::simulation

@@ -18,6 +18,19 @@ class MemoryEventStorage final : public EventStorage {
     return {};
   }
 
+  Result<std::vector<wire::Register>> read_registers() override {
+    std::vector<wire::Register> entries;
+    for (const auto& [key, entry] : registers) entries.push_back(entry);
+    return entries;
+  }
+
+  Result<> write_registers(const RegisterUpdate& update) override {
+    BIFROST_TRY(write({}));
+    for (const std::string& key : update.erased_keys) registers.erase(key);
+    for (const wire::Register& entry : update.entries) registers[entry.key()] = entry;
+    return {};
+  }
+
   Result<wire::LogCheckpoint> read_checkpoint() override { return checkpoint_; }
 
   Result<> write_checkpoint(const wire::LogCheckpoint& checkpoint) override {
@@ -55,6 +68,7 @@ class MemoryEventStorage final : public EventStorage {
   }
 
   bool is_full = false;
+  std::map<std::string, wire::Register> registers;
 
  private:
   template <typename Iterator>

@@ -51,6 +51,8 @@ void IncidentTest::start_alliance() {
     if (data_plane_traits_.contains(member)) router.data_plane.traits = data_plane_traits_[member];
     traffic_.add_router(member, router.data_plane);
     router.enforcer.emplace(loop_, network_.get_transport(node), router.data_plane, max_rules_);
+    EXPECT_TRUE(
+        router.registers.emplace(loop_, network_.get_transport(node), disks_[node]).start());
     add_node(node);
     for (const Link& link : build_links(member)) {
       if (link.probe) start_probe(link.id.value + '@' + member);

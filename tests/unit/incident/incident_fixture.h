@@ -132,6 +132,7 @@ class IncidentTest : public testing::Test {
   struct Router {
     MemoryDataPlane data_plane;
     std::optional<EnforcerService> enforcer;
+    std::optional<RegisterReplica> registers;
   };
 
   std::vector<Link> build_links(char member) const;
