@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/enum_names.h"
 #include "lease/rule.h"
 
 namespace bifrost {
@@ -13,7 +14,9 @@ constexpr BitRate kMaxLinkCapacity{1e15};
 PrefixSettings read_prefix_settings(const TomlTable& table) {
   PrefixSettings settings{
       .prefix = table.get("prefix", parse_prefix),
-      .exempt_sources = normalize_prefixes(table.get_list("never_limit_sources", parse_prefix))};
+      .exempt_sources = normalize_prefixes(table.get_list("never_limit_sources", parse_prefix)),
+      .mode = table.get_optional("mode", parse_requester_mode),
+      .verdict_policy = table.get_optional("verdict_policy", parse_verdict_policy)};
   settings.clears_exempt_sources =
       table.contains("never_limit_sources") && settings.exempt_sources.empty();
   if (table.contains("capacity_pps")) {

@@ -24,23 +24,32 @@ void widen_prefixes(std::vector<Prefix>& prefixes, size_t max_count) {
   }
 }
 
+// Returns `setting` of the longest entry that contains `destination` and has it.
+template <typename T>
+std::optional<T> find_setting(std::span<const PrefixSettings> entries, const Prefix& destination,
+                              std::optional<T> PrefixSettings::* setting) {
+  const PrefixSettings* longest = nullptr;
+  for (const PrefixSettings& entry : entries) {
+    if (entry.*setting && entry.prefix.contains(destination) &&
+        (longest == nullptr || entry.prefix.length > longest->prefix.length)) {
+      longest = &entry;
+    }
+  }
+  return longest == nullptr ? std::nullopt : longest->*setting;
+}
+
 PrefixSettings collect_prefix_settings(std::span<const PrefixSettings> entries,
                                        const Prefix& destination) {
-  PrefixSettings result{destination};
-  int capacity_length = -1;
-  int link_capacity_length = -1;
+  PrefixSettings result{
+      .prefix = destination,
+      .capacity = find_setting(entries, destination, &PrefixSettings::capacity),
+      .link_capacity = find_setting(entries, destination, &PrefixSettings::link_capacity),
+      .mode = find_setting(entries, destination, &PrefixSettings::mode),
+      .verdict_policy = find_setting(entries, destination, &PrefixSettings::verdict_policy)};
   int sources_length = -1;
   for (const PrefixSettings& entry : entries) {
-    if (!entry.prefix.contains(destination)) continue;
-    if (entry.capacity && entry.prefix.length > capacity_length) {
-      capacity_length = entry.prefix.length;
-      result.capacity = entry.capacity;
-    }
-    if (entry.link_capacity && entry.prefix.length > link_capacity_length) {
-      link_capacity_length = entry.prefix.length;
-      result.link_capacity = entry.link_capacity;
-    }
-    if ((!entry.exempt_sources.empty() || entry.clears_exempt_sources) &&
+    if (entry.prefix.contains(destination) &&
+        (!entry.exempt_sources.empty() || entry.clears_exempt_sources) &&
         entry.prefix.length > sources_length) {
       sources_length = entry.prefix.length;
       result.exempt_sources = entry.exempt_sources;
@@ -59,12 +68,22 @@ PrefixSettings resolve_prefix_settings(std::span<const PrefixSettings> entries,
                                        const Prefix& destination) {
   PrefixSettings result = collect_prefix_settings(entries, destination);
   widen_prefixes(result.exempt_sources, HeaderPattern::kMaxSourceCount);
+  if (!has_uniform_mode(entries, destination) && result.mode != wire::REQUESTER_MODE_OBSERVE)
+    result.mode = wire::REQUESTER_MODE_MANUAL;
   return result;
 }
 
 bool keeps_exempt_sources(std::span<const PrefixSettings> entries, const Prefix& destination) {
   return collect_prefix_settings(entries, destination).exempt_sources.size() <=
          HeaderPattern::kMaxSourceCount;
+}
+
+bool has_uniform_mode(std::span<const PrefixSettings> entries, const Prefix& destination) {
+  const wire::RequesterMode mode = find_setting(entries, destination, &PrefixSettings::mode)
+                                       .value_or(wire::REQUESTER_MODE_AUTOMATIC);
+  return std::ranges::all_of(entries, [&](const PrefixSettings& entry) {
+    return !destination.contains(entry.prefix) || entry.mode.value_or(mode) == mode;
+  });
 }
 
 }  // namespace bifrost

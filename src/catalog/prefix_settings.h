@@ -8,8 +8,11 @@
 #include "common/address.h"
 #include "common/bit_rate.h"
 #include "common/packet_rate.h"
+#include "proto/incident.pb.h"
 
 namespace bifrost {
+
+inline constexpr wire::VerdictPolicy kDefaultVerdictPolicy = wire::VERDICT_POLICY_STRICT;
 
 struct PrefixSettings {
   Prefix prefix;
@@ -17,15 +20,21 @@ struct PrefixSettings {
   std::vector<Prefix> exempt_sources;    // Sorted, disjoint, and of the family of `prefix`.
   bool clears_exempt_sources = false;    // The entry has an empty list instead of none.
   std::optional<BitRate> link_capacity;  // Compare it with compute_line_rate().
+  std::optional<wire::RequesterMode> mode;
+  std::optional<wire::VerdictPolicy> verdict_policy;
 };
 
 // Takes each setting from the longest entry that contains `destination` and sets it. A rule for
 // `destination` also matches the entries inside it, so their exempt sources are added. Beyond
-// HeaderPattern::kMaxSourceCount, the closest ones are replaced by their common prefix.
+// HeaderPattern::kMaxSourceCount, the closest ones are replaced by their common prefix. If one of
+// those entries is not automatic, the mode is at least manual.
 PrefixSettings resolve_prefix_settings(std::span<const PrefixSettings> entries,
                                        const Prefix& destination);
 
 // False if resolve_prefix_settings() must widen the exempt sources for `destination`.
 bool keeps_exempt_sources(std::span<const PrefixSettings> entries, const Prefix& destination);
+
+// False if an entry inside `destination` has another mode than the entries around it.
+bool has_uniform_mode(std::span<const PrefixSettings> entries, const Prefix& destination);
 
 }  // namespace bifrost

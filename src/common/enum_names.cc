@@ -71,12 +71,40 @@ std::string wire::to_string(VerdictReason value) {
   return remove_prefix(VerdictReason_Name(value), "VERDICT_REASON_");
 }
 
+std::string wire::to_string(LimitState value) {
+  return remove_prefix(LimitState_Name(value), "LIMIT_STATE_");
+}
+
+std::string wire::to_string(OverloadCause value) {
+  return remove_prefix(OverloadCause_Name(value), "OVERLOAD_CAUSE_");
+}
+
+std::string wire::to_string(ProposalReason value) {
+  return remove_prefix(ProposalReason_Name(value), "PROPOSAL_REASON_");
+}
+
+std::string wire::to_string(RequesterMode value) {
+  return remove_prefix(RequesterMode_Name(value), "REQUESTER_MODE_");
+}
+
+std::string wire::to_string(VerdictPolicy value) {
+  return remove_prefix(VerdictPolicy_Name(value), "VERDICT_POLICY_");
+}
+
 Result<Direction> parse_direction(std::string_view text) {
   return parse_enum<Direction>(text, "direction", wire::Direction_ARRAYSIZE);
 }
 
 Result<LinkKind> parse_link_kind(std::string_view text) {
   return parse_enum<LinkKind>(text, "link kind", wire::LinkKind_ARRAYSIZE);
+}
+
+Result<wire::RequesterMode> parse_requester_mode(std::string_view text) {
+  return parse_enum<wire::RequesterMode>(text, "requester mode", wire::RequesterMode_ARRAYSIZE);
+}
+
+Result<wire::VerdictPolicy> parse_verdict_policy(std::string_view text) {
+  return parse_enum<wire::VerdictPolicy>(text, "verdict policy", wire::VerdictPolicy_ARRAYSIZE);
 }
 
 Result<Vector> parse_vector(std::string_view text) {

@@ -15,9 +15,14 @@ namespace wire {
 enum FailureReason : int;
 enum GapReason : int;
 enum LeaseState : int;
+enum LimitState : int;
+enum OverloadCause : int;
 enum Placement : int;
+enum ProposalReason : int;
 enum Refusal : int;
+enum RequesterMode : int;
 enum Verdict : int;
+enum VerdictPolicy : int;
 enum VerdictReason : int;
 
 // Each returns "unknown" for a value that this version's schema lacks.
@@ -25,11 +30,16 @@ std::string to_string(Direction value);
 std::string to_string(FailureReason value);
 std::string to_string(GapReason value);
 std::string to_string(LeaseState value);
+std::string to_string(LimitState value);
 std::string to_string(LinkKind value);
+std::string to_string(OverloadCause value);
 std::string to_string(Placement value);
+std::string to_string(ProposalReason value);
 std::string to_string(Refusal value);
+std::string to_string(RequesterMode value);
 std::string to_string(Vector value);
 std::string to_string(Verdict value);
+std::string to_string(VerdictPolicy value);
 std::string to_string(VerdictReason value);
 
 }  // namespace wire
@@ -41,6 +51,8 @@ using wire::Vector;
 // These ignore letter case and accept '-' for '_'.
 Result<Direction> parse_direction(std::string_view text);
 Result<LinkKind> parse_link_kind(std::string_view text);
+Result<wire::RequesterMode> parse_requester_mode(std::string_view text);
 Result<Vector> parse_vector(std::string_view text);
+Result<wire::VerdictPolicy> parse_verdict_policy(std::string_view text);
 
 }  // namespace bifrost

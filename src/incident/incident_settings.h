@@ -62,6 +62,8 @@ struct IncidentSettings {
   std::optional<PacketRate> capacity;
   std::optional<BitRate> link_capacity;  // Compare it with compute_line_rate().
   std::vector<Prefix> exempt_sources;    // Sorted, disjoint, and of the destination's family.
+  wire::RequesterMode mode = wire::REQUESTER_MODE_AUTOMATIC;
+  wire::VerdictPolicy verdict_policy = wire::VERDICT_POLICY_STRICT;
   MemberScope members;
   // True if this replica has a record with the id, whether open or closed.
   std::function<bool(const std::string& id)> is_known_id = [](const auto&) { return false; };

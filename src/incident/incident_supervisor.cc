@@ -455,6 +455,8 @@ IncidentSettings IncidentSupervisor::build_settings(const IncidentRecord& incide
           .capacity = prefix.capacity,
           .link_capacity = prefix.link_capacity,
           .exempt_sources = std::move(prefix.exempt_sources),
+          .mode = prefix.mode.value_or(wire::REQUESTER_MODE_AUTOMATIC),
+          .verdict_policy = prefix.verdict_policy.value_or(kDefaultVerdictPolicy),
           .members = std::move(members),
           .is_known_id = [this](const auto& id) { return catalog_.find_record(id) != nullptr; }};
 }

@@ -63,6 +63,21 @@ TEST(ManagerConfigTest, ReadsPrefixSettings) {
   EXPECT_THAT(get_error_message(entry + long_list + "]"), HasSubstr("the limit is 16"));
 }
 
+TEST(ManagerConfigTest, ResolvesModeAndVerdictPolicyByPrefix) {
+  const std::string entry = "[[prefixes]]\nprefix = '198.18.0.0/22'\n";
+  const auto config = parse_with_suffix(
+      entry + "verdict_policy = 'Gated'\n[[prefixes]]\nprefix = '198.18.0.1'\nmode = 'observe'\n");
+  const auto resolve_settings = [&](std::string_view destination) {
+    return resolve_prefix_settings(config->prefixes, *parse_prefix(destination));
+  };
+  EXPECT_EQ(resolve_settings("198.18.0.1").mode, wire::REQUESTER_MODE_OBSERVE);
+  EXPECT_EQ(resolve_settings("198.18.0.1").verdict_policy, wire::VERDICT_POLICY_GATED);
+  EXPECT_EQ(resolve_settings("198.18.0.2").mode, std::nullopt);
+  // A rule for the prefix would limit the observed host too.
+  EXPECT_EQ(resolve_settings("198.18.0.0/24").mode, wire::REQUESTER_MODE_MANUAL);
+  EXPECT_THAT(get_error_message(entry + "mode = 'auto'"), HasSubstr("automatic, manual, observe"));
+}
+
 TEST(ManagerConfigTest, EmptyExemptionListOverridesShorterPrefix) {
   const auto config = parse_with_suffix(
       "[[prefixes]]\nprefix = '198.18.0.0/24'\nnever_limit_sources = ['192.0.2.0/24']\n"
