@@ -33,7 +33,7 @@ MemberGraph build_graph(const Json& links) {
   for (const Json& link : links) {
     const uint32_t asn = link.at("asn");
     const bool is_inbound = link.at("direction") == "in";
-    if (link.at("kind") != "member") {
+    if (!link.contains("peer_asn")) {
       (is_inbound ? graph[asn].entries : graph[asn].exits).push_back(&link);
       continue;
     }
@@ -110,9 +110,10 @@ class TreeWriter {
     std::vector<Branch> branches;
     branches.reserve(node.entries.size() + node.upstream_hops.size());
     for (const Json* link : node.entries) {
-      branches.push_back({fmt::format("enters on {} link {}", link->at("kind").get<std::string>(),
-                                      describe_link(*link, labels_)),
-                          link->at("match_count")});
+      branches.push_back(
+          {fmt::format("{} on {} link {}", link->at("kind") == "scrubber" ? "returns" : "enters",
+                       link->at("kind").get<std::string>(), describe_link(*link, labels_)),
+           link->at("match_count")});
     }
     for (const auto& [sender, hop] : node.upstream_hops) {
       branches.push_back(describe_hop(asn, sender, hop));

@@ -26,7 +26,7 @@ Json convert_probe(const ProbeView& probe) {
                {"warnings", probe.status.input_warnings()},
                {"inbound_pps", probe.status.inbound_pps()},
                {"outbound_pps", probe.status.outbound_pps()}};
-  if (!probe.link.is_edge()) json["peer_asn"] = probe.link.peer_asn.value;
+  if (probe.link.is_member_link()) json["peer_asn"] = probe.link.peer_asn.value;
   return json;
 }
 

@@ -52,7 +52,7 @@ Result<> check_roster_entry(const ManagerConfig& config, const Roster& roster,
                             config.node.tls.certificate_file.native());
   }
   for (const Link& link : config.links) {
-    if (link.is_edge() || roster.find_member(link.peer_asn) != nullptr) continue;
+    if (!link.is_member_link() || roster.find_member(link.peer_asn) != nullptr) continue;
     fmt::print("warning: link {} has kind \"member\", but the roster does not list {}\n", link.id,
                link.peer_asn);
   }

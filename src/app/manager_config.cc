@@ -46,13 +46,13 @@ Link read_link(const TomlTable& table, Asn local_asn,
             .peer_asn = table.get_optional("peer_asn", parse_asn).value_or(Asn{}),
             .probe = table.get_optional("probe", parse_endpoint),
             .enforcer_name = read_enforcer_name(table, enforcer_names)};
-  if (!link.is_edge()) table.require_key("peer_asn");
-  if (link.is_edge() && table.contains("peer_asn")) {
+  if (link.is_member_link()) table.require_key("peer_asn");
+  if (!link.is_member_link() && table.contains("peer_asn")) {
     table.reject_value("peer_asn", "only a link with kind = \"member\" has a peer_asn");
   }
   if (table.contains("circuit_id")) {
     link.circuit_id = normalize_text(table.get_name("circuit_id"));
-    if (link.is_edge()) {
+    if (!link.is_member_link()) {
       table.reject_value("circuit_id", "only a link with kind = \"member\" has a circuit_id");
     }
   }

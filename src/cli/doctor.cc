@@ -183,6 +183,7 @@ std::vector<Diagnosis> diagnose_status(const Json& status) {
   const bool needs_outbound_limits = status.value("has_unprobed_edge_links", false);
   for (const Json& probe : status.at("probes")) {
     if (status.at("enforcers").empty() || probe.value("has_enforcer", true) ||
+        probe.at("kind") == "scrubber" ||
         (probe.at("kind") == "member" && !needs_outbound_limits)) {
       continue;
     }
@@ -209,7 +210,9 @@ std::vector<Diagnosis> diagnose_trace(const Json& trace, uint32_t local_asn) {
   for (const Json& link : trace.at("links")) {
     if (trace.at("complete") && link.at("direction") == "in" && link.contains("peer_asn") &&
         !has_match(trace, link.at("peer_asn"), "out")) {
-      check.report(Severity::kWarning, "AS{} did not record a packet that it sent to AS{} on {}",
+      check.report(Severity::kWarning,
+                   "AS{} did not record a packet that it sent to AS{} on {}; if other networks "
+                   "share that port, set its kind to \"ixp\"",
                    get_text(link, "peer_asn"), get_text(link, "asn"), get_text(link, "link"));
     }
   }

@@ -122,10 +122,11 @@ void add_member_options(CLI::App& command, Arguments& arguments) {
 void add_link_options(CLI::App& command, LinkSetup& setup) {
   command.add_option("link", setup.link.id.value, "Name of the link")->required();
   add_parsed_option(command, "--kind", "KIND", setup.link.kind, parse_link_kind,
-                    "What is at the far end: member, customer or external")
+                    "What is at the far end: member, customer, external, ixp or scrubber")
       ->required();
-  add_parsed_option(command, "--peer-asn", "ASN", setup.link.peer_asn, parse_asn,
-                    "The member at the far end");
+  add_parsed_option(command, "--peer-asn", "ASN", setup.peer_asns, parse_asn,
+                    "The member at the far end, or the members at an IXP")
+      ->delimiter(',');
   command.add_option("--interface", setup.interface, "Linux interface to capture and limit on");
   auto* probe = add_parsed_option(command, "--probe", "HOST:PORT", setup.link.probe, parse_endpoint,
                                   "The probe's address (default: on the manager's host)");

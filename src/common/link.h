@@ -19,8 +19,12 @@ struct Link {
   std::string circuit_id;         // The name that both ends give a member link; may be empty.
   // The roster version whose installation turned this edge into a member link, or 0.
   uint64_t peer_join_version = 0;
+  Asn owner_asn;  // This member. Set by the probe pool, like `peer_join_version`.
 
-  bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
+  bool is_member_link() const { return kind == wire::LINK_KIND_MEMBER; }
+  bool is_scrubber() const { return kind == wire::LINK_KIND_SCRUBBER; }
+  // True if packets can enter or leave the alliance here. A scrubber is a part of its member.
+  bool is_edge() const { return !is_member_link() && !is_scrubber(); }
 
   // Returns the link as a requester with `roster_version` sees it. One whose roster lacks the peer
   // can neither query it nor order a limit there, so its alliance still ends at this link.

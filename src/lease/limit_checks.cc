@@ -7,17 +7,29 @@
 namespace bifrost {
 namespace {
 
-Result<> check_placement(const Lease& lease, const Link& link, const std::vector<Link>& links) {
+Result<> check_placement(const Lease& lease, const Link& link, const std::vector<Link>& links,
+                         bool accepts_member_links) {
   const bool is_fallback = lease.placement == wire::PLACEMENT_FALLBACK;
+  if (link.is_scrubber())
+    return make_input_error("link {} is a scrubber's, so it hosts no limit", link.id);
   if (lease.match.direction == wire::DIRECTION_IN) {
-    if (is_fallback || link.is_edge()) return {};
-    return make_input_error("link {} is a member link, so it can host only a fallback", link.id);
+    if (is_fallback || link.is_edge() || accepts_member_links) return {};
+    return make_input_error(
+        "link {} is a member link, so it can host only a fallback; if non-members share that port, "
+        "its kind must be \"ixp\"",
+        link.id);
   }
   if (is_fallback) return make_input_error("a fallback must be inbound");
   if (std::ranges::none_of(links, [](const Link& edge) { return edge.is_edge() && !edge.probe; })) {
     return make_input_error("an outbound limit needs a member with unprobed edge links");
   }
   return {};
+}
+
+// Only the requester knows that the peer of a member link has not sent the flood.
+bool accepts_member_link_limits(const Lease& lease, const Link& link, const Policy& policy) {
+  return lease.requester == link.owner_asn ||
+         policy.get_requester_policy(lease.requester).allow_fallback;
 }
 
 Result<> check_policy(const Lease& lease, const Link& link, const Policy& policy) {
@@ -61,7 +73,9 @@ std::optional<wire::LeaseStatus> check_limit(const Lease& lease, const Roster& r
                         fmt::format("the member has no probed link {}", lease.match.link));
   }
   const Link view = link->get_requester_view(requester_roster_version);
-  if (const Result<> result = check_placement(lease, view, links); !result) {
+  if (const Result<> result =
+          check_placement(lease, view, links, accepts_member_link_limits(lease, *link, policy));
+      !result) {
     return make_refusal(lease, wire::REFUSAL_FORBIDDEN, result.error().message);
   }
   if (const Result<> result = check_policy(lease, *link, policy); !result) {
@@ -74,7 +88,7 @@ std::optional<wire::LeaseStatus> check_new_limit(const Lease& lease, const std::
                                                  const Policy& policy) {
   const auto link = std::ranges::find(links, lease.match.link, &Link::id);
   if (link == links.end() || link->is_edge() || lease.match.direction != wire::DIRECTION_IN ||
-      policy.get_requester_policy(lease.requester).allow_fallback) {
+      accepts_member_link_limits(lease, *link, policy)) {
     return std::nullopt;
   }
   return make_refusal(lease, wire::REFUSAL_POLICY,

@@ -50,7 +50,8 @@ bool LimitRequestHandler::place_limits(const IncomingRequest& request, const Lin
   const uint64_t roster_version = request.request->roster_version();
   const auto result =
       std::ranges::find(response.results(), wire::DIRECTION_IN, &wire::DirectionResult::direction);
-  if (!query.has_limit_request() || !query.has_watch() ||
+  // Only the requester knows whether another member sent the samples to an IXP port.
+  if (!query.has_limit_request() || !query.has_watch() || link.kind == wire::LINK_KIND_IXP ||
       !link.get_requester_view(roster_version).is_edge() || result == response.results().end() ||
       result->matches().empty()) {
     return false;

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "common/link_result.h"
 #include "packet/sample_batch.h"
 
 namespace bifrost {
@@ -38,9 +39,12 @@ Result<> OutcomeBuilder::add_answer(Asn responder, const wire::QueryAnswer& answ
   size_t match_count = 0;
   for (const wire::LinkResult& link : answer.links()) {
     for (const wire::DirectionResult& result : link.results()) {
-      matches.emplace_back(
-          TraceMatch{responder, {link.link()}, result.direction(), link.kind(), {link.peer_asn()}},
-          get_matched_indexes(result, sample_count));
+      matches.emplace_back(TraceMatch{responder,
+                                      {link.link()},
+                                      result.direction(),
+                                      get_link_kind(link),
+                                      get_peer_asn(link)},
+                           get_matched_indexes(result, sample_count));
       false_match_rates_[matches.back().first] = result.expected_false_matches() / sample_count;
       match_count += matches.back().second.size();
       if (match_count > max_match_count) {

@@ -264,7 +264,8 @@ void ProbePool::update_link_kinds() {
   const auto roster = roster_.get();
   for (size_t index = 0; index < links_.size(); ++index) {
     const Link& configured = configured_links_[index];
-    if (configured.is_edge()) continue;
+    links_[index].owner_asn = transport_.get_local_node().asn;
+    if (!configured.is_member_link()) continue;
     const bool is_member = roster->find_member(configured.peer_asn) != nullptr;
     uint64_t& join_version = links_[index].peer_join_version;
     if (join_version == 0) join_version = roster_.get_stored_join_version(configured.peer_asn);

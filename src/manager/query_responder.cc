@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/link_result.h"
 #include "common/metrics.h"
 #include "packet/sample_batch.h"
 #include "trace/validation.h"
@@ -87,9 +88,7 @@ void add_link_result(const IncomingRequest& request, const Link& link,
   if (response.results().empty()) return;
   wire::LinkResult& result = *answer.add_links();
   result.set_link(link.id.value);
-  const Link view = link.get_requester_view(request.request->roster_version());
-  result.set_kind(view.kind);
-  result.set_peer_asn(view.peer_asn.value);
+  set_link_kind(link.get_requester_view(request.request->roster_version()), result);
   *result.mutable_results() = std::move(*response.mutable_results());
   if (request.on_link_result) request.on_link_result(result);
 }
@@ -98,7 +97,7 @@ void add_link_result(const IncomingRequest& request, const Link& link,
 std::vector<wire::ParallelLink> list_parallel_links(const std::vector<Link>& links) {
   std::map<Asn, std::vector<const Link*>> links_by_peer;
   for (const Link& link : links) {
-    if (!link.is_edge()) links_by_peer[link.peer_asn].push_back(&link);
+    if (link.is_member_link()) links_by_peer[link.peer_asn].push_back(&link);
   }
   std::vector<wire::ParallelLink> messages;
   for (const auto& [peer, peer_links] : links_by_peer) {
@@ -115,11 +114,9 @@ std::vector<wire::ParallelLink> list_parallel_links(const std::vector<Link>& lin
 }
 
 void add_unprobed_link(const Link& link, wire::QueryAnswer& answer) {
-  if (link.is_edge()) {
-    answer.set_has_unprobed_edge_links(true);
-  } else {
-    answer.add_unprobed_peer_asns(link.peer_asn.value);
-  }
+  if (link.is_edge()) answer.set_has_unprobed_edge_links(true);
+  if (link.kind == wire::LINK_KIND_IXP) answer.set_has_unprobed_ixp_links(true);
+  if (link.is_member_link()) answer.add_unprobed_peer_asns(link.peer_asn.value);
 }
 
 }  // namespace

@@ -52,10 +52,14 @@ Result<uint16_t> check_existing_links(const path& config_file, const Link& link)
 Result<> validate_link(const LinkSetup& setup, Asn local_asn) {
   const Link& link = setup.link;
   BIFROST_TRY(validate_name(link.id.value));
-  if (link.is_edge() != (link.peer_asn == Asn())) {
-    return make_input_error("--peer-asn is required with --kind member, and valid only with it");
+  if (link.is_member_link() && setup.peer_asns.size() != 1) {
+    return make_input_error("exactly one --peer-asn is required with --kind member");
   }
-  if (link.peer_asn == local_asn) return make_input_error("--peer-asn is this member's own ASN");
+  if (!link.is_member_link() && link.kind != wire::LINK_KIND_IXP && !setup.peer_asns.empty()) {
+    return make_input_error("--peer-asn is valid only with --kind member or ixp");
+  }
+  if (std::ranges::count(setup.peer_asns, local_asn) > 0)
+    return make_input_error("--peer-asn is this member's own ASN");
   if (!setup.is_unprobed && setup.interface.empty() && !setup.feed_in) {
     return make_input_error("expected --interface, --feed-in with --feed-out, or --unprobed");
   }
@@ -118,6 +122,7 @@ Result<FileChanges> add_link(const path& directory, LinkSetup setup) {
   BIFROST_ASSIGN(Member member, read_member_file(directory / kMemberFile));
   BIFROST_TRY(validate_link(setup, member.asn));
   Link& link = setup.link;
+  if (link.is_member_link()) link.peer_asn = setup.peer_asns.front();
   BIFROST_ASSIGN(
       const uint16_t free_port,
       check_existing_links(directory / get_manager_config_file(member.managers[0].name), link));
@@ -127,16 +132,20 @@ Result<FileChanges> add_link(const path& directory, LinkSetup setup) {
     BIFROST_ASSIGN(link.probe, choose_address(member, link.probe, Role::kProbe, free_port));
     BIFROST_TRY(add_probe(directory, member.asn, setup, changes));
   }
-  BIFROST_ASSIGN(link.enforcer_name, add_link_to_enforcer(directory, setup, changes));
+  if (!link.is_scrubber()) {
+    BIFROST_ASSIGN(link.enforcer_name, add_link_to_enforcer(directory, setup, changes));
+  }
   for (const ManagerAddress& manager : member.managers) {
     BIFROST_ASSIGN(
         changes.emplace_back(),
         append_toml(directory / get_manager_config_file(manager.name), format_manager_link(link)));
   }
-  if (!link.is_edge() && std::ranges::count(member.neighbors, link.peer_asn) == 0) {
-    member.neighbors.push_back(link.peer_asn);
-    changes.push_back(format_member_file(directory, member));
+  const size_t neighbor_count = member.neighbors.size();
+  for (const Asn peer : setup.peer_asns) {
+    if (std::ranges::count(member.neighbors, peer) == 0) member.neighbors.push_back(peer);
   }
+  if (member.neighbors.size() > neighbor_count)
+    changes.push_back(format_member_file(directory, member));
   return changes;
 }
 

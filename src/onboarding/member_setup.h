@@ -17,7 +17,8 @@ struct MemberSetup {
 };
 
 struct LinkSetup {
-  Link link;  // Without link.probe, the probe runs on the only manager's host.
+  Link link;                   // Without link.probe, the probe runs on the only manager's host.
+  std::vector<Asn> peer_asns;  // The far end of a member link, or the members at an IXP.
   bool is_unprobed = false;
   std::string interface;  // For nftables, and for capture unless there are feeds.
   std::optional<Endpoint> feed_in;
@@ -28,7 +29,7 @@ struct LinkSetup {
 Result<FileChanges> initialize_member(const std::filesystem::path& directory,
                                       const MemberSetup& setup);
 
-// Adds the link to the managers' and the enforcer's configuration and its far end to the member
+// Adds the link to the managers' and the enforcer's configuration and its peers to the member
 // file, and creates its probe's configuration and certificate.
 Result<FileChanges> add_link(const std::filesystem::path& directory, LinkSetup setup);
 

@@ -1,5 +1,6 @@
 #include "trace/match_forwarder.h"
 
+#include "common/link_result.h"
 #include "common/metrics.h"
 #include "packet/sample_batch.h"
 
@@ -18,7 +19,7 @@ constexpr size_t kMaxForwardedRequestCount = 16384;
 }  // namespace
 
 bool leads_to_source(const wire::LinkResult& link, size_t sample_count) {
-  if (link.kind() != wire::LINK_KIND_MEMBER) return false;
+  if (get_link_kind(link) != wire::LINK_KIND_MEMBER) return false;
   const auto count_samples = [&](const wire::IndexSet& samples) {
     return decode_index_set(samples, sample_count).value_or(std::vector<uint32_t>()).size();
   };
