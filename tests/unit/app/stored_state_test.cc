@@ -1,10 +1,13 @@
 // State that earlier releases wrote must open whole. Never regenerate the files in state-*/.
-// Each set comes from a lab member with two replicas, whose manager was killed, so its events are
-// in the WAL.
+// Each set comes from a lab member with two replicas, whose manager was killed. Up to 0.4.0 its
+// events are in the WAL.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "api/json.h"
 #include "app/decision_file.h"
+#include "app/drop_counter_file.h"
+#include "common/files.h"
 #include "lease/lease_table.h"
 #include "manager/manager.h"
 #include "store/sqlite_storage.h"
@@ -178,6 +181,78 @@ TEST_F(Release030StateTest, AuditRecordsAndRevocationAreKept) {
   EXPECT_EQ(count_audit_records(), 20);
   EXPECT_EQ(list_ended_lease_states()[kRevokedLeaseId], wire::LEASE_STATE_REVOKED);
   EXPECT_EQ(read_lease_verdicts()[kRevokedLeaseId], LeaseVerdict::kRevoked);
+}
+
+// The policy was manual. The member has an incident with a pinned link and an updated rate, a
+// closed one, two that a wider alert merged after a lift, and an aggregate of 16 hosts. The
+// operator approved and revoked leases at both replicas, and lifted one revocation. api.json has
+// what that release's API returned.
+class RecentStateTest : public testing::WithParamInterface<std::string>, public StoredStateTest {
+ protected:
+  RecentStateTest() : StoredStateTest(GetParam()) {}
+
+  const Json expected_ = Json::parse(read_file(directory_.get_path() / "api.json").value());
+};
+
+TEST_P(RecentStateTest, EveryIdentifierResolvesWithItsSettings) {
+  const std::vector<IncidentView> views = start_manager().get_incidents().list_incidents();
+  for (Json incident : expected_.at("incidents")) {
+    SCOPED_TRACE(incident.dump());
+    // Release 0.4.0 stored the settings of merged incidents, but its API omitted them.
+    if (GetParam() == "0.4.0" && incident.at("destination") == "198.18.2.0/30") {
+      incident["overrides"] = Json::parse(R"([{"link": "a-edge", "rate_pps": null}])");
+      incident["tolerated_pps"] = 11 + 12;
+    }
+    if (incident.at("destination") == "198.18.1.0/28") incident["tolerated_pps"] = 16 * 2;
+    const auto view =
+        std::ranges::find(views, incident.at("id").get<std::string>(), &IncidentView::id);
+    ASSERT_NE(view, views.end());
+    EXPECT_EQ(view->is_open(), incident.at("state") == "open");
+    EXPECT_EQ(to_string(view->filter.destination), incident.at("destination").get<std::string>());
+    EXPECT_THAT(view->merged_ids, testing::UnorderedElementsAreArray(
+                                      incident.at("merged_ids").get<std::vector<std::string>>()));
+    ASSERT_EQ(view->link_overrides.size(), incident.at("overrides").size());
+    for (const Json& link_override : incident.at("overrides")) {
+      const Json& rate = link_override.at("rate_pps");
+      EXPECT_EQ(view->link_overrides[0].link(), link_override.at("link").get<std::string>());
+      EXPECT_EQ(view->link_overrides[0].rate_pps(), rate.is_null() ? 0 : rate.get<double>());
+    }
+    if (view->is_open()) {
+      EXPECT_EQ(view->findings.tolerated_pps(), incident.at("tolerated_pps").get<double>());
+    }
+  }
+  EXPECT_EQ(views.size(), 5);
+}
+
+TEST_P(RecentStateTest, AuditRecordsAndDecisionsAreKept) {
+  start_manager();
+  size_t event_count = 0;
+  ASSERT_TRUE(storage_->scan_after(0, [&](const wire::Event&) { return ++event_count > 0; }));
+  EXPECT_EQ(event_count, GetParam() == "0.4.0" ? 90 : 133);
+  auto states = list_ended_lease_states();
+  auto verdicts = read_lease_verdicts();
+  std::map<std::string, int> counts;
+  for (const Json& lease : expected_.at("leases")) {
+    const std::string id = lease.at("id");
+    ++counts[lease.at("state")];
+    if (lease.at("state") == "active") {
+      EXPECT_EQ(verdicts[id], LeaseVerdict::kApproved);
+    } else if (lease.at("state") == "revoked") {
+      EXPECT_EQ(states[id], wire::LEASE_STATE_REVOKED);
+      EXPECT_TRUE(!verdicts.contains(id) || verdicts[id] == LeaseVerdict::kRevoked);
+    }
+  }
+  EXPECT_EQ(counts["active"], 2);
+  EXPECT_EQ(std::ranges::count(verdicts | std::views::values, LeaseVerdict::kRevoked), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, RecentStateTest, testing::Values("0.4.0", "3ceab89"));
+
+TEST(StoredDropCounterTest, OpensTheFileOf3ceab89) {
+  const wire::StoredDropCounters stored =
+      DropCounterFile("tests/unit/app/state-3ceab89/drop_counters").read_counters();
+  ASSERT_EQ(stored.counters_size(), 2);
+  EXPECT_GT(stored.counters().at("ac022b04f1e363fef467").listed_count(), 10'000);
 }
 
 }  // namespace
