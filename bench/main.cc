@@ -4,6 +4,7 @@
 #include "bench/alternatives/decision.h"
 #include "bench/alternatives/filters.h"
 #include "bench/clients/clients.h"
+#include "bench/congestion.h"
 #include "bench/data_plane.h"
 #include "bench/history.h"
 #include "bench/incident.h"
@@ -25,6 +26,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   bifrost::bench::add_incident_benchmark(app);
   bifrost::bench::add_clients_benchmark(app);
+  bifrost::bench::add_congestion_benchmark(app);
   bifrost::bench::add_data_plane_benchmark(app);
   bifrost::bench::add_ingest_benchmark(app);
   bifrost::bench::add_probe_benchmark(app);

@@ -72,7 +72,7 @@ struct PeerReport {
 
 class Transport {
  public:
-  // The handler may move from `message`. `sender` is connected during the call.
+  // The handler may move from `message`. `sender` is connected during the call, if only one way.
   using MessageHandler = std::function<void(const NodeId& sender, wire::Envelope& message)>;
   using ConnectionHandler = std::function<void(const NodeId& peer, bool is_connected)>;
 
@@ -88,6 +88,16 @@ class Transport {
 
   // Returns nullopt when `peer` is not connected.
   virtual std::optional<PeerStatus> get_peer_status(const NodeId& peer) const = 0;
+
+  // A connection to another member's manager that misses its heartbeats is reported as ended, but
+  // may still work in one direction. Until a new one replaces it, it carries Delegations.
+  // send_one_way() returns false, and get_one_way_status() nullopt, without such a connection.
+  virtual bool send_one_way(const NodeId& /*peer*/, const wire::Envelope& /*message*/) {
+    return false;
+  }
+  virtual std::optional<PeerStatus> get_one_way_status(const NodeId& /*peer*/) const {
+    return std::nullopt;
+  }
 
   // For diagnosis only; protocol logic does not use these.
   virtual std::vector<PeerReport> list_peers() const { return {}; }

@@ -13,6 +13,8 @@ constexpr size_t kMaxQueuedBytes = 32 << 20;
 
 // The signed 32 bytes cannot be confused with a TLS handshake signature's input, which is longer.
 constexpr std::string_view kUpdateExporterLabel = "EXPORTER-bifrost-certificate-update";
+constexpr std::string_view kConnectionIdExporterLabel = "EXPORTER-bifrost-connection-id";
+constexpr uint32_t kFirstDatagramRevision = 2;
 // Verifying an update costs as much as a handshake, so their rate is limited.
 constexpr Duration kMinUpdateInterval = 100ms;
 constexpr int kMaxUpdateBurstCount = 10;
@@ -20,7 +22,8 @@ constexpr int kMaxUpdateBurstCount = 10;
 }  // namespace
 
 PeerConnection::PeerConnection(EventLoop& loop, Owner& owner, SSL_CTX& context,
-                               std::unique_ptr<TcpStream> stream, std::optional<NodeId> dialed_node)
+                               std::unique_ptr<PeerStream> stream,
+                               std::optional<NodeId> dialed_node)
     : loop_(loop),
       owner_(owner),
       dialed_node_(std::move(dialed_node)),
@@ -33,13 +36,10 @@ PeerConnection::PeerConnection(EventLoop& loop, Owner& owner, SSL_CTX& context,
 void PeerConnection::start() {
   schedule_close(kHandshakeTimeout,
                  fmt::format("no handshake within {} s", kHandshakeTimeout / 1s));
-  stream_->start({.on_connected = [this] { receive_ciphertext({}); },
-                  .on_data =
-                      [this](std::string_view ciphertext) {
-                        receive_ciphertext(ciphertext);
-                        return ciphertext.size();
-                      },
-                  .on_closed = [this](const Error& error) { close(error.message); }});
+  stream_->start(
+      {.on_connected = [this] { receive_ciphertext({}); },
+       .on_data = [this](std::string_view ciphertext) { receive_ciphertext(ciphertext); },
+       .on_closed = [this](const Error& error) { close(error.message); }});
 }
 
 void PeerConnection::close(const std::string& cause) {
@@ -122,6 +122,7 @@ void PeerConnection::receive_ciphertext(std::string_view ciphertext) {
   Result<> result = session_.decrypt(ciphertext, received_frames_);
   write_ciphertext();  // Handshake messages, or the alert that explains a failure.
   if (result && session_.is_established()) {
+    stream_->set_authenticated();
     if (!was_established && dialed_node_) send_heartbeat(true);
     result = process_frames();
   }
@@ -163,11 +164,21 @@ Result<> PeerConnection::process_heartbeat(std::string_view payload) {
   BIFROST_ASSIGN(const bool is_round_trip, peer_clock_.add_heartbeat(heartbeat, loop_.now()));
   peer_protocol_revision_ = heartbeat.protocol_revision();
   peer_scheduling_delay_ = std::chrono::milliseconds(heartbeat.scheduling_delay_ms());
+  if (peer_protocol_revision_ >= kFirstDatagramRevision) BIFROST_TRY(enable_datagrams());
   if (heartbeat.expects_reply()) send_heartbeat(!peer_clock_.has_estimate());
   if (is_round_trip) {
     close_timer_.cancel();
     owner_.handle_round_trip(*this);
   }
+  return {};
+}
+
+Result<> PeerConnection::enable_datagrams() {
+  if (!stream_->can_enable_datagrams()) return {};
+  const auto address = owner_.find_datagram_address(*this, stream_->get_tcp_peer());
+  if (!address) return {};
+  BIFROST_ASSIGN(const std::string secret, session_.export_secret(kConnectionIdExporterLabel));
+  stream_->enable_datagrams(*address, secret.substr(0, kConnectionIdBytes));
   return {};
 }
 

@@ -1,4 +1,4 @@
-// One TCP connection between two nodes: the TLS handshake, then a heartbeat exchange that measures
+// One connection between two nodes: the TLS handshake, then a heartbeat exchange that measures
 // the peer's clock, then framed messages. Its owner decides whom to accept and when to send
 // heartbeats.
 #pragma once
@@ -9,7 +9,7 @@
 
 #include "rpc/frame.h"
 #include "rpc/peer_clock.h"
-#include "rpc/tcp.h"
+#include "rpc/peer_stream.h"
 #include "rpc/tls_session.h"
 #include "rpc/trust_store.h"
 
@@ -22,6 +22,10 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
    public:
     virtual Result<PeerIdentity> authenticate_peer(const PeerConnection& connection,
                                                    X509& certificate) = 0;
+    // Returns the UDP address of the authenticated peer whose TCP socket has the address
+    // `tcp_peer`.
+    virtual std::optional<SocketAddress> find_datagram_address(const PeerConnection& connection,
+                                                               const Endpoint& tcp_peer) const = 0;
     // A heartbeat has completed a round trip. The first call precedes all messages.
     virtual void handle_round_trip(PeerConnection& connection) = 0;
     virtual void handle_message(PeerConnection& connection, wire::Envelope& message) = 0;
@@ -35,8 +39,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   };
 
   // `dialed_node` is absent for an accepted stream.
-  PeerConnection(EventLoop& loop, Owner& owner, SSL_CTX& context, std::unique_ptr<TcpStream> stream,
-                 std::optional<NodeId> dialed_node);
+  PeerConnection(EventLoop& loop, Owner& owner, SSL_CTX& context,
+                 std::unique_ptr<PeerStream> stream, std::optional<NodeId> dialed_node);
 
   void start();
   void close(const std::string& cause);
@@ -61,6 +65,8 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   bool is_queue_full() const;
   Duration get_ping_age() const { return ping_time_ ? loop_.now() - *ping_time_ : 0s; }
   bool is_closed() const { return !stream_; }
+  bool has_datagrams() const { return stream_ && stream_->has_datagrams(); }
+  bool needs_replacement() const { return stream_ && stream_->needs_new_connection(); }
   bool uses_context(const SSL_CTX& context) const { return session_.uses_context(context); }
   const std::optional<NodeId>& get_dialed_node() const { return dialed_node_; }
 
@@ -78,6 +84,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   Result<> process_frames();
   Result<> process_frame(const Frame& frame);
   Result<> process_heartbeat(std::string_view payload);
+  Result<> enable_datagrams();
   Result<> process_certificate_update(std::string_view payload);
   Result<> process_revocation_list(std::string_view payload);
   Result<> process_envelope(std::string_view payload);
@@ -87,7 +94,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   EventLoop& loop_;
   Owner& owner_;
   const std::optional<NodeId> dialed_node_;
-  std::unique_ptr<TcpStream> stream_;  // Null once closed.
+  std::unique_ptr<PeerStream> stream_;  // Null once closed.
   TlsSession session_;
   PeerIdentity peer_;
   X509Pointer pending_certificate_;

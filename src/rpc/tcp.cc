@@ -1,5 +1,6 @@
 #include "rpc/tcp.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
@@ -108,6 +109,19 @@ class StreamState : public std::enable_shared_from_this<StreamState> {
   }
 
   size_t get_queued_bytes() const { return output_.size() - output_offset_; }
+
+  TcpStream::SendProgress get_send_progress() {
+    int kernel_bytes = 0;
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (is_connected_) {
+      ioctl(socket_.native_handle(), SIOCOUTQ, &kernel_bytes);
+      getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    }
+    return {get_queued_bytes() + kernel_bytes, info.tcpi_unacked > 0, info.tcpi_total_retrans,
+            1us * info.tcpi_rtt};
+  }
+
   const Socket& get_socket() const { return socket_; }
 
  private:
@@ -121,9 +135,9 @@ class StreamState : public std::enable_shared_from_this<StreamState> {
     close();
     if (!handlers_.on_closed) return;
     handlers_.on_closed(
-        {ErrorCode::kUnavailable, error == asio::error::eof
-                                      ? "connection closed by the peer"
-                                      : fmt::format("cannot {}: {}", operation, error.message())});
+        {error == asio::error::timed_out ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+         error == asio::error::eof ? "connection closed by the peer"
+                                   : fmt::format("cannot {}: {}", operation, error.message())});
   }
 
   void resolve_target() {
@@ -249,6 +263,7 @@ class AsioStream final : public TcpStream {
   void start(Handlers handlers) override { state_->start(std::move(handlers)); }
   void write(std::string_view bytes) override { state_->write(bytes); }
   size_t get_queued_bytes() const override { return state_->get_queued_bytes(); }
+  SendProgress get_send_progress() const override { return state_->get_send_progress(); }
   void set_reading_paused(bool is_paused) override { state_->set_reading_paused(is_paused); }
 
   Endpoint get_local_endpoint() const override {

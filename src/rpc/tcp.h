@@ -23,8 +23,16 @@ class TcpStream {
     // Receives all unconsumed input, and returns how many leading bytes it consumed. The rest is
     // passed again with the next input, so the handler must bound its message size.
     std::function<size_t(std::string_view input)> on_data;
-    std::function<void()> on_drained;             // Queued output has all been written.
-    std::function<void(const Error&)> on_closed;  // Also for a failed connect. The last call.
+    std::function<void()> on_drained;  // Queued output has all been written.
+    // Also for a failed connect. The last call. The code is kTimeout if the peer was silent.
+    std::function<void(const Error&)> on_closed;
+  };
+
+  struct SendProgress {
+    uint64_t undelivered_bytes = 0;  // Written, but not acknowledged by the peer's kernel.
+    bool has_segments_in_flight = false;
+    uint32_t retransmission_count = 0;  // Since the connection began.
+    Duration round_trip{};
   };
 
   virtual ~TcpStream() = default;
@@ -36,6 +44,7 @@ class TcpStream {
   // caller bounds the queue with get_queued_bytes(). Destruction discards queued output.
   virtual void write(std::string_view bytes) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  virtual SendProgress get_send_progress() const { return {get_queued_bytes()}; }
 
   // For backpressure.
   virtual void set_reading_paused(bool is_paused) = 0;

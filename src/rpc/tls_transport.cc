@@ -8,7 +8,7 @@
 #include "common/log_throttle.h"
 #include "rpc/handshake_limiter.h"
 #include "rpc/host_resolver.h"
-#include "rpc/peer_connection.h"
+#include "rpc/peer_dialer.h"
 #include "rpc/transport_metrics.h"
 
 namespace bifrost {
@@ -26,8 +26,8 @@ constexpr Duration kDefaultDisconnectDelay = 60s;
 // This many peers get their heartbeats in the same tick, so that their replies share a wakeup.
 constexpr int kHeartbeatGroupSize = 16;
 constexpr Duration kMaxRoundTripAllowance = 1s;
-constexpr Duration kMinRedialDelay = 20ms;
-constexpr Duration kMaxRedialDelay = 1s;
+// Clocks drift apart without heartbeats.
+constexpr Duration kMaxOneWayDuration = 15min;
 constexpr Duration kWarningInterval = 5s;
 // A peer ignores a list that arrives before the roster with its CA.
 constexpr Duration kRevocationResendInterval = 30s;
@@ -49,9 +49,9 @@ using ConnectionPointer = std::shared_ptr<PeerConnection>;
 struct Peer {
   std::optional<Endpoint> address;  // Absent for a manager accepted by a probe or an enforcer.
   ConnectionPointer connection;     // Established.
-  ConnectionPointer dial_attempt;
-  Timer redial_timer;
-  Duration redial_delay = kMinRedialDelay;
+  // Has missed its heartbeats, but may still work in one direction. Only without `connection`.
+  ConnectionPointer one_way_connection;
+  std::unique_ptr<PeerDialer> dialer;  // Null if the peer dials.
   Duration last_round_trip_run_time{};
   std::optional<TimePoint> last_reply_time;
   int64_t heartbeat_phase = 0;
@@ -72,26 +72,35 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
 
   Result<> start_listening(const Endpoint& endpoint) {
     BIFROST_ASSIGN(listener_, listen_tcp(loop_, endpoint, [this](auto stream) {
-                     accept_stream(std::move(stream));
+                     accept_tcp_stream(std::move(stream));
                    }));
+    if (is_manager()) {
+      const auto bind_socket =
+          std::bind_front(bind_udp, std::ref(loop_), listener_->get_endpoint());
+      BIFROST_ASSIGN(
+          datagram_port_,
+          DatagramPort::create(loop_, bind_socket,
+                               std::bind_front(&TlsTransportImpl::accept_datagram_stream, this)));
+    }
     run_tick();
     return {};
   }
 
   bool send(const NodeId& node, const wire::Envelope& message) override {
     const auto peer = peers_.find(node);
-    if (peer == peers_.end() || !peer->second.connection) return false;
-    PeerConnection& connection = *peer->second.connection;
-    if (!has_queue_capacity(connection) || !connection.queue_message(message)) {
-      metrics_.refused_sends.Increment();
-      log_throttled_warning(fmt::format("cannot send {} bytes to {} with {} bytes queued",
-                                        message.ByteSizeLong(), node,
-                                        connection.get_queued_bytes()));
-      return false;
-    }
-    metrics_.sent_messages.Increment();
-    request_flush(peer->second.connection);
-    return true;
+    return peer != peers_.end() && send_message(peer->second.connection, message);
+  }
+
+  bool send_one_way(const NodeId& node, const wire::Envelope& message) override {
+    const auto peer = peers_.find(node);
+    return peer != peers_.end() && send_message(peer->second.one_way_connection, message);
+  }
+
+  std::optional<PeerStatus> get_one_way_status(const NodeId& node) const override {
+    const auto peer = peers_.find(node);
+    if (peer == peers_.end() || !peer->second.one_way_connection) return std::nullopt;
+    return peer->second.one_way_connection->get_peer_clock().get_estimate(loop_.now(),
+                                                                          loop_.wall_now());
   }
 
   void send_ping(const NodeId& node) override {
@@ -121,7 +130,10 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
       Peer& peer = peers_[node];
       peer.address = address;
       if (!is_dialed(node)) hosts.push_back(address.host);
-      if (is_dialed(node) && !peer.connection && !peer.dial_attempt) dial_peer(node);
+      if (!is_dialed(node)) continue;
+      if (!peer.dialer) peer.dialer = create_dialer(node);
+      peer.dialer->set_address(address);
+      if (!peer.connection) peer.dialer->dial_peer();
     }
     inbound_host_resolver_.set_hosts(std::move(hosts));
     std::erase_if(peers_, [](const auto& entry) {
@@ -193,6 +205,36 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   WallTime get_certificate_expiry() const override { return own_chain_.expiry_time; }
 
  private:
+  bool send_message(const ConnectionPointer& connection, const wire::Envelope& message) {
+    if (!connection) return false;
+    if (!has_queue_capacity(*connection) || !connection->queue_message(message)) {
+      metrics_.refused_sends.Increment();
+      log_throttled_warning(fmt::format("cannot send {} bytes to {} with {} bytes queued",
+                                        message.ByteSizeLong(), connection->get_peer().node,
+                                        connection->get_queued_bytes()));
+      return false;
+    }
+    metrics_.sent_messages.Increment();
+    request_flush(connection);
+    return true;
+  }
+
+  // A peer must not direct datagrams at another host, so it has no say in this.
+  std::optional<SocketAddress> find_datagram_address(const PeerConnection& connection,
+                                                     const Endpoint& tcp_peer) const override {
+    const auto peer = peers_.find(connection.get_peer().node);
+    if (peer == peers_.end() || !peer->second.address) return std::nullopt;
+    auto address = parse_address(peer->second.address->host);
+    if (!address) address = parse_peer_address(tcp_peer.host);
+    if (!address) return std::nullopt;
+    return SocketAddress{*address, peer->second.address->port};
+  }
+
+  bool is_one_way(const PeerConnection& connection) const {
+    const auto peer = peers_.find(connection.get_peer().node);
+    return peer != peers_.end() && peer->second.one_way_connection.get() == &connection;
+  }
+
   Result<PeerIdentity> authenticate_peer(const PeerConnection& connection,
                                          X509& certificate) override {
     Result<PeerIdentity> identity = trust_store_.verify_identity(certificate, loop_.wall_now());
@@ -208,7 +250,12 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
         peer != peers_.end() && peer->second.connection.get() == &connection) {
       peer->second.last_round_trip_run_time = get_run_time(loop_.now());
       peer->second.last_reply_time = loop_.now();
-      peer->second.redial_delay = kMinRedialDelay;
+      if (!peer->second.dialer) return;
+      peer->second.dialer->reset_backoff();
+      if (connection.needs_replacement()) peer->second.dialer->dial_replacement();
+    } else if (is_one_way(connection)) {
+      // The peer may not have noticed the disconnection, and this end has discarded its messages.
+      connection.close("the peer is reachable again");
     } else {
       establish_connection(connection);
     }
@@ -216,6 +263,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
 
   void handle_message(PeerConnection& connection, wire::Envelope& message) override {
     metrics_.received_messages.Increment();
+    if (!message.has_delegation() && is_one_way(connection)) return;
     if (dispatch_message(connection.get_peer().node, message)) return;
     metrics_.unauthorized_messages.Increment();
     log_throttled_warning(fmt::format("{} is not authorized to send message type {}",
@@ -256,20 +304,42 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     }
     const NodeId node = connection.get_dialed_node().value_or(connection.get_peer().node);
     Peer& peer = peers_.at(node);
-    const bool was_established = peer.connection != nullptr;
-    (was_established ? metrics_.disconnections : metrics_.failed_handshakes).Increment();
-    if (was_established || cause != peer.last_error) {
-      spdlog::warn("{} {}: {}", was_established ? "disconnected from" : "no connection to", node,
-                   cause);
+    if (peer.one_way_connection.get() == &connection) {
+      peer.one_way_connection = nullptr;
+    } else if (peer.connection.get() == &connection) {
+      disconnect_peer(node, cause);
+    } else if (peer.dialer->remove_attempt(connection)) {
+      metrics_.failed_handshakes.Increment();
+      if (peer.connection) return;
+      if (cause != peer.last_error) spdlog::warn("no connection to {}: {}", node, cause);
+      peer.last_error = cause;
+      peer.dialer->schedule_redial();
     }
-    peer.connection = peer.dial_attempt = nullptr;
+  }
+
+  void disconnect_peer(const NodeId& node, const std::string& cause) {
+    metrics_.disconnections.Increment();
+    spdlog::warn("disconnected from {}: {}", node, cause);
+    Peer& peer = peers_.at(node);
+    peer.connection = nullptr;
     peer.last_error = cause;
     if (!peer.address) {
       peers_.erase(node);
-    } else if (is_dialed(node)) {
-      schedule_redial(node, peer);
+    } else if (peer.dialer) {
+      peer.dialer->schedule_redial();
     }
-    if (was_established) dispatch_connection_change(node, false);
+    dispatch_connection_change(node, false);
+  }
+
+  // A flood fills only the direction toward its victim, whose orders can still leave.
+  void handle_heartbeat_timeout(const ConnectionPointer& connection) {
+    const NodeId& node = connection->get_peer().node;
+    if (node.asn == get_local_node().asn || !connection->has_datagrams() ||
+        is_one_way(*connection)) {
+      return connection->close("heartbeat timeout");
+    }
+    peers_.at(node).one_way_connection = connection;
+    disconnect_peer(node, "heartbeat timeout");
   }
 
   bool is_manager() const { return get_local_node().role == Role::kManager; }
@@ -318,40 +388,44 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     std::vector<ConnectionPointer> connections;
     for (const auto& [node, peer] : peers_) {
       if (peer.connection) connections.push_back(peer.connection);
+      if (peer.one_way_connection) connections.push_back(peer.one_way_connection);
     }
     return connections;
   }
 
-  ConnectionPointer start_connection(std::unique_ptr<TcpStream> stream,
-                                     std::optional<NodeId> dialed_node) {
+  ConnectionPointer start_connection(std::optional<NodeId> dialed_node,
+                                     std::unique_ptr<PeerStream> stream) {
     auto connection = std::make_shared<PeerConnection>(loop_, *this, *context_, std::move(stream),
                                                        std::move(dialed_node));
     connection->start();
     return connection;
   }
 
-  void dial_peer(const NodeId& node) {
-    Peer& peer = peers_.at(node);
-    peer.redial_timer.cancel();
-    peer.dial_attempt = start_connection(connect_tcp(loop_, *peer.address), node);
+  std::unique_ptr<PeerDialer> create_dialer(const NodeId& node) {
+    return std::make_unique<PeerDialer>(
+        loop_, node.role == Role::kManager ? datagram_port_.get() : nullptr,
+        std::bind_front(&TlsTransportImpl::start_connection, this, node));
   }
 
-  void schedule_redial(const NodeId& node, Peer& peer) {
-    const Duration half_delay = peer.redial_delay / 2;
-    const Duration jitter(loop_.generate_random() % half_delay.count());
-    peer.redial_timer = loop_.schedule(half_delay + jitter, [this, node] { dial_peer(node); });
-    peer.redial_delay = std::min(2 * peer.redial_delay, kMaxRedialDelay);
-  }
-
-  void accept_stream(std::unique_ptr<TcpStream> stream) {
+  void accept_tcp_stream(std::unique_ptr<TcpStream> stream) {
     std::string source_host = stream->get_remote_endpoint().host;
+    accept_stream(std::make_unique<PeerStream>(loop_, std::move(stream), datagram_port_.get()),
+                  std::move(source_host));
+  }
+
+  void accept_datagram_stream(const SocketAddress& source, const std::string& connection_id) {
+    accept_stream(std::make_unique<PeerStream>(loop_, *datagram_port_, source, connection_id),
+                  to_string(source.address));
+  }
+
+  void accept_stream(std::unique_ptr<PeerStream> stream, std::string source_host) {
     if (!handshake_limiter_.admit_handshake(source_host, loop_.now())) {
       metrics_.refused_handshakes.Increment();
       return log_throttled_warning(fmt::format(
           "refused a connection from {}: the handshake rate is at its limit", source_host));
     }
     inbound_handshakes_.push_back(
-        {start_connection(std::move(stream), std::nullopt), std::move(source_host)});
+        {start_connection(std::nullopt, std::move(stream)), std::move(source_host)});
     if (inbound_handshakes_.size() > peers_.size() + kSpareHandshakeCount) evict_handshake();
   }
 
@@ -382,7 +456,8 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     if (close_if_revoked(connection)) return;  // The roster may have changed during the handshake.
     Peer& peer = peers_[node];
     peer.connection = connection.shared_from_this();
-    peer.dial_attempt = nullptr;
+    peer.one_way_connection = nullptr;
+    if (peer.dialer) peer.dialer->cancel_attempts();
     peer.last_round_trip_run_time = get_run_time(loop_.now());
     peer.last_reply_time = loop_.now();
     if (node.role != Role::kManager)
@@ -463,7 +538,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     // Closing runs handlers that may change peers_.
     for (const ConnectionPointer& connection : check_peers()) {
       if (!connection->is_closed() && !close_if_revoked(*connection)) {
-        connection->close("heartbeat timeout");
+        handle_heartbeat_timeout(connection);
       }
     }
     send_heartbeats();
@@ -483,6 +558,11 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     int connected_count = 0;
     int responsive_count = 0;
     for (const auto& [node, peer] : peers_) {
+      if (peer.one_way_connection &&
+          (last_tick_time_ - *peer.last_reply_time > kMaxOneWayDuration ||
+           wall_now > peer.one_way_connection->get_peer().expiry_time)) {
+        failed_connections.push_back(peer.one_way_connection);
+      }
       if (!peer.connection) continue;
       const Duration overdue_time = get_overdue_time(peer, last_tick_time_);
       if (overdue_time > disconnect_delay || wall_now > peer.connection->get_peer().expiry_time) {
@@ -531,6 +611,7 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
   RevocationStore revocations_{loop_};
   TrustStore trust_store_{revocations_};
   std::unique_ptr<TcpListener> listener_;
+  std::unique_ptr<DatagramPort> datagram_port_;  // Of a manager. Outlives the connections.
   HandshakeLimiter handshake_limiter_{loop_.now()};
   HostResolver inbound_host_resolver_{
       loop_, std::bind_front(&HandshakeLimiter::set_peer_hosts, &handshake_limiter_)};

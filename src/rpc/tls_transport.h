@@ -3,6 +3,8 @@
 // A manager dials its probes and enforcers. Of two managers, the one with the lower NodeId dials.
 // A manager accepts only the managers in set_peers(); a probe or an enforcer accepts any manager of
 // its own member. A certificate is valid only under a CA of the member that it names.
+//
+// Between managers, datagrams on the same port number carry the connection while TCP stalls.
 #pragma once
 
 #include <map>

@@ -13,6 +13,11 @@ struct TransportMetrics {
       get_counter("rpc_sent_bytes_total", "TLS bytes sent to other nodes.");
   prometheus::Counter& received_bytes =
       get_counter("rpc_received_bytes_total", "TLS bytes received from other nodes.");
+  prometheus::Counter& sent_datagram_bytes =
+      get_counter("rpc_sent_datagram_bytes_total",
+                  "UDP payload bytes sent to other managers, with all copies.");
+  prometheus::Counter& unmatched_datagrams = get_counter(
+      "rpc_unmatched_datagrams_total", "Datagrams that were malformed or had no connection.");
   prometheus::Counter& writes =
       get_counter("rpc_writes_total", "Socket writes, each with one or more messages.");
   prometheus::Counter& refused_sends = get_counter(

@@ -1,0 +1,109 @@
+#include "rpc/datagram_carrier.h"
+
+namespace bifrost {
+namespace {
+
+// 20 Mbit/s.
+constexpr double kMaxDatagramsPerSecond = 2500;
+constexpr double kMaxDatagramBurstCount = 100;
+// Further copies follow after kSendInterval, so that one full queue does not drop them all.
+constexpr size_t kMaxConsecutiveCopyCount = 8;
+constexpr size_t kMaxReportedRangeCount = 24;
+
+// The padding's tag and length take 3 bytes.
+void pad_datagram(wire::Datagram& datagram) {
+  datagram.clear_padding();
+  datagram.set_padding(std::string(kMaxDatagramBytes - datagram.ByteSizeLong() - 3, '\0'));
+}
+
+}  // namespace
+
+DatagramCarrier::DatagramCarrier(DatagramPort& port, SocketAddress destination,
+                                 std::string connection_id, Phase phase, TimePoint now)
+    : port_(port),
+      destination_(destination),
+      connection_id_(std::move(connection_id)),
+      phase_(phase),
+      send_budget_(kMaxDatagramBurstCount, now) {}
+
+void DatagramCarrier::record_datagram(const wire::Datagram& datagram, SegmentScheduler& outgoing,
+                                      TimePoint now) {
+  path_.record_received(datagram, now);
+  peer_lacks_tcp_ |= datagram.lacks_tcp();
+  may_reply_ = datagram.ByteSizeLong() + 1 >= kMaxDatagramBytes;
+  if (!datagram.ciphertext().empty())
+    pending_acknowledgment_count_ = path_.get_state(now).copy_count;
+  uint64_t offset = datagram.received_offset();
+  if (offset > outgoing.get_end_offset()) return;
+  peer_offset_ = std::max(peer_offset_, offset);
+  outgoing.acknowledge_through(offset);
+  for (int index = 0; index + 1 < datagram.received_ranges_size(); index += 2) {
+    const uint64_t begin = offset + datagram.received_ranges(index);
+    offset = begin + datagram.received_ranges(index + 1);
+    outgoing.acknowledge_range({begin, offset});
+  }
+}
+
+std::optional<Duration> DatagramCarrier::send_datagrams(SegmentScheduler* outgoing,
+                                                        const ReassemblyBuffer& incoming,
+                                                        TimePoint now) {
+  const SegmentScheduler::PathState path = path_.get_state(now);
+  const size_t waiting_count = outgoing != nullptr ? outgoing->start_rounds(path, now) : 0;
+  if (phase_ == Phase::kDialing) pending_acknowledgment_count_ = 1;
+  const size_t max_count = kMaxConsecutiveCopyCount * std::max<size_t>(waiting_count, 1);
+  wire::Datagram datagram = make_datagram(incoming);
+  bool has_segments = waiting_count > 0;
+  for (size_t count = 0; count < max_count && (has_segments || pending_acknowledgment_count_ > 0) &&
+                         reserve_datagram(now);
+       ++count) {
+    const auto segment = has_segments ? outgoing->take_segment(now) : std::nullopt;
+    has_segments = segment.has_value();
+    if (!segment && pending_acknowledgment_count_ == 0) break;
+    datagram.set_offset(segment ? segment->offset : 0);
+    datagram.mutable_ciphertext()->assign(segment ? segment->bytes : std::string_view());
+    send_datagram(datagram, now);
+  }
+  if (phase_ == Phase::kAccepting) return std::nullopt;
+  if (has_segments || pending_acknowledgment_count_ > 0 || phase_ == Phase::kDialing) {
+    return kSendInterval;
+  }
+  if (outgoing == nullptr || outgoing->get_unacknowledged_bytes() == 0) return std::nullopt;
+  return std::max(path.round_interval / 4, kSendInterval);
+}
+
+void DatagramCarrier::send_reset() {
+  if (phase_ == Phase::kAccepting) return;
+  wire::Datagram datagram;
+  datagram.set_type(wire::Datagram::TYPE_RESET);
+  datagram.set_connection_id(connection_id_);
+  port_.send_datagram(destination_, datagram);
+}
+
+bool DatagramCarrier::reserve_datagram(TimePoint now) {
+  return (phase_ != Phase::kAccepting || may_reply_) &&
+         send_budget_.take_token(kMaxDatagramsPerSecond, now) && port_.reserve_datagram();
+}
+
+wire::Datagram DatagramCarrier::make_datagram(const ReassemblyBuffer& incoming) const {
+  wire::Datagram datagram;
+  datagram.set_connection_id(connection_id_);
+  datagram.set_lacks_tcp(lacks_tcp_);
+  uint64_t offset = incoming.get_offset();
+  datagram.set_received_offset(offset);
+  for (const ByteRange& range : incoming.list_ranges(kMaxReportedRangeCount)) {
+    datagram.add_received_ranges(range.begin - offset);
+    datagram.add_received_ranges(range.end - range.begin);
+    offset = range.end;
+  }
+  return datagram;
+}
+
+void DatagramCarrier::send_datagram(wire::Datagram& datagram, TimePoint now) {
+  path_.record_sent(datagram, now);
+  if (phase_ == Phase::kDialing) pad_datagram(datagram);
+  port_.send_datagram(destination_, datagram);
+  pending_acknowledgment_count_ = std::max(pending_acknowledgment_count_ - 1, 0);
+  may_reply_ = false;
+}
+
+}  // namespace bifrost
