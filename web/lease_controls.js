@@ -49,7 +49,8 @@ export function renderLeaseRate(lease) {
 }
 
 /** @param {Lease} lease */
-export function renderDropCount({dropped_packet_count: count}) {
+export function renderDropCount({dropped_packet_count: count, would_drop_packet_count: dryRunCount}) {
+  if (dryRunCount !== undefined) return `would drop ${formatCount(dryRunCount, 'packet')}`;
   return count === undefined ? 'unknown' : formatCount(count, 'packet');
 }
 

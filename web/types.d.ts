@@ -55,7 +55,9 @@ interface Lease extends LinkEvidence {
   revocation_id?: number;
   refusal?: string;
   detail?: string;
+  rate_bps?: number;
   dropped_packet_count?: number;
+  would_drop_packet_count?: number;
   other_affected_links?: string[];
 }
 

@@ -30,8 +30,7 @@ class SocketRouterProtocol final : public RouterProtocol {
     for (size_t end = 0; (end = input.find('\n', offset)) != input.npos; offset = end + 1) {
       BIFROST_ASSIGN(const SocketCommand command,
                      parse_socket_command(input.substr(offset, end - offset), loop_.now()));
-      BIFROST_TRY(
-          check_features(command.rule.match.filter.pattern, command.rule.classes, features_));
+      BIFROST_TRY(check_features(get_required_features(command.rule), features_));
       const auto execute = [this, command, &stream] { execute_command(command, stream); };
       has_started_ ? execute() : early_commands_.push_back(execute);
     }

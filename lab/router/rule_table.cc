@@ -26,18 +26,31 @@ Json describe_pattern(const HeaderPattern& pattern) {
   if (pattern.tcp_flags) fields["tcp_flags"] = *pattern.tcp_flags;
   if (pattern.tcp_window) fields["tcp_window"] = *pattern.tcp_window;
   if (pattern.ttls) fields["ttls"] = {pattern.ttls->min, pattern.ttls->max};
+  for (const auto [min, max] : pattern.source_ports) fields["source_ports"].push_back({min, max});
+  for (const auto [min, max] : pattern.destination_ports) {
+    fields["destination_ports"].push_back({min, max});
+  }
+  if (!pattern.excluded_protocols.empty())
+    fields["excluded_protocols"] = pattern.excluded_protocols;
+  if (pattern.is_fragment) fields["is_fragment"] = *pattern.is_fragment;
   return fields;
 }
 
+void read_bounds(JsonReader& reader, FieldRange& range) {
+  const Json& bounds = reader.get_value();
+  if (!bounds.is_array() || bounds.size() != 2 || !bounds[0].is_number() ||
+      !bounds[1].is_number()) {
+    return reader.fail("expected a minimum and a maximum");
+  }
+  range = {bounds[0].get<uint16_t>(), bounds[1].get<uint16_t>()};
+}
+
 void read_range(JsonReader& reader, const char* key, std::optional<FieldRange>& range) {
-  reader.read_member(key, [&](JsonReader& member) {
-    const Json& bounds = member.get_value();
-    if (!bounds.is_array() || bounds.size() != 2 || !bounds[0].is_number() ||
-        !bounds[1].is_number()) {
-      return member.fail("expected a minimum and a maximum");
-    }
-    range = {bounds[0].get<uint16_t>(), bounds[1].get<uint16_t>()};
-  });
+  reader.read_member(key, [&](JsonReader& member) { read_bounds(member, range.emplace()); });
+}
+
+void read_ports(JsonReader& reader, const char* key, FieldSet& ports) {
+  reader.read_array(key, [&](JsonReader& element) { read_bounds(element, ports.emplace_back()); });
 }
 
 }  // namespace
@@ -58,7 +71,7 @@ bool RuleTable::SynHistory::record_syn(const PacketSpec& syn, TimePoint now) {
   return now - first_time >= kMinRetransmissionDelay;
 }
 
-bool RuleTable::take_token(Entry& entry, const PacketSpec& spec) {
+bool RuleTable::take_token(Entry& entry, const PacketSpec& spec, uint32_t packet_size) {
   const auto take = [](double& token_count) {
     const bool has_token = token_count >= 1;
     token_count -= has_token;
@@ -75,7 +88,11 @@ bool RuleTable::take_token(Entry& entry, const PacketSpec& spec) {
       return true;
     }
   }
-  return take(entry.token_count);
+  if (!take(entry.token_count)) return false;
+  if (!entry.rule.bit_rate) return true;
+  if (entry.bit_count < 0) return false;
+  entry.bit_count -= kBitsPerByte * packet_size;
+  return true;
 }
 
 SocketReply RuleTable::execute_command(const SocketCommand& command, TimePoint now) {
@@ -110,6 +127,9 @@ void RuleTable::advance_time(TimePoint now, Duration batch_interval) {
       token_count = std::min(token_count, 1 + rate.pps * burst_s) + rate.pps * elapsed_s;
     };
     refill(entry.token_count, entry.rule.rate);
+    if (const auto rate = entry.rule.bit_rate) {
+      entry.bit_count = std::min(entry.bit_count, rate->bps * burst_s) + rate->bps * elapsed_s;
+    }
     if (!entry.rule.classes) continue;
     refill(entry.retransmitted_token_count, entry.rule.classes->retransmitted_rate);
     refill(entry.verified_token_count, entry.rule.classes->verified_rate);
@@ -128,9 +148,11 @@ bool RuleTable::admit_packet(const std::string& link, Direction direction, const
           has_signature(match.filter) != selects_signatures)
         continue;
       if (!input) input = build_digest_input(spec);
-      if (!match.filter.matches_with_ttl(*input, spec.ttl) || take_token(entry, spec)) continue;
+      if (!match.filter.matches_with_ttl(*input, spec.ttl) ||
+          take_token(entry, spec, input->get_packet_size()))
+        continue;
       ++entry.dropped_count;
-      return false;
+      if (!match.is_count_only) return false;
     }
   }
   return true;
@@ -138,9 +160,9 @@ bool RuleTable::admit_packet(const std::string& link, Direction direction, const
 
 std::string RuleTable::set_rule(const Rule& rule, TimePoint now) {
   if (rule.expiry <= now) return "the deadline has passed";
-  RuleFeatures required = get_required_features(rule.match.filter.pattern);
-  if (rule.classes) required |= get_required_features(*rule.classes);
-  if ((required & ~features_) != 0) return "the rule needs a feature that this router lacks";
+  if (!check_features(get_required_features(rule), features_)) {
+    return "the rule needs a feature that this router lacks";
+  }
   const bool is_new = !entries_.contains(rule.match);
   if (is_new && entries_.size() >= max_rules_) return "rule table is full";
   Entry& entry = entries_.try_emplace(rule.match, Entry{.refill_time = now}).first->second;
@@ -161,6 +183,7 @@ void RuleTable::expire_rules(TimePoint now) {
 }
 
 void RuleTable::report_event(const char* action, const Rule& rule, Duration ttl) const {
+  if (rule.match.is_count_only) return;  // The history lists the rules that can drop.
   const TrafficFilter& filter = rule.match.filter;
   Json fields = {{"action", action},
                  {"asn", asn_.value},
@@ -174,6 +197,7 @@ void RuleTable::report_event(const char* action, const Rule& rule, Duration ttl)
   if (filter.destination_port) fields["destination_port"] = *filter.destination_port;
   if (filter.upper_layer_length) fields["upper_layer_length"] = *filter.upper_layer_length;
   if (!filter.pattern.is_empty()) fields["pattern"] = describe_pattern(filter.pattern);
+  if (rule.bit_rate) fields["rate_bps"] = rule.bit_rate->bps;
   if (rule.classes) {
     fields["classes"] = {{"retransmitted_rate_pps", rule.classes->retransmitted_rate.pps},
                          {"verified_rate_pps", rule.classes->verified_rate.pps},
@@ -199,6 +223,15 @@ Result<TrafficFilter> parse_rule_filter(const Json& event) {
     member.read_number("tcp_flags", pattern.tcp_flags, 0, UINT8_MAX);
     member.read_number("tcp_window", pattern.tcp_window, 0, UINT16_MAX);
     read_range(member, "ttls", pattern.ttls);
+    read_ports(member, "source_ports", pattern.source_ports);
+    read_ports(member, "destination_ports", pattern.destination_ports);
+    member.read_array("excluded_protocols", [&](JsonReader& element) {
+      if (!element.get_value().is_number()) return element.fail("expected a number");
+      pattern.excluded_protocols.push_back(element.get_value().get<uint8_t>());
+    });
+    member.read_member("is_fragment", [&](JsonReader& flag) {
+      pattern.is_fragment = flag.get_value().is_boolean() && flag.get_value().get<bool>();
+    });
   });
   if (reader.has_error()) BIFROST_TRY(reader.get_result());  // The event has further fields.
   return filter;

@@ -43,6 +43,7 @@ class RuleTable {
     Rule rule;
     TimePoint refill_time;
     double token_count = 0;
+    double bit_count = 0;  // Negative while the latest packet is being repaid.
     double retransmitted_token_count = 0;
     double verified_token_count = 0;
     std::set<Prefix> verified_sources;
@@ -50,7 +51,7 @@ class RuleTable {
     uint64_t dropped_count = 0;
   };
 
-  static bool take_token(Entry& entry, const PacketSpec& spec);
+  static bool take_token(Entry& entry, const PacketSpec& spec, uint32_t packet_size);
   // Returns an error message, or "" on success.
   std::string set_rule(const Rule& rule, TimePoint now);
   void expire_rules(TimePoint now);

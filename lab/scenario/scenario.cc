@@ -104,11 +104,12 @@ std::string to_string(OperatorAction action) {
 
 Result<RuleFeatures> parse_rule_features(std::string_view text) {
   constexpr std::array<std::string_view, 3> kNames = {"all", "flowspec", "none"};
-  constexpr std::array<RuleFeatures, 3> kFeatures = {kAllRuleFeatures,
-                                                     kFeatureSources | kFeatureProtocol |
-                                                         kFeatureLengthRange | kFeatureTcpFlags |
-                                                         kFeatureVerifiedClass,
-                                                     0};
+  constexpr std::array<RuleFeatures, 3> kFeatures = {
+      kAllRuleFeatures,
+      kFeatureSources | kFeatureProtocol | kFeatureLengthRange | kFeatureTcpFlags |
+          kFeatureVerifiedClass | kFeaturePortRanges | kFeatureExcludedProtocols |
+          kFeatureIsFragment | kFeatureBitRate,
+      0};
   BIFROST_ASSIGN(const size_t index, find_name("feature set", kNames, text));
   return kFeatures.at(index);
 }

@@ -191,6 +191,9 @@ std::string describe_lease_rate(const Json& lease) {
 }
 
 std::string describe_drop_count(const Json& resource) {
+  if (resource.contains("would_drop_packet_count")) {
+    return "would drop " + resource.at("would_drop_packet_count").dump();
+  }
   return resource.contains("dropped_packet_count") ? resource.at("dropped_packet_count").dump()
                                                    : "unknown";
 }

@@ -35,6 +35,14 @@ Json convert_pattern(const HeaderPattern& pattern) {
   if (pattern.tcp_flags) json["tcp_flags"] = *pattern.tcp_flags;
   if (pattern.tcp_window) json["tcp_window"] = *pattern.tcp_window;
   if (pattern.ttls) json["ttls"] = convert_range(*pattern.ttls);
+  for (const FieldRange ports : pattern.source_ports) {
+    json["source_ports"].push_back(convert_range(ports));
+  }
+  for (const FieldRange ports : pattern.destination_ports) {
+    json["destination_ports"].push_back(convert_range(ports));
+  }
+  if (!pattern.excluded_protocols.empty()) json["excluded_protocols"] = pattern.excluded_protocols;
+  if (pattern.is_fragment) json["is_fragment"] = *pattern.is_fragment;
   return json;
 }
 
@@ -242,6 +250,7 @@ Json convert_lease(const wire::LeaseStatus& lease) {
   json["direction"] = to_string(limit.direction());
   json["placement"] = to_string(limit.placement());
   json["rate_pps"] = limit.rate_pps();
+  if (limit.rate_bps() > 0) json["rate_bps"] = limit.rate_bps();
   json["state"] = to_string(lease.state());
   json["expires_in_s"] = lease.expires_in_ms() / 1e3;
   json["match_count"] = lease.match_count();
@@ -255,6 +264,9 @@ Json convert_lease(const wire::LeaseStatus& lease) {
   if (!lease.detail().empty()) json["detail"] = lease.detail();
   if (lease.revocation_id() != 0) json["revocation_id"] = lease.revocation_id();
   if (lease.has_dropped_packet_count()) json["dropped_packet_count"] = lease.dropped_packet_count();
+  if (lease.has_would_drop_packet_count()) {
+    json["would_drop_packet_count"] = lease.would_drop_packet_count();
+  }
   for (const std::string& link : lease.other_affected_links()) {
     json["other_affected_links"].push_back(link);
   }

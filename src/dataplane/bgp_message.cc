@@ -71,7 +71,10 @@ constexpr uint8_t kGreater = 0x02;
 constexpr uint8_t kLess = 0x04;
 constexpr uint8_t kAllBitsSet = 0x01;  // Without it, a bitmask operator matches any set bit.
 constexpr uint8_t kNot = 0x02;
-constexpr uint8_t kFirstOrLaterFragment = 0x06;
+constexpr uint8_t kLaterFragmentBit = 0x02;
+constexpr uint8_t kFirstFragmentBit = 0x04;
+constexpr uint16_t kExtendedLengthFlag = 0x1000;
+constexpr size_t kMinLongNlriSize = 240;
 
 std::string encode_integer(uint32_t value, size_t size) {
   std::array<uint8_t, 4> bytes{};
@@ -89,13 +92,13 @@ uint32_t decode_integer(std::string_view bytes) {
   return value;
 }
 
-// Every value of this speaker is shorter than 240 octets.
 std::string prepend_length(const std::string& value, size_t length_size = 1) {
   return encode_integer(value.size(), length_size) + value;
 }
 
 std::string encode_attribute(Attribute attribute, const std::string& value) {
-  return encode_integer(attribute, 2) + prepend_length(value);
+  if (value.size() <= UINT8_MAX) return encode_integer(attribute, 2) + prepend_length(value);
+  return encode_integer(attribute | kExtendedLengthFlag, 2) + prepend_length(value, 2);
 }
 
 std::string encode_message(BgpMessageType type, const std::string& body) {
@@ -133,15 +136,16 @@ std::string encode_capabilities(const BgpOpen& open) {
 struct FlowTerm {
   uint8_t operation = 0;
   uint16_t value = 0;
+  bool starts_alternative = false;
 };
 
-// A packet must meet all terms.
+// A packet must meet all terms of one alternative.
 std::string encode_component(Component component, const std::vector<FlowTerm>& terms) {
   std::string bytes = terms.empty() ? "" : encode_octets({component});
   for (const FlowTerm& term : terms) {
     const bool is_wide = term.value > UINT8_MAX;
     bytes += encode_octets({term.operation | (is_wide ? kTwoOctetValue : 0) |
-                            (&term == &terms.front() ? 0 : kAnd) |
+                            (&term == &terms.front() || term.starts_alternative ? 0 : kAnd) |
                             (&term == &terms.back() ? kEndOfList : 0)});
     bytes += encode_integer(term.value, is_wide ? 2 : 1);
   }
@@ -150,6 +154,48 @@ std::string encode_component(Component component, const std::vector<FlowTerm>& t
 
 std::string encode_equality(Component component, std::optional<uint16_t> value) {
   return value ? encode_component(component, {{kEqual, *value}}) : "";
+}
+
+// `values` is empty for no condition.
+std::string encode_values(Component component, const FieldSet& values, uint16_t max_value) {
+  std::vector<FlowTerm> terms;
+  for (const auto [min, max] : values) {
+    const bool is_single = min == max;
+    const bool has_lower_bound = is_single || min > 0 || max == max_value;
+    if (has_lower_bound)
+      terms.push_back({is_single ? kEqual : uint8_t{kGreater | kEqual}, min, true});
+    if (!is_single && max < max_value) terms.push_back({kLess | kEqual, max, !has_lower_bound});
+  }
+  return encode_component(component, terms);
+}
+
+std::string encode_ports(Component component, std::optional<uint16_t> port, const FieldSet& ports) {
+  if (!port) return encode_values(component, ports, UINT16_MAX);
+  if (ports.empty() || contains_value(ports, *port)) return encode_equality(component, port);
+  return encode_component(component, {{kLess, 0}});  // The conditions contradict each other.
+}
+
+std::string encode_protocols(const TrafficFilter& filter) {
+  if (filter.pattern.excluded_protocols.empty()) {
+    return encode_equality(kProtocol, get_protocol(filter));
+  }
+  FieldSet excluded = {{UINT8_MAX + 1, UINT16_MAX}};
+  for (const uint8_t number : filter.pattern.excluded_protocols)
+    excluded.push_back({number, number});
+  return encode_values(kProtocol, complement_ranges(normalize_ranges(excluded)), UINT8_MAX);
+}
+
+std::optional<bool> get_fragment_condition(const TrafficFilter& filter) {
+  return filter.vector == wire::VECTOR_FRAGMENT ? true : filter.pattern.is_fragment;
+}
+
+// One bit per term, with the match bit: some decoders keep only one bit of a term, and some routers
+// require the match bit.
+std::string encode_fragment_condition(std::optional<bool> is_fragment) {
+  if (!is_fragment) return "";
+  const uint8_t operation = *is_fragment ? kAllBitsSet : kAllBitsSet | kNot;
+  return encode_component(
+      kFragment, {{operation, kLaterFragmentBit}, {operation, kFirstFragmentBit, *is_fragment}});
 }
 
 std::string encode_prefix(Component component, const Prefix& prefix) {
@@ -332,7 +378,7 @@ std::string encode_bgp_notification(const BgpNotification& notification) {
 
 int get_assumed_header_size(const TrafficFilter& filter) {
   if (!filter.destination.address.is_ipv6) return 20;
-  return filter.vector == wire::VECTOR_FRAGMENT ? 48 : 40;
+  return get_fragment_condition(filter) == true ? 48 : 40;
 }
 
 FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefix>& source,
@@ -342,18 +388,21 @@ FlowNlri encode_flow_nlri(const TrafficFilter& filter, const std::optional<Prefi
   // Components must be in increasing order of type.
   std::string nlri = encode_prefix(kDestinationPrefix, filter.destination);
   if (source) nlri += encode_prefix(kSourcePrefix, *source);
-  nlri += encode_equality(kProtocol, vector.protocol ? vector.protocol : filter.pattern.protocol);
-  nlri += encode_equality(kDestinationPortComponent, filter.destination_port);
-  nlri += encode_equality(kSourcePortComponent,
-                          filter.source_port ? filter.source_port : vector.source_port);
+  nlri += encode_protocols(filter);
+  nlri += encode_ports(kDestinationPortComponent, filter.destination_port,
+                       filter.pattern.destination_ports);
+  nlri += encode_ports(kSourcePortComponent,
+                       filter.source_port ? filter.source_port : vector.source_port,
+                       filter.pattern.source_ports);
   if (selects_path_mtu_errors) {
     nlri += is_ipv6 ? encode_equality(kIcmpType, 2)
                     : encode_equality(kIcmpType, 3) + encode_equality(kIcmpCode, 4);
   }
   nlri += encode_tcp_flags(vector, filter.pattern.tcp_flags);
   nlri += encode_packet_length(filter);
-  if (vector.requires_fragment) nlri += encode_component(kFragment, {{0, kFirstOrLaterFragment}});
-  return {is_ipv6, prepend_length(nlri)};
+  nlri += encode_fragment_condition(get_fragment_condition(filter));
+  if (nlri.size() < kMinLongNlriSize) return {is_ipv6, prepend_length(nlri)};
+  return {is_ipv6, encode_integer(0xf000 | nlri.size(), 2) + nlri};
 }
 
 std::string encode_flow_announcement(const FlowNlri& nlri, FlowAction action, const BgpPath& path) {

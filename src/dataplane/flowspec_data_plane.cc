@@ -25,7 +25,7 @@ DataPlaneTraits FlowSpecDataPlane::get_traits() const {
   return {.is_router_wide = true,
           .confirms_rules = false,
           .removal_delay = config_.max_hold_time + kRouterRemovalDelay,
-          .features = kFlowSpecFeatures,
+          .features = get_flowspec_features(config_.routes),
           .get_rule_cost = count_required_routes};
 }
 
@@ -81,6 +81,11 @@ std::vector<std::string> FlowSpecDataPlane::list_warnings() const {
   return warnings;
 }
 
+std::string FlowSpecDataPlane::describe_bypass(const RuleMatch& match) const {
+  const auto rule = rules_.find(match);
+  return rule == rules_.end() ? "" : describe_route_excess(rule->second);
+}
+
 void FlowSpecDataPlane::set_rule(const Rule& rule, Callback on_done) {
   const TrafficFilter& filter = rule.match.filter;
   Result<> result;
@@ -88,6 +93,7 @@ void FlowSpecDataPlane::set_rule(const Rule& rule, Callback on_done) {
     const auto previous = rules_.find(rule.match);
     are_routes_stale_ |= previous == rules_.end() || previous->second.rate != rule.rate ||
                          previous->second.classes != rule.classes ||
+                         previous->second.bit_rate != rule.bit_rate ||
                          previous->second.mean_length != rule.mean_length;
     rules_[rule.match] = rule;
   } else {

@@ -31,6 +31,7 @@ class FlowSpecDataPlane final : public DataPlane {
   DataPlaneTraits get_traits() const override;
   void start(AvailabilityHandler on_change) override;
   std::vector<std::string> list_warnings() const override;
+  std::string describe_bypass(const RuleMatch& match) const override;
   void set_rule(const Rule& rule, Callback on_done) override;
   void remove_rule(const RuleMatch& match, Callback on_done) override;
   void list_rules(ListCallback on_done) override;

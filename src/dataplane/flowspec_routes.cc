@@ -64,7 +64,11 @@ void add_required_routes(const Rule& rule, const FlowRouteOptions& options, Flow
   const TrafficFilter& filter = rule.match.filter;
   const auto sources = list_limited_sources(filter.pattern);
   for (const std::optional<Prefix>& source : sources) {
-    const FlowRate rate = to_flow_rate(rule.rate.pps / sources.size(), rule, options);
+    FlowRate rate = to_flow_rate(rule.rate.pps / sources.size(), rule, options);
+    if (rule.bit_rate) {
+      const double bytes_per_s = std::max(1.0, rule.bit_rate->bps / kBitsPerByte / sources.size());
+      rate.units_per_s = std::min(rate.units_per_s, static_cast<float>(bytes_per_s));
+    }
     const auto add_route = [&](bool selects_path_mtu_errors) {
       FlowAction& action = routes[encode_flow_nlri(filter, source, selects_path_mtu_errors)];
       if (!action || rate.units_per_s < action->units_per_s) action = rate;
@@ -79,6 +83,10 @@ void add_required_routes(const Rule& rule, const FlowRouteOptions& options, Flow
 
 // `index` is a position in the verified sources. Ranks count in powers of two, so that small
 // changes of the order change no route.
+double get_verified_route_pps(const ClientClasses& classes, size_t index) {
+  return classes.verified_rate.pps / std::bit_floor(index + 1);
+}
+
 void add_verified_route(const Rule& rule, size_t index, const FlowRouteOptions& options,
                         FlowRoutes& routes) {
   const TrafficFilter& filter = rule.match.filter;
@@ -87,7 +95,7 @@ void add_verified_route(const Rule& rule, size_t index, const FlowRouteOptions& 
       is_covered(network, filter.pattern.excluded_sources)) {
     return;
   }
-  const double rate_pps = rule.classes.value().verified_rate.pps / std::bit_floor(index + 1);
+  const double rate_pps = get_verified_route_pps(rule.classes.value(), index);
   routes.try_emplace(encode_flow_nlri(filter, network), to_flow_rate(rate_pps, rule, options));
 }
 
@@ -97,6 +105,23 @@ size_t count_required_routes(const TrafficFilter& filter) {
   return std::max<size_t>(
       1, list_limited_sources(filter.pattern).size() * (has_path_mtu_limit(filter) ? 2 : 1) +
              list_exempt_sources(filter.pattern).size());
+}
+
+std::string describe_route_excess(const Rule& rule) {
+  const TrafficFilter& filter = rule.match.filter;
+  std::vector<std::string> parts;
+  if (filter.upper_layer_length || filter.pattern.upper_layer_lengths) {
+    parts.emplace_back("IP options and extension headers can evade the length condition");
+  }
+  if (rule.classes && rule.classes->verified_sources.size() > 1) {
+    double total_pps = 0;
+    for (size_t index = 0; index < rule.classes->verified_sources.size(); ++index) {
+      total_pps += get_verified_route_pps(*rule.classes, index);
+    }
+    parts.push_back(
+        fmt::format("the routes of verified sources can pass up to {:.0f} pps", total_pps));
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
 }
 
 FlowRoutes build_flow_routes(const std::map<RuleMatch, Rule>& rules,

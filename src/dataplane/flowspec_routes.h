@@ -15,9 +15,10 @@
 
 namespace bifrost {
 
-inline constexpr RuleFeatures kFlowSpecFeatures = kFeatureSources | kFeatureExcludedSources |
-                                                  kFeatureProtocol | kFeatureLengthRange |
-                                                  kFeatureTcpFlags | kFeatureVerifiedClass;
+inline constexpr RuleFeatures kFlowSpecFeatures =
+    kFeatureSources | kFeatureExcludedSources | kFeatureProtocol | kFeatureLengthRange |
+    kFeatureTcpFlags | kFeatureVerifiedClass | kFeaturePortRanges | kFeatureExcludedProtocols |
+    kFeatureIsFragment;
 
 struct FlowRouteOptions {
   size_t max_route_count = 200;
@@ -26,10 +27,18 @@ struct FlowRouteOptions {
   int packet_size_bytes = 1500;
 };
 
+// A route has one action, so a bit rate needs the action that counts bytes.
+inline RuleFeatures get_flowspec_features(const FlowRouteOptions& options) {
+  return options.uses_packet_rate ? kFlowSpecFeatures : kFlowSpecFeatures | kFeatureBitRate;
+}
+
 using FlowRoutes = std::map<FlowNlri, FlowAction>;
 
 // Excludes the routes for verified networks.
 size_t count_required_routes(const TrafficFilter& filter);
+
+// Names what the routes for `rule` can pass beyond its rates. Empty if nothing.
+std::string describe_route_excess(const Rule& rule);
 
 // A route that several rules need has the lowest of their rates.
 FlowRoutes build_flow_routes(const std::map<RuleMatch, Rule>& rules,

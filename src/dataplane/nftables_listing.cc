@@ -18,9 +18,11 @@ using nlohmann::json;
 // A timeout of 0 never expires, and the kernel counts timeouts in whole jiffies.
 constexpr Duration kMinTimeout = 100ms;
 constexpr size_t kHexChunkLength = 126;
+// The kernel multiplies bytes per second by 1e9 in 64 bits.
+constexpr BitRate kMaxNftablesBitRate{1.4e11};
 
-// The gate's element "/N" stores field N. No interface has a slash in its name. A rule with a
-// pattern or classes also has elements "/xN", which hold a serialized wire::Limit in hexadecimal.
+// The gate's element "/N" stores field N. No interface has a slash in its name. A rule that needs
+// any feature also has elements "/xN", which hold a serialized wire::Limit in hexadecimal.
 enum Field : size_t {
   kLink,
   kDirection,
@@ -70,8 +72,12 @@ Result<Rule> parse_fields(const std::vector<std::string>& fields) {
 }
 
 std::vector<std::string> format_extension(const Rule& rule) {
-  if (rule.match.filter.pattern.is_empty() && !rule.classes) return {};
-  const Lease lease{.match = rule.match, .rate = rule.rate, .classes = rule.classes};
+  if (get_required_features(rule) == 0) return {};
+  const Lease lease{.match = rule.match,
+                    .rate = rule.rate,
+                    .classes = rule.classes,
+                    .bit_rate = rule.bit_rate,
+                    .is_dry_run = rule.match.is_count_only};
   const std::string bytes = to_wire(lease, {}).limit().SerializeAsString();
   const std::string text = fmt::format("{:02x}", fmt::join(to_byte_span(bytes), ""));
   std::vector<std::string> chunks;
@@ -95,6 +101,8 @@ Result<> parse_extension(const std::vector<std::string>& chunks, Rule& rule) {
   BIFROST_ASSIGN(Lease lease, create_lease({}, "gate", limit));
   rule.match.filter = std::move(lease.match.filter);
   rule.classes = std::move(lease.classes);
+  rule.bit_rate = lease.bit_rate;
+  rule.match.is_count_only = lease.is_dry_run;
   return {};
 }
 
@@ -226,6 +234,9 @@ Result<std::string> build_gate_script(const NftablesConfig& config, const Nftabl
   }
   const Duration timeout = entry.rule.expiry - now;
   if (timeout < kMinTimeout) return make_error(ErrorCode::kTimeout, "the rule has expired");
+  if (entry.rule.bit_rate > kMaxNftablesBitRate) {
+    return make_input_error("nftables cannot limit to more than {} bit/s", kMaxNftablesBitRate.bps);
+  }
   std::string elements = fmt::format("\"{}\"", interface->second);
   if (config.child_interfaces.contains(interface->first)) {
     for (const std::string& name : config.child_interfaces.at(interface->first))

@@ -25,6 +25,12 @@ std::string format_nftables_range(FieldRange range, int offset = 0) {
   return min == max ? std::to_string(min) : fmt::format("{}-{}", min, max);
 }
 
+std::string format_port_condition(std::string_view field, const FieldSet& ports) {
+  std::vector<std::string> ranges;
+  for (const FieldRange range : ports) ranges.push_back(format_nftables_range(range));
+  return ports.empty() ? "" : fmt::format(" th {} {{ {} }}", field, fmt::join(ranges, ", "));
+}
+
 // nftables cannot subtract the size of IPv6 extension headers. A packet that has them is exempt
 // only if its length is certainly outside `lengths`, so that adding them does not evade the limit.
 void add_extension_length_exemptions(FieldRange lengths, std::vector<std::string>& exemptions) {
@@ -74,16 +80,22 @@ std::vector<std::string> build_exemptions(const TrafficFilter& filter,
   const bool is_ipv6 = filter.destination.address.is_ipv6;
   const HeaderPattern& pattern = filter.pattern;
   std::vector<std::string> exemptions;
-  if (vector.requires_fragment && is_ipv6) {
+  const std::optional<bool> is_fragment = vector.requires_fragment ? true : pattern.is_fragment;
+  if (is_fragment == true && is_ipv6) {
     // nftables reads only the first fragment header, and a real one may follow an atomic one.
     exemptions = {"exthdr frag missing",
                   fmt::format("frag frag-off 0 frag more-fragments 0 frag nexthdr != {}",
                               kIpv6ExtensionHeaders)};
-  } else if (vector.requires_fragment) {
+  } else if (is_fragment == true) {
     exemptions = {"ip frag-off & 0x3fff == 0"};
+  } else if (is_fragment == false) {
+    exemptions = {is_ipv6 ? "frag more-fragments 1" : "ip frag-off & 0x2000 != 0"};
   }
-  if (vector.tcp_flags_mask || vector.source_port || filter.source_port ||
-      filter.destination_port || pattern.tcp_flags || pattern.tcp_window) {
+  if (!pattern.excluded_protocols.empty()) {
+    exemptions.push_back(
+        fmt::format("meta l4proto {{ {} }}", fmt::join(pattern.excluded_protocols, ", ")));
+  }
+  if (is_fragment == false || get_required_header_size(filter) > 0) {
     exemptions.emplace_back(is_ipv6 ? "frag frag-off != 0" : "ip frag-off & 0x1fff != 0");
   }
   if (const auto header = find_extension_header(filter)) {
@@ -115,8 +127,7 @@ std::string build_conditions(const TrafficFilter& filter, const VectorDefinition
     text += filter.destination.address.is_ipv6 ? " ip6 hoplimit " : " ip ttl ";
     text += format_nftables_range(*pattern.ttls);
   }
-  if (const auto protocol = pattern.protocol ? pattern.protocol : vector.protocol;
-      protocol && !find_extension_header(filter)) {
+  if (const auto protocol = get_protocol(filter); protocol && !find_extension_header(filter)) {
     text += fmt::format(" meta l4proto {}", *protocol);
   }
   if (vector.tcp_flags_mask) {
@@ -129,7 +140,8 @@ std::string build_conditions(const TrafficFilter& filter, const VectorDefinition
     text += fmt::format(" th sport {}", *port);
   }
   if (filter.destination_port) text += fmt::format(" th dport {}", *filter.destination_port);
-  return text;
+  return text + format_port_condition("sport", pattern.source_ports) +
+         format_port_condition("dport", pattern.destination_ports);
 }
 
 // Rates are integers, so a low one is given per minute.
@@ -138,6 +150,25 @@ std::string format_nftables_rate(PacketRate rate, double burst_size) {
   return fmt::format("{:.0f}/{} burst {:.0f} packets",
                      std::ceil(is_per_minute ? 60 * rate.pps : rate.pps),
                      is_per_minute ? "minute" : "second", burst_size);
+}
+
+// The kernel's bucket holds 1 s of the rate in addition to `burst`, which fits any packet.
+std::string format_nftables_rate(BitRate rate) {
+  return fmt::format("{:.0f} bytes/second burst {} bytes", std::ceil(rate.bps / kBitsPerByte),
+                     UINT16_MAX);
+}
+
+// Each statement that a packet reaches has a token bucket of its own.
+void add_drop_statements(const NftablesRule& entry, std::string_view condition,
+                         std::vector<std::string>& statements) {
+  const Rule& rule = entry.rule;
+  const auto add_statement = [&](const std::string& rate) {
+    statements.push_back(fmt::format("{0} limit rate over {1} counter name {2} {3} comment \"{2}\"",
+                                     condition, rate, entry.get_object_name("rule"),
+                                     rule.match.is_count_only ? "return" : "drop"));
+  };
+  add_statement(format_nftables_rate(rule.rate, get_rule_burst_size(rule.rate)));
+  if (rule.bit_rate) add_statement(format_nftables_rate(*rule.bit_rate));
 }
 
 // A SYN is a retransmission if it is in the seen set but no longer in the recent one. Every SYN
@@ -194,16 +225,12 @@ std::vector<std::string> build_limit_statements(const NftablesRule& entry) {
                     format_nftables_rate(classes->verified_rate,
                                          get_class_burst_size(classes->verified_rate))));
   }
-  const std::string limit =
-      fmt::format("limit rate over {0} counter name {1} drop comment \"{1}\"",
-                  format_nftables_rate(entry.rule.rate, get_rule_burst_size(entry.rule.rate)),
-                  entry.get_object_name("rule"));
   if (has_path_mtu_limit(entry.rule.match.filter)) {
     const std::string_view condition = is_ipv6 ? "icmpv6 type 2" : "icmp type 3 icmp code 4";
-    statements.push_back(fmt::format("{} {}", condition, limit));
+    add_drop_statements(entry, condition, statements);
     statements.push_back(fmt::format("{} return", condition));
   }
-  statements.push_back(limit);
+  add_drop_statements(entry, "", statements);
   return statements;
 }
 

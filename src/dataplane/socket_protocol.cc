@@ -66,13 +66,66 @@ Result<PacketRate> read_rate(const json& object, const char* key) {
                           kMaxRuleRate.pps);
 }
 
+Result<std::optional<BitRate>> read_bit_rate(const json& object) {
+  const json* field = find_field(object, "rate_bps");
+  if (field == nullptr) return std::nullopt;
+  const BitRate rate{field->is_number() ? field->get<double>() : -1};
+  if (rate >= kMinRuleBitRate && rate <= kMaxRuleBitRate) return rate;
+  return make_input_error("rate_bps must be a number from {} to {}", kMinRuleBitRate.bps,
+                          kMaxRuleBitRate.bps);
+}
+
+Result<std::optional<bool>> read_boolean(const json& object, const char* key) {
+  const json* field = find_field(object, key);
+  if (field == nullptr) return std::nullopt;
+  if (field->is_boolean()) return field->get<bool>();
+  return make_input_error("{} must be true or false", key);
+}
+
+// Returns an empty list if the field is absent.
+Result<json> read_list(const json& object, const char* key, size_t max_count) {
+  const json* field = find_field(object, key);
+  if (field == nullptr) return json::array();
+  if (field->is_array() && field->size() <= max_count) return *field;
+  return make_input_error("{} must be a list of at most {} elements", key, max_count);
+}
+
+Result<FieldRange> read_bounds(const json& object) {
+  FieldRange range;
+  BIFROST_ASSIGN(range.min, read_unsigned(object, "min", UINT16_MAX));
+  BIFROST_ASSIGN(range.max, read_unsigned(object, "max", UINT16_MAX));
+  return range;
+}
+
 Result<std::optional<FieldRange>> read_range(const json& object, const char* key) {
   const json* field = find_field(object, key);
   if (field == nullptr) return std::nullopt;
-  FieldRange range;
-  BIFROST_ASSIGN(range.min, read_unsigned(*field, "min", UINT16_MAX));
-  BIFROST_ASSIGN(range.max, read_unsigned(*field, "max", UINT16_MAX));
-  return range;
+  return read_bounds(*field);
+}
+
+Result<FieldSet> read_ports(const json& object, const char* key) {
+  BIFROST_ASSIGN(const json list, read_list(object, key, HeaderPattern::kMaxPortRangeCount));
+  FieldSet ports;
+  for (const json& element : list) {
+    BIFROST_ASSIGN(ports.emplace_back(), read_bounds(element));
+  }
+  return ports;
+}
+
+void write_ports(json& object, const char* key, const FieldSet& ports) {
+  for (const auto [min, max] : ports) object[key].push_back({{"min", min}, {"max", max}});
+}
+
+Result<std::vector<uint8_t>> read_protocols(const json& object, const char* key) {
+  BIFROST_ASSIGN(const json list, read_list(object, key, HeaderPattern::kMaxExcludedProtocolCount));
+  std::vector<uint8_t> protocols;
+  for (const json& element : list) {
+    if (!element.is_number_unsigned() || element.get<uint64_t>() > UINT8_MAX) {
+      return make_input_error("{} must hold integers from 0 to {}", key, UINT8_MAX);
+    }
+    protocols.push_back(element.get<uint8_t>());
+  }
+  return protocols;
 }
 
 void write_range(json& object, const char* key, const std::optional<FieldRange>& range) {
@@ -113,6 +166,10 @@ void write_pattern(json& match, const HeaderPattern& pattern) {
   if (pattern.tcp_flags) match["tcp_flags"] = *pattern.tcp_flags;
   if (pattern.tcp_window) match["tcp_window"] = *pattern.tcp_window;
   write_range(match, "ttl_range", pattern.ttls);
+  write_ports(match, "source_port_ranges", pattern.source_ports);
+  write_ports(match, "destination_port_ranges", pattern.destination_ports);
+  if (!pattern.excluded_protocols.empty()) match["excluded_protocols"] = pattern.excluded_protocols;
+  if (pattern.is_fragment) match["is_fragment"] = *pattern.is_fragment;
 }
 
 Result<HeaderPattern> read_pattern(const json& match) {
@@ -127,6 +184,10 @@ Result<HeaderPattern> read_pattern(const json& match) {
   BIFROST_TRY(read_optional(match, "tcp_flags", pattern.tcp_flags));
   BIFROST_TRY(read_optional(match, "tcp_window", pattern.tcp_window));
   BIFROST_ASSIGN(pattern.ttls, read_range(match, "ttl_range"));
+  BIFROST_ASSIGN(pattern.source_ports, read_ports(match, "source_port_ranges"));
+  BIFROST_ASSIGN(pattern.destination_ports, read_ports(match, "destination_port_ranges"));
+  BIFROST_ASSIGN(pattern.excluded_protocols, read_protocols(match, "excluded_protocols"));
+  BIFROST_ASSIGN(pattern.is_fragment, read_boolean(match, "is_fragment"));
   return pattern;
 }
 
@@ -165,6 +226,7 @@ json format_match(const RuleMatch& match) {
   if (filter.destination_port) object["destination_port"] = *filter.destination_port;
   if (filter.upper_layer_length) object["upper_layer_length"] = *filter.upper_layer_length;
   write_pattern(object, filter.pattern);
+  if (match.is_count_only) object["count_only"] = true;
   return object;
 }
 
@@ -184,6 +246,8 @@ Result<RuleMatch> read_match(const json& parent) {
   BIFROST_TRY(read_optional(object, "upper_layer_length", filter.upper_layer_length));
   BIFROST_ASSIGN(filter.pattern, read_pattern(object));
   BIFROST_TRY(validate_filter(filter));
+  BIFROST_ASSIGN(const auto is_count_only, read_boolean(object, "count_only"));
+  match.is_count_only = is_count_only.value_or(false);
   return match;
 }
 
@@ -210,6 +274,7 @@ json format_rule(const Rule& rule, TimePoint now) {
                  {"rate_pps", rule.rate.pps},
                  {"ttl_ms", to_unsigned_ms(rule.expiry - now)},
                  {"annotations", rule.annotations}};
+  if (rule.bit_rate) object["rate_bps"] = rule.bit_rate->bps;
   if (rule.classes && rule.classes->verified_rate.pps > 0) {
     object["verified_class"] = {{"rate_pps", rule.classes->verified_rate.pps}};
   }
@@ -223,6 +288,7 @@ Result<Rule> read_rule(const json& object, TimePoint now) {
   Rule rule;
   BIFROST_ASSIGN(rule.match, read_match(object));
   BIFROST_ASSIGN(rule.rate, read_rate(object, "rate_pps"));
+  BIFROST_ASSIGN(rule.bit_rate, read_bit_rate(object));
   BIFROST_ASSIGN(rule.classes, read_classes(object));
   BIFROST_ASSIGN(const uint64_t ttl_ms, read_unsigned(object, "ttl_ms", kMaxTtlMs));
   rule.expiry = now + milliseconds(ttl_ms);

@@ -107,7 +107,8 @@ Result<> XdpLimiter::set_rule(const Rule& rule) {
                  attach_link(rule.match.link, rule.match.direction));
   BIFROST_ASSIGN(const uint32_t slot, table_->choose_slot(rule.match));
   if (!table_->get_entries().contains(rule.match)) BIFROST_TRY(program_->reset_drop_count(slot));
-  BIFROST_TRY(write_pinned_rule(config_.pin_directory, slot, rule));
+  // An older release would restore a count-only rule as one that drops.
+  if (!rule.match.is_count_only) BIFROST_TRY(write_pinned_rule(config_.pin_directory, slot, rule));
   Result<> result =
       table_->set_rule(rule, slot, interface_index, config_.links.at(rule.match.link).vlan_id);
   if (!result) BIFROST_TRY(remove_rule(rule.match));

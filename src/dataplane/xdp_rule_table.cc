@@ -14,6 +14,8 @@ namespace bifrost {
 namespace {
 
 static_assert(kXdpMaxSourceCount == HeaderPattern::kMaxSourceCount);
+static_assert(kXdpMaxRangeCount == HeaderPattern::kMaxPortRangeCount);
+static_assert(kXdpMaxRangeCount > HeaderPattern::kMaxExcludedProtocolCount);
 static_assert(kXdpVerifiedSetSize == kMaxVerifiedSourceCount);
 static_assert(kXdpSlotCount > kMaxXdpRuleCount);
 
@@ -32,16 +34,18 @@ void require_byte(XdpMaskedValue& masked, size_t offset, uint8_t mask, uint8_t v
   old_value = is_contradiction ? 1 : old_value | value;
 }
 
-XdpMatch compile_match(const TrafficFilter& filter, uint16_t vlan_id) {
+XdpMatch compile_match(const RuleMatch& rule_match, uint16_t vlan_id) {
+  const TrafficFilter& filter = rule_match.filter;
   const auto vector = get_vector_definition(filter.vector, filter.destination.address.is_ipv6);
   const HeaderPattern& pattern = filter.pattern;
-  const std::optional<uint8_t> protocol = vector.protocol ? vector.protocol : pattern.protocol;
+  const std::optional<uint8_t> protocol = get_protocol(filter);
   FieldRange lengths = pattern.upper_layer_lengths.value_or(FieldRange{0, UINT16_MAX});
   if (const auto length = filter.upper_layer_length) {
     lengths = {std::max(lengths.min, *length), std::min(lengths.max, *length)};
   }
   const FieldRange ttls = pattern.ttls.value_or(FieldRange{0, UINT8_MAX});
   XdpMatch match{
+      .min_header_size = get_required_header_size(filter),
       .min_length = lengths.min,
       .max_length = lengths.max,
       .vlan_id = vlan_id,
@@ -49,25 +53,24 @@ XdpMatch compile_match(const TrafficFilter& filter, uint16_t vlan_id) {
       .protocol = protocol.value_or(0),
       .min_ttl = static_cast<uint8_t>(ttls.min),
       .max_ttl = static_cast<uint8_t>(ttls.max),
-      .requires_fragment = vector.requires_fragment,
-      .has_source_conditions = !pattern.sources.empty() || !pattern.excluded_sources.empty()};
+      .requires_fragment = vector.requires_fragment || pattern.is_fragment == true,
+      .excludes_fragments = pattern.is_fragment == false,
+      .has_source_conditions = !pattern.sources.empty() || !pattern.excluded_sources.empty(),
+      .has_range_conditions = !pattern.excluded_protocols.empty() ||
+                              !pattern.source_ports.empty() || !pattern.destination_ports.empty(),
+      .is_count_only = rule_match.is_count_only};
 
-  const auto require_flags = [&](uint8_t mask, uint8_t value) {
-    require_byte(match.header, 13, mask, value);
-    match.min_header_size = std::max<uint16_t>(match.min_header_size, 14);
-  };
-  const auto require_field = [&](size_t offset, std::optional<uint16_t> value, uint16_t min_size) {
+  const auto require_field = [&](size_t offset, std::optional<uint16_t> value) {
     if (!value) return;
     require_byte(match.header, offset, 0xff, *value >> 8);
     require_byte(match.header, offset + 1, 0xff, *value & 0xff);
-    match.min_header_size = std::max(match.min_header_size, min_size);
   };
-  require_field(0, vector.source_port, 4);
-  require_field(0, filter.source_port, 4);
-  require_field(2, filter.destination_port, 4);
-  if (vector.tcp_flags_mask != 0) require_flags(vector.tcp_flags_mask, vector.tcp_flags_value);
-  if (pattern.tcp_flags) require_flags(0xff, *pattern.tcp_flags);
-  require_field(14, pattern.tcp_window, 16);
+  require_field(0, vector.source_port);
+  require_field(0, filter.source_port);
+  require_field(2, filter.destination_port);
+  require_byte(match.header, 13, vector.tcp_flags_mask, vector.tcp_flags_value);
+  if (pattern.tcp_flags) require_byte(match.header, 13, 0xff, *pattern.tcp_flags);
+  require_field(14, pattern.tcp_window);
   return match;
 }
 
@@ -82,6 +85,21 @@ XdpPrefixList compile_prefixes(const std::vector<Prefix>& prefixes) {
   return list;
 }
 
+XdpRangeList compile_ranges(const FieldSet& ranges) {
+  XdpRangeList list{};
+  for (const auto [min, max] : ranges) {
+    list.minimums[list.count] = min;
+    list.maximums[list.count++] = max;
+  }
+  return list;
+}
+
+XdpRangeList compile_protocols(const std::vector<uint8_t>& excluded_protocols) {
+  FieldSet excluded;
+  for (const uint8_t protocol : excluded_protocols) excluded.push_back({protocol, protocol});
+  return compile_ranges(complement_ranges(normalize_ranges(std::move(excluded))));
+}
+
 void write_bucket(XdpBucket& bucket, PacketRate rate, double (*get_burst_size)(PacketRate)) {
   const double ticks_per_s = 1e9 * (1 << kXdpTickShift);
   const auto ticks_per_packet = static_cast<uint64_t>(
@@ -91,6 +109,11 @@ void write_bucket(XdpBucket& bucket, PacketRate rate, double (*get_burst_size)(P
   publish_word(bucket.burst_ticks, uint64_t(get_burst_size(rate) - 1) * ticks_per_packet);
   publish_word(bucket.ticks_per_packet, ticks_per_packet);
   publish_word(bucket.next_tick, 0);
+}
+
+void write_byte_bucket(XdpBucket& bucket, std::optional<BitRate> rate) {
+  write_bucket(bucket, {rate.value_or(BitRate{}).bps / kBitsPerByte / (1 << kXdpByteShift)},
+               get_rule_burst_size);
 }
 
 void fill_verified_set(XdpVerifiedSet& set, const std::vector<Prefix>& networks) {
@@ -123,6 +146,9 @@ Result<> validate_xdp_rule(const Rule& rule) {
   BIFROST_TRY(validate_filter(filter));
   if (!(rule.rate >= kMinRuleRate && rule.rate <= kMaxRuleRate)) {
     return make_input_error("the rate of {} pps is out of range", rule.rate.pps);
+  }
+  if (rule.bit_rate && !(rule.bit_rate >= kMinRuleBitRate && rule.bit_rate <= kMaxRuleBitRate)) {
+    return make_input_error("the rate of {} bit/s is out of range", rule.bit_rate->bps);
   }
   if (!rule.classes) return {};
   if (filter.vector != wire::VECTOR_TCP_SYN) {
@@ -163,9 +189,12 @@ Result<> XdpRuleTable::set_rule(const Rule& rule, uint32_t slot, uint32_t interf
     const HeaderPattern& pattern = rule.match.filter.pattern;
     target = {.next_slot = kXdpNoSlot,
               .verified_set_index = UINT32_MAX,
-              .match = compile_match(rule.match.filter, vlan_id),
+              .match = compile_match(rule.match, vlan_id),
               .sources = compile_prefixes(pattern.sources),
-              .excluded_sources = compile_prefixes(pattern.excluded_sources)};
+              .excluded_sources = compile_prefixes(pattern.excluded_sources),
+              .protocols = compile_protocols(pattern.excluded_protocols),
+              .source_ports = compile_ranges(pattern.source_ports),
+              .destination_ports = compile_ranges(pattern.destination_ports)};
   }
   BIFROST_TRY(write_verified_set(entry, rule));
   write_bucket(target.retransmitted, rule.classes ? rule.classes->retransmitted_rate : PacketRate{},
@@ -177,6 +206,8 @@ Result<> XdpRuleTable::set_rule(const Rule& rule, uint32_t slot, uint32_t interf
                  get_class_burst_size);
   }
   write_bucket(target.general, rule.rate, get_rule_burst_size);
+  write_byte_bucket(target.path_mtu_bytes, rule.bit_rate);
+  write_byte_bucket(target.general_bytes, rule.bit_rate);
   publish_word(target.expiry_ns, std::max(rule.expiry, TimePoint{}).time_since_epoch().count());
   entry.rule = rule;
   if (std::exchange(entry.interface_index, interface_index) == interface_index) return {};

@@ -385,7 +385,8 @@ wire::EnforcerStatus EnforcerService::build_summary(TimePoint now) const {
     if (count > 0) (*status.mutable_requester_rule_counts())[requester.value] = count;
   }
   status.set_is_restoring(!synchronizer_.has_restored_leases());
-  status.set_rule_features(synchronizer_.get_features());
+  status.set_rule_features(synchronizer_.get_features() & kRevision1RuleFeatures);
+  status.set_extended_rule_features(synchronizer_.get_features() & ~kRevision1RuleFeatures);
   status.set_may_lack_decisions(!keeper_.is_complete());
   for (const std::string& warning : synchronizer_.list_warnings()) status.add_warnings(warning);
   if (keeper_.has_last_write_failed()) {
@@ -400,8 +401,14 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
                                                               TimePoint now) const {
   std::optional<wire::LeaseStatus> status = table_.find_status(lease_id, now);
   if (status && held_grants_.contains(lease_id)) status->set_detail(kMissingDecisionsDetail);
-  if (!status || !has_rule(status->state())) return status;
+  if (!status) return status;
   const Lease& lease = *table_.find_lease(lease_id);
+  if (status->state() == wire::LEASE_STATE_DRY_RUN) {
+    if (const Rule* rule = synchronizer_.find_installed_rule(table_.get_counting_match(lease))) {
+      status->set_would_drop_packet_count(rule->dropped_packet_count.value_or(0));
+    }
+  }
+  if (!has_rule(status->state())) return status;
   const RuleMatch match = table_.get_rule_match(lease);
   status->set_detail(synchronizer_.get_error(match));
   status->set_drop_counter_id(synchronizer_.get_drop_counter_id(match));
@@ -409,7 +416,8 @@ std::optional<wire::LeaseStatus> EnforcerService::find_status(const std::string&
   if (rule == nullptr || rule->expiry <= now) return status;
   // After an unconfirmed change, the previous rule counts only if it is strict enough.
   if (!status->detail().empty() &&
-      get_total_rate(rule->rate, rule->classes) > get_total_rate(lease.rate, lease.classes)) {
+      (get_total_rate(rule->rate, rule->classes) > get_total_rate(lease.rate, lease.classes) ||
+       rule->bit_rate.value_or(kMaxRuleBitRate) > lease.bit_rate.value_or(kMaxRuleBitRate))) {
     return status;
   }
   // Where packets can bypass a rule, only its drops show that it applies to the flood.

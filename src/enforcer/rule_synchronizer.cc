@@ -21,8 +21,12 @@ constexpr int kFinalCountBackoffFactor = 10;
 constexpr Duration kMaxExpiryShortfall = 1500ms;
 constexpr Duration kMaxExpiryExcess = 250ms;
 
+bool is_nearly_equal(double listed, double needed) {
+  return std::abs(listed - needed) <= 1e-5 * needed;
+}
+
 bool is_nearly_equal(PacketRate listed, PacketRate needed) {
-  return std::abs(listed.pps - needed.pps) <= 1e-5 * needed.pps;
+  return is_nearly_equal(listed.pps, needed.pps);
 }
 
 bool is_nearly_equal(const ClientClasses& listed, const ClientClasses& needed) {
@@ -33,6 +37,8 @@ bool is_nearly_equal(const ClientClasses& listed, const ClientClasses& needed) {
 
 bool is_nearly_equal(const Rule& listed, const Rule& needed) {
   return is_nearly_equal(listed.rate, needed.rate) &&
+         is_nearly_equal(listed.bit_rate.value_or(BitRate{}).bps,
+                         needed.bit_rate.value_or(BitRate{}).bps) &&
          is_nearly_equal(listed.classes.value_or(ClientClasses{}),
                          needed.classes.value_or(ClientClasses{})) &&
          listed.annotations == needed.annotations &&
@@ -42,8 +48,9 @@ bool is_nearly_equal(const Rule& listed, const Rule& needed) {
 
 bool is_equal(const Rule* installed, const std::optional<Rule>& needed) {
   if (installed == nullptr || !needed) return installed == nullptr && !needed;
-  return installed->rate == needed->rate && installed->expiry == needed->expiry &&
-         installed->annotations == needed->annotations && installed->classes == needed->classes;
+  return installed->rate == needed->rate && installed->bit_rate == needed->bit_rate &&
+         installed->expiry == needed->expiry && installed->annotations == needed->annotations &&
+         installed->classes == needed->classes;
 }
 
 void count_failure(const char* kind) {
@@ -127,7 +134,7 @@ void RuleSynchronizer::retain_final_drop_count(const RuleMatch& match) {
 
 std::optional<uint64_t> RuleSynchronizer::take_final_drop_count(const RuleMatch& match) {
   const auto entry = final_drop_counts_.extract(match);
-  return entry ? std::optional(entry.mapped()) : std::nullopt;
+  return entry && !match.is_count_only ? std::optional(entry.mapped()) : std::nullopt;
 }
 
 void RuleSynchronizer::measure_drop_rates() {
@@ -173,6 +180,7 @@ void RuleSynchronizer::attach_counter_storage(const wire::StoredDropCounters& st
 
 std::optional<RuleSynchronizer::DropCounter> RuleSynchronizer::take_inherited_counter(
     const RuleMatch& match) {
+  if (match.is_count_only) return std::nullopt;
   for (const std::string& lease_id : table_.list_lease_ids(match)) {
     const auto entry = inherited_counters_.find(lease_id);
     if (entry == inherited_counters_.end()) continue;
@@ -198,7 +206,7 @@ void RuleSynchronizer::store_drop_counters() {
   if (loop_.now() > start_time_ + kInheritedCounterLifetime) inherited_counters_.clear();
   CountersByLease counters = inherited_counters_;
   for (const auto& [match, counter] : drop_counters_) {
-    if (counter.get_total() == 0) continue;
+    if (counter.get_total() == 0 || match.is_count_only) continue;
     for (const std::string& lease_id : table_.list_lease_ids(match)) counters[lease_id] = counter;
   }
   if (!store_counters_ || counters == stored_counters_) return;
@@ -281,6 +289,7 @@ void RuleSynchronizer::handle_listing(const std::vector<Rule>& rules) {
 }
 
 void RuleSynchronizer::send_changes() {
+  dirty_matches_.merge(table_.update_counting_rules((get_features() & kFeatureCountOnly) != 0));
   // The listing that ends an outage marks every match.
   if (!readiness_) return dirty_matches_.clear();
   std::vector<std::pair<RuleMatch, std::optional<Rule>>> changes;
@@ -312,12 +321,12 @@ void RuleSynchronizer::send_change(const RuleMatch& match, const std::optional<R
     handle_result(match, rule, result);
   };
   if (!rule) {
-    if (data_plane_.get_traits().confirms_rules) read_final_drop_counts();
+    if (data_plane_.get_traits().confirms_rules && !match.is_count_only) read_final_drop_counts();
     return data_plane_.remove_rule(match, std::move(on_done));
   }
   if (!installed_rules_.contains(match)) start_drop_counter(match);
   // A router can lose a feature after the lease was granted, by reconnecting as an older version.
-  const Result<> support = check_features(match.filter.pattern, rule->classes, get_features());
+  const Result<> support = check_features(get_required_features(*rule), get_features());
   support ? data_plane_.set_rule(*rule, std::move(on_done)) : on_done(support);
 }
 

@@ -140,7 +140,7 @@ void EnforcerPool::handle_status(Enforcer& enforcer, const wire::EnforcerStatus&
   enforcer.view.is_auditor = status.is_auditor();
   // A restarted enforcer learns a socket router's features only when it has connected.
   if (status.is_data_plane_ready() || status.rule_features() != 0) {
-    enforcer.view.rule_features = status.rule_features();
+    enforcer.view.rule_features = status.rule_features() | status.extended_rule_features();
     enforcer.view.are_features_known = true;
   }
   enforcer.view.warnings.assign(status.warnings().begin(), status.warnings().end());

@@ -70,6 +70,12 @@ void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::
   merged_ids.erase(std::unique(merged_ids.begin(), merged_ids.end()), merged_ids.end());
 }
 
+RuleFeatures get_required_features(const Lease& lease) {
+  Rule rule{.match = lease.match, .classes = lease.classes, .bit_rate = lease.bit_rate};
+  rule.match.is_count_only = lease.is_dry_run;
+  return get_required_features(rule);
+}
+
 const wire::Limit& get_ordered_limit(const wire::LimitOrder& order) {
   if (order.has_extended_limit()) return order.extended_limit();
   return order.has_classified_limit() ? order.classified_limit() : order.limit();

@@ -45,7 +45,9 @@ void add_merged_ids(Lease& lease, const google::protobuf::RepeatedPtrField<std::
 const wire::Limit& get_ordered_limit(const wire::LimitOrder& order);
 void set_ordered_limit(wire::LimitOrder& order, wire::Limit limit);
 
-// Returns the entry for `link`. A release before 0.4.0 sends none, and has no features.
+RuleFeatures get_required_features(const Lease& lease);
+
+// Returns the entry for `link`, or else one without features.
 const wire::RuleSupport& find_rule_support(const wire::EnforcementReport& report,
                                            const LinkId& link);
 

@@ -30,9 +30,9 @@ PacketRate apply_min_rate(PacketRate requested, PacketRate min_rate) {
   return std::min(kMaxRuleRate, std::max(requested, min_rate));
 }
 
-wire::LeaseState select_state(wire::PolicyMode mode, LeaseVerdict verdict,
+wire::LeaseState select_state(const Lease& lease, wire::PolicyMode mode, LeaseVerdict verdict,
                               bool needs_new_approval) {
-  if (mode == wire::POLICY_MODE_DRY_RUN) return wire::LEASE_STATE_DRY_RUN;
+  if (lease.is_dry_run || mode == wire::POLICY_MODE_DRY_RUN) return wire::LEASE_STATE_DRY_RUN;
   if (needs_new_approval) return wire::LEASE_STATE_AWAITING_APPROVAL;
   const bool is_allowed =
       verdict == LeaseVerdict::kApproved ||
@@ -62,8 +62,8 @@ std::vector<Prefix> merge_source_lists(const std::vector<const std::vector<Prefi
 std::optional<wire::LeaseStatus> LeaseTable::grant_lease(const LeaseGrant& grant, TimePoint now) {
   std::optional<wire::LeaseStatus> rejection = apply_grant(grant, now);
   const Asn requester = grant.lease.requester;
-  const bool may_get_rule = has_rule(
-      select_state(grant.mode, decisions_.get_verdict(grant.lease, now), grant.needs_new_approval));
+  const bool may_get_rule = has_rule(select_state(
+      grant.lease, grant.mode, decisions_.get_verdict(grant.lease, now), grant.needs_new_approval));
   std::vector<Entry> replaced;
   for (const std::string& lease_id : grant.replaceable_lease_ids) {
     if (!may_get_rule || !rejection || rejection->refusal() != wire::REFUSAL_CAPACITY) break;
@@ -252,7 +252,7 @@ void LeaseTable::share_min_rate(const RateGroup& group) {
 
 std::optional<wire::LeaseStatus> LeaseTable::admit_entry(Entry entry, TimePoint now) {
   const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
-  entry.state = select_state(entry.mode, verdict, entry.needs_new_approval);
+  entry.state = select_state(entry.lease, entry.mode, verdict, entry.needs_new_approval);
   auto final_status = get_final_status(entry.lease, verdict);
   if (!final_status) final_status = reserve_capacity(entry);
   if (final_status) {
@@ -287,6 +287,9 @@ void LeaseTable::insert_entry(const Entry& entry) {
     rule->second.insert(lease.id);
     rate_groups_[get_rate_group(lease)].insert(lease.id);
     if (is_new) rule_count_ += get_rule_cost(rule->first);
+  } else if (entry.state == wire::LEASE_STATE_DRY_RUN) {
+    dry_run_leases_[get_counting_match(lease)].insert(lease.id);
+    changed_counting_matches_.insert(get_counting_match(lease));
   }
   changes_.push_back({get_rule_match(lease), to_wire(lease, entry.state)});
 }
@@ -297,6 +300,12 @@ void LeaseTable::erase_entry(const std::string& lease_id) {
   const Entry& entry = node.mapped();
   expiries_.erase({entry.expiry, lease_id});
   --requester_lease_counts_[entry.lease.requester];
+  if (entry.state == wire::LEASE_STATE_DRY_RUN) {
+    const auto rule = dry_run_leases_.find(get_counting_match(entry.lease));
+    changed_counting_matches_.insert(rule->first);
+    rule->second.erase(lease_id);
+    if (rule->second.empty()) dry_run_leases_.erase(rule);
+  }
   if (!has_rule(entry.state)) return;
   const auto rule = rule_leases_.find(get_rule_match(entry.lease));
   rule->second.erase(lease_id);
@@ -309,6 +318,22 @@ void LeaseTable::erase_entry(const std::string& lease_id) {
   if (!rule->second.empty()) return;
   rule_count_ -= get_rule_cost(rule->first);
   rule_leases_.erase(rule);
+}
+
+// A back end with count-only rules has the cost 1 for each rule.
+std::set<RuleMatch> LeaseTable::update_counting_rules(bool is_supported) {
+  for (const RuleMatch& match : changed_counting_matches_) {
+    if (!dry_run_leases_.contains(match)) counting_matches_.erase(match);
+  }
+  const size_t free_count = options_.max_rules - std::min(rule_count_, options_.max_rules);
+  const size_t rule_count = is_supported ? std::min(free_count, dry_run_leases_.size()) : 0;
+  while (counting_matches_.size() > rule_count) {
+    changed_counting_matches_.insert(counting_matches_.extract(counting_matches_.begin()));
+  }
+  for (auto next = dry_run_leases_.begin(); counting_matches_.size() < rule_count; ++next) {
+    if (counting_matches_.insert(next->first).second) changed_counting_matches_.insert(next->first);
+  }
+  return std::exchange(changed_counting_matches_, {});
 }
 
 size_t LeaseTable::get_rule_cost(const RuleMatch& rule_match) const {
@@ -442,7 +467,7 @@ bool LeaseTable::apply_verdicts(TimePoint now) {
     const Entry& entry = entries_.at(lease_id);
     const LeaseVerdict verdict = decisions_.get_verdict(entry.lease, now);
     if (get_final_status(entry.lease, verdict) ||
-        select_state(entry.mode, verdict, entry.needs_new_approval) != entry.state) {
+        select_state(entry.lease, entry.mode, verdict, entry.needs_new_approval) != entry.state) {
       has_closed_lease |= verdict == LeaseVerdict::kIncidentClosed;
       admit_entry(entry, now);
     }
@@ -542,8 +567,9 @@ std::vector<std::string> LeaseTable::list_lease_ids() const {
 }
 
 std::set<std::string> LeaseTable::list_lease_ids(const RuleMatch& rule_match) const {
-  const auto rule = rule_leases_.find(rule_match);
-  return rule == rule_leases_.end() ? std::set<std::string>() : rule->second;
+  const auto& leases = rule_match.is_count_only ? dry_run_leases_ : rule_leases_;
+  const auto rule = leases.find(rule_match);
+  return rule == leases.end() ? std::set<std::string>() : rule->second;
 }
 
 std::optional<TimePoint> LeaseTable::get_next_expiry() const {
@@ -562,7 +588,37 @@ RuleMatch LeaseTable::get_rule_match(const Lease& lease) const {
   return {.filter = filter};
 }
 
+RuleMatch LeaseTable::get_counting_match(const Lease& lease) const {
+  RuleMatch match = get_rule_match(lease);
+  match.is_count_only = true;
+  return match;
+}
+
+// A link without a bit rate leaves a router-wide rule without one.
+void LeaseTable::add_bit_rate(const std::set<std::string>& lease_ids, size_t link_count,
+                              Rule& rule) const {
+  std::map<std::pair<LinkId, Direction>, const Entry*> strictest_entries;
+  for (const std::string& lease_id : lease_ids) {
+    const Entry& entry = entries_.at(lease_id);
+    if (!entry.lease.bit_rate) continue;
+    const Entry*& strictest =
+        strictest_entries[{entry.lease.match.link, entry.lease.match.direction}];
+    if (strictest == nullptr || std::pair(entry.lease.bit_rate, strictest->expiry) <
+                                    std::pair(strictest->lease.bit_rate, entry.expiry)) {
+      strictest = &entry;
+    }
+  }
+  if (strictest_entries.size() < link_count) return;
+  BitRate sum;
+  for (const auto& [link, entry] : strictest_entries) {
+    sum += entry->lease.bit_rate.value_or(BitRate{});
+    rule.expiry = std::min(rule.expiry, entry->expiry + kRateHandoverTime);
+  }
+  rule.bit_rate = std::min(sum, kMaxRuleBitRate);
+}
+
 std::optional<Rule> LeaseTable::build_rule(const RuleMatch& rule_match) const {
+  if (rule_match.is_count_only && !counting_matches_.contains(rule_match)) return std::nullopt;
   const std::set<std::string> lease_ids = list_lease_ids(rule_match);
   if (lease_ids.empty()) return std::nullopt;
   Rule rule{.match = rule_match, .expiry = TimePoint::min()};
@@ -597,7 +653,9 @@ std::optional<Rule> LeaseTable::build_rule(const RuleMatch& rule_match) const {
   }
   classes.verified_sources = merge_source_lists(source_lists);
   if (classes != ClientClasses{}) rule.classes = std::move(classes);
-  if (options_.is_router_wide) return rule;
+  add_bit_rate(lease_ids, strictest_entries.size(), rule);
+  // A restart removes a count-only rule, and the next order restores it.
+  if (options_.is_router_wide || rule_match.is_count_only) return rule;
   for (const std::string& lease_id : lease_ids) {
     const Entry& entry = entries_.at(lease_id);
     rule.annotations.push_back(format_annotation({entry.lease, entry.expiry - rule.expiry}));
@@ -609,6 +667,7 @@ std::vector<RuleMatch> LeaseTable::list_rule_matches() const {
   std::vector<RuleMatch> matches;
   matches.reserve(rule_leases_.size());
   for (const auto& rule : rule_leases_) matches.push_back(rule.first);
+  matches.insert(matches.end(), counting_matches_.begin(), counting_matches_.end());
   return matches;
 }
 

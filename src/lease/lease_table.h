@@ -5,6 +5,8 @@
 // order with an earlier nonce. When the table is full, a requester's lease preempts the newest
 // ones of a requester that holds more than it would. Call expire_leases() before any other method
 // with a later `now`.
+//
+// A dry run gets a count-only rule while the enforcing rules leave room for it.
 #pragma once
 
 #include <functional>
@@ -80,6 +82,10 @@ class LeaseTable {
   // Returns the changes since the last call, oldest first.
   std::vector<LeaseChange> take_changes() { return std::exchange(changes_, {}); }
 
+  // Gives the unused capacity to count-only rules, or removes them all unless `is_supported`.
+  // Returns the matches of those that may have changed since the last call.
+  std::set<RuleMatch> update_counting_rules(bool is_supported);
+
   // A lease that has a rule is reported as pending.
   std::optional<wire::LeaseStatus> find_status(const std::string& lease_id, TimePoint now) const;
   const Lease* find_lease(const std::string& lease_id) const;
@@ -88,8 +94,10 @@ class LeaseTable {
   std::optional<TimePoint> get_next_expiry() const;
 
   RuleMatch get_rule_match(const Lease& lease) const;
+  RuleMatch get_counting_match(const Lease& lease) const;
   // On one link, the lease with the lowest total rate applies whole: its own rate, its classes and
-  // its verified sources. A router-wide rule has the sum of each of its links' rates.
+  // its verified sources. So does the lowest bit rate. A router-wide rule has the sum of each of
+  // its links' rates.
   std::optional<Rule> build_rule(const RuleMatch& rule_match) const;
   std::vector<RuleMatch> list_rule_matches() const;
   const DecisionTable& get_decisions() const { return decisions_; }
@@ -138,6 +146,7 @@ class LeaseTable {
   std::optional<wire::LeaseStatus> admit_entry(Entry entry, TimePoint now);
   // Applies each lease's current verdict. Returns true if a close ended a lease.
   bool apply_verdicts(TimePoint now);
+  void add_bit_rate(const std::set<std::string>& lease_ids, size_t link_count, Rule& rule) const;
   void insert_entry(const Entry& entry);
   void erase_entry(const std::string& lease_id);
   void end_lease(const wire::LeaseStatus& final_status);
@@ -149,6 +158,9 @@ class LeaseTable {
   std::map<std::string, Entry> entries_;
   std::map<RuleMatch, std::set<std::string>> rule_leases_;
   size_t rule_count_ = 0;
+  std::map<RuleMatch, std::set<std::string>> dry_run_leases_;  // By count-only match.
+  std::set<RuleMatch> counting_matches_;                       // Those that have a rule.
+  std::set<RuleMatch> changed_counting_matches_;
   std::map<Asn, size_t> requester_lease_counts_;
   std::map<Asn, size_t> requester_rule_counts_;
   std::map<RateGroup, std::set<std::string>> rate_groups_;  // The leases that have a rule.

@@ -62,10 +62,14 @@ RuleFeatures get_required_features(const ClientClasses& classes) {
          select_feature(classes.retransmitted_rate.pps > 0, kFeatureRetransmittedClass);
 }
 
-Result<> check_features(const HeaderPattern& pattern, const std::optional<ClientClasses>& classes,
-                        RuleFeatures supported) {
-  const RuleFeatures required =
-      get_required_features(pattern) | (classes ? get_required_features(*classes) : 0);
+RuleFeatures get_required_features(const Rule& rule) {
+  return get_required_features(rule.match.filter.pattern) |
+         get_required_features(rule.classes.value_or(ClientClasses{})) |
+         select_feature(rule.bit_rate.has_value(), kFeatureBitRate) |
+         select_feature(rule.match.is_count_only, kFeatureCountOnly);
+}
+
+Result<> check_features(RuleFeatures required, RuleFeatures supported) {
   if ((required & ~supported) == 0) return {};
   return make_input_error("the data plane does not support {}",
                           fmt::join(list_feature_names(required & ~supported), ", "));

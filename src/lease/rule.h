@@ -28,6 +28,9 @@ struct RuleMatch {
   LinkId link;  // Empty for a router-wide rule.
   Direction direction = wire::DIRECTION_IN;
   TrafficFilter filter;
+  // For a dry run: the packets above the rule's rates are counted as dropped, but pass. Such a rule
+  // is distinct from the one that enforces the same filter.
+  bool is_count_only = false;
   auto operator<=>(const RuleMatch&) const = default;
 };
 
@@ -65,7 +68,8 @@ enum RuleFeature : uint32_t {
   kFeatureCountOnly = 1U << 13,
 };
 using RuleFeatures = uint32_t;
-inline constexpr RuleFeatures kAllRuleFeatures = (1U << 9) - 1;
+inline constexpr RuleFeatures kAllRuleFeatures = (1U << 14) - 1;
+inline constexpr RuleFeatures kRevision1RuleFeatures = kFeaturePortRanges - 1;
 
 // Indexed by bit number. The socket protocol uses these names.
 inline constexpr std::array<std::string_view, 14> kRuleFeatureNames = {
@@ -84,9 +88,8 @@ RuleFeatures get_required_features(const ClientClasses& classes);
 // the caller must estimate again what a rule with it would drop.
 TrafficFilter project_filter(TrafficFilter filter, RuleFeatures supported);
 
-// Fails with the names of the features that the pattern or the classes need and `supported` lacks.
-Result<> check_features(const HeaderPattern& pattern, const std::optional<ClientClasses>& classes,
-                        RuleFeatures supported);
+// Fails with the names of the features that `supported` lacks.
+Result<> check_features(RuleFeatures required, RuleFeatures supported);
 
 // A back end evaluates rules in decreasing order of this number, so that the packets which a
 // signature drops take no token from a wider rule.
@@ -107,10 +110,18 @@ struct Rule {
   uint16_t mean_length = 0;  // Of the matching packets' upper layers. 0 if unknown.
   // Only in a listing: a saved ruleset has replaced the counter since the previous listing.
   bool is_counter_restored = false;
-  // A second limit, on the bits of the IP packets. A packet passes only if both have room.
+  // A second limit, on the bits of the IP packets that `rate` passes.
   std::optional<BitRate> bit_rate;
-  bool is_count_only = false;  // The packets above the rates are counted as dropped, but pass.
 };
+
+RuleFeatures get_required_features(const Rule& rule);
+inline Result<> check_features(const HeaderPattern& pattern,
+                               const std::optional<ClientClasses>& classes,
+                               RuleFeatures supported) {
+  return check_features(
+      get_required_features(pattern) | get_required_features(classes.value_or(ClientClasses{})),
+      supported);
+}
 
 using DropCounts = std::map<RuleMatch, uint64_t>;
 

@@ -22,7 +22,9 @@ class MemoryDataPlane final : public DataPlane {
   void set_rule(const Rule& rule, Callback on_done) override {
     ++set_count;
     Result<> result;
-    if (get_rules().size() >= capacity && !rules_.contains(rule.match)) {
+    if (rule.match.is_count_only) {
+      counting_rules[rule.match] = rule;
+    } else if (get_rules().size() >= capacity && !rules_.contains(rule.match)) {
       result = make_input_error("the router is full");
     } else {
       rules_[rule.match] = rule;
@@ -31,12 +33,15 @@ class MemoryDataPlane final : public DataPlane {
   }
   void remove_rule(const RuleMatch& match, Callback on_done) override {
     rules_.erase(match);
+    counting_rules.erase(match);
     drop_counts.erase(match);
     send_reply([=] { on_done({}); });
   }
   void list_rules(ListCallback on_done) override {
     std::vector<Rule> rules;
-    for (const auto& [match, rule] : get_rules()) {
+    std::map<RuleMatch, Rule> all_rules = get_rules();
+    all_rules.insert(counting_rules.begin(), counting_rules.end());
+    for (const auto& [match, rule] : all_rules) {
       rules.push_back(rule);
       if (drop_counts.contains(match)) rules.back().dropped_packet_count = drop_counts.at(match);
     }
@@ -47,7 +52,7 @@ class MemoryDataPlane final : public DataPlane {
   }
   DropCounts get_ended_drop_counts() const override { return ended_drop_counts_; }
 
-  // The rules in force.
+  // The rules in force that can drop.
   std::map<RuleMatch, Rule>& get_rules() {
     std::erase_if(rules_, [this](const auto& entry) { return entry.second.expiry <= loop_.now(); });
     return rules_;
@@ -67,6 +72,7 @@ class MemoryDataPlane final : public DataPlane {
 
   std::optional<std::vector<LinkId>> links;
   std::string bypass;
+  std::map<RuleMatch, Rule> counting_rules;
   DataPlaneTraits traits{.features = kAllRuleFeatures};
   Duration reply_delay = 1ms;
   size_t capacity = SIZE_MAX;

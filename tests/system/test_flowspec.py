@@ -26,7 +26,7 @@ VECTOR_COMPONENTS = {
     "tcp_rst": ((6, 6), "tcp flags 0x4/0x4 && 0x0/0x2"),
     "udp": ((17, 17),),
     "dns_response": ((17, 17), "sport 53"),
-    "fragment": (None, "fragment !0x0/0x6"),
+    "fragment": (None, "fragment 0x2/0x2 || 0x4/0x4"),
     "icmp": ((1, 58),),
 }
 # Each of the four ICMP leases has a second route, for the path MTU errors of IPv4 or IPv6.

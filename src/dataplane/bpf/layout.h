@@ -8,11 +8,14 @@ enum {
   kXdpSlotCount = 1024,
   kXdpNoSlot = kXdpSlotCount,
   kXdpMaxSourceCount = 16,
+  kXdpMaxRangeCount = 16,
   kXdpVerifiedSetSize = 4096,
   kXdpVerifiedBitmapOrder = 16,
   kXdpHashKeyCount = 11,
   // Token buckets count time in units of 2^-kXdpTickShift ns.
   kXdpTickShift = 4,
+  // A bucket for a bit rate counts 2^kXdpByteShift bytes as one packet.
+  kXdpByteShift = 10,
 };
 
 // The rules that contain one destination, as two chains by decreasing prefix length and then
@@ -42,6 +45,11 @@ struct XdpPrefixList {
   struct XdpMaskedValue prefixes[kXdpMaxSourceCount];
 };
 
+struct XdpRangeList {
+  __u16 count;  // 0: any value.
+  __u16 minimums[kXdpMaxRangeCount], maximums[kXdpMaxRangeCount];
+};
+
 struct XdpMatch {
   struct XdpMaskedValue header;  // The first bytes of the upper layer.
   __u16 min_header_size;         // A fragment whose offset is not 0 has a header size of 0.
@@ -49,8 +57,9 @@ struct XdpMatch {
   __u16 vlan_id;  // 0: any.
   __u8 protocol_mask, protocol;
   __u8 min_ttl, max_ttl;
-  __u8 requires_fragment;
-  __u8 has_source_conditions;
+  __u8 requires_fragment, excludes_fragments;
+  __u8 has_source_conditions, has_range_conditions;
+  __u8 is_count_only;
 };
 
 // A token bucket, as a virtual scheduler: a packet passes unless `next_tick` is more than
@@ -69,7 +78,9 @@ struct XdpRule {
   struct XdpMatch match;
   // A rule on ICMP has no verified sources, and uses that bucket for path MTU errors.
   struct XdpBucket retransmitted, verified, general;
+  struct XdpBucket path_mtu_bytes, general_bytes;
   struct XdpPrefixList sources, excluded_sources;
+  struct XdpRangeList protocols, source_ports, destination_ports;
 } __attribute__((aligned(64)));
 
 // Source networks: the first 3 or 6 bytes of an address, as a big-endian number.

@@ -50,25 +50,55 @@ __noinline int matches_sources(const struct XdpRule* rule, const struct Packet* 
          !contains_source(&rule->excluded_sources, packet);
 }
 
+__noinline int contains_number(const struct XdpRangeList* list, __u32 number) {
+  if (!list) return false;
+  for (__u32 index = 0; index < kXdpMaxRangeCount && index < list->count; ++index) {
+    if (number >= list->minimums[index] && number <= list->maximums[index]) return true;
+  }
+  return list->count == 0;
+}
+
+// The target is little-endian.
+__noinline int matches_ranges(const struct XdpRule* rule, const struct Packet* packet) {
+  return rule && packet && contains_number(&rule->protocols, packet->protocol) &&
+         contains_number(&rule->source_ports, bpf_ntohs((__u16)packet->header[0])) &&
+         contains_number(&rule->destination_ports, bpf_ntohs((__u16)(packet->header[0] >> 16)));
+}
+
 static __always_inline bool matches_rule(const struct XdpRule* rule, const struct Packet* packet) {
   const struct XdpMatch* match = &rule->match;
   return (packet->protocol & match->protocol_mask) == match->protocol &&
          packet->header_size >= match->min_header_size &&
          matches_value(&match->header, packet->header) && packet->length >= match->min_length &&
          packet->length <= match->max_length && packet->ttl >= match->min_ttl &&
-         packet->ttl <= match->max_ttl && (!match->requires_fragment || packet->is_fragment) &&
+         packet->ttl <= match->max_ttl &&
+         !(packet->is_fragment ? match->excludes_fragments : match->requires_fragment) &&
          (match->vlan_id == 0 || match->vlan_id == packet->vlan_id) &&
-         (!match->has_source_conditions || matches_sources(rule, packet));
+         (!match->has_source_conditions || matches_sources(rule, packet)) &&
+         (!match->has_range_conditions || matches_ranges(rule, packet));
 }
 
 // Concurrent cores can each overdraw one packet, which the following packets repay.
-static __always_inline bool take_token(struct XdpBucket* bucket, __u64 now_ns) {
+static __always_inline bool take_ticks(struct XdpBucket* bucket, __u64 tick_count, __u64 now_ns) {
   const __u64 now_tick = now_ns << kXdpTickShift;
   const __u64 next_tick = READ_ONCE(bucket->next_tick);
   if (next_tick > now_tick + bucket->burst_ticks) return false;
   if (next_tick < now_tick) __sync_val_compare_and_swap(&bucket->next_tick, next_tick, now_tick);
-  __sync_fetch_and_add(&bucket->next_tick, bucket->ticks_per_packet);
+  __sync_fetch_and_add(&bucket->next_tick, tick_count);
   return true;
+}
+
+static __always_inline bool take_token(struct XdpBucket* bucket, __u64 now_ns) {
+  return take_ticks(bucket, bucket->ticks_per_packet, now_ns);
+}
+
+// A bucket without a rate passes every packet. Admission ignores the packet's size, so small
+// packets cannot starve large ones.
+static __always_inline bool take_bytes(struct XdpBucket* bucket, const struct Packet* packet,
+                                       __u64 now_ns) {
+  const __u64 ticks_per_unit = bucket->ticks_per_packet;
+  return ticks_per_unit == 0 ||
+         take_ticks(bucket, ticks_per_unit * packet->total_size >> kXdpByteShift, now_ns);
 }
 
 static __always_inline __u64 hash_word(const __u64* keys, __u64 word) {
@@ -182,13 +212,13 @@ static __always_inline bool is_neighbor_discovery(const struct Packet* packet) {
 static __always_inline bool admit_packet(struct XdpRule* rule, __u32 slot,
                                          const struct Packet* packet, __u64 now_ns) {
   if (rule->verified.ticks_per_packet != 0 && is_path_mtu_error(packet)) {
-    return take_token(&rule->verified, now_ns);
+    return take_token(&rule->verified, now_ns) && take_bytes(&rule->path_mtu_bytes, packet, now_ns);
   }
   return (rule->retransmitted.ticks_per_packet != 0 && record_syn(slot, packet, now_ns) &&
           take_token(&rule->retransmitted, now_ns)) ||
          (rule->verified.ticks_per_packet != 0 && is_verified(rule, packet) &&
           take_token(&rule->verified, now_ns)) ||
-         take_token(&rule->general, now_ns);
+         (take_token(&rule->general, now_ns) && take_bytes(&rule->general_bytes, packet, now_ns));
 }
 
 // Returns -1 to drop the packet, or else the slot of the next rule.
@@ -203,7 +233,7 @@ __noinline int apply_rule(__u32 slot, const struct Packet* packet) {
     return next_slot;
   __u64* drop_count = bpf_map_lookup_elem(&drop_counts, &slot);
   if (drop_count) ++*drop_count;
-  return -1;
+  return rule->match.is_count_only ? next_slot : -1;
 }
 
 __noinline int apply_chain(int slot, const struct Packet* packet) {

@@ -36,6 +36,7 @@ struct Packet {
   __u32 offset;     // Of the next header to parse.
   __u32 length;     // From `offset` to the end of the IP packet.
   __u32 header_size;
+  __u32 total_size;  // Of the IP packet.
   __u16 ether_type;  // Network order.
   __u16 vlan_id;     // Of the outer tag.
   __u8 protocol;
@@ -162,6 +163,7 @@ static __always_inline bool parse_ipv4(const struct Frame* frame, struct Packet*
   packet->destination[0] = *(const __u32*)(header + 16);
   packet->offset += header_size;
   packet->length = total_length - header_size;
+  packet->total_size = total_length;
   return true;
 }
 
@@ -171,6 +173,7 @@ static __always_inline bool parse_ipv6(const struct Frame* frame, struct Packet*
   if (!header || header[0] >> 4 != 6) return false;
   packet->is_ipv6 = true;
   packet->length = bpf_ntohs(*(const __u16*)(header + 4));
+  packet->total_size = sizeof(buffer) + packet->length;
   packet->protocol = header[6];
   packet->ttl = header[7];
   for (int index = 0; index < 2; ++index) {

@@ -37,6 +37,9 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   if (status.has_dropped_packet_count()) {
     result.set_dropped_packet_count(status.dropped_packet_count());
   }
+  if (status.has_would_drop_packet_count()) {
+    result.set_would_drop_packet_count(status.would_drop_packet_count());
+  }
   result.set_drop_counter_id(status.drop_counter_id());
   size_t byte_count = 0;
   for (const std::string& link : status.other_affected_links()) {
@@ -50,6 +53,8 @@ wire::LeaseStatus bound_lease_status(const wire::LeaseStatus& status, const Traf
   limit.set_direction(reported.direction());
   *limit.mutable_filter() = to_wire(rule);
   limit.set_rate_pps(reported.rate_pps());
+  limit.set_rate_bps(reported.rate_bps());
+  limit.set_is_dry_run(reported.is_dry_run());
   limit.set_placement(reported.placement());
   limit.set_mean_length(reported.mean_length());
   limit.set_lacks_flood(reported.lacks_flood());

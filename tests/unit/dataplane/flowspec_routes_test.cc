@@ -1,6 +1,5 @@
 #include "dataplane/flowspec_routes.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "packet/packet_builder.h"
@@ -85,7 +84,7 @@ TEST(FlowRoutesTest, VerifiedNetworksShareTheRemainingBudget) {
 }
 
 // Routes cannot share a rate, and an even division would drop the clients of the busiest networks.
-TEST(FlowRoutesTest, KnownIssueVerifiedRoutesExceedTheirClassRate) {
+TEST(FlowRoutesTest, VerifiedRoutesDeclareTheirTotalRate) {
   Rule rule = make_rule("198.18.0.1", {});
   ClientClasses& classes = rule.classes.emplace(ClientClasses{{}, {1000}});
   for (int index = 0; index < 200; ++index)
@@ -97,7 +96,8 @@ TEST(FlowRoutesTest, KnownIssueVerifiedRoutesExceedTheirClassRate) {
     total_pps += find_route_action(routes, rule.match.filter, network).value().units_per_s;
   }
   ASSERT_LT(total_pps, 7600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(total_pps, 1000), "total_pps");
+  EXPECT_EQ(describe_route_excess(rule),
+            fmt::format("the routes of verified sources can pass up to {:.0f} pps", total_pps));
 }
 
 TEST(FlowRoutesTest, ByteRateFollowsTheFloodsMeanLength) {
@@ -106,6 +106,24 @@ TEST(FlowRoutesTest, ByteRateFollowsTheFloodsMeanLength) {
   EXPECT_EQ(build_flow_routes({{rule.match, rule}}, {}).begin()->second, FlowRate{225 * 1500});
   rule.mean_length = 80;
   EXPECT_EQ(build_flow_routes({{rule.match, rule}}, {}).begin()->second, FlowRate{225 * 100});
+}
+
+TEST(FlowRoutesTest, ByteRateIsTheLowerOfBothLimits) {
+  Rule rule = make_rule("198.18.0.1", {});
+  for (const auto& [bps, bytes_per_s] : {std::pair(8000.0, 1000), {8e9, 225 * 60}}) {
+    rule.bit_rate = {bps};
+    EXPECT_EQ(build_flow_routes({{rule.match, rule}}, {}).begin()->second.value().units_per_s,
+              bytes_per_s);
+  }
+  EXPECT_EQ(get_flowspec_features({.uses_packet_rate = true}) & kFeatureBitRate, 0);
+}
+
+TEST(FlowRoutesTest, LengthConditionDeclaresItsEvasion) {
+  Rule rule = make_rule("198.18.0.1", {});
+  EXPECT_EQ(describe_route_excess(rule), "");
+  rule.match.filter.upper_layer_length = 40;
+  EXPECT_EQ(describe_route_excess(rule),
+            "IP options and extension headers can evade the length condition");
 }
 
 TEST(FlowRoutesTest, SharedRouteHasTheLowestRate) {

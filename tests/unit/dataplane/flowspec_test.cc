@@ -28,7 +28,37 @@ TEST(BgpMessageTest, EncodesFlowComponentsInTypeOrder) {
                 {*parse_prefix("2001:db8::/33"), wire::VECTOR_DNS_RESPONSE, {}, {}, 1000})),
             "12 01 21 00 20 01 0d b8 00 03 81 11 06 81 35 0a 91 04 10");
   EXPECT_EQ(format_hex(encode_flow_nlri({*parse_prefix("192.0.2.1"), wire::VECTOR_FRAGMENT})),
-            "09 01 20 c0 00 02 01 0c 80 06");
+            "0b 01 20 c0 00 02 01 0c 01 02 81 04");
+}
+
+TEST(BgpMessageTest, EncodesRangesAndExclusionsAsAlternatives) {
+  const Prefix host = *parse_prefix("192.0.2.1");
+  TrafficFilter filter{host, wire::VECTOR_UDP};
+  filter.pattern.destination_ports = complement_ranges(FieldSet{{500, 500}});
+  filter.pattern.source_ports = {{53, 53}, {100, 200}};
+  filter.pattern.is_fragment = false;
+  EXPECT_EQ(
+      format_hex(encode_flow_nlri(filter)),
+      "1c 01 20 c0 00 02 01 03 81 11 05 15 01 f3 93 01 f5 06 01 35 03 64 c5 c8 0c 03 02 c3 04");
+  EXPECT_EQ(format_hex(encode_flow_nlri(
+                {.destination = host, .pattern = {.excluded_protocols = {6, 17}}})),
+            "0f 01 20 c0 00 02 01 03 05 05 03 07 45 10 83 12");
+}
+
+TEST(BgpMessageTest, LargestRouteHasTwoOctetLengths) {
+  const Prefix host = *parse_prefix("2001:db8::1");
+  TrafficFilter filter{host, wire::VECTOR_TCP_SYN, {}, {}, 300};
+  filter.pattern = {
+      .upper_layer_lengths = FieldRange{300, 400}, .tcp_flags = 0xc2, .is_fragment = false};
+  for (uint16_t port = 1000; port <= 16'000; port += 1000) {
+    filter.pattern.source_ports.push_back({port, static_cast<uint16_t>(port + 1)});
+  }
+  filter.pattern.destination_ports = filter.pattern.source_ports;
+  const FlowNlri nlri = encode_flow_nlri(filter, host);
+  ASSERT_EQ(nlri.bytes.size(), 2 + 0x103);
+  EXPECT_THAT(format_hex(nlri), testing::StartsWith("f1 03 01 80"));
+  EXPECT_THAT(format_hex(encode_flow_withdrawal(nlri)),
+              testing::HasSubstr("90 0f 01 08 00 02 85 f1 03"));
 }
 
 TEST(BgpMessageTest, EncodesPatternSoThatItPrecedesItsVector) {

@@ -127,12 +127,13 @@ std::vector<PacketSpec> vary_packet(const PacketSpec& base, const std::vector<Ip
     for (const auto& value : values) packets.emplace_back(base).*field = value;
   };
   add_variants(&PacketSpec::source, sources);
-  add_variants(&PacketSpec::protocol, std::array{kProtocolUdp});
+  add_variants(&PacketSpec::protocol, std::array<uint8_t, 2>{kProtocolUdp, 47});
   add_variants(&PacketSpec::ttl, std::array{49, 50, 51, 70, 71, 72});
   add_variants(&PacketSpec::tcp_flags, std::array{0x00, 0x12, 0xc2, 0x0a});
   add_variants(&PacketSpec::tcp_window, std::array{0, 0xff00});
   add_variants(&PacketSpec::payload_size, std::array{3, 4, 12, 13});
-  add_variants(&PacketSpec::source_port, std::array{53});
+  add_variants(&PacketSpec::source_port, std::array{53, 1023, 1025});
+  add_variants(&PacketSpec::destination_port, std::array{79, 81, 443});
   add_variants(&PacketSpec::fragment_offset, std::array{1});
   add_variants(&PacketSpec::has_more_fragments, std::array{true});
   return packets;
@@ -153,6 +154,15 @@ TEST_P(NftablesKernelTest, PatternLimitsExactlyThePacketsThatTheFilterMatches) {
       {wire::VECTOR_ANY, {.protocol = kProtocolTcp, .tcp_flags = 0}},
       {wire::VECTOR_ANY, {.protocol = kProtocolTcp, .tcp_window = 0}},
       {wire::VECTOR_FRAGMENT, {.protocol = kProtocolTcp, .tcp_flags = kTcpFlagSyn}},
+      {wire::VECTOR_TCP_SYN, {.source_ports = {{53, 53}, {1024, 1025}}}},
+      {wire::VECTOR_TCP_SYN, {.destination_ports = complement_ranges(FieldSet{{80, 80}})}},
+      {wire::VECTOR_ANY, {.protocol = kProtocolTcp, .source_ports = {{0, UINT16_MAX}}}},
+      {wire::VECTOR_ANY,
+       {.protocol = kProtocolTcp, .source_ports = {{1000, 1024}}, .destination_ports = {{80, 81}}}},
+      {wire::VECTOR_ANY, {.excluded_protocols = {kProtocolTcp}}},
+      {wire::VECTOR_ANY, {.excluded_protocols = {0, kProtocolUdp, 47, 255}}},
+      {wire::VECTOR_ANY, {.is_fragment = false}},
+      {wire::VECTOR_TCP_SYN, {.is_fragment = true}},
       {wire::VECTOR_TCP_SYN,
        {sources, excluded, {}, FieldRange{24, 32}, kTcpFlagSyn, 65535, FieldRange{50, 70}}}};
   PacketSpec base = make_syn();
@@ -203,6 +213,10 @@ TEST_P(NftablesKernelTest, AcceptsExtremeValuesOfEveryField) {
   }
   Rule rule = make_strict_rule();
   rule.rate = kMaxRuleRate;
+  for (const BitRate rate : {kMinRuleBitRate, BitRate{1.4e11}}) {
+    rule.bit_rate = rate;
+    set_rule(rule);
+  }
   rule.classes = {kMaxRuleRate, kMaxRuleRate, {get_source_network({is_ipv6()})}};
   set_rule(rule);
   rule.classes.reset();
@@ -213,6 +227,33 @@ TEST_P(NftablesKernelTest, AcceptsExtremeValuesOfEveryField) {
     set_rule(rule);
   }
   EXPECT_EQ(restart_data_plane().size(), 1 + patterns.size());
+}
+
+TEST_P(NftablesKernelTest, BitRateLimitsLargePacketsAndSurvivesRestart) {
+  Rule rule = make_strict_rule();
+  rule.rate = {100'000};
+  rule.bit_rate = {8000};
+  set_rule(rule);
+  PacketSpec packet = make_syn();
+  packet.payload_size = is_ipv6() ? 940 : 960;  // The packet has 1,000 bytes.
+  const int forwarded_count = forward_packets(packet, 200);
+  EXPECT_THAT(forwarded_count, testing::AllOf(testing::Ge(66), testing::Le(70)));
+  const Rule listed = restart_data_plane().at(0);
+  EXPECT_EQ(listed.bit_rate, rule.bit_rate);
+  EXPECT_EQ(listed.dropped_packet_count, 200 - forwarded_count);
+}
+
+TEST_P(NftablesKernelTest, CountOnlyRuleDropsNothingBesideAnEnforcingOne) {
+  Rule counting = make_strict_rule();
+  counting.match.is_count_only = true;
+  set_rule(counting);
+  EXPECT_EQ(forward_packets(make_syn(), 100), 100);
+  const Rule listed = restart_data_plane().at(0);
+  EXPECT_EQ(listed.match, counting.match);
+  EXPECT_EQ(listed.dropped_packet_count, 100 - kBurstSize);
+  set_rule(make_strict_rule());
+  EXPECT_EQ(forward_packets(make_syn(), 100), kBurstSize);
+  EXPECT_EQ(restart_data_plane().size(), 2);
 }
 
 TEST_P(NftablesKernelTest, ClassesSurviveRenewalAndRestart) {

@@ -20,10 +20,12 @@ bool is_same_rule(const Rule& left, const Rule& right) {
 TEST(SocketProtocolTest, RoundTripsCommandsAndReplies) {
   EXPECT_TRUE(rc::check([](uint64_t sequence) {
     Rule rule = generate_rule(kRouterTime + 60s);
+    rule.match.is_count_only = sequence % 2 == 0;
     const auto command = parse_socket_command(
         format_socket_command({sequence, SocketOperation::kSet, rule}, kRouterTime), kRouterTime);
     RC_ASSERT(command.value().sequence == sequence);
     RC_ASSERT(is_same_rule(command->rule, rule));
+    RC_ASSERT(command->rule.bit_rate == rule.bit_rate);
     rule.dropped_packet_count = sequence;
     const RuleFeatures features = sequence & kAllRuleFeatures;
     const auto reply =

@@ -42,6 +42,16 @@ inline Rule generate_rule(TimePoint expiry) {
   set_field(filter.pattern.tcp_flags, *rc::gen::arbitrary<uint8_t>());
   set_field(filter.pattern.tcp_window, *rc::gen::arbitrary<uint16_t>());
   set_field(filter.pattern.ttls, FieldRange{*rc::gen::arbitrary<uint8_t>(), 255});
+  const auto generate_ports = [] {
+    return *rc::gen::element(FieldSet{{80, 80}}, FieldSet{{53, 53}, {1024, 1025}},
+                             FieldSet{{0, 80}},
+                             complement_ranges(FieldSet{{79, 79}, {1025, 1025}}));
+  };
+  set_field(filter.pattern.source_ports, generate_ports());
+  set_field(filter.pattern.destination_ports, generate_ports());
+  set_field(filter.pattern.excluded_protocols, std::vector<uint8_t>{kProtocolIcmp, kProtocolUdp});
+  set_field(filter.pattern.is_fragment, *rc::gen::arbitrary<bool>());
+  set_field(rule.bit_rate, BitRate{1e6});
   if (filter.vector == wire::VECTOR_TCP_SYN) {
     set_field(rule.classes,
               *rc::gen::element(ClientClasses{{1000}}, ClientClasses{{}, {0.5}, networks},

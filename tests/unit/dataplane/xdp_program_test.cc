@@ -185,6 +185,32 @@ TEST_F(XdpProgramTest, LimitsExactlyThePacketsThatAProbeCounts) {
   EXPECT_GT(std::ranges::min(outcome_counts), 1000);
 }
 
+TEST_F(XdpProgramTest, BitRateLimitsByPacketSize) {
+  Rule rule = make_strict_rule();
+  rule.rate = kMaxRuleRate;
+  rule.bit_rate = {8e6};
+  set_rule(rule);
+  for (const int packet_size : {100, 1400}) {
+    PacketSpec packet = make_syn();
+    packet.payload_size = packet_size - 40;
+    count_passed_syns(packet, 1000);  // Takes the burst.
+    const TimePoint start = get_time();
+    double passed_bytes = 0;
+    while (get_time() < start + 300ms) passed_bytes += packet_size * count_passed_syns(packet, 100);
+    EXPECT_NEAR(passed_bytes / to_seconds(get_time() - start), 1e6, 2.5e5) << packet_size;
+  }
+}
+
+TEST_F(XdpProgramTest, CountOnlyRuleDropsNothingBesideAnEnforcingOne) {
+  Rule counting = make_strict_rule();
+  counting.match.is_count_only = true;
+  set_rule(counting);
+  EXPECT_EQ(count_passed_syns(make_syn(), 100), 100);
+  EXPECT_EQ(get_drop_count(counting), 100 - kMinBurstSize);
+  set_rule(make_strict_rule("198.18.0.0/24"));
+  EXPECT_EQ(count_passed_syns(make_syn(), 100), kMinBurstSize);
+}
+
 TEST_F(XdpProgramTest, PacketMustPassEveryRuleThatContainsItsDestination) {
   const std::vector<std::string> prefixes = {"198.18.0.0/16", "198.18.0.0/24", "198.18.0.1",
                                              "198.18.1.0/24", "198.18.1.1",    "198.19.0.1"};
