@@ -49,6 +49,17 @@ void read_vlans(const TomlTable& table, FrameOptions& options) {
   }
 }
 
+OffloadState read_offload_state(const TomlTable& table) {
+  if (table.contains("detect_offloads") && table.contains("offloads")) {
+    table.reject_value("detect_offloads", "offloads replaces it; set only one of them");
+  }
+  const std::string name =
+      table.get_choice("offloads", {"detect", "off", "on"},
+                       table.get_bool("detect_offloads", true) ? "detect" : "off");
+  if (name == "detect") return OffloadState::kUnknown;
+  return name == "on" ? OffloadState::kOn : OffloadState::kOff;
+}
+
 FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes) {
   FrameOptions options{.tunnel = read_tunnel(table)};
   const std::string rule = table.get_choice("direction", {"in", "out", "host", "mac", "vlan"});
@@ -66,7 +77,9 @@ FrameOptions read_frame_options(const TomlTable& table, size_t default_mtu_bytes
     read_vlans(table, options);
   }
   options.mtu_bytes = table.get_integer("mtu_bytes", 576, 1 << 17, default_mtu_bytes);
-  options.detects_offloads = table.get_bool("detect_offloads", options.detects_offloads);
+  options.offloads = read_offload_state(table);
+  options.has_pseudowires = table.get_bool("pseudowires", false);
+  if (options.tunnel) options.tunnel_senders = table.get_list("tunnel_senders", parse_prefix);
   return options;
 }
 
@@ -77,7 +90,7 @@ InputConfig read_input(const TomlTable& table, PacketRate link_rate) {
     // The kernel marks the packets that it merges, but not those that a tunnel's sender merged.
     AfPacketOptions live{read_frame_options(table, kMaxJumboPacketSize),
                          table.get_string("interface")};
-    live.frames.detects_offloads &= live.frames.tunnel.has_value();
+    if (!live.frames.tunnel) live.frames.offloads = OffloadState::kOff;
     live.ring_bytes = table.get_integer("ring_bytes", 1 << 20, 1 << 30, live.ring_bytes);
     input.source = std::move(live);
   } else {

@@ -14,6 +14,8 @@ constexpr int kMaxDatagramsPerWakeup = 64;
 constexpr int kReceiveBufferBytes = 4 << 20;  // The kernel limits it to net.core.rmem_max.
 constexpr Duration kDeliveryInterval = 20ms;
 constexpr size_t kMaxPendingSampleCount = 16384;
+// Above it, a flood of 1 Mpps gives under 100 samples in one evidence window.
+constexpr uint32_t kMaxUsefulSamplingRate = 100'000;
 
 void count_sample(const std::string& outcome) {
   get_counter("sflow_samples_total", "Packet headers in sFlow datagrams.", {{"outcome", outcome}})
@@ -80,6 +82,13 @@ Result<> SflowListener::add_datagram(const Endpoint& sender, ByteSpan datagram) 
   BIFROST_ASSIGN(const std::vector<SflowSample> samples, parse_sflow_datagram(datagram));
   const bool is_delivery_scheduled = !pending_samples_.empty();
   for (const SflowSample& sample : samples) {
+    if (sample.sampling_rate > kMaxUsefulSamplingRate) {
+      record_warning(
+          "sflow_sampling_rate",
+          fmt::format("sFlow agent {} samples 1 in {} packets, too few to trace a flood; "
+                      "set its sampling rate to {} or less",
+                      sender.host, sample.sampling_rate, kMaxUsefulSamplingRate));
+    }
     if (!sample.input) {
       count_sample(to_string(sample.input.error()));
       warn_about_header(sender, sample.input.error());

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cerrno>
+#include <utility>
 
 namespace bifrost {
 namespace {
@@ -51,11 +52,18 @@ Result<> CarrierMonitor::request_link() const {
 
 bool CarrierMonitor::take_carrier_loss() {
   bool has_loss = false;
+  bool has_overflowed = false;
   alignas(nlmsghdr) std::array<char, 32 << 10> buffer;
   while (true) {
     int size = int(recv(socket_.get(), buffer.data(), buffer.size(), 0));
-    if (size < 0 && errno != ENOBUFS) return has_loss;
-    has_loss |= size < 0;
+    if (size < 0 && errno == ENOBUFS) {
+      has_overflowed = true;
+    } else if (size < 0) {
+      if (!std::exchange(has_overflowed, false)) return has_loss;
+      // The count shows whether a dropped announcement was a loss. The kernel replies during the
+      // request.
+      if (!request_link()) return true;
+    }
     for (const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data());
          mnl_nlmsg_ok(message, size); message = mnl_nlmsg_next(message, &size)) {
       const std::optional<uint32_t> count = find_carrier_loss_count(message, interface_index_);

@@ -16,7 +16,7 @@ class CarrierMonitor {
 
   static Result<CarrierMonitor> open(int interface_index);
 
-  // Returns true if a loss was announced since the last call, or announcements were dropped.
+  // Returns true if a loss was announced since the last call.
   bool take_carrier_loss();
 
  private:

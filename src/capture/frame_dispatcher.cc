@@ -9,6 +9,7 @@
 #include "common/recent_warnings.h"
 #include "common/text.h"
 #include "packet/frame_format.h"
+#include "packet/link_headers.h"
 
 namespace bifrost {
 namespace {
@@ -78,6 +79,9 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
                       "Frames missing from a tunnel's sequence or dropped by a pcapng sender.")) {
   for (const MacAddress& address : options_.local_macs) {
     local_macs_.push_back(boost::endian::load_big_u48(address.data()));
+  }
+  for (Channel& channel : channels_) {
+    channel.offload_detector = OffloadDetector(options_.offloads == OffloadState::kOn);
   }
   if (options_.sequence_merger) merger_reader_index_ = options_.sequence_merger->add_reader();
 }
@@ -150,11 +154,25 @@ FrameDispatcher::FrameDispatcher(std::string input_name, FrameOptions options, P
   channel.queued_frames[channel.queued_count++] = {frame.bytes.data(), frame.bytes.size()};
 }
 
+[[gnu::noinline]] bool FrameDispatcher::is_from_unlisted_sender(ByteSpan outer_frame,
+                                                                LinkType link_type) {
+  const auto packet = parse_packet(outer_frame, link_type);
+  if (!packet) return false;
+  const IpAddress source = packet->input.get_source();
+  if (std::ranges::any_of(options_.tunnel_senders,
+                          [&](const Prefix& sender) { return sender.contains(source); })) {
+    return false;
+  }
+  unlisted_sender_ = source;
+  return true;
+}
+
 template <DirectionRule kRule, bool kHasTunnel>
 [[gnu::flatten, gnu::noinline]] void FrameDispatcher::sort_frames_by_rule(size_t frame_count,
                                                                           LinkType link_type,
                                                                           auto get_frame) {
   const TunnelOptions tunnel = options_.tunnel.value_or(TunnelOptions());
+  const bool checks_sender = !options_.tunnel_senders.empty();
   for (size_t index = 0; index < frame_count; ++index) {
     const auto& [bytes, flags] = get_frame(index);
     // On a mirror port, the host's own transmissions are not traffic of the link.
@@ -162,7 +180,12 @@ template <DirectionRule kRule, bool kHasTunnel>
     // GCC 12 copies a whole span through the stack, which stalls the loads of its fields.
     Frame frame{{bytes.data(), bytes.size()}, link_type, flags.stripped_vlan_id};
     if constexpr (kHasTunnel) {
-      if (const auto reason = decapsulate_frame(frame, tunnel)) [[unlikely]] {
+      std::optional<SkipReason> reason = decapsulate_frame(frame, tunnel);
+      if (checks_sender && reason != SkipReason::kNotIp &&
+          is_from_unlisted_sender(bytes, link_type)) {
+        reason = SkipReason::kNotIp;
+      }
+      if (reason) [[unlikely]] {
         skip_frames(*reason, 1);
         continue;
       }
@@ -275,13 +298,30 @@ void FrameDispatcher::parse_frames(Direction direction, std::span<const ByteSpan
   while (!frames.empty()) {
     const size_t count = std::min(frames.size(), batch.get_free_count());
     parse_packets(frames.first(count), link_type, batch);
-    if (options_.detects_offloads) {
+    if (options_.has_pseudowires && link_type == LinkType::kEthernet) {
+      count_possible_pseudowires(channels_[direction], frames.first(count));
+    }
+    if (options_.offloads != OffloadState::kOff) {
       channels_[direction].offload_detector.inspect_frames(frames.first(count), link_type,
                                                            get_max_upper_layer_length());
     }
     frames = frames.subspan(count);
     if (batch.get_free_count() == 0) deliver_batch(direction);
   }
+}
+
+// Such a frame is recorded as well, in case it is IP.
+void FrameDispatcher::count_possible_pseudowires(Channel& channel,
+                                                 std::span<const ByteSpan> frames) {
+  using frame_format::kEthernetHeaderSize;
+  const size_t count = std::ranges::count_if(frames, [](ByteSpan frame) {
+    if (frame.size() < kEthernetHeaderSize) return false;
+    const IpPayloadResult payload =
+        remove_link_headers(load_big_u16(&frame[12]), frame.subspan(kEthernetHeaderSize));
+    return payload && payload->follows_mpls;
+  });
+  channel.lost_count += count;
+  count_skipped_frames(SkipReason::kUnsupportedLinkType, count);
 }
 
 size_t FrameDispatcher::get_max_upper_layer_length() const {
@@ -337,6 +377,12 @@ void FrameDispatcher::record_loss_warnings() {
                    fmt::format("input {}: {}", input_name_, describe_loss(reason)));
   }
   unreported_reasons_.reset();
+  if (const auto sender = std::exchange(unlisted_sender_, std::nullopt)) {
+    record_warning(
+        input_name_ + "tunnel_senders",
+        fmt::format("input {}: ignoring the tunnel from {}, which is not in tunnel_senders",
+                    input_name_, *sender));
+  }
 }
 
 }  // namespace bifrost

@@ -13,6 +13,7 @@
 #include "capture/offload_detector.h"
 #include "capture/sequence_merger.h"
 #include "capture/tunnel.h"
+#include "common/address.h"
 #include "common/metrics.h"
 
 namespace bifrost {
@@ -30,6 +31,10 @@ enum class DirectionRule {
   kVlan,  // By the outer VLAN tag.
 };
 
+// Whether the host that captured the frames merges packets or leaves their checksums partial. The
+// frames cannot prove either: a sender can forge a partial checksum, and one occurs by chance.
+enum class OffloadState { kUnknown, kOff, kOn };
+
 struct FrameOptions {
   DirectionRule direction_rule = DirectionRule::kInbound;
   std::vector<MacAddress> local_macs;
@@ -37,8 +42,10 @@ struct FrameOptions {
   std::optional<TunnelOptions> tunnel;            // The direction rule sees the inner frame.
   // A longer IP packet was merged by an offload from packets that have other digests.
   size_t mtu_bytes = 1500;
-  // Recognizes shorter merged packets by their partial checksums.
-  bool detects_offloads = true;
+  // Shorter merged packets are recognized by their partial checksums.
+  OffloadState offloads = OffloadState::kUnknown;
+  bool has_pseudowires = false;        // An MPLS payload that resembles IP may be one.
+  std::vector<Prefix> tunnel_senders;  // If not empty, other outer sources are ignored.
   // Shared by the dispatchers of a fanout group, and otherwise null.
   std::shared_ptr<SequenceMerger> sequence_merger;
 
@@ -91,12 +98,14 @@ class FrameDispatcher {
   void sort_frames(size_t frame_count, LinkType link_type, const auto& get_frame);
   template <DirectionRule kRule, bool kHasTunnel>
   void sort_frames_by_rule(size_t frame_count, LinkType link_type, auto get_frame);
+  bool is_from_unlisted_sender(ByteSpan outer_frame, LinkType link_type);
   void queue_frame(DirectionRule rule, const Frame& frame, FrameFlags flags);
   void track_sequence(TunnelSequence sequence);
   void parse_queued_frames(Direction direction);
   // Returns a Direction, or kDirections.size() if the rule does not select the frame.
   size_t find_direction(DirectionRule rule, const Frame& frame, FrameFlags flags) const;
   void parse_frames(Direction direction, std::span<const ByteSpan> frames, LinkType link_type);
+  void count_possible_pseudowires(Channel& channel, std::span<const ByteSpan> frames);
   size_t get_max_upper_layer_length() const;
   void deliver_batch(Direction direction);
   // For frames whose direction is not known.
@@ -110,6 +119,7 @@ class FrameDispatcher {
   std::array<Channel, 2> channels_;                                     // Indexed by Direction.
   std::array<prometheus::Counter*, kSkipReasonCount> skip_counters_{};  // Created on first use.
   std::bitset<kSkipReasonCount> unreported_reasons_;
+  std::optional<IpAddress> unlisted_sender_;  // The latest since the last flush().
   std::vector<uint64_t> local_macs_;
   uint64_t undirected_count_ = 0;  // Since the last flush().
   prometheus::Counter& undirected_counter_;

@@ -13,6 +13,11 @@ namespace bifrost {
 
 class OffloadDetector {
  public:
+  // With `has_known_offloads`, every partial checksum is a finding from the start.
+  explicit OffloadDetector(bool has_known_offloads = false)
+      : is_active_(has_known_offloads),
+        active_until_(has_known_offloads ? TimePoint::max() : TimePoint()) {}
+
   struct Findings {
     uint64_t merged_count = 0;
     TimePoint start = TimePoint::max();  // None of these packets arrived earlier.
@@ -45,7 +50,7 @@ class OffloadDetector {
   std::vector<Candidate> candidates_;
   Findings findings_;
   TimePoint interval_end_;
-  bool is_active_ = false;
+  bool is_active_;
   TimePoint active_until_;
   Duration pending_activation_{};  // Counts from the end of the current interval.
 };

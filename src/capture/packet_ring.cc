@@ -10,6 +10,7 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <cstring>
 
 #include "capture/sockets.h"
 
@@ -34,6 +35,9 @@ constexpr size_t kPrefetchBytes = 2048;
 constexpr ptrdiff_t kVirtioHeaderSize = 10;
 constexpr ptrdiff_t kVirtioGsoTypeOffset = 1;
 
+constexpr int kHardwareTypeIp6Gre = 823;  // <net/if_arp.h> lacks ARPHRD_IP6GRE.
+constexpr size_t kSllHeaderSize = 16;
+
 Result<ifreq> query_interface(const FileDescriptor& socket, const std::string& interface_name,
                               unsigned long operation) {
   ifreq request{};
@@ -54,6 +58,13 @@ Result<LinkType> to_link_type(int hardware_type, const std::string& interface_na
     case ARPHRD_NONE:
     case ARPHRD_RAWIP:
       return LinkType::kRawIp;
+    case ARPHRD_PPP:
+    case ARPHRD_TUNNEL:
+    case ARPHRD_TUNNEL6:
+    case ARPHRD_SIT:
+    case ARPHRD_IPGRE:
+    case kHardwareTypeIp6Gre:
+      return LinkType::kLinuxSll;
     default:
       return make_input_error("interface {} has the unsupported hardware type {}", interface_name,
                               hardware_type);
@@ -69,10 +80,25 @@ bool has_valid_frame(const tpacket3_hdr& header, size_t remaining_bytes) {
          size_t{header.tp_mac} + header.tp_snaplen <= remaining_bytes;
 }
 
+const sockaddr_ll& get_link_address(const tpacket3_hdr& header) {
+  return *reinterpret_cast<const sockaddr_ll*>(reinterpret_cast<const uint8_t*>(&header) +
+                                               TPACKET_ALIGN(sizeof(tpacket3_hdr)));
+}
+
+// A tunnel's or PPP's frame may or may not include a link header, and its payload need not be IP.
+// This writes the kernel's protocol into the 16 bytes that it reserves before the network header.
+// A cooked socket would give the same, but no offload flag.
+ByteSpan convert_to_sll(tpacket3_hdr& header) {
+  const size_t end = size_t{header.tp_mac} + header.tp_snaplen;
+  if (header.tp_net < TPACKET3_HDRLEN + kSllHeaderSize || header.tp_net > end) return {};
+  auto* start = reinterpret_cast<uint8_t*>(&header);
+  std::memcpy(start + header.tp_net - 2, &get_link_address(header).sll_protocol, 2);
+  return {start + header.tp_net - kSllHeaderSize, start + end};
+}
+
 FlaggedFrame read_frame(const tpacket3_hdr& header) {
   const auto* start = reinterpret_cast<const uint8_t*>(&header);
-  const auto& address =
-      *reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof(tpacket3_hdr)));
+  const sockaddr_ll& address = get_link_address(header);
   const uint8_t* bytes = start + header.tp_mac;
   const bool has_tag = (header.tp_status & TP_STATUS_VLAN_VALID) != 0;
   return {{bytes, header.tp_snaplen},
@@ -191,6 +217,8 @@ bool PacketRing::consume_block(FrameDispatcher& dispatcher) {
       frame = has_valid_frame(packet, block_end - position)
                   ? read_frame(packet)
                   : FlaggedFrame{.flags = {.is_merged = true}};
+      if (link_type_ == LinkType::kLinuxSll && !frame.flags.is_merged)
+        frame.bytes = convert_to_sll(packet);
       packet.tp_mac = 0;  // Invalidates this record for the next use of the block.
       position += packet.tp_next_offset;
     }

@@ -72,6 +72,13 @@ Result<> parse_flow_sample(ByteSpan body, bool is_expanded, std::vector<SflowSam
 
 Result<> skip_datagram_header(XdrReader& reader) {
   BIFROST_ASSIGN(const uint32_t version, reader.read_integer());
+  // Their 16-bit version precedes a count or a length that is not 0.
+  const uint32_t export_version = version >> 16;
+  if (export_version == 5 || export_version == 9 || export_version == 10) {
+    return make_input_error(
+        "it is {}, which is not supported; export sFlow version 5 to this port",
+        export_version == 10 ? "IPFIX" : fmt::format("NetFlow version {}", export_version));
+  }
   if (version != kVersion) return make_input_error("sFlow version {} is not supported", version);
   constexpr std::array<size_t, 3> kAddressWordCounts = {0, 1, 4};  // Unknown, IPv4, IPv6.
   BIFROST_ASSIGN(const uint32_t address_type, reader.read_integer());

@@ -182,14 +182,16 @@ HeaderResult skip_link_header(uint16_t type, ByteSpan bytes) {
 }  // namespace
 
 IpPayloadResult remove_link_headers(uint16_t type, ByteSpan payload) {
+  bool follows_mpls = false;
   // Every header has at least 4 bytes, so the loop ends.
   while (type != kEtherTypeIpv4 && type != kEtherTypeIpv6) {
     const HeaderResult next = skip_link_header(type, payload);
     if (!next) return tl::unexpected(next.error());
+    follows_mpls = type == kEtherTypeMpls || type == kEtherTypeMplsMulticast;
     type = next->type;
     payload = payload.subspan(next->offset);
   }
-  return IpPayload{payload, type == kEtherTypeIpv6};
+  return IpPayload{payload, type == kEtherTypeIpv6, follows_mpls};
 }
 
 }  // namespace bifrost

@@ -10,6 +10,7 @@ namespace bifrost {
 struct IpPayload {
   ByteSpan bytes;
   bool is_ipv6 = false;
+  bool follows_mpls = false;  // Only its first byte then suggests that it is IP.
 };
 
 using IpPayloadResult = tl::expected<IpPayload, SkipReason>;

@@ -25,11 +25,23 @@ FrameOptions get_frame_options(const Result<ProbeConfig>& config) {
 TEST(ProbeConfigTest, DetectsOffloadsUnlessTheKernelMarksThem) {
   const std::string stream = "direction = 'in'\ntype = 'pcap_stream'\nlisten = '127.0.0.1:7411'\n";
   const std::string live = "direction = 'in'\ntype = 'af_packet'\ninterface = 'eth1'\n";
-  EXPECT_TRUE(get_frame_options(parse_probe_input(stream)).detects_offloads);
-  EXPECT_FALSE(
-      get_frame_options(parse_probe_input(stream + "detect_offloads = false")).detects_offloads);
-  EXPECT_FALSE(get_frame_options(parse_probe_input(live)).detects_offloads);
-  EXPECT_TRUE(get_frame_options(parse_probe_input(live + "tunnel = 'gre'")).detects_offloads);
+  const auto get_offloads = [](const std::string& settings) {
+    return get_frame_options(parse_probe_input(settings)).offloads;
+  };
+  EXPECT_EQ(get_offloads(stream), OffloadState::kUnknown);
+  EXPECT_EQ(get_offloads(stream + "detect_offloads = false"), OffloadState::kOff);
+  EXPECT_EQ(get_offloads(stream + "offloads = 'off'"), OffloadState::kOff);
+  EXPECT_EQ(get_offloads(stream + "offloads = 'on'"), OffloadState::kOn);
+  EXPECT_FALSE(parse_probe_input(stream + "offloads = 'on'\ndetect_offloads = false"));
+  EXPECT_EQ(get_offloads(live), OffloadState::kOff);
+  EXPECT_EQ(get_offloads(live + "tunnel = 'gre'"), OffloadState::kUnknown);
+}
+
+TEST(ProbeConfigTest, TunnelSendersNeedATunnel) {
+  const std::string live =
+      "direction = 'in'\ntype = 'af_packet'\ninterface = 'eth1'\ntunnel_senders = ['192.0.2.1']\n";
+  EXPECT_FALSE(parse_probe_input(live));
+  EXPECT_EQ(get_frame_options(parse_probe_input(live + "tunnel = 'gre'")).tunnel_senders.size(), 1);
 }
 
 TEST(ProbeConfigTest, AcceptsExactlyTheValidAndDisjointVlans) {

@@ -5,6 +5,7 @@
 #include <linux/if_packet.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
+#include <net/if_arp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -175,6 +176,36 @@ TEST_F(AfPacketInputTest, ReportsACarrierLossBetweenTwoDrains) {
   ASSERT_FALSE(sink_.gaps[kIn].empty());
   EXPECT_LT(sink_.gaps[kIn][0].start, loss_time);
   wait_for_coverage();
+}
+
+TEST_F(AfPacketInputTest, ChangesOfOtherInterfacesAreNoCarrierLoss) {
+  open_inputs({});
+  run_command("ip link add name other type veth && ip link set dev other up");
+  run_command("seq -f 'link set dev other mtu %g' 1000 1499 | ip -batch -");
+  drain_inputs();
+  EXPECT_THAT(sink_.gaps[kIn], IsEmpty());
+}
+
+// A TUN device stands for each type of interface, whose kernel module may be missing.
+TEST_F(AfPacketInputTest, CapturesOnTunnelAndPppInterfaces) {
+  run_command("ip link delete dev probe");
+  for (const int hardware_type : {ARPHRD_IPGRE, ARPHRD_PPP, ARPHRD_SIT}) {
+    const FileDescriptor tun(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+    if (!tun) GTEST_SKIP() << "/dev/net/tun is missing";
+    ifreq request{.ifr_ifrn = {"probe"}, .ifr_ifru = {.ifru_flags = IFF_TUN}};
+    ASSERT_EQ(ioctl(tun.get(), TUNSETIFF, &request), 0);
+    ASSERT_EQ(ioctl(tun.get(), TUNSETLINK, hardware_type), 0);
+    run_command("ip link set dev probe up");
+    open_inputs({});
+    sink_.packets = {};
+    const std::string packet = build_frame(make_syn(1), LinkType::kRawIp);
+    ASSERT_TRUE(write_all(tun, encode_words({0x0800}) + packet, "tun"));
+    ASSERT_TRUE(write_all(tun, encode_words({0x8847, 0x00002140}) + packet, "tun"));  // MPLS.
+    drain_inputs();
+    EXPECT_EQ(sink_.packets[kIn], std::vector(2, build_digest_input(make_syn(1))));
+    EXPECT_THAT(sink_.gaps[kIn], IsEmpty());
+    inputs_.clear();
+  }
 }
 
 TEST_F(AfPacketInputTest, RecordsAPacketThatExtensionHeadersFill) {

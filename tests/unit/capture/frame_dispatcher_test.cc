@@ -1,10 +1,10 @@
 #include "capture/frame_dispatcher.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 
 #include "common/protocol_limits.h"
+#include "common/recent_warnings.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/capture/capture_builders.h"
 
@@ -78,13 +78,19 @@ TEST(FrameDispatcher, DecapsulatesOnlyTheConfiguredTunnel) {
   }
 }
 
-TEST(FrameDispatcher, KnownIssueTunnelAcceptsAnySender) {
+TEST(FrameDispatcher, TunnelIgnoresUnlistedSenders) {
   constexpr size_t kOuterSourceOffset = 26;
   const std::string mirrored = encapsulate_packet(list_tunnel_cases()[0], make_syn(1), false);
   std::string foreign = encapsulate_packet(list_tunnel_cases()[0], make_syn(2), false);
   foreign.replace(kOuterSourceOffset, 4, encode_words({0xC0000201}));
-  RecordingSink sink = dispatch_all({.tunnel = TunnelOptions{}}, {mirrored, foreign});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sink.packets[wire::DIRECTION_IN].size(), 1), "Which is: 2");
+  const auto sender = parse_packet(to_byte_span(mirrored), LinkType::kEthernet)->input.get_source();
+  const RecordingSink sink =
+      dispatch_all({.tunnel = TunnelOptions{}, .tunnel_senders = {make_prefix(sender, 32)}},
+                   {mirrored, foreign, foreign.substr(0, 60)});
+  EXPECT_THAT(sink.packets[wire::DIRECTION_IN], ElementsAre(build_digest_input(make_syn(1))));
+  EXPECT_THAT(sink.gaps[wire::DIRECTION_IN], IsEmpty());
+  EXPECT_THAT(list_recent_warnings(),
+              testing::Contains(testing::HasSubstr("192.0.2.1, which is not in tunnel_senders")));
 }
 
 TEST(FrameDispatcher, KeepsManyFramesOfMixedLinkTypesAndOuterHeadersInOrder) {
@@ -225,20 +231,36 @@ TEST(FrameDispatcher, IgnoresPartialChecksumsOfLocalRepeatedAndIsolatedPackets) 
 }
 
 // A stream does not say whether the capturing host or the sender left a checksum partial.
-TEST(FrameDispatcher, KnownIssueForgedPartialChecksumsCauseAGap) {
-  IntervalDispatcher dispatcher({}, LinkType::kRawIp);
-  const auto gaps = dispatcher.dispatch_interval(build_offloaded_segments(100, 7));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gaps.empty()), "gaps.empty()");
+TEST(FrameDispatcher, ForgedPartialChecksumsCauseNoGapIfOffloadsAreOff) {
+  const std::vector<std::string> frames = build_offloaded_segments(100, 7);
+  EXPECT_THAT(IntervalDispatcher({.offloads = OffloadState::kOff}, LinkType::kRawIp)
+                  .dispatch_interval(frames),
+              IsEmpty());
+  EXPECT_EQ(IntervalDispatcher({}, LinkType::kRawIp).dispatch_interval(frames).size(), 1);
 }
 
-TEST(FrameDispatcher, KnownIssueFewShortMergedPacketsCauseNoGap) {
-  IntervalDispatcher dispatcher({}, LinkType::kRawIp);
-  const auto gaps = dispatcher.dispatch_interval(build_offloaded_segments(100, 6));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gaps.empty()), "gaps.empty()");
+TEST(FrameDispatcher, OneShortMergedPacketIsAGapIfOffloadsAreOn) {
+  IntervalDispatcher dispatcher({.offloads = OffloadState::kOn}, LinkType::kRawIp);
+  EXPECT_EQ(dispatcher.dispatch_interval(build_offloaded_segments(100, 1)).size(), 1);
+  EXPECT_THAT(dispatcher.dispatch_interval({build_frame(make_syn(1), LinkType::kRawIp)}, 2h),
+              IsEmpty());
+  EXPECT_EQ(dispatcher.dispatch_interval(build_offloaded_segments(100, 1)).size(), 1);
+}
+
+TEST(FrameDispatcher, MplsPayloadThatResemblesIpIsAGapOnALinkWithPseudowires) {
+  const std::string plain = build_frame(make_syn(1));
+  // The inner destination MAC address starts with 0x60.
+  const std::string pseudowire = plain.substr(0, 10) + encode_words({0x8847, 0x00002140}) + '\x60' +
+                                 plain.substr(1) + std::string(40, '\0');
+  EXPECT_THAT(IntervalDispatcher({}, LinkType::kEthernet).dispatch_interval({pseudowire}),
+              IsEmpty());
+  IntervalDispatcher dispatcher({.has_pseudowires = true}, LinkType::kEthernet);
+  EXPECT_THAT(dispatcher.dispatch_interval({plain}), IsEmpty());
+  EXPECT_EQ(dispatcher.dispatch_interval({pseudowire}).size(), 1);
 }
 
 TEST(FrameDispatcher, IgnoresPartialChecksumsIfOffloadDetectionIsOff) {
-  IntervalDispatcher dispatcher({.detects_offloads = false}, LinkType::kRawIp);
+  IntervalDispatcher dispatcher({.offloads = OffloadState::kOff}, LinkType::kRawIp);
   EXPECT_THAT(dispatcher.dispatch_interval(build_offloaded_segments(100, 50)), IsEmpty());
 }
 

@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "capture/backlog_tracker.h"
 #include "capture/mirror_delay_tracker.h"
@@ -279,9 +278,9 @@ TEST(MirrorDelayTracker, CorrectionOfTheSendersClockIsNoLastingDelay) {
   EXPECT_FALSE(is_late_after_slew(1s, 70ms));
 }
 
-// The frames equal those of a correct clock and a delay that grows to 1 s.
-TEST(MirrorDelayTracker, KnownIssueSlewAwayFromTheProbesClockIsADelay) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late_after_slew(0s)), "is_late_after_slew");
+// The frames equal those of a correct clock and a delay that grows to 1 s, which must be a gap.
+TEST(MirrorDelayTracker, SlewAwayFromTheProbesClockIsADelay) {
+  EXPECT_TRUE(is_late_after_slew(0s));
 }
 
 TEST(MirrorDelayTracker, SlowlyGrowingDelayKeepsItsReference) {

@@ -60,6 +60,15 @@ TEST(Sflow, GivesAReasonForAnUnusableHeader) {
   EXPECT_EQ(samples.at(1).input.error(), SkipReason::kUnsupportedLinkType);
 }
 
+TEST(Sflow, NamesNetflowAndIpfix) {
+  for (const auto& [first_word, name] : {std::pair(0x00050001, "it is NetFlow version 5,"),
+                                         {0x00090000, "it is NetFlow version 9,"},
+                                         {0x000a0040, "it is IPFIX,"}}) {
+    const std::string datagram = encode_words({size_t(first_word), 0, 0, 0});
+    EXPECT_TRUE(parse_sflow_datagram(to_byte_span(datagram)).error().message.starts_with(name));
+  }
+}
+
 TEST(Sflow, RejectsOtherVersions) {
   EXPECT_EQ(parse_sflow_datagram(to_byte_span(encode_words({4, 1, 1, 1, 1, 0}))).error().message,
             "sFlow version 4 is not supported");
