@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kWebhookTimeout = 5s;
 constexpr Duration kMaxWebhookRetryDelay = 60s;
+constexpr Duration kMaxWebhookRetryAfter = 10min;
 
 Result<WebhookConfig> parse_webhook_url(std::string_view url) {
   const size_t scheme_end = url.find("://");
@@ -113,7 +114,10 @@ void WebhookSender::send_queued_bodies(const std::stop_token& stop) {
 
 void WebhookSender::deliver_notification(Notification notification, const std::stop_token& stop) {
   const HttpRequest request{
-      "POST", config_.target, notification.body, {{"Content-Type", "application/json"}}};
+      "POST",
+      config_.target,
+      notification.body,
+      {{"Content-Type", "application/json"}, {"User-Agent", "bifrost/" BIFROST_VERSION}}};
   while (!stop.stop_requested()) {
     const int attempt = ++notification.attempt_count;
     const Result<HttpResponse> response = client_->send(request);
@@ -123,15 +127,21 @@ void WebhookSender::deliver_notification(Notification notification, const std::s
     const std::string cause =
         response ? fmt::format("{} answered {}", config_.server_url, response->status)
                  : response.error().message;
+    const Duration retry_after =
+        response
+            ? get_retry_after(response->headers, SystemClock().wall_now(), kMaxWebhookRetryAfter)
+            : 0s;
+    std::unique_lock lock(mutex_);
     if (attempt == config_.max_attempt_count) {
       spdlog::error("dropping a webhook notification after {} attempt(s): {}", attempt, cause);
-      return get_outcome_counter("dropped").Increment();
+      get_outcome_counter("dropped").Increment();
+      queue_changed_.wait_for(lock, stop, retry_after, [] { return false; });
+      return;
     }
-    const Duration delay = notification.retry_delay;
-    notification.retry_delay = std::min(2 * delay, kMaxWebhookRetryDelay);
+    const Duration delay = std::max(notification.retry_delay, retry_after);
+    notification.retry_delay = std::min(2 * notification.retry_delay, kMaxWebhookRetryDelay);
     spdlog::warn("retrying a webhook notification in {} s: {}", to_seconds(delay), cause);
     get_outcome_counter("retried").Increment();
-    std::unique_lock lock(mutex_);
     if (!is_receiver_unavailable(response)) {
       // Later notifications need not wait for this one.
       queue_.emplace(std::chrono::steady_clock::now() + delay, std::move(notification));

@@ -1,6 +1,8 @@
 #include "http/http_message.h"
 
+#include <algorithm>
 #include <charconv>
+#include <ctime>
 #include <nlohmann/json.hpp>
 
 #include "common/text.h"
@@ -36,6 +38,15 @@ std::string_view HttpRequest::get_path() const {
 std::string_view get_header(const HttpHeaders& headers, std::string_view name) {
   const auto header = headers.find(name);
   return header == headers.end() ? std::string_view() : header->second;
+}
+
+Duration get_retry_after(const HttpHeaders& headers, WallTime now, Duration max_delay) {
+  const std::string text(get_header(headers, "retry-after"));
+  int64_t delay_s = parse_unsigned(text, INT64_MAX).value_or(0);
+  if (std::tm date{}; strptime(text.c_str(), "%a, %d %b %Y %H:%M:%S GMT", &date) != nullptr) {
+    delay_s = timegm(&date) - std::chrono::system_clock::to_time_t(now);
+  }
+  return 1s * std::clamp<int64_t>(delay_s, 0, max_delay / 1s);
 }
 
 std::string encode_query_component(std::string_view text) {

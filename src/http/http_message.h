@@ -47,6 +47,10 @@ struct HttpResponse {
 // Returns "" when `name`, in lower case, is absent.
 std::string_view get_header(const HttpHeaders& headers, std::string_view name);
 
+// Returns the delay that a Retry-After header states, in seconds or as a date, and at most
+// `max_delay`. Returns 0 without a valid header.
+Duration get_retry_after(const HttpHeaders& headers, WallTime now, Duration max_delay);
+
 // Percent-encodes every byte but ASCII letters and digits.
 std::string encode_query_component(std::string_view text);
 // Decodes the query string of `target`. A repeated parameter is an error.

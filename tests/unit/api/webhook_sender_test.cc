@@ -85,6 +85,35 @@ TEST(WebhookSenderTest, KeepsOrderWhileReceiverIsUnavailable) {
   EXPECT_EQ(get_dropped_notification_count() - initial_drop_count, 2);
 }
 
+TEST(WebhookSenderTest, WaitsForRetryAfter) {
+  std::vector<TimePoint> times;
+  std::latch is_done(2);
+  const auto handle = [&](const std::string& /*body*/) -> Result<HttpResponse> {
+    times.push_back(SystemClock().now());
+    const int status = times.size() == 1 ? 429 : 200;
+    is_done.count_down();
+    return HttpResponse{.status = status, .headers = {{"retry-after", "1"}}};
+  };
+  WebhookSender sender({.first_retry_delay = 0s}, std::make_unique<FakeWebhookClient>(handle));
+  sender.enqueue("{}");
+  is_done.wait();
+  EXPECT_GE(times.at(1) - times.at(0), 1s);
+}
+
+TEST(WebhookSenderTest, RetryAfterIsSecondsOrADateWithinABound) {
+  const WallTime now(784111777s);  // Sun, 06 Nov 1994 08:49:37 GMT.
+  const std::map<std::string, Duration> delays = {{"30", 30s},
+                                                  {"Sun, 06 Nov 1994 08:50:07 GMT", 30s},
+                                                  {"Sun, 06 Nov 1994 08:00:00 GMT", 0s},
+                                                  {"Fri, 31 Dec 9999 23:59:59 GMT", 10min},
+                                                  {"999999999999999999", 10min},
+                                                  {"-1", 0s},
+                                                  {"", 0s}};
+  for (const auto& [text, delay] : delays) {
+    EXPECT_EQ(get_retry_after({{"retry-after", text}}, now, 10min), delay) << text;
+  }
+}
+
 TEST(WebhookSenderTest, RetriesRejectedNotificationAfterLaterOnes) {
   std::vector<std::string> bodies;
   std::latch is_queued(1);
