@@ -14,7 +14,9 @@ NodeConfig read_node_config(const TomlTable& root, Role role) {
       .log_level =
           root.get_choice("log_level", {"debug", "info", "warn", "warning", "error"}, "info"),
       .log_format = root.get_choice("log_format", {"text", "json"}, "text"),
-      .tls = {tls.get_path("ca_file"), tls.get_path("certificate_file"), tls.get_path("key_file")}};
+      .tls = {tls.get_path("ca_file"), tls.get_path("certificate_file"), tls.get_path("key_file")},
+      .file = root.get_file_path(),
+      .settings = root.format_settings()};
 }
 
 Result<TlsCredentials> load_credentials(const NodeConfig& config) {

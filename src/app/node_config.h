@@ -26,6 +26,8 @@ struct NodeConfig {
   std::string log_level = "info";
   std::string log_format = "text";  // Or "json".
   TlsConfig tls;
+  std::filesystem::path file;
+  std::map<std::string, std::string> settings;  // Of the whole file.
 };
 
 // The caller reads its role's own settings from `root` too, and then calls root.finish().

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "app/node_logging.h"
+#include "app/pending_restart.h"
 #include "common/files.h"
 #include "common/metrics.h"
 #include "http/http_server.h"
@@ -56,6 +57,7 @@ struct NodeRuntime::State {
       spdlog::error("TLS reload failed, keeping the old certificate: {}", result.error().message);
     }
     for (const auto& handler : reload_handlers) handler();
+    report_pending_restart(config);
   }
 
   Result<> check_health() const {
@@ -106,6 +108,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const NodeConfig& confi
   BIFROST_ASSIGN(state->transport, TlsTransport::create(state->loop, config.listen, credentials));
   BIFROST_TRY(state->transport->open_revocation_directory(config.data_directory / "revocations"));
   BIFROST_TRY(state->load_revocation_lists());
+  report_pending_restart(config);
   if (config.metrics_listen) BIFROST_TRY(state->start_metrics_server());
   return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(state)));
 }

@@ -37,6 +37,21 @@ void record_warning(const std::string& topic, std::string message, TimePoint now
   if (warning.log_throttle.admit_record(now)) spdlog::warn("{}", warning.message);
 }
 
+void set_warning(const std::string& topic, std::string message) {
+  spdlog::warn("{}", message);
+  WarningRegistry& registry = get_warning_registry();
+  const std::lock_guard lock(registry.mutex);
+  WarningRegistry::Warning& warning = registry.warnings_by_topic[topic];
+  warning.message = std::move(message);
+  warning.time = TimePoint::max();
+}
+
+void clear_warning(const std::string& topic) {
+  WarningRegistry& registry = get_warning_registry();
+  const std::lock_guard lock(registry.mutex);
+  registry.warnings_by_topic.erase(topic);
+}
+
 std::vector<std::string> list_recent_warnings(TimePoint now) {
   WarningRegistry& registry = get_warning_registry();
   const std::lock_guard lock(registry.mutex);

@@ -16,7 +16,11 @@ inline constexpr Duration kWarningLifetime = 10min;
 void record_warning(const std::string& topic, std::string message,
                     TimePoint now = std::chrono::steady_clock::now());
 
-// Returns the latest message of each topic that was recorded within kWarningLifetime.
+// For a state: logs `message`, and lists it until clear_warning().
+void set_warning(const std::string& topic, std::string message);
+void clear_warning(const std::string& topic);
+
+// Returns the latest message of each topic that is set, or was recorded within kWarningLifetime.
 std::vector<std::string> list_recent_warnings(TimePoint now = std::chrono::steady_clock::now());
 
 }  // namespace bifrost

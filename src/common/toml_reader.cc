@@ -65,6 +65,20 @@ std::optional<Problem> find_unknown_setting(const Document& document, const toml
   return std::ranges::min(problems, {}, &Problem::line);
 }
 
+void collect_settings(const toml::table& table, const std::string& prefix,
+                      std::map<std::string, std::string>& settings) {
+  for (const auto& [key, value] : table) {
+    const std::string name = prefix + normalize_text(key.str());
+    if (const toml::table* inner = value.as_table()) {
+      collect_settings(*inner, name + ".", settings);
+    } else {
+      std::ostringstream text;
+      text << toml::node_view(value);
+      settings[name] = text.str();
+    }
+  }
+}
+
 Result<std::string> get_text(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
   if (const auto* integer = node.as_integer()) return std::to_string(integer->get());
@@ -277,6 +291,16 @@ std::vector<TomlTable> TomlTable::get_tables(std::string_view key) const {
     tables.push_back(scope_->make_child(key, &element));
   }
   return tables;
+}
+
+const std::filesystem::path& TomlTable::get_file_path() const {
+  return scope_->document->path;
+}
+
+std::map<std::string, std::string> TomlTable::format_settings() const {
+  std::map<std::string, std::string> settings;
+  collect_settings(scope_->document->root, "", settings);
+  return settings;
 }
 
 void TomlTable::require_key(std::string_view key) const {

@@ -16,6 +16,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -85,6 +86,10 @@ class TomlTable {
   // An absent [key] is an empty table, and an absent [[key]] an empty list.
   TomlTable get_table(std::string_view key) const;
   std::vector<TomlTable> get_tables(std::string_view key) const;
+
+  const std::filesystem::path& get_file_path() const;
+  // Maps each dotted name of the whole document to its value as TOML. A list is one value.
+  std::map<std::string, std::string> format_settings() const;
 
   void require_key(std::string_view key) const;
   // Records the caller's own validation error at the line of `key`, or of this table if `key` is

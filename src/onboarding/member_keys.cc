@@ -173,10 +173,10 @@ Result<FileChanges> revoke_node_certificate(const path& directory, Role role,
       BIFROST_ASSIGN(changes, issue_node_certificate(directory, role, name, lifetime));
     }
   }
-  BIFROST_ASSIGN(MemberKeys keys, read_member_keys(directory));
-  for (RevocationList& list : std::exchange(keys.revocation_lists, {})) {
-    revoked.merge(list.serial_numbers);
-  }
+  MemberKeys keys;
+  BIFROST_ASSIGN(keys.cas, read_cas(directory));
+  BIFROST_ASSIGN(auto previous_lists, read_revocation_lists(directory / kCaCertificateFile));
+  for (RevocationList& list : previous_lists) revoked.merge(list.serial_numbers);
   // A serial number is random, and does not say which CA of a rotation has issued it.
   for (const CertifiedKey& ca : keys.cas) {
     BIFROST_ASSIGN(keys.revocation_lists.emplace_back(),

@@ -8,6 +8,7 @@
 #include "common/fault_counter.h"
 #include "common/files.h"
 #include "common/metrics.h"
+#include "common/recent_warnings.h"
 #include "roster/join_history.h"
 #include "roster/revocations.h"
 
@@ -286,9 +287,16 @@ void RosterLoader::update_holder() {
   if (std::exchange(applied_versions_, versions) == versions) return;
   get_gauge("roster_newest_version", "Highest version of a valid roster, installed or from a peer.")
       .Set(static_cast<double>(versions.second));
-  if (versions.first == versions.second) return holder_.set(installed_.roster);
-  spdlog::warn("roster version {} is installed; applying only the revocations of version {}",
-               versions.first, versions.second);
+  if (versions.first == versions.second) {
+    clear_warning("roster_not_installed");
+    return holder_.set(installed_.roster);
+  }
+  set_warning(
+      "roster_not_installed",
+      fmt::format("roster version {} is installed; applying only the revocations of version "
+                  "{}. Its new members, prefixes and keys are refused until you run "
+                  "`bifrost roster install`",
+                  versions.first, versions.second));
   holder_.set(std::make_shared<const Roster>(apply_revocations(
       *installed_.roster, newest_->roster, local_asn_, installed_.signing_key.public_key)));
 }

@@ -1,5 +1,9 @@
 """`bifrost doctor` against a running alliance."""
 
+import os
+import signal
+from pathlib import Path
+
 import pytest
 
 from support.lab import run_program, wait_until
@@ -24,3 +28,20 @@ def test_doctor_traces_live_packet_and_names_failed_member(start_lab):
     assert result.returncode == 1
     assert "manager:64513/1 is not connected" in result.stdout
     assert "AS64513 gave no complete answer" in result.stdout
+
+
+def test_doctor_names_a_changed_setting_that_a_reload_does_not_apply(start_lab):
+    manager = start_lab(make_chain()).get_manager(VICTIM_ASN)
+    config_file = Path(manager.command[-1])
+    initial_text = config_file.read_text()
+
+    def reload_and_run_doctor(added_text, expected_gauge):
+        config_file.write_text(initial_text + added_text)
+        os.kill(manager.pid, signal.SIGHUP)
+        wait_until(lambda: manager.read_metrics()["bifrost_config_restart_pending"] == expected_gauge)
+        return run_program("bifrost", "doctor", "--config", config_file).stdout
+
+    link = '\n[[links]]\nid = "new"\nkind = "customer"\n'
+    assert "to apply the changes to links in" in reload_and_run_doctor(link, 1)
+    prefix = '\n[[prefixes]]\nprefix = "198.18.0.1"\ncapacity_pps = 1000\n'
+    assert "restart" not in reload_and_run_doctor(prefix, 0)

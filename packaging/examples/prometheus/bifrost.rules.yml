@@ -60,6 +60,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot reach {{ $value }} nodes"}
+      - alert: BifrostRosterNotInstalled
+        expr: bifrost_roster_newest_version > bifrost_roster_version
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not installed roster version {{ $value }}, and refuses its new prefixes"}
+      - alert: BifrostRestartPending
+        expr: bifrost_config_restart_pending == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has changed settings that need a restart"}
       - alert: BifrostCoverageGap
         expr: bifrost_probe_coverage_ratio < 0.99
         for: 5m

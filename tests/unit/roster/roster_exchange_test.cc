@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "common/files.h"
+#include "common/recent_warnings.h"
 #include "roster/roster_relay.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/support/simulated_network.h"
@@ -254,14 +255,25 @@ TEST_F(RosterExchangeTest, StartsWithAcceptedRosterThatDiffersFromReceivedOne) {
   EXPECT_EQ(*create_loader(restarted_loop, 2)->get_holder().get(), Roster(2, members_));
 }
 
-TEST_F(RosterExchangeTest, KnownIssueManagerWithoutAnHonestPeerMissesRevocation) {
+// Without a message, a manager cannot tell a withheld roster from none.
+TEST_F(RosterExchangeTest, FirstHonestPeerDeliversARevocation) {
   members_.erase(members_.begin() + 2);
   install_roster(1, 2);
   connect_managers(2, 3);
   loop_.run_for(10min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_roster(2).find_member({3}) == nullptr), "Actual: false");
+  EXPECT_NE(get_roster(2).find_member({3}), nullptr);
   connect_managers(1, 2);
   EXPECT_EQ(get_roster(2).find_member({3}), nullptr);
+}
+
+TEST_F(RosterExchangeTest, WarnsUntilAReceivedRosterIsInstalled) {
+  const auto has_warning = testing::Contains(testing::HasSubstr("`bifrost roster install`"));
+  install_roster(1, 2);
+  connect_managers(1, 2);
+  EXPECT_THAT(list_recent_warnings(SystemClock().now() + 24h), has_warning);
+  install_roster(2, 2);
+  loop_.run_for(5s);
+  EXPECT_THAT(list_recent_warnings(), testing::Not(has_warning));
 }
 
 }  // namespace

@@ -1,0 +1,40 @@
+#include "app/pending_restart.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "common/metrics.h"
+#include "common/recent_warnings.h"
+
+namespace bifrost {
+namespace {
+
+bool is_reloaded_setting(std::string_view name) {
+  constexpr std::array<std::string_view, 3> kNames = {"api.tokens", "policy", "prefixes"};
+  return std::ranges::any_of(kNames, [&](std::string_view reloaded) {
+    return name == reloaded || name.starts_with(fmt::format("{}.", reloaded));
+  });
+}
+
+}  // namespace
+
+void report_pending_restart(const NodeConfig& config) {
+  const Result<TomlTable> root = read_toml_file(config.file);
+  if (!root) return set_warning("restart_pending", "cannot restart: " + root.error().message);
+  std::vector<std::pair<std::string, std::string>> differences;
+  std::ranges::set_symmetric_difference(config.settings, root->format_settings(),
+                                        std::back_inserter(differences));
+  std::set<std::string> names;
+  for (const auto& [name, value] : differences) {
+    if (!is_reloaded_setting(name)) names.insert(name);
+  }
+  get_gauge("config_restart_pending", "1 if a reload has found changes that need a restart.")
+      .Set(names.empty() ? 0 : 1);
+  if (names.empty()) return clear_warning("restart_pending");
+  set_warning("restart_pending",
+              fmt::format("restart {} to apply the changes to {} in {}", config.id,
+                          fmt::join(names, ", "), config.file.native()));
+}
+
+}  // namespace bifrost

@@ -1,0 +1,11 @@
+// A reload applies only some settings. The changes of the others are reported until a restart.
+#pragma once
+
+#include "app/node_config.h"
+
+namespace bifrost {
+
+// Compares the file with `config`, and updates the warning and the metric.
+void report_pending_restart(const NodeConfig& config);
+
+}  // namespace bifrost
