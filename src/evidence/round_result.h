@@ -65,6 +65,7 @@ struct MemberObservation {
   bool has_unprobed_edge_links = false;
   std::set<Asn> unprobed_peers;
   std::map<Asn, Circuits> circuits;
+  std::shared_ptr<void> memory_charge;
 
   size_t estimate_memory_size() const;
 };
@@ -75,6 +76,10 @@ class RoundResult {
 
   // `answer` must have passed validate_query_answer().
   void add_answer(Asn responder, const wire::QueryAnswer& answer);
+  void set_memory_charge(Asn responder, std::shared_ptr<void> charge) {
+    members_.at(responder).memory_charge = std::move(charge);
+  }
+  void remove_answer(Asn responder) { members_.erase(responder); }
 
   Asn get_origin() const { return origin_; }
   const WeightedSamples& get_samples() const { return samples_; }

@@ -8,6 +8,7 @@
 #include "common/identifiers.h"
 #include "common/transport.h"
 #include "proto/query.pb.h"
+#include "trace/answer_budget.h"
 
 namespace bifrost {
 
@@ -53,6 +54,12 @@ class Requester {
   // those to which an answer's links lead, and `on_no_route` reports each one that failed.
   virtual void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                             CompletionHandler on_done) = 0;
+
+  // Shared by all callers that keep answers.
+  AnswerBudget& get_answer_budget() { return answer_budget_; }
+
+ private:
+  AnswerBudget answer_budget_;
 };
 
 }  // namespace bifrost

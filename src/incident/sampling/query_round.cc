@@ -1,5 +1,6 @@
 #include "incident/sampling/query_round.h"
 
+#include "common/fault_counter.h"
 #include "trace/surveying_requester.h"
 
 namespace bifrost {
@@ -29,9 +30,11 @@ Duration get_min_lifetime(size_t member_count) {
 
 class QueryRound {
  public:
-  QueryRound(EventLoop& loop, RoundRequest request, std::shared_ptr<RoundResult> result,
+  QueryRound(EventLoop& loop, AnswerBudget& budget, RoundRequest request,
+             std::shared_ptr<RoundResult> result,
              std::function<void(const RoundOutcome&)> on_outcome)
       : loop_(loop),
+        budget_(budget),
         usual_timeout_(kRoundTimeout + get_survey_allowance(request)),
         timeout_(std::max(usual_timeout_, request.min_timeout)),
         min_overdue_delay_(
@@ -100,6 +103,19 @@ class QueryRound {
     }
   }
 
+  Result<> add_charged_answer(Asn responder, const wire::QueryAnswer& answer) const {
+    RoundResult& result = *outcome_.result;
+    result.add_answer(responder, answer);
+    if (responder == result.get_origin()) return {};
+    return budget_
+        .charge_answer(responder, result.find_member(responder)->estimate_memory_size(),
+                       result.get_sample_count())
+        .map([&](std::shared_ptr<void> charge) {
+          result.set_memory_charge(responder, std::move(charge));
+        })
+        .or_else([&](const Error&) { result.remove_answer(responder); });
+  }
+
   // One slow member does not make the alliance slow.
   void count_response(bool is_late) {
     ++response_count_;
@@ -145,7 +161,14 @@ class QueryRound {
                         awaited_members_.size() > member_count_ / 2;
     outcome_.reports.clear();
     for (auto& [responder, answer] : std::exchange(answers_, {})) {
-      outcome_.result->add_answer(responder, answer);
+      if (const Result<> added = add_charged_answer(responder, answer); !added) {
+        static FaultCounter refusals("answers_over_budget_total",
+                                     "Answers refused for their member's memory use.");
+        refusals.record(loop_, "discarded an answer of {}: {}", responder, added.error().message);
+        tracker_.add_failures(
+            {{responder, wire::FAILURE_REASON_INVALID_ANSWER, {}, added.error().message}});
+        continue;
+      }
       tracker_.add_answer(responder, answer, start_wall_time_);
       outcome_.reports[responder] = std::move(*answer.mutable_enforcement());
     }
@@ -157,6 +180,7 @@ class QueryRound {
   }
 
   EventLoop& loop_;
+  AnswerBudget& budget_;
   const Duration usual_timeout_;
   const Duration timeout_;
   const Duration min_overdue_delay_;
@@ -195,8 +219,9 @@ void run_query_round(EventLoop& loop, Requester& requester, RoundRequest request
   if (!request.is_alliance_wide) {
     options.targets.assign(request.members.begin(), request.members.end());
   }
-  const auto round = std::make_shared<QueryRound>(loop, std::move(request), std::move(result),
-                                                  std::move(on_outcome));
+  const auto round =
+      std::make_shared<QueryRound>(loop, requester.get_answer_budget(), std::move(request),
+                                   std::move(result), std::move(on_outcome));
   options.timeout = round->get_lifetime();
   options.on_no_route = [round](Asn asn) { round->handle_missing_route(asn); };
   requester.send_request(

@@ -1,6 +1,5 @@
 #include "evidence/entries.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -239,16 +238,6 @@ TEST(EvidenceMemoryTest, EntriesOfOneMemberCopyABoundedNumberOfSamples) {
   EXPECT_EQ(found.entries.front().confirmation.match_count, 256);
   EXPECT_EQ(found.entries.front().groups.at(0).samples.samples.size(), 128);
   EXPECT_EQ(found.entries.back().groups.at(0).samples.samples.size(), 256);
-}
-
-// The bounds apply to each window, and every incident keeps at least its latest round.
-TEST(EvidenceMemoryTest, KnownIssueLargeAnswersToManyIncidentsExceedTheMemoryLimit) {
-  constexpr size_t kIncidentCount = 16;
-  EvidenceWindow window;
-  window.add_round(make_fully_matched_round(4096));
-  const size_t byte_count =
-      window.get_rounds().at(0).result->find_member(Asn{2})->estimate_memory_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kIncidentCount * byte_count, 256 << 20), "byte_count");
 }
 
 // Returns the CPU time for one member's `answer`.
