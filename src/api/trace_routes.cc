@@ -1,4 +1,5 @@
 #include "api/trace_response.h"
+#include "manager/capture_time_check.h"
 #include "manager/manager.h"
 
 namespace bifrost {
@@ -16,9 +17,14 @@ Result<> trace_capture(Manager& manager, const ApiCall& call) {
                  call.get_choice("recursion", {"complete", "follow_matches"}));
   const wire::Recursion recursion =
       recursion_name == "complete" ? wire::RECURSION_COMPLETE : wire::RECURSION_FOLLOW_MATCHES;
-  manager.get_traces().trace_capture(
-      call.body, {time, recursion}, [reply = call.reply, time](Result<TraceResult> result) {
-        if (result && time == TraceTime::kCaptureTime && has_unusable_timestamps(*result)) {
+  trace_capture_with_time_check(
+      manager.get_traces(), manager.get_transport().get_local_node().asn, call.body,
+      {time, recursion}, [reply = call.reply, time](Result<TraceResult> result) {
+        if (result && result->ignores_timestamps) {
+          result->hint =
+              "This member saw the packets at other times than their timestamps, so the whole "
+              "retention window was searched. Check the capturing host's clock.";
+        } else if (result && time == TraceTime::kCaptureTime && has_unusable_timestamps(*result)) {
           result->hint =
               "Some capture timestamps are outside the retention window. If the packets were "
               "replayed, or the capturing host's clock is wrong, repeat with ?time=any.";

@@ -119,10 +119,12 @@ Result<Json> widen_trace(ApiClient& client, const std::string& capture, const Ca
   const PacketCounts counts = count_packets(trace, find_path(trace, index));
   const bool has_missing_packets = counts.found < trace.at("packets").size() ||
                                    counts.skipped_by_reason.contains("future_timestamp");
-  if (!has_missing_packets) return trace;
+  const bool has_wrong_times = trace.value("timestamps_ignored", false);
+  if (!has_missing_packets && !has_wrong_times) return trace;
 
   BIFROST_ASSIGN(Json wider_trace, request_trace(client, capture, true));
-  if (!has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
+  if (!has_wrong_times &&
+      !has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
     return trace;
   }
   mark_expired_packets(index, members, find_retention_start(wider_trace, index), wider_trace);
@@ -138,7 +140,8 @@ Result<WallTime> fetch_retention_start(ApiClient& client, const std::string& cap
                                        const CaptureIndex& index, const Json& wider_trace) {
   if (const std::optional<WallTime> start = find_retention_start(wider_trace, index)) {
     BIFROST_ASSIGN(const Json trace, request_trace(client, capture, false));
-    if (has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
+    if (trace.value("timestamps_ignored", false) ||
+        has_significant_gain(trace, wider_trace, count_packet_copies(wider_trace, index))) {
       return *start;
     }
   }

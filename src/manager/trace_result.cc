@@ -51,6 +51,7 @@ std::string format_summary(const TraceResult& result) {
                             {"links", summarize_links(result)},
                             {"searched_link_count", result.searched_link_count}};
   if (result.is_capture_truncated) summary["capture_truncated"] = true;
+  if (result.ignores_timestamps) summary["timestamps_ignored"] = true;
   if (!result.hint.empty()) summary["hint"] = result.hint;
   std::string text = summary.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   text.back() = ',';

@@ -52,6 +52,7 @@ struct TraceResult {
   std::vector<TracedPacket> packets;  // Sorted by index, as is `skipped`.
   std::deque<SkippedPacket> skipped;
   bool is_capture_truncated = false;
+  bool ignores_timestamps = false;  // Although the request did not ask for that.
   std::string hint;
 
   bool is_complete() const { return unreached.empty(); }

@@ -9,6 +9,7 @@
 #include "manager/outcome_builder.h"
 #include "packet/sample_batch.h"
 #include "trace/admission_queue.h"
+#include "trace/reference_shift.h"
 
 namespace bifrost {
 namespace {
@@ -21,10 +22,8 @@ constexpr CaptureAge kAnyAge{.window = {kRetentionWindow + kCaptureTimeError, kC
 
 // A frozen member costs half of this, until its neighbors have learned of it.
 constexpr Duration kTraceTimeout = 8s;
-// A relay can shift a query's reference time by as much as it delays the query or the answer. A
-// member whose answer took longer than a round trip is asked again. The last attempt's window
+// A member whose reference time may have been shifted is asked again. The last attempt's window
 // allows for any shift, at the cost of further gaps and false matches.
-constexpr Duration kMaxRoundTrip = 2 * kMaxPathDelay;
 constexpr int kMaxAttemptCount = 3;
 // The second attempt allows for the first one's delay, up to this. A failover takes longer, but
 // does not recur.
@@ -39,6 +38,20 @@ SearchWindow round_window_up(SearchWindow window) {
   using WindowStep = std::chrono::duration<int64_t, std::ratio<20, 1000>>;
   return {std::chrono::ceil<WindowStep>(window.before),
           std::chrono::ceil<WindowStep>(window.after)};
+}
+
+// Other options ask other members, so sharing a batch would change the result.
+bool is_shareable(const TraceOptions& options) {
+  return options.recursion == wire::RECURSION_COMPLETE && !options.is_local;
+}
+
+tl::expected<CaptureAge, CaptureTimeError> select_age(TraceTime time,
+                                                      std::optional<WallTime> capture_time,
+                                                      const ClockReadings& readings) {
+  if (time == TraceTime::kAny || !capture_time) return kAnyAge;
+  const auto age = readings.get_age(*capture_time);
+  const bool is_expired = !age && age.error() != CaptureTimeError::kInFuture;
+  return time == TraceTime::kCaptureTime || is_expired ? age : kAnyAge;
 }
 
 }  // namespace
@@ -125,6 +138,7 @@ struct TraceService::Batch {
   wire::Request request;
   OutcomeBuilder outcomes;
   std::vector<MemberFailure> failures;
+  bool is_local = false;
   int attempt_count = 0;
   std::vector<Asn> delayed_members;  // The targets of the next attempt.
   Duration max_shift{};              // The largest bound among the answers of delayed members.
@@ -148,16 +162,11 @@ struct TraceService::Batch {
     batch.set_window_after_ms(batch.window_after_ms() + to_milliseconds(increment));
   }
 
-  // The largest error of the responder's reference time that its signed ages allow.
-  Duration bound_reference_shift(const wire::Answer& answer, TimePoint send_time,
-                                 TimePoint now) const {
-    const TimePoint reference = traces.back()->reference;
-    // Clamping keeps another member's values from overflowing.
-    const auto clamp_age = [](int64_t age_ns) {
-      return std::clamp<Duration>(Duration(age_ns), -1h, 1h);
-    };
-    return std::max(clamp_age(answer.max_reference_age_on_arrival_ns()) - (send_time - reference),
-                    now - reference - clamp_age(answer.min_reference_age_on_signing_ns()));
+  // True if only the wait for this attempt and its margin can make a search reach expired buckets.
+  bool is_expiry_caused_by_delay() const {
+    const wire::SampleBatch& batch = request.query().samples();
+    return attempt_count > 1 && 1ms * std::ranges::max(batch.ages_ms()) + window.before - margin <=
+                                    round_window_up(kAnyAge.window).before;
   }
 
   void add_sample(const std::shared_ptr<Trace>& trace, uint32_t packet_index,
@@ -201,6 +210,8 @@ struct TraceService::Batch {
     });
     if (added) {
       add_gaps(responder, answer);
+      if (!is_expiry_caused_by_delay()) return;
+      for (const auto& trace : traces) trace->unreached.mark_delayed(responder);
     } else {
       failures.push_back(
           {responder, wire::FAILURE_REASON_INVALID_ANSWER, {}, added.error().message});
@@ -223,12 +234,13 @@ void TraceService::trace_capture(std::string_view capture, TraceOptions options,
       options, std::move(on_done));
 }
 
-void TraceService::trace_packets(const std::vector<CapturedPacket>& packets, Callback on_done) {
+void TraceService::trace_packets(const std::vector<CapturedPacket>& packets, Callback on_done,
+                                 TraceOptions options) {
   const auto read_packets = [&](const PacketVisitor& visit) {
     std::ranges::for_each(packets, visit);
     return CaptureSummary{packets.size()};
   };
-  start_trace(read_packets, {}, std::move(on_done));
+  start_trace(read_packets, options, std::move(on_done));
 }
 
 void TraceService::start_trace(const PacketReader& read_packets, TraceOptions options,
@@ -254,13 +266,14 @@ Result<std::shared_ptr<TraceService::Trace>> TraceService::create_trace(
   const Member* member = roster->find_member(local_asn_);
   if (!member) return make_error(ErrorCode::kForbidden, "{} is not in the roster", local_asn_);
   auto trace = std::make_shared<Trace>(Trace{loop_.now(), loop_.wall_now()});
-  if (options.recursion == wire::RECURSION_COMPLETE) {
+  trace->result.ignores_timestamps = options.time == TraceTime::kAnyUnlessExpired;
+  if (is_shareable(options)) {
     BIFROST_TRY(split_packets(read_packets, options, *member, trace, shared_buffer_));
     flush_shared_buffer_if_due();
   } else {
-    // The matches decide which members are asked, so sharing a batch would change the result.
     BatchBuffer buffer;
     BIFROST_TRY(split_packets(read_packets, options, *member, trace, buffer));
+    for (const auto& batch : buffer.batches) batch->is_local = options.is_local;
     enqueue_batches(std::move(buffer), options.recursion);
   }
   return trace;
@@ -271,14 +284,13 @@ Result<> TraceService::split_packets(const PacketReader& read_packets, TraceOpti
                                      const Member& member, const std::shared_ptr<Trace>& trace,
                                      BatchBuffer& buffer) {
   const ClockReadings readings = clock_.read_clocks();
-  const bool is_shared = options.recursion == wire::RECURSION_COMPLETE;
+  const bool is_shared = is_shareable(options);
   std::vector<uint32_t> expired_indexes;
   uint32_t packet_count = 0;
   const auto add_packet = [&](const CapturedPacket& packet) {
     const uint32_t index = packet_count++;
     const auto& [input, capture_time, may_be_merged] = packet;
-    const bool has_time = options.time == TraceTime::kCaptureTime && capture_time;
-    const auto age = has_time ? readings.get_age(*capture_time) : kAnyAge;
+    const auto age = select_age(options.time, capture_time, readings);
     if (!input) {
       trace->result.skipped.push_back({index, get_name(input.error())});
     } else if (!member.may_protect(input->get_destination())) {
@@ -370,10 +382,11 @@ void TraceService::send_batch(const std::shared_ptr<Batch>& batch) {
   const TimePoint send_time = loop_.now();
   const auto on_answer = [this, batch, send_time](Asn responder, const wire::Answer& answer) {
     batch->add_answer(responder, answer.query());
-    const Duration shift = batch->bound_reference_shift(answer, send_time, loop_.now());
+    const ReferenceShift shift =
+        estimate_reference_shift(answer, batch->traces.back()->reference, send_time, loop_);
     if (responder != local_asn_ && batch->attempt_count < kMaxAttemptCount &&
-        shift > kMaxRoundTrip + batch->margin) {
-      batch->max_shift = std::max(batch->max_shift, shift);
+        shift.exceeds_margin(batch->margin)) {
+      batch->max_shift = std::max(batch->max_shift, shift.bound);
       batch->delayed_members.push_back(responder);
     }
   };
@@ -399,7 +412,8 @@ void TraceService::send_batch(const std::shared_ptr<Batch>& batch) {
     }
   };
   requester_.send_request(batch->request,
-                          {.targets = std::exchange(batch->delayed_members, {}),
+                          {.targets = batch->is_local ? std::vector{local_asn_}
+                                                      : std::exchange(batch->delayed_members, {}),
                            .reference = {batch->traces.back()->reference},
                            .timeout = kTraceTimeout},
                           on_answer, on_done);

@@ -27,13 +27,15 @@ namespace bifrost {
 inline constexpr Duration kTraceCoalescingInterval = 300ms;
 
 enum class TraceTime {
-  kCaptureTime,  // Around each packet's timestamp, allowing for clock skew.
-  kAny,          // The whole retention window.
+  kCaptureTime,       // Around each packet's timestamp, allowing for clock skew.
+  kAny,               // The whole retention window.
+  kAnyUnlessExpired,  // The same, but a packet with an expired timestamp is not searched.
 };
 
 struct TraceOptions {
   TraceTime time = TraceTime::kCaptureTime;
   wire::Recursion recursion = wire::RECURSION_COMPLETE;
+  bool is_local = false;  // Asks only the local member.
 };
 
 class TraceService {
@@ -46,8 +48,9 @@ class TraceService {
   // `capture` is a pcap or pcapng file, read only during this call. `on_done` runs exactly once,
   // possibly during this call. Its errors are kInvalidArgument, kForbidden, kTooLarge and kBusy.
   void trace_capture(std::string_view capture, TraceOptions options, Callback on_done);
-  // The same for packets that are already parsed, with the default options.
-  void trace_packets(const std::vector<CapturedPacket>& packets, Callback on_done);
+  // The same for packets that are already parsed.
+  void trace_packets(const std::vector<CapturedPacket>& packets, Callback on_done,
+                     TraceOptions options = {});
 
  private:
   struct Trace;

@@ -175,8 +175,6 @@ void ProbeService::handle_setup(const wire::ProbeSetup& setup) {
   if (learns_profiles_) profiles_.set_own_prefixes(*own_prefixes);
   monitor_.set_protected_prefixes(*protected_prefixes);
   searcher_.set_protected_prefixes(*protected_prefixes);
-  // A manager of version 0.3.0 or earlier sends no identifier, and requests unfiltered summaries.
-  if (setup.protected_space_id() == 0) return;
   store_.set_protected_space(
       std::make_shared<ProtectedSpace>(setup.protected_space_id(), *protected_prefixes));
 }

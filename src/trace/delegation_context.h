@@ -7,6 +7,7 @@
 #include "common/event_loop.h"
 #include "trace/failed_hop_table.h"
 #include "trace/neighbor_monitor.h"
+#include "trace/reference_shift.h"
 
 namespace bifrost {
 
@@ -40,6 +41,7 @@ struct DelegationContext {
   QueueDelayMonitor queue_delays{loop};
   NeighborMonitor neighbors{loop, transport, queue_delays, graph};
   FailedHopTable failed_hops{loop};
+  WindowMarginTable window_margins;
   // For another replica of a late or busy neighbor. Delegations earn it.
   RetryBudget replica_budget;
   // For another path to an overdue or busy member. Answers earn it.

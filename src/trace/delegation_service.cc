@@ -95,6 +95,7 @@ void DelegationService::send_request(wire::Request request, RequestOptions optio
   if (clock_id_ == 0) clock_id_ = random_words[0];
   request.set_clock_id(clock_id_);
   request.set_send_time_ns(loop.now().time_since_epoch().count());
+  if (request.query().has_watch()) context_.window_margins.write_margins(request, loop.now());
   wire::Signed message = signer_.sign(SignatureDomain::kRequest, request.SerializeAsString());
   VerifiedRequest verified =
       make_verified_request(std::move(request), message, options.reference,
@@ -129,6 +130,10 @@ Result<VerifiedRequest> DelegationService::verify_delegation(
   checks.Increment();
   BIFROST_ASSIGN(wire::Request request,
                  parse_signed_request(delegation.request(), signer_, context_.graph->get_roster()));
+  if (request.clock_id() == 0) {
+    return make_input_error("{} runs release 0.4.0 or earlier, and must upgrade",
+                            Asn{delegation.request().signer_asn()});
+  }
   return make_verified_request(std::move(request), delegation.request(),
                                sender_status.to_local_time(delegation.reference()),
                                std::min(sender_status.to_local_time(delegation.deadline_ns()),

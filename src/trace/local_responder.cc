@@ -2,6 +2,7 @@
 
 #include "common/fault_counter.h"
 #include "trace/match_compaction.h"
+#include "trace/reference_shift.h"
 
 namespace bifrost {
 namespace {
@@ -79,7 +80,9 @@ void LocalResponder::answer_request(const VerifiedRequest& request, Callback on_
 void LocalResponder::start_execution(ExecutionId id) {
   Execution& execution = executions_.at(id);
   // A copy, because a handler may use it after it has replied.
-  const IncomingRequest request = static_cast<const IncomingRequest&>(execution.request);
+  IncomingRequest request = static_cast<const IncomingRequest&>(execution.request);
+  request.request = apply_window_margin(request.request, local_asn_,
+                                        execution.arrival_time - request.reference.time);
   const auto handler = handlers_.find(request.request->body_case());
   if (handler == handlers_.end()) {
     fail_execution(id, wire::FAILURE_REASON_REFUSED);
@@ -128,6 +131,8 @@ void LocalResponder::complete_execution(ExecutionId id, wire::Answer answer) {
   const auto [time, error] = request.reference;
   answer.set_max_reference_age_on_arrival_ns((execution.arrival_time - time + error).count());
   answer.set_min_reference_age_on_signing_ns((loop_.now() - time - error).count());
+  answer.set_reference_unix_ns(
+      (loop_.wall_now() - (loop_.now() - time)).time_since_epoch().count());
   const wire::Signed message = signer_.sign(SignatureDomain::kAnswer, answer.SerializeAsString());
 
   execution.answer = message;

@@ -177,6 +177,13 @@ Result<> OriginRequest::add_answer(const wire::Signed& message) {
     return tl::unexpected(answer.error());
   }
   record_failed_hops(responder, *answer);
+  // No relay is between this member and itself.
+  if (responder != request_.origin && request_.request->query().has_watch()) {
+    context_.window_margins.record_shift(
+        responder,
+        estimate_reference_shift(*answer, request_.reference.time, send_time_, context_.loop),
+        context_.loop.now());
+  }
   if (is_broadcast_) add_unknown_members(responder, *answer);
   if (auto failure = check_body(responder, *answer)) {
     add_failure(std::move(*failure));

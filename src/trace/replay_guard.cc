@@ -22,7 +22,6 @@ uint64_t get_execution_key(const VerifiedRequest& request) {
 
 bool RequestAgeTracker::check_age(const IncomingRequest& request, TimePoint now) {
   const wire::Request& message = *request.request;
-  if (message.clock_id() == 0) return true;  // Release 0.4.0 or earlier.
   auto& clocks = newest_requests_[request.origin];
   if (clocks.size() == kMaxClocksPerOrigin && !clocks.contains(message.clock_id())) {
     clocks.erase(std::ranges::min_element(

@@ -82,7 +82,7 @@ bool RoutingGraph::has_hop(Hop hop) const {
 }
 
 RouteTree RoutingGraph::find_routes(Asn source, std::span<const Asn> targets,
-                                    const RouteCosts& costs, std::span<const Asn> excluded) const {
+                                    const RouteCosts& costs) const {
   const auto source_index = roster_->find_index(source);
   if (!source_index) return RouteTree(source);
 
@@ -90,12 +90,8 @@ RouteTree RoutingGraph::find_routes(Asn source, std::span<const Asn> targets,
   for (const Asn target : targets) {
     if (const auto index = roster_->find_index(target)) is_target[*index] = true;
   }
-  // No path improves on a cost of 0, so the search never enters an excluded member.
   std::vector<uint64_t> path_costs(asns_.size(), UINT64_MAX);
   path_costs[*source_index] = 0;
-  for (const Asn asn : excluded) {
-    if (const auto index = roster_->find_index(asn)) path_costs[*index] = 0;
-  }
 
   // Dijkstra's algorithm on (cost, insertion order, member index).
   using Entry = std::tuple<uint64_t, uint32_t, uint32_t>;

@@ -63,10 +63,8 @@ class RoutingGraph {
   const Roster& get_roster() const { return *roster_; }
   bool has_hop(Hop hop) const;
 
-  // Returns the cheapest routes to `targets` that enter no member of `excluded`. Ties break toward
-  // the path with the lowest ASNs.
-  RouteTree find_routes(Asn source, std::span<const Asn> targets, const RouteCosts& costs,
-                        std::span<const Asn> excluded = {}) const;
+  // Returns the cheapest routes to `targets`. Ties break toward the path with the lowest ASNs.
+  RouteTree find_routes(Asn source, std::span<const Asn> targets, const RouteCosts& costs) const;
 
  private:
   RouteTree build_tree(uint32_t source_index, std::span<const Asn> targets,

@@ -100,9 +100,7 @@ class SurveyedQuery : public std::enable_shared_from_this<SurveyedQuery> {
                                survey_delay_, kMaxSurveyDelay);
     // Only a request to every member reports those of a responder's newer roster.
     if (answer.roster_asns().empty()) unsurveyed_members_.push_back(responder);
-    // A member of version 0.3.0 or earlier counts no query, and forwards none.
-    may_miss_members_ |=
-        !answer.query().unprobed_peer_asns().empty() || answer.recent_forwarded_count() == 0;
+    may_miss_members_ |= !answer.query().unprobed_peer_asns().empty();
     may_miss_members_ ? end_forwarding() : schedule_survey();
     deliver_answer(responder, answer);
   }

@@ -38,7 +38,8 @@ std::string UnreachedMember::get_reason() const {
   };
   if (count_gaps(wire::GAP_REASON_PROBE_DOWN) > 0) return "probe_down";
   if (count_gaps(wire::GAP_REASON_BUSY) > 0) return "busy";
-  return count_gaps(wire::GAP_REASON_EXPIRED) == std::ssize(gaps) ? "expired" : "coverage_gap";
+  if (count_gaps(wire::GAP_REASON_EXPIRED) < std::ssize(gaps)) return "coverage_gap";
+  return is_delayed ? "delayed" : "expired";
 }
 
 void to_json(nlohmann::json& output, const UnreachedMember& member) {

@@ -30,10 +30,11 @@ struct UnreachedMember {
   Asn asn;
   std::optional<MemberFailure> failure;  // Absent: the member answered, and its matches count.
   std::vector<LinkGap> gaps;             // One per link, direction and reason.
+  bool is_delayed = false;  // A slow path has extended its search beyond the retention window.
 
   bool is_partial() const { return !failure; }
   // The name of the FailureReason ("timeout", "unreachable", "busy", ...). For a partial answer:
-  // "probe_down", "busy", "coverage_gap" or "expired", the first that applies.
+  // "probe_down", "busy", "coverage_gap", "delayed" or "expired", the first that applies.
   std::string get_reason() const;
 };
 
@@ -50,6 +51,11 @@ class UnreachedTracker {
   void add_failures(const std::vector<MemberFailure>& failures);
   // Records that some packets are older than every bucket of the member.
   void add_expired(Asn asn) { members_[asn].asn = asn; }
+  // Attributes the member's expired intervals to a slow path. Call it after adding its gaps.
+  void mark_delayed(Asn asn) {
+    if (const auto member = members_.find(asn); member != members_.end())
+      member->second.is_delayed = true;
+  }
 
   // Sorted by ASN.
   std::vector<UnreachedMember> get_members() const;

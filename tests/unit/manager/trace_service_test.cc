@@ -1,12 +1,12 @@
 #include "manager/trace_service.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 
 #include <nlohmann/json.hpp>
 
 #include "common/protocol_limits.h"
+#include "manager/capture_time_check.h"
 #include "manager/outcome_builder.h"
 #include "packet/packet_builder.h"
 #include "packet/sample_batch.h"
@@ -23,11 +23,13 @@ struct RecordingRequester final : Requester {
     wire::SampleBatch samples;
     AnswerHandler on_answer;
     CompletionHandler on_done;
+    std::vector<Asn> targets;
   };
 
-  void send_request(wire::Request request, RequestOptions, AnswerHandler on_answer,
+  void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override {
-    calls.push_back({request.query().samples(), std::move(on_answer), std::move(on_done)});
+    calls.push_back(
+        {request.query().samples(), std::move(on_answer), std::move(on_done), options.targets});
   }
 
   // Also completes the calls that each completion starts.
@@ -170,11 +172,51 @@ TEST_F(TraceServiceTest, PossiblyMergedPacketIsMatchedOrFlagged) {
   EXPECT_TRUE(results_.at(0).at("skipped").empty());
 }
 
-TEST_F(TraceServiceTest, KnownIssueCaptureWithASlowClockIsSearchedAtTheWrongTime) {
-  add_packet("10.1.0.1", 20s);  // It has just crossed the link.
-  start_trace();
-  const wire::SampleBatch& samples = requester_.calls.at(0).samples;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(samples.window_after_ms(), samples.ages_ms(0)), "window_after");
+class CaptureTimeCheckTest : public TraceServiceTest {
+ protected:
+  // Traces a packet whose timestamp is 20 s old, and an expired one. With `true_age`, the first has
+  // crossed a link of the local member. Returns the number of targets of each query; 0 means all.
+  std::vector<size_t> run_trace(std::optional<Duration> true_age) {
+    add_packet("10.1.0.1", 20s);
+    add_packet("10.1.0.2", 1h);
+    trace_capture_with_time_check(service_, Asn{1}, capture_, {}, [this](const auto& result) {
+      results_.push_back(convert_to_json(result.value()));
+    });
+    std::vector<size_t> target_counts;
+    for (; !requester_.calls.empty(); requester_.calls.pop_front()) {
+      const RecordingRequester::Call& call = requester_.calls.front();
+      target_counts.push_back(call.targets.size());
+      const Duration age = 1ms * call.samples.ages_ms(0);
+      wire::Answer answer;
+      wire::DirectionResult& result = add_link(*answer.mutable_query(), "edge");
+      result.set_expected_false_matches(1e-3);
+      if (true_age >= age - 1ms * call.samples.window_after_ms() &&
+          true_age <= age + 1ms * call.samples.window_before_ms()) {
+        *result.add_matches()->mutable_samples() = encode_index_set(std::vector<uint32_t>{0});
+      }
+      call.on_answer(Asn{1}, answer);
+      call.on_done({});
+      loop_.run_for(kTraceCoalescingInterval);
+    }
+    return target_counts;
+  }
+};
+
+TEST_F(CaptureTimeCheckTest, CaptureWithASlowClockIsSearchedAgainAtAnyTime) {
+  EXPECT_THAT(run_trace(0s), testing::ElementsAre(0, 1, 0));
+  EXPECT_EQ(results_.at(0)["timestamps_ignored"], true);
+  EXPECT_EQ(results_.at(0)["packets"][0]["matches"].size(), 1);
+  EXPECT_EQ(results_.at(0)["packets"][1]["expired"], true);
+}
+
+TEST_F(CaptureTimeCheckTest, CorrectClockCostsNoFurtherQuery) {
+  EXPECT_THAT(run_trace(20s), testing::ElementsAre(0));
+  EXPECT_FALSE(results_.at(0).contains("timestamps_ignored"));
+}
+
+TEST_F(CaptureTimeCheckTest, UnseenPacketCostsOnlyALocalQuery) {
+  EXPECT_THAT(run_trace(std::nullopt), testing::ElementsAre(0, 1));
+  EXPECT_FALSE(results_.at(0).contains("timestamps_ignored"));
 }
 
 class DelayedTraceAnswerTest : public TraceServiceTest {
@@ -190,6 +232,12 @@ class DelayedTraceAnswerTest : public TraceServiceTest {
     if (1ms * call.samples.window_after_ms() >= shift) {
       *add_link(*answer.mutable_query(), "edge").add_matches()->mutable_samples() =
           encode_index_set(std::vector<uint32_t>{0});
+    }
+    const Duration searched_age = loop_.now() - reference_ +
+                                  1ms * (call.samples.ages_ms(0) + call.samples.window_before_ms());
+    if (searched_age > kBucketLifetime) {
+      add_gap(add_link(*answer.mutable_query(), "other"), wire::GAP_REASON_EXPIRED, searched_age,
+              kBucketLifetime);
     }
     loop_.run_for(delay);
     call.on_answer(Asn{2}, answer);
@@ -223,15 +271,16 @@ TEST_F(DelayedTraceAnswerTest, GrowingShiftGetsTheWidestWindow) {
   EXPECT_EQ(requester_.calls.at(0).samples.window_after_ms(), window_ms + 8000);
 }
 
-// A healthy member then reports the oldest part of the window as expired.
-TEST_F(DelayedTraceAnswerTest, KnownIssueLastAttemptSearchesBeyondTheDigests) {
-  add_packet("10.1.0.1", 0s);
-  start_trace({TraceTime::kAny});
-  answer_query(1400ms);
-  answer_query(4200ms);
-  const Duration searched_age =
-      loop_.now() - reference_ + 1ms * requester_.calls.at(0).samples.window_before_ms();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(searched_age, kBucketLifetime), "searched_age");
+TEST_F(DelayedTraceAnswerTest, MemberIsDelayedIfTheLastAttemptSearchesBeyondItsDigests) {
+  upload_packets(1, 0s, {TraceTime::kAny});
+  for (const Duration delay : {1400ms, 4200ms, 4200ms}) answer_query(delay);
+  EXPECT_EQ(results_.at(0)["unreached"].at(0)["reason"], "delayed");
+}
+
+TEST_F(DelayedTraceAnswerTest, PacketBeyondTheRetentionWindowStaysExpired) {
+  upload_packets(1, 70s);
+  for (const Duration delay : {1400ms, 4200ms, 4200ms}) answer_query(delay);
+  EXPECT_EQ(results_.at(0)["unreached"].at(0)["reason"], "expired");
 }
 
 TEST_F(DelayedTraceAnswerTest, SingleDelayDoesNotWidenWindowOrRepeatMatches) {

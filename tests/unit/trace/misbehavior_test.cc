@@ -1,6 +1,5 @@
 // Members that break the protocol, as mocks on the simulated network.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -8,6 +7,7 @@
 #include "packet/traffic_filter.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/trace/test_alliance.h"
+#include "trace/reference_shift.h"
 #include "trace/validation.h"
 
 namespace bifrost {
@@ -148,7 +148,9 @@ TEST(MisbehaviorTest, RelayCannotHideMemberByReportingItsOtherHopsAsFailed) {
 }
 
 // Sends `request` from member 1 to member 2 without the origin's own checks.
-bool is_refused(TestAlliance& alliance, const wire::Request& request, Asn signer = {1}) {
+bool is_refused(TestAlliance& alliance, wire::Request request, Asn signer = {1},
+                uint64_t clock_id = 1) {
+  request.set_clock_id(clock_id);
   wire::Envelope message;
   wire::Delegation& delegation = *message.mutable_delegation();
   *delegation.mutable_request() =
@@ -180,9 +182,10 @@ TEST(MisbehaviorTest, RelayRefusesUnauthorizedRequests) {
   for (int index = 0; index <= kMaxOrderEntryCount; ++index)
     oversized.mutable_order()->add_limits();
   EXPECT_TRUE(is_refused(alliance, oversized));
+  EXPECT_TRUE(is_refused(alliance, make_query(), {1}, 0));  // As from release 0.4.0.
   EXPECT_THAT(alliance.execution_counts, IsEmpty());
   EXPECT_FALSE(is_refused(alliance, make_query()));
-  EXPECT_EQ(rejected_delegations.get_increase(), 5);
+  EXPECT_EQ(rejected_delegations.get_increase(), 6);
 }
 
 TEST(MisbehaviorTest, OriginSendsNoQueryForForeignPrefix) {
@@ -289,16 +292,71 @@ TEST(MisbehaviorTest, IncidentRefusesAnswerInWhichAllLinksMatchAllSamples) {
   }
 }
 
-// The origin cannot tell the shift from a path that is slower in one direction.
-TEST(MisbehaviorTest, KnownIssueRelayShiftsReferenceWithinItsDelay) {
-  TestAlliance alliance({{1, 2}, {2, 4}}, 1, {},
-                        [](uint32_t, uint32_t) -> Duration { return 400ms; });
-  alliance.interceptor = [](const NodeId& sender, const NodeId&, wire::Envelope& message) {
-    if (sender.asn.value == 2) shift_reference(-200ms)(message);
-    return true;
-  };
-  const RequestResult result = alliance.run_request();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.answered.contains(4)), "contains(4)");
+// Member 2 relays the queries of an incident to member 4, and shifts their reference time.
+class ReferenceShiftTest : public testing::Test {
+ protected:
+  // Returns whether member 4 searched the true reference time in each of three rounds.
+  std::vector<bool> run_rounds(Duration hop_round_trip, Duration shift) {
+    TestAlliance alliance({{1, 2}, {2, 4}}, 1, {},
+                          [=](uint32_t, uint32_t) { return hop_round_trip; });
+    alliance.interceptor = [=](const NodeId& sender, const NodeId&, wire::Envelope& message) {
+      if (sender.asn.value == 2) shift_reference(shift)(message);
+      return true;
+    };
+    wire::Request request = make_query();
+    *request.mutable_query()->mutable_watch()->mutable_filter() =
+        to_wire(TrafficFilter{parse_prefix("10.1.0.1").value()});
+    request.mutable_query()->mutable_samples()->set_window_before_ms(0);
+    request.mutable_query()->mutable_samples()->set_window_after_ms(0);
+    TimePoint true_reference;
+    std::vector<bool> results;
+    alliance.handlers[4] = [&](const IncomingRequest& incoming, const ReplyFunction& reply) {
+      const wire::SampleBatch& samples = incoming.request->query().samples();
+      const auto [time, error] = incoming.reference;
+      last_window_ = 1ms * (samples.window_before_ms() + samples.window_after_ms());
+      results.push_back(time - error - 1ms * samples.window_before_ms() <= true_reference &&
+                        true_reference <= time + error + 1ms * samples.window_after_ms());
+      wire::Answer answer;
+      answer.mutable_query();
+      reply(answer);
+    };
+    for (int round = 0; round < 3; ++round) {
+      true_reference = alliance.loop.now();
+      EXPECT_TRUE(alliance.run_request(request, {Asn{4}}).answered.contains(4));
+    }
+    return results;
+  }
+
+  Duration last_window_{};
+};
+
+TEST_F(ReferenceShiftTest, LaterRoundsAllowForAShiftThatTheWallClocksShow) {
+  for (const Duration shift : {-200ms, 200ms}) {
+    EXPECT_THAT(run_rounds(400ms, shift), ElementsAre(false, true, true));
+  }
+}
+
+TEST_F(ReferenceShiftTest, HonestRelayWidensNoWindow) {
+  EXPECT_THAT(run_rounds(400ms, 0s), ElementsAre(true, true, true));
+  EXPECT_EQ(last_window_, 0s);
+}
+
+TEST_F(ReferenceShiftTest, WrongWallClocksLeaveTheBoundOfTheRoundTrip) {
+  SimulatedLoop loop;
+  const TimePoint reference = loop.now();
+  wire::Answer answer;
+  answer.set_reference_unix_ns((loop.wall_now() + 4s).time_since_epoch().count());
+  loop.run_for(900ms);
+  EXPECT_FALSE(estimate_reference_shift(answer, reference, reference, loop).exceeds_margin(0s));
+  loop.run_for(200ms);
+  WindowMarginTable table;
+  table.record_shift(Asn{4}, estimate_reference_shift(answer, reference, reference, loop),
+                     loop.now());
+  wire::Request request;
+  table.write_margins(request, loop.now());
+  table.write_margins(request, loop.now() + kEvidenceWindow);
+  ASSERT_EQ(request.window_margins_size(), 1);
+  EXPECT_EQ(request.window_margins(0).margin_ms(), 1100);
 }
 
 }  // namespace

@@ -190,9 +190,11 @@ TEST_F(SurveyingRequesterTest, SilentForwardingStartsAnUrgentSurvey) {
   EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_FIRST_ROUND);
 }
 
-TEST_F(SurveyingRequesterTest, MemberThatCannotForwardStartsAnUrgentSurvey) {
+TEST_F(SurveyingRequesterTest, MemberWithAnUnprobedPeerStartsAnUrgentSurvey) {
   send_query(kMinSurveyMemberCount, 1000, true);
-  deliver_answer(0, 1, false, 0);
+  wire::Answer answer;
+  answer.mutable_query()->add_unprobed_peer_asns(2);
+  calls_.at(0).on_answer({1}, answer);
   loop_.run_for(1ms);
   EXPECT_EQ(calls_.at(1).request.priority(), wire::PRIORITY_FIRST_ROUND);
   EXPECT_THAT(calls_.at(1).options.excluded_members, ElementsAre(Asn{1}));
