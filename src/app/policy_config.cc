@@ -15,6 +15,11 @@ wire::PolicyMode read_mode(const TomlTable& table) {
 
 RequesterPolicy read_requester_policy(const TomlTable& table, RequesterPolicy policy) {
   if (table.contains("mode")) policy.mode = read_mode(table);
+  if (table.contains("shared_prefix_mode")) {
+    const bool is_manual =
+        table.get_choice("shared_prefix_mode", {"automatic", "manual"}) == "manual";
+    policy.shared_prefix_mode = is_manual ? wire::POLICY_MODE_MANUAL : wire::POLICY_MODE_AUTOMATIC;
+  }
   policy.min_rate.pps =
       table.get_number("min_rate_pps", kMinRuleRate.pps, kMaxRuleRate.pps, policy.min_rate.pps);
   policy.min_ipv4_prefix_length =
@@ -31,7 +36,7 @@ RequesterPolicy read_requester_policy(const TomlTable& table, RequesterPolicy po
 
 Policy read_policy(const TomlTable& table) {
   Policy policy;
-  policy.defaults = read_requester_policy(table, {});
+  policy.defaults = read_requester_policy(table, {.shared_prefix_mode = wire::POLICY_MODE_MANUAL});
   policy.protected_destinations = table.get_list("protected_destinations", parse_prefix);
   policy.revocation_hold = from_seconds(table.get_number(
       "revocation_hold_s", 0, to_seconds(kMaxRevocationHold), to_seconds(policy.revocation_hold)));

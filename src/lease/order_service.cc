@@ -13,6 +13,7 @@
 #include "lease/lease_audit.h"
 #include "lease/limit_checks.h"
 #include "lease/policy_enforcement.h"
+#include "lease/shared_prefixes.h"
 
 namespace bifrost {
 namespace {
@@ -106,7 +107,11 @@ OrderService::OrderService(EventLoop& loop, Transport& transport, EventLog& even
       loop, event_log, *enforcers_, *audit_, merges_, policy_,
       [this] { return get_replica_count(); },
       [this, node = transport.get_local_node()] { return roster_.get()->check_membership(node); });
-  roster_.subscribe([this] { terminate_forbidden_leases(); });
+  update_shared_prefix_warning(policy_, *roster_.get(), local_asn_);
+  roster_.subscribe([this] {
+    update_shared_prefix_warning(policy_, *roster_.get(), local_asn_);
+    terminate_forbidden_leases();
+  });
 }
 
 OrderService::~OrderService() = default;
@@ -358,6 +363,11 @@ bool OrderService::needs_order_after_move(const Lease& lease) const {
   return enforcer.is_connected && !enforcers_->find_live_lease(lease.id, enforcer.name);
 }
 
+wire::PolicyMode OrderService::select_mode(const Lease& lease) const {
+  return select_policy_mode(policy_, *roster_.get(), local_asn_, lease.requester,
+                            lease.match.filter.destination);
+}
+
 bool OrderService::lacks_rule_capacity(const Lease& lease) const {
   EnforcerView enforcer = get_link_enforcer(lease.match.link);
   const auto may_share_rule = [&](const Lease& other, wire::LeaseState state) {
@@ -367,7 +377,7 @@ bool OrderService::lacks_rule_capacity(const Lease& lease) const {
   const bool may_preempt =
       std::ranges::max(enforcer.requester_rule_counts | std::views::values) > own_count + 1;
   return enforcer.rule_count >= enforcer.max_rule_count && !may_preempt &&
-         policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_AUTOMATIC &&
+         select_mode(lease) == wire::POLICY_MODE_AUTOMATIC &&
          enforcers_->list_leases(may_share_rule).empty();
 }
 
@@ -386,7 +396,7 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
   }
   grant.mutable_merged_incident_ids()->Assign(lease.merged_incident_ids.begin(),
                                               lease.merged_incident_ids.end());
-  grant.set_mode(policy.mode);
+  grant.set_mode(select_mode(lease));
   grant.set_max_requester_rules(policy.max_rules);
   const bool was_recorded =
       has_grant_record(lease.id) && enforcers_->list_previous_holders(lease.id).empty();
@@ -508,8 +518,7 @@ void OrderService::describe_revocation(const Lease& lease, wire::LeaseStatus& st
   if (!is_revoked && status.state() != wire::LEASE_STATE_AWAITING_APPROVAL) return;
   status.set_revocation_id(enforcers_->get_decisions().find_revocation_time(lease));
   // In manual mode, the leases of the other parts would wait too.
-  const bool is_automatic =
-      policy_.get_requester_policy(lease.requester).mode == wire::POLICY_MODE_AUTOMATIC;
+  const bool is_automatic = select_mode(lease) == wire::POLICY_MODE_AUTOMATIC;
   status.set_is_partly_revoked((is_revoked || is_automatic) &&
                                enforcers_->get_decisions().is_partly_revoked(lease, loop_.now()));
 }
@@ -629,6 +638,7 @@ wire::DecisionHistory OrderService::get_history() const {
 
 void OrderService::set_policy(Policy policy) {
   replaced_policies_.push_back(std::exchange(policy_, std::move(policy)));
+  update_shared_prefix_warning(policy_, *roster_.get(), local_asn_);
   enforcers_->set_hold_duration(policy_.revocation_hold);
   terminate_forbidden_leases();
 }

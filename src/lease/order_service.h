@@ -83,6 +83,7 @@ class OrderService {
   std::optional<Lease> find_predecessor(const Lease& lease) const;
   bool needs_order_after_move(const Lease& lease) const;
   bool lacks_rule_capacity(const Lease& lease) const;
+  wire::PolicyMode select_mode(const Lease& lease) const;
   void grant_lease(const Lease& lease, wire::LeaseCommand command, StatusCallback on_done);
   void record_outcome(const wire::LeaseStatus& status, const std::vector<std::string>& merged_ids);
   void withdraw_lease(const IncomingRequest& request, const std::string& lease_id,

@@ -23,6 +23,8 @@ struct RequesterPolicy {
   uint32_t max_rules = kMaxRuleCount;  // For one requester at one enforcer.
   bool allow_fallback = false;
   bool share_samples = true;
+  // Replaces the automatic mode for a shared destination. A configuration's default is manual.
+  wire::PolicyMode shared_prefix_mode = wire::POLICY_MODE_AUTOMATIC;
 };
 
 struct Policy {

@@ -1,8 +1,10 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include <cmath>
 
+#include "common/recent_warnings.h"
 #include "evidence/false_match_bound.h"
+#include "lease/shared_prefixes.h"
 #include "tests/support/counter_watcher.h"
 #include "tests/unit/enforcer/member_fixture.h"
 
@@ -308,11 +310,38 @@ TEST_F(JoinedMemberTest, LeaseFromBeforeTheJoinReturnsOnlySoonAfterItsLoss) {
   EXPECT_EQ(order_transit_limit(1).refusal(), wire::REFUSAL_POLICY);
 }
 
-TEST_F(OrderChecksTest, KnownIssueMemberLimitsPrefixThatAnotherAlsoLists) {
+TEST_F(OrderChecksTest, LimitOnAPrefixThatAnotherMemberAlsoListsNeedsApproval) {
+  policy_.defaults.shared_prefix_mode = wire::POLICY_MODE_MANUAL;
   start_member();
+  const auto has_warning = testing::Contains(testing::HasSubstr("both list 198.18.0.0/22"));
+  EXPECT_THAT(list_recent_warnings(), has_warning);
   requester_ = kOtherVictim;
-  place_order(make_order());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_rules(), 0), "Which is: 1");
+  const wire::LeaseStatus lease = place_order(make_order());
+  EXPECT_EQ(lease.state(), wire::LEASE_STATE_AWAITING_APPROVAL);
+  EXPECT_EQ(count_rules(), 0);
+  ASSERT_TRUE(approve_lease(lease));
+  EXPECT_EQ(place_order(make_order()).state(), wire::LEASE_STATE_ACTIVE);
+  update_shared_prefix_warning({}, *roster_.get(), Asn{2});
+  EXPECT_THAT(list_recent_warnings(), testing::Not(has_warning));
+}
+
+TEST(SharedPrefixTest, OnlyTheMemberWithTheLongestPrefixNeedsNoApproval) {
+  const auto roster = make_test_roster({make_test_member({1}, {"10.0.0.0/16", "10.0.1.128/25"}),
+                                        make_test_member({2}, {"10.0.1.0/24", "10.2.0.0/16"}),
+                                        make_test_member({3}, {"10.2.0.0/16"})});
+  const Policy policy{.defaults = {.shared_prefix_mode = wire::POLICY_MODE_MANUAL}};
+  const auto needs_approval = [&](uint32_t requester, const char* destination) {
+    return select_policy_mode(policy, *roster, Asn{3}, Asn{requester},
+                              *parse_prefix(destination)) == wire::POLICY_MODE_MANUAL;
+  };
+  EXPECT_FALSE(needs_approval(1, "10.0.0.1"));
+  EXPECT_TRUE(needs_approval(1, "10.0.1.1"));
+  EXPECT_TRUE(needs_approval(1, "10.0.0.0/23"));
+  EXPECT_FALSE(needs_approval(1, "10.0.1.129"));
+  EXPECT_FALSE(needs_approval(2, "10.0.1.1"));
+  EXPECT_TRUE(needs_approval(2, "10.0.1.129"));
+  EXPECT_TRUE(needs_approval(2, "10.2.0.1"));
+  EXPECT_FALSE(needs_approval(3, "10.2.0.1"));  // On its own links.
 }
 
 }  // namespace
