@@ -38,7 +38,8 @@ def test_doctor_names_a_changed_setting_that_a_reload_does_not_apply(start_lab):
     def reload_and_run_doctor(added_text, expected_gauge):
         config_file.write_text(initial_text + added_text)
         os.kill(manager.pid, signal.SIGHUP)
-        wait_until(lambda: manager.read_metrics()["bifrost_config_restart_pending"] == expected_gauge)
+        gauge = "bifrost_config_restart_pending"
+        wait_until(lambda: manager.read_metrics()[gauge] == expected_gauge)
         return run_program("bifrost", "doctor", "--config", config_file).stdout
 
     link = '\n[[links]]\nid = "new"\nkind = "customer"\n'
