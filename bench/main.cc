@@ -14,6 +14,7 @@
 #include "bench/pruning.h"
 #include "bench/rpc.h"
 #include "bench/trace.h"
+#include "bench/victims.h"
 #include "common/command.h"
 
 int main(int argc, char** argv) {
@@ -26,6 +27,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   bifrost::bench::add_incident_benchmark(app);
   bifrost::bench::add_clients_benchmark(app);
+  bifrost::bench::add_victims_benchmark(app);
   bifrost::bench::add_congestion_benchmark(app);
   bifrost::bench::add_data_plane_benchmark(app);
   bifrost::bench::add_ingest_benchmark(app);

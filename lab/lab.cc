@@ -63,6 +63,9 @@ Result<pid_t> spawn_player(const LabOptions& options, const LabPaths& paths) {
   if (!options.hosts_file.empty()) {
     command.insert(command.end(), {"--hosts", options.hosts_file, "--host", options.host});
   }
+  if (!options.program_file.empty()) {
+    command.insert(command.end(), {"--program", fs::absolute(options.program_file)});
+  }
   if (options.owner_pid) {
     command.insert(command.end(), {"--owner-pid", std::to_string(*options.owner_pid)});
   }

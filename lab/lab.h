@@ -14,8 +14,9 @@ namespace bifrost::lab {
 struct LabOptions {
   Path scenario_file;
   Path directory;
-  Path hosts_file;   // Empty for a lab on one machine.
-  std::string host;  // This machine's name in `hosts_file`.
+  Path hosts_file;    // Empty for a lab on one machine.
+  std::string host;   // This machine's name in `hosts_file`.
+  Path program_file;  // Another build's bifrost. Empty for the one beside the calling program.
   // The lab stops by itself when this process ends.
   std::optional<pid_t> owner_pid;
   // Polled while waiting. Returning true stops the lab and fails the call. May be null.

@@ -142,6 +142,8 @@ void add_start_options(CLI::App& command, LabOptions& options) {
       command.add_option("--hosts", options.hosts_file, "Host list of a multi-host lab");
   hosts->needs(
       command.add_option("--host", options.host, "This host's name in the list")->needs(hosts));
+  command.add_option("--program", options.program_file, "Run the daemons of this bifrost program")
+      ->check(CLI::ExistingFile);
   add_owner_option(command, options);
 }
 

@@ -71,6 +71,7 @@ struct Layout {
   HostList hosts;
   std::map<Asn, NetworkLayout> networks;
   std::vector<FileDescriptor> reservations;
+  Path program_file;  // The daemons' program.
 
   std::vector<const NetworkLayout*> list_local_networks() const;
 };

@@ -36,24 +36,6 @@ std::string format_toml_table(const Json& table) {
   return text;
 }
 
-// Every array in `root` must hold objects.
-std::string format_toml_document(const Json& root) {
-  Json scalars = Json::object();
-  std::string tables;
-  for (const auto& [key, value] : root.items()) {
-    if (value.is_object()) {
-      tables += fmt::format("\n[{}]\n{}", key, format_toml_table(value));
-    } else if (value.is_array()) {
-      for (const Json& item : value) {
-        tables += fmt::format("\n[[{}]]\n{}", key, format_toml_table(item));
-      }
-    } else {
-      scalars[key] = value;
-    }
-  }
-  return format_toml_table(scalars) + tables;
-}
-
 void add_manager_settings(const Scenario& scenario, const NetworkLayout& network,
                           const NodeLayout& node, Json& config) {
   config["roster"] = {{"file", "../../roster.toml"},
@@ -75,6 +57,7 @@ void add_manager_settings(const Scenario& scenario, const NetworkLayout& network
       entry["probe"] = to_string(network.probes.at(link->id).tls);
     config["links"].push_back(entry);
   }
+  config["prefixes"] = scenario.get_network(network.asn).prefix_settings;
   config["policy"]["min_rate_pps"] = scenario.get_min_rate_pps();
   config["policy"].update(scenario.get_network(network.asn).policy);
 }
@@ -99,6 +82,23 @@ void add_probe_settings(const Scenario& scenario, const NodeLayout& node, const 
 }
 
 }  // namespace
+
+std::string format_toml_document(const Json& root) {
+  Json scalars = Json::object();
+  std::string tables;
+  for (const auto& [key, value] : root.items()) {
+    if (value.is_object()) {
+      tables += fmt::format("\n[{}]\n{}", key, format_toml_table(value));
+    } else if (value.is_array()) {
+      for (const Json& item : value) {
+        tables += fmt::format("\n[[{}]]\n{}", key, format_toml_table(item));
+      }
+    } else {
+      scalars[key] = value;
+    }
+  }
+  return format_toml_table(scalars) + tables;
+}
 
 ProbeSizing compute_probe_sizing(const Scenario& scenario, const Layout& layout) {
   int64_t probe_count = 0;

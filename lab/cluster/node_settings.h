@@ -12,6 +12,9 @@ struct ProbeSizing {
 
 ProbeSizing compute_probe_sizing(const Scenario& scenario, const Layout& layout);
 
+// Every array in `root` must hold objects.
+std::string format_toml_document(const Json& root);
+
 // Returns the text of a daemon's configuration file.
 std::string format_node_config(const Scenario& scenario, const NetworkLayout& network,
                                const NodeLayout& node, const ProbeSizing& sizing);

@@ -101,7 +101,7 @@ Result<> Supervisor::add_daemon(const NodeId& node, const std::set<FaultAction>&
   using enum FaultAction;
   Daemon& daemon = daemons_[node];
   daemon.id = node;
-  daemon.command = {get_program_directory() / "bifrost", to_string(node.role), "--config",
+  daemon.command = {layout_.program_file, to_string(node.role), "--config",
                     layout_.paths.get_config_file(node)};
   const double skew_ms = node.role == Role::kProbe
                              ? scenario_.get_link(node.name).find_end(node.asn)->clock_skew_ms

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "lab/cluster/processes.h"
 #include "lab/cluster/provision.h"
 #include "lab/player/playback.h"
 #include "lab/player/start_barrier.h"
@@ -200,7 +201,9 @@ Result<> run_player(const LabOptions& options) {
     if (!hosts.names.empty()) return make_input_error("an impair fault needs a lab on one machine");
     BIFROST_TRY(enter_wan_namespace());
   }
-  BIFROST_ASSIGN(const Layout layout, create_layout(scenario, {options.directory}, hosts));
+  BIFROST_ASSIGN(Layout layout, create_layout(scenario, {options.directory}, hosts));
+  layout.program_file =
+      options.program_file.empty() ? get_program_directory() / "bifrost" : options.program_file;
   Player(scenario, layout).run(options.owner_pid);
 }
 

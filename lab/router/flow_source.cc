@@ -8,11 +8,20 @@ FlowSource::FlowSource(const Scenario& scenario, uint32_t flow_index, uint32_t p
       path_index_(path_index),
       flow_seed_(derive_seed(scenario.seed, flow_index)),
       random_(derive_seed(~flow_seed_, path_index)),
-      due_count_(random_.draw_uniform(0, 1)) {}
+      due_count_(random_.draw_uniform(0, 1)) {
+  if (flow_.sessions) {
+    sessions_.emplace(flow_, Packet{.flow_index = flow_index, .path_index = path_index}, random_());
+  }
+}
 
 void FlowSource::generate_packets(double previous_s, double now_s, TimePoint now,
                                   std::vector<Packet>& packets) {
   due_count_ += flow_.count_packets(previous_s, now_s) * flow_.paths[path_index_].share;
+  if (sessions_) {
+    const double count = std::floor(due_count_);
+    due_count_ -= count;
+    return sessions_->generate_packets(static_cast<size_t>(count), now_s, now, packets);
+  }
   for (; due_count_ >= 1; --due_count_) {
     const uint64_t identity = random_.draw_index(flow_.distinct_packet_count.value_or(UINT64_MAX));
     Random packet_random(derive_seed(flow_seed_, identity));
@@ -20,17 +29,20 @@ void FlowSource::generate_packets(double previous_s, double now_s, TimePoint now
                        .flow_index = flow_index_,
                        .path_index = path_index_,
                        .sent_s = now_s,
-                       .connection_index = first_index_ + connections_.size()});
+                       .kind = flow_.is_solicited ? PacketKind::kTrigger : PacketKind::kFlow,
+                       .connection_index = first_index_ + connections_.size(),
+                       .reply = draw_reply(flow_, packet_random)});
     if (flow_.has_clients() || flow_.retransmits)
       connections_.push_back({packets.back().spec, now});
   }
   retransmit_syns(now_s, now, packets);
-  for (; !pending_acks_.empty() && pending_acks_.front().first <= now; pending_acks_.pop_front()) {
-    packets.push_back({.spec = pending_acks_.front().second,
+  for (; !pending_replies_.empty() && pending_replies_.front().first <= now;
+       pending_replies_.pop_front()) {
+    packets.push_back({.spec = pending_replies_.front().second,
                        .flow_index = flow_index_,
                        .path_index = path_index_,
                        .sent_s = now_s,
-                       .kind = PacketKind::kAck});
+                       .kind = flow_.is_solicited ? PacketKind::kFlow : PacketKind::kAck});
   }
 }
 
@@ -64,14 +76,18 @@ void FlowSource::retransmit_syns(double now_s, TimePoint now, std::vector<Packet
 }
 
 void FlowSource::receive_answer(const Packet& answer, TimePoint now) {
+  if (sessions_) return sessions_->receive_answer(answer, now);
+  const TimePoint reply_time = now + from_seconds(flow_.client_round_trip_ms / 1000);
+  if (flow_.is_solicited) {
+    return pending_replies_.push_back({reply_time, build_response(flow_, answer.spec, random_)});
+  }
   // The index of a connection whose timeout has passed wraps around. Its client still replies.
   if (const uint64_t offset = answer.connection_index - first_index_;
       offset < connections_.size()) {
     connections_[offset].is_answered = true;
   }
   if (flow_.ack_loss_fraction > 0 && random_.draw_chance(flow_.ack_loss_fraction)) return;
-  pending_acks_.emplace_back(now + from_seconds(flow_.client_round_trip_ms / 1000),
-                             build_ack(flow_, answer.spec));
+  pending_replies_.emplace_back(reply_time, build_ack(flow_, answer.spec));
 }
 
 }  // namespace bifrost::lab

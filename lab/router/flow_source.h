@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "lab/router/packet.h"
+#include "lab/router/session_source.h"
 
 namespace bifrost::lab {
 
@@ -21,7 +21,7 @@ class FlowSource {
   // ACKs.
   void generate_packets(double previous_s, double now_s, TimePoint now,
                         std::vector<Packet>& packets);
-  // Takes a SYN-ACK that left the path's first link. Requires a legitimate flow.
+  // Takes a SYN-ACK or a request that left the path's first link. Requires a legitimate flow.
   void receive_answer(const Packet& answer, TimePoint now);
   // Returns the connections whose timeout passed since the previous call.
   ConnectionCounts take_connection_counts() { return std::exchange(counts_, {}); }
@@ -44,7 +44,8 @@ class FlowSource {
   std::deque<Connection> connections_;  // Those within their timeout, oldest first.
   uint64_t first_index_ = 0;            // Of the front of `connections_`.
   uint64_t retransmission_index_ = 0;   // The next to reach its first retransmission time.
-  std::deque<std::pair<TimePoint, PacketSpec>> pending_acks_;
+  std::deque<std::pair<TimePoint, PacketSpec>> pending_replies_;  // ACKs, or solicited datagrams.
+  std::optional<SessionSource> sessions_;
   ConnectionCounts counts_;
 };
 

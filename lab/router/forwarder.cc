@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/bit_rate.h"
+#include "packet/traffic_filter.h"
+
 namespace bifrost::lab {
 namespace {
 
@@ -20,8 +23,19 @@ bool is_syn(const PacketSpec& spec) {
   return spec.protocol == kProtocolTcp && spec.tcp_flags == kTcpFlagSyn;
 }
 
-bool has_syns(const FlowSpec& flow) {
-  return flow.vector == wire::VECTOR_TCP_SYN || flow.vector == wire::VECTOR_ANY;
+bool has_answers(const FlowSpec& flow) {
+  return flow.vector == wire::VECTOR_TCP_SYN || flow.vector == wire::VECTOR_ANY || flow.sessions ||
+         flow.replies || flow.is_solicited;
+}
+
+bool matches_service(const ServiceSpec& service, const PacketSpec& spec) {
+  const VectorDefinition vector = get_vector_definition(service.vector, spec.destination.is_ipv6);
+  return service.destination_port.value_or(spec.destination_port) == spec.destination_port &&
+         vector.protocol.value_or(spec.protocol) == spec.protocol &&
+         (spec.tcp_flags & vector.tcp_flags_mask) == vector.tcp_flags_value &&
+         vector.source_port.value_or(spec.source_port) == spec.source_port &&
+         (!vector.requires_fragment || spec.has_more_fragments) &&
+         service.destination.contains(spec.destination);
 }
 
 }  // namespace
@@ -32,10 +46,13 @@ Forwarder::Forwarder(const Scenario& scenario, Asn asn, RuleTable& rules, Durati
       asn_(asn),
       rules_(rules),
       outputs_(std::move(outputs)),
-      victims_(scenario.victim_answer_pps,
-               batch_interval * std::max<int64_t>(kMinBatchesPerVictimWindow,
-                                                  kMinVictimWindow / batch_interval)),
+      bottleneck_window_(batch_interval * std::max<int64_t>(kMinBatchesPerVictimWindow,
+                                                            kMinVictimWindow / batch_interval)),
+      syn_queues_(scenario.victim_answer_pps, bottleneck_window_),
       destinations_(scenario.list_destinations()) {
+  for (const ServiceSpec& service : scenario.services) {
+    services_.emplace_back(service.capacity_pps, bottleneck_window_);
+  }
   for (uint32_t flow_index = 0; flow_index < scenario.flows.size(); ++flow_index) {
     const FlowSpec& flow = scenario.flows[flow_index];
     for (uint32_t path_index = 0; path_index < flow.paths.size(); ++path_index) {
@@ -58,8 +75,22 @@ void Forwarder::add_route(const RouteKey& key) {
                              make_crossing(hop.outbound_link, wire::DIRECTION_OUT)};
   if (hop_index + 1 < hops.size()) {
     route.forward.next_hop = outputs_.get_next_hop(hops[hop_index + 1].asn);
+  } else {
+    for (size_t index = 0; index < scenario_.services.size(); ++index) {
+      if (scenario_.services[index].destination.overlaps(flow.destination)) {
+        route.service_indexes.push_back(index);
+      }
+    }
   }
-  if (!has_syns(flow)) return;
+  if (!hop.outbound_link.empty()) {
+    if (const LinkSpec& link = scenario_.get_link(hop.outbound_link); link.capacity_bps) {
+      Crossing& crossing = route.forward.crossings[wire::DIRECTION_OUT];
+      crossing.queue =
+          &link_queues_.try_emplace(link.id, *link.capacity_bps, bottleneck_window_).first->second;
+      crossing.is_tapped = link.is_tapped;
+    }
+  }
+  if (!has_answers(flow)) return;
   route.reverse.crossings = {make_crossing(hop.outbound_link, wire::DIRECTION_IN),
                              make_crossing(hop.inbound_link, wire::DIRECTION_OUT)};
   if (hop_index > 0) route.reverse.next_hop = outputs_.get_next_hop(hops[hop_index - 1].asn);
@@ -78,28 +109,54 @@ void Forwarder::forward_packet(Packet packet, double now_s, TimePoint now) {
   const auto entry = routes_.find({packet.flow_index, packet.path_index, packet.hop_index});
   if (entry == routes_.end() || packet.spec.payload_size > kMaxPayloadSize) return;
   Route& route = entry->second;
-  if (packet.kind == PacketKind::kAnswer) return forward_answer(route, packet, now);
+  if (packet.is_reversed()) return forward_answer(route, packet, now);
   const bool is_flow_packet = packet.kind == PacketKind::kFlow;
   route.counts.offered += is_flow_packet && route.source;
-  if (!cross_network(route, packet)) return;
+  if (packet.kind != PacketKind::kTrigger && !cross_network(route, packet, now)) return;
   if (route.forward.next_hop) {
     ++packet.hop_index;
     return route.forward.next_hop(packet);
+  }
+  const FlowSpec& flow = scenario_.flows[packet.flow_index];
+  if (packet.kind == PacketKind::kTrigger) {
+    return send_answer(route, packet, PacketKind::kAnswer, build_request(flow, packet.spec), now);
   }
   if (!is_flow_packet) return;
   ++route.counts.delivered;
   packet.delivered_s = now_s;
   outputs_.on_delivery(packet);
-  if (is_syn(packet.spec)) answer_syn(route, packet, now);
+  if (!serve_packet(route, packet.spec, now)) {
+    ++route.counts.unserved;
+  } else if (is_syn(packet.spec)) {
+    answer_syn(route, packet, now);
+  } else if (packet.reply && flow.has_visible_answers) {
+    send_answer(route, packet, PacketKind::kReply, build_reply(flow, packet), now);
+  }
 }
 
-bool Forwarder::cross_network(Route& route, Packet& packet) {
-  const Traversal& traversal = packet.kind == PacketKind::kAnswer ? route.reverse : route.forward;
+bool Forwarder::serve_packet(const Route& route, const PacketSpec& spec, TimePoint now) {
+  return std::ranges::all_of(route.service_indexes, [&](size_t index) {
+    return !matches_service(scenario_.services[index], spec) || services_[index].admit_load(1, now);
+  });
+}
+
+bool Forwarder::cross_network(Route& route, Packet& packet, TimePoint now) {
+  const Traversal& traversal = packet.is_reversed() ? route.reverse : route.forward;
   for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {
     const Crossing& crossing = traversal.crossings[direction];
     if (direction == wire::DIRECTION_OUT) rewrite_headers(asn_, packet.spec);
+    const auto is_congested = [&] {
+      const double bit_count = kBitsPerByte * (double(get_packet_size(packet.spec)) + kFramingSize);
+      if (crossing.queue->admit_load(bit_count, now)) return false;
+      route.counts.congested += packet.kind == PacketKind::kFlow;
+      return true;
+    };
+    if (crossing.is_tapped && is_congested()) return false;
     if (crossing.mirror) crossing.mirror(packet);
-    if (rules_.admit_packet(*crossing.link, direction, packet.spec)) continue;
+    if (rules_.admit_packet(*crossing.link, direction, packet.spec)) {
+      if (crossing.queue != nullptr && !crossing.is_tapped && is_congested()) return false;
+      continue;
+    }
     if (packet.kind == PacketKind::kFlow) {
       ++route.counts.dropped[direction];
     } else {
@@ -111,27 +168,32 @@ bool Forwarder::cross_network(Route& route, Packet& packet) {
 }
 
 void Forwarder::answer_syn(Route& route, const Packet& syn, TimePoint now) {
-  if (!victims_.admit_syn(syn.spec.destination, now)) return;
+  if (!syn_queues_.admit_load(1, now, syn.spec.destination)) return;
   ++route.counts.answered;
-  const FlowSpec& flow = scenario_.flows[syn.flow_index];
+  send_answer(route, syn, PacketKind::kAnswer, build_syn_ack(syn.spec, scenario_.seed), now);
+}
+
+void Forwarder::send_answer(Route& route, Packet answer, PacketKind kind, const PacketSpec& spec,
+                            TimePoint now) {
+  const FlowSpec& flow = scenario_.flows[answer.flow_index];
   // Backscatter toward a victim would be traffic that the ground truth lacks.
-  if (flow.is_attack && (!flow.has_visible_answers || destinations_.contains(syn.spec.source))) {
+  if (flow.is_attack && (!flow.has_visible_answers || destinations_.contains(spec.destination))) {
     return;
   }
-  Packet answer = syn;
-  answer.kind = PacketKind::kAnswer;
-  answer.spec = build_syn_ack(syn.spec, scenario_.seed);
+  answer.kind = kind;
+  answer.spec = spec;
   forward_answer(route, answer, now);
 }
 
 void Forwarder::forward_answer(Route& route, Packet& answer, TimePoint now) {
   const FlowSpec& flow = scenario_.flows[answer.flow_index];
   // A hidden answer takes another way, without probes or rules, in the same time.
-  if (!has_syns(flow) || (flow.has_visible_answers && !cross_network(route, answer))) return;
+  if (!has_answers(flow) || (flow.has_visible_answers && !cross_network(route, answer, now)))
+    return;
   if (route.reverse.next_hop) {
     --answer.hop_index;
     route.reverse.next_hop(answer);
-  } else if (!flow.is_attack) {
+  } else if (!flow.is_attack && answer.kind == PacketKind::kAnswer) {
     route.source->receive_answer(answer, now);
   }
 }
@@ -144,7 +206,7 @@ Json Forwarder::take_counts() {
         route.source ? route.source->take_connection_counts() : ConnectionCounts();
     const uint64_t dropped_count = counts.dropped[0] + counts.dropped[1];
     if (counts.offered + dropped_count + counts.delivered + counts.dropped_handshakes +
-            connections.total ==
+            counts.congested + connections.total ==
         0) {
       continue;
     }
@@ -156,7 +218,9 @@ Json Forwarder::take_counts() {
     for (const auto& [name, count] : {std::pair{"answered_count", counts.answered},
                                       {"connection_count", connections.total},
                                       {"completed_count", connections.completed},
-                                      {"dropped_handshake_count", counts.dropped_handshakes}}) {
+                                      {"dropped_handshake_count", counts.dropped_handshakes},
+                                      {"congested_count", counts.congested},
+                                      {"unserved_count", counts.unserved}}) {
       if (count > 0) fields[name] = count;
     }
     for (const Direction direction : {wire::DIRECTION_IN, wire::DIRECTION_OUT}) {

@@ -3,9 +3,9 @@
 // simulation both run it.
 #pragma once
 
+#include "lab/router/bottleneck.h"
 #include "lab/router/flow_source.h"
 #include "lab/router/rule_table.h"
-#include "lab/router/victims.h"
 #include "lab/scenario/prefix_set.h"
 
 namespace bifrost::lab {
@@ -41,11 +41,15 @@ class Forwarder {
     uint64_t delivered = 0;
     uint64_t answered = 0;
     uint64_t dropped_handshakes = 0;
+    uint64_t congested = 0;  // Beyond a link's capacity.
+    uint64_t unserved = 0;   // Delivered, but beyond a service's capacity.
   };
 
   struct Crossing {
     const std::string* link = nullptr;
-    PacketHandler mirror;  // Null without a probe.
+    PacketHandler mirror;         // Null without a probe.
+    Bottleneck* queue = nullptr;  // Null unless the link's capacity limits this crossing.
+    bool is_tapped = false;
   };
 
   // One hop of one path in one direction of travel.
@@ -57,7 +61,8 @@ class Forwarder {
   struct Route {
     Traversal forward;
     Traversal reverse;
-    std::optional<FlowSource> source;  // At the first hop.
+    std::optional<FlowSource> source;     // At the first hop.
+    std::vector<size_t> service_indexes;  // At the last hop: those that may match its packets.
     Counts counts;
   };
 
@@ -65,8 +70,12 @@ class Forwarder {
 
   void add_route(const RouteKey& key);
   Crossing make_crossing(const std::string& link, Direction direction) const;
-  // Returns false if a rule drops the packet.
-  bool cross_network(Route& route, Packet& packet);
+  // Returns false if a rule or a full link drops the packet.
+  bool cross_network(Route& route, Packet& packet, TimePoint now);
+  // Returns false if the victim lacks the capacity.
+  bool serve_packet(const Route& route, const PacketSpec& spec, TimePoint now);
+  void send_answer(Route& route, Packet answer, PacketKind kind, const PacketSpec& spec,
+                   TimePoint now);
   void answer_syn(Route& route, const Packet& syn, TimePoint now);
   void forward_answer(Route& route, Packet& answer, TimePoint now);
 
@@ -74,7 +83,10 @@ class Forwarder {
   Asn asn_;
   RuleTable& rules_;
   Outputs outputs_;
-  Victims victims_;
+  Duration bottleneck_window_;
+  Bottleneck syn_queues_;
+  std::vector<Bottleneck> services_;  // Indexed like Scenario::services.
+  std::map<std::string, Bottleneck> link_queues_;
   PrefixSet destinations_;  // Of all flows and alerts.
   std::map<RouteKey, Route> routes_;
   std::vector<FlowSource*> sources_;

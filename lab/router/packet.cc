@@ -55,12 +55,44 @@ IpAddress draw_pool_source(const FlowSpec& flow, Random& random) {
   return draw_address(range.length > network.length ? range : network, random);
 }
 
-PacketSpec build_reply(const PacketSpec& packet) {
+PacketSpec reverse_packet(const PacketSpec& packet) {
   return {.source = packet.destination,
           .destination = packet.source,
+          .protocol = packet.protocol,
           .source_port = packet.destination_port,
           .destination_port = packet.source_port,
           .tcp_acknowledgment = packet.tcp_sequence + 1};
+}
+
+uint16_t draw_from_range(UniformRange range, Random& random) {
+  return range.min + random.draw_index(range.max - range.min + 1);
+}
+
+// Keeps a DNS message's ID.
+void write_application_header(Application application, PacketSpec& spec) {
+  const auto set_bits = [&](uint64_t mask, uint64_t value) {
+    spec.payload_prefix = (spec.payload_prefix & ~mask) | value;
+  };
+  constexpr uint16_t kDnsPort = 53;
+  switch (application) {
+    case Application::kNone:
+      return;
+    case Application::kDns:
+      return set_bits(0x0000'ffff'ffff'ffff,
+                      spec.source_port == kDnsPort ? 0x8180'0001'0001 : 0x0100'0001'0000);
+    case Application::kQuic:  // A short header.
+      return set_bits(0xc000'0000'0000'0000, 0x4000'0000'0000'0000);
+    case Application::kWireGuard:  // A data message.
+      return set_bits(0xffff'ffff'0000'0000, 0x0400'0000'0000'0000);
+  }
+}
+
+PacketSpec reverse_flow_packet(const FlowSpec& flow, const PacketSpec& packet) {
+  PacketSpec spec = reverse_packet(packet);
+  spec.identification = ~packet.identification;
+  spec.payload_prefix = packet.payload_prefix;
+  write_application_header(flow.application, spec);
+  return spec;
 }
 
 }  // namespace
@@ -119,11 +151,68 @@ PacketSpec draw_flow_packet(const FlowSpec& flow, Random& random) {
   spec.tcp_window = flow.headers.tcp_window.value_or(fingerprint.tcp_window);
   if (spec.tcp_mss != 0) spec.tcp_mss = flow.headers.tcp_mss.value_or(fingerprint.tcp_mss);
   spec.payload_size = flow.headers.payload_size.value_or(spec.payload_size);
+  if (flow.destination_ports) {
+    spec.destination_port = draw_from_range(*flow.destination_ports, random);
+  }
+  draw_payload(flow, random, spec);
+  return spec;
+}
+
+void draw_payload(const FlowSpec& flow, Random& random, PacketSpec& spec) {
+  write_application_header(flow.application, spec);
+  if (flow.payload_sizes.empty()) return;
+  double position = random.draw_uniform(0, 1);
+  const auto sizes = std::find_if(flow.payload_sizes.begin(), flow.payload_sizes.end() - 1,
+                                  [&](const auto& part) { return (position -= part.share) < 0; });
+  spec.payload_size = draw_from_range(sizes->range, random);
+}
+
+std::optional<Reply> draw_reply(const FlowSpec& flow, Random& random) {
+  if (!flow.replies || !random.draw_chance(flow.replies->fraction)) return std::nullopt;
+  return Reply{flow.replies->payload_size};
+}
+
+PacketSpec build_syn(const PacketSpec& segment) {
+  PacketSpec spec = segment;
+  --spec.tcp_sequence;
+  spec.tcp_acknowledgment = 0;
+  spec.tcp_flags = kTcpFlagSyn;
+  spec.tcp_mss = get_fingerprint(spec.source).tcp_mss;
+  spec.payload_size = 0;
+  return spec;
+}
+
+PacketSpec build_request(const FlowSpec& flow, const PacketSpec& response) {
+  constexpr uint16_t kRequestPayloadSize = 40;
+  constexpr uint16_t kQuicInitialSize = 1200;
+  PacketSpec spec = reverse_flow_packet(flow, response);
+  spec.tcp_sequence = response.tcp_acknowledgment;
+  spec.payload_size =
+      flow.application == Application::kQuic ? kQuicInitialSize : kRequestPayloadSize;
+  return spec.protocol == kProtocolTcp ? build_syn(spec) : spec;
+}
+
+PacketSpec build_reply(const FlowSpec& flow, const Packet& packet) {
+  PacketSpec spec = reverse_flow_packet(flow, packet.spec);
+  spec.tcp_flags = kTcpFlagAck;
+  spec.tcp_sequence = packet.reply->tcp_sequence;
+  if ((packet.spec.tcp_flags & kTcpFlagSyn) == 0) {
+    spec.tcp_acknowledgment = packet.spec.tcp_sequence + packet.spec.payload_size;
+  }
+  spec.payload_size = packet.reply->payload_size;
+  return spec;
+}
+
+PacketSpec build_response(const FlowSpec& flow, const PacketSpec& request, Random& random) {
+  PacketSpec spec = reverse_flow_packet(flow, request);
+  spec.ttl = get_entry_ttl(flow, spec.source);
+  spec.payload_size = flow.headers.payload_size.value_or(get_payload_size(flow.vector));
+  draw_payload(flow, random, spec);
   return spec;
 }
 
 PacketSpec build_syn_ack(const PacketSpec& syn, uint64_t secret) {
-  PacketSpec spec = build_reply(syn);
+  PacketSpec spec = reverse_packet(syn);
   spec.tcp_sequence = derive_seed(secret, hash_connection(syn));
   spec.tcp_flags = kTcpFlagSyn | kTcpFlagAck;
   spec.tcp_window = 65160;
@@ -132,7 +221,7 @@ PacketSpec build_syn_ack(const PacketSpec& syn, uint64_t secret) {
 }
 
 PacketSpec build_ack(const FlowSpec& flow, const PacketSpec& syn_ack) {
-  PacketSpec spec = build_reply(syn_ack);
+  PacketSpec spec = reverse_packet(syn_ack);
   spec.ttl = get_entry_ttl(flow, spec.source);
   spec.identification = hash_connection(syn_ack);
   spec.tcp_sequence = syn_ack.tcp_acknowledgment;

@@ -12,8 +12,18 @@ namespace bifrost::lab {
 
 enum class PacketKind : uint8_t {
   kFlow,    // The flow's own packet, or its retransmission.
-  kAnswer,  // The victim's SYN-ACK, which crosses the path in reverse.
+  kAnswer,  // The victim's SYN-ACK or request, which crosses the path in reverse to the source.
   kAck,     // The client's ACK.
+  kReply,   // Any other packet of the victim. The source ignores it.
+  // No packet, but the instruction to the victim to request `spec`. No probe or rule sees it.
+  kTrigger,
+};
+
+inline constexpr size_t kPacketKindCount = 5;
+
+struct Reply {
+  uint16_t payload_size = 0;
+  uint32_t tcp_sequence = 0;
 };
 
 struct Packet {
@@ -24,7 +34,10 @@ struct Packet {
   double sent_s = 0;
   double delivered_s = 0;
   PacketKind kind = PacketKind::kFlow;
-  uint64_t connection_index = 0;  // Among the SYNs of the path.
+  uint64_t connection_index = 0;  // Among the SYNs or the session slots of the path.
+  std::optional<Reply> reply;     // What the victim sends if it serves the packet.
+
+  bool is_reversed() const { return kind == PacketKind::kAnswer || kind == PacketKind::kReply; }
 };
 static_assert(std::is_trivially_copyable_v<Packet>);
 
@@ -45,6 +58,18 @@ PacketSpec draw_packet(const Prefix& destination, Vector vector, std::span<const
                        Random& random);
 // Returns a packet of `flow` as it arrives on a path's first link.
 PacketSpec draw_flow_packet(const FlowSpec& flow, Random& random);
+// Applies the flow's payload sizes, and its application's header over `spec.payload_prefix`.
+void draw_payload(const FlowSpec& flow, Random& random, PacketSpec& spec);
+std::optional<Reply> draw_reply(const FlowSpec& flow, Random& random);
+
+// Returns the SYN that precedes the session's first TCP segment.
+PacketSpec build_syn(const PacketSpec& segment);
+// Returns the victim's SYN or datagram that solicits `response`.
+PacketSpec build_request(const FlowSpec& flow, const PacketSpec& response);
+// Requires `packet.reply`.
+PacketSpec build_reply(const FlowSpec& flow, const Packet& packet);
+// Returns the remote host's packet that answers the victim's UDP `request`.
+PacketSpec build_response(const FlowSpec& flow, const PacketSpec& request, Random& random);
 
 // The same SYN always gets the same sequence number, which a forger cannot predict.
 PacketSpec build_syn_ack(const PacketSpec& syn, uint64_t secret);

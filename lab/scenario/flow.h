@@ -63,6 +63,37 @@ struct SourcePool {
   double unseen_fraction = 0.5;  // These packets have a uniformly random source instead.
 };
 
+struct UniformRange {
+  uint16_t min = 0;
+  uint16_t max = 0;
+};
+
+struct PayloadSizes {
+  double share = 1;  // A flow's shares sum to 1.
+  UniformRange range;
+};
+
+// Determines the first bytes of a UDP payload, in both directions.
+enum class Application : uint8_t { kNone, kDns, kQuic, kWireGuard };
+
+// Indexed by Application.
+inline constexpr std::array<std::string_view, 4> kApplicationNames = {"none", "dns", "quic",
+                                                                      "wireguard"};
+
+// The packets belong to `count` concurrent sessions, whose rates follow Zipf's law and whose
+// durations follow Pareto's.
+struct SessionSpec {
+  uint32_t count = 1000;
+  double zipf_exponent = 1;
+  double mean_duration_s = 10;
+};
+
+// The victim replies to this fraction of the packets that it serves.
+struct ReplySpec {
+  double fraction = 1;
+  uint16_t payload_size = 0;
+};
+
 struct PulseSpec {
   double on_s = 0;
   double off_s = 0;
@@ -94,11 +125,19 @@ struct FlowSpec {
   std::optional<uint64_t> distinct_packet_count;
   std::optional<uint16_t> source_port;
   std::optional<uint16_t> destination_port;
+  std::optional<UniformRange> destination_ports;
   FixedHeaders headers;
+  std::vector<PayloadSizes> payload_sizes;
+  Application application = Application::kNone;
+
+  std::optional<SessionSpec> sessions;
+  std::optional<ReplySpec> replies;
+  // The victim initiates each session or, without sessions, requests each packet.
+  bool is_solicited = false;
 
   // Clients retransmit unanswered SYNs. A flood that retransmits sends every SYN again after 1 s.
   bool retransmits = false;
-  bool has_visible_answers = true;   // Otherwise, no probe sees the SYN-ACKs.
+  bool has_visible_answers = true;   // Otherwise, no probe sees what the victim sends.
   double ack_loss_fraction = 0;      // Of the clients' ACKs, before the first link.
   double client_round_trip_ms = 40;  // From the first link to the client and back.
   std::vector<PathSpec> paths;

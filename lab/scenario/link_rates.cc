@@ -10,7 +10,9 @@ namespace {
 // Includes retransmissions, answers and ACKs.
 double compute_peak_rate(const Scenario& scenario, const FlowSpec& flow) {
   if (flow.has_clients()) return flow.pps * (1 + kRetransmissionDelaysSeconds.size());
-  if (flow.vector != wire::VECTOR_TCP_SYN) return flow.pps;
+  if (flow.vector != wire::VECTOR_TCP_SYN) {
+    return flow.pps * (flow.replies || flow.is_solicited ? 2 : 1);
+  }
   return flow.pps * (flow.retransmits ? 2 : 1) + std::min(flow.pps, scenario.victim_answer_pps);
 }
 

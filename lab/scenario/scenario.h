@@ -32,6 +32,7 @@ struct NetworkSpec {
   double clock_skew_ms = 0;                       // Of the managers and the enforcer.
   Json policy = Json::object();                   // The managers' [policy] table.
   Json detector;  // The probes' [detector] table. Null disables the detector.
+  Json prefix_settings = Json::array();  // The managers' [[prefixes]] entries.
   // The networks whose managers this network's managers connect to. See connect_networks().
   std::set<Asn> neighbors;
 };
@@ -47,10 +48,21 @@ struct LinkSpec {
   std::string id;
   LinkKind kind = wire::LINK_KIND_EXTERNAL;
   std::vector<LinkEnd> ends;  // Two for a member link, otherwise one.
+  // With the Ethernet framing. It limits the flows' packets that leave a network on this link.
+  std::optional<double> capacity_bps;
+  bool is_tapped = false;  // The probe does not see the packets that exceed the capacity.
 
   bool is_edge() const { return kind != wire::LINK_KIND_MEMBER; }
   const LinkEnd* find_end(Asn asn) const;
   Asn get_far_asn(Asn asn) const { return ends.front().asn == asn ? ends.back().asn : ends[0].asn; }
+};
+
+// A victim that serves a uniform sample of the flows' packets with this destination and vector.
+struct ServiceSpec {
+  Prefix destination;
+  Vector vector = wire::VECTOR_ANY;
+  std::optional<uint16_t> destination_port;
+  double capacity_pps = 0;
 };
 
 struct SampleUploadSpec {
@@ -175,6 +187,7 @@ struct Scenario {
   std::vector<NetworkSpec> networks;
   std::vector<LinkSpec> links;
   std::vector<FlowSpec> flows;
+  std::vector<ServiceSpec> services;
   std::vector<AlertSpec> alerts;
   std::vector<ActionSpec> actions;
   std::vector<TraceSpec> traces;

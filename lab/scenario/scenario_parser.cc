@@ -56,6 +56,12 @@ void read_clock_offset(JsonReader& reader, const char* key, double& offset_ms) {
   reader.read_number(key, offset_ms, -kMaxClockOffsetMs, kMaxClockOffsetMs);
 }
 
+void read_uniform_range(JsonReader& reader, UniformRange& range, double max) {
+  reader.require({"min", "max"});
+  reader.read_number("min", range.min, 0, max);
+  reader.read_number("max", range.max, range.min, max);
+}
+
 void read_flow_packets(JsonReader& reader, FlowSpec& flow) {
   reader.read_prefixes("source_prefixes", flow.source_prefixes);
   const size_t removed_count = std::erase_if(flow.source_prefixes, [&](const Prefix& source) {
@@ -67,6 +73,10 @@ void read_flow_packets(JsonReader& reader, FlowSpec& flow) {
   reader.read_number("distinct_packet_count", flow.distinct_packet_count, 1, 1e15);
   reader.read_number("source_port", flow.source_port, 0, 65535);
   reader.read_number("destination_port", flow.destination_port, 0, 65535);
+  reader.read_member("destination_ports", [&](JsonReader& member) {
+    read_uniform_range(member, flow.destination_ports.emplace(), 65535);
+    if (flow.destination_port) member.fail("destination_ports excludes destination_port");
+  });
   reader.read_member("source_pool", [&](JsonReader& member) {
     SourcePool& pool = flow.source_pool.emplace();
     member.read_number("seed", pool.seed, 0, 1e15);
@@ -82,6 +92,50 @@ void read_flow_packets(JsonReader& reader, FlowSpec& flow) {
   });
 }
 
+void read_flow_payloads(JsonReader& reader, FlowSpec& flow) {
+  double share_sum = 0;
+  reader.read_array("payload_sizes", [&](JsonReader& element) {
+    PayloadSizes& sizes = flow.payload_sizes.emplace_back();
+    element.read_number("share", sizes.share, 1e-9, 1e9);
+    read_uniform_range(element, sizes.range, kMaxPayloadSize);
+    share_sum += sizes.share;
+  });
+  for (PayloadSizes& sizes : flow.payload_sizes) sizes.share /= share_sum;
+  if (share_sum > 0 && flow.headers.payload_size) {
+    reader.fail("payload_sizes excludes headers.payload_size");
+  }
+  reader.read_text("application", flow.application, [](std::string_view text) {
+    return find_name("application", kApplicationNames, text).map([](size_t index) {
+      return static_cast<Application>(index);
+    });
+  });
+}
+
+void read_flow_sessions(JsonReader& reader, FlowSpec& flow) {
+  reader.read_member("sessions", [&](JsonReader& member) {
+    SessionSpec& sessions = flow.sessions.emplace();
+    member.read_number("count", sessions.count, 1, 1e6);
+    member.read_number("zipf_exponent", sessions.zipf_exponent, 0, 10);
+    read_time(member, "mean_duration_s", sessions.mean_duration_s, 0.1);
+  });
+  reader.read_member("replies", [&](JsonReader& member) {
+    ReplySpec& replies = flow.replies.emplace();
+    member.read_number("fraction", replies.fraction, 0, 1);
+    member.read_number("payload_size", replies.payload_size, 0, kMaxPayloadSize);
+  });
+  reader.read_bool("solicited", flow.is_solicited);
+  const bool is_udp = flow.vector == wire::VECTOR_UDP || flow.vector == wire::VECTOR_DNS_RESPONSE;
+  if ((flow.sessions || flow.replies || flow.is_solicited) && !is_udp &&
+      !(flow.sessions && flow.vector == wire::VECTOR_TCP_ACK)) {
+    reader.fail(
+        "sessions, replies and solicited need the vector udp or dns_response, or tcp_ack with "
+        "sessions");
+  }
+  if (flow.is_attack && (flow.sessions || flow.is_solicited)) {
+    reader.fail("an attack has spoofed sources, so it excludes sessions and solicited");
+  }
+}
+
 class ScenarioParser {
  public:
   Result<Scenario> parse(const Json& document) {
@@ -94,6 +148,7 @@ class ScenarioParser {
     }
     reader.read_array("links", std::bind_front(&ScenarioParser::read_link, this));
     reader.read_array("flows", std::bind_front(&ScenarioParser::read_flow, this));
+    reader.read_array("services", std::bind_front(&ScenarioParser::read_service, this));
     reader.read_array("alerts", std::bind_front(&ScenarioParser::read_alert, this));
     reader.read_array("actions", std::bind_front(&ScenarioParser::read_action, this));
     reader.read_array("traces", std::bind_front(&ScenarioParser::read_trace, this));
@@ -151,6 +206,10 @@ class ScenarioParser {
     read_clock_offset(reader, "clock_skew_ms", network.clock_skew_ms);
     reader.read_object("policy", network.policy);
     reader.read_object("detector", network.detector);
+    reader.read_array("prefix_settings", [&](JsonReader& element) {
+      if (!element.get_value().is_object()) element.fail("expected an object");
+      network.prefix_settings.push_back(element.get_value());
+    });
     if (!scenario_.network_indexes.emplace(network.asn, scenario_.networks.size() - 1).second) {
       reader.fail(fmt::format("duplicate network {}", network.asn));
     }
@@ -172,6 +231,8 @@ class ScenarioParser {
     });
     if (link.ends.size() == 2) link.kind = wire::LINK_KIND_MEMBER;
     reader.read_text("kind", link.kind, parse_link_kind);
+    reader.read_number("capacity_bps", link.capacity_bps, 1, 1e15);
+    reader.read_bool("tap", link.is_tapped);
     if (link.ends.size() != (link.is_edge() ? 1U : 2U)) {
       reader.fail("a member link needs two ends, and a customer or external link needs one");
     }
@@ -242,6 +303,8 @@ class ScenarioParser {
     reader.read_text("vector", flow.vector, parse_vector);
     read_flow_rate(reader, flow);
     read_flow_packets(reader, flow);
+    read_flow_payloads(reader, flow);
+    read_flow_sessions(reader, flow);
     read_flow_handshakes(reader, flow);
     reader.read_array("paths",
                       [&](JsonReader& path) { read_path(path, flow.paths.emplace_back()); });
@@ -249,6 +312,15 @@ class ScenarioParser {
     for (const PathSpec& path : flow.paths) share_sum += path.share;
     if (share_sum <= 0) return reader.fail("a flow needs a path with a positive share");
     for (PathSpec& path : flow.paths) path.share /= share_sum;
+  }
+
+  void read_service(JsonReader& reader) {
+    ServiceSpec& service = scenario_.services.emplace_back();
+    reader.require({"destination", "capacity_pps"});
+    reader.read_text("destination", service.destination, parse_prefix);
+    reader.read_text("vector", service.vector, parse_vector);
+    reader.read_number("destination_port", service.destination_port, 0, 65535);
+    reader.read_number("capacity_pps", service.capacity_pps, 0, 1e9);
   }
 
   void read_alert(JsonReader& reader) {

@@ -1,6 +1,9 @@
 #include "tests/simulation/daemons.h"
 
 #include "api/route.h"
+#include "app/prefix_config.h"
+#include "lab/cluster/node_settings.h"
+#include "lab/scenario/link_rates.h"
 
 namespace bifrost::simulation {
 namespace {
@@ -50,6 +53,16 @@ Policy make_policy(const lab::Scenario& scenario, Asn asn) {
   return {.defaults = policy};
 }
 
+// Throws for an invalid entry.
+std::vector<PrefixSettings> make_prefix_settings(const lab::NetworkSpec& network) {
+  const std::string text = lab::format_toml_document({{"prefixes", network.prefix_settings}});
+  const TomlTable root = parse_toml(text, "prefix_settings").value();
+  std::vector<PrefixSettings> entries = read_prefixes(root);
+  if (const Result<> result = root.finish(); !result)
+    throw std::invalid_argument(result.error().message);
+  return entries;
+}
+
 std::vector<Route> make_routes() {
   std::vector<Route> routes;
   add_incident_routes(routes);
@@ -63,9 +76,16 @@ std::shared_ptr<FileSystem> get_file_system(Host& host) {
   return {std::shared_ptr<void>(), &host.disk.segments};
 }
 
-std::unique_ptr<DigestStore> open_store(EventLoop& loop, Host& host) {
+std::unique_ptr<DigestStore> open_store(const lab::Scenario& scenario, EventLoop& loop,
+                                        Host& host) {
+  // The smallest buckets hold a second of kMaxSmallLinkPps.
+  constexpr double kSmallLinkPps = 2000;
+  constexpr double kMaxSmallLinkPps = 100'000;
+  const double peak_pps =
+      lab::compute_peak_rates(scenario)[scenario.link_indexes.at(host.node.name)];
   return DigestStore::open(loop, get_file_system(host),
-                           {.link_rate = {2000}, .boot_id = std::to_string(host.boot_count)})
+                           {.link_rate = {peak_pps > kMaxSmallLinkPps ? peak_pps : kSmallLinkPps},
+                            .boot_id = std::to_string(host.boot_count)})
       .value();
 }
 
@@ -122,6 +142,8 @@ ManagerProcess::ManagerProcess(World& world, Host& host, std::shared_ptr<const R
                list_links(world.scenario, host.node.asn),
                make_policy(world.scenario, host.node.asn)),
       calls_(loop, manager_.get_log()) {
+  manager_.get_incidents().set_prefix_settings(
+      make_prefix_settings(world.scenario.get_network(host.node.asn)));
   if (const Result<> result = manager_.start(); !result)
     throw std::runtime_error(result.error().message);
 }
@@ -149,7 +171,7 @@ void ManagerProcess::handle_request(const HttpRequest& request,
 ProbeProcess::ProbeProcess(World& world, Host& host)
     : Process(world, host),
       mirror_random_(world.get_random_stream(fmt::format("mirror {}", host.node))),
-      store_(open_store(loop, host)),
+      store_(open_store(world.scenario, loop, host)),
       service_(loop, transport, *store_,
                {.detector = {.is_enabled = false}, .rate_file_system = get_file_system(host)}),
       sink_(service_.get_recorders().add_recorder(kDirections)) {

@@ -22,7 +22,7 @@ class Traffic {
   std::map<NodeId, std::vector<MirroredPacket>> mirrors_;
   std::vector<lab::Packet> packets_;
   // The digest inputs of the packet in transit and of its answer, indexed by PacketKind.
-  std::array<std::optional<DigestInput>, 3> inputs_;
+  std::array<std::optional<DigestInput>, lab::kPacketKindCount> inputs_;
   double now_s_;
   double counted_since_s_;
 };

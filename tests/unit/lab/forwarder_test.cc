@@ -188,5 +188,76 @@ TEST_F(ForwarderTest, FloodThatRepeatsItsSynsFillsTheRetransmittedClass) {
   EXPECT_LT(get_success_fraction(), 0.15);
 }
 
+TEST_F(ForwarderTest, FullLinkDropsBitsBeforeOrAfterItsProbe) {
+  get_clients().update({{"vector", "udp"}, {"headers", {{"payload_size", 34}}}});
+  get_flood().update({{"vector", "udp"}, {"headers", {{"payload_size", 934}}}});
+  // A quarter of the frames of 100 and 1,000 bytes.
+  document_["links"][1]["capacity_bps"] = 8 * (200 * 100 + 4000 * 1000) / 4;
+  for (const bool is_tapped : {false, true}) {
+    document_["links"][1]["tap"] = is_tapped;
+    mirrors_.clear();
+    play();
+    EXPECT_NEAR(get_rate("flood", "delivered_count"), 1000, 10);
+    EXPECT_NEAR(get_rate("clients", "congested_count"), 150, 10);
+    EXPECT_NEAR(double(mirrors_.at({"victim", wire::DIRECTION_OUT}).size()) / 14,
+                is_tapped ? 1050 : 4200, 15);
+  }
+}
+
+TEST_F(ForwarderTest, ServiceRepliesOnlyToWhatItServes) {
+  get_clients().update(Json::parse(R"({"vector": "udp", "destination_port": 53, "replies": {}})"));
+  get_flood().update({{"vector", "udp"}, {"destination_port", 53}});
+  document_["services"] = Json::parse(
+      R"([{"destination": "198.18.0.1", "destination_port": 53, "capacity_pps": 2100}])");
+  play();
+  EXPECT_NEAR(get_rate("clients", "unserved_count"), 100, 10);
+  EXPECT_NEAR(double(mirrors_.at({"edge", wire::DIRECTION_OUT}).size()) / 14, 100, 10);
+
+  get_flood()["destination_port"] = 54;
+  play();
+  EXPECT_EQ(get_rate("clients", "unserved_count"), 0);
+}
+
+TEST_F(ForwarderTest, SolicitedResponseRepeatsTheIdOfItsQuery) {
+  get_clients().update({{"vector", "dns_response"}, {"application", "dns"}, {"solicited", true}});
+  get_flood()["pps"] = 0;
+  play();
+  std::map<std::pair<IpAddress, uint64_t>, double> query_times_s;
+  for (const auto& [spec, time_s] : mirrors_.at({"victim", wire::DIRECTION_IN})) {
+    EXPECT_EQ(spec.destination_port, 53);
+    query_times_s.try_emplace({spec.destination, spec.payload_prefix >> 48}, time_s);
+  }
+  for (const auto& [spec, time_s] : mirrors_.at({"victim", wire::DIRECTION_OUT})) {
+    ASSERT_GT(time_s, query_times_s.at({spec.source, spec.payload_prefix >> 48}));
+  }
+  EXPECT_NEAR(get_rate("clients", "delivered_count"), 200, 1);
+}
+
+TEST_F(ForwarderTest, TcpSessionsAreHeavyTailedAndAcknowledgeWhatTheVictimSent) {
+  get_flood()["pps"] = 0;
+  get_clients().update(Json::parse(R"({"vector": "tcp_ack", "pps": 5000, "start_s": 0.5,
+    "source_prefixes": ["45.0.0.0/8"], "sessions": {"count": 200, "mean_duration_s": 5},
+    "replies": {"fraction": 0.5, "payload_size": 1000}})"));
+  for (const bool is_solicited : {false, true}) {
+    get_clients()["solicited"] = is_solicited;
+    mirrors_.clear();
+    play();
+    std::set<std::pair<IpAddress, uint32_t>> sent_ends;
+    for (const auto& [spec, time_s] : mirrors_.at({"victim", wire::DIRECTION_IN})) {
+      const bool is_syn = (spec.tcp_flags & kTcpFlagSyn) != 0;
+      sent_ends.emplace(spec.destination, spec.tcp_sequence + spec.payload_size + is_syn);
+    }
+    std::map<IpAddress, size_t> packet_counts;
+    for (const auto& [spec, time_s] : list_packets("victim", wire::DIRECTION_OUT, kTcpFlagAck)) {
+      ASSERT_TRUE(sent_ends.contains({spec.source, spec.tcp_acknowledgment}));
+      ++packet_counts[spec.source];
+    }
+    EXPECT_EQ(list_packets("victim", wire::DIRECTION_IN, kTcpFlagSyn).empty(), !is_solicited);
+    EXPECT_GT(packet_counts.size(), 400);
+    EXPECT_TRUE(std::ranges::any_of(packet_counts, [](auto entry) { return entry.second > 1000; }));
+    EXPECT_NEAR(get_rate("clients", "delivered_count"), 5000, 100);
+  }
+}
+
 }  // namespace
 }  // namespace bifrost::lab
