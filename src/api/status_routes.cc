@@ -1,5 +1,6 @@
 #include "api/resources.h"
 #include "api/route.h"
+#include "api/versions.h"
 #include "common/metrics.h"
 #include "common/recent_warnings.h"
 #include "manager/manager.h"
@@ -183,6 +184,19 @@ Result<> list_members(Manager& manager, const ApiCall& call) {
   return {};
 }
 
+Result<> get_change_version(Manager& manager, const ApiCall& call) {
+  BIFROST_ASSIGN(const auto consistency, call.get_choice("consistency", {"quorum", "local"}));
+  const auto send_version = [&manager, reply = call.reply](bool has_quorum) {
+    reply.send([tag = format_entity_tag(manager.get_registers().create_version()), has_quorum] {
+      HttpResponse response = make_json_response({{"etag", tag}, {"quorum", has_quorum}});
+      response.headers["ETag"] = tag;
+      return response;
+    });
+  };
+  consistency == "local" ? send_version(false) : manager.get_registers().refresh(send_version);
+  return {};
+}
+
 // Passes through the manager's loop like every call, so a blocked loop fails the check.
 Result<> get_health(Manager&, const ApiCall& call) {
   call.reply.send_json({{"status", "ok"}});
@@ -201,6 +215,7 @@ void add_status_routes(std::vector<Route>& routes) {
   routes.push_back({"GET", "/v1/status", get_status, Access::kReadOnly});
   routes.push_back({"GET", "/v1/probes", list_probes, Access::kReadOnly});
   routes.push_back({"GET", "/v1/members", list_members, Access::kReadOnly});
+  routes.push_back({"GET", "/v1/version", get_change_version, Access::kReadOnly, {"consistency"}});
   routes.push_back({"GET", "/metrics", get_metrics, Access::kReadOnly});
   routes.push_back({"GET", "/healthz", get_health, Access::kPublic});
 }
