@@ -685,7 +685,7 @@ components:
           asn: {type: integer}
           reason:
             enum: [timeout, unreachable, busy, refused, invalid_answer, not_in_roster, probe_down,
-                   coverage_gap, expired, not_asked]
+                   coverage_gap, delayed, expired, not_asked]
           partial: {type: boolean, description: The member answered and its matches count.}
           detail: {type: string}
           retry_after_s: {type: number}
@@ -711,6 +711,9 @@ components:
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
         searched_link_count: {type: integer, description: The links on which a false match was possible.}
         hint: {type: string}
+        timestamps_ignored:
+          type: boolean
+          description: The capture's clock was wrong, so the whole retention window was searched.
         capture_truncated: {type: boolean, description: The file ends inside a record.}
         packets:
           type: array

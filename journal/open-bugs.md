@@ -4,8 +4,6 @@ Most of these remain from a partial fix, whose `bug-*.md` file has the details. 
 
 | Trigger and effect | How it showed | Cause |
 |---|---|---|
-| Managers are upgraded before 0.3.0 probes, and an innocent link is limited | Once, on real daemons | Unknown. [Not reproduced in five runs](bug-managers-before-old-probes.md) |
-| The upgrade from 0.3.0 closes a host's incident | Reading | A wider incident that was closed before it inferred a vector covers every vector |
 | A previous back end's rules last until they expire | Reading | The enforcer has no address of the old socket router, and 0.4.0 stored no XDP pin directory |
 | An outbound rule passes about 120% after a reroute | Real daemons and a unit test | The rule keeps part of the transit's share until the counts follow |
 | A plain ACK rule leads to a SYN rule on new clients | A unit test's log | Probably the dropped ACKs count as failed handshakes |

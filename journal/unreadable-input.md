@@ -40,3 +40,19 @@ visited in place after a validating pass, each batch is encoded when it fills, o
 the JSON is written in chunks. The peak was 109 MiB for IPv4 and for IPv6, with three such uploads offered at once
 to a manager of two members, and no packet matching. Compressed captures are named and refused: inflating one would
 let a small body bypass the upload budget.
+
+## What only the operator knows
+
+Three pairs of situations give a probe the same bytes at the same times, and need opposite answers. No rule on the input is right for both.
+
+| One situation | The other | Resolution |
+|---|---|---|
+| An offload merged a short packet and left its checksum partial: a gap | The sender forged that checksum, or 1 packet in 65,536 has it by chance: no gap | `offloads = "on"` or `"off"`. The default still needs 7 such packets in 1,024 |
+| An MPLS payload is IPv6 | It is a pseudowire whose MAC address starts with 6 | `pseudowires = true` makes each a gap. Listing labels was rejected, because LDP reassigns them |
+| A stream is 1 s late | Its sender's clock was set back by 1 s | `unknown`, which is true in both, until the sender reconnects |
+
+A late ACK and a slow client's ACK are also the same packet, so a handshake may complete for 9 s, and a flood can delay its limit by that.
+
+On GRE, SIT and PPP interfaces, a frame may or may not start with a link header. A cooked packet socket would hide that, but it
+allows no `PACKET_VNET_HDR`, and so loses the offload flag. The ring therefore stays raw, and the probe reads from the kernel's
+network offset with the kernel's protocol.
