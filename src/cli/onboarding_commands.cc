@@ -33,6 +33,7 @@ struct Arguments {
   std::vector<Endpoint> manager_addresses;
   LinkSetup link;
   NodeId node;
+  std::vector<SerialNumber> serial_numbers;
   int lifetime_days = kDefaultCertificateLifetime / std::chrono::days(1);
 
   Duration get_lifetime() const { return std::chrono::days(lifetime_days); }
@@ -191,23 +192,35 @@ Result<> print_certificates(const path& directory) {
 
 void add_certificate_commands(CLI::App& app, const ArgumentsPointer& arguments) {
   CLI::App& group =
-      add_command_group(app, "certificate", "Issue, renew and list node certificates");
+      add_command_group(app, "certificate", "Issue, renew, revoke and list node certificates");
   const auto issue_one = [arguments] {
     return issue_node_certificate(arguments->directory, arguments->node.role, arguments->node.name,
                                   arguments->get_lifetime());
   };
   CLI::App& issue = add_file_command(group, "issue", "Issue or renew one node's certificate",
                                      issue_one, kReloadHint);
-  add_parsed_option(issue, "role", "ROLE", arguments->node.role, parse_role,
-                    "manager, probe or enforcer")
-      ->required();
-  issue.add_option("name", arguments->node.name, "The node's name; for a probe, its link")
-      ->required();
+  const auto revoke_one = [arguments] {
+    return revoke_node_certificate(arguments->directory, arguments->node.role, arguments->node.name,
+                                   arguments->get_lifetime(), arguments->serial_numbers);
+  };
+  CLI::App& revoke = add_file_command(
+      group, "revoke", "Revoke one node's certificate, and issue another", revoke_one, kReloadHint);
+  add_parsed_option(revoke, "--serial", "HEX", arguments->serial_numbers, parse_serial_number,
+                    "Revoke these certificates instead of the current one")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  for (CLI::App* command : {&issue, &revoke}) {
+    add_parsed_option(*command, "role", "ROLE", arguments->node.role, parse_role,
+                      "manager, probe or enforcer")
+        ->required();
+    command->add_option("name", arguments->node.name, "The node's name; for a probe, its link")
+        ->required();
+  }
   CLI::App& renew = add_file_command(
       group, "renew", "Give every node a new key and certificate",
       [arguments] { return renew_certificates(arguments->directory, arguments->get_lifetime()); },
       kReloadHint);
-  for (CLI::App* command : {&issue, &renew}) {
+  for (CLI::App* command : {&issue, &revoke, &renew}) {
     command->add_option("--lifetime-days", arguments->lifetime_days, "Validity period")
         ->check(CLI::Range(1, 3650))
         ->capture_default_str();
