@@ -97,11 +97,7 @@ std::optional<wire::LeaseStatus> check_new_limit(const Lease& lease, const std::
 }
 
 std::optional<wire::LeaseStatus> check_support(const Lease& lease, const EnforcerView& enforcer) {
-  Result<> result =
-      check_features(lease.match.filter.pattern, lease.classes, enforcer.rule_features);
-  if (lease.bit_rate || lease.is_dry_run) {
-    result = make_input_error("the data plane does not support bit_rate or count_only");
-  }
+  const Result<> result = check_features(get_required_features(lease), enforcer.rule_features);
   if (result) return std::nullopt;
   if (enforcer.is_data_plane_ready) {
     return make_refusal(lease, wire::REFUSAL_UNSUPPORTED, result.error().message);

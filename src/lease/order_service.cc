@@ -390,6 +390,12 @@ void OrderService::grant_lease(const Lease& lease, wire::LeaseCommand command,
   const RequesterPolicy& policy = policy_.get_requester_policy(lease.requester);
   wire::LeaseCommand::Grant& grant = *command.mutable_grant();
   *grant.mutable_lease() = to_wire(lease, wire::LEASE_STATE_PENDING);
+  if (lease.bit_rate) {
+    // A bit rate must not undercut the policy's lowest packet rate.
+    constexpr double kFullPacketSize = 1500;
+    grant.mutable_lease()->mutable_limit()->set_rate_bps(
+        std::max(lease.bit_rate->bps, policy.min_rate.pps * kFullPacketSize * kBitsPerByte));
+  }
   if (lease.rate < policy.min_rate) {
     grant.mutable_lease()->mutable_limit()->set_rate_pps(policy.min_rate.pps);
     grant.set_requested_pps(lease.rate.pps);

@@ -115,13 +115,6 @@ struct Rule {
 };
 
 RuleFeatures get_required_features(const Rule& rule);
-inline Result<> check_features(const HeaderPattern& pattern,
-                               const std::optional<ClientClasses>& classes,
-                               RuleFeatures supported) {
-  return check_features(
-      get_required_features(pattern) | get_required_features(classes.value_or(ClientClasses{})),
-      supported);
-}
 
 using DropCounts = std::map<RuleMatch, uint64_t>;
 
