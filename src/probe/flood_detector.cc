@@ -17,14 +17,37 @@ constexpr Duration kCheckInterval = 500ms - kTimerTolerance;
 constexpr double kDominantShare = 0.8;
 constexpr size_t kMaxDominantPartCount = 15;
 
+// Of frames on a link, in bytes. The first makes 100,000 packets/s equal to 1 Gbit/s.
+constexpr double kDefaultThresholdFrameSize = 1250;
+constexpr double kMaxFrameSize = 1500 + kFramingSize;
+
+struct TrafficRate {
+  PacketRate packets;
+  BitRate bits;
+
+  TrafficRate& operator+=(const TrafficRate& other) {
+    return *this = {packets + other.packets, bits + other.bits};
+  }
+  BitRate get_line_rate() const { return compute_line_rate(packets, bits); }
+  double get_value(RateUnit unit) const {
+    return unit == RateUnit::kPackets ? packets.pps : get_line_rate().bps;
+  }
+};
+
+double get_threshold_value(const DetectorThreshold& threshold, RateUnit unit) {
+  if (unit == RateUnit::kPackets) return threshold.rate.pps;
+  return threshold.line_rate ? threshold.line_rate->bps
+                             : threshold.rate.pps * kDefaultThresholdFrameSize * kBitsPerByte;
+}
+
 struct PrefixRate {
   Prefix prefix;
-  PacketRate rate;
+  TrafficRate rate;
 };
 
 // Traffic toward one prefix that no longer prefix has accounted for.
 struct Aggregate {
-  PacketRate rate;
+  TrafficRate rate;
   std::vector<PrefixRate> parts;
 };
 
@@ -34,13 +57,12 @@ double get_arrival_seconds(std::span<const RateSlice> slices, Duration min_durat
       std::max(slices.back().end - slices.front().start + slices.front().backlog, min_duration));
 }
 
-PacketRate measure_rate(std::span<const RateSlice> slices, const TrafficFilter& filter,
-                        Duration min_duration) {
-  double packet_count = 0;
-  for (const RateSlice& slice : slices) {
-    packet_count += slice.sample.count_packets(filter).packet_count;
-  }
-  return {packet_count / get_arrival_seconds(slices, min_duration)};
+TrafficRate measure_rate(std::span<const RateSlice> slices, const TrafficFilter& filter,
+                         Duration min_duration) {
+  TrafficCount count;
+  for (const RateSlice& slice : slices) count += slice.sample.count_packets(filter);
+  const double duration_s = get_arrival_seconds(slices, min_duration);
+  return {{count.packet_count / duration_s}, {kBitsPerByte * count.byte_count / duration_s}};
 }
 
 std::vector<int> find_dominant_vectors(std::span<const RateSlice> slices,
@@ -79,7 +101,8 @@ std::map<Prefix, Aggregate> aggregate_hosts(std::span<const RateSlice> slices,
     for (const RateEntry& entry : slice.sample.find_entries(destination)) {
       if (!entry.has_vector(vector)) continue;
       const IpAddress address = to_address(entry.destination);
-      hosts[{address, address.get_bit_count()}].rate += {entry.packet_count / duration_s};
+      hosts[{address, address.get_bit_count()}].rate +=
+          {{entry.packet_count / duration_s}, {kBitsPerByte * entry.get_byte_count() / duration_s}};
     }
   }
   return hosts;
@@ -88,36 +111,39 @@ std::map<Prefix, Aggregate> aggregate_hosts(std::span<const RateSlice> slices,
 // Returns the parts that have a dominant share of the aggregate's rate, unless they are many or
 // fill most of `prefix`. The sum of simultaneous floods passes a threshold before any one of them
 // does.
-std::vector<PrefixRate> narrow_prefix(const Prefix& prefix, const Aggregate& aggregate) {
+std::vector<PrefixRate> narrow_prefix(const Prefix& prefix, const Aggregate& aggregate,
+                                      RateUnit unit) {
+  const auto get_rate = [unit](const PrefixRate& part) { return part.rate.get_value(unit); };
   std::vector<PrefixRate> parts(std::min(aggregate.parts.size(), kMaxDominantPartCount + 1));
-  std::ranges::partial_sort_copy(aggregate.parts, parts, std::greater(), &PrefixRate::rate,
-                                 &PrefixRate::rate);
-  PacketRate sum;
-  PacketRate min_rate;  // Equal floods are all selected, whatever their order in this second.
+  std::ranges::partial_sort_copy(aggregate.parts, parts, std::greater(), get_rate, get_rate);
+  double sum = 0;
+  double min_rate = 0;  // Equal floods are all selected, whatever their order in this second.
   double address_fraction = 0;
   size_t count = 0;
-  for (; count < parts.size() && parts[count].rate >= min_rate; ++count) {
+  for (; count < parts.size() && get_rate(parts[count]) >= min_rate; ++count) {
     const PrefixRate& part = parts[count];
-    sum += part.rate;
-    if (min_rate.pps == 0 && sum >= aggregate.rate * kDominantShare) min_rate = part.rate * 0.5;
+    sum += get_rate(part);
+    if (min_rate == 0 && sum >= aggregate.rate.get_value(unit) * kDominantShare) {
+      min_rate = get_rate(part) * 0.5;
+    }
     if (part.prefix.length < part.prefix.address.get_bit_count()) {
       address_fraction += std::exp2(prefix.length - part.prefix.length);
     }
   }
-  if (min_rate.pps == 0 || count > kMaxDominantPartCount || (count > 1 && address_fraction > 0.5)) {
+  if (min_rate == 0 || count > kMaxDominantPartCount || (count > 1 && address_fraction > 0.5)) {
     return {{prefix, aggregate.rate}};
   }
   parts.resize(count);
   return parts;
 }
 
-std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>& parts,
-                                               int length) {
+std::map<Prefix, Aggregate> aggregate_prefixes(const std::map<Prefix, Aggregate>& parts, int length,
+                                               RateUnit unit) {
   std::map<Prefix, Aggregate> aggregates;
   for (const auto& [prefix, part] : parts) {
     Aggregate& aggregate = aggregates[make_prefix(prefix.address, length)];
     aggregate.rate += part.rate;
-    std::ranges::copy(narrow_prefix(prefix, part), std::back_inserter(aggregate.parts));
+    std::ranges::copy(narrow_prefix(prefix, part, unit), std::back_inserter(aggregate.parts));
   }
   return aggregates;
 }
@@ -132,14 +158,18 @@ FloodDetector::FloodDetector(const DetectorOptions& options, const FloodEvidence
                                 std::ranges::count(options.vectors, wire::VECTOR_UDP) == 0) {
   std::vector<Vector> vectors = options.vectors;
   if (checks_udp_by_reflection_) vectors.push_back(wire::VECTOR_UDP);
-  std::vector<DetectorThreshold> thresholds = {{.rate = options.default_threshold}};
+  std::vector<DetectorThreshold> thresholds = {
+      {.rate = options.default_threshold, .line_rate = options.default_line_threshold}};
   thresholds.insert(thresholds.end(), options.thresholds.begin(), options.thresholds.end());
   std::ranges::stable_sort(thresholds, {}, [](const DetectorThreshold& threshold) {
     return std::pair(threshold.prefix ? threshold.prefix->length : -1,
                      threshold.vector.has_value());
   });
-  min_threshold_ = std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate;
+  min_threshold_ = options.default_threshold;
   for (const DetectorThreshold& threshold : thresholds) {
+    min_threshold_.pps = std::min(
+        {min_threshold_.pps, threshold.rate.pps,
+         get_threshold_value(threshold, RateUnit::kLineBits) / (kBitsPerByte * kMaxFrameSize)});
     for (const Vector vector : threshold.vector ? std::vector{*threshold.vector} : vectors) {
       thresholds_[vector].push_back(threshold);
     }
@@ -158,7 +188,9 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
   if (link_packet_count >= min_threshold_.pps * to_seconds(kMinSecondDuration)) {
     for (const Prefix& prefix : own_prefixes) {
       for (const auto& [vector, thresholds] : thresholds_) {
-        find_candidates(slices, {prefix, vector}, rates);
+        for (const RateUnit unit : {RateUnit::kLineBits, RateUnit::kPackets}) {
+          find_candidates(slices, {prefix, vector}, unit, rates);
+        }
       }
     }
   }
@@ -172,8 +204,8 @@ std::vector<DetectedFlood> FloodDetector::detect_floods(const RateTable& table,
     if (const auto reason = judge_candidate(filter, rate, table, age)) {
       // The slice in which the rate passed the threshold began before the flood.
       const auto flooded = table.get_recent_slices(std::clamp(age, 1ns, kMinSecondDuration));
-      alerts.push_back({filter, measure_rate(flooded, filter, kMinLabelledDuration), *reason,
-                        find_dominant_vectors(flooded, filter)});
+      const auto [packets, bits] = measure_rate(flooded, filter, kMinLabelledDuration);
+      alerts.push_back({filter, packets, *reason, find_dominant_vectors(flooded, filter), bits});
       candidate.next_check_time = now + kRepeatInterval - kTimerTolerance;
     } else if (age > kNewCandidateDuration) {
       candidate.next_check_time = now + kCheckInterval;
@@ -192,7 +224,7 @@ std::vector<DetectedFlood> FloodDetector::narrow_to_held_floods(const DetectedFl
   const Vector vector = flood.filter.vector;
   if (destination.length == destination.address.get_bit_count()) return {flood};
   const std::set<TrafficFilter> held_floods = holds.list_held_floods();
-  std::map<Prefix, PacketRate> held_rates;
+  std::map<Prefix, TrafficRate> held_rates;
   std::set<int> lengths;
   for (const TrafficFilter& held : held_floods) {
     if (!destination.overlaps(held.destination) ||
@@ -219,7 +251,7 @@ std::vector<DetectedFlood> FloodDetector::narrow_to_held_floods(const DetectedFl
       if (part == held_rates.end()) part = held_rates.find(prefix);
     }
     if (has_own_candidate) continue;
-    (part == held_rates.end() ? other_rate : held_rate) += aggregate.rate;
+    (part == held_rates.end() ? other_rate : held_rate) += aggregate.rate.packets;
     if (part != held_rates.end()) part->second += aggregate.rate;
   }
   const bool is_explained =
@@ -228,8 +260,9 @@ std::vector<DetectedFlood> FloodDetector::narrow_to_held_floods(const DetectedFl
   if (!is_explained) return {flood};
   std::vector<DetectedFlood> parts;
   for (const auto& [prefix, rate] : held_rates) {
-    if (rate.pps > 0)
-      parts.push_back({{prefix, vector}, rate, flood.reason, flood.dominant_vectors});
+    if (rate.packets.pps > 0)
+      parts.push_back(
+          {{prefix, vector}, rate.packets, flood.reason, flood.dominant_vectors, rate.bits});
   }
   return parts;
 }
@@ -250,7 +283,7 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
   // A burst stays in the last second after it has ended.
   const std::span<const RateSlice> newest = table.get_recent_slices(kMinLabelledDuration);
   const PacketRate current_rate =
-      measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s);
+      measure_rate(newest.last(std::min<size_t>(newest.size(), 2)), filter, 0s).packets;
   if (!has_lasted && current_rate < rate * 0.5) return std::nullopt;
 
   HandshakeEvidence handshakes = HandshakeEvidence::kNone;
@@ -264,16 +297,15 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
       return std::nullopt;
     }
   }
-  if (min_increase_factor_ > 0) {
-    const std::optional<PacketRate> peak = evidence_.find_normal_peak(filter);
-    if (!peak || rate < *peak * min_increase_factor_) return std::nullopt;
-  }
+  // `rate` omits the parts of the destination that are candidates themselves.
+  const TrafficRate total =
+      measure_rate(table.get_recent_slices(kMinSecondDuration), filter, kMinSecondDuration);
+  const BitRate line_rate = total.get_line_rate() * (rate.pps / total.packets.pps);
+  if (!has_increased(filter, rate, line_rate)) return std::nullopt;
   const TimePoint start = newest.front().start;
   const DetectorThreshold* threshold = find_threshold(filter.destination, filter.vector);
   if (filter.vector == wire::VECTOR_UDP && checks_udp_by_reflection_ && !threshold->vector) {
-    const bool checks_dns = thresholds_.contains(wire::VECTOR_DNS_RESPONSE);
-    if (evidence_.has_reflection(filter, start, rate, checks_dns)) return "reflection";
-    return std::nullopt;
+    return judge_udp(filter, rate, line_rate, start, has_lasted);
   }
   if (evidence_.has_unsolicited_replies(filter, rate)) return "reflection";
   // A bulk transfer of large datagrams consists of fragments.
@@ -283,6 +315,35 @@ std::optional<std::string_view> FloodDetector::judge_candidate(const TrafficFilt
   }
   if (has_lasted && handshakes == HandshakeEvidence::kNone) return "rate";
   if (evidence_.has_signature(filter, start, rate)) return "signature";
+  return std::nullopt;
+}
+
+bool FloodDetector::has_increased(const TrafficFilter& filter, PacketRate rate,
+                                  BitRate line_rate) const {
+  if (min_increase_factor_ == 0) return true;
+  const std::optional<PacketRate> peak = evidence_.find_normal_peak(filter);
+  if (!peak) return false;
+  if (rate >= *peak * min_increase_factor_) return true;
+  const std::optional<double> frame_size = evidence_.find_normal_frame_size(filter);
+  return frame_size &&
+         line_rate.bps >= kBitsPerByte * *frame_size * peak->pps * min_increase_factor_;
+}
+
+std::optional<std::string_view> FloodDetector::judge_udp(const TrafficFilter& filter,
+                                                         PacketRate rate, BitRate line_rate,
+                                                         TimePoint start, bool has_lasted) const {
+  const bool checks_dns = thresholds_.contains(wire::VECTOR_DNS_RESPONSE);
+  if (evidence_.has_reflection(filter, start, rate, checks_dns)) return "reflection";
+  if (!has_lasted) return std::nullopt;
+  // These get alerts of their own.
+  std::vector<Vector> checked_vectors = {wire::VECTOR_DNS_RESPONSE, wire::VECTOR_FRAGMENT};
+  std::erase_if(checked_vectors, [&](Vector vector) { return !thresholds_.contains(vector); });
+  const double fraction = evidence_.find_distributed_fraction(filter, start, checked_vectors);
+  const DetectorThreshold& threshold = *find_threshold(filter.destination, filter.vector);
+  if (line_rate.bps * fraction >= get_threshold_value(threshold, RateUnit::kLineBits) &&
+      has_increased(filter, rate * fraction, line_rate * fraction)) {
+    return "volume";
+  }
   return std::nullopt;
 }
 
@@ -296,11 +357,15 @@ const DetectorThreshold* FloodDetector::find_threshold(const Prefix& destination
 }
 
 void FloodDetector::find_candidates(std::span<const RateSlice> slices, const TrafficFilter& scope,
+                                    RateUnit unit,
                                     std::map<TrafficFilter, PacketRate>& candidates) const {
   const std::vector<DetectorThreshold>& thresholds = thresholds_.at(scope.vector);
-  if (measure_rate(slices, scope, kMinSecondDuration) <
-      std::ranges::min(thresholds, {}, &DetectorThreshold::rate).rate)
+  const double scope_rate = measure_rate(slices, scope, kMinSecondDuration).get_value(unit);
+  if (std::ranges::all_of(thresholds, [&](const DetectorThreshold& threshold) {
+        return scope_rate < get_threshold_value(threshold, unit);
+      })) {
     return;
+  }
 
   const Prefix& own_prefix = scope.destination;
   std::set<int, std::greater<>> lengths = {own_prefix.address.get_bit_count(),
@@ -314,14 +379,15 @@ void FloodDetector::find_candidates(std::span<const RateSlice> slices, const Tra
   std::map<Prefix, Aggregate> aggregates = aggregate_hosts(slices, own_prefix, scope.vector);
   for (const int length : lengths) {
     if (length < own_prefix.length) break;
-    aggregates = aggregate_prefixes(aggregates, length);
+    aggregates = aggregate_prefixes(aggregates, length, unit);
     std::erase_if(aggregates, [&](const auto& entry) {
       const auto& [prefix, aggregate] = entry;
       const DetectorThreshold* threshold = find_threshold(prefix, scope.vector);
-      const bool is_exceeded = threshold != nullptr && aggregate.rate >= threshold->rate;
+      const bool is_exceeded = threshold != nullptr && aggregate.rate.get_value(unit) >=
+                                                           get_threshold_value(*threshold, unit);
       if (is_exceeded) {
-        for (const PrefixRate& part : narrow_prefix(prefix, aggregate)) {
-          candidates[{part.prefix, scope.vector}] = part.rate;
+        for (const PrefixRate& part : narrow_prefix(prefix, aggregate, unit)) {
+          candidates[{part.prefix, scope.vector}] = part.rate.packets;
         }
       }
       // Traffic that has a threshold of its own does not count toward a shorter prefix's.

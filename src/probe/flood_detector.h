@@ -18,6 +18,7 @@ struct DetectorThreshold {
   std::optional<Prefix> prefix;  // Absent: every own prefix.
   std::optional<Vector> vector;  // Absent: each of DetectorOptions::vectors.
   PacketRate rate;
+  std::optional<BitRate> line_rate;  // Absent: that of `rate` in frames of 1,250 bytes.
 };
 
 struct DetectorOptions {
@@ -31,7 +32,9 @@ struct DetectorOptions {
                                  wire::VECTOR_TCP_RST,  wire::VECTOR_DNS_RESPONSE,
                                  wire::VECTOR_FRAGMENT, wire::VECTOR_ICMP};
   PacketRate default_threshold{100'000};
-  // Also checks `udp`, but alerts only for reflection. A threshold that names `udp` overrides this.
+  std::optional<BitRate> default_line_threshold;  // As DetectorThreshold::line_rate.
+  // Also checks `udp`, but alerts only for reflection and for volume from many sources. A threshold
+  // that names `udp` overrides this.
   bool includes_reflection = true;
   // The longest prefix applies, and then a threshold that names the vector.
   std::vector<DetectorThreshold> thresholds;
@@ -46,7 +49,11 @@ struct DetectedFlood {
   PacketRate rate;
   std::string_view reason;
   std::vector<int> dominant_vectors;  // See wire::FloodAlert.
+  BitRate bit_rate;
 };
+
+// What a threshold counts: packets, or the bits that they occupy on a link.
+enum class RateUnit : uint8_t { kPackets, kLineBits };
 
 class FloodDetector {
  public:
@@ -60,6 +67,7 @@ class FloodDetector {
                                            const HoldTable& holds);
   // True while a rate has just passed its threshold, so that frequent slices speed up the alert.
   bool has_new_candidate(TimePoint now) const;
+  // The lowest packet rate that can exceed a threshold.
   PacketRate get_min_threshold() const { return min_threshold_; }
 
  private:
@@ -71,13 +79,19 @@ class FloodDetector {
   // Returns the reason for an alert, or nullopt.
   std::optional<std::string_view> judge_candidate(const TrafficFilter& filter, PacketRate rate,
                                                   const RateTable& table, Duration age) const;
+  // True if either rate is the required multiple of the filter's normal peak.
+  bool has_increased(const TrafficFilter& filter, PacketRate rate, BitRate line_rate) const;
+  // Returns the reason for an alert for UDP that no threshold names, or nullopt.
+  std::optional<std::string_view> judge_udp(const TrafficFilter& filter, PacketRate rate,
+                                            BitRate line_rate, TimePoint start,
+                                            bool has_lasted) const;
   // Returns the held floods inside the destination of `flood` if they explain it, or else `flood`.
   std::vector<DetectedFlood> narrow_to_held_floods(const DetectedFlood& flood,
                                                    std::span<const RateSlice> slices,
                                                    const HoldTable& holds) const;
   const DetectorThreshold* find_threshold(const Prefix& destination, Vector vector) const;
   // Adds the prefixes within `scope` whose rate exceeds their threshold.
-  void find_candidates(std::span<const RateSlice> slices, const TrafficFilter& scope,
+  void find_candidates(std::span<const RateSlice> slices, const TrafficFilter& scope, RateUnit unit,
                        std::map<TrafficFilter, PacketRate>& candidates) const;
 
   FloodEvidence evidence_;

@@ -1,6 +1,7 @@
 #include "probe/flood_evidence.h"
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "profile/labels.h"
@@ -53,6 +54,18 @@ std::optional<PacketRate> FloodEvidence::find_normal_peak(const TrafficFilter& f
   const auto ceilings = ceilings_.get_table(direction_).find_ceilings(filter.destination);
   if (!ceilings) return std::nullopt;
   return PacketRate{((*ceilings)[filter.vector] - kCeilingMarginPps) / 2};
+}
+
+std::optional<double> FloodEvidence::find_normal_frame_size(const TrafficFilter& filter) const {
+  double size_sum = 0;
+  double weight_sum = 0;
+  for (const ObservedPacket& packet : draw_normal_packets(filter.destination)) {
+    if (!packet.fits(filter)) continue;
+    size_sum += packet.weight_pps * packet.input.get_packet_size();
+    weight_sum += packet.weight_pps;
+  }
+  if (weight_sum == 0) return std::nullopt;
+  return kFramingSize + size_sum / weight_sum;
 }
 
 HandshakeEvidence FloodEvidence::judge_handshakes(const TrafficFilter& filter) const {
@@ -114,6 +127,24 @@ bool FloodEvidence::has_unsolicited_replies(const TrafficFilter& filter, PacketR
 bool FloodEvidence::has_few_sources(const TrafficFilter& filter, TimePoint start) const {
   const size_t source_count = count_sources(draw_packets(filter, start), filter);
   return source_count > 0 && source_count < kMinFloodSourceCount;
+}
+
+double FloodEvidence::find_distributed_fraction(const TrafficFilter& filter, TimePoint start,
+                                                std::span<const Vector> excluded_vectors) const {
+  double total_size = 0;
+  std::map<IpAddress, double> source_sizes;
+  for (const ObservedPacket& packet : draw_packets(filter, start)) {
+    const double size = kFramingSize + packet.input.get_packet_size();
+    total_size += size;
+    if (std::ranges::none_of(excluded_vectors, std::bind_front(matches_vector, packet.input))) {
+      source_sizes[packet.input.get_source()] += size;
+    }
+  }
+  if (source_sizes.size() < kMinFloodSourceCount) return 0;
+  std::vector<double> sizes;
+  for (const auto& [source, size] : source_sizes) sizes.push_back(size);
+  std::ranges::sort(sizes, std::greater());
+  return std::accumulate(sizes.begin() + kMinFloodSourceCount - 1, sizes.end(), 0.0) / total_size;
 }
 
 bool FloodEvidence::has_reflection(const TrafficFilter& filter, TimePoint start, PacketRate rate,

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "common/packet_rate.h"
+#include "common/bit_rate.h"
 #include "probe/packet_sampler.h"
 #include "probe/profile_keeper.h"
 #include "probe/traffic_monitor.h"
@@ -32,6 +32,8 @@ class FloodEvidence {
 
   // The peak second that the ceiling stands for. Returns nullopt if that is unknown.
   std::optional<PacketRate> find_normal_peak(const TrafficFilter& filter) const;
+  // The mean size on a link of the filter's normal packets, in bytes. Absent if it has none.
+  std::optional<double> find_normal_frame_size(const TrafficFilter& filter) const;
   HandshakeEvidence judge_handshakes(const TrafficFilter& filter) const;
   // True if the destination answers SYNs, and the outcomes of those at `time` are not known yet.
   bool awaits_handshakes(const TrafficFilter& filter, TimePoint time) const;
@@ -39,9 +41,13 @@ class FloodEvidence {
   // other direction. False unless the destination's own packets are known to cross this link.
   bool has_unsolicited_replies(const TrafficFilter& filter, PacketRate rate) const;
 
-  // These three judge the packets that arrived after `start`.
+  // These four judge the packets that arrived after `start`.
   // True if there are samples, and they have as few sources as a transfer.
   bool has_few_sources(const TrafficFilter& filter, TimePoint start) const;
+  // Returns the part of the bytes that remains without `excluded_vectors` and without as many of
+  // the largest sources as a transfer may have.
+  double find_distributed_fraction(const TrafficFilter& filter, TimePoint start,
+                                   std::span<const Vector> excluded_vectors) const;
   // True if many sources send from one port that normal traffic rarely has, other than DNS's if
   // `excludes_dns`.
   bool has_reflection(const TrafficFilter& filter, TimePoint start, PacketRate rate,

@@ -381,6 +381,7 @@ void ProbeService::send_flood_alerts(Direction direction) {
     wire::FloodAlert& alert = *message.mutable_flood_alert();
     *alert.mutable_filter() = to_wire(flood.filter);
     alert.set_observed_pps(flood.rate.pps);
+    alert.set_observed_bps(flood.bit_rate.bps);
     alert.mutable_dominant_vectors()->Assign(flood.dominant_vectors.begin(),
                                              flood.dominant_vectors.end());
     alert.set_time_ns(loop_.now().time_since_epoch().count());

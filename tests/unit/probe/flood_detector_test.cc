@@ -334,6 +334,49 @@ TEST_F(FloodDetectorTest, IgnoresUdpTransfersAndCrowds) {
   EXPECT_EQ(wait_for_alert(), 10s);
 }
 
+class VolumeTest : public FloodDetectorTest {
+ protected:
+  static Flow make_datagrams(double pps, uint16_t payload_size, uint32_t source_count) {
+    Flow flow = make_udp_flow(pps, 0, source_count);
+    flow.has_random_ports = true;
+    flow.spec.payload_size = payload_size;
+    return flow;
+  }
+};
+
+TEST_F(VolumeTest, FindsRandomUdpFromManySources) {
+  const CounterWatcher alert_counter("probe_flood_alerts_total", {{"reason", "volume"}});
+  add_flow(make_datagrams(1000, 1000, 1000));
+  restart_and_learn();
+  add_flow(make_datagrams(9000, 1000, 1 << 20));
+  EXPECT_THAT(collect_alerts(), ElementsAre("udp to 198.18.0.1/32"));
+  EXPECT_EQ(alert_counter.get_increase(), 1);
+}
+
+TEST_F(VolumeTest, FindsLargePacketsThatOnlyDoubleThePacketRate) {
+  add_flow(make_datagrams(1000, 60, 1000));
+  restart_and_learn();
+  add_flow(make_datagrams(1000, 1400, 1 << 20));
+  EXPECT_THAT(collect_alerts(), ElementsAre("udp to 198.18.0.1/32"));
+}
+
+TEST_F(VolumeTest, IgnoresATransferBesideManySmallSourcesAndAFourfoldCrowd) {
+  Flow& clients = add_flow(make_datagrams(1000, 1400, 1000));
+  restart_and_learn();
+  clients.pps = 4000;
+  add_flow(make_datagrams(20'000, 1400, 8));
+  EXPECT_EQ(wait_for_alert(), 10s);
+}
+
+TEST_F(VolumeTest, AppliesAThresholdInBitsBelowThePacketThreshold) {
+  options_.detector.thresholds = {{*parse_prefix(kVictim), std::nullopt, {1000}, BitRate{1e6}}};
+  restart_and_learn();
+  for (const auto* host : {"198.18.0.1", "198.18.0.2"}) {
+    add_flow({make_spec(host, wire::VECTOR_ICMP), 150}).spec.payload_size = 1000;
+  }
+  EXPECT_THAT(collect_alerts(), ElementsAre("icmp to 198.18.0.1/32"));
+}
+
 TEST_F(FloodDetectorTest, IgnoresAShortBurstWithASignature) {
   record_packets(make_udp_flow(0, 123, 1000), 20'000);
   EXPECT_EQ(wait_for_alert(), 10s);
