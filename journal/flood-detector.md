@@ -77,3 +77,19 @@ synthetic SYNs and the five captures, on a loaded machine. The members share a h
 
 The other cells have 9 runs. The DNS capture takes 0.24 to 0.27 s. The threshold applies to a whole second, which a flood at
 twice the threshold needs 0.5 s to fill. A shorter window would meet 0.5 s there, but would alert on shorter bursts.
+
+## Volumetric UDP
+
+UDP with random ports filled a link without an alert, because `udp` was checked only for reflection. These options were decided
+by reasoning and on unit tests, without production traffic.
+
+| Option | Outcome |
+|---|---|
+| Check `udp` like the other vectors, in packets | Rejected: 100,000 packets/s of a game or of one transfer are ordinary, and large datagrams can fill the link of a victim with small packets while the packet rate only doubles |
+| Count the sampled packets whose flow does not repeat | Rejected: 1,024 samples of 20,000 equal players are 95% distinct, as forged ones are |
+| 16 or more sources in the sample | Rejected: one transfer beside a few small clients has them |
+| Bits without the 15 largest sources, against a threshold in bits and five times the normal peak in packets or bits | Chosen |
+
+Ceilings count packets, so the normal peak in bits is that peak times the profile's mean frame size. The default threshold follows
+`threshold_pps`, so that an operator who raised that gets no new alerts below it except for frames above 1,250 bytes. Small datagrams
+below 1 Gbit/s, such as 800,000 DNS queries a second, still need a threshold that names `udp`.
