@@ -53,6 +53,7 @@ Each `bug-*.md` records one bug: its finder, symptom, cause, fix or failed attem
 - [probe-bandwidth](probe-bandwidth.md): Bounding a probe's control traffic.
 - [trace-throughput](trace-throughput.md): 500,000 traced packets a second.
 - [trace-coalescing](trace-coalescing.md): Joining small uploads.
+- [congestion](congestion.md): Control traffic on a flooded link.
 - [rpc-stack](rpc-stack.md): The transport between nodes.
 
 ## Digests and probes
