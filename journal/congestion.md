@@ -37,7 +37,7 @@ QUIC has the congestion control that causes the problem, and Debian 12 has no st
   sends no further message, and a frozen peer, whose kernel still acknowledges, gets no datagram.
 - **Copies follow the measured loss,** for a residual loss of 5% per round: 5 at 50%, and 29 at 90%. Acknowledgments are
   repeated too. Only the lossy direction pays.
-- **A fixed rate replaces congestion control:** 2,500 datagrams a second per connection, 500 while none is acknowledged,
+- **A fixed rate replaces congestion control:** 2,500 datagrams a second per connection, 500 in the first second without an acknowledgment,
   and 40,000 per manager. On a path whose loss the datagrams cause themselves, they take up to that rate from other
   traffic for as long as a manager has data to send.
 - **A connection can start in datagrams,** behind a cookie. Otherwise a manager that restarts during the flood stays

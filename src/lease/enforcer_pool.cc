@@ -419,6 +419,16 @@ std::string EnforcerPool::create_nonce(Asn requester, Duration age) const {
   return nonce;
 }
 
+std::string EnforcerPool::advance_nonce(const std::string& enforcer_name, Asn requester,
+                                        std::string_view nonce, Duration age) const {
+  const auto entry = enforcers_.find(enforcer_name);
+  const auto time = entry == enforcers_.end() ? std::nullopt : get_enforcer_time(entry->second);
+  const auto nonce_time =
+      time ? read_nonce(entry->second.nonce_key, requester, nonce) : std::nullopt;
+  if (!nonce_time || *nonce_time + age > *time) return "";
+  return bifrost::create_nonce(entry->second.nonce_key, requester, *nonce_time + age);
+}
+
 Result<> EnforcerPool::check_nonce(const std::string& enforcer_name, Asn requester,
                                    std::string_view nonce) const {
   const auto entry = enforcers_.find(enforcer_name);

@@ -66,6 +66,10 @@ class EnforcerPool {
 
   // For the instant `age` ago. Empty when no enforcer is connected.
   std::string create_nonce(Asn requester, Duration age = {}) const;
+  // Returns the nonce of the instant `age` after that of `nonce`. Empty if `nonce` is invalid or
+  // that instant is in the future.
+  std::string advance_nonce(const std::string& enforcer_name, Asn requester, std::string_view nonce,
+                            Duration age) const;
   // Fails with kUnavailable if the enforcer is not connected, and kTimeout for a stale nonce.
   Result<> check_nonce(const std::string& enforcer_name, Asn requester,
                        std::string_view nonce) const;

@@ -224,16 +224,20 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
   }
 
   const std::string enforcer = enforcers_->find_enforcer("", lease->match.link.value);
+  const bool is_renewal = enforcers_->find_live_lease(lease->id, enforcer).has_value();
+  const std::string nonce = is_renewal && order.nonce_age_ms() > 0
+                                ? enforcers_->advance_nonce(enforcer, request.origin, order.nonce(),
+                                                            1ms * order.nonce_age_ms())
+                                : order.nonce();
   // The enforcer checks again; this check keeps a replay from using the evaluation budget.
-  if (const auto result = enforcers_->check_nonce(enforcer, request.origin, order.nonce());
-      !result) {
+  if (const auto result = enforcers_->check_nonce(enforcer, request.origin, nonce); !result) {
     return on_done(make_refusal(*lease, get_refusal(result.error()), result.error().message));
   }
 
   if (!enforcers_->list_previous_holders(lease->id).empty()) moving_lease_ids_.insert(lease->id);
 
   wire::LeaseCommand command;
-  command.mutable_grant()->set_nonce(order.nonce());
+  command.mutable_grant()->set_nonce(nonce);
   command.mutable_grant()->set_lifetime_ms(limit.lifetime_ms());
   command.mutable_grant()->set_revocation_id(order.revocation_id());
   *command.mutable_grant()->mutable_replaceable_lease_ids() = limit.replaceable_lease_ids();
@@ -244,7 +248,6 @@ void OrderService::handle_limit(const IncomingRequest& request, const wire::Limi
     *command.mutable_grant()->mutable_latest_alert() =
         translate_time(order.latest_alert(), request.reference, TimeBound::kUpper);
   }
-  const bool is_renewal = enforcers_->find_live_lease(lease->id, enforcer).has_value();
   if (const auto predecessor = is_renewal ? std::nullopt : find_predecessor(*lease)) {
     Lease confirmed = *lease;
     confirmed.evidence = predecessor->evidence;

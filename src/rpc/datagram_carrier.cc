@@ -5,6 +5,7 @@ namespace {
 
 // 20 Mbit/s.
 constexpr double kMaxDatagramsPerSecond = 2500;
+constexpr double kMaxUnansweredDatagramsPerSecond = 500;
 constexpr double kMaxDatagramBurstCount = 100;
 // Further copies follow after kSendInterval, so that one full queue does not drop them all.
 constexpr size_t kMaxConsecutiveCopyCount = 8;
@@ -80,8 +81,11 @@ void DatagramCarrier::send_reset() {
 }
 
 bool DatagramCarrier::reserve_datagram(TimePoint now) {
-  return (phase_ != Phase::kAccepting || may_reply_) &&
-         send_budget_.take_token(kMaxDatagramsPerSecond, now) && port_.reserve_datagram();
+  // In a longer silence each segment has few copies, and orders wait behind the backlog.
+  const bool may_be_queued = path_.is_unanswered(now) && !path_.get_state(now).is_silent;
+  const double rate = may_be_queued ? kMaxUnansweredDatagramsPerSecond : kMaxDatagramsPerSecond;
+  return (phase_ != Phase::kAccepting || may_reply_) && send_budget_.take_token(rate, now) &&
+         port_.reserve_datagram();
 }
 
 wire::Datagram DatagramCarrier::make_datagram(const ReassemblyBuffer& incoming) const {

@@ -70,13 +70,21 @@ void DatagramPath::record_received(const wire::Datagram& datagram, TimePoint now
 
 SegmentScheduler::PathState DatagramPath::get_state(TimePoint now) const {
   const double loss = std::clamp(outbound_loss_.get_loss(), kResidualLoss, 0.99);
-  const Duration round_interval = round_trip_ * 9 / 8 + kAcknowledgmentMargin;
+  const Duration round_interval = get_round_interval();
   const bool is_silent =
       unanswered_since_ && now - *unanswered_since_ > kSilenceTimeout + round_interval;
   return {.copy_count = std::min(int(std::ceil(std::log(kResidualLoss) / std::log(loss))),
                                  SegmentScheduler::kMaxCopyCount),
           .round_interval = round_interval + (is_silent ? kSilentRoundInterval : 0s),
           .is_silent = is_silent};
+}
+
+Duration DatagramPath::get_round_interval() const {
+  return round_trip_ * 9 / 8 + kAcknowledgmentMargin;
+}
+
+bool DatagramPath::is_unanswered(TimePoint now) const {
+  return unanswered_since_ && now - *unanswered_since_ > get_round_interval();
 }
 
 bool DatagramPath::has_little_loss() const {

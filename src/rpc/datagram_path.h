@@ -20,6 +20,8 @@ class DatagramPath {
   void record_received(const wire::Datagram& datagram, TimePoint now);
 
   SegmentScheduler::PathState get_state(TimePoint now) const;
+  // True if no acknowledgment has arrived in time. The cause may be a queue that copies would fill.
+  bool is_unanswered(TimePoint now) const;
   bool has_received() const { return received_count_ > 0; }
   // False until enough datagrams have passed in both directions.
   bool has_little_loss() const;
@@ -38,6 +40,8 @@ class DatagramPath {
     double sent_weight_ = 4;
     double received_weight_ = 1;
   };
+
+  Duration get_round_interval() const;
 
   uint64_t sent_count_ = 0;
   std::deque<TimePoint> send_times_;  // Of the latest datagrams that the peer has not reported.

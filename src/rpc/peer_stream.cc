@@ -7,7 +7,7 @@ namespace {
 
 // Covers Linux's delayed acknowledgment of 40 ms.
 constexpr Duration kTcpStallMargin = 50ms;
-// After a stall, new bytes leave in datagrams at once for this long.
+// After a stall, new bytes leave in datagrams at once for this long, unless only a delay caused it.
 constexpr Duration kDatagramHoldTime = 10s;
 // TCP's backoff reaches minutes, and its backlog would grow meanwhile.
 constexpr Duration kMaxTcpLag = 10s;
@@ -192,6 +192,9 @@ void PeerStream::check_tcp(TimePoint now) {
       stalls.record(loop_, "TCP to {} has stalled; also sending datagrams", get_tcp_peer());
     }
     datagram_end_time_ = now + kDatagramHoldTime;
+  } else if (delivered_offset >= previous.end_offset && carrier_->get_path().has_little_loss() &&
+             progress.retransmission_count == previous.retransmission_count) {
+    datagram_end_time_ = now;
   }
   check_tcp_lag(delivered_offset, now);
 }

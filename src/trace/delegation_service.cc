@@ -118,6 +118,21 @@ void DelegationService::send_request(wire::Request request, RequestOptions optio
   loop.post([this, id] { start_request(origin_requests_, id); });
 }
 
+bool DelegationService::is_one_way() const {
+  const Roster& roster = context_.graph->get_roster();
+  const Member* local_member = roster.find_member(context_.get_local_asn());
+  if (local_member == nullptr) return false;
+  bool has_one_way_connection = false;
+  for (const Asn asn : local_member->neighbors) {
+    for (const ManagerAddress& manager : roster.find_member(asn)->managers) {
+      const NodeId peer{asn, Role::kManager, manager.name};
+      if (context_.transport.get_peer_status(peer)) return false;
+      has_one_way_connection |= context_.transport.get_one_way_status(peer).has_value();
+    }
+  }
+  return has_one_way_connection;
+}
+
 Result<VerifiedRequest> DelegationService::verify_delegation(
     const wire::Delegation& delegation, const PeerStatus& sender_status) const {
   if (delegation.delegated_asns_size() > kMaxDelegatedCount ||
@@ -141,9 +156,11 @@ Result<VerifiedRequest> DelegationService::verify_delegation(
 }
 
 void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation& delegation) {
-  const auto status = context_.transport.get_peer_status(sender);
+  auto status = context_.transport.get_peer_status(sender);
+  const bool can_reply = status.has_value();
+  if (!can_reply) status = context_.transport.get_one_way_status(sender);
   if (!status) return;
-  if (delegation.has_queue_report()) {
+  if (can_reply && delegation.has_queue_report()) {
     context_.queue_delays.record_report(sender.asn, *status, delegation.queue_report());
   }
   if (status->to_local_time(delegation.deadline_ns()) <= context_.loop.now()) {
@@ -163,6 +180,7 @@ void DelegationService::handle_delegation(const NodeId& sender, wire::Delegation
         {.reason = wire::FAILURE_REASON_TIMEOUT, .detail = "the request has expired"});
     return;
   }
+  if (!can_reply && !request->request->has_order()) return;
   request->sender = sender.asn;
 
   const auto charge = charge_relay_memory(*request, estimate_relayed_bytes(delegation));

@@ -38,6 +38,7 @@ class DelegationService final : public Requester {
 
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
+  bool is_one_way() const override;
 
  private:
   template <typename Request>

@@ -120,7 +120,22 @@ bool DelegationTask::send_to_member(Asn neighbor, const std::vector<Asn>& target
     for (const Asn asn : targets) ++branch_counts_.at(asn);
     return true;
   }
+  if (request_.request->has_order()) send_one_way(*member, targets);
   return false;
+}
+
+// No reply tells which replica works, so each gets the order.
+void DelegationTask::send_one_way(const Member& neighbor, const std::vector<Asn>& targets) {
+  for (const ManagerAddress& manager : neighbor.managers) {
+    const NodeId peer{neighbor.asn, Role::kManager, manager.name};
+    const auto status = context_.transport.get_one_way_status(peer);
+    if (!status) continue;
+    prepare_delegation(*status, targets);
+    static auto& counter = get_counter("delegations_sent_one_way_total",
+                                       "Orders sent to a neighbor whose replies do not arrive.");
+    if (context_.transport.send_one_way(peer, envelope_)) counter.Increment();
+    envelope_.mutable_delegation()->mutable_upstream_asns()->RemoveLast();
+  }
 }
 
 void DelegationTask::prepare_ping(Branch& branch) const {
@@ -156,6 +171,22 @@ void DelegationTask::send_due_ping(Branch& branch) {
   send_ping(branch.peer);
 }
 
+// Returns the delegation's identifier. The caller removes the last upstream member after sending.
+uint64_t DelegationTask::prepare_delegation(const PeerStatus& status,
+                                            const std::vector<Asn>& targets) {
+  wire::Delegation& delegation = *envelope_.mutable_delegation();
+  delegation.set_replica_offset(replica_offset_);
+  delegation.set_delegation_id(context_.next_delegation_id++);
+  delegation.set_deadline_ns(
+      (request_.deadline - status.round_trip / 2).time_since_epoch().count());
+  delegation.clear_delegated_asns();
+  for (const Asn asn : targets) delegation.add_delegated_asns(asn.value);
+  *delegation.mutable_queue_report() = context_.queue_delays.make_report();
+  routes_.write_to(delegation, targets);
+  delegation.add_upstream_asns(context_.get_local_asn().value);
+  return delegation.delegation_id();
+}
+
 // Returns the delegation's identifier.
 std::optional<uint64_t> DelegationTask::send_to_peer(const NodeId& peer,
                                                      const std::vector<Asn>& targets) {
@@ -164,25 +195,16 @@ std::optional<uint64_t> DelegationTask::send_to_peer(const NodeId& peer,
   if (carries_first_limits(request_) || (is_urgent(request_) && is_large(envelope_))) {
     send_ping(peer);
   }
-  wire::Delegation& delegation = *envelope_.mutable_delegation();
-  delegation.set_replica_offset(replica_offset_);
-  delegation.set_delegation_id(context_.next_delegation_id++);
-  delegation.set_deadline_ns(
-      (request_.deadline - status->round_trip / 2).time_since_epoch().count());
-  delegation.clear_delegated_asns();
-  for (const Asn asn : targets) delegation.add_delegated_asns(asn.value);
-  *delegation.mutable_queue_report() = context_.queue_delays.make_report();
-  routes_.write_to(delegation, targets);
-  delegation.add_upstream_asns(context_.get_local_asn().value);
+  const uint64_t id = prepare_delegation(*status, targets);
   const bool is_sent = context_.transport.send(peer, envelope_);
-  delegation.mutable_upstream_asns()->RemoveLast();
+  envelope_.mutable_delegation()->mutable_upstream_asns()->RemoveLast();
   if (!is_sent) return std::nullopt;
 
   static auto& delegations = get_counter("delegations_sent_total", "Delegations to neighbors.");
   delegations.Increment();
   context_.neighbors.record_delegation(peer);
   context_.replica_budget.record_operation();
-  return delegation.delegation_id();
+  return id;
 }
 
 bool DelegationTask::is_available(Asn neighbor, const std::set<NodeId>& excluded) const {

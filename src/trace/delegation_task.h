@@ -88,6 +88,8 @@ class DelegationTask {
   bool send_to_member(Asn neighbor, const std::vector<Asn>& targets,
                       std::set<NodeId> tried_peers = {});
   std::optional<uint64_t> send_to_peer(const NodeId& peer, const std::vector<Asn>& targets);
+  void send_one_way(const Member& neighbor, const std::vector<Asn>& targets);
+  uint64_t prepare_delegation(const PeerStatus& status, const std::vector<Asn>& targets);
   void prepare_ping(Branch& branch) const;
   void send_ping(const NodeId& peer);
   void send_due_ping(Branch& branch);

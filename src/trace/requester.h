@@ -55,6 +55,10 @@ class Requester {
   virtual void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                             CompletionHandler on_done) = 0;
 
+  // True while no neighbor is heard, but orders still leave. They then fail without an answer,
+  // although they may take effect.
+  virtual bool is_one_way() const { return false; }
+
   // Shared by all callers that keep answers.
   AnswerBudget& get_answer_budget() { return answer_budget_; }
 

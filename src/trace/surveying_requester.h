@@ -29,6 +29,7 @@ class SurveyingRequester final : public Requester {
 
   void send_request(wire::Request request, RequestOptions options, AnswerHandler on_answer,
                     CompletionHandler on_done) override;
+  bool is_one_way() const override { return requester_.is_one_way(); }
 
  private:
   EventLoop& loop_;

@@ -196,6 +196,26 @@ TEST_F(PeerStreamTest, BytesOfBothCarriersArriveOnce) {
   EXPECT_TRUE(victim_.input == expected);
 }
 
+TEST_F(PeerStreamTest, DatagramsEndOnceTcpRecoversOnAPathWithoutLoss) {
+  connect_by_tcp();
+  congest_victim(0);
+  ASSERT_TRUE(transfer_bytes(neighbor_, victim_, 200'000, 1s));
+  neighbor_.tcp->is_stalled = false;
+  neighbor_.tcp->send_backlog();
+  loop_.run_for(500ms);
+  neighbor_.sent_datagrams.clear();
+  ASSERT_TRUE(transfer_bytes(neighbor_, victim_, 200'000, 1s));
+  EXPECT_THAT(neighbor_.sent_datagrams, testing::IsEmpty());
+}
+
+TEST_F(PeerStreamTest, UnansweredDatagramsHaveALowRate) {
+  connect_by_tcp();
+  congest_victim(1);
+  write_random_bytes(neighbor_, 1 << 20);
+  loop_.run_for(1s);
+  EXPECT_LT(neighbor_.sent_datagrams.size(), 800);
+}
+
 class PeerStreamLossTest : public PeerStreamTest, public testing::WithParamInterface<double> {};
 
 TEST_P(PeerStreamLossTest, DeliversPromptlyInBothDirections) {
