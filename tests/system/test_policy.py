@@ -32,6 +32,18 @@ def wait_for_limit_states(lab, expected_states):
     return wait_until(find_incident, description=f"limit states {expected_states}")
 
 
+def test_limit_on_a_shared_prefix_waits_for_approval(start_lab):
+    scenario = make_policy_scenario({"shared_prefix_mode": "manual"}, {}, entries="bc")
+    scenario["networks"][2]["prefixes"].append("198.18.0.0/24")
+    lab = start_lab(scenario)
+    wait_for_limit_states(lab, {"b-edge": "awaiting_approval", "c-edge": "active"})
+    ingress = lab.get_manager(INGRESS_ASN)
+    assert any("198.18.0.0/24" in warning for warning in ingress.get("/v1/status")["warnings"])
+    (lease,) = ingress.get("/v1/leases")["leases"]
+    assert ingress.request("POST", f"/v1/leases/{lease['id']}/approval").status == 200
+    wait_for_limit_states(lab, {"b-edge": "active", "c-edge": "active"})
+
+
 def test_each_member_applies_its_own_policy(start_lab):
     scenario = make_policy_scenario(
         {"mode": "dry_run"},

@@ -63,6 +63,17 @@ def test_links_without_a_match_count_as_searched(start_lab):
     assert result["searched_link_count"] >= len(PATH) > len(result["links"])
 
 
+def test_capture_with_a_wrong_clock_is_found(start_lab):
+    lab = start_lab(make_chain(3))
+    lab.sleep_until(25)  # The probes cover the time that the capture claims.
+    frames = build_frames(1)
+    fed_s = feed_frames(lab, frames)
+    result = trace_frames(lab, frames, fed_s - 15)
+    assert result["timestamps_ignored"] and "clock" in result["hint"]
+    assert_path_found(result)
+    assert "timestamps_ignored" not in trace_frames(lab, build_frames(2), fed_s - 15)
+
+
 def test_packets_are_found_for_the_retention_window_at_full_skew(start_lab):
     scenario = make_chain(3, background={"mean_pps": 200})
     for index, network in enumerate(scenario["networks"]):
