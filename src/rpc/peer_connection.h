@@ -65,6 +65,7 @@ class PeerConnection : public std::enable_shared_from_this<PeerConnection> {
   bool is_queue_full() const;
   Duration get_ping_age() const { return ping_time_ ? loop_.now() - *ping_time_ : 0s; }
   bool is_closed() const { return !stream_; }
+  bool is_authenticated() const { return session_.is_established(); }
   bool has_datagrams() const { return stream_ && stream_->has_datagrams(); }
   bool needs_replacement() const { return stream_ && stream_->needs_new_connection(); }
   bool uses_context(const SSL_CTX& context) const { return session_.uses_context(context); }

@@ -300,6 +300,10 @@ class TlsTransportImpl final : public TlsTransport, public PeerConnection::Owner
     if (const auto source_host = remove_inbound_handshake(connection)) {
       metrics_.failed_handshakes.Increment();
       log_throttled_warning(fmt::format("connection from {} failed: {}", *source_host, cause));
+      if (const auto peer = peers_.find(connection.get_peer().node);
+          connection.is_authenticated() && peer != peers_.end() && !peer->second.connection) {
+        peer->second.last_error = cause;
+      }
       return;
     }
     const NodeId node = connection.get_dialed_node().value_or(connection.get_peer().node);

@@ -273,6 +273,17 @@ TEST_F(AuthenticationTest, DialerNamesAPeerBelowTheMinimumRevision) {
   expect_no_connection();
 }
 
+TEST_F(AuthenticationTest, AcceptorNamesAPeerBelowTheMinimumRevision) {
+  TestNode& acceptor = start_node(kManagerB);
+  acceptor.transport->set_peers({{kManagerA, kAnyPort}});
+  std::string plaintext;
+  append_frame(FrameType::kHeartbeat, wire::Heartbeat(), plaintext);
+  const auto context = make_tls_context(issue_credentials(kManagerA, cas_[kAsnA]).node).value();
+  run_raw_client(*context, acceptor, plaintext);
+  EXPECT_THAT(acceptor.get_last_error(), HasSubstr("manager:64512/0 has protocol revision 0"));
+  expect_no_connection();
+}
+
 TEST_F(AuthenticationTest, ForgedRevocationListClosesOnlyItsSendersConnection) {
   const TlsCredentials credentials = issue_credentials(kManagerB, cas_[kAsnB]);
   TestNode& acceptor = start_node(credentials);
